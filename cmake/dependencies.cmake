@@ -1,0 +1,22 @@
+# scripts/packages/build.txt lists the Debian packages that provide these.
+find_package(Threads REQUIRED)
+find_package(Boost 1.81 REQUIRED)
+find_package(CLI11 REQUIRED)
+find_package(fmt REQUIRED)
+find_package(GTest REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(OpenSSL 3 REQUIRED)
+find_package(Protobuf REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(SQLite3 REQUIRED)
+find_package(tomlplusplus REQUIRED)
+
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(archive REQUIRED IMPORTED_TARGET libarchive)
+pkg_check_modules(fuse REQUIRED IMPORTED_TARGET fuse3)
+pkg_check_modules(gssapi REQUIRED IMPORTED_TARGET krb5-gssapi)
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
+
+find_library(RAPIDCHECK_LIBRARY rapidcheck REQUIRED)
+find_library(ROCKSDB_LIBRARY rocksdb REQUIRED)

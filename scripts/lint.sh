@@ -1,0 +1,21 @@
+#!/usr/bin/env bash
+# Runs the format check, the linters and the type checker.
+# Usage: scripts/lint.sh [PATH...]    (default: the whole repository)
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+paths=("$@")
+list_files() {
+  git ls-files --cached --others --exclude-standard -- "${paths[@]}" | { grep -E "$1" || true; }
+}
+
+scripts/install_packages.sh build lint
+scripts/build.sh release cellfs_proto
+
+list_files '\.(cc|h)$' | xargs -r clang-format-19 --dry-run --Werror
+list_files '\.py$' | xargs -r /usr/bin/python3 -m flake8
+list_files '\.py$' | sed '/^tests\//d' | xargs -r /usr/bin/python3 -m mypy
+list_files '\.sh$|^\.ci/run$' | xargs -r shellcheck --external-sources
+list_files '\.cc$' | xargs -r -n 1 -P "$(nproc)" clang-tidy-19 -p build/release --quiet 2>&1 |
+  sed '/ warnings\? generated\.$/d'
+echo "lint passed"

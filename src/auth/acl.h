@@ -1,0 +1,30 @@
+// Directory ACLs. Pure functions.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "auth/identity.h"
+#include "proto/common.pb.h"
+
+namespace cellfs::auth {
+
+// The bits have the same values as in AFS.
+using Rights = uint32_t;
+inline constexpr Rights kReadRight = 1;
+inline constexpr Rights kWriteRight = 2;
+inline constexpr Rights kInsertRight = 4;
+inline constexpr Rights kLookupRight = 8;
+inline constexpr Rights kDeleteRight = 16;
+inline constexpr Rights kLockRight = 32;
+inline constexpr Rights kAdministerRight = 64;
+inline constexpr Rights kAllRights = 127;
+
+// The union of the matching positive entries, less the matching negative ones.
+Rights evaluate_acl(const pb::Acl& acl, const Identity& identity);
+
+// Accepts letters of "rlidwka", or read, write, all or none.
+Result<Rights> parse_rights(std::string_view text);
+std::string format_rights(Rights rights);
+
+}  // namespace cellfs::auth

@@ -1,0 +1,53 @@
+// Signed, expiring bearer tokens. Keys are PEM text. Every object is immutable and thread-safe.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "auth/identity.h"
+#include "auth/key.h"
+#include "base/clock.h"
+#include "proto/token.pb.h"
+
+namespace cellfs::auth {
+
+class TokenSigner {
+ public:
+  static Result<TokenSigner> create(std::string cell, std::string_view private_key_pem);
+
+  // Fills in the cell, the token ID and the times.
+  std::string issue_token(pb::TokenClaims claims, Duration lifetime) const;
+
+ private:
+  TokenSigner(std::string cell, Key key) : cell_(std::move(cell)), key_(std::move(key)) {}
+
+  std::string cell_;
+  Key key_;
+};
+
+// Authenticates from the token alone, so identities have no groups but the system ones.
+class TokenVerifier : public Authenticator {
+ public:
+  // `public_keys_pem` holds one or more keys.
+  static Result<TokenVerifier> create(std::string cell, std::string_view public_keys_pem);
+
+  // Checks the signature, the cell and the expiry. Every failure is kUnauthenticated.
+  Result<pb::TokenClaims> verify_token(std::string_view token) const;
+
+  Result<std::shared_ptr<const Identity>> authenticate(std::string_view token) const override;
+  uint64_t get_generation() const override { return 0; }
+
+ private:
+  TokenVerifier() = default;
+
+  std::string cell_;
+  std::map<uint64_t, Key> keys_by_id_;
+};
+
+// The identity that `claims` prove without the user database.
+Identity make_identity(const pb::TokenClaims& claims);
+
+// Reads the claims without verifying them, for display on a client.
+Result<pb::TokenClaims> decode_token(std::string_view token);
+
+}  // namespace cellfs::auth

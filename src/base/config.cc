@@ -1,0 +1,210 @@
+#include "base/config.h"
+
+#include <toml++/toml.h>
+
+#include <set>
+
+#include "base/units.h"
+
+namespace cellfs {
+
+struct ConfigTable::Document {
+  Path path;
+  toml::table root;
+  toml::table empty_table;
+  std::set<const toml::node*> used_nodes;
+  Result<> status;
+};
+
+struct ConfigTable::State {
+  const toml::node* use_key(std::string_view key) const {
+    const toml::node* node = table->get(key);
+    document->used_nodes.insert(node);
+    return node;
+  }
+
+  void record_error(std::string_view key, std::string_view reason) const {
+    if (!document->status) return;
+    const toml::node* node = table->contains(key) ? table->get(key) : table;
+    document->status =
+        make_error(ErrorCode::kInvalidArgument, "{}:{}: {}{}: {}", document->path.string(),
+                   std::max(node->source().begin.line, 1U), prefix, key, reason);
+  }
+
+  // `convert` maps a node to an optional value.
+  template <typename T, typename Convert>
+  T read_value(std::string_view key, std::optional<T> fallback, std::string_view expected,
+               Convert convert) const {
+    if (const toml::node* node = use_key(key)) {
+      if (std::optional<T> value = convert(*node)) return *std::move(value);
+      record_error(key, fmt::format("expected {}", expected));
+    } else if (!fallback) {
+      record_error(key, fmt::format("missing; expected {}", expected));
+    }
+    return std::move(fallback).value_or(T{});
+  }
+
+  template <typename T, typename Convert>
+  std::vector<T> read_array(std::string_view key, std::string_view expected,
+                            Convert convert) const {
+    return read_value<std::vector<T>>(key, std::vector<T>(), expected, [&](const toml::node& node) {
+      return convert_array<T>(node, convert);
+    });
+  }
+
+  template <typename T, typename Convert>
+  static std::optional<std::vector<T>> convert_array(const toml::node& node, Convert convert) {
+    if (!node.is_array()) return std::nullopt;
+    std::vector<T> values;
+    for (const toml::node& element : *node.as_array()) {
+      std::optional<T> value = convert(element);
+      if (!value) return std::nullopt;
+      values.push_back(*std::move(value));
+    }
+    return values;
+  }
+
+  template <typename T>
+  T read_number(std::string_view key, std::string_view kind, T minimum, T maximum,
+                std::optional<T> fallback) const {
+    return read_value(key, fallback, fmt::format("{} from {} to {}", kind, minimum, maximum),
+                      [&](const toml::node& node) {
+                        const auto value = node.is_number() ? node.value<T>() : std::nullopt;
+                        return value >= minimum && value <= maximum ? value : std::nullopt;
+                      });
+  }
+
+  template <typename T>
+  T read_quantity(std::string_view key, std::optional<T> fallback, std::string_view expected,
+                  Result<T> (*parse)(std::string_view)) const {
+    return read_value(key, fallback, expected, [&](const toml::node& node) {
+      const Result<T> value = parse(node.is_number() ? fmt::format("{:f}", node.value_or(-1.0))
+                                                     : node.value_or(std::string()));
+      return value ? std::optional(*value) : std::nullopt;
+    });
+  }
+
+  std::optional<Path> convert_path(const toml::node& node) const {
+    const std::string text = node.value_or(std::string());
+    if (text.empty()) return std::nullopt;
+    return (document->path.parent_path() / text).lexically_normal();
+  }
+
+  ConfigTable make_subtable(std::string_view key, const toml::table* subtable) const {
+    return ConfigTable(std::make_shared<State>(
+        document, subtable ? subtable : &document->empty_table, fmt::format("{}{}.", prefix, key)));
+  }
+
+  std::shared_ptr<Document> document;
+  const toml::table* table;
+  std::string prefix;
+};
+
+namespace {
+
+std::optional<std::string> convert_string(const toml::node& node) {
+  return node.value<std::string>();
+}
+
+}  // namespace
+
+Result<ConfigTable> ConfigTable::load_file(const Path& path) {
+  TRY_ASSIGN(const std::string text, read_file(path));
+  auto document = std::make_shared<Document>();
+  document->path = std::filesystem::absolute(path);
+  try {
+    document->root = toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    return make_error(ErrorCode::kInvalidArgument, "{}:{}: {}", path.string(),
+                      error.source().begin.line, error.description());
+  }
+  return ConfigTable(std::make_shared<State>(document, &document->root, ""));
+}
+
+bool ConfigTable::has_key(std::string_view key) const { return state_->table->contains(key); }
+
+std::vector<std::string> ConfigTable::list_keys() const {
+  std::vector<std::string> keys;
+  for (const auto& [key, node] : *state_->table) keys.emplace_back(key.str());
+  return keys;
+}
+
+std::string ConfigTable::get_string(std::string_view key,
+                                    std::optional<std::string> fallback) const {
+  return state_->read_value(key, std::move(fallback), "a string", convert_string);
+}
+
+bool ConfigTable::get_bool(std::string_view key, bool fallback) const {
+  return state_->read_value<bool>(key, fallback, "true or false",
+                                  [](const toml::node& node) { return node.value_exact<bool>(); });
+}
+
+int64_t ConfigTable::get_integer(std::string_view key, int64_t minimum, int64_t maximum,
+                                 std::optional<int64_t> fallback) const {
+  return state_->read_number(key, "an integer", minimum, maximum, fallback);
+}
+
+double ConfigTable::get_number(std::string_view key, double minimum, double maximum,
+                               std::optional<double> fallback) const {
+  return state_->read_number(key, "a number", minimum, maximum, fallback);
+}
+
+uint64_t ConfigTable::get_size(std::string_view key, std::optional<uint64_t> fallback) const {
+  return state_->read_quantity(key, fallback, "a size such as \"512M\"", parse_size);
+}
+
+Duration ConfigTable::get_duration(std::string_view key, std::optional<Duration> fallback) const {
+  return state_->read_quantity(key, fallback, "a duration such as \"30s\"", parse_duration);
+}
+
+Path ConfigTable::get_path(std::string_view key, std::optional<Path> fallback) const {
+  return state_->read_value(key, std::move(fallback), "a path",
+                            [&](const toml::node& node) { return state_->convert_path(node); });
+}
+
+std::vector<std::string> ConfigTable::get_strings(std::string_view key) const {
+  return state_->read_array<std::string>(key, "an array of strings", convert_string);
+}
+
+std::vector<Path> ConfigTable::get_paths(std::string_view key) const {
+  return state_->read_array<Path>(
+      key, "an array of paths", [&](const toml::node& node) { return state_->convert_path(node); });
+}
+
+std::vector<std::vector<double>> ConfigTable::get_number_rows(std::string_view key) const {
+  return state_->read_array<std::vector<double>>(
+      key, "an array of arrays of numbers", [](const toml::node& row) {
+        return State::convert_array<double>(
+            row, [](const toml::node& node) { return node.value<double>(); });
+      });
+}
+
+ConfigTable ConfigTable::get_table(std::string_view key) const {
+  const toml::node* node = state_->use_key(key);
+  if (node && !node->is_table()) reject_value(key, "expected a table");
+  return state_->make_subtable(key, node ? node->as_table() : nullptr);
+}
+
+std::vector<ConfigTable> ConfigTable::get_tables(std::string_view key) const {
+  return state_->read_array<ConfigTable>(key, "an array of tables", [&](const toml::node& node) {
+    return node.is_table() ? std::optional(state_->make_subtable(key, node.as_table()))
+                           : std::nullopt;
+  });
+}
+
+void ConfigTable::reject_value(std::string_view key, std::string_view reason) const {
+  state_->record_error(key, reason);
+}
+
+void ConfigTable::ignore_key(std::string_view key) const { state_->use_key(key); }
+
+Result<> ConfigTable::check_keys() const {
+  for (const auto& [key, node] : *state_->table) {
+    if (!state_->document->used_nodes.contains(&node)) reject_value(key.str(), "unknown key");
+  }
+  return state_->document->status;
+}
+
+const Path& ConfigTable::get_file_path() const { return state_->document->path; }
+
+}  // namespace cellfs

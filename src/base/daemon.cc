@@ -1,0 +1,50 @@
+#include "base/daemon.h"
+
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <csignal>
+
+#include "base/log.h"
+
+namespace cellfs {
+namespace {
+
+sigset_t get_stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  return signals;
+}
+
+}  // namespace
+
+void prepare_daemon() {
+  const sigset_t signals = get_stop_signals();
+  CHECK(pthread_sigmask(SIG_BLOCK, &signals, nullptr) == 0);
+  CHECK(std::signal(SIGPIPE, SIG_IGN) != SIG_ERR);
+  umask(0077);
+  raise_descriptor_limit();
+}
+
+size_t raise_descriptor_limit() {
+  rlimit limit{};
+  CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
+  limit.rlim_cur = limit.rlim_max;
+  CHECK(setrlimit(RLIMIT_NOFILE, &limit) == 0);
+  return limit.rlim_cur;
+}
+
+void wait_for_stop_signal() {
+  const sigset_t signals = get_stop_signals();
+  int signal_number = 0;
+  CHECK(sigwait(&signals, &signal_number) == 0);
+}
+
+int report_exit(const Result<>& result) {
+  if (!result) log_error("{}", result.error().message);
+  return result ? 0 : 1;
+}
+
+}  // namespace cellfs

@@ -1,0 +1,20 @@
+// Process set-up that every server shares.
+#pragma once
+
+#include "base/result.h"
+
+namespace cellfs {
+
+// Call before starting any thread. Blocks SIGTERM and SIGINT for wait_for_stop_signal, ignores
+// SIGPIPE, makes new files private and raises the descriptor limit.
+void prepare_daemon();
+
+// Raises the soft descriptor limit to the hard limit, and returns it.
+size_t raise_descriptor_limit();
+
+void wait_for_stop_signal();
+
+// Logs a failure, and returns the exit status for main.
+int report_exit(const Result<>& result);
+
+}  // namespace cellfs

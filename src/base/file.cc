@@ -1,0 +1,140 @@
+#include "base/file.h"
+
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+
+#include "base/random.h"
+
+namespace cellfs {
+namespace {
+
+std::unexpected<Error> make_file_error(std::string_view verb, const Path& path) {
+  const int error_number = errno;
+  return make_system_error(error_number, fmt::format("cannot {} {}", verb, path.string()));
+}
+
+// Calls transfer(bytes done so far) until `size` bytes are done or it returns 0.
+template <typename Transfer>
+Result<size_t> transfer_all(std::string_view verb, const Path& path, size_t size,
+                            Transfer transfer) {
+  size_t done = 0;
+  while (done < size) {
+    const ssize_t count = TEMP_FAILURE_RETRY(transfer(done));
+    if (count < 0) return make_file_error(verb, path);
+    if (count == 0) break;
+    done += count;
+  }
+  return done;
+}
+
+Path get_parent_directory(const Path& path) {
+  return path.has_parent_path() ? path.parent_path() : ".";
+}
+
+Result<> write_and_rename(const File& file, std::string_view contents, const Path& path) {
+  TRY(file.write(contents));
+  TRY(file.sync_data());
+  if (::rename(file.get_path().c_str(), path.c_str()) != 0) return make_file_error("replace", path);
+  return {};
+}
+
+}  // namespace
+
+FileDescriptor& FileDescriptor::operator=(FileDescriptor&& other) noexcept {
+  const FileDescriptor previous(std::exchange(descriptor_, other.release()));
+  return *this;
+}
+
+FileDescriptor::~FileDescriptor() {
+  if (is_open()) ::close(descriptor_);
+}
+
+Result<File> File::open(const Path& path, int flags, mode_t mode) {
+  FileDescriptor descriptor(TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_CLOEXEC, mode)));
+  if (!descriptor.is_open()) return make_file_error("open", path);
+  return File(std::move(descriptor), path);
+}
+
+Result<size_t> File::read(std::span<char> buffer) const {
+  return transfer_all("read", path_, buffer.size(), [&](size_t done) {
+    return ::read(get_descriptor(), buffer.data() + done, buffer.size() - done);
+  });
+}
+
+Result<size_t> File::read_at(uint64_t offset, std::span<char> buffer) const {
+  return transfer_all("read", path_, buffer.size(), [&](size_t done) {
+    return ::pread(get_descriptor(), buffer.data() + done, buffer.size() - done, offset + done);
+  });
+}
+
+Result<> File::write(std::string_view data) const {
+  TRY(transfer_all("write", path_, data.size(), [&](size_t done) {
+    return ::write(get_descriptor(), data.data() + done, data.size() - done);
+  }));
+  return {};
+}
+
+Result<> File::write_at(uint64_t offset, std::string_view data) const {
+  TRY(transfer_all("write", path_, data.size(), [&](size_t done) {
+    return ::pwrite(get_descriptor(), data.data() + done, data.size() - done, offset + done);
+  }));
+  return {};
+}
+
+Result<> File::sync_data() const {
+  if (::fdatasync(get_descriptor()) != 0) return make_file_error("sync", path_);
+  return {};
+}
+
+Result<uint64_t> File::get_size() const {
+  struct stat status{};
+  if (::fstat(get_descriptor(), &status) != 0) return make_file_error("stat", path_);
+  return status.st_size;
+}
+
+Result<> File::try_lock() const {
+  if (::flock(get_descriptor(), LOCK_EX | LOCK_NB) != 0) return make_file_error("lock", path_);
+  return {};
+}
+
+Result<std::string> read_file(const Path& path) {
+  TRY_ASSIGN(const File file, File::open(path, O_RDONLY));
+  std::string contents;
+  std::array<char, 65536> buffer;
+  while (true) {
+    TRY_ASSIGN(const size_t count, file.read(buffer));
+    contents.append(buffer.data(), count);
+    if (count < buffer.size()) return contents;
+  }
+}
+
+Result<> write_file_atomically(const Path& path, std::string_view contents, mode_t mode) {
+  const Path directory = get_parent_directory(path);
+  const Path temporary_path = directory / fmt::format(".{:016x}.tmp", generate_random_id());
+  TRY_ASSIGN(const File file, File::open(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode));
+  if (Result<> result = write_and_rename(file, contents, path); !result) {
+    ::unlink(temporary_path.c_str());
+    return result;
+  }
+  return sync_directory(directory);
+}
+
+Result<> make_directories(const Path& path, mode_t mode) {
+  if (::access(path.c_str(), F_OK) == 0) return {};
+  const Path parent = get_parent_directory(path);
+  if (parent != path) TRY(make_directories(parent, mode));
+  if (::mkdir(path.c_str(), mode) != 0 && errno != EEXIST) return make_file_error("create", path);
+  return sync_directory(parent);
+}
+
+Result<> sync_directory(const Path& path) {
+  TRY_ASSIGN(const File directory, File::open(path, O_RDONLY | O_DIRECTORY));
+  if (::fsync(directory.get_descriptor()) != 0) return make_file_error("sync", path);
+  return {};
+}
+
+}  // namespace cellfs

@@ -1,0 +1,71 @@
+// Blocking access to local files. Errors name the path. Short transfers and EINTR are retried.
+#pragma once
+
+#include <fcntl.h>
+
+#include <filesystem>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace cellfs {
+
+using Path = std::filesystem::path;
+
+// Owns a descriptor.
+class FileDescriptor {
+ public:
+  FileDescriptor() = default;
+  explicit FileDescriptor(int descriptor) : descriptor_(descriptor) {}
+  FileDescriptor(FileDescriptor&& other) noexcept : descriptor_(other.release()) {}
+  FileDescriptor& operator=(FileDescriptor&& other) noexcept;
+  ~FileDescriptor();
+
+  int get() const { return descriptor_; }
+  int release() { return std::exchange(descriptor_, -1); }
+  bool is_open() const { return descriptor_ >= 0; }
+
+ private:
+  int descriptor_ = -1;
+};
+
+// An open file. The positioned calls and sync_data are thread-safe.
+class File {
+ public:
+  // `flags` are those of open(2). O_CLOEXEC is added.
+  [[nodiscard]] static Result<File> open(const Path& path, int flags, mode_t mode = 0600);
+  File(FileDescriptor descriptor, Path path)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+
+  // Both return fewer bytes than `buffer` holds only at the end of the file.
+  [[nodiscard]] Result<size_t> read(std::span<char> buffer) const;
+  [[nodiscard]] Result<size_t> read_at(uint64_t offset, std::span<char> buffer) const;
+  // After a failure, any prefix of `data` may have been written.
+  [[nodiscard]] Result<> write(std::string_view data) const;
+  [[nodiscard]] Result<> write_at(uint64_t offset, std::string_view data) const;
+  [[nodiscard]] Result<> sync_data() const;
+  [[nodiscard]] Result<uint64_t> get_size() const;
+  // Takes an exclusive flock until the file is closed. kLocked if another holder has it.
+  [[nodiscard]] Result<> try_lock() const;
+
+  int get_descriptor() const { return descriptor_.get(); }
+  const Path& get_path() const { return path_; }
+
+ private:
+  FileDescriptor descriptor_;
+  Path path_;
+};
+
+[[nodiscard]] Result<std::string> read_file(const Path& path);
+
+// Replaces `path` durably. After a crash it has its old or its new contents.
+[[nodiscard]] Result<> write_file_atomically(const Path& path, std::string_view contents,
+                                             mode_t mode = 0600);
+
+// Creates `path` and its missing parents durably.
+[[nodiscard]] Result<> make_directories(const Path& path, mode_t mode = 0700);
+[[nodiscard]] Result<> sync_directory(const Path& path);
+
+}  // namespace cellfs

@@ -1,0 +1,21 @@
+// Sizes, durations and times as people type and read them.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/clock.h"
+#include "base/result.h"
+
+namespace cellfs {
+
+// "4096", "10G", "1.5 TiB", "500mb". Every unit is a power of 1024.
+Result<uint64_t> parse_size(std::string_view text);
+// "250ms", "10s", "5m", "12h", "30d". A bare number is seconds.
+Result<Duration> parse_duration(std::string_view text);
+
+std::string format_size(uint64_t bytes);
+// Local time, such as "2027-01-08 03:00:00".
+std::string format_wall_time(int64_t time_ns);
+
+}  // namespace cellfs

@@ -1,0 +1,1 @@
+cellfs_add_library(client cellfs_rpc cellfs_stream)

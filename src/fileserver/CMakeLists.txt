@@ -1,0 +1,2 @@
+cellfs_add_library(fileserver cellfs_volume cellfs_client)
+cellfs_add_program(cellfs-fileserver cellfs_fileserver CLI11::CLI11)

@@ -1,0 +1,1 @@
+cellfs_add_library(mount cellfs_client PkgConfig::fuse)

@@ -1,0 +1,1 @@
+cellfs_add_library(raft cellfs_base)

@@ -1,0 +1,1 @@
+cellfs_add_library(rpc cellfs_auth OpenSSL::SSL)

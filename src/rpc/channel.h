@@ -1,0 +1,90 @@
+// The calling side of RPC.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/cell_config.h"
+#include "base/ids.h"
+#include "rpc/event_loop.h"
+#include "rpc/method.h"
+
+namespace cellfs::rpc {
+
+// Trusts one cell's certificate authority. Thread-safe, and shared by any number of channels.
+class ClientTlsContext;
+Result<std::shared_ptr<ClientTlsContext>> create_client_tls_context(std::string_view authority_pem);
+
+struct Credentials {
+  std::shared_ptr<ClientTlsContext> tls;
+  std::string token;  // Empty: anonymous.
+};
+
+// Reads the cell's certificate authority and, unless the path is empty, `token_file`.
+Result<Credentials> load_credentials(const CellConfig& cell, const Path& token_file);
+
+// One multiplexed connection to one server, used only on its loop's thread. It connects on first
+// use and reconnects with jittered backoff. Destroying it fails the pending calls.
+class Channel {
+ public:
+  // A server accepts one connection for each `session`.
+  Channel(EventLoop& loop, Credentials credentials, Endpoint endpoint, SessionId session);
+  ~Channel();
+
+  // Makes one attempt. If there is no reply, the error is kUnavailable, kBusy or kTimeout when the
+  // request was certainly not sent, and kOutcomeUnknown otherwise.
+  template <typename Method>
+  Task<Result<typename Method::Reply>> call(const Method::Request& request, TimePoint deadline) {
+    const Completion<Result<typename Method::Reply>> completion;
+    start_call(get_declaration<Method>(), request, deadline,
+               [completion](Result<std::string_view> payload) {
+                 completion.set_value(parse_payload<typename Method::Reply>(std::move(payload)));
+               });
+    co_return co_await completion;
+  }
+
+  // Repeats `call` after the retry delay of each kBusy, until `deadline`.
+  template <typename Method>
+  Task<Result<typename Method::Reply>> call_until_admitted(const Method::Request& request,
+                                                           TimePoint deadline) {
+    while (true) {
+      auto reply = co_await call<Method>(request, deadline);
+      if (reply || reply.error().code != ErrorCode::kBusy ||
+          Clock::now() + reply.error().retry_delay >= deadline) {
+        co_return reply;
+      }
+      co_await get_loop().sleep_for(reply.error().retry_delay);
+    }
+  }
+
+  // Serializes `request` before it returns. `on_reply` runs exactly once, never inside start_call,
+  // and its payload is valid only while it runs.
+  using ReplyCallback = std::move_only_function<void(Result<std::string_view>)>;
+  void start_call(const pb::MethodDeclaration& method, const Message& request, TimePoint deadline,
+                  ReplyCallback on_reply);
+
+  using NotificationHandler = std::function<void(uint32_t method_id, std::string_view payload)>;
+  void set_notification_handler(NotificationHandler handler);
+  // Runs when an established connection ends. Notifications may have been lost.
+  void set_disconnect_handler(std::function<void()> handler);
+
+  EventLoop& get_loop() const;
+  const Endpoint& get_endpoint() const;
+
+  template <typename T>
+  static Result<T> parse_payload(Result<std::string_view> payload) {
+    if (!payload) return std::unexpected(std::move(payload).error());
+    Result<T> message;
+    if (!message->ParseFromArray(payload->data(), payload->size())) {
+      return make_error(ErrorCode::kOutcomeUnknown, "malformed {}", message->GetTypeName());
+    }
+    return message;
+  }
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace cellfs::rpc

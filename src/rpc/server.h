@@ -1,0 +1,108 @@
+// The serving side of RPC: TLS, authentication, role checks and admission. A handler sees only
+// calls that were admitted and whose caller has one of the method's roles.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "auth/certificate.h"
+#include "auth/identity.h"
+#include "base/cell_config.h"
+#include "base/metrics.h"
+#include "rpc/event_loop.h"
+#include "rpc/method.h"
+
+namespace cellfs::rpc {
+
+// One client connection. Thread-safe, and harmless to keep after the connection has ended.
+class Peer {
+ public:
+  virtual ~Peer() = default;
+
+  // Chosen by the client, so state that is keyed by it must also be bound to the user.
+  virtual SessionId get_session() const = 0;
+  // Dropped if the connection has ended.
+  virtual void send_notification(const pb::MethodDeclaration& method, const Message& message) = 0;
+};
+
+// One admitted call. It may be moved to any thread and answered there, once. It counts against its
+// user's share until then. Destroying it unanswered replies kOutcomeUnknown.
+class Call {
+ public:
+  struct State;
+  explicit Call(std::unique_ptr<State> state);
+  Call(Call&&) noexcept;
+  Call& operator=(Call&&) noexcept;
+  ~Call();
+
+  const auth::Identity& get_identity() const;
+  const std::shared_ptr<Peer>& get_peer() const;
+  TimePoint get_deadline() const;
+  EventLoop& get_loop() const;  // The connection's loop.
+
+  // Charges the user for work that the RPC layer cannot see: disk, other threads, invalidations.
+  void add_cost(Duration cost);
+  // Declares that the call now waits for an event (a long poll, a lease, a lock), not for capacity.
+  void mark_parked();
+
+  void send_reply(const Message& reply);
+  void send_error(const Error& error);
+  template <typename Reply>
+  void send_result(const Result<Reply>& result) {
+    result ? send_reply(*result) : send_error(result.error());
+  }
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
+struct ServerOptions {
+  std::string listen_address;  // HOST:PORT. Port 0 picks a free one.
+  auth::CertifiedKey certificate;
+  std::shared_ptr<const auth::Authenticator> authenticator;
+  size_t thread_count = 1;
+  std::string thread_name = "rpc";
+};
+
+// Options for listening on `address` with the node's certificate and an auth::TokenVerifier.
+Result<ServerOptions> load_server_options(const Config& config, const std::string& address);
+
+// Owns its event loops and their threads. Register handlers, then start.
+class Server {
+ public:
+  explicit Server(ServerOptions options);
+  ~Server();
+
+  // handler(Call, Method::Request) runs on the connection's loop and must not block.
+  template <typename Method, typename Handler>
+  void add_handler(Handler handler) {
+    add_raw_handler(get_declaration<Method>(), [handler](Call call, std::string_view payload) {
+      typename Method::Request request;
+      if (request.ParseFromArray(payload.data(), payload.size())) {
+        handler(std::move(call), std::move(request));
+      } else {
+        call.send_error(
+            make_error(ErrorCode::kInvalidArgument, "malformed {}", request.GetTypeName()).error());
+      }
+    });
+  }
+
+  using RawHandler = std::function<void(Call, std::string_view payload)>;
+  void add_raw_handler(const pb::MethodDeclaration& method, RawHandler handler);
+  // Runs on the connection's loop when a connection ends.
+  void add_disconnect_handler(std::function<void(const std::shared_ptr<Peer>&)> handler);
+
+  [[nodiscard]] Result<> start();
+  // Closes every connection and joins the threads. Outstanding calls may still be answered.
+  void stop();
+
+  uint16_t get_port() const;
+  void collect_status(pb::ServerStatus& status) const;  // A StatusCollector.
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace cellfs::rpc

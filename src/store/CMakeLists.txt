@@ -1,0 +1,1 @@
+cellfs_add_library(store cellfs_base ${ROCKSDB_LIBRARY})
