@@ -1,0 +1,101 @@
+// Calls to the location database.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "proto/location.pb.h"
+#include "rpc/channel.h"
+
+namespace cellfs::client {
+
+enum class Consistency {
+  kAnyMember,     // A hint from the first member that answers. Works without a majority.
+  kLinearizable,  // kNoMajority without one.
+};
+
+// Used only on its loop's thread. It connects to a member on first use and disconnects when idle,
+// and it follows changes of the member set. Destroying it ends the pending calls with an error.
+class LocationClient {
+ public:
+  LocationClient(rpc::EventLoop& loop, rpc::Credentials credentials, std::vector<Endpoint> members);
+  ~LocationClient();
+
+  // Asks one member, and further ones when it fails or is slow. A long poll (a request with
+  // max_wait_ms) is slow only after that wait. Fails with kUnavailable or kNoMajority within 2 s if
+  // no member can answer, and with kTimeout at `deadline`.
+  template <typename Method>
+  Task<Result<typename Method::Reply>> read(Method::Request request, TimePoint deadline) {
+    Duration expected_wait{};
+    if constexpr (requires { request.max_wait_ms(); }) expected_wait = request.max_wait_ms() * 1ms;
+    CO_TRY_ASSIGN(const std::string payload, co_await send_read(rpc::get_declaration<Method>(),
+                                                                request, expected_wait, deadline));
+    auto reply = rpc::Channel::parse_payload<typename Method::Reply>(payload);
+    if constexpr (requires { reply->freshness(); }) {
+      if (reply) observe_freshness(reply->freshness());
+    }
+    co_return reply;
+  }
+
+  // Sets the request ID and follows the sync site, retrying across an election. The change is
+  // executed at most once. The error is kOutcomeUnknown if it may have been executed; any other
+  // error means that it was not. Without a majority it fails with kNoMajority within 2 s.
+  template <typename Method>
+  Task<Result<typename Method::Reply>> write(Method::Request request, TimePoint deadline) {
+    CO_TRY_ASSIGN(const std::string payload,
+                  co_await send_write(rpc::get_declaration<Method>(), request,
+                                      *request.mutable_request_id(), deadline));
+    co_return rpc::Channel::parse_payload<typename Method::Reply>(payload);
+  }
+
+  // A successful reply has `volume`. kNoSuchVolume is final: a miss is confirmed by a linearizable
+  // read, and is kNoMajority if that is impossible.
+  Task<Result<pb::LookupVolume::Reply>> lookup_volume(std::string name, Consistency consistency,
+                                                      TimePoint deadline);
+  Task<Result<pb::LookupVolume::Reply>> lookup_volume(VolumeId id, Consistency consistency,
+                                                      TimePoint deadline);
+
+  // Every page, in ascending order of ID. A non-empty `server` selects the entries that name it.
+  Task<Result<std::vector<pb::VolumeEntry>>> list_volumes(std::string server,
+                                                          Consistency consistency,
+                                                          TimePoint deadline);
+  Task<Result<pb::ListServers::Reply>> list_servers(Consistency consistency, TimePoint deadline);
+
+  // Creates any number of volumes in batches, and waits for their create jobs (but not for restore
+  // jobs). Returns one result for each volume, in order.
+  Task<std::vector<Result<pb::VolumeEntry>>> create_volumes(std::vector<pb::NewVolume> volumes,
+                                                            TimePoint deadline);
+
+  // Returns the entry with its new job. kConflict if the volume has a job.
+  Task<Result<pb::VolumeEntry>> start_job(VolumeId id, pb::JobKind kind, std::string target_server,
+                                          TimePoint deadline);
+
+  // Returns one completion for each job, in order; a failed job's has `error`. kOutcomeUnknown if
+  // a job still runs at `deadline`.
+  Task<Result<std::vector<pb::JobCompletion>>> wait_for_jobs(std::vector<uint64_t> job_ids,
+                                                             TimePoint deadline);
+  // The same for one job, whose failure becomes the result's error.
+  Task<Result<pb::JobCompletion>> wait_for_job(uint64_t job_id, TimePoint deadline);
+
+  rpc::EventLoop& get_loop() const;
+  std::vector<Endpoint> get_members() const;
+
+ private:
+  class MemberSet;
+
+  Task<Result<std::string>> send_read(const pb::MethodDeclaration& method,
+                                      const rpc::Message& request, Duration expected_wait,
+                                      TimePoint deadline);
+  Task<Result<std::string>> send_write(const pb::MethodDeclaration& method,
+                                       const rpc::Message& request, pb::RequestId& request_id,
+                                       TimePoint deadline);
+  Task<Result<pb::LookupVolume::Reply>> send_lookup(pb::LookupVolume::Request request,
+                                                    TimePoint deadline);
+  void observe_freshness(const pb::Freshness& freshness);
+
+  std::shared_ptr<MemberSet> members_;
+};
+
+}  // namespace cellfs::client
