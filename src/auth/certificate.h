@@ -18,4 +18,7 @@ Result<CertifiedKey> create_certificate_authority(const std::string& cell);
 Result<CertifiedKey> issue_server_certificate(const CertifiedKey& authority,
                                               const std::string& node_name);
 
+// A node name must be a valid DNS name.
+Result<> validate_node_name(std::string_view name);
+
 }  // namespace cellfs::auth

@@ -57,6 +57,7 @@ class Decoder {
   [[nodiscard]] Result<> check_complete() const;
 
  private:
+  Result<> read_preamble();
   Result<> validate_record(const pb::StreamRecord& record);
   Result<> validate_inode(uint64_t inode, const pb::Attributes& attributes);
   Result<> validate_entry(const pb::StreamEntry& entry);

@@ -1,0 +1,149 @@
+#include "auth/token.h"
+
+#include <openssl/err.h>
+#include <openssl/evp.h>
+
+#include <boost/algorithm/hex.hpp>
+
+#include "auth/openssl.h"
+#include "base/checksum.h"
+#include "base/random.h"
+#include "base/units.h"
+
+namespace cellfs::auth {
+namespace {
+
+using DigestContext = OpenSslPointer<EVP_MD_CTX, EVP_MD_CTX_free>;
+
+constexpr std::string_view kTokenPrefix = "cellfs1.";
+constexpr size_t kMaxTokenBytes = 4096;
+constexpr size_t kPublicKeyBytes = 32;
+constexpr size_t kSignatureBytes = 64;
+
+const unsigned char* get_bytes(const std::string& text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
+
+Result<uint64_t> get_key_id(const Key& key) {
+  unsigned char bytes[kPublicKeyBytes];
+  size_t size = sizeof(bytes);
+  if (!EVP_PKEY_is_a(key.get(), "ED25519") ||
+      EVP_PKEY_get_raw_public_key(key.get(), bytes, &size) != 1) {
+    return make_error(ErrorCode::kInvalidArgument, "a token key must be an Ed25519 key");
+  }
+  return compute_checksum({reinterpret_cast<char*>(bytes), size});
+}
+
+struct ParsedToken {
+  pb::SignedToken envelope;
+  pb::TokenClaims claims;
+};
+
+Result<ParsedToken> parse_token(std::string_view token) {
+  const auto error = make_error(ErrorCode::kUnauthenticated, "malformed token");
+  if (!token.starts_with(kTokenPrefix) || token.size() > kMaxTokenBytes) return error;
+  std::string bytes;
+  try {
+    boost::algorithm::unhex(token.substr(kTokenPrefix.size()), std::back_inserter(bytes));
+  } catch (const boost::algorithm::hex_decode_error&) {
+    return error;
+  }
+  ParsedToken parsed;
+  if (!parsed.envelope.ParseFromString(bytes) ||
+      !parsed.claims.ParseFromString(parsed.envelope.claims())) {
+    return error;
+  }
+  return parsed;
+}
+
+bool has_valid_signature(const pb::SignedToken& token, const Key& key) {
+  const DigestContext context(EVP_MD_CTX_new());
+  const bool is_valid =
+      EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, key.get()) == 1 &&
+      EVP_DigestVerify(context.get(), get_bytes(token.signature()), token.signature().size(),
+                       get_bytes(token.claims()), token.claims().size()) == 1;
+  // An error left in the thread's queue would fail an unrelated TLS connection.
+  ERR_clear_error();
+  return is_valid;
+}
+
+}  // namespace
+
+Result<TokenSigner> TokenSigner::create(std::string cell, std::string_view private_key_pem) {
+  TRY_ASSIGN(Key key, parse_private_key(private_key_pem));
+  TRY(get_key_id(key));
+  return TokenSigner(std::move(cell), std::move(key));
+}
+
+std::string TokenSigner::issue_token(pb::TokenClaims claims, Duration lifetime) const {
+  claims.set_cell(cell_);
+  claims.set_token_id(generate_random_id());
+  claims.set_issue_time_ns(get_wall_time_ns());
+  claims.set_expiry_time_ns(claims.issue_time_ns() + lifetime.count());
+
+  pb::SignedToken token;
+  token.set_claims(claims.SerializeAsString());
+  token.set_key_id(*get_key_id(key_));
+  unsigned char signature[kSignatureBytes];
+  size_t size = sizeof(signature);
+  const DigestContext context(EVP_MD_CTX_new());
+  CHECK(EVP_DigestSignInit(context.get(), nullptr, nullptr, nullptr, key_.get()) == 1);
+  CHECK(EVP_DigestSign(context.get(), signature, &size, get_bytes(token.claims()),
+                       token.claims().size()) == 1);
+  token.set_signature(signature, size);
+  return std::string(kTokenPrefix) + boost::algorithm::hex_lower(token.SerializeAsString());
+}
+
+Result<TokenVerifier> TokenVerifier::create(std::string cell, std::string_view public_keys_pem) {
+  TRY_ASSIGN(const std::vector<Key> keys, parse_public_keys(public_keys_pem));
+  TokenVerifier verifier;
+  verifier.cell_ = std::move(cell);
+  for (const Key& key : keys) {
+    TRY_ASSIGN(const uint64_t id, get_key_id(key));
+    verifier.keys_by_id_[id] = key;
+  }
+  return verifier;
+}
+
+Result<pb::TokenClaims> TokenVerifier::verify_token(std::string_view token) const {
+  TRY_ASSIGN(ParsedToken parsed, parse_token(token));
+  const auto key = keys_by_id_.find(parsed.envelope.key_id());
+  if (parsed.claims.cell() != cell_ || key == keys_by_id_.end() ||
+      !has_valid_signature(parsed.envelope, key->second)) {
+    return make_error(ErrorCode::kUnauthenticated, "the token was not signed by cell {}", cell_);
+  }
+  if (parsed.claims.expiry_time_ns() <= get_wall_time_ns()) {
+    return make_error(ErrorCode::kUnauthenticated, "the token of {} expired at {}",
+                      parsed.claims.name(), format_wall_time(parsed.claims.expiry_time_ns()));
+  }
+  return std::move(parsed.claims);
+}
+
+Result<std::shared_ptr<const Identity>> TokenVerifier::authenticate(std::string_view token) const {
+  if (token.empty()) return std::make_shared<const Identity>();
+  TRY_ASSIGN(const pb::TokenClaims claims, verify_token(token));
+  return std::make_shared<const Identity>(make_identity(claims));
+}
+
+Identity make_identity(const pb::TokenClaims& claims) {
+  Identity identity{.user = PrincipalId{claims.user()},
+                    .name = claims.name(),
+                    .groups = {kAuthenticatedUsersGroup, kAnyUserGroup},
+                    .expiry_time_ns = claims.expiry_time_ns()};
+  identity.role_mask |= 1U << pb::ROLE_USER;
+  for (const int role : claims.roles()) {
+    if (pb::Role_IsValid(role)) identity.role_mask |= 1U << role;
+  }
+  if (identity.has_role(pb::ROLE_ADMINISTRATOR)) {
+    identity.role_mask |= 1U << pb::ROLE_OPERATOR | 1U << pb::ROLE_BACKUP;
+    identity.groups.insert(identity.groups.begin(), kAdministratorsGroup);
+  }
+  return identity;
+}
+
+Result<pb::TokenClaims> decode_token(std::string_view token) {
+  TRY_ASSIGN(ParsedToken parsed, parse_token(token));
+  return std::move(parsed.claims);
+}
+
+}  // namespace cellfs::auth
