@@ -33,7 +33,8 @@ class Channel {
   ~Channel();
 
   // Makes one attempt. If there is no reply, the error is kUnavailable, kBusy or kTimeout when the
-  // request was certainly not sent, and kOutcomeUnknown otherwise.
+  // request was certainly not sent, and kOutcomeUnknown otherwise. During the backoff after a
+  // failed connection attempt, a call fails at once with that attempt's error and a retry_delay.
   template <typename Method>
   Task<Result<typename Method::Reply>> call(const Method::Request& request, TimePoint deadline) {
     const Completion<Result<typename Method::Reply>> completion;
@@ -68,6 +69,21 @@ class Channel {
   void set_notification_handler(NotificationHandler handler);
   // Runs when an established connection ends. Notifications may have been lost.
   void set_disconnect_handler(std::function<void()> handler);
+
+  // Later calls use `token`. The connection stays open if the token is for the same user.
+  void set_token(std::string token);
+  // The tls-exporter value (RFC 9266) of the current connection. Empty if there is none.
+  std::string get_channel_binding() const;
+  // Closes the connection and fails the pending calls. The next call connects again.
+  void disconnect();
+
+  // For load generators. A paused channel keeps its connection, and neither reads nor sends.
+  void pause();
+  void resume();
+  void ignore_credits();
+  // `observer` gets the time from the send to each busy reply of the server.
+  void set_busy_observer(std::function<void(Duration)> observer);
+  uint64_t get_sent_call_count() const;
 
   EventLoop& get_loop() const;
   const Endpoint& get_endpoint() const;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/intrusive/set_hook.hpp>
 #include <functional>
 #include <future>
 #include <memory>
@@ -14,6 +15,13 @@ namespace cellfs::rpc {
 
 using Callback = std::move_only_function<void()>;
 
+// Receives the epoll events of one descriptor.
+class Watcher {
+ public:
+  virtual ~Watcher() = default;
+  virtual void handle_events(uint32_t events) = 0;
+};
+
 // Runs callbacks, timers and socket events on one thread. Only post and stop are thread-safe.
 // The loop must outlive everything that was created on it. A callback must not block.
 class EventLoop {
@@ -25,17 +33,26 @@ class EventLoop {
   void run();
   void stop();
   void post(Callback callback);
+  // A cheaper post for the loop's own thread. `callback` runs after the events that are ready now,
+  // so it can batch their output. If it defers another callback, the loop polls in between.
+  void defer(Callback callback);
+
+  // After any event, polls for `duration` before sleeping, which trades CPU for wake-up latency.
+  void set_busy_poll(Duration duration);
 
   Task<> sleep_for(Duration duration);
 
   // Calls `on_readable` whenever `descriptor` is readable (level-triggered), until it is unwatched.
   void watch_descriptor(int descriptor, Callback on_readable);
+  // `events` is an epoll event mask.
+  void watch_descriptor(int descriptor, uint32_t events, Watcher& watcher);
+  // Call it before closing `descriptor`. The descriptor's own callback may call it.
   void unwatch_descriptor(int descriptor);
 
-  struct State;
-  State& get_state() { return *state_; }
-
  private:
+  friend class Timer;
+  struct State;
+
   std::unique_ptr<State> state_;
 };
 
@@ -43,15 +60,24 @@ class EventLoop {
 // pending callback. The callback may destroy the timer.
 class Timer {
  public:
-  explicit Timer(EventLoop& loop);
-  ~Timer();
+  explicit Timer(EventLoop& loop) : loop_(loop) {}
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
 
   void start_at(TimePoint time, Callback callback);
   void cancel();
+  // TimePoint::max() if no callback is pending.
+  TimePoint get_expiry_time() const { return hook_.is_linked() ? time_ : TimePoint::max(); }
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  friend struct EventLoop::State;
+  using Hook =
+      boost::intrusive::set_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+  EventLoop& loop_;
+  TimePoint time_;
+  Callback callback_;
+  Hook hook_;
 };
 
 // An event loop on its own thread. The destructor stops and joins it.

@@ -24,6 +24,11 @@ class Peer {
   virtual SessionId get_session() const = 0;
   // Dropped if the connection has ended.
   virtual void send_notification(const pb::MethodDeclaration& method, const Message& message) = 0;
+  // The tls-exporter value (RFC 9266) of the connection.
+  virtual std::string get_channel_binding() const = 0;
+
+  // Belongs to the handlers, on the connection's loop only. Reset after the disconnect handlers.
+  std::shared_ptr<void> handler_state;
 };
 
 // One admitted call. It may be moved to any thread and answered there, once. It counts against its
@@ -36,7 +41,11 @@ class Call {
   Call& operator=(Call&&) noexcept;
   ~Call();
 
-  const auth::Identity& get_identity() const;
+  const auth::Identity& get_identity() const { return *get_shared_identity(); }
+  // The pointer changes whenever the connection is authenticated again.
+  const std::shared_ptr<const auth::Identity>& get_shared_identity() const;
+  pb::CallClass get_class() const;
+  TimePoint get_arrival_time() const;
   const std::shared_ptr<Peer>& get_peer() const;
   TimePoint get_deadline() const;
   EventLoop& get_loop() const;  // The connection's loop.
