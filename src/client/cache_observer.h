@@ -1,0 +1,41 @@
+// How a cache above the client, such as the kernel's, stays coherent.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/task.h"
+#include "client/types.h"
+
+namespace cellfs::client {
+
+struct ReleaseSwitch {
+  View old_view;
+  View new_view;
+  // Ascending. Empty optional: unknown, so any inode may have changed.
+  std::optional<std::vector<InodeId>> changed_inodes;
+};
+
+// Called on the client's thread. Several tasks can run at once, and may use the client.
+class CacheObserver {
+ public:
+  virtual ~CacheObserver() = default;
+
+  // The client's own cache is already updated, and it confirms to the server when the task ends.
+  // volume_id is never 0. Inode 0 covers every inode of that volume and view kind: after a server
+  // restart, a move, a restore, a change of rights or a mutation with an unknown outcome. A new
+  // release is not reported here.
+  virtual Task<> invalidate(pb::Invalidation invalidation) = 0;
+
+  // The lease of a read-write volume with an OpenFile expired because it could not be renewed.
+  virtual void handle_lease_expiry(VolumeId volume) = 0;
+
+  // While this task runs, the client serves the old release, with a past cache_expiry for the
+  // changed inodes and their entries. The task ends when no earlier result for them is cached.
+  // `change` stays valid until then.
+  virtual Task<> prepare_release_switch(const ReleaseSwitch& change) = 0;
+  // Called as the client switches, before any result from the new release.
+  virtual void commit_release_switch(const ReleaseSwitch& change) = 0;
+};
+
+}  // namespace cellfs::client

@@ -1,0 +1,110 @@
+// File access for one user. See docs/client.md.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+#include "base/limits.h"
+#include "client/cache_observer.h"
+#include "client/location_cache.h"
+#include "client/types.h"
+#include "rpc/channel.h"
+
+namespace cellfs::client {
+
+class DiskCache;
+struct ClientState;
+
+struct ClientOptions {
+  Duration timeout = 60s;  // Of an operation without a deadline, retries included.
+  // The memory cache's budget. 0: no cache and no callbacks, so every operation is a call.
+  size_t cache_bytes = 256 * kMiB;
+  // Calls in progress to one server, those waiting to retry included. More fail with kBusy.
+  size_t max_pending_calls = 16384;
+  // Read-ahead, and the attributes and small files of directories that are in use.
+  bool prefetches = false;
+  // Keeps data and the minimum releases across restarts (client/disk_cache.h).
+  std::shared_ptr<DiskCache> disk_cache;
+  Path token_file;                    // If it is set, a new token in this file is adopted.
+  CacheObserver* observer = nullptr;  // Must outlive the Client.
+  // Replaces channel.start_call for file calls, so that a load generator can time or misbehave.
+  std::function<void(rpc::Channel& channel, const pb::MethodDeclaration& method,
+                     const rpc::Message& request, TimePoint deadline,
+                     rpc::Channel::ReplyCallback on_reply)>
+      call_interceptor;
+};
+
+// While a copy exists, the client keeps the inode's release on the servers; or, in a read-write
+// volume, its lease, its locks and the inode itself if it loses its last name.
+using OpenFile = std::shared_ptr<struct OpenInode>;
+
+// One session, used only on its loop's thread. It has no thread, and no timer while it is idle.
+//
+// Operations wait out busy replies, restarts, moves and outages until their deadline. A mutation
+// executes at most once, and was not executed if it fails with any code but kOutcomeUnknown. Every
+// operation must end before the Client is destroyed.
+class Client {
+ public:
+  Client(rpc::EventLoop& loop, rpc::Credentials credentials,
+         std::shared_ptr<LocationCache> locations, ClientOptions options = {});
+  ~Client();
+
+  // The current view of NAME, NAME.readonly or NAME.backup. A caller that knows the volume's ID can
+  // write View{id} or View{id, pb::VIEW_KIND_RELEASE} instead.
+  Task<Result<View>> resolve_volume(std::string name, CallOptions options = {});
+  // The current view that a mount point with `target` ("#NAME" or "%NAME") leads to. "#" prefers
+  // the release, unless the mount point is itself in a read-write volume that has releases.
+  Task<Result<View>> resolve_mount_point(View parent, std::string target, CallOptions options = {});
+
+  // Cached reads.
+  Task<Result<Status>> get_status(View view, InodeId inode, CallOptions options = {});
+  Task<Result<LookupResult>> lookup_name(View view, InodeId directory, std::string name,
+                                         CallOptions options = {});
+  Task<Result<Listing>> list_directory(View view, InodeId directory, CallOptions options = {});
+  // Atomic. `length` is at most kMaxIoBytes.
+  Task<Result<ReadResult>> read_file(View view, InodeId inode, uint64_t offset, size_t length,
+                                     CallOptions options = {});
+
+  // What the cache holds now, without waiting.
+  std::optional<Status> find_status(const View& view, InodeId inode);
+  TimePoint get_cache_expiry(const View& view, InodeId inode);
+
+  // Any read of proto/file.proto, past the cache. The client fills in the header.
+  template <typename Method>
+  Task<Result<typename Method::Reply>> read(View view, Method::Request request,
+                                            CallOptions options = {});
+
+  // Any mutation of proto/file.proto but SetLock. The client fills in the header, apart from
+  // reply_when_durable, and updates its cache from the reply.
+  template <typename Method>
+  Task<Result<typename Method::Reply>> mutate(View view, Method::Request request,
+                                              CallOptions options = {});
+  // Completes mutations of `inodes` whose replies lacked is_acknowledged.
+  Task<Result<>> await_acknowledgement(View view, std::vector<InodeId> inodes,
+                                       CallOptions options = {});
+
+  // `view` is exact. Makes no call and checks nothing.
+  OpenFile open_file(const View& view, InodeId inode);
+  // Locks, converts or unlocks. A conflict is kLocked, unless `waits`: then the wait has no
+  // deadline and ends only by cancellation. A failed request leaves no new lock behind. After the
+  // server has freed the file's locks, its reads and mutations fail with kLockLost until it is
+  // unlocked or closed.
+  Task<Result<>> set_lock(OpenFile file, pb::FileLock lock, bool waits, CallOptions options = {});
+
+  // Ends every callback, so that no writer waits for this client. Call it before unmounting or
+  // suspending. The client stays usable.
+  Task<> surrender_leases();
+
+  // The channels to the file servers used so far.
+  std::vector<rpc::Channel*> list_channels() const;
+  LocationCache& get_locations() const;
+  rpc::EventLoop& get_loop() const;
+
+ private:
+  std::shared_ptr<ClientState> state_;
+};
+
+}  // namespace cellfs::client

@@ -1,0 +1,96 @@
+// The arguments and results of Client's operations.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/ids.h"
+#include "proto/file.pb.h"
+
+namespace cellfs::client {
+
+// A volume's read-write state, one of its releases or one of its snapshots. An `incarnation` of 0,
+// and a release `number` of 0, mean the current one. Results carry exact views, without such zeros.
+// An operation on an exact view sees that state or fails with kStale.
+struct View {
+  VolumeId volume{};
+  pb::ViewKind kind = pb::VIEW_KIND_READ_WRITE;
+  uint64_t number = 0;  // The release number or snapshot ID.
+  uint64_t incarnation = 0;
+
+  // The view that follows new releases and incarnations.
+  View to_current() const { return {volume, kind, kind == pb::VIEW_KIND_SNAPSHOT ? number : 0}; }
+  bool operator==(const View&) const = default;
+};
+
+struct Status {
+  View view;  // Exact.
+  pb::Attributes attributes;
+  uint32_t rights = 0;
+  // Until this time, CacheObserver hears of any change to the inode, its data or its entries before
+  // that change is acknowledged. In the past if the result must not be cached. Pass the result on
+  // before the next suspension, or ask Client::get_cache_expiry again.
+  TimePoint cache_expiry;
+
+  InodeId get_inode() const { return InodeId{attributes.inode()}; }
+};
+
+struct LookupResult {
+  View view;                    // Exact.
+  std::optional<Status> child;  // Empty if the name does not exist.
+  TimePoint cache_expiry;       // Of the entry or missing name.
+};
+
+struct DirectoryEntry {
+  std::string name;
+  InodeId inode{};
+  pb::FileType type = pb::FILE_TYPE_UNSPECIFIED;
+};
+
+struct Listing {
+  Status directory;
+  // In ascending byte order. Never null, and never modified while the caller shares it.
+  std::shared_ptr<const std::vector<DirectoryEntry>> entries;
+  // False if the directory changed between the calls that listed it. As with readdir, the listing
+  // then has every entry that existed throughout, and `directory` is from the first call.
+  bool is_atomic = true;
+};
+
+struct ReadResult {
+  Status status;
+  std::string data;  // Short only at the end of the file.
+};
+
+// What an operation did on the network. Counts accumulate over operations.
+struct CallTrace {
+  uint32_t call_count = 0;  // Attempts passed to a channel. 0 for a cache hit.
+  std::string_view server;  // The one that answered or was tried last. Lives as long as the Client.
+  bool has_waited_for_lease = false;  // The mutation waited for another client's lease to expire.
+};
+
+// Interrupts the operations that refer to it, and must outlive them. They end with kCancelled, or
+// with kOutcomeUnknown if a mutation was sent, possibly inside cancel().
+class Cancellation {
+ public:
+  void cancel();
+  bool is_cancelled() const { return is_cancelled_; }
+
+ private:
+  friend class Waiter;
+
+  bool is_cancelled_ = false;
+  std::vector<std::weak_ptr<class Waiter>> waiters_;
+};
+
+struct CallOptions {
+  TimePoint deadline;  // Default: ClientOptions::timeout from now.
+  CallTrace* trace = nullptr;
+  Cancellation* cancellation = nullptr;
+};
+
+}  // namespace cellfs::client
