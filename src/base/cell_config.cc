@@ -48,8 +48,8 @@ Result<NodeConfig> read_node(const ConfigTable& table) {
 
 Result<Config> load_config(const Path& path) {
   TRY_ASSIGN(const ConfigTable root, ConfigTable::load_file(path));
-  for (const char* section : {"cell", "node", "client", "mount", "file_server", "location_server",
-                              "supervisor", "nightly"}) {
+  for (const char* section : {"cell", "node", "servers", "client", "mount", "file_server",
+                              "location_server", "supervisor", "nightly"}) {
     root.ignore_key(section);
   }
   TRY(root.check_keys());
@@ -57,6 +57,12 @@ Result<Config> load_config(const Path& path) {
   TRY_ASSIGN(config.cell, read_cell(root.get_table("cell")));
   if (root.has_key("node")) {
     TRY_ASSIGN(config.node, read_node(root.get_table("node")));
+  }
+  for (const ConfigTable& server : root.get_tables("servers")) {
+    config.servers.push_back({server.get_string("name"), read_address(server, "address"),
+                              read_address(server, "control_address"),
+                              read_address(server, "supervisor_address")});
+    TRY(server.check_keys());
   }
   return config;
 }

@@ -41,10 +41,19 @@ struct NodeConfig {
   std::string listen_host;  // Replaces HOST when binding, if it is not empty.
 };
 
+// [[servers]], in an operator's file. It lets commands reach servers without the location database.
+struct ServerAddresses {
+  std::string name;
+  std::string address;
+  std::string control_address;
+  std::string supervisor_address;
+};
+
 struct Config {
   ConfigTable root;
   CellConfig cell;
   NodeConfig node;  // Empty in a client's file.
+  std::vector<ServerAddresses> servers;
 };
 
 Result<Config> load_config(const Path& path);

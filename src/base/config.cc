@@ -3,6 +3,7 @@
 #include <toml++/toml.h>
 
 #include <set>
+#include <sstream>
 
 #include "base/units.h"
 
@@ -203,6 +204,12 @@ Result<> ConfigTable::check_keys() const {
     if (!state_->document->used_nodes.contains(&node)) reject_value(key.str(), "unknown key");
   }
   return state_->document->status;
+}
+
+std::string ConfigTable::format_toml() const {
+  toml::table table = *state_->table;
+  table.is_inline(false);
+  return (std::ostringstream() << table).str();
 }
 
 const Path& ConfigTable::get_file_path() const { return state_->document->path; }

@@ -51,6 +51,8 @@ class ConfigTable {
   [[nodiscard]] Result<> check_keys() const;
 
   const Path& get_file_path() const;
+  // The table's keys and values as TOML text.
+  std::string format_toml() const;
 
  private:
   struct Document;

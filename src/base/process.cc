@@ -1,7 +1,8 @@
 #include "base/process.h"
 
 #include <poll.h>
-#include <spawn.h>
+#include <sched.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -11,41 +12,67 @@
 #include <csignal>
 
 namespace cellfs {
+namespace {
 
-Result<Process> Process::start(const ProcessOptions& options) {
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  for (const auto& [descriptor, path] : {std::pair(STDOUT_FILENO, &options.output_file),
-                                         std::pair(STDERR_FILENO, &options.error_file)}) {
-    if (path->empty()) continue;
-    posix_spawn_file_actions_addopen(&actions, descriptor, path->c_str(),
-                                     O_WRONLY | O_CREAT | O_APPEND, 0600);
+bool redirect_descriptor(int descriptor, const char* path, int flags) {
+  return *path == '\0' || dup2(open(path, flags, 0600), descriptor) >= 0;
+}
+
+// Runs between vfork and exec, so it makes only system calls. Returns only on failure.
+void execute_child(const ProcessOptions& options, char* const* arguments, pid_t parent_pid) {
+  for (int signal_number = 1; signal_number < NSIG; ++signal_number) {
+    (void)signal(signal_number, SIG_DFL);
   }
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
   sigset_t signals;
   sigemptyset(&signals);
-  posix_spawnattr_setsigmask(&attributes, &signals);
-  sigfillset(&signals);
-  posix_spawnattr_setsigdefault(&attributes, &signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF |
-                                            (options.starts_session ? POSIX_SPAWN_SETSID : 0));
+  sigprocmask(SIG_SETMASK, &signals, nullptr);
+  cpu_set_t cpus;
+  CPU_ZERO(&cpus);
+  for (const int cpu : options.cpus) CPU_SET(cpu, &cpus);
 
+  constexpr int kAppendFlags = O_WRONLY | O_CREAT | O_APPEND;
+  if (redirect_descriptor(STDIN_FILENO, "/dev/null", O_RDONLY) &&
+      redirect_descriptor(STDOUT_FILENO, options.output_file.c_str(), kAppendFlags) &&
+      redirect_descriptor(STDERR_FILENO, options.error_file.c_str(), kAppendFlags) &&
+      close_range(STDERR_FILENO + 1, UINT_MAX, 0) == 0 &&
+      (!options.starts_session || setsid() >= 0) &&
+      (options.cpus.empty() || sched_setaffinity(0, sizeof(cpus), &cpus) == 0) &&
+      (!options.dies_with_parent ||
+       (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_pid))) {
+    execvp(arguments[0], arguments);
+  }
+}
+
+}  // namespace
+
+Result<Process> Process::start(const ProcessOptions& options) {
   std::vector<char*> arguments(options.arguments.size() + 1);
   std::ranges::transform(options.arguments, arguments.begin(),
                          [](const std::string& text) { return const_cast<char*>(text.c_str()); });
-  pid_t pid = 0;
-  const int error_number =
-      posix_spawnp(&pid, arguments[0], &actions, &attributes, arguments.data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error_number != 0) {
-    return make_system_error(error_number, "cannot start " + options.arguments[0]);
-  }
 
+  // posix_spawn can set neither the affinity nor the parent-death signal. Signals are blocked so
+  // that no handler runs in the child while it shares this memory.
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  const pid_t parent_pid = getpid();
+  volatile int error_number = 0;
+  const pid_t pid = vfork();
+  if (pid == 0) {
+    execute_child(options, arguments.data(), parent_pid);
+    error_number = errno;
+    _exit(127);
+  }
+  if (pid < 0) error_number = errno;
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+
+  if (error_number == 0) return open(pid);
+  if (pid > 0) TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
+  return make_system_error(error_number, "cannot start " + options.arguments[0]);
+}
+
+Result<Process> Process::open(pid_t pid) {
   FileDescriptor handle(syscall(SYS_pidfd_open, pid, 0));
   if (!handle.is_open()) return make_system_error(errno, "pidfd_open");
   return Process(pid, std::move(handle));
@@ -61,7 +88,7 @@ std::optional<int> Process::wait_for_exit(Duration timeout) {
   const int timeout_ms = std::clamp<int64_t>(to_milliseconds(timeout), 0, INT_MAX);
   if (TEMP_FAILURE_RETRY(poll(&request, 1, timeout_ms)) <= 0) return std::nullopt;
   int status = 0;
-  CHECK(TEMP_FAILURE_RETRY(waitpid(pid_, &status, 0)) == pid_);
+  CHECK(TEMP_FAILURE_RETRY(waitpid(pid_, &status, 0)) == pid_ || errno == ECHILD);
   exit_status_ = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
   return exit_status_;
 }

@@ -17,6 +17,8 @@ struct ProcessOptions {
   Path output_file;                    // Standard output is appended here. Empty: inherited.
   Path error_file;                     // The same for standard error.
   bool starts_session = false;         // Detaches the child from the terminal.
+  bool dies_with_parent = false;       // SIGKILL when the starting *thread* exits.
+  std::vector<int> cpus;               // Empty: inherited.
 };
 
 // A handle to a process. Destroying it leaves the process running. Not thread-safe, except that
@@ -26,6 +28,11 @@ class Process {
   // The child gets default signal handling, /dev/null as input and no other descriptors.
   static Result<Process> start(const ProcessOptions& options);
 
+  // A handle to any running process. Only a child's exit status is known; others report 0.
+  static Result<Process> open(pid_t pid);
+
+  // Becomes readable when the process exits.
+  int get_descriptor() const { return handle_.get(); }
   pid_t get_pid() const { return pid_; }
   // Does nothing once the process has exited, even if its ID was reused.
   void send_signal(int signal_number) const;

@@ -101,6 +101,20 @@ detail::DetachedTask spawn_task(Task<T> task, Callback on_done) {
   }
 }
 
+// Runs `loop` (an rpc::EventLoop) on the calling thread until `task` has finished.
+template <typename T>
+T run_to_completion(auto& loop, Task<T> task) {
+  detail::TaskValue<T> result;
+  loop.post([&] {
+    spawn_task(std::move(task), [&](auto... value) {
+      (result.return_value(std::move(value)), ...);
+      loop.stop();
+    });
+  });
+  loop.run();
+  return result.take_value();
+}
+
 // A value that one coroutine awaits and a callback supplies. Copies share their state. The first
 // set_value wins and resumes the waiter inline, which makes races and timeouts easy to write.
 template <typename T = std::monostate>

@@ -1,0 +1,149 @@
+#include "cli/command.h"
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <map>
+
+#include "base/units.h"
+#include "cli/output.h"
+
+namespace cellfs::cli {
+namespace {
+
+enum ExitStatus { kDone = 0, kFailed = 1, kWrongUsage = 2, kOutcomeUnknown = 3 };
+
+template <typename Target, typename Value>
+CLI::Option* add_quantity(CLI::App& parser, const std::string& name, Target& target,
+                          const std::string& help, Result<Value> (*parse)(std::string_view)) {
+  const auto assign = [&target, name, parse](const std::string& text) {
+    const Result<Value> value = parse(text);
+    if (!value) throw CLI::ValidationError(name, value.error().message);
+    target = *value;
+  };
+  return parser.add_option_function<std::string>(name, assign, help);
+}
+
+template <typename T, typename Value>
+constexpr bool kHolds = std::is_same_v<T, Value> || std::is_same_v<T, std::optional<Value>>;
+
+template <typename T>
+CLI::Option* add_value(CLI::App& parser, const std::string& name, T& value,
+                       const std::string& help) {
+  if constexpr (kHolds<T, Duration>) {
+    return add_quantity(parser, name, value, help, parse_duration)->type_name("DURATION");
+  } else if constexpr (kHolds<T, uint64_t>) {
+    const auto reject_negative = [](const std::string& text) {
+      return text.contains('-') ? "expected a non-negative integer" : "";
+    };
+    return parser.add_option(name, value, help)->check(reject_negative);
+  } else {
+    return parser.add_option(name, value, help);
+  }
+}
+
+void add_global_options(CLI::App& parser, GlobalOptions& options) {
+  parser.option_defaults()->group("Common options");
+  add_value(parser, "--config", options.config_file, "Configuration file")
+      ->envname("CELLFS_CONFIG");
+  add_value(parser, "--token-file", options.token_file, "Token to present")
+      ->envname("CELLFS_TOKEN_FILE");
+  add_value(parser, "--timeout", options.timeout, "Seconds after which the command fails");
+  parser.add_flag("--json", options.prints_json, "Print the result as JSON");
+}
+
+CLI::App& add_parser(CLI::App& root, std::map<std::string, CLI::App*>& noun_parsers,
+                     const CommandDescription& description) {
+  const size_t space = description.name.find(' ');
+  if (space == std::string::npos)
+    return *root.add_subcommand(description.name, description.summary);
+  const std::string noun = description.name.substr(0, space);
+  const std::string verb = description.name.substr(space + 1);
+  CLI::App*& parent = noun_parsers[noun];
+  if (parent) {
+    parent->description(parent->get_description() + ", " + verb);
+  } else {
+    parent = root.add_subcommand(noun, verb)->require_subcommand(1);
+  }
+  return *parent->add_subcommand(verb, description.summary);
+}
+
+int report_result(Result<> result) {
+  if (std::fflush(stdout) != 0 && result) result = make_system_error(errno, "cannot write output");
+  if (result) return kDone;
+  fmt::print(stderr, "cellfs: {}\n", escape_text(result.error().message));
+  return result.error().code == ErrorCode::kOutcomeUnknown ? kOutcomeUnknown : kFailed;
+}
+
+}  // namespace
+
+template <typename T>
+void Arguments::add_required(const std::string& name, T& value, const std::string& help) {
+  add_value(parser_, name, value, help)->required();
+}
+
+template <typename T>
+void Arguments::add_optional(const std::string& name, T& value, const std::string& help) {
+  add_value(parser_, name, value, help);
+}
+
+// NOLINTBEGIN(bugprone-macro-parentheses): the argument is a type.
+#define INSTANTIATE(T)                                                               \
+  template void Arguments::add_required(const std::string&, T&, const std::string&); \
+  template void Arguments::add_optional(const std::string&, T&, const std::string&);
+#define INSTANTIATE_WITH_OPTIONAL(T) INSTANTIATE(T) INSTANTIATE(std::optional<T>)
+// NOLINTEND(bugprone-macro-parentheses)
+INSTANTIATE_WITH_OPTIONAL(std::string)
+INSTANTIATE_WITH_OPTIONAL(Path)
+INSTANTIATE_WITH_OPTIONAL(int64_t)
+INSTANTIATE_WITH_OPTIONAL(uint64_t)
+INSTANTIATE_WITH_OPTIONAL(double)
+INSTANTIATE_WITH_OPTIONAL(Duration)
+INSTANTIATE(std::vector<std::string>)
+
+void Arguments::add_size(const std::string& name, std::optional<uint64_t>& bytes,
+                         const std::string& help) {
+  add_quantity(parser_, name, bytes, help, parse_size)->type_name("SIZE");
+}
+
+void Arguments::add_flag(const std::string& name, bool& value, const std::string& help) {
+  parser_.add_flag(name, value, help);
+}
+
+std::vector<CommandDescription>& get_registered_commands() {
+  static std::vector<CommandDescription> descriptions;
+  return descriptions;
+}
+
+int run_command_line(int argc, char** argv) {
+  CLI::App root("The cellfs command for users and operators", "cellfs");
+  root.set_version_flag("--version", CELLFS_VERSION);
+  root.require_subcommand(1);
+
+  GlobalOptions options;
+  std::map<std::string, CLI::App*> noun_parsers;
+  std::vector<std::unique_ptr<Command>> commands;
+  Command* selected_command = nullptr;
+  std::ranges::sort(get_registered_commands(), {}, &CommandDescription::name);
+  for (const CommandDescription& description : get_registered_commands()) {
+    Command* command = commands.emplace_back(description.make_command()).get();
+    CLI::App& parser = add_parser(root, noun_parsers, description);
+    parser.footer("Example:\n  " + description.example);
+    parser.callback([&selected_command, command] { selected_command = command; });
+    Arguments arguments(parser);
+    command->add_arguments(arguments);
+    add_global_options(parser, options);
+  }
+
+  try {
+    root.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return root.exit(error) == 0 ? kDone : kWrongUsage;
+  }
+  try {
+    return report_result(selected_command->execute(options));
+  } catch (const std::system_error& error) {  // From std::filesystem and fmt::print.
+    return report_result(make_error(ErrorCode::kIo, "{}", error.what()));
+  }
+}
+
+}  // namespace cellfs::cli
