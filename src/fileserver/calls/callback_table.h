@@ -1,0 +1,109 @@
+// Which sessions cache which objects, and which invalidations of an object are outstanding.
+// No I/O: time is an argument. Thread-safe; a shard's lock precedes a session's.
+//
+// A reader adds its callback before it reads, and a writer breaks callbacks after its change is
+// visible. So every reader either sees the change or gets an invalidation.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <vector>
+
+#include "fileserver/calls/session.h"
+
+namespace cellfs::fileserver {
+
+// Pseudo-inodes for the callbacks that do not cover a single inode.
+inline constexpr InodeId kWholeVolume{0};
+inline constexpr InodeId kCurrentRelease{UINT64_MAX};
+
+struct ObjectKey {
+  VolumeId volume{};
+  InodeId inode{};
+
+  auto operator<=>(const ObjectKey&) const = default;
+};
+
+struct CallbackTableOptions {
+  size_t max_callback_count = size_t{1} << 21;
+  size_t shard_count = 1024;
+  // Until then, clients may hold leases of an earlier process, so no barrier is released.
+  TimePoint recovery_end;
+};
+
+class CallbackTable {
+ public:
+  // An object gets no new callbacks after this many changes in quick succession that each broke
+  // one.
+  static constexpr int kVolatileChangeCount = 5;
+  // For this long after a directory's first change, a session that tracks names keeps its callback.
+  static constexpr Duration kNameTrackingDuration = 2s;
+
+  struct Grant {
+    pb::LeaseState lease;
+    bool allows_callbacks = false;
+  };
+
+  struct BreakResult {
+    size_t invalidation_count = 0;
+    bool is_outstanding = false;  // Some client may still use its cached copy.
+  };
+
+  explicit CallbackTable(const CallbackTableOptions& options);
+  ~CallbackTable();
+
+  // Starts a call that may add callbacks on inodes of the read-write `volume`.
+  Grant begin_call(const std::shared_ptr<Session>& session, VolumeId volume, TimePoint now);
+  // Returns false if the table is full, or the object changes often or was withdrawn.
+  bool add_callback(const std::shared_ptr<Session>& session, ObjectKey key, TimePoint now);
+
+  // Sends `details`, completed with `key`, to every holder but `writer`. `barrier` is held until no
+  // invalidation of `key` is outstanding, earlier ones included. Both may be null.
+  BreakResult break_callbacks(ObjectKey key, const pb::Invalidation& details, const Session* writer,
+                              const std::shared_ptr<Barrier>& barrier, TimePoint now);
+  // Holds `barrier` in the same way, and breaks nothing. Returns whether it is held.
+  bool await_invalidations(ObjectKey key, const std::shared_ptr<Barrier>& barrier, TimePoint now);
+
+  // While a volume is withdrawn, begin_call allows no callbacks once kWholeVolume has been broken.
+  void set_withdrawn(VolumeId volume, bool is_withdrawn);
+
+  // Whether a session other than `session` caches the object, or is being refused a callback on it.
+  bool is_used_by_others(ObjectKey key, const Session* session, TimePoint now);
+
+  // Releases barriers whose leases have run out, and makes room in the table. Call it often, from
+  // one thread.
+  void advance_time(TimePoint now);
+
+  // These take no lock.
+  size_t get_callback_count() const;
+  uint64_t get_invalidation_count() const { return invalidation_count_; }
+  uint64_t get_eviction_count() const { return eviction_count_; }
+
+ private:
+  struct Holder;
+  struct Entry;
+  struct Shard;
+
+  Shard& get_shard(ObjectKey key);
+  bool await_holders(Shard& shard, Entry& entry, const std::shared_ptr<Barrier>& barrier,
+                     TimePoint now);
+  bool await_recovery(const std::shared_ptr<Barrier>& barrier, TimePoint now);
+  void expire_barriers(TimePoint now);
+  void remove_unused_entries(Shard& shard, TimePoint now);
+  void evict_callbacks(Shard& shard, TimePoint now);
+
+  const size_t shard_capacity_;
+  const TimePoint recovery_end_;
+  std::vector<Shard> shards_;
+  size_t next_swept_index_ = 0;
+  std::atomic<uint64_t> invalidation_count_ = 0;
+  std::atomic<uint64_t> eviction_count_ = 0;
+
+  std::mutex waiting_mutex_;  // Follows a shard's lock.
+  std::set<std::shared_ptr<Session>> awaited_sessions_;
+  std::vector<std::shared_ptr<Barrier>> recovery_barriers_;
+};
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,42 @@
+// What live clients hold: locks, orphans and releases. It is kept only in memory, so a holder that
+// it does not know (after a restart or a move) gets one full hold in which to renew. No I/O: time
+// is an argument. Thread-safe.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "fileserver/calls/callback_table.h"
+
+namespace cellfs::fileserver {
+
+class HoldTable {
+ public:
+  static constexpr Duration kHoldDuration = 20s;
+  // Stands for the clients that may have an orphan open, but have not said so yet.
+  static constexpr SessionKey kUnknownSession{};
+
+  void renew_locks(VolumeId volume, const SessionKey& session, TimePoint now);
+  bool is_lock_holder_alive(VolumeId volume, const SessionKey& session, TimePoint now);
+
+  // An `expiry` in the past ends the session's hold.
+  void hold_orphan(ObjectKey orphan, const SessionKey& session, TimePoint expiry);
+  // Removes and returns at most `max_count` orphans that nobody holds.
+  std::vector<ObjectKey> take_unheld_orphans(size_t max_count, TimePoint now);
+
+  void hold_release(VolumeId volume, uint64_t release, TimePoint now);
+  std::vector<uint64_t> list_held_releases(VolumeId volume, TimePoint now) const;
+
+  // Forgets the volume's lock holders and orphans, because clients may have renewed them elsewhere.
+  void forget_volume(VolumeId volume);
+  void remove_expired_holds(TimePoint now);
+
+ private:
+  mutable std::mutex mutex_;
+  std::map<VolumeId, std::map<SessionKey, TimePoint>> lock_expiries_;
+  std::map<ObjectKey, std::map<SessionKey, TimePoint>> orphan_expiries_;
+  std::map<std::pair<VolumeId, uint64_t>, TimePoint> release_expiries_;
+};
+
+}  // namespace cellfs::fileserver

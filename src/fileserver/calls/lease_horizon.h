@@ -1,0 +1,32 @@
+// The time at which the last lease on a read-write volume expires, kept in a runtime file. After a
+// crash, the next process holds acknowledgements until then, and so not at all if no lease was
+// valid.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "base/clock.h"
+#include "base/file.h"
+
+namespace cellfs::fileserver {
+
+// Thread-safe. The file is mapped, so that an update is one store that survives the process.
+class LeaseHorizon {
+ public:
+  static Result<std::unique_ptr<LeaseHorizon>> open(const Path& path);
+  ~LeaseHorizon();
+
+  // Returns when the leases of earlier processes have certainly expired. Call it once, before
+  // extend.
+  TimePoint recover(bool has_existing_volumes, Duration lease_duration, TimePoint now);
+  // Call it before the reply that grants the lease is sent.
+  void extend(TimePoint lease_expiry);
+
+ private:
+  explicit LeaseHorizon(std::atomic<TimePoint>* horizon) : horizon_(horizon) {}
+
+  std::atomic<TimePoint>* horizon_;  // Zero in a new file.
+};
+
+}  // namespace cellfs::fileserver

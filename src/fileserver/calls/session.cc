@@ -1,0 +1,163 @@
+#include "fileserver/calls/session.h"
+
+#include <algorithm>
+
+namespace cellfs::fileserver {
+namespace {
+
+// The client is told a lease that is shorter by this fraction, in case its clock runs slower.
+constexpr int kClockDriftDivisor = 500;
+
+template <typename T, typename Predicate>
+std::vector<T> extract_if(std::vector<T>& elements, Predicate predicate) {
+  std::vector<T> extracted;
+  for (T& element : std::exchange(elements, {})) {
+    (predicate(element) ? extracted : elements).push_back(std::move(element));
+  }
+  return extracted;
+}
+
+}  // namespace
+
+Session::Session(SessionKey key, uint64_t epoch, Duration lease_duration, TimePoint now)
+    : key_(key), epoch_(epoch), lease_duration_(lease_duration), lease_expiry_(now) {}
+
+void Session::set_notifier(Notifier notifier) {
+  const std::scoped_lock lock(mutex_);
+  notifier_ = std::move(notifier);
+}
+
+void Session::update_options(bool tracks_names, uint64_t abandoned_sequence) {
+  if (tracks_names && !tracks_names_) tracks_names_ = true;
+  if (abandoned_sequence <= abandoned_sequence_) return;
+  const std::scoped_lock lock(mutex_);
+  abandoned_sequence_ = std::max<uint64_t>(abandoned_sequence_, abandoned_sequence);
+}
+
+Session::Sample Session::begin_call(VolumeId volume, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  end_if_overflowed(now);
+  return {.lease = make_lease_state(confirmed_sequence_ == issued_sequence_, now),
+          .has_backlog = issued_sequence_ - confirmed_sequence_ > kBacklogCount,
+          .has_volume_callback = volume_callbacks_.contains(volume)};
+}
+
+pb::RenewLease::Reply Session::renew_lease(const pb::RenewLease::Request& request, TimePoint now) {
+  std::vector<Waiter> released;  // Destroyed after the lock.
+  const std::scoped_lock lock(mutex_);
+  end_if_overflowed(now);
+  const uint64_t sequence = request.confirmed_sequence();
+  if (request.callback_epoch() == epoch_ && sequence > confirmed_sequence_ &&
+      sequence - confirmed_sequence_ <= unconfirmed_.size()) {
+    unconfirmed_.erase(unconfirmed_.begin(),
+                       unconfirmed_.begin() + (sequence - confirmed_sequence_));
+    confirmed_sequence_ = sequence;
+    released =
+        extract_if(waiters_, [&](const Waiter& waiter) { return waiter.sequence <= sequence; });
+  }
+  pb::RenewLease::Reply reply;
+  *reply.mutable_lease() = make_lease_state(!has_overflowed(), now);
+  for (const Unconfirmed& entry : unconfirmed_) *reply.add_invalidations() = entry.invalidation;
+  return reply;
+}
+
+void Session::add_volume_callback(VolumeId volume) {
+  const std::scoped_lock lock(mutex_);
+  volume_callbacks_.insert(volume);
+  is_caching_mutable_data_ = true;
+}
+
+uint64_t Session::issue_invalidation(pb::Invalidation invalidation, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  if (invalidation.kind() == pb::VIEW_KIND_READ_WRITE && invalidation.inode() == 0) {
+    volume_callbacks_.erase(VolumeId{invalidation.volume_id()});
+  }
+  const bool is_dropped =
+      is_ended_ || has_overflowed() || unconfirmed_.size() == kMaxUnconfirmedCount;
+  invalidation.set_sequence(++issued_sequence_);
+  if (is_dropped) {
+    end_if_overflowed(now);
+    return issued_sequence_;
+  }
+  if (now < lease_expiry_ && notifier_) {
+    pb::Invalidate::Request notification;
+    notification.set_callback_epoch(epoch_);
+    *notification.add_invalidations() = invalidation;
+    notifier_(notification);
+  }
+  unconfirmed_.push_back({std::move(invalidation), lease_expiry_});
+  return issued_sequence_;
+}
+
+bool Session::is_outstanding(uint64_t sequence, TimePoint now) const {
+  const std::scoped_lock lock(mutex_);
+  return now < get_deadline(sequence);
+}
+
+bool Session::hold_barrier(uint64_t sequence, const std::shared_ptr<Barrier>& barrier,
+                           TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  const TimePoint deadline = get_deadline(sequence);
+  if (now >= deadline) return false;
+  waiters_.push_back({sequence, deadline, barrier});
+  return true;
+}
+
+bool Session::expire_barriers(TimePoint now) {
+  std::vector<Waiter> released;  // Destroyed after the lock.
+  const std::scoped_lock lock(mutex_);
+  released = extract_if(waiters_, [&](const Waiter& waiter) { return waiter.deadline <= now; });
+  for (const Waiter& waiter : released) waiter.barrier->mark_expired();
+  return !waiters_.empty();
+}
+
+bool Session::is_congested(TimePoint now) const {
+  const std::scoped_lock lock(mutex_);
+  return now < lease_expiry_ && unconfirmed_.size() >= kBacklogCount;
+}
+
+void Session::surrender_lease() {
+  std::vector<Waiter> released;  // Destroyed after the lock.
+  const std::scoped_lock lock(mutex_);
+  released.swap(waiters_);
+  mark_ended();
+}
+
+bool Session::end_if_expired(TimePoint time) {
+  const std::scoped_lock lock(mutex_);
+  if (lease_expiry_ <= time) mark_ended();
+  return is_ended_;
+}
+
+pb::LeaseState Session::make_lease_state(bool renews, TimePoint now) {
+  pb::LeaseState state;
+  state.set_callback_epoch(epoch_);
+  state.set_invalidation_sequence(issued_sequence_);
+  if (renews && !is_ended_) {
+    lease_expiry_ = std::max(lease_expiry_, now + lease_duration_);
+    state.set_lease_ms(to_milliseconds(lease_duration_ - lease_duration_ / kClockDriftDivisor));
+  }
+  return state;
+}
+
+TimePoint Session::get_deadline(uint64_t sequence) const {
+  if (is_ended_ || sequence <= confirmed_sequence_) return TimePoint::min();
+  const size_t index = sequence - confirmed_sequence_ - 1;
+  return index < unconfirmed_.size() ? unconfirmed_[index].deadline : lease_expiry_;
+}
+
+bool Session::has_overflowed() const {
+  return issued_sequence_ - confirmed_sequence_ > unconfirmed_.size();
+}
+
+void Session::end_if_overflowed(TimePoint now) {
+  if (has_overflowed() && lease_expiry_ <= now) mark_ended();
+}
+
+void Session::mark_ended() {
+  is_ended_ = true;
+  notifier_ = nullptr;
+  unconfirmed_ = std::vector<Unconfirmed>();
+}
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,136 @@
+// One client's lease and its stream of invalidations. No I/O: time is an argument.
+#pragma once
+
+#include <atomic>
+#include <boost/container/flat_set.hpp>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/ids.h"
+#include "proto/file.pb.h"
+
+namespace cellfs::fileserver {
+
+// A client chooses its session ID, so all state is keyed by the user as well.
+struct SessionKey {
+  SessionId session{};
+  PrincipalId user{};
+
+  auto operator<=>(const SessionKey&) const = default;
+};
+
+// Runs a callback when its last reference is dropped, on that thread. Each session that must still
+// confirm an invalidation holds one reference.
+class Barrier {
+ public:
+  using Callback = std::move_only_function<void(bool waited_for_expiry)>;
+
+  explicit Barrier(Callback on_release) : on_release_(std::move(on_release)) {}
+  ~Barrier() { on_release_(waited_for_expiry_); }
+
+  void mark_expired() { waited_for_expiry_ = true; }
+
+ private:
+  Callback on_release_;
+  std::atomic<bool> waited_for_expiry_ = false;
+};
+
+// One callback epoch of one client. Once it has ended, its callbacks are void and the client's next
+// call opens another Session. Thread-safe. No barrier is released under its lock.
+class Session {
+ public:
+  // Beyond this, the lease is no longer renewed and the session ends when it expires.
+  static constexpr size_t kMaxUnconfirmedCount = 2048;
+  // Beyond this, the session gets no new callbacks.
+  static constexpr size_t kBacklogCount = 256;
+
+  // Runs under the session's lock, and may lose the message.
+  using Notifier = std::function<void(const pb::Invalidate::Request&)>;
+
+  struct Sample {
+    pb::LeaseState lease;
+    bool has_backlog = false;
+    bool has_volume_callback = false;
+  };
+
+  Session(SessionKey key, uint64_t epoch, Duration lease_duration, TimePoint now);
+
+  const SessionKey& get_key() const { return key_; }
+  bool is_ended() const { return is_ended_; }
+  void set_notifier(Notifier notifier);
+
+  // Records the header fields of a call. It must precede the call's callbacks.
+  void update_options(bool tracks_names, uint64_t abandoned_sequence);
+  bool tracks_names() const { return tracks_names_; }
+  bool has_abandoned(uint64_t mutation_sequence) const {
+    return mutation_sequence <= abandoned_sequence_;
+  }
+
+  // Starts a call on `volume`, and renews the lease unless an invalidation is unconfirmed.
+  Sample begin_call(VolumeId volume, TimePoint now);
+  pb::RenewLease::Reply renew_lease(const pb::RenewLease::Request& request, TimePoint now);
+
+  // Mirrors the callback on a whole volume, so that calls need not lock that volume's shared entry.
+  void add_volume_callback(VolumeId volume);
+  // Whether the client may ever have cached part of a read-write volume.
+  bool is_caching_mutable_data() const { return is_caching_mutable_data_; }
+
+  // Queues `invalidation`, sends it if the lease is valid, and returns its sequence.
+  uint64_t issue_invalidation(pb::Invalidation invalidation, TimePoint now);
+  // Whether the client may still use what invalidation `sequence` covers.
+  bool is_outstanding(uint64_t sequence, TimePoint now) const;
+  // Holds `barrier` while invalidation `sequence` is outstanding. Returns whether it is.
+  bool hold_barrier(uint64_t sequence, const std::shared_ptr<Barrier>& barrier, TimePoint now);
+  // Releases the barriers whose lease has run out. Returns whether any remain.
+  bool expire_barriers(TimePoint now);
+
+  // Whether an optional invalidation could push a client with a valid lease into overflow.
+  bool is_congested(TimePoint now) const;
+
+  // The client has stopped using its cache.
+  void surrender_lease();
+  // Ends the session if its lease expired at or before `time`. Returns whether it has ended.
+  bool end_if_expired(TimePoint time);
+
+ private:
+  struct Unconfirmed {
+    pb::Invalidation invalidation;
+    TimePoint deadline;  // The expiry of the last lease that is valid without this invalidation.
+  };
+
+  struct Waiter {
+    uint64_t sequence;
+    TimePoint deadline;
+    std::shared_ptr<Barrier> barrier;
+  };
+
+  // These require mutex_.
+  pb::LeaseState make_lease_state(bool renews, TimePoint now);
+  TimePoint get_deadline(uint64_t sequence) const;
+  bool has_overflowed() const;
+  void end_if_overflowed(TimePoint now);
+  void mark_ended();
+
+  const SessionKey key_;
+  const uint64_t epoch_;
+  const Duration lease_duration_;
+  std::atomic<bool> is_ended_ = false;
+  std::atomic<bool> tracks_names_ = false;
+  std::atomic<bool> is_caching_mutable_data_ = false;
+  std::atomic<uint64_t> abandoned_sequence_ = 0;
+
+  mutable std::mutex mutex_;
+  Notifier notifier_;
+  TimePoint lease_expiry_;
+  uint64_t issued_sequence_ = 0;
+  uint64_t confirmed_sequence_ = 0;
+  std::vector<Unconfirmed> unconfirmed_;  // Consecutive, from confirmed_sequence_ + 1.
+  std::vector<Waiter> waiters_;
+  boost::container::flat_set<VolumeId> volume_callbacks_;
+};
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,39 @@
+#include "fileserver/calls/session_table.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+constexpr size_t kExaminedSessionCount = 256;
+
+}  // namespace
+
+std::shared_ptr<Session> SessionTable::find_session(const SessionKey& key) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = sessions_.find(key);
+  return entry == sessions_.end() || entry->second->is_ended() ? nullptr : entry->second;
+}
+
+std::shared_ptr<Session> SessionTable::open_session(const SessionKey& key, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  std::shared_ptr<Session>& session = sessions_[key];
+  if (!session || session->is_ended()) {
+    session = std::make_shared<Session>(key, next_epoch_++, lease_duration_, now);
+  }
+  session_count_ = sessions_.size();
+  return session;
+}
+
+void SessionTable::remove_idle_sessions(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  const Duration timeout = sessions_.size() > kMaxIdleSessionCount ? lease_duration_ : kIdleTimeout;
+  auto entry = sessions_.upper_bound(last_examined_key_);
+  if (entry == sessions_.end()) entry = sessions_.begin();
+  for (size_t count = 0; count < kExaminedSessionCount && entry != sessions_.end(); ++count) {
+    last_examined_key_ = entry->first;
+    entry =
+        entry->second->end_if_expired(now - timeout) ? sessions_.erase(entry) : std::next(entry);
+  }
+  session_count_ = sessions_.size();
+}
+
+}  // namespace cellfs::fileserver

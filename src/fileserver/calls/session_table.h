@@ -1,0 +1,42 @@
+// The current Session of each client. No I/O: time is an argument. Thread-safe.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "fileserver/calls/session.h"
+
+namespace cellfs::fileserver {
+
+class SessionTable {
+ public:
+  // An idle client keeps its callbacks for kIdleTimeout, unless there are too many sessions.
+  static constexpr Duration kIdleTimeout = 24h;
+  static constexpr size_t kMaxIdleSessionCount = 100'000;
+
+  // Epochs rise from `first_epoch`, which must be far from those of earlier processes.
+  SessionTable(Duration lease_duration, uint64_t first_epoch)
+      : lease_duration_(lease_duration), next_epoch_(first_epoch) {}
+
+  // Returns null if the client has no session, or it has ended.
+  std::shared_ptr<Session> find_session(const SessionKey& key) const;
+  std::shared_ptr<Session> open_session(const SessionKey& key, TimePoint now);
+
+  // Examines the next few sessions, so that repeated calls cover the table.
+  void remove_idle_sessions(TimePoint now);
+
+  size_t get_session_count() const { return session_count_; }  // Takes no lock.
+
+ private:
+  const Duration lease_duration_;
+  std::atomic<size_t> session_count_ = 0;
+
+  mutable std::mutex mutex_;
+  uint64_t next_epoch_;
+  std::map<SessionKey, std::shared_ptr<Session>> sessions_;
+  SessionKey last_examined_key_;
+};
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,173 @@
+#include "fileserver/calls/callback_table.h"
+
+#include "fileserver/calls/hold_table.h"
+#include "fileserver/calls/lease_horizon.h"
+#include "fileserver/calls/session_table.h"
+#include "support/testing.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr Duration kLease = 5s;
+constexpr VolumeId kVolume{1};
+constexpr ObjectKey kObject{kVolume, InodeId{2}};
+constexpr size_t kCapacity = 4096;
+
+class CallbackTableTest : public ::testing::Test {
+ protected:
+  std::shared_ptr<Session> open_session(int32_t user) {
+    return sessions_.open_session({static_cast<SessionId>(user), PrincipalId{user}}, now_);
+  }
+
+  bool cache_object(const std::shared_ptr<Session>& session, ObjectKey key = kObject) {
+    return table_.begin_call(session, key.volume, now_).allows_callbacks &&
+           table_.add_callback(session, key, now_);
+  }
+
+  size_t change_object(const Session* writer = nullptr, ObjectKey key = kObject) {
+    pb::Invalidation details;
+    details.add_names("name");
+    const auto barrier = std::make_shared<Barrier>([this](bool) { ++acknowledged_count_; });
+    return table_.break_callbacks(key, details, writer, barrier, now_).invalidation_count;
+  }
+
+  // Confirms and returns the session's invalidations.
+  auto confirm_invalidations(Session& session) {
+    const auto reply = session.renew_lease({}, now_);
+    pb::RenewLease::Request request;
+    request.set_callback_epoch(reply.lease().callback_epoch());
+    request.set_confirmed_sequence(reply.lease().invalidation_sequence());
+    session.renew_lease(request, now_);
+    return reply.invalidations();
+  }
+
+  void advance_time(Duration duration) { table_.advance_time(now_ += duration); }
+
+  TimePoint now_{1h};
+  size_t acknowledged_count_ = 0;
+  SessionTable sessions_{kLease, 1};
+  CallbackTable table_{{.max_callback_count = kCapacity, .shard_count = 1}};
+  std::shared_ptr<Session> reader_ = open_session(1);
+  std::shared_ptr<Session> writer_ = open_session(2);
+};
+
+TEST_F(CallbackTableTest, LaterMutationsWaitForAnEarlierInvalidation) {
+  ASSERT_TRUE(cache_object(reader_));
+  EXPECT_EQ(change_object(), 1);
+  EXPECT_EQ(change_object(), 0);
+  EXPECT_EQ(acknowledged_count_, 0);
+  confirm_invalidations(*reader_);
+  EXPECT_EQ(acknowledged_count_, 2);
+}
+
+TEST_F(CallbackTableTest, RenewingWithoutConfirmingDelaysAWriterForOneLease) {
+  ASSERT_TRUE(cache_object(reader_));
+  change_object();
+  advance_time(kLease - 1ms);
+  EXPECT_EQ(table_.begin_call(reader_, kVolume, now_).lease.lease_ms(), 0);
+  EXPECT_EQ(reader_->renew_lease({}, now_).invalidations_size(), 1);
+  EXPECT_EQ(acknowledged_count_, 0);
+  advance_time(1ms);
+  EXPECT_EQ(acknowledged_count_, 1);
+}
+
+TEST_F(CallbackTableTest, ALapsedOrSurrenderedLeaseDelaysNobody) {
+  ASSERT_TRUE(cache_object(reader_));
+  advance_time(kLease);
+  ASSERT_TRUE(cache_object(writer_));
+  change_object();
+  writer_->surrender_lease();
+  EXPECT_EQ(acknowledged_count_, 1);
+  EXPECT_EQ(confirm_invalidations(*reader_).size(), 1);
+}
+
+TEST_F(CallbackTableTest, AVolatileObjectIsCachedOnlyByItsSoleWriter) {
+  for (int index = 0; index < CallbackTable::kVolatileChangeCount; ++index) {
+    ASSERT_TRUE(cache_object(reader_));
+    change_object(writer_.get());
+    confirm_invalidations(*reader_);
+  }
+  EXPECT_FALSE(cache_object(reader_));
+  EXPECT_TRUE(cache_object(writer_));
+  advance_time(1s);
+  EXPECT_TRUE(cache_object(reader_));
+}
+
+TEST_F(CallbackTableTest, NamesAreTrackedForALimitedTime) {
+  reader_->update_options(true, 0);
+  ASSERT_TRUE(cache_object(reader_));
+  change_object();
+  EXPECT_TRUE(confirm_invalidations(*reader_).at(0).keeps_callback());
+  advance_time(CallbackTable::kNameTrackingDuration);
+  change_object();
+  EXPECT_FALSE(confirm_invalidations(*reader_).at(0).keeps_callback());
+  EXPECT_EQ(change_object(), 0);
+}
+
+TEST_F(CallbackTableTest, EvictionSparesAUserWithFewCallbacks) {
+  for (uint64_t inode = 1; inode < 1000; ++inode)
+    ASSERT_TRUE(cache_object(reader_, {kVolume, InodeId{inode}}));
+  for (uint64_t inode = 1; inode < 5 * kCapacity; ++inode) {
+    ASSERT_TRUE(cache_object(writer_, {kVolume, InodeId{inode}}));
+    ASSERT_LE(table_.get_callback_count(), kCapacity);
+    if (inode % 64 != 0) continue;
+    advance_time(1ms);
+    confirm_invalidations(*writer_);
+  }
+  EXPECT_THAT(confirm_invalidations(*reader_), IsEmpty());
+}
+
+TEST_F(CallbackTableTest, AnOverflowingSessionEndsOnlyAfterItsLease) {
+  constexpr uint64_t kCount = Session::kMaxUnconfirmedCount + 1;
+  for (uint64_t inode = 1; inode <= kCount; ++inode)
+    ASSERT_TRUE(cache_object(reader_, {kVolume, InodeId{inode}}));
+  for (uint64_t inode = 1; inode <= kCount; ++inode)
+    change_object(nullptr, {kVolume, InodeId{inode}});
+  EXPECT_EQ(reader_->renew_lease({}, now_).lease().lease_ms(), 0);
+  EXPECT_FALSE(reader_->is_ended());
+  EXPECT_EQ(acknowledged_count_, 0);
+  advance_time(kLease);
+  EXPECT_EQ(acknowledged_count_, kCount);
+  reader_->renew_lease({}, now_);
+  EXPECT_NE(open_session(1), reader_);
+}
+
+TEST(HoldTable, AnUnknownLockHolderGetsOneHold) {
+  HoldTable holds;
+  const TimePoint start{1h};
+  EXPECT_TRUE(holds.is_lock_holder_alive(kVolume, {SessionId{1}}, start));
+  EXPECT_FALSE(
+      holds.is_lock_holder_alive(kVolume, {SessionId{1}}, start + HoldTable::kHoldDuration));
+}
+
+TEST(HoldTable, AnOrphanLastsUntilItsLastHoldEnds) {
+  HoldTable holds;
+  const TimePoint start{1h};
+  holds.hold_orphan(kObject, {SessionId{1}}, start + 1s);
+  holds.hold_orphan(kObject, {SessionId{2}}, start + 2s);
+  EXPECT_THAT(holds.take_unheld_orphans(10, start + 1s), IsEmpty());
+  EXPECT_THAT(holds.take_unheld_orphans(10, start + 2s), ElementsAre(kObject));
+}
+
+TEST(LeaseHorizon, HoldsAcknowledgementsOnlyWhileALeaseCanBeValid) {
+  const TemporaryDirectory directory;
+  const auto open_horizon = [&](const char* name) {
+    return get_value(LeaseHorizon::open(directory.get_path() / name));
+  };
+  const TimePoint now{1h};
+  EXPECT_EQ(open_horizon("missing")->recover(true, kLease, now), now + kLease);
+  EXPECT_EQ(open_horizon("missing")->recover(true, kLease, now + 1s), now + kLease);
+
+  EXPECT_LT(open_horizon("new")->recover(false, kLease, now), now);
+  EXPECT_LT(open_horizon("new")->recover(true, kLease, now), now);
+  open_horizon("new")->extend(now + 2s);
+  const TimePoint recovery_end = open_horizon("new")->recover(true, kLease, now);
+  EXPECT_GE(recovery_end, now + 2s);
+  EXPECT_LT(recovery_end, now + 3s);
+}
+
+}  // namespace
+}  // namespace cellfs::fileserver
