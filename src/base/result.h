@@ -27,6 +27,7 @@ enum class ErrorCode : uint32_t {
   kAccessDenied = 6,
   kNotPermitted = 7,
   kCancelled = 8,
+  kWouldBlock = 9,  // A memory-only read missed the cache. Never sent to a peer.
 
   kBusy = 20,            // Refused under load. Has a retry_delay.
   kUnavailable = 21,     // The peer was not reached, or cannot serve yet.

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "base/clock.h"
+#include "base/file.h"
+#include "base/limits.h"
+
+namespace cellfs::store {
+
+struct StoreOptions {
+  Path directory;  // A missing or empty directory becomes a new store.
+  // The budget of all caches: file data, decoded metadata and table blocks.
+  size_t cache_bytes = 4 * kGiB;
+  // Below this much free disk space, only changes that add no data are accepted.
+  uint64_t reserved_bytes = 256 * kMiB;
+  size_t segment_bytes = 64 * kMiB;
+  Duration checkpoint_interval = 10s;
+};
+
+struct StoreIdentity {
+  uint64_t id = 0;  // Random.
+  uint64_t incarnation = 0;
+  // Durable commits were lost to a damaged log. Stays set until the incarnation is raised.
+  bool is_rolled_back = false;
+};
+
+struct SpaceUsage {
+  uint64_t capacity_bytes = 0;   // Of the file system.
+  uint64_t available_bytes = 0;  // Of the file system, less the reserve.
+  uint64_t segment_bytes = 0;
+  uint64_t live_bytes = 0;  // The part of segment_bytes that is referenced.
+};
+
+}  // namespace cellfs::store

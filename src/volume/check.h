@@ -1,0 +1,34 @@
+// Verification and repair of one volume. Every call blocks. `guard` runs in every commit.
+#pragma once
+
+#include "proto/maintenance.pb.h"
+#include "volume/volume.h"
+
+namespace cellfs::volume {
+
+// Verifies a temporary snapshot while the volume serves. With `scrubs_data`, also reads all file
+// data from its segments. Never changes the contents.
+Result<pb::CheckResult> check_volume(const Volume& volume, bool scrubs_data);
+
+// Rebuilds a damaged structure and returns the actions taken: none for a healthy volume. It first
+// takes a snapshot labelled "repair". Unreachable inodes go to /lost+found. The caller keeps other
+// mutations out.
+Result<std::vector<std::string>> repair_structure(const Volume& volume,
+                                                  const TransactionHook& guard = {});
+
+// Substitutes damaged data where `replacements` restore the stored checksum, in snapshots too.
+// Returns the number of replacements that were used.
+Result<uint32_t> replace_damaged_data(
+    const Volume& volume,
+    const google::protobuf::RepeatedPtrField<pb::ReplacementData>& replacements,
+    const TransactionHook& guard = {});
+
+// Turns every damaged range into a hole, and returns those ranges.
+Result<std::vector<pb::DamagedRange>> accept_data_loss(const Volume& volume,
+                                                       const TransactionHook& guard = {});
+
+// Flips a stored bit of one file that `seed` selects, and returns the ranges that became
+// unreadable: none if the volume has no data.
+Result<std::vector<pb::DamagedRange>> inject_damage(const Volume& volume, uint64_t seed);
+
+}  // namespace cellfs::volume

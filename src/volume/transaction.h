@@ -1,0 +1,87 @@
+#pragma once
+
+#include "proto/file.pb.h"
+#include "volume/reader.h"
+
+namespace cellfs::volume {
+
+class ChangeSet;
+class Volume;
+
+struct NewInode {
+  pb::FileType type = pb::FILE_TYPE_REGULAR;
+  uint32_t mode = 0644;
+  int32_t owner = 0;
+  int32_t group = 0;
+  std::string_view target;  // Of a symlink or mount point.
+};
+
+struct Rename {
+  InodeId source_directory{};
+  std::string_view source_name;
+  InodeId target_directory{};
+  std::string_view target_name;
+  pb::RenameMode mode = pb::RENAME_MODE_REPLACE;
+  bool keeps_orphan = false;  // As in Transaction::remove_entry, for the replaced file.
+};
+
+// One atomic change of one volume. It sees its own changes and those of all earlier transactions,
+// durable or not. It enforces structure, limits and quotas, and maintains times and versions; it
+// checks no permission. After a failed change, the body must return an error.
+//
+// An InodePtr may or may not reflect later changes of the same transaction: get the inode again.
+class Transaction {
+ public:
+  explicit Transaction(ChangeSet& changes) : changes_(changes) {}
+
+  const pb::VolumeMetadata& get_metadata() const;
+  const VolumeUsage& get_usage() const;
+  Result<InodePtr> get_inode(InodeId inode);  // kStale if it does not exist.
+  Result<LookupResult> lookup(InodeId directory, std::string_view name);
+
+  // Creates the root directory of a new volume.
+  Result<> create_root(const NewInode& root, const pb::Acl& acl);
+  // A directory inherits the ACL of `directory`.
+  Result<InodeId> create_inode(InodeId directory, std::string_view name, const NewInode& inode);
+  // Linking and unlinking leave a file's `parent` unchanged.
+  Result<> link_inode(InodeId inode, InodeId directory, std::string_view name);
+  // With `keeps_orphan`, a regular file that loses its last name stays, with a link count of 0.
+  Result<> remove_entry(InodeId directory, std::string_view name, bool is_directory,
+                        bool keeps_orphan = false);
+  // A moved inode gets its new directory as `parent`, unless it is a file with several links.
+  Result<> rename_entry(const Rename& rename);
+  Result<> delete_orphan(InodeId inode);  // Does nothing unless the inode is an orphan.
+
+  Result<> write_file(InodeId inode, uint64_t offset, std::string_view data);
+  Result<> punch_hole(InodeId inode, uint64_t offset, uint64_t length);
+  Result<> set_attributes(InodeId inode, const pb::AttributeChanges& changes);
+  Result<> set_parent(InodeId file, InodeId directory);
+  Result<> set_acl(InodeId directory, const pb::Acl& acl);
+  // Without `value`, removes the attribute (kNoAttribute if it does not exist).
+  Result<> set_extended_attribute(InodeId inode, std::string_view name,
+                                  std::optional<std::string_view> value);
+
+  // An empty value stands for a record that does not exist.
+  Result<std::string> get_record(RecordTable table, uint64_t id);
+  Result<> set_record(RecordTable table, uint64_t id, std::string value);
+  Result<> import_records(const pb::VolumeRecords& records);
+
+  pb::VolumeDescriptor& edit_descriptor();
+  void set_settings(const pb::VolumeSettings& settings);
+  // Constant time. An unchanged volume reuses its last snapshot. No change of contents may follow
+  // in the same transaction. While a stream is staged, this pins the stream's base.
+  Result<SnapshotPin> create_snapshot();
+  // Moves `label` to `snapshot`. A snapshot without labels or pins is deleted in the background.
+  Result<> set_label(std::string_view label, SnapshotId snapshot);
+  void remove_label(std::string_view label);
+  // Removes this volume or another of the same partition, for good. Later calls on it fail with
+  // kNoSuchVolume, and its space is reclaimed in the background.
+  void remove_volume(const Volume& volume);
+
+  ChangeSet& get_change_set() { return changes_; }  // For src/volume only.
+
+ private:
+  ChangeSet& changes_;
+};
+
+}  // namespace cellfs::volume

@@ -1,0 +1,73 @@
+// Value types of the volume layer's interface.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/ids.h"
+#include "base/limits.h"
+#include "base/result.h"
+#include "proto/volume.pb.h"
+#include "store/read_mode.h"
+
+namespace cellfs::volume {
+
+using store::ReadMode;
+
+inline constexpr SnapshotId kLiveView{0};
+inline constexpr uint32_t kMaxLinkCount = 65'000;  // Of a file. Directories have no limit.
+inline constexpr size_t kMaxExtendedAttributeValueBytes = 64 * kKiB;
+inline constexpr size_t kMaxExtendedAttributeBytes = 128 * kKiB;  // Names and values of one inode.
+inline constexpr int kMaxSnapshotCount = 1024;
+
+// An immutable version of an inode: attributes(), acl() and extended_attributes().
+using Inode = pb::Node;
+using InodePtr = std::shared_ptr<const Inode>;
+
+struct Entry {
+  std::string name;
+  InodeId inode{};
+  pb::FileType type = pb::FILE_TYPE_UNSPECIFIED;
+
+  bool operator==(const Entry&) const = default;
+};
+
+// Records are opaque values outside snapshots and change streams. They do not raise the volume's
+// version, and they travel with Volume::export_records.
+enum class RecordTable : uint8_t {
+  kLocks = 1,    // By inode. Erased with the inode.
+  kServer = 2,   // IDs are the file server's choice.
+  kOrphans = 3,  // By inode. Maintained by storage.
+};
+
+struct VolumeUsage {
+  uint64_t version = 0;  // Rises by one with each transaction that changes contents or settings.
+  uint64_t next_inode = 1;
+  uint64_t used_bytes = 0;  // The sum of allocated_bytes. Snapshots are not counted.
+  uint64_t file_count = 0;  // Inodes of all types, with the root and orphans.
+
+  bool operator==(const VolumeUsage&) const = default;
+};
+
+struct VolumeInfo {
+  std::shared_ptr<const pb::VolumeMetadata> metadata;
+  VolumeUsage usage;
+};
+
+// Keeps a snapshot in existence until its last copy is destroyed. Pins do not survive a restart.
+// The snapshot has no labels.
+using SnapshotPin = std::shared_ptr<const pb::Snapshot>;
+
+// Both return null if there is no such snapshot.
+const pb::Snapshot* find_snapshot(const pb::VolumeMetadata& metadata, SnapshotId id);
+const pb::Snapshot* find_snapshot(const pb::VolumeMetadata& metadata, std::string_view label);
+
+class Transaction;
+
+// Runs inside a transaction, under the rules of Mutation::body. An error discards the transaction,
+// so this is where a maintenance commit checks its fencing number. May be empty.
+using TransactionHook = std::function<Result<>(Transaction&)>;
+
+}  // namespace cellfs::volume
