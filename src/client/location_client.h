@@ -6,10 +6,12 @@
 #include <string>
 #include <vector>
 
-#include "proto/location.pb.h"
-#include "rpc/channel.h"
+#include "client/location_members.h"
 
 namespace cellfs::client {
+
+// The number of items that bulk helpers put in one request. The database accepts ten times as many.
+inline constexpr size_t kLocationBatchSize = 1000;
 
 enum class Consistency {
   kAnyMember,     // A hint from the first member that answers. Works without a majority.
@@ -20,33 +22,40 @@ enum class Consistency {
 // and it follows changes of the member set. Destroying it ends the pending calls with an error.
 class LocationClient {
  public:
-  LocationClient(rpc::EventLoop& loop, rpc::Credentials credentials, std::vector<Endpoint> members);
+  LocationClient(rpc::EventLoop& loop, rpc::Credentials credentials,
+                 const std::vector<Endpoint>& members);
+  LocationClient(const LocationClient&) = delete;
+  LocationClient& operator=(const LocationClient&) = delete;
   ~LocationClient();
 
   // Asks one member, and further ones when it fails or is slow. A long poll (a request with
-  // max_wait_ms) is slow only after that wait. Fails with kUnavailable or kNoMajority within 2 s if
-  // no member can answer, and with kTimeout at `deadline`.
+  // max_wait_ms) goes to two members and waits at most 1 s. Fails with kUnavailable or kNoMajority
+  // within 2 s if no member can answer, and with kTimeout at `deadline`.
   template <typename Method>
   Task<Result<typename Method::Reply>> read(Method::Request request, TimePoint deadline) {
     Duration expected_wait{};
-    if constexpr (requires { request.max_wait_ms(); }) expected_wait = request.max_wait_ms() * 1ms;
-    CO_TRY_ASSIGN(const std::string payload, co_await send_read(rpc::get_declaration<Method>(),
-                                                                request, expected_wait, deadline));
+    if constexpr (requires { request.max_wait_ms(); }) {
+      request.set_max_wait_ms(std::min(request.max_wait_ms(), kMaxPollMilliseconds));
+      expected_wait = request.max_wait_ms() * 1ms;
+    }
+    CO_TRY_ASSIGN(const std::string payload,
+                  co_await members_->send_read(rpc::get_declaration<Method>(), request,
+                                               expected_wait, deadline));
     auto reply = rpc::Channel::parse_payload<typename Method::Reply>(payload);
     if constexpr (requires { reply->freshness(); }) {
-      if (reply) observe_freshness(reply->freshness());
+      if (reply) members_->observe_freshness(reply->freshness());
     }
     co_return reply;
   }
 
-  // Sets the request ID and follows the sync site, retrying across an election. The change is
+  // Sets the request ID, and retries across member failures and elections. The change is
   // executed at most once. The error is kOutcomeUnknown if it may have been executed; any other
   // error means that it was not. Without a majority it fails with kNoMajority within 2 s.
   template <typename Method>
   Task<Result<typename Method::Reply>> write(Method::Request request, TimePoint deadline) {
     CO_TRY_ASSIGN(const std::string payload,
-                  co_await send_write(rpc::get_declaration<Method>(), request,
-                                      *request.mutable_request_id(), deadline));
+                  co_await members_->send_write(rpc::get_declaration<Method>(), request,
+                                                *request.mutable_request_id(), deadline));
     co_return rpc::Channel::parse_payload<typename Method::Reply>(payload);
   }
 
@@ -61,7 +70,12 @@ class LocationClient {
   Task<Result<std::vector<pb::VolumeEntry>>> list_volumes(std::string server,
                                                           Consistency consistency,
                                                           TimePoint deadline);
+  Task<Result<std::vector<pb::VolumeEntry>>> list_volumes(pb::ListVolumes::Request request,
+                                                          TimePoint deadline);
   Task<Result<pb::ListServers::Reply>> list_servers(Consistency consistency, TimePoint deadline);
+  // FollowVolumes, with its pages merged.
+  Task<Result<pb::FollowVolumes::Reply>> follow_volumes(pb::FollowVolumes::Request request,
+                                                        TimePoint deadline);
 
   // Creates any number of volumes in batches, and waits for their create jobs (but not for restore
   // jobs). Returns one result for each volume, in order.
@@ -79,23 +93,19 @@ class LocationClient {
   // The same for one job, whose failure becomes the result's error.
   Task<Result<pb::JobCompletion>> wait_for_job(uint64_t job_id, TimePoint deadline);
 
-  rpc::EventLoop& get_loop() const;
-  std::vector<Endpoint> get_members() const;
+  // Later calls present `token`. Pending ones are retried with it.
+  void set_token(std::string token) { members_->set_token(std::move(token)); }
+
+  rpc::EventLoop& get_loop() const { return members_->get_loop(); }
+  std::vector<Endpoint> get_members() const { return members_->get_endpoints(); }
 
  private:
-  class MemberSet;
+  static constexpr uint32_t kMaxPollMilliseconds = 1000;
 
-  Task<Result<std::string>> send_read(const pb::MethodDeclaration& method,
-                                      const rpc::Message& request, Duration expected_wait,
-                                      TimePoint deadline);
-  Task<Result<std::string>> send_write(const pb::MethodDeclaration& method,
-                                       const rpc::Message& request, pb::RequestId& request_id,
-                                       TimePoint deadline);
   Task<Result<pb::LookupVolume::Reply>> send_lookup(pb::LookupVolume::Request request,
                                                     TimePoint deadline);
-  void observe_freshness(const pb::Freshness& freshness);
 
-  std::shared_ptr<MemberSet> members_;
+  std::shared_ptr<LocationMembers> members_;
 };
 
 }  // namespace cellfs::client
