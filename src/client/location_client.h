@@ -93,7 +93,7 @@ class LocationClient {
   // The same for one job, whose failure becomes the result's error.
   Task<Result<pb::JobCompletion>> wait_for_job(uint64_t job_id, TimePoint deadline);
 
-  // Later calls present `token`. Pending ones are retried with it.
+  // Later calls present `token`.
   void set_token(std::string token) { members_->set_token(std::move(token)); }
 
   rpc::EventLoop& get_loop() const { return members_->get_loop(); }

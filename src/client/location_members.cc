@@ -319,7 +319,9 @@ void LocationMembers::close_idle_channels() {
 
 void LocationMembers::set_token(std::string token) {
   credentials_.token = std::move(token);
-  for (const MemberPointer& member : std::vector(members_)) member->channel.reset();
+  for (const MemberPointer& member : members_) {
+    if (member->channel) member->channel->set_token(credentials_.token);
+  }
 }
 
 void LocationMembers::close() {

@@ -1,0 +1,103 @@
+#include "client/identity_calls.h"
+
+#include <set>
+
+namespace cellfs::client {
+namespace {
+
+// Moves the batch of `source` that starts at `offset` to `destination`.
+void move_batch(auto& source, size_t offset, auto* destination) {
+  const size_t end = std::min<size_t>(source.size(), offset + kLocationBatchSize);
+  for (size_t index = offset; index < end; ++index) destination->Add(std::move(source[index]));
+}
+
+// A name that passed from one volume to another during the listing belongs to the later entry.
+void rename_duplicates(std::vector<pb::VolumeEntry>& volumes) {
+  std::ranges::sort(volumes, std::greater(), &pb::VolumeEntry::generation);
+  std::set<std::string> names;
+  for (pb::VolumeEntry& volume : volumes) {
+    if (!names.insert(volume.name()).second)
+      volume.set_name(fmt::format("renamed.{}", volume.id()));
+  }
+  std::ranges::sort(volumes, {}, &pb::VolumeEntry::id);
+}
+
+}  // namespace
+
+Task<Result<pb::Principal>> find_principal(LocationClient& location, std::string name,
+                                           TimePoint deadline) {
+  pb::LookupPrincipals::Request request;
+  request.add_names(name);
+  for (const bool requires_linearizable : {false, true}) {
+    request.set_requires_linearizable(requires_linearizable);
+    CO_TRY_ASSIGN(const auto reply,
+                  co_await location.read<pb::LookupPrincipals>(request, deadline));
+    if (reply.principals(0).id() != 0) co_return reply.principals(0);
+  }
+  co_return make_error(ErrorCode::kNotFound, "no such user or group: {}", name);
+}
+
+Task<std::vector<std::string>> get_principal_names(LocationClient& location,
+                                                   std::vector<int32_t> ids, TimePoint deadline) {
+  pb::LookupPrincipals::Request request;
+  request.mutable_ids()->Add(ids.begin(), ids.end());
+  const auto reply = co_await location.read<pb::LookupPrincipals>(request, deadline);
+  std::vector<std::string> names;
+  for (int index = 0; index < request.ids_size(); ++index) {
+    const bool is_known = reply && reply->principals(index).id() != 0;
+    names.push_back(is_known ? reply->principals(index).name() : std::to_string(ids[index]));
+  }
+  co_return names;
+}
+
+Task<Result<std::vector<pb::PrincipalResult>>> create_principals(
+    LocationClient& location, std::vector<pb::NewPrincipal> principals, TimePoint deadline) {
+  std::vector<pb::PrincipalResult> results;
+  for (size_t offset = 0; offset < principals.size(); offset += kLocationBatchSize) {
+    pb::CreatePrincipals::Request request;
+    move_batch(principals, offset, request.mutable_principals());
+    auto reply = co_await location.write<pb::CreatePrincipals>(std::move(request), deadline);
+    if (!reply) {
+      if (offset > 0) reply.error().code = ErrorCode::kOutcomeUnknown;
+      co_return std::unexpected(reply.error());
+    }
+    std::ranges::move(*reply->mutable_results(), std::back_inserter(results));
+  }
+  co_return results;
+}
+
+Task<Result<pb::DatabaseExport>> export_database(LocationClient& location, TimePoint deadline) {
+  pb::DatabaseExport database;
+  CO_TRY_ASSIGN(auto volumes,
+                co_await location.list_volumes("", Consistency::kAnyMember, deadline));
+  rename_duplicates(volumes);
+  for (pb::VolumeEntry& volume : volumes) *database.add_volumes() = std::move(volume);
+  pb::FollowPrincipals::Request request;
+  while (true) {
+    CO_TRY_ASSIGN(const auto page, co_await location.read<pb::FollowPrincipals>(request, deadline));
+    database.set_cell_incarnation(page.freshness().cell_incarnation());
+    database.mutable_principals()->MergeFrom(page.principals());
+    if (page.has_token_keys()) *database.mutable_token_keys() = page.token_keys();
+    if (!page.has_more()) co_return database;
+    request.set_after_index(page.freshness().applied_index());
+    request.set_cell_incarnation(page.freshness().cell_incarnation());
+  }
+}
+
+Task<Result<>> import_database(LocationClient& location, pb::DatabaseExport database,
+                               TimePoint deadline) {
+  pb::ImportDatabase::Request request;
+  pb::DatabaseExport& part = *request.mutable_part();
+  part.set_cell_incarnation(std::max<uint64_t>(1, database.cell_incarnation()));
+  *part.mutable_token_keys() = database.token_keys();
+  const size_t record_count = std::max(database.volumes_size(), database.principals_size());
+  for (size_t offset = 0; offset <= record_count; offset += kLocationBatchSize) {
+    move_batch(*database.mutable_volumes(), offset, part.mutable_volumes());
+    move_batch(*database.mutable_principals(), offset, part.mutable_principals());
+    CO_TRY(co_await location.write<pb::ImportDatabase>(request, deadline));
+    part.Clear();
+  }
+  co_return {};
+}
+
+}  // namespace cellfs::client
