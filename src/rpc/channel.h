@@ -25,7 +25,7 @@ struct Credentials {
 Result<Credentials> load_credentials(const CellConfig& cell, const Path& token_file);
 
 // One multiplexed connection to one server, used only on its loop's thread. It connects on first
-// use and reconnects with jittered backoff. Destroying it fails the pending calls.
+// use and reconnects with jittered backoff. The destructor fails the pending calls inline.
 class Channel {
  public:
   // A server accepts one connection for each `session`.
@@ -67,6 +67,8 @@ class Channel {
 
   using NotificationHandler = std::function<void(uint32_t method_id, std::string_view payload)>;
   void set_notification_handler(NotificationHandler handler);
+  // Runs when a connection is established. Calls that it starts precede the queued ones.
+  void set_connect_handler(std::function<void()> handler);
   // Runs when an established connection ends. Notifications may have been lost.
   void set_disconnect_handler(std::function<void()> handler);
 

@@ -9,6 +9,7 @@
 #include "auth/certificate.h"
 #include "auth/identity.h"
 #include "base/cell_config.h"
+#include "base/limits.h"
 #include "base/metrics.h"
 #include "rpc/event_loop.h"
 #include "rpc/method.h"
@@ -22,7 +23,7 @@ class Peer {
 
   // Chosen by the client, so state that is keyed by it must also be bound to the user.
   virtual SessionId get_session() const = 0;
-  // Dropped if the connection has ended.
+  // Never overtakes an earlier reply or notification. Dropped if the connection has ended.
   virtual void send_notification(const pb::MethodDeclaration& method, const Message& message) = 0;
   // The tls-exporter value (RFC 9266) of the connection.
   virtual std::string get_channel_binding() const = 0;
@@ -54,6 +55,8 @@ class Call {
   void add_cost(Duration cost);
   // Declares that the call now waits for an event (a long poll, a lease, a lock), not for capacity.
   void mark_parked();
+  // Attributes the call to `volume` in `cellfs top`.
+  void set_volume(VolumeId volume);
 
   void send_reply(const Message& reply);
   void send_error(const Error& error);
@@ -72,6 +75,10 @@ struct ServerOptions {
   std::shared_ptr<const auth::Authenticator> authenticator;
   size_t thread_count = 1;
   std::string thread_name = "rpc";
+  // 0: the descriptor limit, less a reserve for everything else in the process.
+  size_t max_connection_count = 0;
+  // For requests and replies in transit and for calls in progress, over all threads.
+  size_t memory_budget_bytes = 400 * kMiB;
 };
 
 // Options for listening on `address` with the node's certificate and an auth::TokenVerifier.
@@ -107,11 +114,18 @@ class Server {
   void stop();
 
   uint16_t get_port() const;
+  const std::shared_ptr<const auth::Authenticator>& get_authenticator() const;
   void collect_status(pb::ServerStatus& status) const;  // A StatusCollector.
+
+  // Measures who loads the server for `duration`. `loop` is the caller's. A thread that is stuck is
+  // left out.
+  Task<pb::LoadReport> sample_load(EventLoop& loop, Duration duration, size_t max_row_count);
+  // Replaces all caps. Thread-safe.
+  void set_user_caps(const pb::UserCaps& caps);
 
  private:
   struct State;
-  std::shared_ptr<State> state_;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace cellfs::rpc

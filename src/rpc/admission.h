@@ -1,0 +1,88 @@
+// The rules by which a server admits calls. State machines without I/O or a clock.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+
+#include "base/clock.h"
+#include "rpc/frame.h"
+
+namespace cellfs::rpc {
+
+// Shares memory among users without knowing how many there are: a user may hold half as much as is
+// still free. A lone user gets a third of the budget, and any number of them leave room for more.
+class MemoryBudget {
+ public:
+  explicit MemoryBudget(size_t budget_bytes) : budget_bytes_(budget_bytes) {}
+
+  // `user_bytes` includes the call in question.
+  bool can_admit(int64_t user_bytes, pb::CallClass call_class) const {
+    if (is_priority_class(call_class)) return 2 * user_bytes <= budget_bytes_ && !is_exceeded();
+    return 2 * user_bytes <= budget_bytes_ - used_bytes_;
+  }
+
+  // The size of a reply is unknown at admission, so use can pass the budget. Beyond this point,
+  // connections must be closed.
+  bool is_exceeded() const { return 2 * used_bytes_ > 3 * budget_bytes_; }
+
+  void add_usage(int64_t change_bytes) { used_bytes_ += change_bytes; }
+  int64_t get_used_bytes() const { return used_bytes_; }
+
+ private:
+  int64_t budget_bytes_;
+  int64_t used_bytes_ = 0;
+};
+
+// The credits of one connection. They shrink while its calls wait for long, which moves the backlog
+// into the client, where it costs the server nothing.
+class CreditWindow {
+ public:
+  static constexpr Duration kTargetWait = 10ms;
+  static constexpr uint32_t kMinimumCreditCount = 4;
+
+  void record_wait(Duration wait) {
+    count_ = wait > kTargetWait ? count_ / 2 : count_ + 1 + count_ / 8;
+    count_ = std::clamp<uint32_t>(count_, kMinimumCreditCount, kMaxCreditCount);
+  }
+  uint32_t get_credit_count() const { return count_; }
+
+ private:
+  uint32_t count_ = kMaxCreditCount;
+};
+
+// An operator's limit on one user's rates, shared by all threads. A rate of 0 is unlimited.
+class RateCap {
+ public:
+  RateCap(uint64_t calls_per_second, uint64_t bytes_per_second)
+      : calls_{calls_per_second}, bytes_{bytes_per_second} {}
+
+  // Counts one call and returns zero, or else returns how long the user must wait.
+  Duration try_admit_call(TimePoint now) {
+    const TimePoint paid_time = std::max(calls_.paid_time.load(), bytes_.paid_time.load());
+    if (paid_time > now + kBurst) return paid_time - now - kBurst;
+    calls_.consume(1, now);
+    return 0s;
+  }
+  void consume_bytes(size_t byte_count, TimePoint now) { bytes_.consume(byte_count, now); }
+
+ private:
+  static constexpr Duration kBurst = 100ms;
+
+  struct Bucket {
+    void consume(size_t amount, TimePoint now) {
+      if (rate == 0) return;
+      const Duration cost(Duration(1s).count() * amount / rate);
+      TimePoint time = paid_time;
+      while (!paid_time.compare_exchange_weak(time, std::max(time, now) + cost)) {
+      }
+    }
+
+    uint64_t rate;
+    std::atomic<TimePoint> paid_time{};  // When `rate` will have covered all consumption.
+  };
+
+  Bucket calls_;
+  Bucket bytes_;
+};
+
+}  // namespace cellfs::rpc

@@ -1,0 +1,108 @@
+#include "rpc/client_connection.h"
+
+namespace cellfs::rpc {
+
+ClientConnection::ClientConnection(EventLoop& loop, std::shared_ptr<ClientTlsContext> tls,
+                                   const Endpoint& endpoint, SessionDigest session,
+                                   Listener& listener)
+    : loop_(loop),
+      listener_(&listener),
+      tls_(std::move(tls)),
+      server_name_(endpoint.name),
+      session_(session) {
+  resolver_.emplace(loop, endpoint.address, [this](Result<AddressList> addresses) {
+    const auto self = shared_from_this();
+    resolver_.reset();
+    if (!addresses) return handle_error(std::move(addresses).error());
+    untried_addresses_ = *std::move(addresses);
+    connect_to_next_address();
+  });
+}
+
+Buffer& ClientConnection::get_output() {
+  if (!has_received_) return early_output_;
+  schedule_transfer();
+  return transport_->get_output();
+}
+
+void ClientConnection::set_paused(bool is_paused) {
+  is_paused_ = is_paused;
+  activity_time_ = Clock::now();
+  schedule_transfer();
+}
+
+std::string ClientConnection::get_channel_binding() const {
+  return transport_ ? transport_->get_channel_binding() : "";
+}
+
+void ClientConnection::connect_to_next_address() {
+  auto socket = start_connecting(untried_addresses_.front());
+  untried_addresses_.erase(untried_addresses_.begin());
+  if (!socket) return handle_error(std::move(socket).error());
+  transport_.emplace(loop_, *std::move(socket), [this] { transfer_chunks(); });
+  CHECK(transport_->start_handshake(std::make_unique<TlsHandshake>(*tls_, server_name_, session_))
+            .has_value());
+}
+
+void ClientConnection::schedule_transfer() {
+  if (std::exchange(is_transfer_scheduled_, true)) return;
+  loop_.defer([weak_self = weak_from_this()] {
+    if (const auto self = weak_self.lock()) {
+      self->is_transfer_scheduled_ = false;
+      self->transfer_chunks();
+    }
+  });
+}
+
+void ClientConnection::transfer_chunks() {
+  if (!is_active() || !transport_) return;
+  const auto self = shared_from_this();
+  Result<> result = receive_frames();
+  if (result && is_active()) result = send_frames();
+  if (!result) return handle_error(std::move(result).error());
+  if (transport_->can_receive() || transport_->can_send()) schedule_transfer();
+}
+
+Result<> ClientConnection::receive_frames() {
+  if (transport_->can_receive()) {
+    TRY_ASSIGN(const size_t size, transport_->receive());
+    if (size > 0) activity_time_ = Clock::now();
+    if (size > 0 && !std::exchange(has_received_, true)) {
+      transport_->get_output().append(std::move(early_output_));
+      untried_addresses_ = {};
+    }
+  }
+  while (is_active()) {
+    const auto header = transport_->peek_header();
+    if (!header) break;
+    if (header->payload_size > kMaxFrameBytes) {
+      return make_error(ErrorCode::kCorrupt, "received a frame of {} bytes", header->payload_size);
+    }
+    const auto payload = transport_->peek_payload();
+    if (!payload) {
+      transport_->reserve_frame();
+      break;
+    }
+    listener_->handle_frame(*header, *payload);
+    transport_->discard_frame();
+  }
+  return {};
+}
+
+Result<> ClientConnection::send_frames() {
+  TRY_ASSIGN(const size_t size, transport_->send());
+  // On a slow link a ping waits behind a long upload, whose progress must count instead.
+  if (size > 0 && transport_->get_unsent_size() > 0) activity_time_ = Clock::now();
+  return {};
+}
+
+void ClientConnection::handle_error(Error error) {
+  if (listener_ == nullptr) return;
+  if (error.code != ErrorCode::kBusy) {
+    if (!untried_addresses_.empty()) return connect_to_next_address();
+    error.code = ErrorCode::kUnavailable;
+  }
+  listener_->handle_failure(std::move(error));
+}
+
+}  // namespace cellfs::rpc

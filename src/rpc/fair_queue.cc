@@ -1,0 +1,58 @@
+#include "rpc/fair_queue.h"
+
+#include <utility>
+
+namespace cellfs::rpc {
+namespace {
+
+// Bounds how long one very expensive call can starve its flow.
+constexpr int kMaxDebtInBursts = 25;
+
+}  // namespace
+
+void FairQueue::push(Flow& flow, Entry& entry, TimePoint expiry_time) {
+  entry.flow_ = &flow;
+  entry.expiry_time_ = expiry_time;
+  entries_.insert(entries_.end(), entry);
+  if (flow.entries_.empty()) {
+    flow.virtual_time_ = std::max(flow.virtual_time_, virtual_time_ - burst_);
+    flows_.insert(flow);
+  }
+  const bool is_first = flow.entries_.empty() || entry < flow.entries_.front();
+  flow.entries_.insert(is_first ? flow.entries_.begin() : flow.entries_.end(), entry);
+}
+
+void FairQueue::remove(Entry& entry) {
+  Flow* flow = std::exchange(entry.flow_, nullptr);
+  if (flow == nullptr) return;
+  entries_.erase(entries_.iterator_to(entry));
+  flow->entries_.erase(flow->entries_.iterator_to(entry));
+  if (flow->entries_.empty()) flows_.erase(flows_.iterator_to(*flow));
+}
+
+void FairQueue::charge(Flow& flow, Duration cost) {
+  const bool is_backlogged = flow.is_linked();
+  if (is_backlogged) flows_.erase(flows_.iterator_to(flow));
+  const double other_count = std::max<size_t>(flows_.size(), 1);
+  const double weight = flow.share_ > 0 ? other_count * flow.share_ / (1 - flow.share_) : 1;
+  const Duration start_time = std::max(flow.virtual_time_, virtual_time_ - burst_);
+  flow.virtual_time_ = std::min(start_time + std::chrono::duration_cast<Duration>(cost / weight),
+                                virtual_time_ + kMaxDebtInBursts * burst_);
+  if (is_backlogged) flows_.insert(flow);
+}
+
+FairQueue::Entry& FairQueue::pop_next() {
+  virtual_time_ = std::max(virtual_time_, flows_.begin()->virtual_time_);
+  Entry& entry = peek_next();
+  remove(entry);
+  return entry;
+}
+
+FairQueue::Entry* FairQueue::pop_expired(TimePoint now) {
+  if (is_empty() || get_next_expiry_time() > now) return nullptr;
+  Entry& entry = *entries_.begin();
+  remove(entry);
+  return &entry;
+}
+
+}  // namespace cellfs::rpc

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <boost/intrusive/set.hpp>
+
+#include "base/clock.h"
+
+namespace cellfs::rpc {
+
+// Start-time fair queueing by cost, with an expiry time for each entry. The next entry comes from
+// the flow that has been charged least. Costs are charged afterwards, so they can be measured.
+// No I/O, clock or allocation: the caller owns the flows and entries, which must outlive their time
+// in the queue. Not thread-safe.
+class FairQueue {
+ public:
+  class Flow;
+
+  class Entry : public boost::intrusive::list_base_hook<>,
+                public boost::intrusive::set_base_hook<> {
+   public:
+    bool is_queued() const { return flow_ != nullptr; }
+    bool operator<(const Entry& other) const { return expiry_time_ < other.expiry_time_; }
+
+   private:
+    friend class FairQueue;
+
+    Flow* flow_ = nullptr;
+    TimePoint expiry_time_;
+  };
+
+  class Flow : public boost::intrusive::set_base_hook<> {
+   public:
+    Flow() = default;
+    // Ordinary flows get equal shares. This one gets the fraction `share` of the total under
+    // contention, however many or few others there are.
+    explicit Flow(double share) : share_(share) {}
+
+    size_t get_entry_count() const { return entries_.size(); }
+    bool operator<(const Flow& other) const { return virtual_time_ < other.virtual_time_; }
+
+   private:
+    friend class FairQueue;
+
+    boost::intrusive::list<Entry> entries_;
+    Duration virtual_time_ = Duration::min();
+    double share_ = 0;
+  };
+
+  // A flow that uses less than its share saves up to `burst` of cost, for which it precedes every
+  // backlogged flow.
+  explicit FairQueue(Duration burst) : burst_(burst) {}
+
+  // Entries of one flow leave in the order in which they were pushed, except that one that expires
+  // before the flow's first entry precedes it.
+  void push(Flow& flow, Entry& entry, TimePoint expiry_time);
+  // Does nothing if `entry` is not queued.
+  void remove(Entry& entry);
+  void charge(Flow& flow, Duration cost);
+
+  bool is_empty() const { return entries_.empty(); }
+  size_t get_entry_count() const { return entries_.size(); }
+  // These three need a queue that is not empty.
+  Entry& peek_next() { return flows_.begin()->entries_.front(); }
+  Entry& pop_next();
+  TimePoint get_next_expiry_time() const { return entries_.begin()->expiry_time_; }
+  // Null if no entry has expired.
+  Entry* pop_expired(TimePoint now);
+
+  // Whether `flow` has spent most of its burst.
+  bool is_over_share(const Flow& flow) const {
+    return flow.virtual_time_ > virtual_time_ - burst_ / 2;
+  }
+
+ private:
+  Duration burst_;
+  Duration virtual_time_{0};
+  boost::intrusive::multiset<Flow> flows_;  // Those with entries.
+  boost::intrusive::multiset<Entry> entries_;
+};
+
+// Maintenance yields to users, and keeps this share of every contended resource.
+inline constexpr double kMaintenanceShare = 0.1;
+
+}  // namespace cellfs::rpc

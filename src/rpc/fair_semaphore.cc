@@ -1,0 +1,173 @@
+#include "rpc/fair_semaphore.h"
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <unordered_map>
+
+#include "rpc/fair_queue.h"
+#include "rpc/refusal.h"
+
+namespace cellfs::rpc {
+namespace {
+
+// In time for which the whole resource is held.
+constexpr Duration kBurstCost = 2ms;
+
+struct Holder {
+  FairQueue::Flow flow;
+  uint64_t held_unit_count = 0;
+};
+
+struct Waiter : FairQueue::Entry {
+  Holder* holder = nullptr;
+  uint64_t unit_count = 0;
+  FairSemaphore::PermitCallback on_permit;
+};
+
+}  // namespace
+
+struct FairSemaphore::Permit::Grant {
+  ~Grant();
+
+  std::shared_ptr<State> semaphore;
+  Holder& holder;
+  uint64_t unit_count;
+  TimePoint start_time = Clock::now();
+};
+
+// The queue owns its waiters. The methods need `mutex`.
+struct FairSemaphore::State : std::enable_shared_from_this<State> {
+  // Holders are never removed: they are small, and there is at most one for each user of the cell.
+  Holder& get_holder(const Demand& demand) {
+    return demand.call_class == pb::CALL_CLASS_MAINTENANCE ? maintenance : users[demand.user];
+  }
+
+  // The last grant may overshoot, so a large demand never waits for the semaphore to drain.
+  bool can_grant(const Holder& holder) const {
+    return held_unit_count < (holder.held_unit_count == 0 ? capacity : capacity - capacity / 4);
+  }
+
+  bool can_grant_next() { return !queue.is_empty() && can_grant(*peek_waiter().holder); }
+  Waiter& peek_waiter() { return static_cast<Waiter&>(queue.peek_next()); }
+
+  Permit grant_permit(Holder& holder, uint64_t unit_count) {
+    holder.held_unit_count += unit_count;
+    held_unit_count += unit_count;
+    return Permit(std::make_unique<Permit::Grant>(shared_from_this(), holder, unit_count));
+  }
+
+  void run_dispatcher() {
+    std::unique_lock lock(mutex);
+    while (!is_stopping || !queue.is_empty()) {
+      if (auto* expired = queue.pop_expired(is_stopping ? TimePoint::max() : Clock::now())) {
+        ++refusal_count;
+        notify_waiter(lock, *expired, std::unexpected(busy_error));
+      } else if (can_grant_next()) {
+        auto& waiter = static_cast<Waiter&>(queue.pop_next());
+        notify_waiter(lock, waiter, grant_permit(*waiter.holder, waiter.unit_count));
+      } else if (queue.is_empty()) {
+        wakeup.wait(lock);
+      } else {
+        wakeup.wait_for(lock, queue.get_next_expiry_time() - Clock::now());
+      }
+      if (!lock) lock.lock();
+    }
+  }
+
+  // Releases `lock`.
+  void notify_waiter(std::unique_lock<std::mutex>& lock, FairQueue::Entry& entry,
+                     Result<Permit> permit) {
+    --waiting_count;
+    lock.unlock();
+    std::unique_ptr<Waiter>(&static_cast<Waiter&>(entry))->on_permit(std::move(permit));
+  }
+
+  std::string name;
+  uint64_t capacity = 0;
+  Error busy_error;
+
+  std::mutex mutex;
+  std::condition_variable wakeup;
+  std::unordered_map<PrincipalId, Holder> users;
+  Holder maintenance{FairQueue::Flow(kMaintenanceShare)};
+  FairQueue queue{kBurstCost};
+  bool is_stopping = false;
+
+  // The control thread reads these without the mutex.
+  std::atomic<uint64_t> held_unit_count = 0;
+  std::atomic<uint64_t> waiting_count = 0;
+  std::atomic<uint64_t> refusal_count = 0;
+};
+
+FairSemaphore::Permit::Grant::~Grant() {
+  const Duration cost = (Clock::now() - start_time) * unit_count / semaphore->capacity;
+  std::unique_lock lock(semaphore->mutex);
+  holder.held_unit_count -= unit_count;
+  semaphore->held_unit_count -= unit_count;
+  semaphore->queue.charge(holder.flow, cost);
+  const bool has_work = semaphore->can_grant_next();
+  lock.unlock();
+  if (has_work) semaphore->wakeup.notify_one();
+}
+
+FairSemaphore::Permit::Permit() = default;
+FairSemaphore::Permit::Permit(std::unique_ptr<Grant> grant) : grant_(std::move(grant)) {}
+FairSemaphore::Permit::Permit(Permit&&) noexcept = default;
+FairSemaphore::Permit& FairSemaphore::Permit::operator=(Permit&&) noexcept = default;
+FairSemaphore::Permit::~Permit() = default;
+
+FairSemaphore::FairSemaphore(std::string name, uint64_t capacity)
+    : state_(std::make_shared<State>()) {
+  CHECK(capacity > 0);
+  state_->busy_error = {.code = ErrorCode::kBusy,
+                        .message = fmt::format("server busy: the wait for {} timed out", name),
+                        .retry_delay = kBusyRetryDelay};
+  state_->name = std::move(name);
+  state_->capacity = capacity;
+  dispatcher_ = std::jthread([state = state_] {
+    set_thread_name("q-" + state->name);
+    state->run_dispatcher();
+  });
+}
+
+FairSemaphore::~FairSemaphore() {
+  const std::scoped_lock lock(state_->mutex);
+  state_->is_stopping = true;
+  state_->wakeup.notify_one();
+}
+
+void FairSemaphore::acquire(const Demand& demand, PermitCallback on_permit) {
+  auto* waiter = new Waiter{.unit_count = demand.unit_count, .on_permit = std::move(on_permit)};
+  const TimePoint expiry_time = demand.arrival_time + kResourceQueueTimeout;
+  std::unique_lock lock(state_->mutex);
+  waiter->holder = &state_->get_holder(demand);
+  // A demand that need not wait passes through the queue too, which advances its virtual time.
+  state_->queue.push(waiter->holder->flow, *waiter, expiry_time);
+  ++state_->waiting_count;
+  if (&state_->peek_waiter() == waiter && state_->can_grant_next()) {
+    state_->notify_waiter(lock, state_->queue.pop_next(),
+                          state_->grant_permit(*waiter->holder, waiter->unit_count));
+  } else if (state_->queue.get_next_expiry_time() == expiry_time) {
+    state_->wakeup.notify_one();
+  }
+}
+
+void FairSemaphore::collect_status(pb::ServerStatus& status) const {
+  const MetricLabels labels{{"queue", state_->name}};
+  add_metric(status, "cellfs_queue_held_units", state_->held_unit_count, labels);
+  add_metric(status, "cellfs_queue_waiting_calls", state_->waiting_count, labels);
+  add_metric(status, "cellfs_queue_refusals_total", state_->refusal_count, labels);
+}
+
+FairExecutor::FairExecutor(const std::string& name, size_t thread_count)
+    : pool_(name, thread_count), semaphore_(name, thread_count) {}
+
+void FairExecutor::submit(const Demand& demand, std::move_only_function<void(Result<>)> work) {
+  semaphore_.acquire(demand, [this, work = std::move(work)](auto permit) mutable {
+    if (!permit) return work(std::unexpected(std::move(permit).error()));
+    pool_.post([work = std::move(work), permit = *std::move(permit)]() mutable { work({}); });
+  });
+}
+
+}  // namespace cellfs::rpc

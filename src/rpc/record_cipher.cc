@@ -1,0 +1,169 @@
+#include "rpc/record_cipher.h"
+
+#include <openssl/evp.h>
+#include <openssl/hmac.h>
+#include <openssl/ssl.h>
+
+namespace cellfs::rpc {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr size_t kTagBytes = EVP_GCM_TLS_TAG_LEN;
+constexpr size_t kRecordOverheadBytes = kRecordHeaderBytes + 1 + kTagBytes;
+constexpr std::string_view kKeyUpdate = "\x18\0\0\1\0"sv;
+constexpr std::string_view kKeyUpdateWithRequest = "\x18\0\0\1\1"sv;
+
+const uint8_t* get_bytes(std::string_view text) {
+  return reinterpret_cast<const uint8_t*>(text.data());
+}
+
+// HKDF-Expand-Label with an empty context. One HMAC block suffices for these sizes.
+template <size_t kSize>
+std::array<uint8_t, kSize> expand_label(const TrafficSecret& secret, std::string_view label) {
+  std::string info{0, kSize, static_cast<char>(label.size())};
+  info.append(label).append("\0\1"sv);
+  TrafficSecret block;
+  CHECK(HMAC(EVP_sha256(), secret.data(), secret.size(), get_bytes(info), info.size(), block.data(),
+             nullptr) != nullptr);
+  std::array<uint8_t, kSize> output;
+  std::copy_n(block.begin(), kSize, output.begin());
+  OPENSSL_cleanse(block.data(), block.size());
+  return output;
+}
+
+void transform_bytes(EVP_CIPHER_CTX* context, const uint8_t* input, size_t size, uint8_t* output) {
+  int output_size = 0;
+  CHECK(EVP_CipherUpdate(context, output, &output_size, input, size) == 1);
+}
+
+// When receiving, returns false if the tag does not match.
+bool finish_record(EVP_CIPHER_CTX* context) {
+  int output_size = 0;
+  return EVP_CipherFinal_ex(context, nullptr, &output_size) == 1;
+}
+
+}  // namespace
+
+Result<std::string_view> find_first_record(std::string_view bytes) {
+  if (bytes.size() < kRecordHeaderBytes) return {};
+  const uint8_t* header = get_bytes(bytes);
+  const size_t size = kRecordHeaderBytes + (header[3] << 8 | header[4]);
+  if (header[1] != SSL3_VERSION_MAJOR || size > kMaxRecordBytes) {
+    return make_error(ErrorCode::kCorrupt, "malformed TLS record header");
+  }
+  return bytes.substr(0, size <= bytes.size() ? size : 0);
+}
+
+RecordCipher::Direction::Direction(const TrafficSecret& secret, bool is_sending)
+    : context_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free), secret_(secret) {
+  CHECK(EVP_CipherInit_ex2(context_.get(), EVP_aes_128_gcm(), nullptr, nullptr, is_sending,
+                           nullptr) == 1);
+  install_key();
+}
+
+RecordCipher::Direction::~Direction() { OPENSSL_cleanse(secret_.data(), secret_.size()); }
+
+void RecordCipher::Direction::install_key() {
+  auto key = expand_label<16>(secret_, "tls13 key");
+  CHECK(EVP_CipherInit_ex2(context_.get(), nullptr, key.data(), nullptr, -1, nullptr) == 1);
+  OPENSSL_cleanse(key.data(), key.size());
+  iv_ = expand_label<12>(secret_, "tls13 iv");
+  sequence_ = 0;
+}
+
+void RecordCipher::Direction::update_key() {
+  secret_ = expand_label<32>(secret_, "tls13 traffic upd");
+  install_key();
+}
+
+EVP_CIPHER_CTX* RecordCipher::Direction::begin_record(const uint8_t* header) {
+  auto nonce = iv_;
+  for (size_t index = 0; index < sizeof(sequence_); ++index) {
+    nonce[nonce.size() - 1 - index] ^= sequence_ >> (8 * index);
+  }
+  ++sequence_;
+  CHECK(EVP_CipherInit_ex2(context_.get(), nullptr, nullptr, nonce.data(), -1, nullptr) == 1);
+  transform_bytes(context_.get(), header, kRecordHeaderBytes, nullptr);
+  return context_.get();
+}
+
+RecordCipher::RecordCipher(const TrafficSecret& send_secret, const TrafficSecret& receive_secret,
+                           uint64_t records_per_key)
+    : send_(send_secret, true),
+      receive_(receive_secret, false),
+      records_per_key_(records_per_key) {}
+
+void RecordCipher::seal_records(std::string_view plaintext, Buffer& output) {
+  const size_t record_count = 1 + plaintext.size() / kMaxRecordContentBytes;
+  output.reserve(plaintext.size() + record_count * kRecordOverheadBytes);
+  for (size_t offset = 0; offset < plaintext.size(); offset += kMaxRecordContentBytes) {
+    if (std::exchange(is_key_update_requested_, false) ||
+        send_.get_sequence() >= records_per_key_) {
+      seal_record(SSL3_RT_HANDSHAKE, kKeyUpdate, output);
+      send_.update_key();
+    }
+    seal_record(SSL3_RT_APPLICATION_DATA, plaintext.substr(offset, kMaxRecordContentBytes), output);
+  }
+}
+
+void RecordCipher::seal_record(uint8_t content_type, std::string_view content, Buffer& output) {
+  const size_t length = content.size() + 1 + kTagBytes;
+  const std::array<uint8_t, kRecordHeaderBytes> header{
+      SSL3_RT_APPLICATION_DATA, TLS1_2_VERSION_MAJOR, TLS1_2_VERSION_MINOR,
+      static_cast<uint8_t>(length >> 8), static_cast<uint8_t>(length)};
+  auto* record = reinterpret_cast<uint8_t*>(output.extend(header.size() + length));
+  uint8_t* ciphertext = std::ranges::copy(header, record).out;
+
+  EVP_CIPHER_CTX* context = send_.begin_record(record);
+  transform_bytes(context, get_bytes(content), content.size(), ciphertext);
+  transform_bytes(context, &content_type, 1, ciphertext + content.size());
+  CHECK(finish_record(context));
+  uint8_t* tag = ciphertext + content.size() + 1;
+  CHECK(EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag) == 1);
+}
+
+Result<> RecordCipher::open_record(std::string_view record, Buffer& plaintext) {
+  if (record.size() < kRecordOverheadBytes || record[0] != SSL3_RT_APPLICATION_DATA) {
+    return make_error(ErrorCode::kCorrupt, "unprotected TLS record after the handshake");
+  }
+  const size_t size = record.size() - kRecordHeaderBytes - kTagBytes;
+  const uint8_t* ciphertext = get_bytes(record) + kRecordHeaderBytes;
+  char* output = plaintext.extend(size);
+  // The bytes join `plaintext` only once they are verified.
+  plaintext.remove_suffix(size);
+
+  EVP_CIPHER_CTX* context = receive_.begin_record(get_bytes(record));
+  transform_bytes(context, ciphertext, size, reinterpret_cast<uint8_t*>(output));
+  auto* tag = const_cast<uint8_t*>(ciphertext + size);
+  CHECK(EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, kTagBytes, tag) == 1);
+  if (!finish_record(context)) {
+    return make_error(ErrorCode::kCorrupt, "a TLS record failed authentication");
+  }
+
+  // The content type is the last byte before the zero padding.
+  const size_t content_size = std::string_view(output, size).find_last_not_of('\0');
+  switch (content_size != std::string_view::npos ? output[content_size] : 0) {
+    case SSL3_RT_APPLICATION_DATA:
+      plaintext.extend(content_size);
+      return {};
+    case SSL3_RT_HANDSHAKE:
+      return handle_handshake_message({output, content_size});
+    case SSL3_RT_ALERT:
+      return make_error(ErrorCode::kUnavailable, "the peer sent a TLS alert");
+    default:
+      return make_error(ErrorCode::kCorrupt, "unknown TLS content type");
+  }
+}
+
+Result<> RecordCipher::handle_handshake_message(std::string_view message) {
+  if (message.starts_with(SSL3_MT_NEWSESSION_TICKET)) return {};  // Sessions are never resumed.
+  if (message != kKeyUpdate && message != kKeyUpdateWithRequest) {
+    return make_error(ErrorCode::kCorrupt, "unexpected TLS message after the handshake");
+  }
+  receive_.update_key();
+  is_key_update_requested_ |= message == kKeyUpdateWithRequest;
+  return {};
+}
+
+}  // namespace cellfs::rpc

@@ -1,0 +1,33 @@
+#include "rpc/refusal.h"
+
+#include <boost/algorithm/string/case_conv.hpp>
+
+namespace cellfs::rpc {
+
+std::string get_refusal_label(pb::RefusalReason reason) {
+  constexpr std::string_view kPrefix = "REFUSAL_REASON_";
+  return boost::to_lower_copy(pb::RefusalReason_Name(reason).substr(kPrefix.size()));
+}
+
+const char* describe_refusal(pb::RefusalReason reason) {
+  switch (reason) {
+    case pb::REFUSAL_REASON_FAIR_SHARE:
+      return "server busy: the user exceeds a fair share of CPU time";
+    case pb::REFUSAL_REASON_MEMORY_SHARE:
+      return "server busy: the user exceeds a fair share of buffer memory";
+    case pb::REFUSAL_REASON_USER_CAP:
+      return "server busy: the user exceeds the cap that an operator set";
+    case pb::REFUSAL_REASON_RESOURCE_QUEUE:
+      return "server busy: the wait for a disk or a volume timed out";
+    case pb::REFUSAL_REASON_DUPLICATE_SESSION:
+      return "connection refused: the session already has a connection";
+    case pb::REFUSAL_REASON_CONNECTION_LIMIT:
+      return "connection closed: the server is at its connection limit";
+    case pb::REFUSAL_REASON_SLOW_CLIENT:
+      return "connection closed: the client does not read its replies or complete its frames";
+    default:
+      return "server busy";
+  }
+}
+
+}  // namespace cellfs::rpc

@@ -1,0 +1,201 @@
+// A connection's authentication, and the admission and completion of its calls.
+#include "proto/common.pb.h"
+#include "rpc/refusal.h"
+#include "rpc/server_connection.h"
+#include "rpc/socket.h"
+
+namespace cellfs::rpc {
+namespace {
+
+// Bounds the effect of a step of the wall clock on a token's expiry.
+constexpr Duration kMaxAuthenticationAge = 1h;
+constexpr Duration kMaxRetryDelay = 1s;
+
+// An estimate of what a call occupies while its handler works on it.
+int64_t get_memory_size(const FrameHeader& header) { return header.payload_size + 4 * kKiB; }
+
+std::string format_roles(uint32_t role_mask) {
+  std::string text;
+  for (int role = pb::Role_MIN; role <= pb::Role_MAX; ++role) {
+    if ((role_mask >> role & 1U) != 0) text += (text.empty() ? "" : " or ") + pb::Role_Name(role);
+  }
+  return text;
+}
+
+}  // namespace
+
+Result<> ServerConnection::handle_hello(std::string_view payload) {
+  pb::Hello hello;
+  if (!hello.ParseFromArray(payload.data(), payload.size())) {
+    return make_error(ErrorCode::kInvalidArgument, "malformed hello");
+  }
+  pb::Welcome welcome;
+  welcome.set_version(std::min(hello.maximum_version(), kMaximumProtocolVersion));
+  if (welcome.version() < std::max(hello.minimum_version(), kMinimumProtocolVersion)) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "the client supports protocol versions {} to {}, and the server {} to {}",
+                      hello.minimum_version(), hello.maximum_version(), kMinimumProtocolVersion,
+                      kMaximumProtocolVersion);
+  }
+  token_ = hello.token();
+  identity_expiry_time_ = {};
+  // A replacement token is checked by the next call, so a bad one fails no call in progress.
+  if (phase_ == Phase::kEstablished) return {};
+  TRY(authenticate(Clock::now()));
+  TRY(register_session(SessionId{hello.session()}));
+  send_frame(FrameType::kWelcome, &welcome);
+  return {};
+}
+
+Result<> ServerConnection::register_session(SessionId session) {
+  session_ = session;
+  session_digest_ = compute_session_digest(identity_->user, session);
+  if (!shard_->get_context().sessions.try_insert(session_digest_, *this)) {
+    record_refusal(pb::REFUSAL_REASON_DUPLICATE_SESSION);
+    return make_error(ErrorCode::kBusy, "{}",
+                      describe_refusal(pb::REFUSAL_REASON_DUPLICATE_SESSION));
+  }
+  channel_binding_ = transport_->get_channel_binding();
+  shard_->add_memory_usage(*account_, -std::exchange(buffer_size_, 0));
+  account_ = shard_->assign_account(*this, *identity_);
+  phase_ = Phase::kEstablished;
+  timer_.cancel();
+  ++shard_->get_metrics().handshake_count;
+  shard_->release_handshake_slot();
+  return {};
+}
+
+Result<> ServerConnection::authenticate(TimePoint now) {
+  const auth::Authenticator& authenticator = *shard_->get_context().options.authenticator;
+  const uint64_t generation = authenticator.get_generation();
+  if (now < identity_expiry_time_ && generation == identity_generation_) return {};
+  TRY_ASSIGN(auto identity, authenticator.authenticate(token_));
+  if (identity_ && identity_->user != identity->user) {
+    return make_error(ErrorCode::kUnauthenticated, "a connection of {} cannot use a token of {}",
+                      identity_->name, identity->name);
+  }
+  identity_ = std::move(identity);
+  identity_generation_ = generation;
+  const Duration lifetime(identity_->expiry_time_ns - get_wall_time_ns());
+  identity_expiry_time_ = now + std::min(lifetime, kMaxAuthenticationAge);
+  return {};
+}
+
+Result<const ServerContext::Method*> ServerConnection::authorize_call(const FrameHeader& header,
+                                                                      TimePoint now) {
+  const auto& methods = shard_->get_context().methods;
+  const auto entry = methods.find(header.method_id);
+  if (entry == methods.end()) {
+    return make_error(ErrorCode::kUnsupported, "the server has no method {}", header.method_id);
+  }
+  TRY(authenticate(now));
+  const uint32_t role_mask = entry->second.role_mask;
+  if ((identity_->role_mask & role_mask) == 0) {
+    const bool is_anonymous = identity_->user == auth::kAnonymousUser;
+    return make_error(is_anonymous ? ErrorCode::kUnauthenticated : ErrorCode::kAccessDenied,
+                      "permission denied: the call needs {}, which user {} does not have",
+                      format_roles(role_mask), identity_->name);
+  }
+  return &entry->second;
+}
+
+const ServerContext::Method* ServerConnection::admit_call(const FrameHeader& header,
+                                                          bool should_shed, TimePoint now) {
+  ++shard_->get_metrics().received_call_count;
+  auto method = authorize_call(header, now);
+  // The call may have arrived just before the last read, so its timeout is counted from there.
+  if (method && now - get_receive_time() > header.timeout_ms * 1ms) {
+    method = make_error(ErrorCode::kTimeout, "the deadline passed while the call was queued");
+  }
+  if (!method) {
+    const pb::Error error = to_proto(method.error());
+    send_frame(FrameType::kError, &error, header.call_id);
+    return nullptr;
+  }
+
+  const pb::CallClass call_class = (*method)->call_class;
+  if (call_class != pb::CALL_CLASS_LEASE) last_call_class_ = call_class;
+  const auto refuse = [&](pb::RefusalReason reason, Duration retry_delay = kBusyRetryDelay) {
+    refuse_call(header.call_id, reason, retry_delay);
+    return nullptr;
+  };
+  const int64_t user_bytes = account_->memory_bytes + get_memory_size(header);
+  if (!shard_->get_memory_budget().can_admit(user_bytes, call_class)) {
+    return refuse(pb::REFUSAL_REASON_MEMORY_SHARE);
+  }
+  if (is_priority_class(call_class)) return *method;
+  if (should_shed) return refuse(pb::REFUSAL_REASON_FAIR_SHARE);
+  if (const Duration delay = account_->cap ? account_->cap->try_admit_call(now) : 0s; delay > 0s) {
+    return refuse(pb::REFUSAL_REASON_USER_CAP, delay);
+  }
+  return *method;
+}
+
+void ServerConnection::execute_call(const ServerContext::Method& method, const FrameHeader& header,
+                                    std::string_view payload) {
+  shard_->add_memory_usage(*account_, get_memory_size(header));
+  method.handler(Call(std::make_unique<Call::State>(shared_from_this(), identity_, header,
+                                                    method.call_class, *arrival_time_,
+                                                    get_receive_time() + header.timeout_ms * 1ms)),
+                 payload);
+}
+
+void ServerConnection::finish_call(const Call::State& call, Buffer frame) {
+  const size_t byte_count = sizeof(FrameHeader) + call.header.payload_size + frame.get_size();
+  if (call.is_parked) {
+    parked_credit_count_ -= get_credit_cost(call.call_class, call.header.payload_size);
+  }
+  if (call.is_refused) {
+    credit_window_.record_wait(kResourceQueueTimeout);
+    record_refusal(pb::REFUSAL_REASON_RESOURCE_QUEUE);
+  }
+  if (call.added_cost > 0s) shard_->get_scheduler().charge(get_flow(), call.added_cost);
+  if (account_->cap) account_->cap->consume_bytes(byte_count, Clock::now());
+
+  const Usage usage{
+      .call_count = !call.is_refused, .byte_count = byte_count, .cost = call.added_cost};
+  record_usage(usage);
+  record_volume_usage(call.volume, usage);
+  if (is_in_turn_) last_volume_ = call.volume;
+
+  queue_frame(std::move(frame));
+  shard_->add_memory_usage(*account_, -get_memory_size(call.header));
+}
+
+void ServerConnection::refuse_call(uint32_t call_id, pb::RefusalReason reason,
+                                   Duration retry_delay) {
+  if (!refusals_) refusals_ = std::make_unique<pb::Busy>();
+  refusals_->add_call_ids(call_id);
+  refusals_->set_reason(reason);
+  refusals_->set_retry_delay_ms(
+      to_milliseconds(std::clamp<Duration>(retry_delay, kBusyRetryDelay, kMaxRetryDelay)));
+  record_refusal(reason);
+}
+
+void ServerConnection::record_refusal(pb::RefusalReason reason) {
+  ++shard_->get_metrics().refusal_counts[reason];
+  Usage usage;
+  usage.refusal_counts[reason] = 1;
+  record_usage(usage);
+}
+
+void ServerConnection::record_usage(const Usage& usage) {
+  for (const auto& sample : shard_->get_samples()) {
+    if (phase_ == Phase::kClosed) return;
+    // All handshakes share one row.
+    const bool is_established = phase_ == Phase::kEstablished;
+    LoadSample::Client& client = sample->clients[is_established ? id_ : 0];
+    if (client.user.empty()) {
+      client.user = is_established ? identity_->name : "(handshakes)";
+      if (is_established) client.address = format_peer_address(transport_->get_socket());
+    }
+    client.usage += usage;
+  }
+}
+
+void ServerConnection::record_volume_usage(VolumeId volume, const Usage& usage) {
+  if (volume == VolumeId{}) return;
+  for (const auto& sample : shard_->get_samples()) sample->volumes[volume] += usage;
+}
+
+}  // namespace cellfs::rpc

@@ -1,0 +1,289 @@
+// A connection's scheduling and I/O.
+#include "rpc/server_connection.h"
+
+#include "base/log.h"
+#include "proto/common.pb.h"
+#include "rpc/refusal.h"
+#include "rpc/socket.h"
+
+namespace cellfs::rpc {
+namespace {
+
+// A turn starts no more calls after this long.
+constexpr Duration kTurnQuantum = 100us;
+// A connection that holds a handshake slot for which others wait has the shorter timeout.
+constexpr Duration kHandshakeTimeout = 10s;
+constexpr Duration kContendedHandshakeTimeout = 2s;
+// A connection that holds buffers must transfer something in each interval.
+constexpr Duration kProgressInterval = 30s;
+// A connection that has been silent for longer yields to a new one of its session.
+constexpr Duration kResponsiveInterval = 2s;
+
+}  // namespace
+
+ServerConnection::ServerConnection(std::shared_ptr<Shard> shard, std::shared_ptr<Account> account,
+                                   FileDescriptor socket)
+    : shard_(std::move(shard)),
+      account_(std::move(account)),
+      transport_(std::in_place, shard_->get_loop(), std::move(socket), [this] { handle_ready(); }),
+      timer_(shard_->get_loop()),
+      id_(++shard_->get_context().accepted_count) {
+  timer_.start_at(Clock::now() + kContendedHandshakeTimeout, [this] { check_progress(); });
+}
+
+void ServerConnection::handle_ready() {
+  if (phase_ >= Phase::kHandshaking) return schedule_turn();
+  // A client that has given up costs no key exchange.
+  if (transport_->is_closed_by_peer()) return close();
+  if (phase_ == Phase::kAccepted && transport_->can_receive()) {
+    phase_ = Phase::kAwaitingSlot;
+    shard_->request_handshake_slot(*this);
+  }
+}
+
+bool ServerConnection::begin_handshake() {
+  if (phase_ == Phase::kClosed) return false;
+  phase_ = Phase::kHandshaking;
+  schedule_turn();
+  return true;
+}
+
+void ServerConnection::schedule_turn() {
+  if (is_in_turn_) return;
+  const bool has_input =
+      !is_output_full() && (transport_->can_receive() || transport_->peek_payload());
+  if (!has_input) arrival_time_.reset();
+  if (!has_input && !transport_->can_send()) return;
+  const TimePoint ready_time = arrival_time_ ? *arrival_time_ : Clock::now();
+  if (has_input) arrival_time_ = ready_time;
+  if (is_queued()) return;
+  const bool can_shed = phase_ == Phase::kEstablished;
+  shard_->get_scheduler().schedule(get_flow(), *this,
+                                   can_shed ? ready_time + kSocketQueueTimeout : TimePoint::max());
+}
+
+FairQueue::Flow& ServerConnection::get_flow() const {
+  TurnScheduler& scheduler = shard_->get_scheduler();
+  if (last_call_class_ == pb::CALL_CLASS_MAINTENANCE) return scheduler.get_maintenance_flow();
+  if (last_call_class_ == pb::CALL_CLASS_CONTROL) return scheduler.get_consensus_flow();
+  return account_->flow;
+}
+
+void ServerConnection::run_turn(const Turn& turn) {
+  const auto self = shared_from_this();
+  // A handshake is charged to the handshake budget, although it ends in the user's account.
+  FairQueue::Flow& flow = get_flow();
+  is_in_turn_ = true;
+  const Result<> result = transfer_frames(turn);
+  is_in_turn_ = false;
+  const Duration cost = shard_->get_scheduler().measure_turn(turn);
+  shard_->get_scheduler().charge(flow, cost);
+  record_usage({.cost = cost});
+  if (!result) {
+    log_debug("closing connection {}: {}", id_, result.error().message);
+    if (!transport_->is_closed_by_peer()) {
+      const pb::Error reason = to_proto(result.error());
+      send_frame(FrameType::kClose, &reason);
+      std::ignore = transport_->send();
+    }
+    return close();
+  }
+  if (!transport_->peek_payload()) arrival_time_.reset();
+  update_buffer_size();
+  schedule_turn();
+}
+
+Result<> ServerConnection::transfer_frames(const Turn& turn) {
+  if (!transport_->has_started_handshake()) TRY(start_tls());
+  if (arrival_time_) {
+    if (transport_->can_receive() && !transport_->peek_payload()) {
+      TRY_ASSIGN(const size_t received_size, transport_->receive());
+      transferred_bytes_ += received_size;
+      receive_time_.store(turn.start_time, std::memory_order_relaxed);
+      if (identity_) credit_window_.record_wait(turn.start_time - *arrival_time_);
+    }
+    TRY(process_frames(turn));
+  }
+  if (refusals_) send_frame(FrameType::kBusy, std::exchange(refusals_, nullptr).get());
+  TRY_ASSIGN(const size_t sent_size, transport_->send());
+  transferred_bytes_ += sent_size;
+  return {};
+}
+
+Result<> ServerConnection::start_tls() {
+  const auto filter = [this](SessionDigest session) {
+    if (!shard_->get_context().sessions.has_responsive_connection(session)) return true;
+    record_refusal(pb::REFUSAL_REASON_DUPLICATE_SESSION);
+    return false;
+  };
+  return transport_->start_handshake(
+      std::make_unique<TlsHandshake>(shard_->get_context().tls, filter));
+}
+
+Result<> ServerConnection::process_frames(const Turn& turn) {
+  TimePoint now = turn.start_time;
+  while (now < turn.start_time + kTurnQuantum && !is_output_full()) {
+    const auto header = transport_->peek_header();
+    if (!header) break;
+    const bool is_call = header->type == FrameType::kCall && phase_ == Phase::kEstablished;
+    const size_t max_size = is_call ? kMaxFrameBytes : kMaxHelloBytes;
+    if (header->payload_size > max_size) {
+      return make_error(ErrorCode::kTooLarge, "a frame has {} bytes, over the limit of {}",
+                        header->payload_size, max_size);
+    }
+    // A call is admitted by its header, so the payload of a refused call is never stored.
+    if (is_call && admitted_method_ == nullptr) {
+      admitted_method_ = admit_call(*header, turn.is_shedding, now);
+      if (admitted_method_ == nullptr) {
+        transport_->discard_frame();
+        continue;
+      }
+    }
+    const auto payload = transport_->peek_payload();
+    if (!payload) {
+      transport_->reserve_frame();
+      break;
+    }
+    if (is_call) {
+      execute_call(*std::exchange(admitted_method_, nullptr), *header, *payload);
+    } else {
+      TRY(handle_connection_frame(*header, *payload));
+    }
+    transport_->discard_frame();
+    const TimePoint frame_start_time = std::exchange(now, Clock::now());
+    record_volume_usage(std::exchange(last_volume_, {}), {.cost = now - frame_start_time});
+  }
+  return {};
+}
+
+Result<> ServerConnection::handle_connection_frame(const FrameHeader& header,
+                                                   std::string_view payload) {
+  if (header.type == FrameType::kHello) return handle_hello(payload);
+  if (header.type != FrameType::kPing || phase_ != Phase::kEstablished) {
+    return make_error(ErrorCode::kInvalidArgument, "unexpected frame type {}",
+                      std::to_underlying(header.type));
+  }
+  send_frame(FrameType::kCredit);
+  return {};
+}
+
+void ServerConnection::send_notification(const pb::MethodDeclaration& method,
+                                         const Message& message) {
+  Buffer frame;
+  CHECK(
+      append_frame(frame, {.type = FrameType::kNotification, .method_id = method.id()}, &message));
+  // Posted even on the shard's thread, to stay behind replies that other threads have posted.
+  shard_->post([self = shared_from_this(), frame = std::move(frame)]() mutable {
+    self->queue_frame(std::move(frame));
+  });
+}
+
+void ServerConnection::send_frame(FrameType type, const Message* payload, uint32_t call_id) {
+  Buffer frame;
+  CHECK(append_frame(frame, {.type = type, .call_id = call_id}, payload));
+  queue_frame(std::move(frame));
+}
+
+void ServerConnection::queue_frame(Buffer frame) {
+  if (phase_ == Phase::kClosed) return;
+  granted_credit_count_ = get_credit_count();
+  std::memcpy(frame.get_data() + offsetof(FrameHeader, credit_count), &granted_credit_count_,
+              sizeof(granted_credit_count_));
+  const bool was_idle = transport_->get_unsent_size() == 0;
+  transport_->get_output().append(std::move(frame));
+  if (is_in_turn_) return;
+  update_buffer_size();
+  if (was_idle) shard_->get_loop().defer([self = shared_from_this()] { self->flush_output(); });
+}
+
+void ServerConnection::flush_output() {
+  if (phase_ == Phase::kClosed) return;
+  // Short output, such as an invalidation or a busy reply, does not wait for the user's turn.
+  if (transport_->get_unsent_size() <= kMaxRecordContentBytes) {
+    const TimePoint start_time = Clock::now();
+    const Result<size_t> sent_size = transport_->send();
+    if (!sent_size) return close();
+    transferred_bytes_ += *sent_size;
+    update_buffer_size();
+    const Duration cost = std::min(Clock::now() - start_time, kTurnQuantum);
+    shard_->get_scheduler().charge(get_flow(), cost);
+    record_usage({.cost = cost});
+  }
+  schedule_turn();
+}
+
+uint16_t ServerConnection::get_credit_count() const {
+  return std::min<uint32_t>(credit_window_.get_credit_count() + std::max(parked_credit_count_, 0),
+                            UINT16_MAX);
+}
+
+void ServerConnection::park_call(uint32_t credit_cost) {
+  parked_credit_count_ += credit_cost;
+  if (get_credit_count() >= granted_credit_count_ + credit_window_.get_credit_count() / 2) {
+    send_frame(FrameType::kCredit);
+  }
+}
+
+bool ServerConnection::is_output_full() const {
+  return transport_->get_unsent_size() >= Transport::kChunkBytes;
+}
+
+void ServerConnection::update_buffer_size() {
+  const size_t size = transport_ ? transport_->get_memory_size() : 0;
+  if (size == buffer_size_) return;
+  shard_->add_memory_usage(*account_, size - std::exchange(buffer_size_, size));
+  if (size > 0 && timer_.get_expiry_time() == TimePoint::max()) {
+    timer_.start_at(Clock::now() + kProgressInterval, [this] { check_progress(); });
+  }
+}
+
+void ServerConnection::check_progress() {
+  const TimePoint now = Clock::now();
+  bool is_stalled = false;
+  if (phase_ == Phase::kEstablished) {
+    if (buffer_size_ == 0) return;
+    is_stalled = std::exchange(transferred_bytes_, 0) == 0;
+  } else {
+    const bool blocks_others = phase_ == Phase::kHandshaking && !is_queued() &&
+                               shard_->has_waiting_handshakes() &&
+                               now - get_receive_time() >= kContendedHandshakeTimeout;
+    is_stalled = blocks_others || now - accept_time_ >= kHandshakeTimeout;
+  }
+  if (is_stalled) return evict(pb::REFUSAL_REASON_SLOW_CLIENT);
+  timer_.start_at(
+      now + (phase_ == Phase::kEstablished ? kProgressInterval : kContendedHandshakeTimeout / 2),
+      [this] { check_progress(); });
+}
+
+bool ServerConnection::is_responsive() const {
+  return Clock::now() - get_receive_time() < kResponsiveInterval &&
+         !is_closed_by_peer(transport_->get_socket());
+}
+
+void ServerConnection::post_close() {
+  shard_->post([self = shared_from_this()] { self->close(); });
+}
+
+void ServerConnection::evict(pb::RefusalReason reason) {
+  record_refusal(reason);
+  close();
+}
+
+void ServerConnection::close() {
+  const Phase phase = std::exchange(phase_, Phase::kClosed);
+  if (phase == Phase::kClosed) return;
+  const std::shared_ptr<Peer> self = shared_from_this();
+  shard_->get_context().sessions.erase(session_digest_, *this);
+  shard_->get_scheduler().cancel(*this);
+  timer_.cancel();
+  transport_.reset();
+  update_buffer_size();
+  shard_->remove_connection(*this, *account_);
+  if (phase == Phase::kHandshaking) shard_->release_handshake_slot();
+  if (phase == Phase::kEstablished) {
+    for (const auto& handler : shard_->get_context().disconnect_handlers) handler(self);
+  }
+  handler_state.reset();
+}
+
+}  // namespace cellfs::rpc

@@ -1,0 +1,120 @@
+#pragma once
+
+#include "rpc/shard.h"
+#include "rpc/transport.h"
+
+namespace cellfs::rpc {
+
+struct Call::State {
+  std::shared_ptr<Peer> peer;  // A ServerConnection.
+  std::shared_ptr<const auth::Identity> identity;
+  FrameHeader header;
+  pb::CallClass call_class;
+  TimePoint arrival_time;
+  TimePoint deadline;
+  Duration added_cost{0};
+  VolumeId volume{};
+  bool is_parked = false;
+  bool is_refused = false;
+};
+
+// One accepted connection. Unless noted, methods are for its shard's thread.
+class ServerConnection : public Peer,
+                         public TurnScheduler::Client,
+                         public std::enable_shared_from_this<ServerConnection> {
+ public:
+  ServerConnection(std::shared_ptr<Shard> shard, std::shared_ptr<Account> account,
+                   FileDescriptor socket);
+
+  SessionId get_session() const override { return session_; }
+  std::string get_channel_binding() const override { return channel_binding_; }
+  void send_notification(const pb::MethodDeclaration& method, const Message& message) override;
+
+  // Takes a handshake slot. Returns false if the connection has ended.
+  bool begin_handshake();
+  // `frame` is the answer.
+  void finish_call(const Call::State& call, Buffer frame);
+  // Returns the credits of a parked call to the client.
+  void park_call(uint32_t credit_cost);
+
+  void close();
+  void evict(pb::RefusalReason reason);
+
+  // These two are for any thread that holds the lock of the SessionTable.
+  bool is_responsive() const;
+  void post_close();
+
+  Shard& get_shard() const { return *shard_; }
+  TimePoint get_receive_time() const { return receive_time_; }
+  size_t get_buffer_size() const { return buffer_size_; }
+
+ private:
+  enum class Phase : uint8_t { kAccepted, kAwaitingSlot, kHandshaking, kEstablished, kClosed };
+
+  // Scheduling and I/O, in server_connection.cc.
+  void handle_ready();
+  void schedule_turn();
+  void run_turn(const Turn& turn) override;
+  Result<> transfer_frames(const Turn& turn);
+  Result<> start_tls();
+  Result<> process_frames(const Turn& turn);
+  Result<> handle_connection_frame(const FrameHeader& header, std::string_view payload);
+  void send_frame(FrameType type, const Message* payload = nullptr, uint32_t call_id = 0);
+  void queue_frame(Buffer frame);
+  void flush_output();
+  void update_buffer_size();
+  void check_progress();
+  bool is_output_full() const;
+  uint16_t get_credit_count() const;
+  FairQueue::Flow& get_flow() const;
+
+  // Authentication and admission, in server_admission.cc.
+  Result<> handle_hello(std::string_view payload);
+  Result<> register_session(SessionId session);
+  Result<> authenticate(TimePoint now);
+  // Answers the call and returns null, unless it is admitted.
+  const ServerContext::Method* admit_call(const FrameHeader& header, bool should_shed,
+                                          TimePoint now);
+  Result<const ServerContext::Method*> authorize_call(const FrameHeader& header, TimePoint now);
+  void execute_call(const ServerContext::Method& method, const FrameHeader& header,
+                    std::string_view payload);
+  void refuse_call(uint32_t call_id, pb::RefusalReason reason, Duration retry_delay);
+  void record_refusal(pb::RefusalReason reason);
+  void record_usage(const Usage& usage);
+  void record_volume_usage(VolumeId volume, const Usage& usage);
+
+  const std::shared_ptr<Shard> shard_;
+  std::shared_ptr<Account> account_;
+  std::shared_ptr<const auth::Identity> identity_;
+  uint64_t identity_generation_ = 0;
+  TimePoint identity_expiry_time_;
+
+  Phase phase_ = Phase::kAccepted;
+  bool is_in_turn_ = false;
+  pb::CallClass last_call_class_ = pb::CALL_CLASS_USER;
+  // When the oldest unprocessed input was noticed. Empty while there is none.
+  std::optional<TimePoint> arrival_time_;
+  std::atomic<TimePoint> receive_time_ = Clock::now();
+  // Set from the admission of the first input frame until its payload is complete.
+  const ServerContext::Method* admitted_method_ = nullptr;
+  VolumeId last_volume_{};
+  std::unique_ptr<pb::Busy> refusals_;  // Of the current turn.
+
+  CreditWindow credit_window_;
+  int32_t parked_credit_count_ = 0;
+  uint16_t granted_credit_count_ = 0;
+
+  size_t buffer_size_ = 0;        // As charged to the account.
+  size_t transferred_bytes_ = 0;  // Since the last check of progress.
+  std::optional<Transport> transport_;
+  Timer timer_;
+
+  const uint64_t id_;
+  const TimePoint accept_time_ = Clock::now();
+  SessionId session_{};
+  SessionDigest session_digest_{};
+  std::string token_;
+  std::string channel_binding_;
+};
+
+}  // namespace cellfs::rpc

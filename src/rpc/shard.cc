@@ -1,0 +1,160 @@
+#include "rpc/shard.h"
+
+#include "rpc/server_connection.h"
+
+namespace cellfs::rpc {
+namespace {
+
+constexpr Duration kHeartbeatInterval = 250ms;
+constexpr size_t kHandshakeSlotCount = 512;
+// Of a busy thread's time. A restarted server therefore admits its clients gradually, and serves
+// those that it has admitted meanwhile.
+constexpr double kHandshakeShare = 0.2;
+constexpr PrincipalId kUnauthenticatedUser{0};
+// A user with no more connections than this on a thread never loses one to a newcomer.
+constexpr size_t kProtectedConnectionCount = 4;
+// Lets a lone user send the largest frame.
+constexpr size_t kMinimumMemoryBudget = 4 * kMaxFrameBytes;
+
+thread_local const Shard* current_shard = nullptr;
+
+}  // namespace
+
+Shard::Shard(std::shared_ptr<ServerContext> context)
+    : context_(std::move(context)),
+      memory_budget_(
+          std::max(context_->options.memory_budget_bytes / context_->options.thread_count,
+                   kMinimumMemoryBudget)),
+      handshake_account_(std::make_shared<Account>(FairQueue::Flow(kHandshakeShare))),
+      accounts_{{kUnauthenticatedUser, handshake_account_}} {}
+
+void Shard::run() {
+  current_shard = this;
+  publish_heartbeat();
+  loop_.run();
+  waiting_handshakes_.clear();
+  for (const auto& [user, account] : auto(accounts_)) {
+    for (const auto& connection : auto(account->connections)) connection->close();
+  }
+  current_shard = nullptr;
+}
+
+void Shard::stop() {
+  const std::scoped_lock lock(stop_mutex_);
+  is_stopped_ = true;
+  loop_.stop();
+}
+
+void Shard::post(Callback callback) {
+  const std::scoped_lock lock(stop_mutex_);
+  if (!is_stopped_) loop_.post(std::move(callback));
+}
+
+bool Shard::is_current_thread() const { return current_shard == this; }
+
+void Shard::publish_heartbeat() {
+  metrics_.memory_bytes = memory_budget_.get_used_bytes();
+  metrics_.waiting_connection_count = scheduler_.get_waiting_count();
+  metrics_.next_heartbeat_time = Clock::now() + kHeartbeatInterval;
+  heartbeat_timer_.start_at(metrics_.next_heartbeat_time, [this] { publish_heartbeat(); });
+}
+
+void Shard::add_connection(FileDescriptor socket, bool is_over_limit) {
+  const auto connection =
+      std::make_shared<ServerConnection>(shared_from_this(), handshake_account_, std::move(socket));
+  handshake_account_->connections.insert(connection);
+  if (is_over_limit && !evict_surplus_connection()) {
+    connection->evict(pb::REFUSAL_REASON_CONNECTION_LIMIT);
+  }
+}
+
+bool Shard::evict_surplus_connection() {
+  const auto& connections = std::ranges::max_element(accounts_, {}, [](const auto& entry) {
+                              return entry.second->connections.size();
+                            })->second->connections;
+  if (connections.size() <= kProtectedConnectionCount) return false;
+  const auto oldest =
+      std::ranges::min_element(connections, {}, &ServerConnection::get_receive_time);
+  (*oldest)->evict(pb::REFUSAL_REASON_CONNECTION_LIMIT);
+  return true;
+}
+
+std::shared_ptr<Account> Shard::assign_account(ServerConnection& connection,
+                                               const auth::Identity& identity) {
+  std::shared_ptr<Account>& account = accounts_[identity.user];
+  if (!account) {
+    account = std::make_shared<Account>();
+    account->user = identity.user;
+    account->name = identity.name;
+    apply_cap(*account);
+  }
+  account->connections.insert(
+      handshake_account_->connections.extract(connection.shared_from_this()));
+  return account;
+}
+
+void Shard::remove_connection(ServerConnection& connection, Account& account) {
+  --context_->connection_count;
+  account.connections.erase(connection.shared_from_this());
+  add_memory_usage(account, 0);
+}
+
+void Shard::request_handshake_slot(ServerConnection& connection) {
+  waiting_handshakes_.push_back(connection.weak_from_this());
+  start_waiting_handshakes();
+}
+
+void Shard::release_handshake_slot() {
+  --handshake_count_;
+  start_waiting_handshakes();
+}
+
+void Shard::start_waiting_handshakes() {
+  while (handshake_count_ < kHandshakeSlotCount && !waiting_handshakes_.empty()) {
+    const auto connection = waiting_handshakes_.front().lock();
+    waiting_handshakes_.pop_front();
+    if (connection && connection->begin_handshake()) ++handshake_count_;
+  }
+}
+
+void Shard::add_memory_usage(Account& account, int64_t change_bytes) {
+  account.memory_bytes += change_bytes;
+  memory_budget_.add_usage(change_bytes);
+  if (change_bytes > 0 && memory_budget_.is_exceeded() &&
+      !std::exchange(is_eviction_scheduled_, true)) {
+    loop_.defer([this] { evict_largest_connections(); });
+  }
+  // Calls in progress keep an account, so that reconnecting does not reset it.
+  if (account.memory_bytes == 0 && account.connections.empty() &&
+      &account != handshake_account_.get()) {
+    accounts_.erase(account.user);
+  }
+}
+
+void Shard::evict_largest_connections() {
+  is_eviction_scheduled_ = false;
+  std::vector<std::tuple<int64_t, size_t, std::shared_ptr<ServerConnection>>> candidates;
+  for (const auto& [user, account] : accounts_) {
+    for (const auto& connection : account->connections) {
+      const size_t size = connection->get_buffer_size();
+      if (size > 0) candidates.emplace_back(account->memory_bytes, size, connection);
+    }
+  }
+  std::ranges::sort(candidates, std::greater());
+  for (const auto& [account_size, size, connection] : candidates) {
+    if (memory_budget_.is_exceeded()) connection->evict(pb::REFUSAL_REASON_SLOW_CLIENT);
+  }
+}
+
+void Shard::set_caps(RateCapsByUser caps) {
+  caps_ = std::move(caps);
+  for (const auto& [user, account] : accounts_) apply_cap(*account);
+}
+
+void Shard::apply_cap(Account& account) const {
+  const auto entry = caps_.find(account.name);
+  const bool is_capped = entry != caps_.end() && account.user != auth::kServerUser;
+  account.cap = is_capped ? entry->second : nullptr;
+}
+
+}  // namespace cellfs::rpc

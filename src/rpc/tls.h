@@ -1,0 +1,61 @@
+// TLS 1.3 handshakes on OpenSSL, without I/O.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "auth/certificate.h"
+#include "base/ids.h"
+#include "rpc/record_cipher.h"
+
+namespace cellfs::rpc {
+
+// The contexts are thread-safe.
+class ClientTlsContext {
+ public:
+  std::shared_ptr<SSL_CTX> handle;
+};
+
+struct ServerTlsContext {
+  static Result<ServerTlsContext> create(const auth::CertifiedKey& certificate);
+
+  std::shared_ptr<SSL_CTX> handle;
+};
+
+// A one-way digest of a user and a session. The ClientHello carries it, so that a server can refuse
+// a session's surplus connection before it pays for a key exchange.
+enum class SessionDigest : uint64_t {};
+// Zero for the session zero, which may have any number of connections.
+SessionDigest compute_session_digest(PrincipalId user, SessionId session);
+
+class TlsHandshake {
+ public:
+  // Returns false to refuse the connection, which the client sees as kBusy.
+  using SessionFilter = std::function<bool(SessionDigest)>;
+
+  TlsHandshake(const ClientTlsContext& context, const std::string& server_name,
+               SessionDigest session);
+  TlsHandshake(const ServerTlsContext& context, SessionFilter filter);
+  ~TlsHandshake();
+
+  // Takes one record from the peer (none, to start a client) and appends the answer to `output`,
+  // also on failure. Returns whether the handshake is complete.
+  Result<bool> process_record(std::string_view record, Buffer& output);
+
+  // These need a complete handshake.
+  const TrafficSecret& get_send_secret() const;
+  const TrafficSecret& get_receive_secret() const;
+  std::string export_channel_binding() const;
+
+  struct State;
+
+ private:
+  explicit TlsHandshake(SSL_CTX* context);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace cellfs::rpc

@@ -1,0 +1,58 @@
+#include "rpc/turn_scheduler.h"
+
+namespace cellfs::rpc {
+namespace {
+
+// The loop polls for newly ready connections at least this often.
+constexpr Duration kSliceDuration = 200us;
+constexpr Duration kBurstCost = 2ms;
+constexpr double kConsensusShare = 0.9;
+
+Duration get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+}  // namespace
+
+TurnScheduler::TurnScheduler(EventLoop& loop)
+    : loop_(loop),
+      consensus_flow_(kConsensusShare),
+      maintenance_flow_(kMaintenanceShare),
+      queue_(kBurstCost) {}
+
+void TurnScheduler::schedule(FairQueue::Flow& flow, Client& client, TimePoint expiry_time) {
+  queue_.push(flow, client, expiry_time);
+  schedule_slice();
+}
+
+void TurnScheduler::schedule_slice() {
+  if (!std::exchange(is_slice_scheduled_, true)) loop_.defer([this] { run_slice(); });
+}
+
+void TurnScheduler::run_slice() {
+  slice_start_cpu_time_ = get_thread_cpu_time();
+  TimePoint now = Clock::now();
+  const TimePoint end_time = now + kSliceDuration;
+  while (!queue_.is_empty() && now < end_time) {
+    // Shedding takes at most half of the time, so that refusals cannot displace all useful work.
+    FairQueue::Entry* expired = shedding_allowance_ >= 0s ? queue_.pop_expired(now) : nullptr;
+    const Turn turn{.start_time = now, .is_shedding = expired != nullptr};
+    static_cast<Client&>(turn.is_shedding ? *expired : queue_.pop_next()).run_turn(turn);
+    now = Clock::now();
+    shedding_allowance_ += (turn.is_shedding ? -1 : 1) * (now - turn.start_time);
+    shedding_allowance_ = std::clamp(shedding_allowance_, -kSliceDuration, kSliceDuration);
+  }
+  is_slice_scheduled_ = false;
+  if (!queue_.is_empty()) schedule_slice();
+}
+
+Duration TurnScheduler::measure_turn(const Turn& turn) const {
+  const Duration elapsed = Clock::now() - turn.start_time;
+  // The CPU clock costs a system call, so it is read only if the thread may have been preempted.
+  if (elapsed < kSliceDuration) return elapsed;
+  return std::min(elapsed, get_thread_cpu_time() - slice_start_cpu_time_);
+}
+
+}  // namespace cellfs::rpc

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "rpc/event_loop.h"
+#include "rpc/fair_queue.h"
+
+namespace cellfs::rpc {
+
+// One bounded period of work on a connection.
+struct Turn {
+  TimePoint start_time;
+  // The connection has not earned the turn. It gets it to refuse calls that have waited too long.
+  bool is_shedding = false;
+};
+
+// Divides one thread's time among connections, by the flows that they are charged to. A ready
+// connection is not even read before its turn, because transport is most of a small call's cost.
+// Used on its loop's thread.
+class TurnScheduler {
+ public:
+  class Client : public FairQueue::Entry {
+   public:
+    virtual ~Client() = default;
+    // Must call `charge`, and `schedule` again if work remains.
+    virtual void run_turn(const Turn& turn) = 0;
+  };
+
+  explicit TurnScheduler(EventLoop& loop);
+
+  // Gives `client` one turn: a fair one, or a shedding one at `expiry_time`.
+  void schedule(FairQueue::Flow& flow, Client& client, TimePoint expiry_time);
+  void cancel(Client& client) { queue_.remove(client); }
+
+  void charge(FairQueue::Flow& flow, Duration cost) { queue_.charge(flow, cost); }
+  // The CPU time that the current turn has used.
+  Duration measure_turn(const Turn& turn) const;
+
+  bool is_over_share(const FairQueue::Flow& flow) const { return queue_.is_over_share(flow); }
+  size_t get_waiting_count() const { return queue_.get_entry_count(); }
+
+  // For connections that carry consensus or maintenance calls, whoever their user is.
+  FairQueue::Flow& get_consensus_flow() { return consensus_flow_; }
+  FairQueue::Flow& get_maintenance_flow() { return maintenance_flow_; }
+
+ private:
+  void schedule_slice();
+  void run_slice();
+
+  EventLoop& loop_;
+  FairQueue::Flow consensus_flow_;
+  FairQueue::Flow maintenance_flow_;
+  FairQueue queue_;
+  bool is_slice_scheduled_ = false;
+  Duration slice_start_cpu_time_{0};
+  // Fair turns add their time and shedding turns subtract theirs.
+  Duration shedding_allowance_{0};
+};
+
+}  // namespace cellfs::rpc
