@@ -66,13 +66,17 @@ struct ConfigTable::State {
   }
 
   template <typename T>
+  static std::optional<T> convert_number(const toml::node& node, T minimum, T maximum) {
+    const auto value = node.is_number() ? node.value<T>() : std::nullopt;
+    return value >= minimum && value <= maximum ? value : std::nullopt;
+  }
+
+  template <typename T>
   T read_number(std::string_view key, std::string_view kind, T minimum, T maximum,
                 std::optional<T> fallback) const {
-    return read_value(key, fallback, fmt::format("{} from {} to {}", kind, minimum, maximum),
-                      [&](const toml::node& node) {
-                        const auto value = node.is_number() ? node.value<T>() : std::nullopt;
-                        return value >= minimum && value <= maximum ? value : std::nullopt;
-                      });
+    return read_value(
+        key, fallback, fmt::format("{} from {} to {}", kind, minimum, maximum),
+        [&](const toml::node& node) { return convert_number(node, minimum, maximum); });
   }
 
   template <typename T>
@@ -165,6 +169,13 @@ Path ConfigTable::get_path(std::string_view key, std::optional<Path> fallback) c
 
 std::vector<std::string> ConfigTable::get_strings(std::string_view key) const {
   return state_->read_array<std::string>(key, "an array of strings", convert_string);
+}
+
+std::vector<int64_t> ConfigTable::get_integers(std::string_view key, int64_t minimum,
+                                               int64_t maximum) const {
+  return state_->read_array<int64_t>(
+      key, fmt::format("an array of integers from {} to {}", minimum, maximum),
+      [&](const toml::node& node) { return State::convert_number(node, minimum, maximum); });
 }
 
 std::vector<Path> ConfigTable::get_paths(std::string_view key) const {

@@ -38,6 +38,7 @@ class ConfigTable {
 
   // For these, a missing key gives an empty result.
   std::vector<std::string> get_strings(std::string_view key) const;
+  std::vector<int64_t> get_integers(std::string_view key, int64_t minimum, int64_t maximum) const;
   std::vector<Path> get_paths(std::string_view key) const;
   std::vector<std::vector<double>> get_number_rows(std::string_view key) const;
   ConfigTable get_table(std::string_view key) const;

@@ -8,7 +8,6 @@
 #include "base/log.h"
 
 namespace cellfs {
-namespace {
 
 sigset_t get_stop_signals() {
   sigset_t signals;
@@ -17,8 +16,6 @@ sigset_t get_stop_signals() {
   sigaddset(&signals, SIGINT);
   return signals;
 }
-
-}  // namespace
 
 void prepare_daemon() {
   const sigset_t signals = get_stop_signals();

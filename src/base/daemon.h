@@ -1,6 +1,8 @@
 // Process set-up that every server shares.
 #pragma once
 
+#include <csignal>
+
 #include "base/result.h"
 
 namespace cellfs {
@@ -12,6 +14,7 @@ void prepare_daemon();
 // Raises the soft descriptor limit to the hard limit, and returns it.
 size_t raise_descriptor_limit();
 
+sigset_t get_stop_signals();
 void wait_for_stop_signal();
 
 // Logs a failure, and returns the exit status for main.

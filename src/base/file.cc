@@ -1,6 +1,5 @@
 #include "base/file.h"
 
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -97,8 +96,14 @@ Result<uint64_t> File::get_size() const {
 }
 
 Result<> File::try_lock() const {
-  if (::flock(get_descriptor(), LOCK_EX | LOCK_NB) != 0) return make_file_error("lock", path_);
+  struct flock lock{.l_type = F_WRLCK};
+  if (::fcntl(get_descriptor(), F_OFD_SETLK, &lock) != 0) return make_file_error("lock", path_);
   return {};
+}
+
+bool File::is_locked() const {
+  struct flock lock{.l_type = F_WRLCK};
+  return ::fcntl(get_descriptor(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
 }
 
 Result<std::string> read_file(const Path& path) {

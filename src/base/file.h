@@ -47,8 +47,11 @@ class File {
   [[nodiscard]] Result<> write_at(uint64_t offset, std::string_view data) const;
   [[nodiscard]] Result<> sync_data() const;
   [[nodiscard]] Result<uint64_t> get_size() const;
-  // Takes an exclusive flock until the file is closed. kLocked if another holder has it.
+  // Takes an exclusive lock until the file, which must be writable, is closed. kLocked if another
+  // holder has it.
   [[nodiscard]] Result<> try_lock() const;
+  // Whether another holder has the lock. Does not take it.
+  bool is_locked() const;
 
   int get_descriptor() const { return descriptor_.get(); }
   const Path& get_path() const { return path_; }

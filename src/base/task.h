@@ -104,15 +104,15 @@ detail::DetachedTask spawn_task(Task<T> task, Callback on_done) {
 // Runs `loop` (an rpc::EventLoop) on the calling thread until `task` has finished.
 template <typename T>
 T run_to_completion(auto& loop, Task<T> task) {
-  detail::TaskValue<T> result;
+  std::optional<std::conditional_t<std::is_void_v<T>, std::monostate, T>> result;
   loop.post([&] {
     spawn_task(std::move(task), [&](auto... value) {
-      (result.return_value(std::move(value)), ...);
+      result.emplace(std::move(value)...);
       loop.stop();
     });
   });
   loop.run();
-  return result.take_value();
+  if constexpr (!std::is_void_v<T>) return *std::move(result);
 }
 
 // A value that one coroutine awaits and a callback supplies. Copies share their state. The first

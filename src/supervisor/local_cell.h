@@ -8,6 +8,7 @@
 
 #include "auth/token.h"
 #include "base/cell_config.h"
+#include "proto/supervisor.pb.h"
 
 namespace cellfs::supervisor {
 
@@ -18,6 +19,8 @@ struct LocalCellOptions {
   std::string file_server_settings;
   // The CPUs that a node's server runs on, by node name. Other nodes inherit the caller's.
   std::map<std::string, std::vector<int>> cpus_by_node;
+  // Every server is killed when the creating process exits.
+  bool stops_with_creator = false;
 };
 
 struct LocalNodeStatus {
@@ -67,12 +70,12 @@ class LocalCell {
       : directory_(std::move(directory)), cell_(std::move(cell)), nodes_(std::move(nodes)) {}
 
   Result<const NodeConfig*> find_node(const std::string& name) const;
-  Result<> start_nodes(const std::vector<NodeConfig>& nodes, bool requires_ready,
-                       TimePoint deadline) const;
+  Result<> control_server(const NodeConfig& node, pb::ServerAction action, Duration timeout) const;
 
   Path directory_;
   CellConfig cell_;
   std::vector<NodeConfig> nodes_;
+  bool stops_with_creator_ = false;
 };
 
 }  // namespace cellfs::supervisor

@@ -1,0 +1,46 @@
+#include "base/nightly_config.h"
+
+#include <fmt/chrono.h>
+
+#include <ctime>
+
+namespace cellfs {
+
+Result<NightlyConfig> read_nightly_config(const ConfigTable& root) {
+  const ConfigTable table = root.get_table("nightly");
+  NightlyConfig config{.repository = table.get_path("repository")};
+  const auto read_count = [&](const char* key, int64_t minimum, int64_t maximum, uint64_t& value) {
+    value = table.get_integer(key, minimum, maximum, value);
+  };
+  read_count("shard_count", 1, 1000, config.shard.count);
+  read_count("shard_index", 0, config.shard.count - 1, config.shard.index);
+  read_count("keep_daily", 1, 10000, config.retention.daily_count);
+  read_count("keep_weekly", 0, 10000, config.retention.weekly_count);
+  read_count("keep_monthly", 0, 10000, config.retention.monthly_count);
+  read_count("snapshot_count", 1, 100, config.snapshot_count);
+  read_count("scrub_period_days", 1, 10000, config.scrub_period_days);
+
+  const std::string time_text = table.get_string("time", "03:00");
+  std::tm time{};
+  const char* end = strptime(time_text.c_str(), "%H:%M", &time);
+  if (end == nullptr || *end != '\0') table.reject_value("time", "expected \"HH:MM\"");
+  config.time_of_day = time.tm_hour * 1h + time.tm_min * 1min;
+  TRY(table.check_keys());
+  return config;
+}
+
+std::string get_due_night(std::chrono::minutes time_of_day, int64_t wall_time_ns) {
+  std::tm local_time = fmt::localtime(Duration(wall_time_ns) / 1s);
+  // Reading the local fields as UTC makes the subtraction independent of the zone's offset.
+  return fmt::format("{:%Y-%m-%d}", fmt::gmtime(timegm(&local_time) - time_of_day / 1s));
+}
+
+bool is_night_due(std::chrono::minutes time_of_day, const std::string& last_night,
+                  int64_t wall_time_ns) {
+  // Inequality, not order: a date recorded under a wrong clock must not suspend backups. The second
+  // test covers a clock that was set back across `time_of_day`.
+  return get_due_night(time_of_day, wall_time_ns) != last_night &&
+         get_due_night(time_of_day, wall_time_ns + Duration(2h).count()) != last_night;
+}
+
+}  // namespace cellfs

@@ -1,0 +1,46 @@
+// The [nightly] section of a backup host, which its supervisor and `cellfs nightly run` both read.
+#pragma once
+
+#include <string>
+
+#include "base/config.h"
+
+namespace cellfs {
+
+// How many of a volume's most recent days, weeks and months with a dump keep their last dump.
+struct RetentionPolicy {
+  uint64_t daily_count = 14;
+  uint64_t weekly_count = 8;
+  uint64_t monthly_count = 12;
+};
+
+// Selects the volumes whose ID is `index` modulo `count`.
+struct Shard {
+  uint64_t index = 0;
+  uint64_t count = 1;
+};
+
+struct NightlyConfig {
+  Path repository;
+  std::chrono::minutes time_of_day = 3h;  // Local time.
+  Shard shard;
+  RetentionPolicy retention;
+  uint64_t snapshot_count = 14;     // Nightly snapshots that stay on the file servers.
+  uint64_t scrub_period_days = 30;  // Every volume's data is read once in this many nights.
+};
+
+// Files in the repository that describe the last run.
+inline constexpr char kNightlyReportFile[] = "report.json";
+inline constexpr char kLastNightFile[] = "last-night";
+
+Result<NightlyConfig> read_nightly_config(const ConfigTable& root);
+
+// The local date, as YYYY-MM-DD, on which the clock last passed `time_of_day`.
+std::string get_due_night(std::chrono::minutes time_of_day, int64_t wall_time_ns);
+
+// Whether a run is due after that of `last_night`. A daylight-saving change that skips or repeats
+// `time_of_day` still gives one run.
+bool is_night_due(std::chrono::minutes time_of_day, const std::string& last_night,
+                  int64_t wall_time_ns);
+
+}  // namespace cellfs

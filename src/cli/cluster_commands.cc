@@ -1,0 +1,134 @@
+// `cellfs cluster`: a whole cell on this machine. `cellfs cell init`: the files of a real one.
+#include <nlohmann/json.hpp>
+
+#include "cli/command.h"
+#include "cli/output.h"
+#include "supervisor/cell_files.h"
+#include "supervisor/local_cell.h"
+
+namespace cellfs::cli {
+namespace {
+
+using supervisor::LocalCell;
+
+class ClusterCommand : public Command {
+ public:
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_required("DIR", directory_, "The cell's directory");
+  }
+
+ protected:
+  Path directory_;
+};
+
+class StartCluster : public ClusterCommand {
+  void add_arguments(Arguments& arguments) override {
+    ClusterCommand::add_arguments(arguments);
+    arguments.add_optional("--file-servers", cell_options_.file_server_count,
+                           "For a new cell (default 4)");
+    arguments.add_optional("--location-servers", cell_options_.location_server_count,
+                           "For a new cell (default 5)");
+  }
+
+  Result<> execute(const GlobalOptions& options) override {
+    Result<LocalCell> cell = LocalCell::open(directory_);
+    if (!cell && cell.error().code == ErrorCode::kNotFound) {
+      cell = LocalCell::create(directory_, cell_options_);
+    }
+    TRY(cell);
+    TRY(cell->start_all(options.timeout.value_or(120s)));
+    const std::string config_path = cell->get_admin_config_path();
+    if (options.prints_json) {
+      print_json({{"config", config_path}});
+    } else {
+      fmt::print("The cell is ready. To use it:\n  export CELLFS_CONFIG='{}'\n", config_path);
+    }
+    return {};
+  }
+
+  supervisor::LocalCellOptions cell_options_;
+};
+
+class StopCluster : public ClusterCommand {
+  Result<> execute(const GlobalOptions& /*options*/) override {
+    TRY_ASSIGN(const LocalCell cell, LocalCell::open(directory_));
+    return cell.stop_all();
+  }
+};
+
+class ShowCluster : public ClusterCommand {
+  Result<> execute(const GlobalOptions& options) override {
+    TRY_ASSIGN(const LocalCell cell, LocalCell::open(directory_));
+    Json nodes = Json::array();
+    for (const auto& node : cell.get_status(options.timeout.value_or(1s))) {
+      nodes.push_back({{"name", node.name},
+                       {"pid", node.pid ? Json(*node.pid) : Json()},
+                       {"is_ready", node.is_ready},
+                       {"is_sync_site", node.is_sync_site},
+                       {"data_directory", node.data_directory.string()}});
+    }
+    print_result(options.prints_json ? Json{{"nodes", nodes}} : nodes, options.prints_json);
+    return {};
+  }
+};
+
+template <bool kStarts>
+class ControlNode : public ClusterCommand {
+  void add_arguments(Arguments& arguments) override {
+    ClusterCommand::add_arguments(arguments);
+    arguments.add_required("NODE", node_, "file-N or location-N");
+  }
+
+  Result<> execute(const GlobalOptions& options) override {
+    TRY_ASSIGN(const LocalCell cell, LocalCell::open(directory_));
+    return kStarts ? cell.start_node(node_, options.timeout.value_or(120s)) : cell.kill_node(node_);
+  }
+
+  std::string node_;
+};
+
+class InitializeCell : public Command {
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_required("INVENTORY", inventory_file_, "The cell's name and nodes, in TOML");
+    arguments.add_required("--output", output_directory_, "Directory for the keys and files");
+  }
+
+  Result<> execute(const GlobalOptions& options) override {
+    TRY_ASSIGN(const auto inventory, supervisor::load_inventory(inventory_file_));
+    TRY(supervisor::write_cell_files(inventory, output_directory_));
+    Json nodes = Json::array();
+    for (const auto& node : inventory.nodes) {
+      nodes.push_back({{"node", node.name},
+                       {"host", node.host},
+                       {"directory", (output_directory_ / "nodes" / node.name).string()}});
+    }
+    print_result(nodes, options.prints_json);
+    if (options.prints_json) return {};
+    fmt::print(
+        "\nCopy each directory to its host, and for the cell's first start run there:\n"
+        "  cellfs-supervisor --config DIRECTORY/node.toml --new-cell\n"
+        "Keep a copy of {} offline: a restore of the whole cell needs it.\n",
+        (output_directory_ / "secrets").string());
+    return {};
+  }
+
+  Path inventory_file_;
+  Path output_directory_;
+};
+
+const Registration<StartCluster> kUp("cluster up", "Create or restart a cell on this machine",
+                                     "cellfs cluster up /tmp/cell --file-servers 2");
+const Registration<StopCluster> kDown("cluster down", "Stop a local cell and keep its data",
+                                      "cellfs cluster down /tmp/cell");
+const Registration<ShowCluster> kStatus("cluster status", "List a local cell's processes",
+                                        "cellfs cluster status /tmp/cell --json");
+const Registration<ControlNode<false>> kKill("cluster kill", "Kill a node's server; it stays down",
+                                             "cellfs cluster kill /tmp/cell file-0");
+const Registration<ControlNode<true>> kStart("cluster start", "Start a node that is down",
+                                             "cellfs cluster start /tmp/cell file-0");
+const Registration<InitializeCell> kInit("cell init",
+                                         "Write every machine's configuration and keys",
+                                         "cellfs cell init inventory.toml --output palisade");
+
+}  // namespace
+}  // namespace cellfs::cli

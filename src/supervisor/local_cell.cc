@@ -1,0 +1,330 @@
+#include "supervisor/local_cell.h"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <sys/socket.h>
+
+#include <csignal>
+#include <ranges>
+
+#include "base/random.h"
+#include "client/location_client.h"
+#include "supervisor/cell_files.h"
+#include "supervisor/supervised_server.h"
+#include "supervisor/supervisor.h"
+
+namespace cellfs::supervisor {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kPollInterval = 20ms;
+// Below the ephemeral range, so that no connection takes the port of a node that is down.
+constexpr uint16_t kFirstPort = 17000;
+constexpr uint16_t kLastPort = 32000;
+
+// Each cell has its own loopback address, so cells never compete for ports, even while stopped.
+std::string choose_loopback_host() {
+  const uint64_t random = generate_random_id();
+  return fmt::format("127.{}.{}.{}", 1 + random % 254, (random >> 16) % 256,
+                     1 + (random >> 32) % 254);
+}
+
+// Returns the first of kPortsPerNode consecutive free ports, from `first_port` on.
+Result<uint16_t> find_free_ports(const std::string& host, uint16_t first_port) {
+  for (uint16_t port = first_port; port < kLastPort; ++port) {
+    const FileDescriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    const sockaddr_in address{
+        .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {inet_addr(host.c_str())}};
+    if (bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
+      first_port = port + 1;
+    } else if (port + 1 - first_port == kPortsPerNode) {
+      return first_port;
+    }
+  }
+  return make_system_error(errno, "no free port on " + host);
+}
+
+Result<Inventory> make_inventory(const LocalCellOptions& options) {
+  Inventory inventory{.cell_name = "local"};
+  const std::string host = choose_loopback_host();
+  uint16_t next_port = kFirstPort;
+  const auto add_nodes = [&](const std::string& kind, size_t count,
+                             const std::string& settings) -> Result<> {
+    for (size_t index = 0; index < count; ++index) {
+      InventoryNode node{
+          .name = fmt::format("{}-{}", kind, index),
+          .host = host,
+          .runtime_directory = "run",
+          .sections = {{kind + "_server", settings}, {"supervisor", "log_directory = \"log\"\n"}}};
+      if (const auto cpus = options.cpus_by_node.find(node.name);
+          cpus != options.cpus_by_node.end()) {
+        node.sections["supervisor"] +=
+            fmt::format("server_cpus = [{}]", fmt::join(cpus->second, ", "));
+      }
+      TRY_ASSIGN(node.port, find_free_ports(host, next_port));
+      next_port = node.port + kPortsPerNode;
+      inventory.nodes.push_back(std::move(node));
+    }
+    return {};
+  };
+  TRY(add_nodes("file", options.file_server_count,
+                "data_directories = [\"data\"]\nallow_damage_injection = true\n" +
+                    options.file_server_settings));
+  TRY(add_nodes("location", options.location_server_count, "data_directory = \"data\""));
+  return inventory;
+}
+
+Path get_node_directory(const NodeConfig& node) { return node.certificate_file.parent_path(); }
+
+std::optional<pid_t> read_pid(const Path& path) {
+  const pid_t pid = std::strtol(read_file(path).value_or("").c_str(), nullptr, 10);
+  return pid > 0 ? std::optional(pid) : std::nullopt;
+}
+
+// The lock tells a running supervisor from a stale file, whose process ID may have been reused.
+std::optional<pid_t> get_supervisor_pid(const NodeConfig& node) {
+  const Result<File> file = File::open(node.runtime_directory / kSupervisorPidFile, O_RDONLY);
+  return file && file->is_locked() ? read_pid(file->get_path()) : std::nullopt;
+}
+
+Result<> start_supervisor(const NodeConfig& node, bool stops_with_caller) {
+  const Path directory = get_node_directory(node);
+  const Path log_path = directory / "log" / "supervisor.log";
+  TRY(make_directories(log_path.parent_path()));
+  TRY(Process::start(
+      {.arguments = {get_program_path("cellfs-supervisor"), "--config", directory / "node.toml",
+                     "--owner-pid", std::to_string(stops_with_caller ? getpid() : 0)},
+       .output_file = log_path,
+       .error_file = log_path,
+       .starts_session = true}));
+  return {};
+}
+
+// Calls nodes as the administrator, on the calling thread.
+class NodeCaller {
+ public:
+  NodeCaller(rpc::Credentials credentials, Duration timeout)
+      : credentials_(std::move(credentials)), deadline_(Clock::now() + timeout) {}
+
+  template <typename T>
+  T run_task(Task<T> task) {
+    return run_to_completion(loop_, std::move(task));
+  }
+
+  // Retries while the supervisor is starting.
+  Task<Result<>> control_server(const NodeConfig& node, pb::ServerAction action) {
+    pb::ControlServer::Request request;
+    request.set_action(action);
+    request.set_is_forced(true);
+    while (true) {
+      rpc::Channel channel(loop_, credentials_, {node.name, node.supervisor_address}, SessionId{0});
+      const auto reply = co_await channel.call<pb::ControlServer>(request, deadline_);
+      if (reply) co_return Result<>();
+      if (reply.error().code != ErrorCode::kUnavailable ||
+          Clock::now() + kPollInterval > deadline_) {
+        co_return add_context(reply.error(), describe_node(node));
+      }
+      co_await loop_.sleep_for(kPollInterval);
+    }
+  }
+
+  // An empty status if the server does not answer.
+  Task<pb::ServerStatus> get_server_status(const NodeConfig& node) {
+    rpc::Channel channel(loop_, credentials_, {node.name, node.control_address}, SessionId{0});
+    const auto reply = co_await channel.call<pb::GetServerStatus>({}, deadline_);
+    co_return reply ? reply->status() : pb::ServerStatus();
+  }
+
+  Task<> update_status(const NodeConfig& node, LocalNodeStatus& status) {
+    const pb::ServerStatus reply = co_await get_server_status(node);
+    status.is_ready = reply.is_ready();
+    status.is_sync_site = reply.is_sync_site();
+  }
+
+  Task<Result<>> wait_until_ready(const NodeConfig& node) {
+    while (!(co_await get_server_status(node)).is_ready()) {
+      if (Clock::now() > deadline_) {
+        co_return make_error(ErrorCode::kTimeout, "{} is not ready", describe_node(node));
+      }
+      co_await loop_.sleep_for(kPollInterval);
+    }
+    co_return Result<>();
+  }
+
+  // Retries until a sync site is elected and `node_count` servers have registered.
+  Task<Result<>> create_root_volume(const CellConfig& cell, size_t node_count) {
+    while (true) {
+      Result<> result = co_await try_create_root_volume(cell, node_count);
+      if (result || Clock::now() + kPollInterval > deadline_) co_return result;
+      co_await loop_.sleep_for(kPollInterval);
+    }
+  }
+
+ private:
+  static std::string describe_node(const NodeConfig& node) {
+    return fmt::format("{} (logs in {})", node.name, (get_node_directory(node) / "log").string());
+  }
+
+  Task<Result<>> try_create_root_volume(const CellConfig& cell, size_t node_count) {
+    constexpr auto kLinearizable = client::Consistency::kLinearizable;
+    client::LocationClient location(loop_, credentials_, cell.location_servers);
+    const auto root = co_await location.lookup_volume(kRootVolumeName, kLinearizable, deadline_);
+    if (root) co_return Result<>();
+    CO_TRY_ASSIGN(const auto listing, co_await location.list_servers(kLinearizable, deadline_));
+    if (std::cmp_less(listing.servers_size(), node_count)) {
+      co_return make_error(ErrorCode::kUnavailable, "only {} of {} servers have registered",
+                           listing.servers_size(), node_count);
+    }
+    pb::NewVolume volume;
+    volume.set_name(kRootVolumeName);
+    volume.set_server("file-0");
+    volume.mutable_settings()->set_owner(std::to_underlying(auth::kInitialAdministrator));
+    CO_TRY((co_await location.create_volumes({volume}, deadline_)).front());
+    co_return Result<>();
+  }
+
+  rpc::EventLoop loop_;
+  rpc::Credentials credentials_;
+  TimePoint deadline_;
+};
+
+}  // namespace
+
+Result<LocalCell> LocalCell::create(const Path& directory, const LocalCellOptions& options) {
+  if (options.file_server_count < 1 || options.file_server_count > 250 ||
+      options.location_server_count < 1 || options.location_server_count > 9) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a local cell has 1 to 250 file servers and 1 to 9 location servers");
+  }
+  if (fs::exists(directory) && !fs::is_empty(directory)) {
+    return make_error(ErrorCode::kNotEmpty,
+                      "cannot create a cell in {}: the directory is not empty", directory.string());
+  }
+  TRY_ASSIGN(const Inventory inventory, make_inventory(options));
+  TRY(write_cell_files(inventory, directory));
+  TRY_ASSIGN(LocalCell cell, open(directory));
+  cell.stops_with_creator_ = options.stops_with_creator;
+  for (const NodeConfig& node : cell.nodes_) {
+    TRY(make_directories(get_node_directory(node) / "data"));
+    TRY_ASSIGN(const Config config, load_config(get_node_directory(node) / "node.toml"));
+    TRY(initialize_node(config));
+  }
+  return cell;
+}
+
+Result<LocalCell> LocalCell::open(const Path& directory) {
+  if (!fs::exists(directory / "admin.toml")) {
+    return make_error(ErrorCode::kNotFound, "{} holds no cell", directory.string());
+  }
+  TRY_ASSIGN(Config admin_config, load_config(directory / "admin.toml"));
+  std::vector<NodeConfig> nodes;
+  for (const ServerAddresses& server : admin_config.servers) {
+    TRY_ASSIGN(Config config, load_server_config(directory / "nodes" / server.name / "node.toml"));
+    nodes.push_back(std::move(config.node));
+  }
+  return LocalCell(fs::absolute(directory), std::move(admin_config.cell), std::move(nodes));
+}
+
+Result<> LocalCell::start_all(Duration timeout) const {
+  TRY_ASSIGN(auto credentials, rpc::load_credentials(cell_, get_admin_token_path()));
+  NodeCaller caller(std::move(credentials), timeout);
+  // Location servers come last in nodes_. They start first, so that file servers find them.
+  for (const NodeConfig& node : nodes_ | std::views::reverse) {
+    if (!get_supervisor_pid(node)) TRY(start_supervisor(node, stops_with_creator_));
+  }
+  for (const NodeConfig& node : nodes_) {
+    TRY(caller.run_task(caller.control_server(node, pb::SERVER_ACTION_START)));
+  }
+  for (const NodeConfig& node : nodes_) TRY(caller.run_task(caller.wait_until_ready(node)));
+  return caller.run_task(caller.create_root_volume(cell_, nodes_.size()));
+}
+
+Result<> LocalCell::stop_all() const {
+  std::vector<Process> supervisors;
+  for (const NodeConfig& node : nodes_) {
+    const std::optional<pid_t> pid = get_supervisor_pid(node);
+    if (!pid) continue;
+    if (Result<Process> process = Process::open(*pid)) supervisors.push_back(*std::move(process));
+  }
+  for (const Process& process : supervisors) process.send_signal(SIGTERM);
+  for (const Process& process : supervisors) process.send_signal(SIGCONT);
+  for (Process& process : supervisors) {
+    if (process.wait_for_exit(60s)) continue;
+    return make_error(ErrorCode::kOutcomeUnknown, "supervisor {} did not stop", process.get_pid());
+  }
+  return {};
+}
+
+Result<> LocalCell::start_node(const std::string& name, Duration timeout) const {
+  TRY_ASSIGN(const NodeConfig* node, find_node(name));
+  if (!get_supervisor_pid(*node)) TRY(start_supervisor(*node, stops_with_creator_));
+  return control_server(*node, pb::SERVER_ACTION_START, timeout);
+}
+
+Result<> LocalCell::kill_node(const std::string& name) const {
+  TRY_ASSIGN(const NodeConfig* node, find_node(name));
+  if (!get_supervisor_pid(*node)) return {};
+  return control_server(*node, pb::SERVER_ACTION_STOP, 60s);
+}
+
+Result<> LocalCell::wipe_node(const std::string& name) const {
+  TRY(kill_node(name));
+  const Path data_directory = get_node_directory(**find_node(name)) / "data";
+  std::error_code error;
+  fs::remove_all(data_directory, error);
+  if (error) return make_system_error(error.value(), "cannot empty " + data_directory.string());
+  return make_directories(data_directory);
+}
+
+Result<> LocalCell::signal_node(const std::string& name, int signal_number) const {
+  const std::optional<pid_t> pid = get_server_pid(name);
+  if (!pid) return make_error(ErrorCode::kNotFound, "node {} is not running", name);
+  if (::kill(*pid, signal_number) != 0) return make_system_error(errno, "cannot signal " + name);
+  return {};
+}
+
+std::optional<pid_t> LocalCell::get_server_pid(const std::string& name) const {
+  const auto node = find_node(name);
+  if (!node || !get_supervisor_pid(**node)) return std::nullopt;
+  return read_pid((*node)->runtime_directory / kServerPidFile);
+}
+
+std::vector<LocalNodeStatus> LocalCell::get_status(Duration timeout) const {
+  std::vector<LocalNodeStatus> statuses;
+  statuses.reserve(nodes_.size());
+  for (const NodeConfig& node : nodes_) {
+    statuses.push_back({node.name, get_server_pid(node.name), get_node_directory(node) / "data"});
+  }
+  if (auto credentials = rpc::load_credentials(cell_, get_admin_token_path())) {
+    NodeCaller caller(*std::move(credentials), timeout);
+    caller.run_task(run_concurrently(nodes_.size(), nodes_.size(), [&](size_t index) {
+      return caller.update_status(nodes_[index], statuses[index]);
+    }));
+  }
+  return statuses;
+}
+
+Path LocalCell::get_admin_config_path() const { return directory_ / "admin.toml"; }
+
+Path LocalCell::get_admin_token_path() const { return directory_ / "admin.token"; }
+
+Result<auth::TokenSigner> LocalCell::load_token_signer() const {
+  return supervisor::load_token_signer(directory_, cell_.name);
+}
+
+Result<const NodeConfig*> LocalCell::find_node(const std::string& name) const {
+  const auto node = std::ranges::find(nodes_, name, &NodeConfig::name);
+  if (node != nodes_.end()) return &*node;
+  return make_error(ErrorCode::kNotFound, "the cell in {} has no node '{}'", directory_.string(),
+                    name);
+}
+
+Result<> LocalCell::control_server(const NodeConfig& node, pb::ServerAction action,
+                                   Duration timeout) const {
+  TRY_ASSIGN(auto credentials, rpc::load_credentials(cell_, get_admin_token_path()));
+  NodeCaller caller(std::move(credentials), timeout);
+  return caller.run_task(caller.control_server(node, action));
+}
+
+}  // namespace cellfs::supervisor

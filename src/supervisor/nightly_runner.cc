@@ -1,0 +1,72 @@
+#include "supervisor/nightly_runner.h"
+
+#include "base/log.h"
+#include "supervisor/log_file.h"
+
+namespace cellfs::supervisor {
+namespace {
+
+// The delay doubles from 2 s, so the attempts span about two hours. A repeated run skips the
+// volumes that are done.
+constexpr int kMaxAttemptCount = 13;
+
+}  // namespace
+
+NightlyRunner::NightlyRunner(rpc::EventLoop& loop, const Config& config, NightlyConfig nightly,
+                             Path log_path)
+    : nightly_(std::move(nightly)),
+      process_options_{
+          .arguments = {get_program_path("cellfs"), "nightly", "run", "--config",
+                        config.root.get_file_path(), "--token-file", config.node.token_file},
+          .output_file = log_path,
+          .error_file = log_path,
+          .dies_with_parent = true},
+      last_night_(read_file(nightly_.repository / kLastNightFile).value_or("")),
+      timer_(loop) {
+  timer_.start_at(Clock::now(), [this] { advance_state(); });
+}
+
+pb::NightlyStatus NightlyRunner::get_status() const {
+  pb::NightlyStatus status;
+  status.set_last_night(last_night_);
+  status.set_is_running(process_.has_value());
+  status.set_report_json(read_file(nightly_.repository / kNightlyReportFile).value_or(""));
+  return status;
+}
+
+void NightlyRunner::advance_state() {
+  Result<> result;
+  if (process_) {
+    if (const auto exit_status = process_->wait_for_exit(0s)) result = handle_exit(*exit_status);
+  } else if (is_night_due(nightly_.time_of_day, last_night_, get_wall_time_ns()) &&
+             Clock::now() >= next_attempt_time_) {
+    result = start_run(get_due_night(nightly_.time_of_day, get_wall_time_ns()));
+  }
+  if (!result) {
+    log_error("nightly run: {}", result.error().message);
+    next_attempt_time_ = Clock::now() + 1min;
+  }
+  timer_.start_at(Clock::now() + 500ms, [this] { advance_state(); });
+}
+
+Result<> NightlyRunner::start_run(const std::string& night) {
+  if (std::exchange(running_night_, night) != night) failure_count_ = 0;
+  log_info("starting the nightly run of {}", night);
+  TRY_ASSIGN(process_, Process::start(process_options_));
+  return rotate_log(process_options_.error_file);
+}
+
+Result<> NightlyRunner::handle_exit(int exit_status) {
+  process_.reset();
+  if (exit_status != 0) {
+    log_warning("the nightly run of {} exited with status {}", running_night_, exit_status);
+    if (++failure_count_ < kMaxAttemptCount) {
+      next_attempt_time_ = Clock::now() + (1 << failure_count_) * 1s;
+      return {};
+    }
+  }
+  last_night_ = running_night_;
+  return write_file_atomically(nightly_.repository / kLastNightFile, last_night_);
+}
+
+}  // namespace cellfs::supervisor

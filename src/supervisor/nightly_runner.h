@@ -1,0 +1,34 @@
+#pragma once
+
+#include "base/cell_config.h"
+#include "base/nightly_config.h"
+#include "base/process.h"
+#include "proto/supervisor.pb.h"
+#include "rpc/event_loop.h"
+
+namespace cellfs::supervisor {
+
+// Starts `cellfs nightly run` once for each night, also for one that passed during downtime, and
+// again if the run crashed or left volumes out. Used only on its loop's thread.
+class NightlyRunner {
+ public:
+  NightlyRunner(rpc::EventLoop& loop, const Config& config, NightlyConfig nightly, Path log_path);
+
+  pb::NightlyStatus get_status() const;
+
+ private:
+  void advance_state();
+  Result<> start_run(const std::string& night);
+  Result<> handle_exit(int exit_status);
+
+  NightlyConfig nightly_;
+  ProcessOptions process_options_;
+  std::string last_night_;
+  std::string running_night_;
+  int failure_count_ = 0;
+  TimePoint next_attempt_time_;
+  std::optional<Process> process_;
+  rpc::Timer timer_;
+};
+
+}  // namespace cellfs::supervisor

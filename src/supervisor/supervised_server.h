@@ -1,0 +1,56 @@
+#pragma once
+
+#include <vector>
+
+#include "base/process.h"
+#include "rpc/channel.h"
+#include "rpc/server.h"
+#include "supervisor/restart_policy.h"
+
+namespace cellfs::supervisor {
+
+// Files in a node's runtime directory.
+inline constexpr char kServerPidFile[] = "server.pid";
+inline constexpr char kSupervisorPidFile[] = "supervisor.pid";  // Locked while it runs.
+
+// Runs one server as its RestartPolicy directs. Used only on its loop's thread.
+class SupervisedServer {
+ public:
+  SupervisedServer(rpc::EventLoop& loop, const NodeConfig& node, rpc::Credentials credentials,
+                   ProcessOptions process_options, RestartLimits limits);
+
+  void handle_control(rpc::Call call, const pb::ControlServer::Request& request);
+  // Stops the server without marking it down, then calls `on_stopped`.
+  void shut_down(bool is_forced, rpc::Callback on_stopped);
+
+  pb::SupervisorStatus get_status() const;
+  const Path& get_log_path() const { return process_options_.error_file; }
+
+ private:
+  struct Waiter {
+    rpc::Call call;
+    pb::ProcessState expected_state;
+  };
+
+  void advance_state();
+  Result<> start_process();
+  void handle_exit(int exit_status);
+  void send_probe();
+  void answer_waiters(pb::ProcessState state);
+
+  rpc::EventLoop& loop_;
+  NodeConfig node_;
+  rpc::Credentials credentials_;
+  ProcessOptions process_options_;
+  Path down_mark_path_;
+  RestartPolicy policy_;
+  pb::SupervisorStatus status_;
+  std::optional<Process> process_;
+  std::vector<Waiter> waiters_;
+  rpc::Callback on_stopped_;
+  rpc::Timer timer_;
+  bool is_probing_ = false;
+  std::unique_ptr<rpc::Channel> control_channel_;
+};
+
+}  // namespace cellfs::supervisor

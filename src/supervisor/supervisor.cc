@@ -1,0 +1,160 @@
+#include "supervisor/supervisor.h"
+
+#include <sys/signalfd.h>
+
+#include <csignal>
+
+#include "base/daemon.h"
+#include "supervisor/log_file.h"
+#include "supervisor/nightly_runner.h"
+#include "supervisor/supervised_server.h"
+
+namespace cellfs::supervisor {
+namespace {
+
+struct SupervisorConfig {
+  Path log_directory;
+  std::vector<int> server_cpus;
+  RestartLimits limits;
+};
+
+Result<SupervisorConfig> read_supervisor_config(const Config& config) {
+  const ConfigTable table = config.root.get_table("supervisor");
+  SupervisorConfig result{.log_directory = table.get_path("log_directory", "/var/log/cellfs")};
+  for (const int64_t cpu : table.get_integers("server_cpus", 0, CPU_SETSIZE - 1)) {
+    result.server_cpus.push_back(cpu);
+  }
+  RestartLimits& limits = result.limits;
+  limits.frozen_timeout = table.get_duration("frozen_timeout", limits.frozen_timeout);
+  limits.stop_timeout = table.get_duration("stop_timeout", limits.stop_timeout);
+  if (limits.frozen_timeout < 3s) table.reject_value("frozen_timeout", "expected at least 3s");
+  if (config.root.has_key("file_server") && config.root.has_key("location_server")) {
+    config.root.reject_value("location_server", "a node has one server; configure a second node");
+  }
+  TRY(table.check_keys());
+  return result;
+}
+
+Result<File> lock_pid_file(const NodeConfig& node) {
+  TRY(make_directories(node.runtime_directory));
+  TRY_ASSIGN(File file, File::open(node.runtime_directory / kSupervisorPidFile, O_RDWR | O_CREAT));
+  if (const Result<> locked = file.try_lock(); !locked) {
+    return add_context(locked.error(), "another supervisor runs " + node.name);
+  }
+  TRY(file.write_at(0, fmt::format("{:<10}\n", getpid())));
+  return file;
+}
+
+// The restart channel has its own thread, which hands every call to `loop_`.
+class Supervisor {
+ public:
+  Result<> start(const Config& config, const SupervisorConfig& settings) {
+    const bool is_file_server = config.root.has_key("file_server");
+    if (config.root.has_key("nightly")) {
+      TRY_ASSIGN(NightlyConfig nightly, read_nightly_config(config.root));
+      log_path_ = settings.log_directory / (config.node.name + "-nightly.log");
+      nightly_.emplace(loop_, config, std::move(nightly), log_path_);
+    }
+    if (is_file_server || config.root.has_key("location_server")) {
+      TRY_ASSIGN(auto credentials, rpc::load_credentials(config.cell, config.node.token_file));
+      log_path_ = settings.log_directory / (config.node.name + ".log");
+      const Path program =
+          get_program_path(is_file_server ? "cellfs-fileserver" : "cellfs-locationd");
+      server_.emplace(
+          loop_, config.node, std::move(credentials),
+          ProcessOptions{.arguments = {program, "--config", config.root.get_file_path()},
+                         .output_file = log_path_,
+                         .error_file = log_path_,
+                         .starts_session = true,
+                         .dies_with_parent = true,
+                         .cpus = settings.server_cpus},
+          settings.limits);
+    }
+    TRY_ASSIGN(auto options, rpc::load_server_options(config, config.node.supervisor_address));
+    channel_.emplace(std::move(options));
+    add_handler<pb::GetSupervisorStatus>(&Supervisor::send_status);
+    add_handler<pb::ControlServer>(&Supervisor::control_server);
+    add_handler<pb::ReadServerLog>(&Supervisor::send_log);
+    return channel_->start();
+  }
+
+  void stop_when_readable(int descriptor, bool is_forced) {
+    loop_.watch_descriptor(descriptor, [this, descriptor, is_forced] {
+      server_ ? server_->shut_down(is_forced, [this] { loop_.stop(); }) : loop_.stop();
+      loop_.unwatch_descriptor(descriptor);
+    });
+  }
+
+  void run() { loop_.run(); }
+
+ private:
+  template <typename Method>
+  void add_handler(void (Supervisor::*handler)(rpc::Call, const typename Method::Request&)) {
+    channel_->add_handler<Method>([this, handler](rpc::Call call, auto request) {
+      call.mark_parked();
+      loop_.post([this, handler, call = std::move(call), request]() mutable {
+        (this->*handler)(std::move(call), request);
+      });
+    });
+  }
+
+  void send_status(rpc::Call call, const pb::GetSupervisorStatus::Request& /*request*/) {
+    pb::GetSupervisorStatus::Reply reply;
+    if (server_) *reply.mutable_status() = server_->get_status();
+    if (nightly_) *reply.mutable_status()->mutable_nightly() = nightly_->get_status();
+    call.send_reply(reply);
+  }
+
+  void control_server(rpc::Call call, const pb::ControlServer::Request& request) {
+    if (server_) return server_->handle_control(std::move(call), request);
+    call.send_error(make_error(ErrorCode::kUnsupported, "this node has no server").error());
+  }
+
+  void send_log(rpc::Call call, const pb::ReadServerLog::Request& request) {
+    const auto lines = read_last_lines(log_path_, request.line_count());
+    if (!lines) return call.send_error(lines.error());
+    pb::ReadServerLog::Reply reply;
+    reply.mutable_lines()->Assign(lines->begin(), lines->end());
+    call.send_reply(reply);
+  }
+
+  rpc::EventLoop loop_;
+  Path log_path_;
+  std::optional<SupervisedServer> server_;
+  std::optional<NightlyRunner> nightly_;
+  std::optional<rpc::Server> channel_;
+};
+
+}  // namespace
+
+Result<> run_supervisor(const Config& config, pid_t owner_pid) {
+  TRY_ASSIGN(const SupervisorConfig settings, read_supervisor_config(config));
+  TRY_ASSIGN(const File pid_file, lock_pid_file(config.node));
+  TRY(make_directories(settings.log_directory));
+
+  const sigset_t stop_signals = get_stop_signals();
+  const FileDescriptor signal_descriptor(signalfd(-1, &stop_signals, SFD_CLOEXEC));
+  if (!signal_descriptor.is_open()) return make_system_error(errno, "signalfd");
+  std::optional<Process> owner;
+  Supervisor supervisor;
+  supervisor.stop_when_readable(signal_descriptor.get(), /*is_forced=*/false);
+  if (owner_pid != 0) {
+    TRY_ASSIGN(owner, Process::open(owner_pid));
+    supervisor.stop_when_readable(owner->get_descriptor(), /*is_forced=*/true);
+  }
+  TRY(supervisor.start(config, settings));
+  supervisor.run();
+  return {};
+}
+
+Result<> initialize_node(const Config& config) {
+  if (!config.root.has_key("location_server")) return {};
+  TRY_ASSIGN(Process process,
+             Process::start({.arguments = {get_program_path("cellfs-locationd"), "--config",
+                                           config.root.get_file_path(), "--initialize"}}));
+  if (process.wait_for_exit(Duration::max()) == 0) return {};
+  return make_error(ErrorCode::kInternal, "cannot create the location database of {}",
+                    config.node.name);
+}
+
+}  // namespace cellfs::supervisor

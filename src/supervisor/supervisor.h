@@ -1,0 +1,15 @@
+#pragma once
+
+#include "base/cell_config.h"
+
+namespace cellfs::supervisor {
+
+// Runs the programs that `config` has sections for, and answers the restart channel. Returns after
+// it has stopped them: on SIGTERM or SIGINT, or when process `owner_pid` (unless 0) exits.
+// Requires prepare_daemon().
+Result<> run_supervisor(const Config& config, pid_t owner_pid);
+
+// Creates the location database of a new cell, if the node is a location server.
+Result<> initialize_node(const Config& config);
+
+}  // namespace cellfs::supervisor
