@@ -22,9 +22,8 @@ class CacheObserver {
   virtual ~CacheObserver() = default;
 
   // The client's own cache is already updated, and it confirms to the server when the task ends.
-  // volume_id is never 0. Inode 0 covers every inode of that volume and view kind: after a server
-  // restart, a move, a restore, a change of rights or a mutation with an unknown outcome. A new
-  // release is not reported here.
+  // It is always for one read-write volume. Inode 0 covers all its inodes: after a server
+  // restart, a move, a restore, a change of rights or a mutation with an unknown outcome.
   virtual Task<> invalidate(pb::Invalidation invalidation) = 0;
 
   // The lease of a read-write volume with an OpenFile expired because it could not be renewed.

@@ -24,6 +24,8 @@ struct ClientOptions {
   size_t cache_bytes = 256 * kMiB;
   // Calls in progress to one server, those waiting to retry included. More fail with kBusy.
   size_t max_pending_calls = 16384;
+  // Whether operations also wait for a volume that is offline, needs repair or cannot be located.
+  bool waits_for_offline_volumes = false;
   // Read-ahead, and the attributes and small files of directories that are in use.
   bool prefetches = false;
   // Keeps data and the minimum releases across restarts (client/disk_cache.h).
@@ -71,6 +73,9 @@ class Client {
   // What the cache holds now, without waiting.
   std::optional<Status> find_status(const View& view, InodeId inode);
   TimePoint get_cache_expiry(const View& view, InodeId inode);
+  // What the quota allowed at the last mutation or GetVolumeInfo: UINT64_MAX without a quota, and
+  // empty before the first such call.
+  std::optional<uint64_t> find_available_bytes(VolumeId volume) const;
 
   // Any read of proto/file.proto, past the cache. The client fills in the header.
   template <typename Method>
@@ -88,11 +93,14 @@ class Client {
 
   // `view` is exact. Makes no call and checks nothing.
   OpenFile open_file(const View& view, InodeId inode);
+  // The same, adopting the lock that CreateFile acquired and the hold on a file without a name.
+  OpenFile open_created_file(const View& view, const pb::CreateFile::Reply& reply);
   // Locks, converts or unlocks. A conflict is kLocked, unless `waits`: then the wait has no
   // deadline and ends only by cancellation. A failed request leaves no new lock behind. After the
   // server has freed the file's locks, its reads and mutations fail with kLockLost until it is
   // unlocked or closed.
   Task<Result<>> set_lock(OpenFile file, pb::FileLock lock, bool waits, CallOptions options = {});
+  static bool is_lock_lost(const OpenFile& file);
 
   // Ends every callback, so that no writer waits for this client. Call it before unmounting or
   // suspending. The client stays usable.

@@ -2,14 +2,36 @@
 #pragma once
 
 #include <memory>
+#include <string>
 #include <string_view>
 
 #include "base/file.h"
+#include "client/types.h"
 #include "rpc/event_loop.h"
 
 namespace cellfs::client {
 
-class DiskCache;
+// A block is named by its volume, incarnation, inode, data_version and offset, so it is never
+// invalidated: a current status says which blocks are current. A failing, full or damaged disk
+// causes only misses. Used on its loop's thread, which never waits for the disk.
+class DiskCache {
+ public:
+  virtual ~DiskCache() = default;
+
+  // Whether the block that contains `offset` is probably stored.
+  virtual bool has_block(const View& view, const pb::Attributes& file, uint64_t offset) const = 0;
+  // The stored blocks at the start of the range. `offset` is a multiple of kBlockBytes.
+  virtual Task<std::string> load_data(View view, pb::Attributes file, uint64_t offset,
+                                      size_t length) = 0;
+  // Stores the whole blocks in `data` in the background, unless the disk is too far behind.
+  virtual void store_data(const View& view, const pb::Attributes& file, uint64_t offset,
+                          std::string_view data) = 0;
+
+  // The highest saved release of the view's volume and incarnation, or 0.
+  virtual uint64_t get_minimum_release(const View& view) const = 0;
+  // Ends when view.number is durable. A failure is logged.
+  virtual Task<> save_minimum_release(View view) = 0;
+};
 
 // Creates `directory` with mode 0700 if it is missing. `cell_identity` tells cells apart, also
 // those of the same name: pass the certificate authority's PEM text. kLocked if another process

@@ -28,6 +28,13 @@ struct View {
   bool operator==(const View&) const = default;
 };
 
+inline void fill_view(const View& view, pb::VolumeView& message) {
+  message.set_volume_id(std::to_underlying(view.volume));
+  message.set_incarnation(view.incarnation);
+  message.set_kind(view.kind);
+  message.set_number(view.number);
+}
+
 struct Status {
   View view;  // Exact.
   pb::Attributes attributes;

@@ -1,0 +1,66 @@
+// The cached part of one version of a file's data or of a directory's entries. No I/O.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/limits.h"
+#include "client/types.h"
+
+namespace cellfs::client {
+
+inline constexpr size_t kBlockBytes = 64 * kKiB;
+
+// Aligned blocks of a file. Every block is complete: only the file's last one is short.
+class CachedData {
+ public:
+  explicit CachedData(uint64_t file_size = 0) : file_size_(file_size) {}
+
+  // Both clamp the range to the end of the file.
+  bool has_range(uint64_t offset, size_t length) const;
+  std::optional<std::string> read_range(uint64_t offset, size_t length) const;
+  // The file has `data` at `offset`. Updates the cached blocks, and adds those that it covers.
+  void write_range(uint64_t offset, std::string_view data);
+  // Truncates the file, or extends it with zeros.
+  void resize_file(uint64_t file_size);
+  // Evicts the blocks that are farthest from `offset`.
+  void shrink_to(size_t max_bytes, uint64_t offset);
+
+  size_t get_byte_count() const { return byte_count_; }
+
+ private:
+  using Blocks = std::map<uint64_t, std::string>;  // By offset.
+
+  void erase_block(Blocks::iterator block);
+
+  uint64_t file_size_;
+  Blocks blocks_;
+  size_t byte_count_ = 0;
+};
+
+class CachedEntries {
+ public:
+  // InodeId{} for a name that is known to be missing.
+  std::optional<InodeId> find_name(std::string_view name) const;
+  // Null unless every entry is known.
+  std::shared_ptr<const std::vector<DirectoryEntry>> find_listing();
+
+  // An entry with InodeId{} records a missing name.
+  void set_entry(const DirectoryEntry& entry);
+  void set_listing(std::shared_ptr<const std::vector<DirectoryEntry>> listing);
+
+  bool is_complete() const { return listing_ != nullptr; }
+  size_t get_byte_count() const { return byte_count_; }
+
+ private:
+  // `changes_` overrides `listing_`, which readers share, and is merged into it on demand.
+  std::shared_ptr<const std::vector<DirectoryEntry>> listing_;
+  std::map<std::string, std::pair<InodeId, pb::FileType>, std::less<>> changes_;
+  size_t byte_count_ = 0;
+};
+
+}  // namespace cellfs::client

@@ -1,0 +1,221 @@
+#include "client/calls.h"
+
+#include <charconv>
+
+#include "client/views.h"
+
+namespace cellfs::client {
+namespace {
+
+constexpr Duration kTokenCheckInterval = 1s;
+constexpr Duration kReceiptTimeout = 10s;
+// How long a volume may be missing or offline before that is the answer. It covers a handoff.
+constexpr Duration kMisroutedTimeout = 3s;
+// The least time between location lookups that errors cause.
+constexpr Duration kMisroutedLookupInterval = 100ms;
+constexpr Duration kUnreachableLookupInterval = 2s;
+
+void present_receipts(ClientState& client, ServerState& server) {
+  server.must_present_receipts = false;
+  pb::PresentReceipts::Request request;
+  for (const auto& [store_id, receipt] : server.receipts) *request.add_receipts() = receipt;
+  server.channel.start_call(
+      rpc::get_declaration<pb::PresentReceipts>(), request, Clock::now() + kReceiptTimeout,
+      [weak_client = client.weak_from_this(), &server](Result<std::string_view> payload) {
+        if (!payload && !weak_client.expired() &&
+            classify_error(payload.error()) != ErrorKind::kFinal) {
+          server.must_present_receipts = true;
+        }
+      });
+}
+
+// Whether the server gives `code` only after it has found that a mutation is no duplicate.
+bool is_execution_error(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kNotFound:
+    case ErrorCode::kExists:
+    case ErrorCode::kNotDirectory:
+    case ErrorCode::kIsDirectory:
+    case ErrorCode::kNotEmpty:
+    case ErrorCode::kNameTooLong:
+    case ErrorCode::kTooManyLinks:
+    case ErrorCode::kQuotaExceeded:
+    case ErrorCode::kNoAttribute:
+    case ErrorCode::kLocked:
+      return true;
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+ErrorKind classify_error(const Error& error) {
+  switch (error.code) {
+    case ErrorCode::kBusy:
+    case ErrorCode::kClaimed:
+      return ErrorKind::kBusy;
+    case ErrorCode::kUnavailable:
+    case ErrorCode::kTimeout:
+    case ErrorCode::kOutcomeUnknown:
+    case ErrorCode::kNoMajority:
+      return ErrorKind::kUnreachable;
+    case ErrorCode::kMoved:
+    case ErrorCode::kNoSuchVolume:
+    case ErrorCode::kOffline:
+    case ErrorCode::kNeedsRepair:
+    case ErrorCode::kReleaseMissing:
+      return ErrorKind::kMisrouted;
+    case ErrorCode::kStale:  // The detail is the server's incarnation, if that differs.
+      return error.detail.empty() ? ErrorKind::kFinal : ErrorKind::kMisrouted;
+    default:
+      return ErrorKind::kFinal;
+  }
+}
+
+Result<> PendingCall::check_limit(const ClientState& client) const {
+  if (server_.pending_call_count <= client.options.max_pending_calls) return {};
+  // The message is short enough to need no allocation.
+  return std::unexpected(Error{.code = ErrorCode::kBusy, .message = "too many calls"});
+}
+
+Result<> RetrySchedule::check_progress(TimePoint now) {
+  if (is_cancelled(options_)) return make_error(ErrorCode::kCancelled, "interrupted");
+  if (now >= client_.next_token_check_time) {
+    client_.next_token_check_time = now + kTokenCheckInterval;
+    client_.reload_token();
+  }
+  follow_location(client_, volume_);
+  TRY(check_incarnation(volume_, incarnation_));
+  const bool is_volume_gone =
+      first_misrouted_time_ && now - *first_misrouted_time_ >= kMisroutedTimeout;
+  if (now < options_.deadline && !is_volume_gone) return {};
+  return add_context(last_error_.value_or(Error{.code = ErrorCode::kTimeout,
+                                                .message = "no server answered in time"}),
+                     "volume " + volume_.location->name);
+}
+
+TimePoint RetrySchedule::record_error(ServerState& server, Error error, TimePoint now) {
+  const ErrorKind kind = classify_error(error);
+  bool skips_backoff = false;
+  if (kind == ErrorKind::kBusy) {
+    skips_backoff = error.retry_delay > 0ms && server.retry_budget.try_spend();
+  } else if (kind == ErrorKind::kMisrouted) {
+    skips_backoff = update_route(server, error) && !last_error_;
+  } else if (kind == ErrorKind::kUnreachable) {
+    client_.locations->start_refresh(volume_.view.volume, kUnreachableLookupInterval);
+  }
+
+  const bool is_offline =
+      error.code == ErrorCode::kOffline || error.code == ErrorCode::kNeedsRepair;
+  if (error.code == ErrorCode::kNoSuchVolume ||
+      (is_offline && !client_.options.waits_for_offline_volumes)) {
+    first_misrouted_time_ = first_misrouted_time_.value_or(now);
+  } else {
+    first_misrouted_time_.reset();
+  }
+
+  Duration delay = error.retry_delay;
+  if (!skips_backoff) delay = std::max(delay, backoff_.compute_next_delay(client_.random));
+  // Only call_primary knows whether an unanswered attempt matters.
+  if (error.code == ErrorCode::kOutcomeUnknown) error.code = ErrorCode::kTimeout;
+  last_error_ = std::move(error);
+  return now + delay;
+}
+
+bool RetrySchedule::update_route(const ServerState& server, const Error& error) {
+  if (pb::Redirect redirect;
+      error.code == ErrorCode::kMoved && redirect.ParseFromString(error.detail)) {
+    client_.locations->apply_redirect(volume_.view.volume, redirect);
+    if (volume_.location->server != server.endpoint) return true;
+  }
+  if (error.code == ErrorCode::kStale) {
+    uint64_t incarnation = 0;
+    std::from_chars(error.detail.data(), error.detail.data() + error.detail.size(), incarnation);
+    if (incarnation > volume_.view.incarnation) adopt_incarnation(client_, volume_, incarnation);
+  }
+  client_.locations->start_refresh(volume_.view.volume, kMisroutedLookupInterval);
+  return false;
+}
+
+void start_attempt(ClientState& client, ServerState& server, const Call& call,
+                   const CallOptions& options, rpc::Channel::ReplyCallback on_reply) {
+  if (server.must_present_receipts) present_receipts(client, server);
+  if (options.trace != nullptr) {
+    ++options.trace->call_count;
+    options.trace->server = server.endpoint.name;
+  }
+  if (const auto& intercept_call = client.options.call_interceptor) {
+    intercept_call(server.channel, call.method, call.request, options.deadline,
+                   std::move(on_reply));
+  } else {
+    server.channel.start_call(call.method, call.request, options.deadline, std::move(on_reply));
+  }
+}
+
+Result<> parse_reply(Result<std::string_view> payload, rpc::Message& reply) {
+  if (!payload) return std::unexpected(std::move(payload).error());
+  if (reply.ParseFromArray(payload->data(), payload->size())) return {};
+  return make_error(ErrorCode::kOutcomeUnknown, "malformed {}", reply.GetTypeName());
+}
+
+Task<Result<>> call_server(ClientState& client, ServerState& server, const Call& call,
+                           const CallOptions& options) {
+  if (is_cancelled(options)) co_return make_error(ErrorCode::kCancelled, "interrupted");
+  struct Exchange : Waiter {
+    using Waiter::Waiter;
+    rpc::Message* reply = nullptr;
+    std::optional<Result<>> result;
+  };
+  const auto exchange = std::make_shared<Exchange>(client.loop, options.cancellation);
+  exchange->reply = &call.reply;
+  start_attempt(client, server, call, options,
+                [weak_exchange = std::weak_ptr(exchange)](Result<std::string_view> payload) {
+                  const auto exchange = weak_exchange.lock();
+                  if (!exchange || exchange->reply == nullptr) return;
+                  exchange->result = parse_reply(std::move(payload), *exchange->reply);
+                  exchange->wake();
+                });
+  co_await exchange->wait_until(TimePoint::max());  // The channel enforces the deadline.
+  exchange->reply = nullptr;
+  if (!exchange->result) co_return make_error(ErrorCode::kOutcomeUnknown, "interrupted");
+  co_return *std::move(exchange->result);
+}
+
+Task<Result<Attempt>> call_primary(ClientState& client, VolumeState& volume, const Call& call,
+                                   const CallOptions& options) {
+  RetrySchedule schedule(client, volume, options);
+  bool may_have_executed = false;
+  Result<> result;
+  while (true) {
+    const TimePoint send_time = Clock::now();
+    result = schedule.check_progress(send_time);
+    if (!result) break;
+    ServerState* server = volume.primary_server;
+    if (server == nullptr || server->endpoint != volume.location->server) {
+      server = volume.primary_server = &client.get_server(volume.location->server);
+    }
+    const PendingCall pending_call(*server);
+    result = pending_call.check_limit(client);
+    if (!result) break;
+
+    result = co_await call_server(client, *server, call, options);
+    if (result) {
+      server->retry_budget.record_success();
+      co_return Attempt{server, send_time, may_have_executed};
+    }
+    if (result.error().code == ErrorCode::kUnauthenticated && client.reload_token()) continue;
+    if (classify_error(result.error()) == ErrorKind::kFinal) break;
+    may_have_executed |= call.is_mutation && result.error().code == ErrorCode::kOutcomeUnknown;
+    if (is_cancelled(options)) continue;
+    const TimePoint retry_time = schedule.record_error(*server, result.error(), Clock::now());
+    co_await sleep_until(client.loop, std::min(retry_time, options.deadline), options.cancellation);
+  }
+  if (may_have_executed && !is_execution_error(result.error().code)) {
+    co_return make_error(ErrorCode::kOutcomeUnknown, "the change may have been executed: {}",
+                         result.error().message);
+  }
+  co_return std::unexpected(std::move(result).error());
+}
+
+}  // namespace cellfs::client

@@ -1,0 +1,91 @@
+// Getting one call answered: routing, retries and hedging.
+#pragma once
+
+#include "client/state.h"
+
+namespace cellfs::client {
+
+struct Call {
+  const pb::MethodDeclaration& method;
+  const rpc::Message& request;
+  rpc::Message& reply;
+  bool is_mutation = false;
+  // The server cannot have dropped the release that the request names, so kStale is about an inode.
+  bool accepts_newer_release = false;
+};
+
+// The attempt that was answered.
+struct Attempt {
+  ServerState* server = nullptr;
+  TimePoint send_time;
+  bool may_be_duplicate = false;  // An earlier attempt of this mutation went unanswered.
+};
+
+// What an error says about repeating the call.
+enum class ErrorKind {
+  kFinal,        // The answer to the call.
+  kBusy,         // The server is overloaded.
+  kUnreachable,  // The server did not answer, or cannot serve yet.
+  kMisrouted,    // The server does not serve this volume or release now.
+};
+
+ErrorKind classify_error(const Error& error);
+
+// Counts an operation against ClientOptions::max_pending_calls while it lives.
+class PendingCall {
+ public:
+  explicit PendingCall(ServerState& server) : server_(server) { ++server_.pending_call_count; }
+  PendingCall(const PendingCall&) = delete;
+  ~PendingCall() { --server_.pending_call_count; }
+
+  Result<> check_limit(const ClientState& client) const;
+
+ private:
+  ServerState& server_;
+};
+
+// The reaction to failed attempts that calls to a volume's server and to its copies share.
+class RetrySchedule {
+ public:
+  RetrySchedule(ClientState& client, VolumeState& volume, const CallOptions& options)
+      : client_(client),
+        volume_(volume),
+        options_(options),
+        incarnation_(volume.view.incarnation) {}
+
+  // Fails once the operation must end: cancelled, past its deadline, or for an old incarnation.
+  Result<> check_progress(TimePoint now);
+  // Learns what it can from `error`, and returns when `server` may be asked again.
+  TimePoint record_error(ServerState& server, Error error, TimePoint now);
+
+ private:
+  // True if the call can go to a new destination at once.
+  bool update_route(const ServerState& server, const Error& error);
+
+  ClientState& client_;
+  VolumeState& volume_;
+  CallOptions options_;
+  uint64_t incarnation_;
+  Backoff backoff_;
+  std::optional<Error> last_error_;
+  std::optional<TimePoint> first_misrouted_time_;  // Of an uninterrupted series.
+};
+
+// Passes one attempt to the server's channel.
+void start_attempt(ClientState& client, ServerState& server, const Call& call,
+                   const CallOptions& options, rpc::Channel::ReplyCallback on_reply);
+Result<> parse_reply(Result<std::string_view> payload, rpc::Message& reply);
+
+// Makes one attempt.
+Task<Result<>> call_server(ClientState& client, ServerState& server, const Call& call,
+                           const CallOptions& options);
+
+// Calls the server of the read-write volume and its snapshots. kStale if the volume's incarnation
+// changes meanwhile.
+Task<Result<Attempt>> call_primary(ClientState& client, VolumeState& volume, const Call& call,
+                                   const CallOptions& options);
+// The same for the read-only copies.
+Task<Result<Attempt>> call_replicas(ClientState& client, VolumeState& volume, const Call& call,
+                                    const CallOptions& options);
+
+}  // namespace cellfs::client

@@ -1,0 +1,90 @@
+#include "client/client.h"
+
+#include "auth/token.h"
+#include "base/checksum.h"
+#include "base/random.h"
+#include "client/coherence.h"
+#include "client/state.h"
+
+#include <boost/algorithm/string/trim.hpp>
+
+namespace cellfs::client {
+
+ServerState::ServerState(ClientState& client, const Endpoint& server)
+    : endpoint(server),
+      channel(client.loop, client.credentials, server, client.session),
+      preference(compute_checksum(server.name, std::to_underlying(client.session))) {
+  // The channel stops calling its handlers when it is destroyed with the client.
+  channel.set_notification_handler([&client, this](uint32_t method_id, std::string_view payload) {
+    handle_notification(client, *this, method_id, payload);
+  });
+  channel.set_disconnect_handler([this] {
+    lease.record_disconnect();
+    must_present_receipts = !receipts.empty();
+  });
+}
+
+ClientState::ClientState(rpc::EventLoop& loop, rpc::Credentials credentials,
+                         std::shared_ptr<LocationCache> locations, ClientOptions options)
+    : loop(loop),
+      credentials(std::move(credentials)),
+      locations(std::move(locations)),
+      options(std::move(options)),
+      session(SessionId{generate_random_id()}),
+      random(std::to_underlying(session)),
+      cache(this->options.cache_bytes) {}
+
+ServerState& ClientState::get_server(const Endpoint& endpoint) {
+  for (const auto& server : servers) {
+    if (server->endpoint == endpoint) return *server;
+  }
+  return *servers.emplace_back(std::make_unique<ServerState>(*this, endpoint));
+}
+
+void ClientState::set_default_deadline(CallOptions& call_options) const {
+  if (call_options.deadline == TimePoint{}) call_options.deadline = Clock::now() + options.timeout;
+}
+
+bool ClientState::reload_token() {
+  if (options.token_file.empty()) return false;
+  // While the file is missing or half written, the old token is the best one.
+  const std::string token = boost::trim_copy(cellfs::read_file(options.token_file).value_or(""));
+  if (token == credentials.token || !auth::decode_token(token)) return false;
+  credentials.token = token;
+  for (const auto& server : servers) server->channel.set_token(token);
+  for (VolumeState* volume : list_volumes(*this)) {
+    spawn_background(end_callbacks(*this, *volume));
+  }
+  return true;
+}
+
+void ClientState::spawn_background(Task<> task) {
+  spawn_task(std::move(task), [state = shared_from_this()] {});
+}
+
+CallOptions ClientState::make_background_options(Duration timeout) {
+  return {.deadline = Clock::now() + timeout, .cancellation = &shutdown};
+}
+
+Client::Client(rpc::EventLoop& loop, rpc::Credentials credentials,
+               std::shared_ptr<LocationCache> locations, ClientOptions options)
+    : state_(std::make_shared<ClientState>(loop, std::move(credentials), std::move(locations),
+                                           std::move(options))) {}
+
+Client::~Client() {
+  state_->options.observer = nullptr;
+  state_->shutdown.cancel();
+}
+
+std::vector<rpc::Channel*> Client::list_channels() const {
+  std::vector<rpc::Channel*> channels;
+  channels.reserve(state_->servers.size());
+  for (const auto& server : state_->servers) channels.push_back(&server->channel);
+  return channels;
+}
+
+LocationCache& Client::get_locations() const { return *state_->locations; }
+
+rpc::EventLoop& Client::get_loop() const { return state_->loop; }
+
+}  // namespace cellfs::client

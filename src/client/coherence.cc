@@ -1,0 +1,173 @@
+#include "client/coherence.h"
+
+#include "client/calls.h"
+#include "client/open_files.h"
+#include "client/views.h"
+
+namespace cellfs::client {
+namespace {
+
+constexpr Duration kRenewalTimeout = 5s;
+constexpr Duration kRenewalRetryDelay = 250ms;
+constexpr Duration kSurrenderTimeout = 1s;
+
+using Invalidations = google::protobuf::RepeatedPtrField<pb::Invalidation>;
+
+void start_renewal(ClientState& client, ServerState& server);
+
+Task<> notify_observer(ClientState& client, pb::Invalidation invalidation) {
+  if (CacheObserver* observer = client.options.observer) {
+    co_await observer->invalidate(std::move(invalidation));
+  }
+}
+
+Task<> end_server_callbacks(ClientState& client, const ServerState& server) {
+  std::vector<Task<>> notifications;
+  for (VolumeState* volume : list_volumes(client)) {
+    if (volume->callback_server == &server) notifications.push_back(end_callbacks(client, *volume));
+  }
+  return wait_for_all(std::move(notifications));
+}
+
+// False if the message is from an obsolete epoch.
+bool accept_epoch(ClientState& client, ServerState& server, uint64_t epoch) {
+  const Lease::EpochOrder order = server.lease.observe_epoch(epoch);
+  if (order == Lease::EpochOrder::kChanged) {
+    client.spawn_background(end_server_callbacks(client, server));
+  }
+  return order != Lease::EpochOrder::kObsolete;
+}
+
+// Updates the client's cache before its first suspension.
+Task<> apply_invalidation(ClientState& client, ServerState& server, uint64_t epoch,
+                          pb::Invalidation invalidation) {
+  const uint64_t sequence = invalidation.sequence();
+  const InodeId inode{invalidation.inode()};
+  VolumeState* volume =
+      find_volume(client, {VolumeId{invalidation.volume_id()}, invalidation.kind()});
+  if (invalidation.volume_id() == 0) {
+    co_await end_server_callbacks(client, server);
+  } else if (volume != nullptr && volume->release_watch) {
+    end_release_callback(*volume);
+    // The observer's cache answers without asking the client, so the check cannot wait for a read.
+    if (client.options.observer != nullptr) start_release_check(client, *volume);
+  } else if (volume != nullptr && inode == InodeId{}) {
+    co_await end_callbacks(client, *volume);
+  } else if (volume != nullptr) {
+    volume->cache.invalidate_inode(inode, Clock::now());
+    if (invalidation.is_orphan()) hold_remote_orphan(client, *volume, inode);
+    co_await notify_observer(client, std::move(invalidation));
+  }
+  server.lease.finish_invalidation(epoch, sequence);
+  if (server.lease.needs_synchronization()) start_renewal(client, server);
+}
+
+void apply_invalidations(ClientState& client, ServerState& server, uint64_t epoch,
+                         const Invalidations& invalidations) {
+  // One renewal confirms the whole batch.
+  const bool was_renewing = std::exchange(server.is_renewing, true);
+  for (const pb::Invalidation& invalidation : invalidations) {
+    if (server.lease.start_invalidation(invalidation.sequence())) {
+      client.spawn_background(apply_invalidation(client, server, epoch, invalidation));
+    }
+  }
+  server.is_renewing = was_renewing;
+  if (server.lease.needs_synchronization()) start_renewal(client, server);
+}
+
+Task<> renew_lease(ClientState& client, ServerState& server) {
+  // After kRenewalTimeout without an answer, no writer waits for a confirmation any more.
+  CallOptions options = client.make_background_options(kRenewalTimeout);
+  do {
+    const pb::RenewLease::Request request = server.lease.make_renewal();
+    pb::RenewLease::Reply reply;
+    const TimePoint send_time = Clock::now();
+    const Call call{rpc::get_declaration<pb::RenewLease>(), request, reply};
+    if (!co_await call_server(client, server, call, options)) {
+      co_await sleep_until(client.loop, Clock::now() + kRenewalRetryDelay, &client.shutdown);
+      continue;
+    }
+    options = client.make_background_options(kRenewalTimeout);
+    if (!accept_epoch(client, server, reply.lease().callback_epoch())) continue;
+    server.lease.record_renewal(request);
+    apply_invalidations(client, server, reply.lease().callback_epoch(), reply.invalidations());
+    server.lease.apply_grant(reply.lease(), send_time);
+  } while (server.lease.needs_synchronization() && !client.is_closed() &&
+           Clock::now() < options.deadline);
+  server.is_renewing = false;
+}
+
+void start_renewal(ClientState& client, ServerState& server) {
+  if (client.is_closed() || std::exchange(server.is_renewing, true)) return;
+  client.spawn_background(renew_lease(client, server));
+}
+
+Task<> surrender_lease(ClientState& client, ServerState& server) {
+  server.lease.surrender(TimePoint::max());
+  co_await end_server_callbacks(client, server);
+  const pb::SurrenderLease::Request request;
+  pb::SurrenderLease::Reply reply;
+  const Call call{rpc::get_declaration<pb::SurrenderLease>(), request, reply};
+  // After a failure, the lease expires by itself.
+  std::ignore =
+      co_await call_server(client, server, call, client.make_background_options(kSurrenderTimeout));
+  server.lease.surrender(Clock::now());
+}
+
+}  // namespace
+
+std::vector<VolumeState*> list_volumes(const ClientState& client) {
+  std::vector<VolumeState*> volumes;
+  volumes.reserve(client.volumes.size());
+  for (const auto& [key, volume] : client.volumes) volumes.push_back(volume.get());
+  return volumes;
+}
+
+Task<> end_callbacks(ClientState& client, VolumeState& volume) {
+  volume.cache.invalidate_all(Clock::now());
+  if (volume.release_watch) end_release_callback(volume);
+  // Only rights can change in the other views, and the observer does not cache those.
+  if (volume.view.kind != pb::VIEW_KIND_READ_WRITE) return wait_for_all({});
+  pb::Invalidation invalidation;
+  invalidation.set_volume_id(std::to_underlying(volume.view.volume));
+  return notify_observer(client, std::move(invalidation));
+}
+
+bool accept_lease(ClientState& client, VolumeState& volume, ServerState& server,
+                  const pb::LeaseState& lease, TimePoint send_time) {
+  if (lease.callback_epoch() == 0 || !accept_epoch(client, server, lease.callback_epoch())) {
+    return false;
+  }
+  server.lease.apply_grant(lease, send_time);
+  if (server.lease.needs_synchronization()) start_renewal(client, server);
+  const ServerState* previous_server = std::exchange(volume.callback_server, &server);
+  if (previous_server != nullptr && previous_server != &server) {
+    client.spawn_background(end_callbacks(client, volume));
+  }
+  return true;
+}
+
+void maintain_lease(ClientState& client, ServerState& server, TimePoint now) {
+  if (server.lease.is_half_expired(now)) start_renewal(client, server);
+}
+
+void handle_notification(ClientState& client, ServerState& server, uint32_t method_id,
+                         std::string_view payload) {
+  if (method_id != rpc::get_declaration<pb::Invalidate>().id()) return;
+  const auto request = rpc::Channel::parse_payload<pb::Invalidate::Request>(payload);
+  if (request && accept_epoch(client, server, request->callback_epoch())) {
+    apply_invalidations(client, server, request->callback_epoch(), request->invalidations());
+  }
+}
+
+Task<> Client::surrender_leases() {
+  std::vector<Task<>> surrenders;
+  for (const auto& server : state_->servers) {
+    if (server->lease.get_expiry() > Clock::now()) {
+      surrenders.push_back(surrender_lease(*state_, *server));
+    }
+  }
+  co_await wait_for_all(std::move(surrenders));
+}
+
+}  // namespace cellfs::client

@@ -1,0 +1,299 @@
+#include "client/disk_cache.h"
+
+#include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <charconv>
+#include <cstring>
+#include <map>
+
+#include "base/checksum.h"
+#include "base/log.h"
+#include "client/cached_contents.h"
+
+namespace cellfs::client {
+namespace {
+
+constexpr std::string_view kFormatDirectory = "cellfs-cache-v1";
+constexpr uint64_t kSegmentCount = 16;
+constexpr uint64_t kMinCacheBytes = kMiB;
+constexpr uint64_t kMaxSegmentBytes = 256 * kMiB;
+constexpr size_t kMaxQueuedBytes = 128 * kMiB;
+// A smaller block is charged this much, which bounds the index at 2% of the cache's size.
+constexpr size_t kMinBlockCharge = 4 * kKiB;
+
+// The low half finds a block. The high half seeds its checksum, so that neither a collision nor a
+// damaged index can return another block's data.
+using BlockKey = XXH128_hash_t;
+
+struct IndexRecord {
+  uint64_t key;
+  uint64_t checksum;
+  uint32_t offset;
+  uint32_t length;
+};
+
+struct ReleaseRecord {
+  uint64_t release;
+  uint64_t checksum;
+};
+
+struct BlockLocation {
+  uint64_t segment;
+  IndexRecord record;
+};
+
+template <typename T>
+std::string_view view_bytes(const T& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof(value)};
+}
+
+// Ignores an unreadable file and a torn last record.
+template <typename Record>
+std::vector<Record> read_records(const Path& path) {
+  const std::string bytes = read_file(path).value_or("");
+  std::vector<Record> records(bytes.size() / sizeof(Record));
+  bytes.copy(reinterpret_cast<char*>(records.data()), records.size() * sizeof(Record));
+  return records;
+}
+
+// Appends blocks to the newest of a series of segments, and deletes the oldest one to make room.
+class SegmentCache : public DiskCache {
+ public:
+  SegmentCache(rpc::EventLoop& loop, Path directory, File lock, uint64_t max_bytes,
+               std::string_view cell_identity)
+      : loop_(loop),
+        directory_(std::move(directory)),
+        lock_(std::move(lock)),
+        max_bytes_(max_bytes),
+        cell_seed_(compute_checksum(cell_identity)) {
+    std::error_code error;
+    for (const auto& entry : std::filesystem::directory_iterator(directory_, error)) {
+      load_file(entry.path());
+    }
+    // An earlier run may have torn its last segment, so that one is never appended to.
+    start_segment();
+    evict_segments();
+  }
+
+  bool has_block(const View& view, const pb::Attributes& file, uint64_t offset) const override {
+    return blocks_.contains(make_block_key(view, file, offset).low64);
+  }
+
+  Task<std::string> load_data(View view, pb::Attributes file, uint64_t offset,
+                              size_t length) override {
+    std::vector<std::pair<BlockKey, BlockLocation>> blocks;
+    const uint64_t end = std::min(offset + length, file.size());
+    for (uint64_t next = offset; next < end; next += kBlockBytes) {
+      const BlockKey key = make_block_key(view, file, next);
+      const auto block = blocks_.find(key.low64);
+      if (block == blocks_.end()) break;
+      blocks.emplace_back(key, block->second);
+    }
+    const std::string data =
+        co_await rpc::run_on_pool(loop_, readers_, [&] { return read_blocks(blocks); });
+    const size_t verified_count = (data.size() + kBlockBytes - 1) / kBlockBytes;
+    if (verified_count < blocks.size()) blocks_.erase(blocks[verified_count].first.low64);
+    store_data(view, file, offset, data);  // Rewrites blocks that are about to be evicted.
+    co_return data;
+  }
+
+  void store_data(const View& view, const pb::Attributes& file, uint64_t offset,
+                  std::string_view data) override {
+    if (offset % kBlockBytes != 0) return;
+    for (size_t start = 0; start < data.size(); start += kBlockBytes) {
+      const std::string_view block = data.substr(start, kBlockBytes);
+      if (block.size() == kBlockBytes || offset + data.size() == file.size()) {
+        store_block(make_block_key(view, file, offset + start), block);
+      }
+    }
+  }
+
+  uint64_t get_minimum_release(const View& view) const override {
+    const auto release = minimum_releases_.find(make_volume_key(view));
+    return release == minimum_releases_.end() ? 0 : release->second;
+  }
+
+  Task<> save_minimum_release(View view) override {
+    if (view.number <= get_minimum_release(view)) co_return;
+    const uint64_t key = make_volume_key(view);
+    const ReleaseRecord record{view.number, compute_checksum(view_bytes(view.number), key)};
+    const Result<> result = co_await rpc::run_on_pool(loop_, readers_, [&] {
+      return write_file_atomically(get_path(key, ".release"), view_bytes(record));
+    });
+    if (!result) log_warning("cannot save the minimum release: {}", result.error().message);
+    minimum_releases_[key] = view.number;
+  }
+
+ private:
+  struct Segment {
+    uint64_t charged_bytes = 0;
+    std::vector<uint64_t> keys;
+  };
+
+  Path get_path(uint64_t number, std::string_view extension) const {
+    return directory_ / fmt::format("{:016x}{}", number, extension);
+  }
+
+  uint64_t make_volume_key(const View& view) const {
+    const std::array fields = {std::to_underlying(view.volume), view.incarnation};
+    return compute_checksum(view_bytes(fields), cell_seed_);
+  }
+
+  BlockKey make_block_key(const View& view, const pb::Attributes& file, uint64_t offset) const {
+    const std::array fields = {std::to_underlying(view.volume), view.incarnation, file.inode(),
+                               file.data_version(), offset / kBlockBytes};
+    return XXH3_128bits_withSeed(fields.data(), sizeof(fields), cell_seed_);
+  }
+
+  void load_file(const Path& path) {
+    const std::string stem = path.stem();
+    uint64_t number = 0;
+    if (std::from_chars(stem.data(), stem.data() + stem.size(), number, 16).ec != std::errc{})
+      return;
+    if (path.extension() == ".release") {
+      for (const ReleaseRecord& record : read_records<ReleaseRecord>(path)) {
+        if (record.checksum != compute_checksum(view_bytes(record.release), number)) continue;
+        minimum_releases_[number] = record.release;
+      }
+    } else if (path.extension() == ".data") {
+      for (const IndexRecord& record : read_records<IndexRecord>(get_path(number, ".index"))) {
+        if (record.length <= kBlockBytes) add_block({number, record});
+      }
+      // Data that lost its index still takes space.
+      std::error_code error;
+      const uint64_t size = std::filesystem::file_size(path, error);
+      const uint64_t charged_bytes = segments_[number].charged_bytes;
+      if (!error && size > charged_bytes) charge_segment(number, size - charged_bytes);
+    }
+  }
+
+  void charge_segment(uint64_t number, uint64_t byte_count) {
+    segments_[number].charged_bytes += byte_count;
+    charged_bytes_ += byte_count;
+  }
+
+  void add_block(const BlockLocation& location) {
+    BlockLocation& known = blocks_[location.record.key];
+    if (location.segment >= known.segment) known = location;
+    segments_[location.segment].keys.push_back(location.record.key);
+    charge_segment(location.segment,
+                   std::max(location.record.length + sizeof(IndexRecord), kMinBlockCharge));
+  }
+
+  void start_segment() {
+    current_segment_ = segments_.empty() ? 0 : segments_.rbegin()->first + 1;
+    segments_[current_segment_] = {};
+    append_offset_ = 0;
+  }
+
+  void evict_segments() {
+    while (charged_bytes_ > max_bytes_) {
+      const auto segment = segments_.extract(segments_.begin());
+      for (const uint64_t key : segment.mapped().keys) {
+        const auto block = blocks_.find(key);
+        if (block != blocks_.end() && block->second.segment == segment.key()) blocks_.erase(block);
+      }
+      charged_bytes_ -= segment.mapped().charged_bytes;
+      writer_.post([this, number = segment.key()] {
+        std::error_code error;
+        std::filesystem::remove(get_path(number, ".index"), error);
+        std::filesystem::remove(get_path(number, ".data"), error);
+      });
+    }
+  }
+
+  bool is_near_eviction(uint64_t segment) const {
+    return charged_bytes_ > max_bytes_ / 4 * 3 &&
+           segment < segments_.begin()->first + segments_.size() / 4;
+  }
+
+  void store_block(BlockKey key, std::string_view data) {
+    const auto known = blocks_.find(key.low64);
+    if (known != blocks_.end() && !is_near_eviction(known->second.segment)) return;
+    if (queued_bytes_ > kMaxQueuedBytes) return;
+    if (segments_[current_segment_].charged_bytes >=
+        std::min(max_bytes_ / kSegmentCount, kMaxSegmentBytes)) {
+      start_segment();
+    }
+    const BlockLocation location{current_segment_,
+                                 {key.low64, compute_checksum(data, key.high64), append_offset_,
+                                  static_cast<uint32_t>(data.size())}};
+    append_offset_ += data.size();
+    add_block(location);
+    evict_segments();
+    queued_bytes_ += data.size();
+    writer_.post([this, location, data = std::string(data)] {
+      const Result<> result = write_block(location, data);
+      if (!result && !std::exchange(has_logged_write_error_, true)) {
+        log_warning("cannot write to the disk cache: {}", result.error().message);
+      }
+      queued_bytes_ -= data.size();
+    });
+  }
+
+  // Runs on writer_.
+  Result<> write_block(const BlockLocation& location, std::string_view data) const {
+    TRY_ASSIGN(const File data_file,
+               File::open(get_path(location.segment, ".data"), O_WRONLY | O_CREAT));
+    TRY(data_file.write_at(location.record.offset, data));
+    TRY_ASSIGN(const File index_file,
+               File::open(get_path(location.segment, ".index"), O_WRONLY | O_CREAT | O_APPEND));
+    return index_file.write(view_bytes(location.record));
+  }
+
+  // Runs on readers_. Stops at the first block that is unreadable or damaged.
+  std::string read_blocks(const std::vector<std::pair<BlockKey, BlockLocation>>& blocks) const {
+    std::string data;
+    for (const auto& [key, location] : blocks) {
+      const size_t start = data.size();
+      data.resize(start + location.record.length);
+      const Result<File> file = File::open(get_path(location.segment, ".data"), O_RDONLY);
+      if (!file || !file->read_at(location.record.offset, std::span(data).subspan(start)) ||
+          compute_checksum(std::string_view(data).substr(start), key.high64) !=
+              location.record.checksum) {
+        data.resize(start);
+        break;
+      }
+    }
+    return data;
+  }
+
+  rpc::EventLoop& loop_;
+  const Path directory_;
+  const File lock_;
+  const uint64_t max_bytes_;
+  const uint64_t cell_seed_;
+
+  boost::unordered_flat_map<uint64_t, BlockLocation> blocks_;
+  std::map<uint64_t, Segment> segments_;
+  uint64_t charged_bytes_ = 0;
+  uint64_t current_segment_ = 0;
+  uint32_t append_offset_ = 0;
+  std::map<uint64_t, uint64_t> minimum_releases_;
+
+  std::atomic<size_t> queued_bytes_ = 0;
+  bool has_logged_write_error_ = false;  // Used on writer_.
+  // Last, so that their work ends before the other members are destroyed.
+  ThreadPool writer_{"cache-writer", 1};
+  ThreadPool readers_{"cache-reader", 4};
+};
+
+}  // namespace
+
+Result<std::shared_ptr<DiskCache>> open_disk_cache(rpc::EventLoop& loop, const Path& directory,
+                                                   uint64_t max_bytes,
+                                                   std::string_view cell_identity) {
+  if (max_bytes < kMinCacheBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a disk cache of {} bytes is below the minimum of {}", max_bytes,
+                      kMinCacheBytes);
+  }
+  const Path format_directory = directory / kFormatDirectory;
+  TRY(make_directories(format_directory));
+  TRY_ASSIGN(File lock, File::open(format_directory, O_RDONLY | O_DIRECTORY));
+  TRY(lock.try_lock());
+  return std::make_shared<SegmentCache>(loop, format_directory, std::move(lock), max_bytes,
+                                        cell_identity);
+}
+
+}  // namespace cellfs::client

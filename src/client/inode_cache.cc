@@ -1,0 +1,112 @@
+#include "client/inode_cache.h"
+
+#include <algorithm>
+
+namespace cellfs::client {
+
+CachedInode* CachedVolume::peek_inode(InodeId inode) const {
+  const auto entry = inodes.find(inode);
+  return entry == inodes.end() ? nullptr : entry->second.get();
+}
+
+void CachedVolume::invalidate_inode(InodeId inode, TimePoint now) {
+  CachedInode* cached = peek_inode(inode);
+  (cached != nullptr ? cached->invalidation_time : absent_invalidation_time) = now;
+}
+
+CachedInode* InodeCache::find_inode(const CachedVolume& volume, InodeId inode) {
+  CachedInode* cached = volume.peek_inode(inode);
+  if (cached != nullptr) {
+    cached->unlink();
+    use_order_.push_back(*cached);
+  }
+  return cached;
+}
+
+CachedInode* InodeCache::find_version(const CachedVolume& volume,
+                                      const pb::Attributes& attributes) {
+  CachedInode* inode = find_inode(volume, InodeId{attributes.inode()});
+  return inode != nullptr && inode->attributes.data_version() == attributes.data_version()
+             ? inode
+             : nullptr;
+}
+
+void InodeCache::store_status(CachedVolume& volume, const pb::FileStatus& status,
+                              CallInterval call) {
+  update_inode(volume, status, call, /*is_mutation=*/false);
+  if (status.has_data()) store_data(volume, status.attributes(), 0, status.data());
+}
+
+void InodeCache::apply_mutation(CachedVolume& volume, const pb::FileStatus& status,
+                                CallInterval call) {
+  update_inode(volume, status, call, /*is_mutation=*/true);
+}
+
+void InodeCache::update_inode(CachedVolume& volume, const pb::FileStatus& status, CallInterval call,
+                              bool is_mutation) {
+  if (max_bytes_ == 0 || !status.has_attributes()) return;
+  const pb::Attributes& attributes = status.attributes();
+  CachedInode* inode = find_inode(volume, InodeId{attributes.inode()});
+  if (inode == nullptr) {
+    inode = (volume.inodes[InodeId{attributes.inode()}] = std::make_unique<CachedInode>()).get();
+    inode->volume = &volume;
+    inode->invalidation_time = volume.absent_invalidation_time;
+    inode->data = CachedData(attributes.size());
+    use_order_.push_back(*inode);
+  } else if (attributes.version() < inode->attributes.version()) {
+    return;
+  } else if (is_mutation && inode->attributes.data_version() == status.previous_data_version()) {
+    if (attributes.type() == pb::FILE_TYPE_REGULAR) inode->data.resize_file(attributes.size());
+  } else if (inode->attributes.data_version() != attributes.data_version()) {
+    inode->data = CachedData(attributes.size());
+    inode->entries = {};
+    inode->read_ahead_offset = 0;
+  }
+  inode->attributes = attributes;
+  inode->update_time = call.end_time;
+  // Rights change without a new version, so they come from the call that started last.
+  if (call.start_time >= inode->callback_time) {
+    inode->rights = status.rights();
+    inode->callback_time = call.start_time;
+  }
+  if (!status.has_callback() || attributes.link_count() == 0) {
+    inode->invalidation_time = call.end_time;
+  }
+  charge_inode(*inode);
+}
+
+void InodeCache::store_data(const CachedVolume& volume, const pb::Attributes& attributes,
+                            uint64_t offset, std::string_view data) {
+  CachedInode* inode = find_version(volume, attributes);
+  if (inode == nullptr) return;
+  inode->data.write_range(offset, data);
+  // One large file must not evict everything else.
+  inode->data.shrink_to(max_bytes_ / 4, offset);
+  charge_inode(*inode);
+}
+
+void InodeCache::erase_volume(CachedVolume& volume, TimePoint now) {
+  for (const auto& [id, inode] : volume.inodes) byte_count_ -= inode->charged_bytes;
+  volume.inodes.clear();
+  volume.invalidate_all(now);
+}
+
+void InodeCache::charge_inode(CachedInode& inode) {
+  byte_count_ -= inode.charged_bytes;
+  inode.charged_bytes = sizeof(inode) + inode.attributes.target().size() +
+                        inode.data.get_byte_count() + inode.entries.get_byte_count();
+  byte_count_ += inode.charged_bytes;
+  if (inode.charged_bytes > max_bytes_) return evict_inode(inode);
+  while (byte_count_ > max_bytes_) evict_inode(use_order_.front());
+}
+
+void InodeCache::evict_inode(CachedInode& inode) {
+  // Without the inode's version, a reply that is still in flight cannot be shown to be newer.
+  CachedVolume& volume = *inode.volume;
+  volume.absent_invalidation_time =
+      std::max({volume.absent_invalidation_time, inode.invalidation_time, inode.update_time});
+  byte_count_ -= inode.charged_bytes;
+  volume.inodes.erase(InodeId{inode.attributes.inode()});
+}
+
+}  // namespace cellfs::client

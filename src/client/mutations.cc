@@ -1,0 +1,227 @@
+// Mutations: request IDs, and rules 5 and 6 of proto/file.proto.
+#include "client/calls.h"
+#include "client/coherence.h"
+#include "client/disk_cache.h"
+#include "client/open_files.h"
+#include "client/views.h"
+
+namespace cellfs::client {
+namespace {
+
+// Repeats a mutation in the cache.
+class CacheUpdate {
+ public:
+  CacheUpdate(ClientState& client, VolumeState& volume, CallInterval interval)
+      : cache_(client.cache), volume_(volume.cache), interval_(interval) {}
+
+  void apply(const pb::CreateFile::Request& request, const pb::CreateFile::Reply& reply) {
+    const pb::Attributes& child = reply.child().attributes();
+    change_entry(reply.directory(), request.name(), child);
+    replace_status(reply.child());
+    replace_status(reply.replaced());
+    if (reply.is_existing()) return;
+    if (child.type() == pb::FILE_TYPE_DIRECTORY) {
+      cache_.store_entries(volume_, child, [](CachedEntries& entries) {
+        entries.set_listing(std::make_shared<std::vector<DirectoryEntry>>());
+      });
+    } else {
+      cache_.store_data(volume_, child, 0, request.data());
+    }
+  }
+
+  void apply(const pb::WriteFile::Request& request, const pb::WriteFile::Reply& reply) {
+    cache_.apply_mutation(volume_, reply.status(), interval_);
+    cache_.store_data(volume_, reply.status().attributes(), reply.offset(), request.data());
+  }
+
+  void apply(const pb::SetAttributes::Request&, const pb::SetAttributes::Reply& reply) {
+    cache_.apply_mutation(volume_, reply.status(), interval_);
+  }
+
+  void apply(const pb::RemoveFile::Request& request, const pb::RemoveFile::Reply& reply) {
+    change_entry(reply.directory(), request.name(), {});
+    replace_status(reply.child());
+  }
+
+  void apply(const pb::RenameFile::Request& request, const pb::RenameFile::Reply& reply) {
+    const pb::FileStatus& source = reply.source_directory();
+    const bool is_same_directory = request.source_directory() == request.target_directory();
+    const pb::FileStatus& target = is_same_directory ? source : reply.target_directory();
+    const pb::Attributes& child = reply.child().attributes();
+    if (child.type() != pb::FILE_TYPE_DIRECTORY && child.link_count() > 1) {
+      // If both names are links to this inode, the rename left both.
+      replace_status(source);
+      replace_status(target);
+    } else {
+      const bool is_exchange = request.mode() == pb::RENAME_MODE_EXCHANGE;
+      change_entry(source, request.source_name(),
+                   is_exchange ? reply.replaced().attributes() : pb::Attributes());
+      change_entry(target, request.target_name(), child);
+    }
+    replace_status(reply.child());
+    replace_status(reply.replaced());
+  }
+
+  void apply(const pb::LinkFile::Request& request, const pb::LinkFile::Reply& reply) {
+    change_entry(reply.directory(), request.name(), reply.child().attributes());
+    replace_statuses(reply);
+  }
+
+  template <typename Request, typename Reply>
+  void apply(const Request&, const Reply& reply) {
+    replace_statuses(reply);
+  }
+
+  // Stores every status in `reply`, and drops the contents that it shows to have changed.
+  template <typename Reply>
+  void replace_statuses(const Reply& reply) {
+    if constexpr (requires { reply.status(); }) replace_status(reply.status());
+    if constexpr (requires { reply.directory(); }) replace_status(reply.directory());
+    if constexpr (requires { reply.child(); }) replace_status(reply.child());
+    if constexpr (requires { reply.replaced(); }) replace_status(reply.replaced());
+    if constexpr (requires { reply.source_directory(); }) {
+      replace_status(reply.source_directory());
+      replace_status(reply.target_directory());
+    }
+  }
+
+ private:
+  void replace_status(const pb::FileStatus& status) {
+    cache_.store_status(volume_, status, interval_);
+  }
+
+  // Empty `child` attributes remove the name.
+  void change_entry(const pb::FileStatus& directory, const std::string& name,
+                    const pb::Attributes& child) {
+    cache_.apply_mutation(volume_, directory, interval_);
+    cache_.store_entries(volume_, directory.attributes(), [&](CachedEntries& entries) {
+      entries.set_entry({name, InodeId{child.inode()}, child.type()});
+    });
+  }
+
+  InodeCache& cache_;
+  CachedVolume& volume_;
+  CallInterval interval_;
+};
+
+// Gives the mutation its request ID, and sends it until it is answered or abandoned.
+Task<Result<Attempt>> send_mutation(ClientState& client, VolumeState& volume, const Call& call,
+                                    pb::MutationHeader& header, const CallOptions& options) {
+  const uint64_t sequence = ++client.last_sequence;
+  const auto pending = client.pending_sequences.insert(client.pending_sequences.end(), sequence);
+  fill_view(volume.view, *header.mutable_view());
+  header.set_sequence(sequence);
+  header.set_watermark(*client.pending_sequences.begin());
+  header.set_requests_callback(client.has_cache());
+  header.set_tracks_names(client.options.observer != nullptr);
+  header.set_abandoned_sequence(client.abandoned_sequence);
+  Result<Attempt> attempt = co_await call_primary(client, volume, call, options);
+  client.pending_sequences.erase(pending);
+  if (!attempt && attempt.error().code == ErrorCode::kOutcomeUnknown && client.has_cache()) {
+    client.abandoned_sequence = std::max(client.abandoned_sequence, sequence);
+    client.spawn_background(end_callbacks(client, volume));
+  }
+  co_return attempt;
+}
+
+void keep_receipt(ServerState& server, const pb::Receipt& receipt) {
+  pb::Receipt& latest = server.receipts[receipt.store_id()];
+  if (std::pair(receipt.store_incarnation(), receipt.position()) >=
+      std::pair(latest.store_incarnation(), latest.position())) {
+    latest = receipt;
+  }
+}
+
+// Returns whether the reply's statuses belong in the cache.
+bool accept_reply_header(ClientState& client, VolumeState& volume, const Attempt& attempt,
+                         const pb::MutationReplyHeader& header) {
+  if (header.has_receipt()) keep_receipt(*attempt.server, header.receipt());
+  volume.available_bytes = header.has_available_bytes() ? header.available_bytes() : UINT64_MAX;
+  if (!client.has_cache()) return false;
+  if (accept_lease(client, volume, *attempt.server, header.lease(), attempt.send_time)) return true;
+  client.spawn_background(end_callbacks(client, volume));
+  return false;
+}
+
+template <typename Method>
+constexpr bool kIsFencedByLocks =
+    std::is_same_v<Method, pb::WriteFile> || std::is_same_v<Method, pb::SetAttributes> ||
+    std::is_same_v<Method, pb::PunchHole> || std::is_same_v<Method, pb::SetLock>;
+
+}  // namespace
+
+template <typename Method>
+Task<Result<typename Method::Reply>> Client::mutate(View view, Method::Request request,
+                                                    CallOptions options) {
+  if (view.kind != pb::VIEW_KIND_READ_WRITE) {
+    co_return make_error(ErrorCode::kReadOnly, "releases and snapshots are read-only");
+  }
+  ClientState& client = *state_;
+  CO_TRY_ASSIGN(VolumeState * volume, co_await prepare_volume(client, view, options));
+  if constexpr (kIsFencedByLocks<Method>) {
+    CO_TRY_ASSIGN(const uint64_t lock_token, get_lock_token(*volume, InodeId{request.inode()}));
+    request.mutable_header()->set_lock_token(lock_token);
+  }
+  view = volume->view;
+  const TimePoint start_time = Clock::now();
+  typename Method::Reply reply;
+  const Call call{rpc::get_declaration<Method>(), request, reply, /*is_mutation=*/true};
+  auto attempt = co_await send_mutation(client, *volume, call, *request.mutable_header(), options);
+  if constexpr (kIsFencedByLocks<Method>) {
+    if (!attempt && attempt.error().code == ErrorCode::kLockLost) {
+      mark_lock_lost(*volume, InodeId{request.inode()}, request.header().lock_token());
+    }
+  }
+  if (!attempt) co_return std::unexpected(std::move(attempt).error());
+  if (options.trace != nullptr) {
+    options.trace->has_waited_for_lease |= reply.header().waited_for_lease_expiry();
+  }
+  if (view != volume->view) co_return reply;
+
+  if (accept_reply_header(client, *volume, *attempt, reply.header())) {
+    CacheUpdate update(client, *volume, {start_time, Clock::now()});
+    // The reply to a duplicate may describe a later state than the mutation left.
+    attempt->may_be_duplicate ? update.replace_statuses(reply) : update.apply(request, reply);
+  }
+  if constexpr (std::is_same_v<Method, pb::SetAcl>) {
+    client.spawn_background(end_callbacks(client, *volume));
+  } else if constexpr (std::is_same_v<Method, pb::RemoveFile>) {
+    if (request.keeps_orphan()) hold_orphan(client, *volume, reply.child().attributes());
+  } else if constexpr (std::is_same_v<Method, pb::RenameFile>) {
+    if (request.keeps_orphan()) hold_orphan(client, *volume, reply.replaced().attributes());
+  }
+  co_return reply;
+}
+
+#define INSTANTIATE_MUTATION(Method)                                                             \
+  template Task<Result<pb::Method::Reply>> Client::mutate<pb::Method>(View, pb::Method::Request, \
+                                                                      CallOptions)
+INSTANTIATE_MUTATION(CreateFile);
+INSTANTIATE_MUTATION(LinkFile);
+INSTANTIATE_MUTATION(PunchHole);
+INSTANTIATE_MUTATION(RemoveFile);
+INSTANTIATE_MUTATION(RenameFile);
+INSTANTIATE_MUTATION(SetAcl);
+INSTANTIATE_MUTATION(SetAttributes);
+INSTANTIATE_MUTATION(SetExtendedAttribute);
+INSTANTIATE_MUTATION(SetLock);
+INSTANTIATE_MUTATION(WriteFile);
+
+Task<Result<>> Client::await_acknowledgement(View view, std::vector<InodeId> inodes,
+                                             CallOptions options) {
+  CO_TRY_ASSIGN(VolumeState * volume, co_await prepare_volume(*state_, view, options));
+  pb::AwaitAcknowledgement::Request request;
+  fill_view(volume->view, *request.mutable_view());
+  for (const InodeId inode : inodes) request.add_inodes(std::to_underlying(inode));
+  pb::AwaitAcknowledgement::Reply reply;
+  const Call call{rpc::get_declaration<pb::AwaitAcknowledgement>(), request, reply};
+  CO_TRY(co_await call_primary(*state_, *volume, call, options));
+  co_return {};
+}
+
+std::optional<uint64_t> Client::find_available_bytes(VolumeId volume) const {
+  const VolumeState* state = find_volume(*state_, {volume});
+  return state == nullptr ? std::nullopt : state->available_bytes;
+}
+
+}  // namespace cellfs::client

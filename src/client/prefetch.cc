@@ -1,0 +1,219 @@
+#include "client/prefetch.h"
+
+#include <algorithm>
+#include <bit>
+#include <span>
+
+#include "client/disk_cache.h"
+#include "client/reads.h"
+
+namespace cellfs::client {
+namespace {
+
+constexpr Duration kPrefetchTimeout = 10s;
+constexpr size_t kMaxReadAheadBytes = 16 * kMiB;
+constexpr size_t kMaxPrefetchedEntries = 1024;
+constexpr size_t kEntriesPerLookupMiss = 64;
+constexpr size_t kInodesPerCall = 256;
+constexpr size_t kMaxRevalidatedInodes = 64 * 1024;
+constexpr size_t kMaxSiblingScanCount = 4096;
+
+using PrefetchKey = std::pair<InodeId, uint64_t>;
+
+uint64_t get_chunk_offset(uint64_t offset) { return offset - offset % kMaxIoBytes; }
+
+Task<> run_prefetch(VolumeState& volume, std::vector<PrefetchKey> keys, Task<> fetch) {
+  const SharedResult result;
+  for (const PrefetchKey& key : keys) volume.prefetches.emplace(key, result);
+  co_await fetch;
+  for (const PrefetchKey& key : keys) volume.prefetches.erase(key);
+  result.set_result({});
+}
+
+Task<> await_prefetch(ClientState& client, const VolumeState& volume, PrefetchKey key,
+                      const CallOptions& options) {
+  if (const auto prefetch = volume.prefetches.find(key); prefetch != volume.prefetches.end()) {
+    std::ignore = co_await prefetch->second.wait(client.loop, options);
+  }
+}
+
+Task<> fetch_statuses(ClientState& client, VolumeState& volume, std::vector<InodeId> inodes,
+                      size_t max_data_bytes) {
+  const View view = volume.view;
+  for (size_t first = 0; first < inodes.size(); first += kInodesPerCall) {
+    pb::GetManyAttributes::Request request;
+    request.set_max_data_bytes(max_data_bytes);
+    const size_t count = std::min(kInodesPerCall, inodes.size() - first);
+    for (const InodeId inode : std::span(inodes).subspan(first, count)) {
+      request.add_inodes(std::to_underlying(inode));
+    }
+    pb::GetManyAttributes::Reply reply;
+    const auto origin = co_await send_read<pb::GetManyAttributes>(
+        client, volume, view, request, reply, client.make_background_options(kPrefetchTimeout));
+    if (!origin) co_return;
+    for (const auto& status : reply.statuses()) store_status(client, volume, *origin, status);
+  }
+}
+
+Task<> fetch_directory(ClientState& client, VolumeState& volume, InodeId directory,
+                       size_t max_entries) {
+  std::ignore = co_await fetch_listing(client, volume, volume.view, directory, max_entries,
+                                       client.make_background_options(kPrefetchTimeout));
+}
+
+bool is_on_disk(const ClientState& client, const VolumeState& volume, const CachedInode& file,
+                uint64_t offset) {
+  const auto& disk_cache = client.options.disk_cache;
+  return disk_cache && disk_cache->has_block(volume.view, file.attributes, offset);
+}
+
+// Loads the blocks from `offset` to the end of its chunk.
+Task<> load_chunk(ClientState& client, VolumeState& volume, pb::Attributes attributes,
+                  uint64_t offset) {
+  const View view = volume.view;
+  const size_t length = get_chunk_offset(offset) + kMaxIoBytes - offset;
+  const std::string data =
+      co_await client.options.disk_cache->load_data(view, attributes, offset, length);
+  if (volume.view.incarnation == view.incarnation) {
+    client.cache.store_data(volume.cache, attributes, offset, data);
+  }
+}
+
+Task<> fetch_chunk(ClientState& client, VolumeState& volume, InodeId inode, uint64_t offset) {
+  pb::ReadFile::Request request;
+  request.set_inode(std::to_underlying(inode));
+  request.set_offset(offset);
+  request.set_length(get_chunk_offset(offset) + kMaxIoBytes - offset);
+  pb::ReadFile::Reply reply;
+  const auto origin =
+      co_await send_read<pb::ReadFile>(client, volume, volume.view, request, reply,
+                                       client.make_background_options(kPrefetchTimeout));
+  if (origin) store_file_data(client, volume, *origin, offset, reply);
+}
+
+// Starts to get the rest of the chunk that contains `offset`, from its first missing block.
+void start_chunk(ClientState& client, VolumeState& volume, InodeId inode, uint64_t offset,
+                 bool uses_network) {
+  const CachedInode* file = volume.cache.peek_inode(inode);
+  const PrefetchKey key{inode, get_chunk_offset(offset)};
+  if (file == nullptr || volume.prefetches.contains(key)) return;
+  offset -= offset % kBlockBytes;
+  while (file->data.has_range(offset, kBlockBytes)) {
+    offset += kBlockBytes;
+    if (offset % kMaxIoBytes == 0) return;
+  }
+  if (is_on_disk(client, volume, *file, offset)) {
+    client.spawn_background(
+        run_prefetch(volume, {key}, load_chunk(client, volume, file->attributes, offset)));
+  } else if (uses_network) {
+    client.spawn_background(
+        run_prefetch(volume, {key}, fetch_chunk(client, volume, inode, offset)));
+  }
+}
+
+bool is_missing_small_file(const ClientState& client, const VolumeState& volume, InodeId inode) {
+  const CachedInode* file = volume.cache.peek_inode(inode);
+  return file != nullptr && file->attributes.type() == pb::FILE_TYPE_REGULAR &&
+         file->attributes.size() <= kBlockBytes && file->has_callback() &&
+         !file->data.has_range(0, kBlockBytes) && !volume.prefetches.contains({inode, 0}) &&
+         !is_on_disk(client, volume, *file, 0);
+}
+
+// From the second miss in a directory, fetches `file` with other small files there. Each further
+// miss quadruples the batch, which bounds what is wasted on a reader of only a few files.
+void start_sibling_prefetch(ClientState& client, VolumeState& volume, const CachedInode& file) {
+  const InodeId file_id{file.attributes.inode()};
+  CachedInode* directory = volume.cache.peek_inode(InodeId{file.attributes.parent()});
+  if (directory == nullptr || !is_missing_small_file(client, volume, file_id)) return;
+  const uint32_t miss_count = ++directory->child_read_miss_count;
+  const auto listing = miss_count < 2 ? nullptr : directory->entries.find_listing();
+  if (!listing) return;
+
+  const size_t max_bytes = miss_count == 2 ? kMaxIoBytes / 4 : kMaxIoBytes;
+  std::vector<InodeId> inodes = {file_id};
+  std::vector<PrefetchKey> keys = {{file_id, 0}};
+  size_t byte_count = file.attributes.size();
+  const size_t file_index =
+      std::ranges::find(*listing, file_id, &DirectoryEntry::inode) - listing->begin();
+  const size_t scan_count = std::min(listing->size(), kMaxSiblingScanCount);
+  for (size_t step = 1; step < scan_count && inodes.size() < kInodesPerCall; ++step) {
+    const InodeId sibling = (*listing)[(file_index + step) % listing->size()].inode;
+    if (!is_missing_small_file(client, volume, sibling)) continue;
+    byte_count += volume.cache.peek_inode(sibling)->attributes.size();
+    if (byte_count > max_bytes) break;
+    inodes.push_back(sibling);
+    keys.emplace_back(sibling, 0);
+  }
+  client.spawn_background(run_prefetch(
+      volume, std::move(keys), fetch_statuses(client, volume, std::move(inodes), kBlockBytes)));
+}
+
+}  // namespace
+
+void start_revalidation(ClientState& client, VolumeState& volume) {
+  const TimePoint invalidation_time = volume.cache.invalidation_time;
+  if (std::exchange(volume.revalidation_time, invalidation_time) == invalidation_time) return;
+  std::vector<InodeId> inodes;
+  for (const auto& [id, inode] : volume.cache.inodes) {
+    if (inodes.size() == kMaxRevalidatedInodes) break;
+    if (!inode->has_callback() && inode->is_probably_current()) inodes.push_back(id);
+  }
+  std::ranges::sort(inodes);
+  client.spawn_background(fetch_statuses(client, volume, std::move(inodes), 0));
+}
+
+Task<> prefetch_directory(ClientState& client, VolumeState& volume, InodeId directory,
+                          const CallOptions& options) {
+  const PrefetchKey key{directory, 0};
+  CachedInode* cached = find_valid_inode(client, volume, directory);
+  // One miss is a path that passes through. Doubling the threshold bounds the waste on a directory
+  // that is huge or keeps changing.
+  if (cached != nullptr && !volume.prefetches.contains(key) && ++cached->lookup_miss_count >= 2 &&
+      std::has_single_bit(cached->lookup_miss_count) && !cached->entries.is_complete()) {
+    const size_t max_entries =
+        std::max(kMaxPrefetchedEntries, cached->lookup_miss_count * kEntriesPerLookupMiss);
+    client.spawn_background(
+        run_prefetch(volume, {key}, fetch_directory(client, volume, directory, max_entries)));
+  }
+  return await_prefetch(client, volume, key, options);
+}
+
+void start_read_ahead(ClientState& client, VolumeState& volume, InodeId inode, uint64_t offset,
+                      size_t length) {
+  CachedInode* file = client.options.prefetches ? volume.cache.peek_inode(inode) : nullptr;
+  if (file == nullptr || file->attributes.size() <= kBlockBytes || !file->has_callback()) return;
+  // The kernel's concurrent reads arrive slightly out of order.
+  const uint64_t distance =
+      std::max(offset, file->next_read_offset) - std::min(offset, file->next_read_offset);
+  const uint64_t end = offset + length;
+  file->next_read_offset = end;
+  if (distance > 2 * length) {
+    file->sequential_bytes = file->read_ahead_offset = 0;
+    return;
+  }
+  file->sequential_bytes += length;
+  if (file->sequential_bytes < 2 * kBlockBytes) return;
+  const uint64_t window =
+      std::min({4 * file->sequential_bytes, kMaxReadAheadBytes, client.options.cache_bytes / 16});
+  const uint64_t first = std::max(end, file->read_ahead_offset);
+  const uint64_t limit = std::min(end + window, file->attributes.size());
+  if (first >= limit) return;
+  file->read_ahead_offset = get_chunk_offset(limit - 1) + kMaxIoBytes;
+  for (uint64_t next = first; next < limit; next = get_chunk_offset(next) + kMaxIoBytes) {
+    start_chunk(client, volume, inode, next, /*uses_network=*/true);
+  }
+}
+
+Task<> prefetch_data(ClientState& client, VolumeState& volume, InodeId inode, uint64_t offset,
+                     size_t length, const CallOptions& options) {
+  const CachedInode* file = find_valid_inode(client, volume, inode);
+  if (file == nullptr || file->attributes.type() != pb::FILE_TYPE_REGULAR) co_return;
+  if (client.options.prefetches) start_sibling_prefetch(client, volume, *file);
+  for (uint64_t next = offset; next < offset + length;
+       next = get_chunk_offset(next) + kMaxIoBytes) {
+    start_chunk(client, volume, inode, next, /*uses_network=*/false);
+    co_await await_prefetch(client, volume, {inode, get_chunk_offset(next)}, options);
+  }
+}
+
+}  // namespace cellfs::client

@@ -1,0 +1,25 @@
+// Filling the memory cache ahead of reads, from servers and from the disk cache. Failures are
+// ignored: the read that needs the result then makes its own call.
+#pragma once
+
+#include "client/state.h"
+
+namespace cellfs::client {
+
+// After all of a volume's callbacks have ended, gets them back in bulk.
+void start_revalidation(ClientState& client, VolumeState& volume);
+
+// After a lookup missed the cache: lists a directory with repeated misses.
+Task<> prefetch_directory(ClientState& client, VolumeState& volume, InodeId directory,
+                          const CallOptions& options);
+
+// Before every read: keeps calls in flight ahead of a sequential reader.
+void start_read_ahead(ClientState& client, VolumeState& volume, InodeId inode, uint64_t offset,
+                      size_t length);
+
+// After a read missed the cache: waits for read-ahead, loads the range from the disk cache, or
+// fetches a small file together with the next ones in its directory.
+Task<> prefetch_data(ClientState& client, VolumeState& volume, InodeId inode, uint64_t offset,
+                     size_t length, const CallOptions& options);
+
+}  // namespace cellfs::client

@@ -1,0 +1,384 @@
+#include "client/reads.h"
+
+#include <algorithm>
+
+#include "auth/acl.h"
+#include "client/coherence.h"
+#include "client/disk_cache.h"
+#include "client/open_files.h"
+#include "client/prefetch.h"
+#include "client/views.h"
+
+namespace cellfs::client {
+namespace {
+
+// Rule 8 of proto/file.proto.
+constexpr Duration kFixedViewRightsLifetime = 5s;
+// How long the observer may cache a release for which no copy answers.
+constexpr Duration kDisconnectedCacheTime = 1s;
+constexpr size_t kEntriesPerCall = 4096;
+// Later entries come without attributes, which would only evict the earlier ones.
+constexpr size_t kMaxEntriesWithStatus = 64 * 1024;
+
+// Until when the cached status may be served.
+TimePoint get_validity_end(const VolumeState& volume, const CachedInode& inode) {
+  if (!inode.has_callback()) return {};
+  if (volume.is_fixed()) return inode.callback_time + kFixedViewRightsLifetime;
+  return volume.release_watch ? TimePoint::max() : volume.callback_server->lease.get_expiry();
+}
+
+TimePoint compute_cache_expiry(const VolumeState& volume, const CachedInode* inode) {
+  if (inode == nullptr) return {};
+  const TimePoint validity_end = get_validity_end(volume, *inode);
+  if (validity_end != TimePoint::max()) return validity_end;
+  if (const auto& change = volume.release_watch->pending_switch) {
+    const InodeId id{inode->attributes.inode()};
+    if (!change->changed_inodes || std::ranges::binary_search(*change->changed_inodes, id)) {
+      return {};
+    }
+  }
+  const TimePoint minimum = Clock::now() + kDisconnectedCacheTime;
+  const ServerState* server = volume.callback_server;
+  return server == nullptr ? minimum : std::max(minimum, server->lease.get_expiry());
+}
+
+TimePoint compute_cache_expiry(const VolumeState& volume, const ReadOrigin& origin,
+                               const pb::Attributes& attributes) {
+  if (!origin.is_cacheable) return {};
+  const CachedInode* inode = volume.cache.peek_inode(InodeId{attributes.inode()});
+  if (inode == nullptr || inode->attributes.version() != attributes.version()) return {};
+  return compute_cache_expiry(volume, inode);
+}
+
+Status make_cached_status(const VolumeState& volume, const CachedInode& inode) {
+  return {volume.view, inode.attributes, inode.rights, compute_cache_expiry(volume, &inode)};
+}
+
+// Moves the attributes out of `status`, which store_status has seen.
+Status take_status(const VolumeState& volume, const ReadOrigin& origin, pb::FileStatus& status) {
+  const TimePoint cache_expiry = compute_cache_expiry(volume, origin, status.attributes());
+  return {origin.view, std::move(*status.mutable_attributes()), status.rights(), cache_expiry};
+}
+
+// After a suspension, `volume` may have moved on from an exact `view`.
+bool serves_view(const VolumeState& volume, const View& view) {
+  return (view.number == 0 || view.number == volume.view.number) &&
+         (view.incarnation == 0 || view.incarnation == volume.view.incarnation);
+}
+
+CachedInode* find_permitted_inode(ClientState& client, const VolumeState& volume, const View& view,
+                                  InodeId id, auth::Rights rights) {
+  CachedInode* inode = serves_view(volume, view) ? find_valid_inode(client, volume, id) : nullptr;
+  return inode != nullptr && (inode->rights & rights) == rights ? inode : nullptr;
+}
+
+std::optional<LookupResult> find_cached_name(ClientState& client, const VolumeState& volume,
+                                             const View& view, InodeId directory_id,
+                                             std::string_view name) {
+  const CachedInode* directory =
+      find_permitted_inode(client, volume, view, directory_id, auth::kLookupRight);
+  const auto child_id = directory != nullptr ? directory->entries.find_name(name) : std::nullopt;
+  if (!child_id) return std::nullopt;
+  LookupResult result{.view = volume.view, .cache_expiry = compute_cache_expiry(volume, directory)};
+  if (*child_id == InodeId{}) return result;
+  const CachedInode* child = find_valid_inode(client, volume, *child_id);
+  if (child == nullptr) return std::nullopt;
+  result.child = make_cached_status(volume, *child);
+  return result;
+}
+
+std::optional<Listing> find_cached_listing(ClientState& client, const VolumeState& volume,
+                                           const View& view, InodeId id) {
+  CachedInode* directory = find_permitted_inode(client, volume, view, id, auth::kLookupRight);
+  if (directory == nullptr || !directory->entries.is_complete()) return std::nullopt;
+  return Listing{make_cached_status(volume, *directory), directory->entries.find_listing()};
+}
+
+std::optional<ReadResult> find_cached_data(ClientState& client, const VolumeState& volume,
+                                           const View& view, InodeId id, uint64_t offset,
+                                           size_t length) {
+  const CachedInode* file = find_permitted_inode(client, volume, view, id, auth::kReadRight);
+  if (file == nullptr || file->attributes.type() != pb::FILE_TYPE_REGULAR) return std::nullopt;
+  std::optional<std::string> data = file->data.read_range(offset, length);
+  if (!data) return std::nullopt;
+  return ReadResult{make_cached_status(volume, *file), *std::move(data)};
+}
+
+// Whether asking for the status first is likely to save the transfer of the range.
+bool is_worth_revalidating(const VolumeState& volume, InodeId id, uint64_t offset, size_t length) {
+  const CachedInode* file = volume.cache.peek_inode(id);
+  return file != nullptr && file->is_probably_current() && file->data.has_range(offset, length);
+}
+
+Task<Result<ReadResult>> fetch_data(ClientState& client, VolumeState& volume, View view,
+                                    InodeId inode, uint64_t offset, size_t length,
+                                    const CallOptions& options) {
+  // Only whole blocks are cached.
+  size_t prefix_length = offset % kBlockBytes;
+  size_t fetch_length = (prefix_length + length + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+  if (!client.has_cache() || fetch_length > kMaxIoBytes) {
+    prefix_length = 0;
+    fetch_length = length;
+  }
+  pb::ReadFile::Request request;
+  request.set_inode(std::to_underlying(inode));
+  request.set_offset(offset - prefix_length);
+  request.set_length(fetch_length);
+  pb::ReadFile::Reply reply;
+  CO_TRY_ASSIGN(const ReadOrigin origin,
+                co_await send_read<pb::ReadFile>(client, volume, view, request, reply, options));
+  store_file_data(client, volume, origin, request.offset(), reply);
+  std::string& data = *reply.mutable_data();
+  data.resize(std::min(data.size(), prefix_length + length));
+  data.erase(0, prefix_length);
+  co_return ReadResult{take_status(volume, origin, *reply.mutable_status()), std::move(data)};
+}
+
+}  // namespace
+
+Task<Result<ReadOrigin>> send_read(ClientState& client, VolumeState& volume, View view,
+                                   ReadCall read, const CallOptions& options) {
+  const bool follows_releases = view.kind == pb::VIEW_KIND_RELEASE && view.number == 0;
+  const bool requests_callback = client.has_cache() && view.kind == pb::VIEW_KIND_READ_WRITE;
+  // Without a cache there is nothing to switch, so any reply can bring a new release.
+  read.call.accepts_newer_release = follows_releases && !client.has_cache();
+  read.header.set_accepts_newer_release(read.call.accepts_newer_release);
+  read.header.set_requests_callback(requests_callback);
+  read.header.set_tracks_names(client.options.observer != nullptr);
+  while (true) {
+    CO_TRY(check_incarnation(volume, view.incarnation));
+    ReadOrigin origin{.view = volume.view};
+    if (!follows_releases) origin.view.number = view.number;
+    if (client.has_cache()) origin.interval.start_time = Clock::now();
+    fill_view(origin.view, *read.header.mutable_view());
+    read.header.set_abandoned_sequence(client.abandoned_sequence);
+    const auto call_volume = view.kind == pb::VIEW_KIND_RELEASE ? call_replicas : call_primary;
+    Result<Attempt> attempt = co_await call_volume(client, volume, read.call, options);
+
+    if (follows_releases && client.has_cache() && !attempt &&
+        attempt.error().code == ErrorCode::kStale && !is_release_current(volume, Clock::now())) {
+      CO_TRY(co_await await_current_release(client, volume, options));
+    }
+    if (origin.view.incarnation != volume.view.incarnation) continue;
+    const pb::ReadReplyHeader& header = read.get_reply_header(read.call.reply);
+    if (attempt && read.call.accepts_newer_release) {
+      origin.view.number = header.release();
+      volume.view.number = std::max(volume.view.number, header.release());
+    }
+    // Another operation may have shown a newer release meanwhile.
+    if (follows_releases && origin.view.number != volume.view.number) continue;
+    if (!attempt) co_return std::unexpected(std::move(attempt).error());
+
+    if (client.has_cache() && origin.view == volume.view) {
+      origin.is_cacheable = !requests_callback || accept_lease(client, volume, *attempt->server,
+                                                               header.lease(), attempt->send_time);
+      origin.interval.end_time = Clock::now();
+    }
+    co_return origin;
+  }
+}
+
+CachedInode* find_valid_inode(ClientState& client, const VolumeState& volume, InodeId inode) {
+  CachedInode* cached = client.cache.find_inode(volume.cache, inode);
+  if (cached == nullptr) return nullptr;
+  const TimePoint validity_end = get_validity_end(volume, *cached);
+  if (validity_end == TimePoint::max()) return cached;
+  const TimePoint now = Clock::now();
+  if (now >= validity_end) return nullptr;
+  if (!volume.is_fixed()) maintain_lease(client, *volume.callback_server, now);
+  return cached;
+}
+
+void store_status(ClientState& client, VolumeState& volume, const ReadOrigin& origin,
+                  const pb::FileStatus& status) {
+  if (origin.is_cacheable) client.cache.store_status(volume.cache, status, origin.interval);
+  if (status.has_data() && client.options.disk_cache) {
+    client.options.disk_cache->store_data(origin.view, status.attributes(), 0, status.data());
+  }
+}
+
+void store_file_data(ClientState& client, VolumeState& volume, const ReadOrigin& origin,
+                     uint64_t offset, const pb::ReadFile::Reply& reply) {
+  const pb::Attributes& attributes = reply.status().attributes();
+  store_status(client, volume, origin, reply.status());
+  if (origin.is_cacheable) client.cache.store_data(volume.cache, attributes, offset, reply.data());
+  if (client.options.disk_cache) {
+    client.options.disk_cache->store_data(origin.view, attributes, offset, reply.data());
+  }
+}
+
+Task<Result<Listing>> fetch_listing(ClientState& client, VolumeState& volume, View view,
+                                    InodeId directory, size_t max_entries, CallOptions options) {
+  const auto entries = std::make_shared<std::vector<DirectoryEntry>>();
+  Listing listing{.entries = entries};
+  pb::ListDirectory::Request request;
+  request.set_directory(std::to_underlying(directory));
+  while (entries->size() < max_entries) {
+    request.set_after_name(entries->empty() ? "" : entries->back().name);
+    request.set_max_entries(std::min(kEntriesPerCall, max_entries - entries->size()));
+    request.set_includes_status(client.options.prefetches &&
+                                entries->size() < kMaxEntriesWithStatus);
+    pb::ListDirectory::Reply reply;
+    CO_TRY_ASSIGN(const ReadOrigin origin, co_await send_read<pb::ListDirectory>(
+                                               client, volume, view, request, reply, options));
+    store_status(client, volume, origin, reply.directory());
+    const pb::Attributes& attributes = listing.directory.attributes;
+    if (entries->empty()) {
+      listing.directory = take_status(volume, origin, *reply.mutable_directory());
+    } else if (origin.view != listing.directory.view) {
+      entries->clear();  // A listing never mixes releases.
+      continue;
+    } else if (reply.directory().attributes().data_version() != attributes.data_version()) {
+      listing.is_atomic = false;
+    }
+    for (pb::DirectoryEntry& entry : *reply.mutable_entries()) {
+      if (entry.has_status()) store_status(client, volume, origin, entry.status());
+      entries->push_back({std::move(*entry.mutable_name()), InodeId{entry.inode()}, entry.type()});
+    }
+    if (!reply.is_complete()) continue;
+    if (origin.is_cacheable && listing.is_atomic) {
+      client.cache.store_entries(volume.cache, attributes,
+                                 [&](CachedEntries& cached) { cached.set_listing(entries); });
+    }
+    listing.directory.cache_expiry = compute_cache_expiry(volume, origin, attributes);
+    co_return listing;
+  }
+  co_return make_error(ErrorCode::kTooLarge, "the directory has over {} entries", max_entries);
+}
+
+std::optional<Status> Client::find_status(const View& view, InodeId inode) {
+  const VolumeState* volume = find_volume(*state_, view);
+  if (volume == nullptr) return std::nullopt;
+  const CachedInode* cached = find_permitted_inode(*state_, *volume, view, inode, 0);
+  if (cached == nullptr) return std::nullopt;
+  return make_cached_status(*volume, *cached);
+}
+
+TimePoint Client::get_cache_expiry(const View& view, InodeId inode) {
+  const VolumeState* volume = find_volume(*state_, view);
+  if (volume == nullptr || !serves_view(*volume, view)) return {};
+  return compute_cache_expiry(*volume, volume->cache.peek_inode(inode));
+}
+
+Task<Result<Status>> Client::get_status(View view, InodeId inode, CallOptions options) {
+  CO_TRY_ASSIGN(VolumeState * volume, co_await prepare_volume(*state_, view, options));
+  if (const CachedInode* cached = find_valid_inode(*state_, *volume, inode)) {
+    co_return make_cached_status(*volume, *cached);
+  }
+  pb::GetAttributes::Request request;
+  request.set_inode(std::to_underlying(inode));
+  pb::GetAttributes::Reply reply;
+  CO_TRY_ASSIGN(const ReadOrigin origin, co_await send_read<pb::GetAttributes>(
+                                             *state_, *volume, view, request, reply, options));
+  store_status(*state_, *volume, origin, reply.status());
+  start_revalidation(*state_, *volume);
+  co_return take_status(*volume, origin, *reply.mutable_status());
+}
+
+Task<Result<LookupResult>> Client::lookup_name(View view, InodeId directory, std::string name,
+                                               CallOptions options) {
+  if (name.size() > kMaxNameBytes) {
+    co_return make_error(ErrorCode::kNameTooLong, "a name has {} bytes; the limit is {}",
+                         name.size(), kMaxNameBytes);
+  }
+  CO_TRY_ASSIGN(VolumeState * volume, co_await prepare_volume(*state_, view, options));
+  auto cached = find_cached_name(*state_, *volume, view, directory, name);
+  if (!cached && state_->options.prefetches) {
+    co_await prefetch_directory(*state_, *volume, directory, options);
+    cached = find_cached_name(*state_, *volume, view, directory, name);
+  }
+  if (cached) co_return *std::move(cached);
+
+  pb::Lookup::Request request;
+  request.set_directory(std::to_underlying(directory));
+  request.set_name(std::move(name));
+  pb::Lookup::Reply reply;
+  CO_TRY_ASSIGN(const ReadOrigin origin,
+                co_await send_read<pb::Lookup>(*state_, *volume, view, request, reply, options));
+  if (origin.is_cacheable) {
+    store_status(*state_, *volume, origin, reply.directory());
+    store_status(*state_, *volume, origin, reply.child());
+    const pb::Attributes& child = reply.child().attributes();
+    state_->cache.store_entries(
+        volume->cache, reply.directory().attributes(), [&](CachedEntries& entries) {
+          entries.set_entry({request.name(), InodeId{child.inode()}, child.type()});
+        });
+    start_revalidation(*state_, *volume);
+  }
+  LookupResult result{
+      .view = origin.view,
+      .cache_expiry = compute_cache_expiry(*volume, origin, reply.directory().attributes())};
+  if (reply.has_child()) result.child = take_status(*volume, origin, *reply.mutable_child());
+  co_return result;
+}
+
+Task<Result<Listing>> Client::list_directory(View view, InodeId directory, CallOptions options) {
+  CO_TRY_ASSIGN(VolumeState * volume, co_await prepare_volume(*state_, view, options));
+  auto cached = find_cached_listing(*state_, *volume, view, directory);
+  if (const CachedInode* known = volume->cache.peek_inode(directory);
+      !cached && known != nullptr && known->entries.is_complete() && known->is_probably_current()) {
+    CO_TRY(co_await get_status(view, directory, options));
+    cached = find_cached_listing(*state_, *volume, view, directory);
+  }
+  if (cached) co_return *std::move(cached);
+  co_return co_await fetch_listing(*state_, *volume, view, directory, SIZE_MAX, options);
+}
+
+Task<Result<ReadResult>> Client::read_file(View view, InodeId inode, uint64_t offset, size_t length,
+                                           CallOptions options) {
+  if (length > kMaxIoBytes) {
+    co_return make_error(ErrorCode::kInvalidArgument, "length {} exceeds {}", length, kMaxIoBytes);
+  }
+  offset = std::min(offset, kMaxFileBytes);
+  ClientState& client = *state_;
+  CO_TRY_ASSIGN(VolumeState * volume, co_await prepare_volume(client, view, options));
+  if (has_lock(*volume, inode)) CO_TRY(co_await verify_lock(client, *volume, inode, options));
+  if (client.has_cache()) {
+    start_read_ahead(client, *volume, inode, offset, length);
+    auto cached = find_cached_data(client, *volume, view, inode, offset, length);
+    if (!cached && find_valid_inode(client, *volume, inode) == nullptr &&
+        is_worth_revalidating(*volume, inode, offset, length)) {
+      CO_TRY(co_await get_status(view, inode, options));
+      cached = find_cached_data(client, *volume, view, inode, offset, length);
+    }
+    if (!cached && (client.options.prefetches || client.options.disk_cache)) {
+      co_await prefetch_data(client, *volume, inode, offset, length, options);
+      cached = find_cached_data(client, *volume, view, inode, offset, length);
+    }
+    if (cached) co_return *std::move(cached);
+  }
+  co_return co_await fetch_data(client, *volume, view, inode, offset, length, options);
+}
+
+template <typename Method>
+Task<Result<typename Method::Reply>> Client::read(View view, Method::Request request,
+                                                  CallOptions options) {
+  CO_TRY_ASSIGN(VolumeState * volume, co_await prepare_volume(*state_, view, options));
+  typename Method::Reply reply;
+  CO_TRY_ASSIGN([[maybe_unused]] const ReadOrigin origin,
+                co_await send_read<Method>(*state_, *volume, view, request, reply, options));
+  if constexpr (requires { reply.status(); }) {
+    store_status(*state_, *volume, origin, reply.status());
+  } else if constexpr (std::is_same_v<Method, pb::GetVolumeInfo>) {
+    const uint64_t quota = reply.settings().quota_bytes();
+    volume->available_bytes = quota == 0 ? UINT64_MAX : quota - std::min(quota, reply.used_bytes());
+  }
+  co_return reply;
+}
+
+#define INSTANTIATE_READ(Method)                                                               \
+  template Task<Result<pb::Method::Reply>> Client::read<pb::Method>(View, pb::Method::Request, \
+                                                                    CallOptions)
+INSTANTIATE_READ(GetAcl);
+INSTANTIATE_READ(GetAttributes);
+INSTANTIATE_READ(GetExtendedAttributes);
+INSTANTIATE_READ(GetManyAttributes);
+INSTANTIATE_READ(GetVolumeInfo);
+INSTANTIATE_READ(ListChanges);
+INSTANTIATE_READ(ListDirectory);
+INSTANTIATE_READ(Lookup);
+INSTANTIATE_READ(ReadFile);
+INSTANTIATE_READ(SeekFile);
+INSTANTIATE_READ(TestLock);
+
+}  // namespace cellfs::client

@@ -1,0 +1,50 @@
+// Sending a read, and deciding what of its reply may be cached.
+#pragma once
+
+#include "client/calls.h"
+
+namespace cellfs::client {
+
+// Where a reply came from.
+struct ReadOrigin {
+  View view;  // Exact.
+  CallInterval interval;
+  bool is_cacheable = false;  // The reply belongs in the VolumeState's cache.
+};
+
+struct ReadCall {
+  Call call;
+  pb::ReadHeader& header;
+  const pb::ReadReplyHeader& (*get_reply_header)(const rpc::Message& reply);
+};
+
+// `volume` is from prepare_volume(view). Unless `view` names a release, the reply is from the
+// client's current release at the time of return.
+Task<Result<ReadOrigin>> send_read(ClientState& client, VolumeState& volume, View view,
+                                   ReadCall read, const CallOptions& options);
+
+template <typename Method>
+Task<Result<ReadOrigin>> send_read(ClientState& client, VolumeState& volume, View view,
+                                   typename Method::Request& request, typename Method::Reply& reply,
+                                   const CallOptions& options) {
+  const auto get_header = [](const rpc::Message& message) -> const pb::ReadReplyHeader& {
+    return static_cast<const Method::Reply&>(message).header();
+  };
+  const Call call{rpc::get_declaration<Method>(), request, reply};
+  return send_read(client, volume, view, {call, *request.mutable_header(), get_header}, options);
+}
+
+// The inode, if its status may be served now.
+CachedInode* find_valid_inode(ClientState& client, const VolumeState& volume, InodeId inode);
+
+// Each stores part of a reply in the memory cache and the disk cache, as far as `origin` allows.
+void store_status(ClientState& client, VolumeState& volume, const ReadOrigin& origin,
+                  const pb::FileStatus& status);
+void store_file_data(ClientState& client, VolumeState& volume, const ReadOrigin& origin,
+                     uint64_t offset, const pb::ReadFile::Reply& reply);
+
+// Lists `directory` on the server, and caches the listing. kTooLarge after `max_entries`.
+Task<Result<Listing>> fetch_listing(ClientState& client, VolumeState& volume, View view,
+                                    InodeId directory, size_t max_entries, CallOptions options);
+
+}  // namespace cellfs::client

@@ -1,0 +1,125 @@
+// The state behind a Client, shared by the files that implement it:
+//   calls.cc       routing, retries and hedging
+//   coherence.cc   leases and invalidations
+//   views.cc       views, and the switch to a new release
+//   reads.cc       cached reads          prefetch.cc    background reads
+//   mutations.cc   mutations             open_files.cc  holds and locks
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <memory>
+#include <random>
+#include <set>
+#include <tuple>
+
+#include "client/client.h"
+#include "client/inode_cache.h"
+#include "client/lease.h"
+#include "client/replica_choice.h"
+#include "client/waiter.h"
+
+namespace cellfs::client {
+
+// The session with one file server.
+struct ServerState {
+  ServerState(ClientState& client, const Endpoint& server);
+
+  Endpoint endpoint;
+  rpc::Channel channel;
+  // Orders this client's choice among copies. It is the same for all volumes, so that a client
+  // needs few connections and leases, and differs between clients, so that the load spreads.
+  uint64_t preference;
+  size_t pending_call_count = 0;
+  AttemptBudget retry_budget;
+
+  ServerHealth health;
+  // The last read that the server left unserved. Probes repeat it.
+  const pb::MethodDeclaration* probe_method = nullptr;
+  std::unique_ptr<rpc::Message> probe_request;
+
+  Lease lease;
+  bool is_renewing = false;
+
+  std::map<uint64_t, pb::Receipt> receipts;  // By store ID.
+  bool must_present_receipts = false;
+};
+
+// What the view of a volume's current release knows about newer ones.
+struct ReleaseWatch {
+  bool has_callback = false;
+  TimePoint invalidation_time;
+  TimePoint next_check_time;  // Limits the checks while there is no callback or lease.
+  std::optional<SharedResult> check;
+  bool is_disconnected = false;  // The last check failed or was slow, so reads do not wait for one.
+  std::optional<ReleaseSwitch> pending_switch;
+  SharedResult switch_result;
+};
+
+// One view of a volume.
+struct VolumeState {
+  // A snapshot, or a release that is no longer the current one.
+  bool is_fixed() const { return view.kind != pb::VIEW_KIND_READ_WRITE && !release_watch; }
+
+  View view;  // Exact, except that the current release is 0 until it is known.
+  const VolumeLocation* location = nullptr;
+  uint64_t cell_incarnation = 0;
+  ServerState* primary_server = nullptr;        // Memoizes location->server.
+  ServerState* callback_server = nullptr;       // Granted the callbacks in `cache`.
+  std::unique_ptr<ReleaseWatch> release_watch;  // Only for the current release.
+  CachedVolume cache;
+  std::optional<uint64_t> available_bytes;
+
+  // Background reads in flight, by inode and by the offset of a chunk of kMaxIoBytes.
+  std::map<std::pair<InodeId, uint64_t>, SharedResult> prefetches;
+  TimePoint revalidation_time;
+
+  std::map<InodeId, OpenInode*> open_files;
+  std::vector<InodeId> closed_orphans;
+  TimePoint hold_renewal_time;
+  bool has_reported_lease_expiry = false;
+};
+
+// Servers and volumes are never removed, so pointers to them stay valid.
+struct ClientState : std::enable_shared_from_this<ClientState> {
+  ClientState(rpc::EventLoop& loop, rpc::Credentials credentials,
+              std::shared_ptr<LocationCache> locations, ClientOptions options);
+
+  bool has_cache() const { return options.cache_bytes > 0; }
+  bool is_closed() const { return shutdown.is_cancelled(); }
+  ServerState& get_server(const Endpoint& endpoint);
+  void set_default_deadline(CallOptions& call_options) const;
+  // Adopts a new token in options.token_file, and returns whether there was one.
+  bool reload_token();
+
+  // Keeps this state alive until `task` ends. Its waits must use make_background_options.
+  void spawn_background(Task<> task);
+  CallOptions make_background_options(Duration timeout);
+
+  rpc::EventLoop& loop;
+  rpc::Credentials credentials;
+  std::shared_ptr<LocationCache> locations;
+  ClientOptions options;
+  SessionId session;
+  std::minstd_rand random;
+  Cancellation shutdown;
+  TimePoint next_token_check_time;
+
+  std::vector<std::unique_ptr<ServerState>> servers;
+  AttemptBudget hedge_budget;
+
+  InodeCache cache;
+  // By volume, kind and number. The current release has number 0.
+  boost::unordered_flat_map<std::tuple<VolumeId, pb::ViewKind, uint64_t>,
+                            std::unique_ptr<VolumeState>>
+      volumes;
+
+  uint64_t last_sequence = 0;
+  uint64_t abandoned_sequence = 0;
+  std::set<uint64_t> pending_sequences;
+
+  std::set<VolumeState*> held_volumes;  // Those with open files or closed orphans.
+  bool is_renewing_holds = false;
+};
+
+}  // namespace cellfs::client

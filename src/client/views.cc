@@ -1,0 +1,253 @@
+#include "client/views.h"
+
+#include "client/calls.h"
+#include "client/coherence.h"
+#include "client/disk_cache.h"
+#include "client/open_files.h"
+
+namespace cellfs::client {
+namespace {
+
+// How long a read waits for news of a release before it uses the known one.
+constexpr Duration kReleaseCheckWait = 400ms;
+constexpr Duration kReleaseCheckInterval = 1s;
+constexpr Duration kChangeListTimeout = 2s;
+// A longer list costs more than revalidating the cache.
+constexpr size_t kMaxChangedInodes = 256 * 1024;
+
+Task<std::optional<std::vector<InodeId>>> list_changes(ClientState& client, VolumeState& volume,
+                                                       View old_view, View new_view) {
+  const CallOptions options = client.make_background_options(kChangeListTimeout);
+  pb::ListChanges::Request request;
+  fill_view(new_view, *request.mutable_header()->mutable_view());
+  request.set_base_number(old_view.number);
+  std::vector<InodeId> inodes;
+  while (inodes.size() < kMaxChangedInodes) {
+    pb::ListChanges::Reply reply;
+    const Call call{rpc::get_declaration<pb::ListChanges>(), request, reply};
+    if (!co_await call_replicas(client, volume, call, options)) break;
+    for (const uint64_t inode : reply.inodes()) inodes.push_back(InodeId{inode});
+    if (reply.is_complete()) co_return inodes;
+    if (!inodes.empty()) request.set_after_inode(std::to_underlying(inodes.back()));
+  }
+  co_return std::nullopt;
+}
+
+// Reads wait for `check`. It ends before the observer is asked, which may itself wait for reads.
+Task<> switch_release(ClientState& client, VolumeState& volume, uint64_t release,
+                      SharedResult check) {
+  ReleaseWatch& watch = *volume.release_watch;
+  ReleaseSwitch change{.old_view = volume.view, .new_view = volume.view};
+  change.new_view.number = release;
+  const bool is_first = change.old_view.number == 0;
+  if (!is_first) {
+    change.changed_inodes = co_await list_changes(client, volume, change.old_view, change.new_view);
+  }
+  if (const auto disk_cache = client.options.disk_cache) {
+    co_await disk_cache->save_minimum_release(change.new_view);
+  }
+  if (!is_first && client.options.observer != nullptr) {
+    watch.pending_switch = change;
+    check.set_result({});
+    if (CacheObserver* observer = client.options.observer) {
+      co_await observer->prepare_release_switch(change);
+    }
+    watch.pending_switch.reset();
+  }
+  if (volume.view != change.old_view) co_return;  // The volume was restored meanwhile.
+
+  const TimePoint now = Clock::now();
+  volume.view = change.new_view;
+  // A rollback publishes lower versions under a new number, so no version of a changed inode
+  // counts.
+  const auto forget_status = [now](CachedInode& inode) {
+    inode.invalidation_time = now;
+    inode.attributes.clear_version();
+  };
+  if (change.changed_inodes) {
+    for (const InodeId id : *change.changed_inodes) {
+      if (CachedInode* inode = volume.cache.peek_inode(id)) forget_status(*inode);
+    }
+  } else {
+    for (const auto& [id, inode] : volume.cache.inodes) forget_status(*inode);
+  }
+  if (!is_first && client.options.observer != nullptr) {
+    client.options.observer->commit_release_switch(change);
+  }
+}
+
+Task<Result<>> update_release(ClientState& client, VolumeState& volume, SharedResult check) {
+  ReleaseWatch& watch = *volume.release_watch;
+  pb::GetVolumeInfo::Request request;
+  request.mutable_header()->set_requests_callback(true);
+  pb::GetVolumeInfo::Reply reply;
+  const Call call{rpc::get_declaration<pb::GetVolumeInfo>(), request, reply};
+  const CallOptions options = client.make_background_options(client.options.timeout);
+  TimePoint start_time;
+  // Repeats if the callback ends meanwhile, as it does when the server or the incarnation changes.
+  while (start_time <= watch.invalidation_time) {
+    start_time = Clock::now();
+    const View view = volume.view;
+    fill_view(view, *request.mutable_header()->mutable_view());
+    const auto attempt = co_await call_replicas(client, volume, call, options);
+    if (volume.view != view) continue;
+    if (!attempt) co_return std::unexpected(attempt.error());
+    const bool has_lease =
+        accept_lease(client, volume, *attempt->server, reply.header().lease(), attempt->send_time);
+    uint64_t release = reply.release();
+    if (const auto& disk_cache = client.options.disk_cache) {
+      release = std::max(release, disk_cache->get_minimum_release(view));
+    }
+    if (release > view.number) co_await switch_release(client, volume, release, check);
+    reply.set_has_callback(reply.has_callback() && has_lease);
+  }
+  watch.has_callback = reply.has_callback();
+  if (volume.view.number != 0) co_return {};
+  co_return make_error(ErrorCode::kReleaseMissing, "volume {} has no release",
+                       volume.location->name);
+}
+
+Task<> check_release(ClientState& client, VolumeState& volume, SharedResult check) {
+  ReleaseWatch& watch = *volume.release_watch;
+  watch.has_callback = false;
+  watch.next_check_time = {};
+  const Result<> result = co_await update_release(client, volume, check);
+  watch.is_disconnected = !result;
+  watch.next_check_time = Clock::now() + kReleaseCheckInterval;
+  watch.check.reset();
+  const SharedResult switch_result = std::exchange(watch.switch_result, {});
+  check.set_result(result);
+  switch_result.set_result(result);
+}
+
+bool needs_release_check(ClientState& client, VolumeState& volume) {
+  if (!volume.release_watch || !client.has_cache()) return false;
+  if (volume.view.number == 0) return true;
+  const TimePoint now = Clock::now();
+  if (!is_release_current(volume, now)) return now >= volume.release_watch->next_check_time;
+  maintain_lease(client, *volume.callback_server, now);
+  return false;
+}
+
+// While no copy answers, the known release stays in use, so that cached software keeps working.
+Task<Result<>> await_release_check(ClientState& client, VolumeState& volume, CallOptions options) {
+  ReleaseWatch& watch = *volume.release_watch;
+  start_release_check(client, volume);
+  if (volume.view.number != 0 && watch.check && !watch.is_disconnected) {
+    CallOptions wait_options = options;
+    wait_options.deadline = std::min(options.deadline, Clock::now() + kReleaseCheckWait);
+    const Result<> result = co_await watch.check->wait(client.loop, wait_options);
+    if (!result && !is_cancelled(options)) watch.is_disconnected = true;
+  }
+  while (volume.view.number == 0) CO_TRY(co_await await_current_release(client, volume, options));
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<const VolumeLocation*>> locate_volume(ClientState& client, LocationCache::Key key,
+                                                  CallOptions options) {
+  Backoff backoff;
+  while (true) {
+    auto location = co_await client.locations->get_location(key, options);
+    if (location) co_return location;
+    const ErrorKind kind = classify_error(location.error());
+    const bool is_retried = kind == ErrorKind::kBusy || (kind == ErrorKind::kUnreachable &&
+                                                         client.options.waits_for_offline_volumes);
+    const TimePoint retry_time = Clock::now() + backoff.compute_next_delay(client.random);
+    if (!is_retried || retry_time >= options.deadline) co_return location;
+    co_await sleep_until(client.loop, retry_time, options.cancellation);
+  }
+}
+
+VolumeState* find_volume(const ClientState& client, const View& view) {
+  const auto find_number = [&](uint64_t number) {
+    const auto volume = client.volumes.find({view.volume, view.kind, number});
+    return volume == client.volumes.end() ? nullptr : volume->second.get();
+  };
+  if (view.kind == pb::VIEW_KIND_RELEASE && view.number != 0) {
+    VolumeState* current = find_number(0);
+    if (current != nullptr && current->view.number == view.number) return current;
+  }
+  return find_number(view.number);
+}
+
+VolumeState& get_volume(ClientState& client, const View& view) {
+  std::unique_ptr<VolumeState>& volume = client.volumes[{view.volume, view.kind, view.number}];
+  if (volume) return *volume;
+  volume = std::make_unique<VolumeState>();
+  volume->location = client.locations->find_location(view.volume);
+  CHECK(volume->location != nullptr);
+  volume->view = view;
+  volume->view.incarnation = volume->location->incarnation;
+  volume->cell_incarnation = volume->location->cell_incarnation;
+  if (view.kind == pb::VIEW_KIND_RELEASE && view.number == 0) {
+    volume->release_watch = std::make_unique<ReleaseWatch>();
+  }
+  return *volume;
+}
+
+Task<Result<VolumeState*>> prepare_volume(ClientState& client, View view, CallOptions& options) {
+  client.set_default_deadline(options);
+  VolumeState* volume = find_volume(client, view);
+  if (volume == nullptr) {
+    CO_TRY(co_await locate_volume(client, view.volume, options));
+    volume = &get_volume(client, view);
+  }
+  follow_location(client, *volume);
+  if (view.number == 0 && needs_release_check(client, *volume)) {
+    CO_TRY(co_await await_release_check(client, *volume, options));
+  }
+  CO_TRY(check_incarnation(*volume, view.incarnation));
+  co_return volume;
+}
+
+Result<> check_incarnation(const VolumeState& volume, uint64_t incarnation) {
+  if (incarnation == 0 || incarnation == volume.view.incarnation) return {};
+  return make_error(ErrorCode::kStale, "volume {} was restored: incarnation {} replaced {}",
+                    volume.location->name, volume.view.incarnation, incarnation);
+}
+
+void adopt_incarnation(ClientState& client, VolumeState& volume, uint64_t incarnation) {
+  volume.view.incarnation = incarnation;
+  if (volume.release_watch) volume.view.number = 0;
+  volume.available_bytes.reset();
+  detach_open_files(volume);
+  client.cache.erase_volume(volume.cache, Clock::now());
+  client.spawn_background(end_callbacks(client, volume));
+}
+
+void follow_location(ClientState& client, VolumeState& volume) {
+  const VolumeLocation& location = *volume.location;
+  if (location.cell_incarnation != volume.cell_incarnation ||
+      location.incarnation > volume.view.incarnation) {
+    volume.cell_incarnation = location.cell_incarnation;
+    adopt_incarnation(client, volume, location.incarnation);
+  }
+}
+
+bool is_release_current(const VolumeState& volume, TimePoint now) {
+  return volume.release_watch && volume.release_watch->has_callback &&
+         volume.callback_server->lease.get_expiry() > now;
+}
+
+void end_release_callback(VolumeState& volume) {
+  ReleaseWatch& watch = *volume.release_watch;
+  watch.has_callback = false;
+  watch.invalidation_time = Clock::now();
+  watch.next_check_time = {};
+}
+
+void start_release_check(ClientState& client, VolumeState& volume) {
+  std::optional<SharedResult>& check = volume.release_watch->check;
+  if (!check) client.spawn_background(check_release(client, volume, check.emplace()));
+}
+
+Task<Result<>> await_current_release(ClientState& client, VolumeState& volume,
+                                     CallOptions options) {
+  const SharedResult switch_result = volume.release_watch->switch_result;
+  start_release_check(client, volume);
+  return switch_result.wait(client.loop, options);
+}
+
+}  // namespace cellfs::client
