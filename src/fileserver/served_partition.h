@@ -1,0 +1,69 @@
+// A partition, with the evidence that its disk is not older than what the server acknowledged.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "proto/file.pb.h"
+#include "proto/location.pb.h"
+#include "volume/partition.h"
+
+namespace cellfs::fileserver {
+
+class PositionFile;
+
+// Thread-safe. Calls do not block unless they say so.
+class ServedPartition {
+ public:
+  // Blocks. Compares the store with the position that `runtime_directory` recorded for it.
+  static Result<std::unique_ptr<ServedPartition>> open(const volume::PartitionOptions& options,
+                                                       size_t index, const Path& runtime_directory,
+                                                       std::string receipt_key);
+  ~ServedPartition();
+
+  volume::Partition& get_storage() const { return *storage_; }
+  size_t get_index() const { return index_; }  // Below kMaxPartitionCount.
+  uint64_t get_store_id() const { return store_id_; }
+  const Path& get_directory() const { return directory_; }
+  pb::StoreEntry make_store_entry() const;
+
+  // Call one of these before acknowledging the commit at `position`.
+  void record_position(uint64_t position) const;
+  void make_receipt(uint64_t position, pb::Receipt& receipt) const;
+  bool is_authentic(const pb::Receipt& receipt) const;
+
+  // True if the runtime directory proved at start that the disk is current.
+  bool is_proven_current() const { return is_proven_current_; }
+  // Takes evidence that the store once reached this point. True if it exposes a rollback.
+  bool observe_position(uint64_t incarnation, uint64_t position);
+  // From the detection of a rollback until end_rollback.
+  bool is_rolled_back() const { return lost_incarnation_ != 0; }
+  // Both block. Between them the caller takes the volumes offline; a crash there repeats that.
+  Result<> begin_rollback() const;
+  Result<> end_rollback();
+
+  void mark_retired() { is_retired_ = true; }
+  bool is_retired() const { return is_retired_; }
+  // kOffline if the partition has failed, is retired or is rolled back.
+  Result<> check_usable() const;
+
+ private:
+  ServedPartition() = default;
+
+  std::string compute_authenticator(const pb::Receipt& receipt) const;
+
+  std::unique_ptr<volume::Partition> storage_;
+  std::unique_ptr<PositionFile> position_file_;
+  Path directory_;
+  size_t index_ = 0;
+  uint64_t store_id_ = 0;
+  std::string receipt_key_;
+  bool is_proven_current_ = false;
+  std::atomic<uint64_t> incarnation_ = 0;
+  std::atomic<uint64_t> lost_incarnation_ = 0;  // The highest one with lost commits, or 0.
+  std::atomic<bool> is_retired_ = false;
+};
+
+inline constexpr size_t kMaxPartitionCount = 64;
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,89 @@
+// Maps the views that file calls name to the volumes that serve them. The volume manager publishes
+// an immutable route for each volume. Each thread caches the routes, so that resolving a view takes
+// no lock and writes no memory that another thread uses.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "fileserver/served_partition.h"
+
+namespace cellfs::fileserver {
+
+// One stored copy of a volume.
+struct ServedCopy {
+  volume::VolumePtr volume;
+  ServedPartition* partition = nullptr;
+  uint64_t incarnation = 0;
+  std::map<uint64_t, SnapshotId> releases;  // By release number.
+
+  bool operator==(const ServedCopy&) const = default;
+};
+
+// What a server answers for one volume ID: a copy, or the error that calls get.
+struct VolumeRoute {
+  Result<ServedCopy> read_write;
+  Result<ServedCopy> replica;
+};
+
+struct RouteSlot;
+
+// Keeps its volume in existence. Any thread may use it.
+struct ResolvedView {
+  std::shared_ptr<const ServedCopy> copy;
+  SnapshotId snapshot = volume::kLiveView;
+  uint64_t release = 0;  // Of a release view: the one served.
+  const RouteSlot* slot = nullptr;
+
+  volume::Reader get_reader(volume::ReadMode mode) const {
+    return copy->volume->get_reader(mode, snapshot);
+  }
+  // Call first in every Mutation::body. kClaimed if the volume was claimed, moved or replaced
+  // since it was resolved. A mutation that passes is ordered before the claim holder's work.
+  Result<> check_writable() const;
+};
+
+// Thread-safe.
+class VolumeTable {
+ public:
+  using Callback = std::move_only_function<void(Result<>)>;
+
+  static constexpr Duration kMaxClaimWait = 80ms;
+  static constexpr size_t kMaxWaiterCount = 4096;
+
+  VolumeTable();
+  ~VolumeTable();
+
+  // Never blocks. Fails with kNoSuchVolume, kMoved, kOffline, kNeedsRepair, kUnavailable,
+  // kReleaseMissing, kClaimed, or kStale, whose detail after an incarnation mismatch is the current
+  // incarnation in decimal. Incarnation 0 matches any. With `accepts_newer_release`, a release view
+  // resolves to the current release if that is at least view.number(). A snapshot view is not
+  // verified, because its Reader fails with kStale.
+  Result<ResolvedView> resolve_view(const pb::VolumeView& view,
+                                    bool accepts_newer_release = false) const;
+
+  // Call after kClaimed, and resolve the view again on success. The error is kBusy: the queue is
+  // full, or the claim outlasted kMaxClaimWait. `on_done` runs on any thread, possibly inside this
+  // call, and must not block.
+  void wait_for_claim(VolumeId volume, Callback on_done);
+
+  // If `receipt` exposes a rollback, no later resolve_view returns a volume of its store.
+  void check_receipt(const pb::Receipt& receipt);
+
+  // The rest is for the volume manager.
+  void add_partition(ServedPartition& partition);
+  // Without `is_writable`, mutations wait. Otherwise waiters resume, unless the route is kClaimed.
+  void publish_route(VolumeId volume, VolumeRoute route, bool is_writable);
+  // Until this is called, an unknown volume is kUnavailable instead of kNoSuchVolume.
+  void mark_complete();
+  void expire_waiters(TimePoint now);
+  uint64_t get_refused_call_count(VolumeId volume) const;
+  uint64_t get_resolved_call_count() const;  // Lags by up to 16 calls for each thread.
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace cellfs::fileserver
