@@ -290,7 +290,7 @@ Result<std::shared_ptr<DiskCache>> open_disk_cache(rpc::EventLoop& loop, const P
   }
   const Path format_directory = directory / kFormatDirectory;
   TRY(make_directories(format_directory));
-  TRY_ASSIGN(File lock, File::open(format_directory, O_RDONLY | O_DIRECTORY));
+  TRY_ASSIGN(File lock, File::open(format_directory / "lock", O_RDWR | O_CREAT));
   TRY(lock.try_lock());
   return std::make_shared<SegmentCache>(loop, format_directory, std::move(lock), max_bytes,
                                         cell_identity);

@@ -1,0 +1,98 @@
+#include "cli/file_context.h"
+
+#include <sys/xattr.h>
+
+#include <array>
+#include <sstream>
+
+namespace cellfs::cli {
+namespace {
+
+constexpr Duration kCallTimeout = 30s;
+// A mount answers it with "VOLUME_ID KIND NUMBER INODE".
+constexpr char kAddressAttribute[] = "system.cellfs.id";
+
+std::optional<client::InodeAddress> find_mounted_address(const Path& path) {
+  std::array<char, 128> text{};
+  if (getxattr(path.c_str(), kAddressAttribute, text.data(), text.size() - 1) < 0) return {};
+  uint64_t volume = 0;
+  int kind = 0;
+  uint64_t number = 0;
+  uint64_t inode = 0;
+  if (!(std::istringstream(text.data()) >> volume >> kind >> number >> inode)) return {};
+  return client::InodeAddress{{VolumeId{volume}, static_cast<pb::ViewKind>(kind), number},
+                              InodeId{inode}};
+}
+
+bool has_volume_prefix(std::string_view argument) {
+  const size_t colon = argument.find(':');
+  return colon != 0 && colon < argument.find('/');
+}
+
+}  // namespace
+
+FileContext::FileContext(Context& context)
+    : cell(context),
+      client(context.loop, context.credentials,
+             std::make_shared<client::LocationCache>(context.loop, context.credentials,
+                                                     context.location.get_members()),
+             {.timeout = kCallTimeout,
+              .cache_bytes = 0,
+              .token_file = get_token_path(context.options, context.config)}) {
+  if (context.options.timeout) options.deadline = context.get_deadline();
+}
+
+Task<Result<CellPath>> FileContext::parse_path(std::string argument) {
+  if (has_volume_prefix(argument)) {
+    const size_t colon = argument.find(':');
+    CO_TRY_ASSIGN(const client::View view,
+                  co_await client.resolve_volume(argument.substr(0, colon), options));
+    co_return CellPath{{view}, argument.substr(colon + 1)};
+  }
+  Path path = Path(".") / argument;
+  if (!path.has_filename()) path = path.parent_path();
+  if (const auto parent = find_mounted_address(path.parent_path());
+      parent && path.filename() != "..") {
+    co_return CellPath{*parent, path.filename()};
+  }
+  if (const auto address = find_mounted_address(path)) co_return CellPath{.root = *address};
+  co_return make_error(
+      ErrorCode::kInvalidArgument,
+      "'{}' is neither VOLUME:/PATH nor in an existing directory of a cellfs mount", argument);
+}
+
+Task<Result<client::Status>> FileContext::resolve_path(std::string argument) {
+  // Only the mount can follow @sys, OldFiles and absolute symlinks.
+  const auto mounted = has_volume_prefix(argument) ? std::nullopt : find_mounted_address(argument);
+  CellPath path{.root = mounted.value_or(client::InodeAddress{})};
+  if (!mounted) {
+    CO_TRY_ASSIGN(path, co_await parse_path(argument));
+  }
+  co_return name_argument(co_await client::resolve_path(client, path.root, path.path, options),
+                          argument);
+}
+
+Task<Result<client::InodeAddress>> FileContext::resolve_directory(std::string argument) {
+  CO_TRY_ASSIGN(const client::Status status, co_await resolve_path(argument));
+  if (status.attributes.type() == pb::FILE_TYPE_DIRECTORY) co_return get_address(status);
+  co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", argument);
+}
+
+Task<Result<client::EntryAddress>> FileContext::resolve_entry(std::string argument) {
+  CO_TRY_ASSIGN(const CellPath path, co_await parse_path(argument));
+  auto entry = co_await client::resolve_parent(client, path.root, path.path, options);
+  if (entry && entry->name.empty()) {
+    entry = make_error(ErrorCode::kInvalidArgument, "the path does not end in a name");
+  }
+  co_return name_argument(std::move(entry), argument);
+}
+
+Task<Result<>> FileCommand::run(Context& context) {
+  FileContext file_context(context);
+  const Result<> result = co_await run_on_files(file_context);
+  // Leaves the callback of the last reply, so that its channel can be destroyed.
+  co_await context.loop.sleep_for(0s);
+  co_return result;
+}
+
+}  // namespace cellfs::cli

@@ -1,0 +1,53 @@
+// Copying files and trees between the local disk and a volume, with many calls in flight.
+//
+// Each file appears whole: a large one is written under a temporary name and then renamed. Existing
+// files are replaced and existing directories merged. Modes, modification times and symlinks are
+// copied; hard links become separate files. A transfer stops at its first error, and that error is
+// kOutcomeUnknown if anything was changed before.
+#pragma once
+
+#include <functional>
+
+#include "client/path.h"
+
+namespace cellfs::client {
+
+struct TransferTotals {
+  uint64_t file_count = 0;  // Directories and symlinks included.
+  uint64_t byte_count = 0;
+  uint64_t expected_byte_count = 0;  // 0 if it is unknown.
+  uint64_t skipped_mount_point_count = 0;
+};
+
+struct TransferOptions {
+  CallOptions call;
+  std::function<void(const TransferTotals&)> on_progress = [](const TransferTotals&) {};
+};
+
+// Copies `source` to `target` below `root`, creating the missing parent directories. An empty
+// `source` is standard input.
+Task<Result<TransferTotals>> upload_tree(Client& client, Path source, InodeAddress root,
+                                         Path target, TransferOptions options);
+
+// Copies `source` below `root` to `target`, all from one release if it is in a read-only copy. An
+// empty `target` is standard output. Mount points inside the tree are skipped.
+Task<Result<TransferTotals>> download_tree(Client& client, InodeAddress root, Path source,
+                                           Path target, TransferOptions options);
+
+// What the two directions share.
+
+inline constexpr size_t kConcurrentSmallFiles = 128;
+inline constexpr size_t kConcurrentLargeFiles = 4;
+inline constexpr size_t kChunksInFlight = 16;  // For each large file, of kMaxIoBytes each.
+
+std::string make_temporary_name();
+
+// Awaits make_task(0) to make_task(count - 1), at most `concurrency` at a time, and starts none
+// after the first error.
+Task<Result<>> run_until_error(size_t count, size_t concurrency,
+                               std::function<Task<Result<>>(size_t)> make_task);
+
+// Turns an error into kOutcomeUnknown if `done_count` steps of the job took effect.
+std::unexpected<Error> mark_partly_done(Error error, uint64_t done_count);
+
+}  // namespace cellfs::client
