@@ -1,0 +1,118 @@
+#include "load/clients/simulated_client.h"
+
+#include "base/random.h"
+
+namespace cellfs::load {
+namespace {
+
+constexpr Duration kSlowCallThreshold = 1s;
+
+template <typename... Methods>
+bool is_any_method(const pb::MethodDeclaration& method) {
+  return ((method.id() == rpc::get_declaration<Methods>().id()) || ...);
+}
+
+}  // namespace
+
+SimulatedClient::SimulatedClient(const ClientGroup& group, uint32_t index,
+                                 rpc::Credentials credentials,
+                                 const std::shared_ptr<client::LocationCache>& locations,
+                                 Histogram& busy_replies)
+    : group_(group),
+      index_(index),
+      credentials_(std::move(credentials)),
+      busy_replies_(busy_replies),
+      client_(locations->get_location_client().get_loop(), credentials_, locations,
+              make_options()) {}
+
+void SimulatedClient::apply_action(Action action) {
+  if (action != Action::kReconnectClients) is_paused_ = action == Action::kPauseClients;
+  if (is_paused_) ++pause_count_;
+  for (rpc::Channel* channel : list_channels()) {
+    if (action == Action::kReconnectClients) channel->disconnect();
+    is_paused_ ? channel->pause() : channel->resume();
+  }
+}
+
+std::vector<rpc::Channel*> SimulatedClient::list_channels() const {
+  std::vector<rpc::Channel*> channels = client_.list_channels();
+  for (const auto& channel : storm_channels_) channels.push_back(channel.get());
+  return channels;
+}
+
+client::ClientOptions SimulatedClient::make_options() {
+  client::ClientOptions options;
+  if (!group_.uses_cache) options.cache_bytes = 0;
+  options.call_interceptor = [this](rpc::Channel& channel, const pb::MethodDeclaration& method,
+                                    const rpc::Message& request, TimePoint deadline,
+                                    rpc::Channel::ReplyCallback on_reply) {
+    prepare_channel(channel);
+    if (!group_.is_storm) return channel.start_call(method, request, deadline, std::move(on_reply));
+    std::unique_ptr<rpc::Message> copy(request.New());
+    copy->CheckTypeAndMergeFrom(request);
+    spawn_task(run_storm_call(channel, method, std::move(copy), deadline, std::move(on_reply)));
+  };
+  return options;
+}
+
+void SimulatedClient::prepare_channel(rpc::Channel& channel) {
+  channel.set_busy_observer([this](Duration latency) {
+    add_sample(busy_replies_, latency);
+    was_refused_by_server_ = true;
+  });
+  if (group_.is_storm) channel.ignore_credits();
+  if (is_paused_) channel.pause();
+}
+
+// Resends a refused call at once, so the library never sees the retry delay or spends its budget.
+Task<> SimulatedClient::run_storm_call(rpc::Channel& own_channel,
+                                       const pb::MethodDeclaration& method,
+                                       std::unique_ptr<rpc::Message> request, TimePoint deadline,
+                                       rpc::Channel::ReplyCallback on_reply) {
+  // Request IDs and callbacks belong to the session, so only uncached reads can use another.
+  const bool can_change_session =
+      !group_.uses_cache &&
+      is_any_method<pb::GetAttributes, pb::Lookup, pb::ListDirectory, pb::ReadFile>(method);
+  rpc::Timer slow_call_timer(client_.get_loop());
+  slow_call_timer.start_at(Clock::now() + kSlowCallThreshold,
+                           [&] { open_storm_channel(own_channel.get_endpoint()); });
+  bool uses_any_channel = can_change_session;
+  while (true) {
+    rpc::Channel& channel = uses_any_channel ? choose_storm_channel(own_channel) : own_channel;
+    const Completion<Result<std::string_view>> completion;
+    channel.start_call(method, *request, deadline, [completion](Result<std::string_view> reply) {
+      completion.set_value(std::move(reply));
+    });
+    Result<std::string_view> reply = co_await completion;
+    if (std::exchange(was_refused_by_server_, false) && !reply &&
+        reply.error().code == ErrorCode::kBusy) {
+      open_storm_channel(own_channel.get_endpoint());
+      uses_any_channel = can_change_session;
+    } else if (!reply && &channel != &own_channel) {
+      uses_any_channel = false;
+    } else {
+      on_reply(std::move(reply));
+      co_return;
+    }
+  }
+}
+
+rpc::Channel& SimulatedClient::choose_storm_channel(rpc::Channel& own_channel) {
+  const size_t index = storm_call_count_++ % (storm_channels_.size() + 1);
+  const bool is_usable = index < storm_channels_.size() &&
+                         storm_channels_[index]->get_endpoint() == own_channel.get_endpoint();
+  return is_usable ? *storm_channels_[index] : own_channel;
+}
+
+// The connection has a new session, so the server cannot refuse it as a duplicate.
+void SimulatedClient::open_storm_channel(const Endpoint& server) {
+  if (storm_channels_.size() == kMaxStormConnections) return;
+  rpc::Channel& channel = *storm_channels_.emplace_back(std::make_unique<rpc::Channel>(
+      client_.get_loop(), credentials_, server, SessionId{generate_random_id()}));
+  prepare_channel(channel);
+  // A channel connects on its first call. This one has no effect on a new session.
+  channel.start_call(rpc::get_declaration<pb::SurrenderLease>(), pb::SurrenderLease::Request(),
+                     Clock::now() + kSlowCallThreshold, [](const auto&) {});
+}
+
+}  // namespace cellfs::load

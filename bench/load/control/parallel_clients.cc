@@ -1,0 +1,46 @@
+#include "load/control/parallel_clients.h"
+
+namespace cellfs::load {
+namespace {
+
+constexpr size_t kMaxThreadCount = 12;
+
+Task<> run_unless_failed(const std::function<Task<Result<>>(size_t)>& make_task, size_t index,
+                         Result<>& status) {
+  if (!status) co_return;
+  Result<> result = co_await make_task(index);
+  if (status) status = std::move(result);
+}
+
+}  // namespace
+
+client::Client make_administrator_client(rpc::EventLoop& loop, const RunPlan& plan) {
+  auto locations =
+      std::make_shared<client::LocationCache>(loop, plan.credentials, plan.cell.location_servers);
+  return {loop, plan.credentials, std::move(locations), {.cache_bytes = 0}};
+}
+
+Result<> run_on_parallel_clients(const RunPlan& plan,
+                                 const std::function<Task<Result<>>(client::Client&)>& work) {
+  std::vector<std::future<Result<>>> results(std::min(get_cpu_count(), kMaxThreadCount));
+  for (auto& result : results) {
+    result = std::async(std::launch::async, [&] {
+      rpc::EventLoop loop;
+      client::Client client = make_administrator_client(loop, plan);
+      return run_to_completion(loop, work(client));
+    });
+  }
+  for (auto& result : results) TRY(result.get());
+  return {};
+}
+
+Task<Result<>> run_until_failure(size_t count, size_t concurrency,
+                                 std::function<Task<Result<>>(size_t)> make_task) {
+  Result<> status;
+  co_await run_concurrently(count, concurrency, [&](size_t index) {
+    return run_unless_failed(make_task, index, status);
+  });
+  co_return status;
+}
+
+}  // namespace cellfs::load

@@ -1,0 +1,130 @@
+#include "load/control/server_monitor.h"
+
+#include "load/control/claim_probe.h"
+
+namespace cellfs::load {
+namespace {
+
+constexpr Duration kProbeInterval = 100ms;
+constexpr Duration kProbeTimeout = 3s;
+constexpr int kSamplesPerContention = 5;
+
+}  // namespace
+
+ServerMonitor::ServerMonitor(const RunPlan& plan, std::vector<pb::ServerEntry> servers)
+    : plan_(plan), servers_(std::move(servers)) {
+  for (const pb::ServerEntry& server : servers_) nodes_[server.name()] = {};
+  thread_ = std::jthread([this](const std::stop_token& stop) { run_probes(stop); });
+}
+
+void ServerMonitor::set_faulted(const std::string& node, bool is_faulted) {
+  const std::scoped_lock lock(mutex_);
+  Node& state = nodes_[node];
+  if (state.is_faulted == is_faulted) return;
+  state = {.is_faulted = is_faulted, .fault_change_time = Clock::now(), .cpu_s = state.cpu_s};
+}
+
+std::optional<std::string> ServerMonitor::find_sync_site() {
+  const std::scoped_lock lock(mutex_);
+  const auto is_sync_site = [](const auto& entry) {
+    return entry.second.is_responsive && entry.second.status->is_sync_site();
+  };
+  if (std::ranges::count_if(nodes_, is_sync_site) != 1) return std::nullopt;
+  return std::ranges::find_if(nodes_, is_sync_site)->first;
+}
+
+bool ServerMonitor::are_all_responsive() {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::all_of(nodes_, [](const auto& entry) {
+    return entry.second.is_faulted || entry.second.is_responsive;
+  });
+}
+
+pb::RunReport ServerMonitor::finish() {
+  thread_ = {};
+  for (const auto& [name, node] : nodes_) {
+    if (!node.is_faulted && !node.is_responsive) {
+      add_violation(report_, Violation::kUnexpectedExit, name + " does not answer after the run");
+    }
+  }
+  return report_;
+}
+
+void ServerMonitor::run_probes(const std::stop_token& stop) {
+  rpc::EventLoop loop;
+  std::vector<Task<>> tasks;
+  for (const pb::ServerEntry& server : servers_) {
+    tasks.push_back(probe_control_channel(loop, server, stop));
+    const auto volume = plan_.dataset.service_volumes.find(server.name());
+    if (volume != plan_.dataset.service_volumes.end()) {
+      tasks.push_back(probe_claims(loop, server, volume->second, stop));
+    }
+  }
+  run_to_completion(loop, wait_for_all(std::move(tasks)));
+}
+
+Task<> ServerMonitor::probe_control_channel(rpc::EventLoop& loop, const pb::ServerEntry& server,
+                                            std::stop_token stop) {
+  rpc::Channel channel(loop, plan_.credentials, {server.name(), server.control_address()}, {});
+  while (!stop.stop_requested()) {
+    const TimePoint send_time = Clock::now();
+    const auto reply = co_await channel.call<pb::GetServerStatus>({}, send_time + kProbeTimeout);
+    record_probe(server.name(), send_time, reply ? &reply->status() : nullptr);
+    co_await loop.sleep_for(send_time + kProbeInterval - Clock::now());
+  }
+}
+
+Task<> ServerMonitor::probe_claims(rpc::EventLoop& loop, const pb::ServerEntry& server,
+                                   VolumeId volume, std::stop_token stop) {
+  ClaimProbe probe(loop, plan_, {server.name(), server.address()}, volume, report_);
+  for (int round = 0; !stop.stop_requested() && Clock::now() < plan_.get_end_time(); ++round) {
+    std::ignore = co_await probe.sample_claims();
+    if (round % kSamplesPerContention == 0) std::ignore = co_await probe.contend_for_claim();
+    co_await loop.sleep_for(kProbeInterval);
+  }
+}
+
+void ServerMonitor::record_probe(const std::string& name, TimePoint send_time,
+                                 const pb::ServerStatus* status) {
+  const TimePoint now = Clock::now();
+  const std::scoped_lock lock(mutex_);
+  Node& node = nodes_[name];
+  if (status) record_metrics(name, *status, now);
+  if (node.is_faulted || send_time < node.fault_change_time) return;
+
+  if (node.is_responsive) node.wait_start_time = send_time;
+  if (node.status && node.wait_start_time <= plan_.get_end_time()) {
+    pb::RunReport::Server& server = (*report_.mutable_servers())[name];
+    server.set_control_reply_max_ms(
+        std::max(server.control_reply_max_ms(), to_seconds(now - node.wait_start_time) * 1e3));
+  }
+  node.is_responsive = status != nullptr;
+  if (!status) return;
+  if (node.status &&
+      (status->pid() != node.status->pid() || status->uptime_s() < node.status->uptime_s())) {
+    add_violation(report_, Violation::kUnexpectedExit,
+                  fmt::format("{} restarted at {:.1f} s", name, plan_.to_workload_time(now)));
+  }
+  node.status = *status;
+}
+
+void ServerMonitor::record_metrics(const std::string& name, const pb::ServerStatus& status,
+                                   TimePoint time) {
+  if (time > plan_.get_end_time()) return;
+  pb::RunReport::Server& server = (*report_.mutable_servers())[name];
+  for (const pb::Metric& metric : status.metrics()) {
+    const double value = metric.value();
+    if (metric.name() == "process_cpu_seconds_total") {
+      const double previous = std::exchange(nodes_[name].cpu_s, value);
+      if (previous > 0 && plan_.to_workload_time(time) > 0) {
+        server.set_cpu_s(server.cpu_s() + (value < previous ? value : value - previous));
+      }
+    } else if (metric.name() == "process_resident_memory_bytes") {
+      server.set_max_rss_bytes(std::max<uint64_t>(server.max_rss_bytes(), value));
+    } else if (metric.name() == "cellfs_rpc_connections") {
+      server.set_max_connections(std::max<uint64_t>(server.max_connections(), value));
+    }
+  }
+}
+
+}  // namespace cellfs::load

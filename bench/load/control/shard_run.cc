@@ -1,0 +1,85 @@
+#include "load/control/shard_run.h"
+
+#include "base/log.h"
+#include "load/control/event_schedule.h"
+#include "load/control/fill.h"
+#include "load/control/parallel_clients.h"
+#include "load/control/verification.h"
+#include "load/control/worker_pool.h"
+#include "load/report/statistics.h"
+
+namespace cellfs::load {
+namespace {
+
+void mark_external_faults(const RunPlan& plan, const std::vector<pb::ServerEntry>& servers,
+                          std::set<std::string> nodes, ServerMonitor& monitor) {
+  nodes.insert(plan.lost_servers.begin(), plan.lost_servers.end());
+  for (const Event& event : plan.workload.events) nodes.insert(event.node);
+  for (const pb::ServerEntry& server : servers) {
+    const bool can_be_sync_site = server.kind() == pb::SERVER_KIND_LOCATION;
+    monitor.set_faulted(server.name(),
+                        nodes.contains(server.name()) || nodes.contains("all") ||
+                            (can_be_sync_site && nodes.contains(std::string(kSyncSiteNode))));
+  }
+}
+
+Task<Result<>> run_clients_and_events(WorkerPool& workers, EventSchedule& events,
+                                      pb::RunReport& report) {
+  const Completion<> clients_finished;
+  const Completion<Result<>> events_result;
+  spawn_task(events.run_events(clients_finished),
+             [events_result](Result<> result) { events_result.set_value(std::move(result)); });
+  Result<> clients_result = co_await workers.run_clients(report);
+  clients_finished.set_value();
+  CO_TRY(co_await events_result);
+  co_return clients_result;
+}
+
+Result<> verify_run(const RunPlan& plan, ShardExchange* exchange, VerificationOptions options,
+                    pb::RunReport& report) {
+  log_info("verifying");
+  const TimePoint begin_time = Clock::now();
+  if (exchange) {
+    TRY_ASSIGN(options.history_directories, exchange->exchange_histories());
+  }
+  options.history_directories.push_back(
+      get_shard_directory(plan.get_history_directory(), plan.shard_index));
+  TRY_ASSIGN(const pb::RunReport findings, verify_volumes(plan, options));
+  merge_report(report, findings);
+  auto& durations = *report.mutable_phase_durations_s();
+  durations["drain"] = to_seconds(begin_time - plan.get_end_time());
+  durations["verification"] = to_seconds(Clock::now() - begin_time);
+  return {};
+}
+
+}  // namespace
+
+Result<pb::RunReport> run_shard(RunPlan& plan, const ShardRunOptions& options) {
+  rpc::EventLoop loop;
+  client::Client client = make_administrator_client(loop, plan);
+  TRY_ASSIGN(const auto servers,
+             run_to_completion(loop, list_servers(client.get_locations().get_location_client())));
+  WorkerPool workers(loop, plan);
+  TRY(run_to_completion(loop, workers.start_workers()));
+  TRY_ASSIGN(plan.start_time, options.agree_on_start_time());
+  log_info("running for {:g} s after {:g} s of warm-up", plan.workload.duration_s,
+           plan.workload.warmup_s);
+
+  pb::RunReport report;
+  std::optional<ServerMonitor> monitor;
+  if (plan.shard_index == 0) {
+    monitor.emplace(plan, servers);
+    if (!options.local_cell) {
+      mark_external_faults(plan, servers, options.faulted_nodes, *monitor);
+    }
+    EventSchedule events(client, plan, *monitor, options.local_cell, report);
+    TRY(run_to_completion(loop, run_clients_and_events(workers, events, report)));
+  } else {
+    TRY(run_to_completion(loop, workers.run_clients(report)));
+  }
+  TRY(verify_run(plan, options.exchange, {.clock_skew = options.clock_skew}, report));
+  if (monitor) merge_report(report, monitor->finish());
+  return options.exchange ? options.exchange->exchange_reports(std::move(report)) : report;
+}
+
+}  // namespace cellfs::load

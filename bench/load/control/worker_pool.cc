@@ -1,0 +1,126 @@
+#include "load/control/worker_pool.h"
+
+#include <cmath>
+#include <csignal>
+
+#include "base/daemon.h"
+#include "load/clients/worker.h"
+#include "load/control/child_process.h"
+#include "load/report/statistics.h"
+
+namespace cellfs::load {
+namespace {
+
+// About a quarter of what a worker can do, so that it adds little queueing delay of its own.
+constexpr double kRatePerWorker = 12'000;
+constexpr double kDescriptorShare = 0.8;
+constexpr size_t kMaxClientsPerWorker = 1000;  // Spreads the initial handshakes.
+
+double get_peak_rate(const ClientGroup& group) {
+  return std::ranges::max(group.rate, {}, &RatePoint::operations_per_s).operations_per_s;
+}
+
+size_t get_connections_per_client(const Workload& workload, const ClientGroup& group) {
+  const VolumeGroup& volumes = workload.volume_groups[group.volume_group];
+  const size_t servers_per_volume = volumes.replica_count + 2;  // With the target of a move.
+  const size_t server_count = (group.uses_own_volume ? 1 : volumes.count) * servers_per_volume;
+  return std::min<size_t>(server_count, workload.file_server_count) +
+         (group.is_storm ? kMaxStormConnections : 0);
+}
+
+// Groups get CPUs in ascending order of rate, so an overloading group gets what the others leave.
+std::vector<pb::WorkerTask> plan_tasks(const RunPlan& plan) {
+  const std::vector<ClientGroup>& groups = plan.workload.client_groups;
+  std::multimap<double, uint32_t> groups_by_rate;
+  for (uint32_t index = 0; index < groups.size(); ++index) {
+    groups_by_rate.emplace(get_peak_rate(groups[index]) * plan.rate_scale / plan.shard_count,
+                           index);
+  }
+  pb::WorkerTask task;
+  task.set_workload_file(plan.workload.path);
+  task.set_directory(plan.directory);
+  task.set_config_file(plan.config_file);
+  task.set_rate_scale(plan.rate_scale);
+  task.set_shard_index(plan.shard_index);
+  task.set_shard_count(plan.shard_count);
+  if (plan.injected_fault) task.set_injected_fault(std::to_underlying(*plan.injected_fault));
+
+  std::vector<pb::WorkerTask> tasks;
+  size_t remaining_group_count = groups.size();
+  for (const auto& [rate, group_index] : groups_by_rate) {
+    const ClientGroup& group = groups[group_index];
+    const double client_count =
+        std::ceil((static_cast<double>(group.count) - plan.shard_index) / plan.shard_count);
+    const double connection_count = client_count * get_connections_per_client(plan.workload, group);
+    // A fifth of the CPUs is left for tools and other servers.
+    const double cpu_share = (get_cpu_count() * 0.8 - tasks.size()) / remaining_group_count--;
+    const double worker_count =
+        std::max({std::min(rate / kRatePerWorker, cpu_share), client_count / kMaxClientsPerWorker,
+                  connection_count / (raise_descriptor_limit() * kDescriptorShare)});
+    task.set_group_index(group_index);
+    task.set_worker_count(std::min(std::ceil(worker_count), client_count));
+    task.set_has_low_priority(groups.size() > 1 && remaining_group_count == 0 &&
+                              rate / kRatePerWorker > cpu_share);
+    for (uint32_t index = 0; index < task.worker_count(); ++index) {
+      task.set_worker_index(index);
+      tasks.push_back(task);
+    }
+  }
+  return tasks;
+}
+
+std::unexpected<Error> make_worker_error(const Path& directory, std::optional<int> exit_status) {
+  return make_error(ErrorCode::kInternal, "worker {} {}: {}", directory.string(),
+                    exit_status ? fmt::format("exited with status {}", *exit_status) : "hung",
+                    read_file(directory / "log").value_or(""));
+}
+
+}  // namespace
+
+WorkerPool::~WorkerPool() {
+  for (const Worker& worker : workers_) worker.process.send_signal(SIGKILL);
+  for (Worker& worker : workers_) worker.process.wait_for_exit(10s);
+}
+
+Task<Result<>> WorkerPool::start_workers() {
+  for (const pb::WorkerTask& task : plan_tasks(plan_)) CO_TRY(start_worker(task));
+  for (Worker& worker : workers_) {
+    while (!std::filesystem::exists(worker.directory / kWorkerReadyFile)) {
+      if (const std::optional<int> status = worker.process.wait_for_exit(0s)) {
+        co_return make_worker_error(worker.directory, status);
+      }
+      co_await loop_.sleep_for(5ms);
+    }
+  }
+  co_return Result<>{};
+}
+
+Result<> WorkerPool::start_worker(const pb::WorkerTask& task) {
+  const Path directory =
+      plan_.directory / fmt::format("workers/{}-{}", task.group_index(), task.worker_index());
+  TRY(make_directories(directory));
+  TRY(write_file_atomically(directory / kWorkerTaskFile, task.SerializeAsString()));
+  TRY_ASSIGN(Process process,
+             Process::start({.arguments = {get_program_path("cellfs-load"), "worker", directory},
+                             .error_file = directory / "log",
+                             .dies_with_parent = true}));
+  workers_.push_back({directory, std::move(process)});
+  return {};
+}
+
+Task<Result<>> WorkerPool::run_clients(pb::RunReport& report) {
+  if (workers_.empty()) co_return Result<>{};
+  CO_TRY(write_file_atomically(workers_.front().directory / kWorkerStartFile,
+                               std::to_string(plan_.start_time.time_since_epoch().count())));
+  const TimePoint deadline = plan_.get_end_time() + kDrainTimeout + kOutcomeTimeout + 2min;
+  for (Worker& worker : workers_) {
+    const std::optional<int> status = co_await wait_for_process(loop_, worker.process, deadline);
+    // Without its mutations, the other workers' results cannot be checked.
+    if (status != 0) co_return make_worker_error(worker.directory, status);
+    CO_TRY_ASSIGN(const pb::RunReport part, load_report(worker.directory / kWorkerReportFile));
+    merge_report(report, part);
+  }
+  co_return Result<>{};
+}
+
+}  // namespace cellfs::load

@@ -1,0 +1,44 @@
+// Latency histograms and counters that merge exactly.
+#pragma once
+
+#include <array>
+
+#include "base/clock.h"
+#include "base/file.h"
+#include "load/load.pb.h"
+
+namespace cellfs::load {
+
+using Histogram = pb::RunReport::Histogram;
+using Statistics = pb::RunReport::Statistics;
+
+inline constexpr Duration kLatencyLimit = 20ms;
+
+enum class Counter {
+  kOperations,
+  kFailed,
+  kServerCalls,
+  kGood,  // Correct within kLatencyLimit.
+  kLeaseWaits,
+  kDamagedData,
+  kPaused,  // Outstanding while their own client was paused. They have no latency.
+};
+inline constexpr auto kCounterNames =
+    std::to_array({"operation_count", "failed_count", "server_call_count", "good_count",
+                   "lease_wait_count", "damaged_data_count", "paused_count"});
+
+void add_count(Statistics& statistics, Counter counter, uint64_t count);
+uint64_t get_count(const Statistics& statistics, Counter counter);
+
+void add_sample(Histogram& histogram, Duration latency);
+uint64_t get_sample_count(const Histogram& histogram);
+// Never below the exact value, and at most 1/64 above it. 0 without samples.
+double get_percentile_ms(const Histogram& histogram, double percent);
+
+void merge_statistics(Statistics& total, const Statistics& part);
+void merge_report(pb::RunReport& total, const pb::RunReport& part);
+
+[[nodiscard]] Result<> save_report(pb::RunReport report, const Path& path);
+Result<pb::RunReport> load_report(const Path& path);
+
+}  // namespace cellfs::load

@@ -1,0 +1,64 @@
+// What all the processes of one shard of a run agree on.
+#pragma once
+
+#include <cmath>
+#include <optional>
+#include <set>
+
+#include "base/cell_config.h"
+#include "load/check/violation.h"
+#include "load/workload/dataset.h"
+#include "rpc/channel.h"
+
+namespace cellfs::load {
+
+// The latency of a failed operation, and the timeout of every operation.
+inline constexpr Duration kFailureLatency = 60s;
+// An operation that is still outstanding this long after the run's end has failed. It exceeds a
+// lease, for which a correct mutation may wait.
+inline constexpr Duration kDrainTimeout = 6s;
+// Then the faults are undone, and mutations have this much longer to learn their outcome.
+inline constexpr Duration kOutcomeTimeout = 15s;
+
+inline constexpr char kManifestName[] = "manifest";
+
+struct RunPlan {
+  Workload workload;
+  Dataset dataset;
+  Path directory;  // For this shard's own files.
+  Path config_file;
+  CellConfig cell;
+  rpc::Credentials credentials;  // An administrator's.
+  double rate_scale = 1;
+  uint32_t shard_index = 0;
+  uint32_t shard_count = 1;
+  std::optional<Violation> injected_fault;
+  // Servers that lose their disk. Their read-write volumes end up offline or restored.
+  std::set<std::string> lost_servers;
+  TimePoint start_time;  // Of the warm-up.
+
+  // Sets config_file, cell and credentials.
+  [[nodiscard]] Result<> load_cell_config(const Path& path) {
+    TRY_ASSIGN(const Config config, load_config(path));
+    config_file = config.root.get_file_path();
+    cell = config.cell;
+    const Path token_file = config.root.get_table("client").get_path("token_file", Path());
+    TRY_ASSIGN(credentials, rpc::load_credentials(cell, token_file));
+    return {};
+  }
+
+  // Conversions to and from the workload's time, whose 0 is the end of the warm-up.
+  TimePoint to_time_point(double time_s) const {
+    return start_time + Duration(std::llround((workload.warmup_s + time_s) * 1e9));
+  }
+  double to_workload_time(TimePoint time) const {
+    return to_seconds(time - start_time) - workload.warmup_s;
+  }
+  TimePoint get_end_time() const { return to_time_point(workload.duration_s); }
+  int64_t get_elapsed_ns() const { return (Clock::now() - start_time).count(); }
+
+  Path get_manifest_path() const { return directory / kManifestName; }
+  Path get_history_directory() const { return directory / "history"; }
+};
+
+}  // namespace cellfs::load
