@@ -66,7 +66,11 @@ double measure_call_rate(const ClientOptions& options, const std::vector<uint16_
     for (size_t count = 0; count < options.depth; ++count) client.start_call();
   }
   std::list<std::jthread> threads;
-  for (rpc::EventLoop& loop : loops) threads.emplace_back([&loop] { loop.run(); });
+  for (rpc::EventLoop& loop : loops) {
+    // On loopback, the server would otherwise pay for waking the clients.
+    loop.set_busy_poll(options.busy_poll_us * 1us);
+    threads.emplace_back([&loop] { loop.run(); });
+  }
 
   const auto count_replies = [&] {
     uint64_t count = 0;

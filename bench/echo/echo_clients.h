@@ -18,6 +18,7 @@ struct ClientOptions {
   size_t connection_count = 2000;
   size_t depth = 1;  // Calls in flight on each connection.
   double duration_s = 3;
+  size_t busy_poll_us = 1000;
 };
 
 // Runs closed-loop clients, each as its own user, spread over `ports` on loopback. Returns the

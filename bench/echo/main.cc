@@ -89,6 +89,8 @@ int main(int argc, char** argv) {
   parser.add_option("--depth", options.depth, "Calls in flight on each connection")
       ->check(CLI::PositiveNumber);
   parser.add_option("--seconds", options.duration_s)->check(CLI::PositiveNumber);
+  parser.add_option("--busy-poll-us", options.busy_poll_us,
+                    "How long clients poll before sleeping");
   CLI11_PARSE(parser, argc, argv);
 
   std::signal(SIGPIPE, SIG_IGN);

@@ -32,7 +32,7 @@ class Buffer {
     if (end_ + size <= capacity_) return;
     capacity_ = std::max({get_size() + size, 2 * get_size(), kMinimumCapacity});
     auto data = std::make_unique_for_overwrite<char[]>(capacity_);
-    std::ranges::copy(get_view(), data.get());
+    get_view().copy(data.get(), get_size());
     data_ = std::move(data);
     end_ -= std::exchange(begin_, 0);
   }
@@ -43,7 +43,7 @@ class Buffer {
     return data_.get() + std::exchange(end_, end_ + size);
   }
 
-  void append(std::string_view bytes) { std::ranges::copy(bytes, extend(bytes.size())); }
+  void append(std::string_view bytes) { bytes.copy(extend(bytes.size()), bytes.size()); }
 
   void append(Buffer other) {
     if (is_empty()) {

@@ -38,7 +38,7 @@ Result<size_t> Transport::receive() {
   is_readable_ = size == kChunkBytes || (size > 0 && is_closed_by_peer_);
   if (size < 0) return 0;
 
-  std::ranges::copy(partial_record_.get_view(), ciphertext.data());
+  partial_record_.get_view().copy(ciphertext.data(), prefix_size);
   partial_record_ = {};
   std::string_view bytes(ciphertext.data(), prefix_size + size);
   if (cipher_) input_.reserve(bytes.size());
