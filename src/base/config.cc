@@ -114,7 +114,7 @@ std::optional<std::string> convert_string(const toml::node& node) {
 }  // namespace
 
 Result<ConfigTable> ConfigTable::load_file(const Path& path) {
-  TRY_ASSIGN(const std::string text, read_file(path));
+  TRY_ASSIGN(const std::string text, read_text_file(path));
   auto document = std::make_shared<Document>();
   document->path = std::filesystem::absolute(path);
   try {

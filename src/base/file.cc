@@ -34,13 +34,6 @@ Path get_parent_directory(const Path& path) {
   return path.has_parent_path() ? path.parent_path() : ".";
 }
 
-Result<> write_and_rename(const File& file, std::string_view contents, const Path& path) {
-  TRY(file.write(contents));
-  TRY(file.sync_data());
-  if (::rename(file.get_path().c_str(), path.c_str()) != 0) return make_file_error("replace", path);
-  return {};
-}
-
 }  // namespace
 
 FileDescriptor& FileDescriptor::operator=(FileDescriptor&& other) noexcept {
@@ -106,6 +99,36 @@ bool File::is_locked() const {
   return ::fcntl(get_descriptor(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
 }
 
+Result<ReplacementFile> ReplacementFile::create(const Path& path, mode_t mode) {
+  std::error_code ignored_error;
+  const Path temporary_path =
+      get_parent_directory(path) / fmt::format(".{:016x}.tmp", generate_random_id());
+  Result<File> file = std::filesystem::is_other(path, ignored_error)
+                          ? File::open(path, O_WRONLY)
+                          : File::open(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode);
+  if (!file) return add_context(file.error(), path.string());
+  return ReplacementFile(*std::move(file), path);
+}
+
+ReplacementFile::~ReplacementFile() {
+  if (is_temporary()) ::unlink(file_.get_path().c_str());
+}
+
+Result<> ReplacementFile::commit() const {
+  if (!is_temporary()) return {};
+  TRY(file_.sync_data());
+  if (::rename(file_.get_path().c_str(), path_.c_str()) != 0)
+    return make_file_error("replace", path_);
+  return sync_directory(get_parent_directory(path_));
+}
+
+Result<File> open_input(const Path& path) {
+  if (path == "-") return File(FileDescriptor(::dup(STDIN_FILENO)), "standard input");
+  return File::open(path, O_RDONLY);
+}
+
+File open_standard_output() { return {FileDescriptor(::dup(STDOUT_FILENO)), "standard output"}; }
+
 Result<std::string> read_file(const Path& path) {
   TRY_ASSIGN(const File file, File::open(path, O_RDONLY));
   std::string contents;
@@ -117,15 +140,19 @@ Result<std::string> read_file(const Path& path) {
   }
 }
 
+Result<std::string> read_text_file(const Path& path) {
+  TRY_ASSIGN(const std::string text, read_file(path));
+  if (text.contains('\0'))
+    return make_error(ErrorCode::kInvalidArgument, "{} is not UTF-8 text; save it as UTF-8",
+                      path.string());
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  return text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+}
+
 Result<> write_file_atomically(const Path& path, std::string_view contents, mode_t mode) {
-  const Path directory = get_parent_directory(path);
-  const Path temporary_path = directory / fmt::format(".{:016x}.tmp", generate_random_id());
-  TRY_ASSIGN(const File file, File::open(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode));
-  if (Result<> result = write_and_rename(file, contents, path); !result) {
-    ::unlink(temporary_path.c_str());
-    return result;
-  }
-  return sync_directory(directory);
+  TRY_ASSIGN(const ReplacementFile replacement, ReplacementFile::create(path, mode));
+  TRY(replacement.get_file().write(contents));
+  return replacement.commit();
 }
 
 Result<> make_directories(const Path& path, mode_t mode) {

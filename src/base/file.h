@@ -61,7 +61,32 @@ class File {
   Path path_;
 };
 
+// New contents for a file, which replace it durably on commit. Destroying it earlier discards them.
+class ReplacementFile {
+ public:
+  // A device or FIFO at `path` is written directly.
+  [[nodiscard]] static Result<ReplacementFile> create(const Path& path, mode_t mode = 0600);
+  ReplacementFile(ReplacementFile&&) = default;
+  ~ReplacementFile();
+
+  const File& get_file() const { return file_; }
+  [[nodiscard]] Result<> commit() const;
+
+ private:
+  ReplacementFile(File file, Path path) : file_(std::move(file)), path_(std::move(path)) {}
+  bool is_temporary() const { return file_.get_descriptor() >= 0 && file_.get_path() != path_; }
+
+  File file_;
+  Path path_;
+};
+
+// Opens `path` for reading. "-" is standard input.
+[[nodiscard]] Result<File> open_input(const Path& path);
+File open_standard_output();
+
 [[nodiscard]] Result<std::string> read_file(const Path& path);
+// The same, without a UTF-8 byte order mark. Rejects UTF-16.
+[[nodiscard]] Result<std::string> read_text_file(const Path& path);
 
 // Replaces `path` durably. After a crash it has its old or its new contents.
 [[nodiscard]] Result<> write_file_atomically(const Path& path, std::string_view contents,

@@ -4,6 +4,8 @@
 
 #include <ctime>
 
+#include "base/checksum.h"
+
 namespace cellfs {
 
 Result<NightlyConfig> read_nightly_config(const ConfigTable& root) {
@@ -27,6 +29,12 @@ Result<NightlyConfig> read_nightly_config(const ConfigTable& root) {
   config.time_of_day = time.tm_hour * 1h + time.tm_min * 1min;
   TRY(table.check_keys());
   return config;
+}
+
+bool is_due_today(uint64_t volume_id, uint64_t period_days) {
+  // Hashed, so that the selection is independent of the shards.
+  const uint64_t phase = compute_checksum(std::to_string(volume_id)) % period_days;
+  return Duration(get_wall_time_ns()) / 24h % period_days == phase;
 }
 
 std::string get_due_night(std::chrono::minutes time_of_day, int64_t wall_time_ns) {

@@ -16,6 +16,8 @@ struct RetentionPolicy {
 
 // Selects the volumes whose ID is `index` modulo `count`.
 struct Shard {
+  bool contains(uint64_t volume_id) const { return volume_id % count == index; }
+
   uint64_t index = 0;
   uint64_t count = 1;
 };
@@ -34,6 +36,9 @@ inline constexpr char kNightlyReportFile[] = "report.json";
 inline constexpr char kLastNightFile[] = "last-night";
 
 Result<NightlyConfig> read_nightly_config(const ConfigTable& root);
+
+// True on one day in `period_days`, which `volume_id` selects. Spreads periodic work evenly.
+bool is_due_today(uint64_t volume_id, uint64_t period_days);
 
 // The local date, as YYYY-MM-DD, on which the clock last passed `time_of_day`.
 std::string get_due_night(std::chrono::minutes time_of_day, int64_t wall_time_ns);

@@ -11,6 +11,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <utility>
 #include <variant>
 #include <vector>
@@ -140,6 +141,14 @@ class Completion {
   std::shared_ptr<State> state_ = std::make_shared<State>();
 };
 
+// Starts `task` now, for a caller that awaits it later.
+template <typename T>
+Completion<T> start_task(Task<T> task) {
+  Completion<T> completion;
+  spawn_task(std::move(task), [completion](T value) { completion.set_value(std::move(value)); });
+  return completion;
+}
+
 // Runs `tasks` concurrently until all have finished.
 inline Task<> wait_for_all(std::vector<Task<>> tasks) {
   if (tasks.empty()) co_return;
@@ -171,6 +180,17 @@ inline Task<> run_concurrently(size_t count, size_t concurrency,
     workers.push_back(detail::run_indexes(next_index, count, make_task));
   }
   co_await wait_for_all(std::move(workers));
+}
+
+// The same over consecutive batches of `items`.
+template <typename T>
+Task<> run_in_batches(std::span<const T> items, size_t batch_size, size_t concurrency,
+                      std::function<Task<>(std::span<const T>)> make_task) {
+  co_await run_concurrently(
+      (items.size() + batch_size - 1) / batch_size, concurrency, [&](size_t index) {
+        const auto remaining_items = items.subspan(index * batch_size);
+        return make_task(remaining_items.first(std::min(batch_size, remaining_items.size())));
+      });
 }
 
 }  // namespace cellfs

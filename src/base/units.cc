@@ -58,6 +58,20 @@ Result<Duration> parse_duration(std::string_view text) {
                     text);
 }
 
+Result<int64_t> parse_time_limit(const std::string& text) {
+  if (text.empty()) return INT64_MAX;
+  for (const char* format : {"%F", "%F %R", "%F %T", "%FT%R", "%FT%T"}) {
+    std::tm time{.tm_sec = 59, .tm_min = 59, .tm_hour = 23, .tm_isdst = -1};
+    const char* end = strptime(text.c_str(), format, &time);
+    if (end == nullptr || *end != '\0' || time.tm_year < 70 || time.tm_year > 300) continue;
+    const int day = time.tm_mday;
+    const std::chrono::seconds seconds(mktime(&time));
+    if (time.tm_mday == day) return (seconds + 1s - 1ns).count();
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "invalid date '{}': expected YYYY-MM-DD [HH:MM[:SS]]", text);
+}
+
 std::string format_size(uint64_t bytes) {
   if (bytes < 1024) return fmt::format("{} B", bytes);
   double value = static_cast<double>(bytes) / 1024;

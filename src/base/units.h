@@ -14,6 +14,10 @@ Result<uint64_t> parse_size(std::string_view text);
 // "250ms", "10s", "5m", "12h", "30d". A bare number is seconds.
 Result<Duration> parse_duration(std::string_view text);
 
+// The last nanosecond of the local day, minute or second in "YYYY-MM-DD [HH:MM[:SS]]". Empty text
+// means no limit.
+Result<int64_t> parse_time_limit(const std::string& text);
+
 std::string format_size(uint64_t bytes);
 // Local time, such as "2027-01-08 03:00:00".
 std::string format_wall_time(int64_t time_ns);

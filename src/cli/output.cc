@@ -60,9 +60,11 @@ std::string escape_text(std::string_view text) {
   return escaped;
 }
 
-void print_json(const Json& value) {
-  fmt::print("{}\n", value.dump(2, ' ', false, Json::error_handler_t::replace));
+std::string format_json(const Json& value) {
+  return value.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
 }
+
+void print_json(const Json& value) { fmt::print("{}", format_json(value)); }
 
 void print_table(const Row& header, const std::vector<Row>& rows) {
   std::vector<Row> lines = rows;

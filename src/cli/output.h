@@ -17,6 +17,7 @@ using Row = std::vector<std::string>;
 std::string escape_text(std::string_view text);
 
 // Bytes that are not UTF-8 become U+FFFD.
+std::string format_json(const Json& value);
 void print_json(const Json& value);
 
 // Aligns and escapes the cells.

@@ -27,7 +27,44 @@ void store_integer(char* bytes, T value) {
       reinterpret_cast<unsigned char*>(bytes), value);
 }
 
+class DecodingSource : public RecordSource {
+ public:
+  explicit DecodingSource(ChunkReader read_chunk) : read_chunk_(std::move(read_chunk)) {}
+
+  Result<std::optional<pb::StreamRecord>> read_record() override {
+    while (true) {
+      TRY_ASSIGN(auto record, decoder_.read_record());
+      if (record) return record;
+      TRY_ASSIGN(const auto chunk, read_chunk_());
+      if (!chunk) break;
+      decoder_.add_bytes(*chunk);
+    }
+    TRY(decoder_.check_complete());
+    return std::nullopt;
+  }
+
+ private:
+  ChunkReader read_chunk_;
+  Decoder decoder_;
+};
+
+Result<> visit_available_records(auto& reader, const RecordVisitor& visit) {
+  while (true) {
+    TRY_ASSIGN(auto record, reader.read_record());
+    if (!record) return {};
+    TRY(visit(*record));
+  }
+}
+
 }  // namespace
+
+Result<> visit_records(RecordSource& source, const RecordVisitor& visit) {
+  return visit_available_records(source, visit);
+}
+
+std::unique_ptr<RecordSource> decode_chunks(ChunkReader read_chunk) {
+  return std::make_unique<DecodingSource>(std::move(read_chunk));
+}
 
 Encoder::Encoder() : buffer_(kMagic) {
   buffer_.resize(kPreambleBytes);
@@ -62,6 +99,21 @@ Result<Chunk> encode_next_chunk(RecordSource& source, Encoder& encoder) {
   return Chunk{encoder.take_bytes(), false};
 }
 
+Result<> encode_stream(RecordSource& source,
+                       const std::function<Result<>(std::string_view)>& on_chunk) {
+  Encoder encoder;
+  while (true) {
+    TRY_ASSIGN(const Chunk chunk, encode_next_chunk(source, encoder));
+    TRY(on_chunk(chunk.bytes));
+    if (chunk.is_last) return {};
+  }
+}
+
+Result<> Decoder::visit_chunk(std::string_view bytes, const RecordVisitor& visit) {
+  add_bytes(bytes);
+  return visit_available_records(*this, visit);
+}
+
 void Decoder::add_bytes(std::string_view bytes) {
   buffer_.erase(0, std::exchange(consumed_size_, 0));
   buffer_.append(bytes);
@@ -73,7 +125,8 @@ Result<std::optional<pb::StreamRecord>> Decoder::read_record() {
     TRY(read_preamble());
   }
   const std::string_view input = std::string_view(buffer_).substr(consumed_size_);
-  if (is_complete_ || input.size() < kFrameHeaderBytes) return std::nullopt;
+  if (is_complete_) TRY(check_complete());
+  if (input.size() < kFrameHeaderBytes) return std::nullopt;
   const size_t payload_size = load_integer<uint32_t>(input.data());
   if (payload_size > kMaxRecordBytes) return make_format_error("the record exceeds 4 MiB");
   if (input.size() < kFrameHeaderBytes + payload_size) return std::nullopt;

@@ -2,6 +2,8 @@
 // used by one thread at a time.
 #pragma once
 
+#include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -19,6 +21,10 @@ class RecordSource {
   // Returns nothing at the end. May block. After an error the source is unusable.
   virtual Result<std::optional<pb::StreamRecord>> read_record() = 0;
 };
+
+// May move from the record. An error ends the visit.
+using RecordVisitor = std::function<Result<>(pb::StreamRecord&)>;
+[[nodiscard]] Result<> visit_records(RecordSource& source, const RecordVisitor& visit);
 
 class Encoder {
  public:
@@ -43,6 +49,13 @@ struct Chunk {
 // Encodes records of `source` until the chunk has at least 1 MiB or the stream has ended.
 Result<Chunk> encode_next_chunk(RecordSource& source, Encoder& encoder);
 
+[[nodiscard]] Result<> encode_stream(RecordSource& source,
+                                     const std::function<Result<>(std::string_view)>& on_chunk);
+
+// Decodes the chunks that `read_chunk` returns, until it returns nothing.
+using ChunkReader = std::move_only_function<Result<std::optional<std::string>>()>;
+std::unique_ptr<RecordSource> decode_chunks(ChunkReader read_chunk);
+
 // Verifies the version, the checksums, the order of the records and their limits. Errors name the
 // byte offset, and are kUnsupportedVersion or kCorrupt.
 class Decoder {
@@ -52,6 +65,9 @@ class Decoder {
 
   // Returns nothing when it needs more bytes or the stream has ended. Never returns the trailer.
   Result<std::optional<pb::StreamRecord>> read_record();
+
+  // Adds `bytes`, and visits every record that they complete.
+  [[nodiscard]] Result<> visit_chunk(std::string_view bytes, const RecordVisitor& visit);
 
   // Call after the last record was read. Fails if the stream is truncated.
   [[nodiscard]] Result<> check_complete() const;

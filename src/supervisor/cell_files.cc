@@ -13,6 +13,12 @@ namespace {
 constexpr Duration kServerTokenLifetime = std::chrono::years(10);
 constexpr Duration kAdministratorTokenLifetime = std::chrono::years(1);
 
+constexpr std::pair<const char*, pb::Role> kRolesBySection[] = {
+    {"file_server", pb::ROLE_SERVER},
+    {"location_server", pb::ROLE_SERVER},
+    {"location_server", pb::ROLE_LOCATION},
+    {"nightly", pb::ROLE_BACKUP}};
+
 struct Secrets {
   auth::CertifiedKey authority;
   auth::KeyPair token_key;
@@ -104,11 +110,10 @@ std::string format_node_config(const Inventory& inventory, const InventoryNode& 
   return text;
 }
 
-pb::TokenClaims make_claims(PrincipalId user, const std::string& name, pb::Role role) {
+pb::TokenClaims make_claims(PrincipalId user, const std::string& name) {
   pb::TokenClaims claims;
   claims.set_user(std::to_underlying(user));
   claims.set_name(name);
-  claims.add_roles(role);
   return claims;
 }
 
@@ -116,11 +121,10 @@ Result<> write_node_files(const Inventory& inventory, const InventoryNode& node,
                           const Secrets& secrets, const auth::TokenSigner& signer,
                           const Path& directory) {
   TRY_ASSIGN(const auto certificate, auth::issue_server_certificate(secrets.authority, node.name));
-  pb::TokenClaims claims = make_claims(auth::kServerUser, node.name, pb::ROLE_SERVER);
-  if (!node.sections.contains("file_server") && !node.sections.contains("location_server")) {
-    claims.clear_roles();
+  pb::TokenClaims claims = make_claims(auth::kServerUser, node.name);
+  for (const auto& [section, role] : kRolesBySection) {
+    if (node.sections.contains(section)) claims.add_roles(role);
   }
-  if (node.sections.contains("nightly")) claims.add_roles(pb::ROLE_BACKUP);
   std::map<std::string, std::string> files = {
       {"ca.pem", secrets.authority.certificate_pem},
       {"token-keys.pem", secrets.token_key.public_key_pem},
@@ -155,9 +159,9 @@ Result<> write_cell_files(const Inventory& inventory, const Path& directory) {
   }
   for (auto& result : results) TRY(result.get());
 
-  const std::string token =
-      signer.issue_token(make_claims(auth::kInitialAdministrator, "admin", pb::ROLE_ADMINISTRATOR),
-                         kAdministratorTokenLifetime);
+  pb::TokenClaims claims = make_claims(auth::kInitialAdministrator, "admin");
+  claims.add_roles(pb::ROLE_ADMINISTRATOR);
+  const std::string token = signer.issue_token(claims, kAdministratorTokenLifetime);
   TRY(write_file_atomically(directory / "ca.pem", secrets.authority.certificate_pem, 0644));
   TRY(write_file_atomically(directory / "client.toml", format_table(make_client_config(inventory)),
                             0644));

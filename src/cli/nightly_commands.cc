@@ -1,0 +1,193 @@
+// `cellfs backup run`, `check run`, and `nightly run`, which combines them.
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "cli/tool_command.h"
+#include "maintenance/backup.h"
+#include "maintenance/check.h"
+#include "maintenance/prune.h"
+
+namespace cellfs::cli {
+namespace {
+
+using namespace maintenance;
+using cli::to_json;
+
+Json to_json(const BackupReport& report) {
+  return {{"volume_count", report.sweep.volume_count},
+          {"changed_count", report.changed_count},
+          {"failed_count", report.sweep.failures.size()},
+          {"bytes_written", report.bytes_written},
+          {"clone_s", to_seconds(report.clone_duration)},
+          {"total_s", to_seconds(report.total_duration)},
+          {"damaged", report.damaged_volumes},
+          {"failures", to_json(report.sweep.failures)}};
+}
+
+Json to_json(const CheckReport& report) {
+  Json json = {{"volume_count", report.sweep.volume_count},
+               {"failed_count", report.sweep.failures.size()},
+               {"scrubbed_bytes", report.scrubbed_bytes},
+               {"damaged", Json::array()},
+               {"repaired", Json::array()},
+               {"findings", Json::array()},
+               {"failures", to_json(report.sweep.failures)}};
+  for (const auto& [name, damage] : report.damaged_volumes) {
+    json["damaged"].push_back(name);
+    if (damage.remaining_problems.empty()) json["repaired"].push_back(name);
+    for (const auto& [kind, texts] :
+         {std::pair("found", &damage.problems), std::pair("action", &damage.actions),
+          std::pair("remaining", &damage.remaining_problems)}) {
+      for (const std::string& text : *texts) {
+        json["findings"].push_back(
+            {{"volume", name}, {"server", damage.server}, {"kind", kind}, {"text", text}});
+      }
+    }
+  }
+  return json;
+}
+
+size_t count_open_problems(const CheckReport& report) {
+  return report.sweep.failures.size() +
+         std::ranges::count_if(report.damaged_volumes, [](const auto& item) {
+           return !item.second.remaining_problems.empty();
+         });
+}
+
+class SelectionArguments {
+ public:
+  void add_arguments(Arguments& arguments) {
+    arguments.add_optional("--server", server_, "Only this file server's volumes");
+    arguments.add_optional("--volume", names_, "Only these volumes");
+    arguments.add_optional("--volumes-from", names_file_,
+                           "Only the volumes in this file, one name a line");
+  }
+
+  Result<VolumeSelection> load_selection() const {
+    VolumeSelection selection{.server = server_};
+    if (!names_.empty() || !names_file_.empty())
+      selection.names.emplace(names_.begin(), names_.end());
+    if (names_file_.empty()) return selection;
+    TRY_ASSIGN(const std::string text, read_text_file(names_file_));
+    std::istringstream lines(text);
+    for (std::string name; lines >> name;) selection.names->insert(name);
+    return selection;
+  }
+
+ private:
+  std::string server_;
+  std::vector<std::string> names_;
+  Path names_file_;
+};
+
+class RunBackup : public ToolCommand {
+ public:
+  RunBackup() : ToolCommand("backup") {}
+
+ private:
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_required("--repository", directory_,
+                           "The repository's directory, created if it is missing");
+    selection_.add_arguments(arguments);
+  }
+
+  Task<Result<>> run_tool(Context& context, Tool& tool) override {
+    CO_TRY_ASSIGN(const VolumeSelection selection, selection_.load_selection());
+    CO_TRY_ASSIGN(const auto repository, Repository::open(directory_, /*may_create=*/true));
+    CO_TRY_ASSIGN(
+        const BackupReport report,
+        co_await run_backup(tool, *repository, {selection}, make_progress_callback("Volumes")));
+    print_result(to_json(report), context.options.prints_json);
+    co_return check_no_problems(report.sweep.failures.size(), "volumes that are not backed up");
+  }
+
+  Path directory_;
+  SelectionArguments selection_;
+};
+
+class RunCheck : public ToolCommand {
+ public:
+  RunCheck() : ToolCommand("check") {}
+
+ private:
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_optional("--repository", directory_,
+                           "Also take replacement data from this repository");
+    arguments.add_optional("--scrub-period", options_.scrub_period_days,
+                           "Read the data of one volume in this many, others each day (default 1)");
+    selection_.add_arguments(arguments);
+  }
+
+  Task<Result<>> run_tool(Context& context, Tool& tool) override {
+    if (options_.scrub_period_days == 0)
+      co_return make_error(ErrorCode::kInvalidArgument, "--scrub-period must be at least 1");
+    CO_TRY_ASSIGN(options_.selection, selection_.load_selection());
+    std::unique_ptr<Repository> repository;
+    if (!directory_.empty()) {
+      CO_TRY_ASSIGN(repository, Repository::open(directory_));
+      options_.repository = repository.get();
+    }
+    CO_TRY_ASSIGN(const CheckReport report,
+                  co_await run_check(tool, options_, make_progress_callback("Volumes")));
+    print_result(to_json(report), context.options.prints_json);
+    co_return check_no_problems(count_open_problems(report),
+                                "volumes that are unchecked or still damaged");
+  }
+
+  Path directory_;
+  CheckOptions options_;
+  SelectionArguments selection_;
+};
+
+class RunNightly : public ToolCommand {
+ public:
+  RunNightly() : ToolCommand("nightly") {}
+
+ private:
+  Task<Result<>> run_tool(Context& context, Tool& tool) override {
+    CO_TRY_ASSIGN(const NightlyConfig config, read_nightly_config(context.config.root));
+    CO_TRY_ASSIGN(const auto repository, Repository::open(config.repository, /*may_create=*/true));
+    const VolumeSelection selection{.shard = config.shard};
+    CO_TRY_ASSIGN(const BackupReport backup,
+                  co_await run_backup(tool, *repository, {selection, config.snapshot_count},
+                                      make_progress_callback("Backup")));
+    CO_TRY_ASSIGN(
+        const CheckReport check,
+        co_await run_check(tool,
+                           {selection,
+                            config.scrub_period_days,
+                            repository.get(),
+                            {backup.damaged_volumes.begin(), backup.damaged_volumes.end()}},
+                           make_progress_callback("Check")));
+    CO_TRY_ASSIGN(RepositoryReport verified,
+                  verify_repository(*repository, config.scrub_period_days));
+    CO_TRY_ASSIGN(const RepositoryReport pruned,
+                  prune_repository(*repository,
+                                   {.retention = config.retention, .staggers_full_dumps = true}));
+    std::vector<std::string>& problems = verified.problems;
+    problems.insert(problems.end(), pruned.problems.begin(), pruned.problems.end());
+
+    const Json report = {{"end_time_s", Duration(get_wall_time_ns()) / 1s},
+                         {"total_s", to_seconds(Clock::now() - context.start_time)},
+                         {"backup", to_json(backup)},
+                         {"check", to_json(check)},
+                         {"pruned_count", pruned.dump_count},
+                         {"repository_problems", problems}};
+    CO_TRY(write_file_atomically(config.repository / kNightlyReportFile, format_json(report)));
+    print_json(report);
+    // Remaining damage is no failure of the run: repeating it would not help.
+    co_return check_no_problems(backup.sweep.failures.size() + check.sweep.failures.size(),
+                                "failed volume backups and checks");
+  }
+};
+
+const Registration<RunBackup> kBackup("backup run", "Clone every volume and dump what changed",
+                                      "cellfs backup run --repository /srv/backup");
+const Registration<RunCheck> kCheck("check run", "Verify every volume and repair the damaged ones",
+                                    "cellfs check run --repository /srv/backup");
+const Registration<RunNightly> kNightly(
+    "nightly run", "Back up, check and prune as [nightly] in the configuration says",
+    "cellfs nightly run --config node.toml --token-file server.token");
+
+}  // namespace
+}  // namespace cellfs::cli

@@ -1,0 +1,158 @@
+// The commands that read or prune a backup repository. None of them needs a running cell.
+#include <nlohmann/json.hpp>
+
+#include "base/units.h"
+#include "cli/tool_command.h"
+#include "maintenance/extract.h"
+#include "maintenance/prune.h"
+
+namespace cellfs::cli {
+namespace {
+
+using namespace maintenance;
+
+class RepositoryCommand : public Command {
+ public:
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_required("--repository", directory_, "The repository's directory");
+  }
+
+  Result<> execute(const GlobalOptions& options) final {
+    TRY_ASSIGN(const auto repository, Repository::open(directory_));
+    return run(*repository, options.prints_json);
+  }
+
+ private:
+  virtual Result<> run(const Repository& repository, bool prints_json) = 0;
+
+  Path directory_;
+};
+
+Result<> print_report(const RepositoryReport& report, const std::string& verb, bool prints_json) {
+  print_result({{verb + "_count", report.dump_count},
+                {verb + "_bytes", report.byte_count},
+                {"problems", report.problems}},
+               prints_json);
+  return check_no_problems(report.problems.size(), "problems in the repository");
+}
+
+// Every volume that has had `name`.
+Result<std::set<uint64_t>> find_volume_ids(const Repository& repository, const std::string& name) {
+  TRY_ASSIGN(const History history, repository.get_catalog().list_named_dumps(name));
+  std::set<uint64_t> ids;
+  for (const pb::DumpEntry& dump : history) ids.insert(dump.volume_id());
+  if (ids.empty())
+    return make_error(ErrorCode::kNotFound, "the repository has no dump of {}", name);
+  return ids;
+}
+
+Result<> report_extraction(const SourceOpener& open_source, const ExtractOptions& options) {
+  TRY_ASSIGN(const auto damaged_paths, extract_files(open_source, options));
+  for (const std::string& path : damaged_paths)
+    fmt::print(stderr, "damaged: {}\n", escape_text(path));
+  return check_no_problems(damaged_paths.size(), "files left out because their data is damaged");
+}
+
+class ListBackups : public RepositoryCommand {
+  void add_arguments(Arguments& arguments) override {
+    RepositoryCommand::add_arguments(arguments);
+    arguments.add_optional("NAME", name_,
+                           "List all backups of this volume, not each volume's last");
+  }
+
+  Result<> run(const Repository& repository, bool prints_json) override {
+    TRY_ASSIGN(std::vector<uint64_t> ids, repository.get_catalog().list_volume_ids());
+    if (!name_.empty()) {
+      TRY_ASSIGN(const auto named_ids, find_volume_ids(repository, name_));
+      ids.assign(named_ids.begin(), named_ids.end());
+    }
+    std::erase(ids, kDatabaseVolumeId);
+    Json rows = Json::array();
+    for (const uint64_t id : ids) {
+      TRY_ASSIGN(const History history, repository.get_catalog().list_volume_dumps(id));
+      for (const pb::DumpEntry& point :
+           name_.empty() ? History{history.back()} : list_restore_points(history)) {
+        const Chain chain = find_chain(history, point.state_id()).value_or(Chain());
+        rows.push_back({{"name", point.volume_name()},
+                        {"id", id},
+                        {"time", format_wall_time(point.time_ns())},
+                        {"stored_bytes", point.length()},
+                        {"chain_length", chain.size()},
+                        {"state", chain.empty()        ? "incomplete"
+                                  : point.has_damage() ? "damaged"
+                                                       : "ok"}});
+      }
+    }
+    print_result(rows, prints_json);
+    return {};
+  }
+
+  std::string name_;
+};
+
+class VerifyBackups : public RepositoryCommand {
+  Result<> run(const Repository& repository, bool prints_json) override {
+    TRY_ASSIGN(const RepositoryReport report, verify_repository(repository));
+    return print_report(report, "verified", prints_json);
+  }
+};
+
+class PruneBackups : public RepositoryCommand {
+  void add_arguments(Arguments& arguments) override {
+    RepositoryCommand::add_arguments(arguments);
+    arguments.add_optional("--keep-daily", options_.retention.daily_count, "Default 14");
+    arguments.add_optional("--keep-weekly", options_.retention.weekly_count, "Default 8");
+    arguments.add_optional("--keep-monthly", options_.retention.monthly_count, "Default 12");
+    arguments.add_optional("--forget", forgotten_id_,
+                           "Remove every dump of the volume with this ID");
+  }
+
+  Result<> run(const Repository& repository, bool prints_json) override {
+    if (forgotten_id_) options_.forgotten_volume_ids = {*forgotten_id_};
+    TRY_ASSIGN(const RepositoryReport report, prune_repository(repository, options_));
+    return print_report(report, "removed", prints_json);
+  }
+
+  PruneOptions options_;
+  std::optional<uint64_t> forgotten_id_;
+};
+
+template <bool kWritesTar>
+class ExtractBackup : public RepositoryCommand {
+  void add_arguments(Arguments& arguments) override {
+    RepositoryCommand::add_arguments(arguments);
+    arguments.add_required("NAME", name_, "The volume");
+    arguments.add_required(
+        "--output", options_.output_path,
+        kWritesTar ? "The tar file to create, or -" : "The local path to create");
+    arguments.add_optional("--path", options_.volume_path, "A file or directory in the volume");
+    arguments.add_optional("--date", date_, kDateHelp);
+  }
+
+  Result<> run(const Repository& repository, bool /*prints_json*/) override {
+    TRY_ASSIGN(const int64_t time_ns, parse_time_limit(date_));
+    TRY_ASSIGN(const Chain chain, repository.find_chain_by_name(name_, time_ns));
+    return report_extraction([&] { return repository.open_chain(chain); }, options_);
+  }
+
+  std::string name_;
+  std::string date_;
+  ExtractOptions options_{.writes_tar = kWritesTar};
+};
+
+const Registration<ListBackups> kList("backup list", "List the backups in a repository",
+                                      "cellfs backup list user.ana --repository /srv/backup");
+const Registration<VerifyBackups> kVerify("backup verify", "Read every dump and check every chain",
+                                          "cellfs backup verify --repository /srv/backup");
+const Registration<PruneBackups> kPrune(
+    "backup prune", "Remove the backups that retention does not keep",
+    "cellfs backup prune --repository /srv/backup --keep-monthly 6");
+const Registration<ExtractBackup<false>> kExtract(
+    "backup extract", "Restore one file or subtree to a local path",
+    "cellfs backup extract user.ana --repository /srv/backup --path /thesis --output thesis");
+const Registration<ExtractBackup<true>> kExport(
+    "backup export", "Write a backup as a tar archive",
+    "cellfs backup export user.ana --repository /srv/backup --output ana.tar");
+
+}  // namespace
+}  // namespace cellfs::cli

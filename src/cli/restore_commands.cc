@@ -1,0 +1,188 @@
+// `cellfs volume dump`, and the commands that restore volumes from a dump or a repository.
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/limits.h"
+#include "base/units.h"
+#include "cli/tool_command.h"
+#include "maintenance/recovery.h"
+
+namespace cellfs::cli {
+namespace {
+
+using namespace maintenance;
+
+constexpr char kServerHelp[] = "The file server for the volume";
+constexpr char kDiscardHelp[] = "Do not keep the contents that the restore replaces";
+
+void print_restore(const RestoreTarget& target, const RestoreReport& report, bool prints_json) {
+  if (prints_json) {
+    return print_json({{"name", target.name},
+                       {"server", report.server},
+                       {"replaced_volume", report.replaced_volume_name}});
+  }
+  fmt::print("Restored {} on {}.\n", target.name, report.server);
+  if (report.replaced_volume_name.empty()) return;
+  fmt::print("For {} days, `cellfs volume undelete {}` brings back the replaced contents.\n",
+             kReplacedVolumeRetention.count(), report.replaced_volume_name);
+}
+
+class RestoreCommand : public ToolCommand {
+ public:
+  RestoreCommand() : ToolCommand("restore") {}
+};
+
+class DumpVolume : public ToolCommand {
+ public:
+  DumpVolume() : ToolCommand("dump") {}
+
+ private:
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_required("NAME", name_, "The volume");
+    arguments.add_required("--output", output_path_, "The file to write, or -");
+  }
+
+  Task<Result<>> run_tool(Context& context, Tool& tool) override {
+    if (output_path_ == "-") co_return co_await write_dump(context, tool, open_standard_output());
+    CO_TRY_ASSIGN(ReplacementFile output, ReplacementFile::create(output_path_));
+    CO_TRY(co_await write_dump(context, tool, output.get_file()));
+    co_return output.commit();
+  }
+
+  Task<Result<>> write_dump(Context& context, Tool& tool, const File& file) {
+    CO_TRY_ASSIGN(const auto lookup,
+                  co_await context.location.lookup_volume(name_, client::Consistency::kAnyMember,
+                                                          tool.get_deadline()));
+    pb::OpenDump::Request request;
+    request.set_volume_id(lookup.volume().id());
+    co_return co_await tool.read_dump(lookup.volume().server(), request,
+                                      [&](std::string_view chunk) { return file.write(chunk); });
+  }
+
+  std::string name_;
+  Path output_path_;
+};
+
+class RestoreDump : public RestoreCommand {
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_required("NAME", target_.name, "The volume to create or replace");
+    arguments.add_required("--input", input_path_, "A file from `volume dump`, or -");
+    arguments.add_optional("--server", target_.server, kServerHelp);
+    arguments.add_flag("--discard-current", target_.discards_current, kDiscardHelp);
+  }
+
+  Task<Result<>> run_tool(Context& context, Tool& tool) override {
+    CO_TRY_ASSIGN(const File file, open_input(input_path_));
+    const auto source = stream::decode_chunks([&]() -> Result<std::optional<std::string>> {
+      std::string chunk(kMiB, '\0');
+      TRY_ASSIGN(const size_t size, file.read(chunk));
+      if (size == 0) return std::nullopt;
+      chunk.resize(size);
+      return chunk;
+    });
+    CO_TRY_ASSIGN(const RestoreReport report, co_await restore_volume(tool, target_, *source));
+    print_restore(target_, report, context.options.prints_json);
+    co_return Result<>();
+  }
+
+  RestoreTarget target_;
+  Path input_path_;
+};
+
+class RepositoryRestoreCommand : public RestoreCommand {
+ public:
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_required("--repository", directory_, "The repository's directory");
+    arguments.add_optional("--date", date_, kDateHelp);
+  }
+
+  Task<Result<>> run_tool(Context& context, Tool& tool) final {
+    CO_TRY_ASSIGN(const int64_t time_ns, parse_time_limit(date_));
+    CO_TRY_ASSIGN(const auto repository, Repository::open(directory_));
+    co_return co_await run_restore(tool, *repository, time_ns, context.options.prints_json);
+  }
+
+ private:
+  virtual Task<Result<>> run_restore(Tool& tool, const Repository& repository, int64_t time_ns,
+                                     bool prints_json) = 0;
+
+  Path directory_;
+  std::string date_;
+};
+
+class RestoreBackup : public RepositoryRestoreCommand {
+  void add_arguments(Arguments& arguments) override {
+    RepositoryRestoreCommand::add_arguments(arguments);
+    arguments.add_required("NAME", name_, "The volume's name in the repository");
+    arguments.add_optional("--as", target_.name, "Restore under this name instead");
+    arguments.add_optional("--server", target_.server, kServerHelp);
+    arguments.add_flag("--discard-current", target_.discards_current, kDiscardHelp);
+  }
+
+  Task<Result<>> run_restore(Tool& tool, const Repository& repository, int64_t time_ns,
+                             bool prints_json) override {
+    if (target_.name.empty()) target_.name = name_;
+    CO_TRY_ASSIGN(const Chain chain, repository.find_chain_by_name(name_, time_ns));
+    CO_TRY_ASSIGN(const RestoreReport report,
+                  co_await restore_chain(tool, repository, chain, target_));
+    print_restore(target_, report, prints_json);
+    co_return Result<>();
+  }
+
+  std::string name_;
+  RestoreTarget target_;
+};
+
+template <bool kRestoresCell>
+class RestoreLostVolumes : public RepositoryRestoreCommand {
+  void add_arguments(Arguments& arguments) override {
+    RepositoryRestoreCommand::add_arguments(arguments);
+    arguments.add_optional("--shard-index", options_.shard.index,
+                           "The repository's shard, as in [nightly]");
+    arguments.add_optional("--shard-count", options_.shard.count,
+                           "The number of shards (default 1)");
+    if (kRestoresCell) return;
+    arguments.add_required("NODE", options_.server, "The file server that lost its volumes");
+    arguments.add_optional("--to", options_.target_server,
+                           "Restore the volumes of its retired partitions on this server");
+  }
+
+  Task<Result<>> run_restore(Tool& tool, const Repository& repository, int64_t time_ns,
+                             bool prints_json) override {
+    if (options_.shard.index >= options_.shard.count) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "--shard-index must be less than --shard-count");
+    }
+    options_.time_ns = time_ns;
+    if (kRestoresCell) CO_TRY(co_await restore_database(tool, repository, time_ns));
+    CO_TRY_ASSIGN(const RecoveryReport report,
+                  co_await restore_lost_volumes(tool, repository, options_,
+                                                make_progress_callback("Volumes")));
+    print_result({{"restored_count", report.restored_count},
+                  {"failed_count", report.failures.size()},
+                  {"failures", to_json(report.failures)}},
+                 prints_json);
+    co_return check_no_problems(report.failures.size(), "volumes that are not restored");
+  }
+
+  RecoveryOptions options_{.releases_volumes = kRestoresCell};
+};
+
+const Registration<DumpVolume> kDump("volume dump", "Write a snapshot of a volume to a file",
+                                     "cellfs volume dump user.ana --output ana.dump");
+const Registration<RestoreDump> kRestoreDump("volume restore",
+                                             "Create or replace a volume from a dump",
+                                             "cellfs volume restore user.ana --input ana.dump");
+const Registration<RestoreBackup> kRestore(
+    "backup restore", "Create or replace a volume from its backup",
+    "cellfs backup restore user.ana --repository /srv/backup --date 2027-01-04 --as ana.monday");
+const Registration<RestoreLostVolumes<false>> kRestoreServer(
+    "backup restore-server", "Restore the volumes that a file server has lost",
+    "cellfs backup restore-server file-7 --repository /srv/backup");
+const Registration<RestoreLostVolumes<true>> kRestoreCell(
+    "backup restore-cell", "Restore users, groups and all volumes into a new cell",
+    "cellfs backup restore-cell --repository /srv/backup");
+
+}  // namespace
+}  // namespace cellfs::cli

@@ -1,0 +1,133 @@
+// `cellfs server`: one server's control channel and supervisor.
+#include <boost/algorithm/string/case_conv.hpp>
+#include <nlohmann/json.hpp>
+
+#include "cli/context.h"
+#include "cli/output.h"
+#include "proto/control.pb.h"
+#include "proto/supervisor.pb.h"
+
+namespace cellfs::cli {
+namespace {
+
+constexpr Duration kControlTimeout = 2s;
+
+std::string format_metric_name(const pb::Metric& metric) {
+  std::string labels;
+  for (const auto& [key, value] :
+       std::map<std::string, std::string>(metric.labels().begin(), metric.labels().end())) {
+    labels += fmt::format("{}{}={}", labels.empty() ? "" : ",", key, value);
+  }
+  return labels.empty() ? metric.name() : metric.name() + "{" + labels + "}";
+}
+
+class ServerCommand : public CellCommand {
+ public:
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_required("NODE", node_, "The server's name");
+  }
+
+ protected:
+  template <typename Method>
+  Task<Result<typename Method::Reply>> call_supervisor(Context& context, Method::Request request,
+                                                       TimePoint deadline) {
+    CO_TRY_ASSIGN(const pb::ServerEntry server, co_await context.find_server(node_));
+    co_return co_await context.open_channel({node_, server.supervisor_address()})
+        ->template call<Method>(request, deadline);
+  }
+
+  std::string node_;
+};
+
+class ShowServer : public ServerCommand {
+  Task<Result<>> run(Context& context) override {
+    CO_TRY_ASSIGN(const pb::ServerEntry server, co_await context.find_server(node_));
+    const auto reply =
+        co_await context.open_channel({node_, server.control_address()})
+            ->call<pb::GetServerStatus>(
+                {}, Clock::now() + context.options.timeout.value_or(kControlTimeout));
+    if (!reply) co_return co_await explain_failure(context, reply.error());
+
+    const pb::ServerStatus& status = reply->status();
+    Json json = {{"name", status.name()},         {"version", status.version()},
+                 {"pid", status.pid()},           {"uptime_s", status.uptime_s()},
+                 {"is_ready", status.is_ready()}, {"is_sync_site", status.is_sync_site()},
+                 {"stall_ms", status.stall_ms()}, {"problems", Json::array()},
+                 {"metrics", Json::array()}};
+    for (const pb::Problem& problem : status.problems()) {
+      json["problems"].push_back(
+          {{"description", problem.description()}, {"remedy", problem.remedy()}});
+    }
+    for (const pb::Metric& metric : status.metrics()) {
+      json["metrics"].push_back({{"name", format_metric_name(metric)}, {"value", metric.value()}});
+    }
+    print_result(json, context.options.prints_json);
+    co_return Result<>();
+  }
+
+  Task<Result<>> explain_failure(Context& context, Error error) {
+    const auto reply =
+        co_await call_supervisor<pb::GetSupervisorStatus>(context, {}, Clock::now() + 500ms);
+    if (!reply) co_return make_error(ErrorCode::kUnavailable, "{}", error.message);
+    const std::string state = pb::ProcessState_Name(reply->status().state());
+    co_return make_error(ErrorCode::kUnavailable,
+                         "{} does not answer; its supervisor reports the state '{}'", node_,
+                         boost::to_lower_copy(state.substr(state.rfind('_') + 1)));
+  }
+};
+
+template <pb::ServerAction kAction>
+class ControlServer : public ServerCommand {
+  void add_arguments(Arguments& arguments) override {
+    ServerCommand::add_arguments(arguments);
+    if (kAction != pb::SERVER_ACTION_START)
+      arguments.add_flag("--force", is_forced_, "Kill it at once");
+  }
+
+  Task<Result<>> run(Context& context) override {
+    pb::ControlServer::Request request;
+    request.set_action(kAction);
+    request.set_is_forced(is_forced_);
+    CO_TRY(
+        co_await call_supervisor<pb::ControlServer>(context, request, context.get_deadline(2min)));
+    co_return Result<>();
+  }
+
+  bool is_forced_ = false;
+};
+
+class ShowLogs : public ServerCommand {
+  void add_arguments(Arguments& arguments) override {
+    ServerCommand::add_arguments(arguments);
+    arguments.add_optional("--lines", line_count_, "How many of the last lines (default 100)");
+  }
+
+  Task<Result<>> run(Context& context) override {
+    pb::ReadServerLog::Request request;
+    request.set_line_count(std::min<uint64_t>(line_count_, UINT32_MAX));
+    CO_TRY_ASSIGN(const auto reply, co_await call_supervisor<pb::ReadServerLog>(
+                                        context, request, context.get_deadline()));
+    print_result(std::vector(reply.lines().begin(), reply.lines().end()),
+                 context.options.prints_json);
+    co_return Result<>();
+  }
+
+  uint64_t line_count_ = 100;
+};
+
+const Registration<ShowServer> kStatus("server status",
+                                       "Show a server's state, over its control channel",
+                                       "cellfs server status file-0");
+const Registration<ControlServer<pb::SERVER_ACTION_RESTART>> kRestart(
+    "server restart", "Restart a server through its supervisor, even a frozen one",
+    "cellfs server restart file-0");
+const Registration<ControlServer<pb::SERVER_ACTION_STOP>> kStop(
+    "server stop", "Stop a server until `server start` or a reboot", "cellfs server stop file-0");
+const Registration<ControlServer<pb::SERVER_ACTION_START>> kStart("server start",
+                                                                  "Start a stopped server",
+                                                                  "cellfs server start file-0");
+const Registration<ShowLogs> kLogs("server logs", "Print the end of a server's log",
+                                   "cellfs server logs file-0 --lines 20");
+
+}  // namespace
+}  // namespace cellfs::cli

@@ -1,0 +1,35 @@
+#include "cli/tool_command.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/daemon.h"
+
+namespace cellfs::cli {
+
+Task<Result<>> ToolCommand::run(Context& context) {
+  raise_descriptor_limit();  // Every dump of every chain in progress is an open file.
+  maintenance::Tool tool(tool_name_, context.location, context.credentials,
+                         context.get_deadline(kUnlimitedTimeout));
+  CO_TRY(co_await tool.load_servers());
+  co_return co_await run_tool(context, tool);
+}
+
+maintenance::ProgressCallback make_progress_callback(std::string label) {
+  return [bar = std::make_shared<ProgressBar>(std::move(label))](uint64_t done, uint64_t total) {
+    bar->show_progress(done, total);
+  };
+}
+
+Json to_json(const std::vector<maintenance::VolumeFailure>& failures) {
+  Json array = Json::array();
+  for (const auto& [name, reason] : failures)
+    array.push_back({{"volume", name}, {"reason", reason}});
+  return array;
+}
+
+Result<> check_no_problems(size_t count, std::string_view description) {
+  if (count == 0) return {};
+  return make_error(ErrorCode::kOutcomeUnknown, "{}: {}", description, count);
+}
+
+}  // namespace cellfs::cli

@@ -1,0 +1,33 @@
+// What the backup, restore and check commands share.
+#pragma once
+
+#include "cli/context.h"
+#include "cli/output.h"
+#include "maintenance/sweep.h"
+
+namespace cellfs::cli {
+
+class ToolCommand : public CellCommand {
+ public:
+  // `tool_name` appears in the claims that the command holds.
+  explicit ToolCommand(std::string tool_name) : tool_name_(std::move(tool_name)) {}
+
+  Task<Result<>> run(Context& context) final;
+  virtual Task<Result<>> run_tool(Context& context, maintenance::Tool& tool) = 0;
+
+ private:
+  std::string tool_name_;
+};
+
+// The bar disappears with the last copy of the result.
+maintenance::ProgressCallback make_progress_callback(std::string label);
+
+Json to_json(const std::vector<maintenance::VolumeFailure>& failures);
+
+// "Partly done" (exit status 3), unless `count` is 0.
+Result<> check_no_problems(size_t count, std::string_view description);
+
+inline constexpr char kDateHelp[] =
+    "Use the last backup up to this local time: YYYY-MM-DD [HH:MM[:SS]]";
+
+}  // namespace cellfs::cli

@@ -1,0 +1,261 @@
+#include "maintenance/backup.h"
+
+#include <ranges>
+
+#include "base/log.h"
+#include "maintenance/prune.h"
+#include "maintenance/recovery.h"
+
+namespace cellfs::maintenance {
+namespace {
+
+constexpr size_t kCloneBatchSize = 500;
+constexpr size_t kCloneConcurrency = 4;
+constexpr size_t kDumpConcurrency = 8;  // For each server.
+constexpr Duration kCommitInterval = 2s;
+// Retention keeps chains shorter than this. It bounds those of a repository that is never pruned.
+constexpr size_t kMaxChainLength = 64;
+constexpr char kNightlyLabelPrefix[] = "user/nightly-";
+
+struct PlannedDump {
+  pb::DumpEntry entry;
+  pb::OpenDump::Request request;
+  size_t chain_length = 1;
+  bool has_data = true;  // False if the repository has the state.
+  bool is_needed = true;
+};
+
+// Verifies a dump on its way into the repository.
+class DumpReceiver {
+ public:
+  explicit DumpReceiver(PackBatcher& batcher) : writer_(batcher) {}
+
+  Result<> write_chunk(std::string_view chunk) {
+    TRY(decoder_.visit_chunk(chunk, [this](pb::StreamRecord& record) {
+      has_damage_ |= record.range().has_damaged_length();
+      if (record.has_header()) {
+        const pb::StreamHeader& header = record.header();
+        state_id_ =
+            compute_state_id(header.volume_id(), header.volume_incarnation(), header.snapshot());
+      }
+      return Result<>();
+    }));
+    return writer_.write_chunk(chunk);
+  }
+
+  Result<> finish(pb::DumpEntry& entry) {
+    TRY(decoder_.check_complete());
+    if (state_id_ != entry.state_id()) {
+      return make_error(ErrorCode::kStale,
+                        "the volume was replaced between its clone and its dump");
+    }
+    entry.set_has_damage(has_damage_);
+    return writer_.finish(entry);
+  }
+
+ private:
+  stream::Decoder decoder_;
+  DumpWriter writer_;
+  uint64_t state_id_ = 0;
+  bool has_damage_ = false;
+};
+
+class Backup : public VolumeVisitor {
+ public:
+  Backup(Tool& tool, const Repository& repository, uint64_t snapshot_count, BackupReport& report)
+      : tool_(tool),
+        repository_(repository),
+        batcher_(repository),
+        snapshot_count_(snapshot_count),
+        report_(report) {}
+
+  Task<> visit_volumes(std::string server, std::vector<pb::LocalVolume> volumes,
+                       ResultRecorder record_result) override {
+    std::erase_if(volumes, [](const pb::LocalVolume& volume) { return volume.is_replica(); });
+    Visit visit{.server = std::move(server), .record_result = std::move(record_result)};
+    const TimePoint start_time = Clock::now();
+    co_await run_in_batches<pb::LocalVolume>(
+        volumes, kCloneBatchSize, kCloneConcurrency,
+        [&](auto batch) { return clone_volumes(visit, batch); });
+    if (!visit.clones.empty())
+      report_.clone_duration = std::max(report_.clone_duration, Clock::now() - start_time);
+
+    co_await run_concurrently(visit.clones.size(), kDumpConcurrency, [&](size_t index) {
+      return back_up_clone(visit, visit.clones[index]);
+    });
+    co_await commit_dumps(visit);
+    report_.bytes_written = batcher_.get_committed_bytes();
+  }
+
+ private:
+  struct Clone {
+    const pb::LocalVolume* volume;
+    pb::CloneResult result;
+    int64_t time_ns;
+  };
+
+  struct Visit {
+    std::string server;
+    ResultRecorder record_result;
+    std::vector<Clone> clones;
+    std::vector<PlannedDump> uncommitted_dumps;
+    TimePoint next_commit_time = Clock::now() + kCommitInterval;
+  };
+
+  std::string get_base_label() const { return "repository/" + repository_.get_id(); }
+
+  Task<> clone_volumes(Visit& visit, std::span<const pb::LocalVolume> volumes) {
+    const int64_t time_ns = get_wall_time_ns();
+    pb::CloneVolumes::Request request;
+    for (const pb::LocalVolume& volume : volumes) request.add_volume_ids(volume.id());
+    request.add_labels("backup");
+    request.add_labels(kNightlyLabelPrefix + get_due_night(0min, time_ns));
+    // Keeps the snapshot until it is dumped, whoever moves the other labels.
+    request.add_labels(get_base_label() + "/pending");
+    request.set_pruned_label_prefix(kNightlyLabelPrefix);
+    request.set_retained_label_count(snapshot_count_);
+
+    const auto reply = co_await tool_.call<pb::CloneVolumes>(visit.server, request);
+    for (size_t index = 0; index < volumes.size(); ++index) {
+      if (!reply) {
+        visit.record_result(volumes[index].id(), std::unexpected(reply.error()));
+      } else if (const pb::CloneResult& result = reply->results().at(index);
+                 result.error().code() != 0) {
+        visit.record_result(volumes[index].id(), std::unexpected(from_proto(result.error())));
+      } else {
+        visit.clones.push_back({&volumes[index], result, time_ns});
+      }
+    }
+  }
+
+  // The base is the newest state that both the repository and the server have. Blocks.
+  Result<PlannedDump> plan_dump(const Clone& clone) const {
+    const pb::LocalVolume& volume = *clone.volume;
+    const auto get_state_id = [&](const pb::Snapshot& snapshot) {
+      return compute_state_id(volume.id(), clone.result.incarnation(), snapshot);
+    };
+    PlannedDump plan;
+    plan.request.set_volume_id(volume.id());
+    plan.request.set_snapshot_id(clone.result.snapshot().id());
+    plan.entry.set_volume_id(volume.id());
+    plan.entry.set_volume_name(volume.name());
+    plan.entry.set_incarnation(clone.result.incarnation());
+    plan.entry.set_snapshot_id(clone.result.snapshot().id());
+    plan.entry.set_state_id(get_state_id(clone.result.snapshot()));
+
+    TRY_ASSIGN(const History history, repository_.get_catalog().list_volume_dumps(volume.id()));
+    plan.entry.set_time_ns(choose_dump_time(history, plan.entry, clone.time_ns));
+    if (find_chain(history, plan.entry.state_id())) {
+      plan.has_data = false;
+      plan.is_needed = history.back().state_id() == plan.entry.state_id() &&
+                       history.back().volume_name() != volume.name();
+      return plan;
+    }
+    for (const pb::DumpEntry& dump : history | std::views::reverse) {
+      const auto base = std::ranges::find(volume.snapshots(), dump.state_id(), get_state_id);
+      if (base == volume.snapshots().end()) continue;
+      const Result<Chain> chain = find_chain(history, dump.state_id());
+      if (!chain) continue;
+      plan.request.set_base_snapshot_id(base->id());
+      plan.entry.set_base_state_id(dump.state_id());
+      plan.chain_length += chain->size();
+      break;
+    }
+    return plan;
+  }
+
+  Task<Result<PlannedDump>> write_dump(std::string server, const Clone& clone) {
+    CO_TRY_ASSIGN(PlannedDump plan, co_await tool_.run_on_worker([&] { return plan_dump(clone); }));
+    if (plan.has_data) {
+      DumpReceiver receiver(batcher_);
+      CO_TRY(co_await tool_.read_dump(server, plan.request, [&](std::string_view chunk) {
+        return receiver.write_chunk(chunk);
+      }));
+      CO_TRY(co_await tool_.run_on_worker([&] { return receiver.finish(plan.entry); }));
+    } else if (plan.is_needed) {
+      CO_TRY(co_await tool_.run_on_worker([&] { return batcher_.add_dump(plan.entry, {}); }));
+    }
+    co_return plan;
+  }
+
+  Task<> back_up_clone(Visit& visit, const Clone& clone) {
+    Result<PlannedDump> dump = co_await write_dump(visit.server, clone);
+    if (!dump) co_return visit.record_result(clone.volume->id(), std::unexpected(dump.error()));
+    visit.uncommitted_dumps.push_back(*std::move(dump));
+    if (Clock::now() >= visit.next_commit_time) co_await commit_dumps(visit);
+  }
+
+  // The server may drop a volume's previous base only after the new dump is durable.
+  Task<> commit_dumps(Visit& visit) {
+    visit.next_commit_time = Clock::now() + kCommitInterval;
+    const std::vector<PlannedDump> dumps = std::exchange(visit.uncommitted_dumps, {});
+    const Result<> flushed = co_await tool_.run_on_worker([&] { return flush_dumps(dumps); });
+    if (flushed) {
+      co_await run_in_batches<PlannedDump>(
+          dumps, kCloneBatchSize, kCloneConcurrency,
+          [&](auto batch) { return move_base_labels(visit.server, batch); });
+    }
+    for (const PlannedDump& dump : dumps) {
+      if (flushed && dump.has_data) ++report_.changed_count;
+      if (flushed && dump.entry.has_damage())
+        report_.damaged_volumes.push_back(dump.entry.volume_name());
+      visit.record_result(dump.entry.volume_id(), flushed);
+    }
+  }
+
+  Result<> flush_dumps(std::span<const PlannedDump> dumps) {
+    TRY(batcher_.flush());
+    for (const PlannedDump& dump : dumps) {
+      if (dump.chain_length < kMaxChainLength) continue;
+      if (const Result<> shortened = shorten_chain(dump.entry); !shortened) {
+        log_warning("cannot shorten the chain of {}: {}", dump.entry.volume_name(),
+                    shortened.error().message);
+      }
+    }
+    return batcher_.flush();
+  }
+
+  Result<> shorten_chain(const pb::DumpEntry& dump) {
+    TRY_ASSIGN(const Chain chain, repository_.find_chain_by_id(dump.volume_id(), dump.time_ns()));
+    return chain.size() > 2 ? merge_dumps(batcher_, std::span(chain).subspan(1)) : Result<>();
+  }
+
+  // A failure costs only time: the next dump starts from the previous base.
+  Task<> move_base_labels(std::string server, std::span<const PlannedDump> dumps) {
+    pb::SetSnapshotLabels::Request request;
+    for (const PlannedDump& dump : dumps) {
+      pb::SnapshotLabel& label = *request.add_labels();
+      label.set_volume_id(dump.request.volume_id());
+      label.set_label(get_base_label());
+      label.set_snapshot_id(dump.request.snapshot_id());
+    }
+    const auto reply = co_await tool_.call<pb::SetSnapshotLabels>(server, request);
+    if (!reply) log_warning("cannot record the base snapshots: {}", reply.error().message);
+  }
+
+  Tool& tool_;
+  const Repository& repository_;
+  PackBatcher batcher_;
+  uint64_t snapshot_count_;
+  BackupReport& report_;
+};
+
+}  // namespace
+
+Task<Result<BackupReport>> run_backup(Tool& tool, const Repository& repository,
+                                      BackupOptions options, ProgressCallback on_progress) {
+  const TimePoint start_time = Clock::now();
+  BackupReport report;
+  Backup backup(tool, repository, options.snapshot_count, report);
+  CO_TRY_ASSIGN(report.sweep,
+                co_await sweep_volumes(tool, options.selection, backup, std::move(on_progress)));
+  if (!options.selection.names) {
+    const Result<uint64_t> written = co_await back_up_database(tool, repository);
+    if (!written) report.sweep.failures.push_back({"(location database)", written.error().message});
+    report.bytes_written += written.value_or(0);
+  }
+  report.total_duration = Clock::now() - start_time;
+  co_return report;
+}
+
+}  // namespace cellfs::maintenance

@@ -1,0 +1,136 @@
+#include "maintenance/catalog.h"
+
+#include <sqlite3.h>
+
+#include "base/checksum.h"
+
+namespace cellfs::maintenance {
+
+Result<std::unique_ptr<Catalog>> Catalog::open(const Path& path) {
+  auto catalog = std::make_unique<Catalog>(path);
+  if (const int status = sqlite3_open(path.c_str(), &catalog->database_); status != SQLITE_OK) {
+    return catalog->make_sqlite_error(status);
+  }
+  // A commit that a power cut undoes is made again from its pack, so it needs no sync.
+  for (const char* sql : {
+           "PRAGMA busy_timeout = 60000",
+           "PRAGMA journal_mode = WAL",
+           "PRAGMA synchronous = NORMAL",
+           ("CREATE TABLE IF NOT EXISTS dumps (pack_id INTEGER, position INTEGER, volume_id "
+            "INTEGER, "
+            "volume_name BLOB, time_ns INTEGER, entry BLOB, checksum INTEGER, "
+            "PRIMARY KEY (pack_id, position))"),
+           "CREATE INDEX IF NOT EXISTS dumps_by_volume ON dumps (volume_id, time_ns)",
+           "CREATE INDEX IF NOT EXISTS dumps_by_name ON dumps (volume_name, time_ns)",
+       }) {
+    TRY(catalog->execute(sql));
+  }
+  return catalog;
+}
+
+Catalog::~Catalog() { sqlite3_close(database_); }
+
+Result<> Catalog::add_pack(const pb::PackIndex& index) {
+  const std::lock_guard lock(mutex_);
+  TRY(execute("BEGIN IMMEDIATE"));
+  Result<> result = insert_dumps(index);
+  if (result) result = execute("COMMIT");
+  if (!result) (void)execute("ROLLBACK");  // Fails if the error has ended the transaction.
+  return result;
+}
+
+Result<> Catalog::insert_dumps(const pb::PackIndex& index) {
+  uint64_t position = 0;
+  for (const pb::DumpEntry& dump : index.dumps()) {
+    const std::string entry = dump.SerializeAsString();
+    TRY(execute("INSERT OR IGNORE INTO dumps VALUES (?, ?, ?, ?, ?, ?, ?)",
+                {dump.pack_id(), position++, dump.volume_id(), dump.volume_name(),
+                 static_cast<uint64_t>(dump.time_ns()), entry, compute_checksum(entry)}));
+  }
+  return {};
+}
+
+Result<> Catalog::remove_pack(uint64_t pack_id) {
+  return execute("DELETE FROM dumps WHERE pack_id = ?", {pack_id});
+}
+
+Result<> Catalog::remove_dump(const pb::DumpEntry& dump) {
+  return execute("DELETE FROM dumps WHERE pack_id = ? AND entry = ?",
+                 {dump.pack_id(), dump.SerializeAsString()});
+}
+
+Result<std::vector<uint64_t>> Catalog::list_pack_ids() {
+  return select_ids("SELECT DISTINCT pack_id FROM dumps");
+}
+
+Result<std::vector<uint64_t>> Catalog::list_volume_ids() {
+  return select_ids("SELECT DISTINCT volume_id FROM dumps ORDER BY volume_id");
+}
+
+Result<std::vector<pb::DumpEntry>> Catalog::list_volume_dumps(uint64_t volume_id) {
+  return select_dumps("SELECT entry, checksum FROM dumps WHERE volume_id = ? ORDER BY time_ns",
+                      volume_id);
+}
+
+Result<std::vector<pb::DumpEntry>> Catalog::list_named_dumps(std::string_view volume_name) {
+  return select_dumps("SELECT entry, checksum FROM dumps WHERE volume_name = ? ORDER BY time_ns",
+                      volume_name);
+}
+
+Result<std::vector<pb::DumpEntry>> Catalog::list_pack_dumps(uint64_t pack_id) {
+  return select_dumps("SELECT entry, checksum FROM dumps WHERE pack_id = ? ORDER BY position",
+                      pack_id);
+}
+
+Result<std::vector<uint64_t>> Catalog::select_ids(const char* sql) {
+  std::vector<uint64_t> ids;
+  TRY(execute(sql, {}, [&](sqlite3_stmt* row) { ids.push_back(sqlite3_column_int64(row, 0)); }));
+  return ids;
+}
+
+Result<std::vector<pb::DumpEntry>> Catalog::select_dumps(const char* sql, Parameter parameter) {
+  std::vector<pb::DumpEntry> dumps;
+  bool is_intact = true;  // SQLite has no checksums of its own.
+  TRY(execute(sql, {parameter}, [&](sqlite3_stmt* row) {
+    const auto* data = static_cast<const char*>(sqlite3_column_blob(row, 0));
+    const size_t size = sqlite3_column_bytes(row, 0);
+    const uint64_t checksum = sqlite3_column_int64(row, 1);
+    is_intact &= compute_checksum({data, size}) == checksum &&
+                 dumps.emplace_back().ParseFromArray(data, size);
+  }));
+  if (!is_intact) return make_sqlite_error(SQLITE_CORRUPT);
+  return dumps;
+}
+
+Result<> Catalog::execute(const char* sql, std::initializer_list<Parameter> parameters,
+                          const std::function<void(sqlite3_stmt*)>& on_row) {
+  const std::lock_guard lock(mutex_);
+  sqlite3_stmt* statement = nullptr;
+  int status = sqlite3_prepare_v2(database_, sql, -1, &statement, nullptr);
+  if (status != SQLITE_OK) return make_sqlite_error(status);
+  int index = 0;
+  for (const Parameter& parameter : parameters) {
+    if (const auto* bytes = std::get_if<std::string_view>(&parameter)) {
+      sqlite3_bind_blob(statement, ++index, bytes->data(), bytes->size(), SQLITE_STATIC);
+    } else {
+      sqlite3_bind_int64(statement, ++index, std::get<uint64_t>(parameter));
+    }
+  }
+  while ((status = sqlite3_step(statement)) == SQLITE_ROW) {
+    if (on_row) on_row(statement);
+  }
+  sqlite3_finalize(statement);
+  if (status != SQLITE_DONE) return make_sqlite_error(status);
+  return {};
+}
+
+std::unexpected<Error> Catalog::make_sqlite_error(int status) const {
+  if (status == SQLITE_CORRUPT || status == SQLITE_NOTADB) {
+    return make_error(ErrorCode::kCorrupt,
+                      "{} is damaged; remove it, and it is rebuilt from the packs", path_.string());
+  }
+  return make_error(status == SQLITE_FULL ? ErrorCode::kNoSpace : ErrorCode::kIo, "{}: {}",
+                    path_.string(), sqlite3_errstr(status));
+}
+
+}  // namespace cellfs::maintenance

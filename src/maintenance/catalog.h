@@ -1,0 +1,52 @@
+// An SQLite index over the packs' indexes. It holds nothing that they do not.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <variant>
+#include <vector>
+
+#include "base/file.h"
+#include "proto/repository.pb.h"
+
+struct sqlite3;
+struct sqlite3_stmt;
+
+namespace cellfs::maintenance {
+
+// Blocking and thread-safe; several processes may share the file. A damaged file gives kCorrupt.
+class Catalog {
+ public:
+  static Result<std::unique_ptr<Catalog>> open(const Path& path);
+  explicit Catalog(Path path) : path_(std::move(path)) {}
+  ~Catalog();
+
+  // Adding a pack again changes nothing.
+  [[nodiscard]] Result<> add_pack(const pb::PackIndex& index);
+  [[nodiscard]] Result<> remove_pack(uint64_t pack_id);
+  [[nodiscard]] Result<> remove_dump(const pb::DumpEntry& dump);
+
+  Result<std::vector<uint64_t>> list_pack_ids();
+  Result<std::vector<uint64_t>> list_volume_ids();
+  // These list the oldest first.
+  Result<std::vector<pb::DumpEntry>> list_volume_dumps(uint64_t volume_id);
+  Result<std::vector<pb::DumpEntry>> list_named_dumps(std::string_view volume_name);
+  Result<std::vector<pb::DumpEntry>> list_pack_dumps(uint64_t pack_id);
+
+ private:
+  using Parameter = std::variant<uint64_t, std::string_view>;
+
+  Result<> execute(const char* sql, std::initializer_list<Parameter> parameters = {},
+                   const std::function<void(sqlite3_stmt*)>& on_row = {});
+  Result<std::vector<uint64_t>> select_ids(const char* sql);
+  Result<std::vector<pb::DumpEntry>> select_dumps(const char* sql, Parameter parameter);
+  Result<> insert_dumps(const pb::PackIndex& index);
+  std::unexpected<Error> make_sqlite_error(int status) const;
+
+  const Path path_;
+  std::recursive_mutex mutex_;
+  sqlite3* database_ = nullptr;
+};
+
+}  // namespace cellfs::maintenance

@@ -1,0 +1,238 @@
+#include "maintenance/extract.h"
+
+#include <archive.h>
+#include <archive_entry.h>
+#include <unistd.h>
+
+#include <deque>
+#include <map>
+
+#include "base/clock.h"
+#include "base/ids.h"
+#include "base/limits.h"
+
+namespace cellfs::maintenance {
+namespace {
+
+struct Node {
+  pb::StreamInode inode;
+  std::map<std::string, uint64_t> children;
+  std::vector<std::pair<uint64_t, uint64_t>> data_ranges;  // Start and end.
+  bool is_damaged = false;
+  std::vector<std::string> paths;  // In the output. Empty outside the selected subtree.
+};
+
+using Tree = std::map<uint64_t, Node>;
+
+Result<Tree> read_tree(stream::RecordSource& source) {
+  Tree tree;
+  Node* node = nullptr;
+  TRY(stream::visit_records(source, [&](pb::StreamRecord& record) -> Result<> {
+    if (record.header().base_snapshot_id() != 0) {
+      return make_error(ErrorCode::kInvalidArgument, "cannot extract an incremental dump alone");
+    }
+    const pb::StreamRange& range = record.range();
+    if (record.has_inode()) {
+      node = &tree[record.inode().attributes().inode()];
+      node->inode = std::move(*record.mutable_inode());
+    } else if (record.has_entry()) {
+      node->children[record.entry().name()] = record.entry().inode();
+    } else if (range.has_damaged_length()) {
+      node->is_damaged = true;
+    } else if (range.has_data()) {
+      if (node->data_ranges.empty() || node->data_ranges.back().second != range.offset()) {
+        node->data_ranges.emplace_back(range.offset(), range.offset());
+      }
+      node->data_ranges.back().second += range.data().size();
+    }
+    return {};
+  }));
+  return tree;
+}
+
+Result<uint64_t> resolve_path(Tree& tree, const std::string& volume_path) {
+  uint64_t inode = std::to_underlying(kRootInode);
+  for (const Path& name : ("/" / Path(volume_path)).lexically_normal().relative_path()) {
+    if (name.empty()) continue;
+    const auto child = tree[inode].children.find(name);
+    if (child == tree[inode].children.end())
+      return make_error(ErrorCode::kNotFound, "the dump has no {}", volume_path);
+    inode = child->second;
+  }
+  return inode;
+}
+
+// Sets the paths below `top_inode`, and returns the directories, parents first.
+std::vector<const Node*> assign_paths(Tree& tree, uint64_t top_inode, const std::string& top_path) {
+  std::vector<const Node*> directories;
+  for (std::deque queue = {std::pair(top_inode, top_path)}; !queue.empty(); queue.pop_front()) {
+    const auto& [inode, path] = queue.front();
+    Node& node = tree[inode];
+    const bool is_directory = node.inode.attributes().type() == pb::FILE_TYPE_DIRECTORY;
+    if (is_directory && !node.paths.empty()) continue;  // A damaged volume may have a cycle.
+    node.paths.push_back(path);
+    if (is_directory) directories.push_back(&node);
+    for (const auto& [name, child] : node.children) queue.emplace_back(child, path + "/" + name);
+  }
+  return directories;
+}
+
+mode_t get_archive_type(pb::FileType type) {
+  switch (type) {
+    case pb::FILE_TYPE_REGULAR:
+      return AE_IFREG;
+    case pb::FILE_TYPE_DIRECTORY:
+      return AE_IFDIR;
+    case pb::FILE_TYPE_FIFO:
+      return AE_IFIFO;
+    default:
+      return AE_IFLNK;
+  }
+}
+
+// libarchive writes an archive and a directory tree through one interface.
+class ArchiveWriter {
+ public:
+  Result<> open(const ExtractOptions& options) {
+    writes_tar_ = options.writes_tar;
+    archive_.reset(writes_tar_ ? archive_write_new() : archive_write_disk_new());
+    if (!writes_tar_) {
+      return check_status(archive_write_disk_set_options(
+          archive_.get(), ARCHIVE_EXTRACT_TIME | ARCHIVE_EXTRACT_PERM | ARCHIVE_EXTRACT_XATTR));
+    }
+    TRY(check_status(archive_write_set_format_pax(archive_.get())));
+    TRY(check_status(archive_write_set_options(archive_.get(), "hdrcharset=BINARY")));
+    if (options.output_path == "-")
+      return check_status(archive_write_open_fd(archive_.get(), STDOUT_FILENO));
+    TRY_ASSIGN(file_, File::open(options.output_path, O_WRONLY | O_CREAT | O_EXCL));
+    return check_status(archive_write_open_fd(archive_.get(), file_->get_descriptor()));
+  }
+
+  // Ends the previous node, and writes the header of `node`, unless it is null.
+  Result<> start_node(const Node* node) {
+    if (const Node* previous = std::exchange(node_, node)) {
+      if (is_regular(*previous)) TRY(write_data(previous->inode.attributes().size(), {}));
+      for (size_t index = 1; index < previous->paths.size(); ++index)
+        TRY(write_header(*previous, index));
+    }
+    offset_ = 0;
+    return node ? write_header(*node, 0) : Result<>();
+  }
+
+  bool has_node() const { return node_ != nullptr; }
+
+  Result<> write_data(uint64_t offset, std::string_view data) {
+    if (!writes_tar_) {
+      return data.empty() ? Result<>()
+                          : check_status(archive_write_data_block(archive_.get(), data.data(),
+                                                                  data.size(), offset));
+    }
+    // The tar writer expects the holes as input, and skips them by the sparse map.
+    static const std::string zeros(kMiB, '\0');
+    while (offset_ < offset) {
+      const size_t size = std::min(zeros.size(), offset - offset_);
+      TRY(check_status(archive_write_data(archive_.get(), zeros.data(), size)));
+      offset_ += size;
+    }
+    offset_ += data.size();
+    return check_status(archive_write_data(archive_.get(), data.data(), data.size()));
+  }
+
+  Result<> close() {
+    TRY(start_node(nullptr));
+    return check_status(archive_write_close(archive_.get()));
+  }
+
+ private:
+  static bool is_regular(const Node& node) {
+    return node.inode.attributes().type() == pb::FILE_TYPE_REGULAR;
+  }
+
+  // Every path but the first is a hard link.
+  Result<> write_header(const Node& node, size_t path_index) {
+    const std::unique_ptr<archive_entry, void (*)(archive_entry*)> owner(archive_entry_new(),
+                                                                         archive_entry_free);
+    archive_entry* entry = owner.get();
+    const pb::Attributes& attributes = node.inode.attributes();
+    const Duration modification_time(attributes.modification_time_ns());
+    const auto seconds = std::chrono::floor<std::chrono::seconds>(modification_time);
+    archive_entry_copy_pathname(entry, node.paths[path_index].c_str());
+    // Without the set-ID bits and privileged attributes, because root may be extracting.
+    archive_entry_set_mode(entry,
+                           get_archive_type(attributes.type()) | (attributes.mode() & 01777));
+    for (const pb::ExtendedAttribute& attribute : node.inode.extended_attributes()) {
+      if (!attribute.name().starts_with("user.")) continue;
+      archive_entry_xattr_add_entry(entry, attribute.name().c_str(), attribute.value().data(),
+                                    attribute.value().size());
+    }
+    archive_entry_set_uid(entry, attributes.owner());
+    archive_entry_set_gid(entry, attributes.group());
+    archive_entry_set_mtime(entry, seconds.count(), (modification_time - seconds).count());
+    if (path_index > 0) {
+      archive_entry_copy_hardlink(entry, node.paths.front().c_str());
+    } else if (is_regular(node)) {
+      archive_entry_set_size(entry, attributes.size());
+      for (const auto& [start, end] : node.data_ranges)
+        archive_entry_sparse_add_entry(entry, start, end - start);
+      if (node.data_ranges.empty() && attributes.size() > 0)
+        archive_entry_sparse_add_entry(entry, 0, 0);
+    } else if (!attributes.target().empty()) {
+      archive_entry_copy_symlink(entry, attributes.target().c_str());
+    }
+    // A warning means that metadata, such as an extended attribute, could not be kept.
+    const int status = archive_write_header(archive_.get(), entry);
+    return status == ARCHIVE_WARN ? Result<>() : check_status(status);
+  }
+
+  Result<> check_status(la_ssize_t status) const {
+    if (status >= ARCHIVE_OK) return {};
+    const char* message = archive_error_string(archive_.get());
+    return make_system_error(archive_errno(archive_.get()),
+                             message ? message : "cannot write the output");
+  }
+
+  std::optional<File> file_;
+  std::unique_ptr<archive, int (*)(archive*)> archive_{nullptr, archive_write_free};
+  bool writes_tar_ = false;
+  const Node* node_ = nullptr;
+  uint64_t offset_ = 0;
+};
+
+}  // namespace
+
+Result<std::vector<std::string>> extract_files(const SourceOpener& open_source,
+                                               const ExtractOptions& options) {
+  if (std::filesystem::exists(std::filesystem::symlink_status(options.output_path))) {
+    return make_error(ErrorCode::kExists, "{} already exists", options.output_path.string());
+  }
+  TRY_ASSIGN(auto source, open_source());
+  TRY_ASSIGN(Tree tree, read_tree(*source));
+  TRY_ASSIGN(const uint64_t top_inode, resolve_path(tree, options.volume_path));
+  const Path tar_path =
+      "." / ("/" / Path(options.volume_path) / "").lexically_normal().relative_path();
+
+  ArchiveWriter writer;
+  TRY(writer.open(options));
+  for (const Node* directory : assign_paths(
+           tree, top_inode, options.writes_tar ? tar_path.parent_path() : options.output_path)) {
+    TRY(writer.start_node(directory));
+  }
+  std::vector<std::string> damaged_paths;
+  TRY_ASSIGN(source, open_source());
+  TRY(stream::visit_records(*source, [&](pb::StreamRecord& record) -> Result<> {
+    if (record.range().has_data() && writer.has_node())
+      return writer.write_data(record.range().offset(), record.range().data());
+    if (!record.has_inode()) return {};
+    const Node& node = tree[record.inode().attributes().inode()];
+    const pb::FileType type = node.inode.attributes().type();
+    if (node.is_damaged)
+      damaged_paths.insert(damaged_paths.end(), node.paths.begin(), node.paths.end());
+    const bool is_written = !node.paths.empty() && !node.is_damaged &&
+                            type != pb::FILE_TYPE_DIRECTORY && type != pb::FILE_TYPE_SOCKET;
+    return writer.start_node(is_written ? &node : nullptr);
+  }));
+  TRY(writer.close());
+  return damaged_paths;
+}
+
+}  // namespace cellfs::maintenance

@@ -1,0 +1,78 @@
+#include "maintenance/history.h"
+
+#include <fmt/chrono.h>
+
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <set>
+
+#include "base/checksum.h"
+
+namespace cellfs::maintenance {
+
+uint64_t compute_state_id(uint64_t volume_id, uint64_t incarnation, const pb::Snapshot& snapshot) {
+  return compute_checksum(fmt::format("{} {} {} {}", volume_id, incarnation, snapshot.id(),
+                                      snapshot.creation_time_ns()));
+}
+
+int64_t choose_dump_time(const History& history, const pb::DumpEntry& dump, int64_t clone_time_ns) {
+  int64_t time_ns = clone_time_ns;
+  for (const pb::DumpEntry& other : history) {
+    if (std::pair(other.incarnation(), other.snapshot_id()) <=
+        std::pair(dump.incarnation(), dump.snapshot_id())) {
+      time_ns = std::max(time_ns, other.time_ns() + 1);
+    }
+  }
+  return time_ns;
+}
+
+Result<Chain> find_chain(const History& history, uint64_t state_id) {
+  // Breadth-first search from `state_id` back to the empty state 0.
+  std::map<uint64_t, const pb::DumpEntry*> next_dump_by_state = {{state_id, nullptr}};
+  for (std::deque queue = {state_id}; !queue.empty() && queue.front() != 0; queue.pop_front()) {
+    for (const pb::DumpEntry& dump : history) {
+      if (dump.state_id() == queue.front() && dump.length() > 0 &&
+          next_dump_by_state.emplace(dump.base_state_id(), &dump).second) {
+        queue.push_back(dump.base_state_id());
+      }
+    }
+  }
+  Chain chain;
+  for (const auto* dump = next_dump_by_state[0]; dump;
+       dump = next_dump_by_state[dump->state_id()]) {
+    chain.push_back(*dump);
+  }
+  if (chain.empty())
+    return make_error(ErrorCode::kNotFound, "a dump of the chain is missing from the repository");
+  return chain;
+}
+
+History list_restore_points(const History& history) {
+  History points;
+  std::ranges::unique_copy(history, std::back_inserter(points), {}, &pb::DumpEntry::time_ns);
+  return points;
+}
+
+History select_retained_points(const History& history, const RetentionPolicy& policy) {
+  const History points = list_restore_points(history);
+  std::set<size_t> retained_indexes;
+  for (const auto& [period_format, count] :
+       {std::pair("{:%F}", std::max<uint64_t>(policy.daily_count, 1)),
+        std::pair("{:%G-%V}", policy.weekly_count), std::pair("{:%Y-%m}", policy.monthly_count)}) {
+    std::set<std::string> periods;
+    for (size_t index = points.size(); index-- > 0 && periods.size() < count;) {
+      const std::tm time = fmt::localtime(Duration(points[index].time_ns()) / 1s);
+      if (periods.insert(fmt::format(fmt::runtime(period_format), time)).second)
+        retained_indexes.insert(index);
+    }
+  }
+  History retained;
+  for (size_t index = 0; index < points.size(); ++index) {
+    const bool precedes_damage = index + 1 < points.size() && points[index + 1].has_damage();
+    if (retained_indexes.contains(index) || precedes_damage) retained.push_back(points[index]);
+  }
+  return retained;
+}
+
+}  // namespace cellfs::maintenance

@@ -1,0 +1,37 @@
+// Chains and retention of one volume's dumps. Pure functions.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/nightly_config.h"
+#include "proto/common.pb.h"
+#include "proto/repository.pb.h"
+
+namespace cellfs::maintenance {
+
+// All of one volume's dumps, oldest first. Several may lead to the same state.
+using History = std::vector<pb::DumpEntry>;
+// A full dump and the incremental dumps that follow it.
+using Chain = std::vector<pb::DumpEntry>;
+
+inline constexpr uint64_t kDatabaseVolumeId = 0;
+
+// The creation time keeps apart the snapshots of different cells that share a repository by
+// mistake.
+uint64_t compute_state_id(uint64_t volume_id, uint64_t incarnation, const pb::Snapshot& snapshot);
+
+// Restore takes the dump with the greatest time. So this is `clone_time_ns`, unless a clock that
+// was set back would put `dump` before an older snapshot.
+int64_t choose_dump_time(const History& history, const pb::DumpEntry& dump, int64_t clone_time_ns);
+
+// The shortest chain that leads to `state_id`. kNotFound if a dump is missing.
+Result<Chain> find_chain(const History& history, uint64_t state_id);
+
+// One entry for each backup run that found the volume changed, oldest first.
+History list_restore_points(const History& history);
+
+// The restore points that `policy` keeps. They include the newest, and each last one before damage.
+History select_retained_points(const History& history, const RetentionPolicy& policy);
+
+}  // namespace cellfs::maintenance

@@ -1,0 +1,37 @@
+// Retention and verification of a repository. Both block, and need no server.
+#pragma once
+
+#include <set>
+
+#include "maintenance/dump_writer.h"
+
+namespace cellfs::maintenance {
+
+// Adds one dump with the effect of the consecutive dumps in `chain`.
+[[nodiscard]] Result<> merge_dumps(PackBatcher& batcher, std::span<const pb::DumpEntry> chain);
+
+struct PruneOptions {
+  RetentionPolicy retention;
+  std::set<uint64_t> forgotten_volume_ids;  // All their dumps are removed.
+  // Rewrites a large full dump only on one night in 28, chosen by volume ID, so that no night
+  // rewrites the whole repository.
+  bool staggers_full_dumps = false;
+};
+
+struct RepositoryReport {
+  uint64_t dump_count = 0;  // Removed, or verified.
+  uint64_t byte_count = 0;
+  std::vector<std::string> problems;
+};
+
+// Merges each expired dump into the next retained one, and only then removes it. A volume with an
+// unreadable or incomplete chain is reported and keeps all its dumps. Leaves the repository locked
+// exclusively.
+Result<RepositoryReport> prune_repository(const Repository& repository,
+                                          const PruneOptions& options);
+
+// Reads the dumps of one volume in `period_days`, and checks that their chains are complete. A
+// damaged dump leaves the catalog, so that the volume's next backup does not depend on it.
+Result<RepositoryReport> verify_repository(const Repository& repository, uint64_t period_days = 1);
+
+}  // namespace cellfs::maintenance

@@ -1,0 +1,185 @@
+#include "maintenance/recovery.h"
+
+#include <list>
+
+#include "base/checksum.h"
+#include "client/identity_calls.h"
+#include "maintenance/dump_writer.h"
+
+namespace cellfs::maintenance {
+namespace {
+
+constexpr size_t kRestoreConcurrency = 8;  // For each server.
+constexpr Duration kDemandInterval = 1s;
+
+Result<uint64_t> write_database(const Repository& repository, const std::string& bytes) {
+  pb::DumpEntry entry;
+  entry.set_volume_id(kDatabaseVolumeId);
+  entry.set_state_id(compute_checksum(bytes));
+  TRY_ASSIGN(const History history, repository.get_catalog().list_volume_dumps(kDatabaseVolumeId));
+  if (!history.empty() && history.back().state_id() == entry.state_id()) return 0;
+  entry.set_time_ns(choose_dump_time(history, entry, get_wall_time_ns()));
+
+  PackBatcher batcher(repository);
+  DumpWriter writer(batcher);
+  TRY(writer.write_chunk(bytes));
+  TRY(writer.finish(entry));
+  TRY(batcher.flush());
+  return batcher.get_committed_bytes();
+}
+
+Result<pb::DatabaseExport> read_database(const Repository& repository, int64_t time_ns) {
+  TRY_ASSIGN(const Chain chain, repository.find_chain_by_id(kDatabaseVolumeId, time_ns));
+  TRY_ASSIGN(DumpReader reader, DumpReader::open(repository.get_pack_directory(), chain.front()));
+  TRY_ASSIGN(const auto bytes, reader.read_chunk());
+  pb::DatabaseExport database;
+  if (!database.ParseFromString(*bytes))
+    return make_error(ErrorCode::kCorrupt, "malformed dump of the location database");
+  return database;
+}
+
+// The recovery of one server's volumes.
+class ServerRecovery {
+ public:
+  ServerRecovery(Tool& tool, const Repository& repository, const RecoveryOptions& options,
+                 std::vector<pb::VolumeEntry> entries)
+      : tool_(tool),
+        repository_(repository),
+        options_(options),
+        server_(entries.front().server()),
+        pending_(std::move(entries)) {}
+
+  using ResultCallback = std::function<void(const pb::VolumeEntry&, const Result<>&)>;
+
+  Task<> run(ResultCallback on_result) {
+    if (const Result<> updated = co_await update_pending_volumes(); !updated) {
+      for (const pb::VolumeEntry& entry : pending_) on_result(entry, updated);
+      co_return;
+    }
+    co_await run_concurrently(pending_.size(), kRestoreConcurrency,
+                              [&](size_t) { return restore_next(on_result); });
+  }
+
+ private:
+  // Drops the volumes that are not lost, and puts the most requested one last.
+  Task<Result<>> update_pending_volumes() {
+    if (!options_.target_server.empty() && options_.target_server != server_)
+      co_return select_retired_volumes();
+    next_update_time_ = TimePoint::max();
+    auto volumes = co_await list_read_write_volumes(tool_, server_, {});
+    next_update_time_ = Clock::now() + kDemandInterval;
+    CO_TRY(volumes);
+    std::erase_if(pending_, [&](const pb::VolumeEntry& entry) {
+      return volumes->contains(entry.id()) &&
+             volumes->at(entry.id()).state() != pb::VOLUME_STATE_OFFLINE;
+    });
+    std::ranges::sort(pending_, {}, [&](const pb::VolumeEntry& entry) {
+      return (*volumes)[entry.id()].refused_call_count();
+    });
+    co_return Result<>();
+  }
+
+  Result<> select_retired_volumes() {
+    const auto& stores = tool_.get_servers().at(server_).stores();
+    if (std::ranges::none_of(stores, &pb::StoreEntry::is_retired)) {
+      return make_error(ErrorCode::kConflict,
+                        "restoring on another server needs `cellfs partition retire` for {} first",
+                        server_);
+    }
+    std::erase_if(pending_, [&](const pb::VolumeEntry& entry) {
+      const auto store = std::ranges::find(stores, entry.store_id(), &pb::StoreEntry::store_id);
+      return store == stores.end() || !store->is_retired();
+    });
+    return {};
+  }
+
+  Task<> restore_next(const ResultCallback& on_result) {
+    // If the update fails, the previous order stands.
+    if (Clock::now() >= next_update_time_) (void)co_await update_pending_volumes();
+    if (pending_.empty()) co_return;
+    const pb::VolumeEntry entry = std::move(pending_.back());
+    pending_.pop_back();
+    on_result(entry, co_await restore_entry(entry));
+  }
+
+  Task<Result<>> restore_entry(const pb::VolumeEntry& entry) {
+    CO_TRY_ASSIGN(Chain chain, co_await tool_.run_on_worker([&] {
+      return repository_.find_chain_by_id(entry.id(), options_.time_ns);
+    }));
+    CO_TRY(co_await restore_chain(tool_, repository_, std::move(chain),
+                                  {entry.name(), options_.target_server}));
+    if (!options_.releases_volumes || entry.replicas().empty()) co_return Result<>();
+    client::LocationClient& location = tool_.get_location();
+    CO_TRY_ASSIGN(const auto releasing,
+                  co_await location.start_job(VolumeId{entry.id()}, pb::JOB_KIND_RELEASE, "",
+                                              tool_.get_deadline()));
+    CO_TRY(co_await location.wait_for_job(releasing.job().id(), tool_.get_deadline(24h)));
+    co_return Result<>();
+  }
+
+  Tool& tool_;
+  const Repository& repository_;
+  const RecoveryOptions& options_;
+  std::string server_;
+  std::vector<pb::VolumeEntry> pending_;
+  TimePoint next_update_time_ = TimePoint::max();
+};
+
+}  // namespace
+
+Task<Result<uint64_t>> back_up_database(Tool& tool, const Repository& repository) {
+  CO_TRY_ASSIGN(const auto database,
+                co_await client::export_database(tool.get_location(), tool.get_deadline(10min)));
+  co_return co_await tool.run_on_worker(
+      [&] { return write_database(repository, database.SerializeAsString()); });
+}
+
+Task<Result<>> restore_database(Tool& tool, const Repository& repository, int64_t time_ns) {
+  CO_TRY_ASSIGN(auto database,
+                co_await tool.run_on_worker([&] { return read_database(repository, time_ns); }));
+  co_return co_await client::import_database(tool.get_location(), std::move(database),
+                                             tool.get_deadline(1h));
+}
+
+Task<Result<RestoreReport>> restore_chain(Tool& tool, const Repository& repository, Chain chain,
+                                          RestoreTarget target) {
+  CO_TRY_ASSIGN(const auto source,
+                co_await tool.run_on_worker([&] { return repository.open_chain(chain); }));
+  co_return co_await restore_volume(tool, std::move(target), *source);
+}
+
+Task<Result<RecoveryReport>> restore_lost_volumes(Tool& tool, const Repository& repository,
+                                                  RecoveryOptions options,
+                                                  ProgressCallback on_progress) {
+  if (!options.server.empty()) CO_TRY(tool.find_server(options.server));
+  CO_TRY_ASSIGN(auto entries,
+                co_await tool.get_location().list_volumes(
+                    options.server, client::Consistency::kLinearizable, tool.get_deadline()));
+  std::erase_if(entries, [&](const pb::VolumeEntry& entry) {
+    return (!options.server.empty() && entry.server() != options.server) ||
+           !options.shard.contains(entry.id());
+  });
+  std::map<std::string, std::vector<pb::VolumeEntry>> entries_by_server;
+  for (const pb::VolumeEntry& entry : entries) entries_by_server[entry.server()].push_back(entry);
+
+  RecoveryReport report;
+  const auto record_result = [&](const pb::VolumeEntry& entry, const Result<>& result) {
+    if (result) {
+      ++report.restored_count;
+    } else {
+      report.failures.push_back({entry.name(), result.error().message});
+    }
+    on_progress(report.restored_count + report.failures.size(), entries.size());
+  };
+  std::list<ServerRecovery> recoveries;
+  std::vector<Task<>> tasks;
+  tasks.reserve(entries_by_server.size());
+  for (auto& [server, server_entries] : entries_by_server) {
+    tasks.push_back(recoveries.emplace_back(tool, repository, options, std::move(server_entries))
+                        .run(record_result));
+  }
+  co_await wait_for_all(std::move(tasks));
+  co_return report;
+}
+
+}  // namespace cellfs::maintenance

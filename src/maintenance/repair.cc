@@ -1,0 +1,197 @@
+#include "maintenance/repair.h"
+
+#include <ranges>
+
+#include "base/limits.h"
+#include "base/log.h"
+#include "maintenance/held_claim.h"
+
+namespace cellfs::maintenance {
+namespace {
+
+// Further damage waits for the next pass over the same source.
+constexpr uint64_t kMaxCollectedBytes = 256 * kMiB;
+constexpr uint64_t kMaxRequestBytes = 4 * kMiB;
+constexpr uint32_t kClaimWaitMilliseconds = 15000;
+
+// Picks the bytes of damaged ranges out of a full stream.
+class ReplacementCollector {
+ public:
+  explicit ReplacementCollector(const pb::CheckResult& damage) {
+    uint64_t byte_count = 0;
+    for (const pb::DamagedRange& range : damage.damaged_ranges()) {
+      if (range.length() > kMaxRequestBytes || byte_count >= kMaxCollectedBytes) continue;
+      byte_count += range.length();
+      pb::ReplacementData& replacement =
+          replacements_.emplace(range.inode(), pb::ReplacementData())->second;
+      replacement.set_inode(range.inode());
+      replacement.set_offset(range.offset());
+      replacement.mutable_data()->resize(range.length());
+    }
+  }
+
+  Result<> operator()(const pb::StreamRecord& record) {
+    if (record.has_inode()) inode_ = record.inode().attributes().inode();
+    const pb::StreamRange& range = record.range();
+    for (auto [item, last] = replacements_.equal_range(inode_); item != last; ++item) {
+      pb::ReplacementData& replacement = item->second;
+      const uint64_t start = std::max(range.offset(), replacement.offset());
+      const uint64_t end = std::min(range.offset() + range.data().size(),
+                                    replacement.offset() + replacement.data().size());
+      if (start >= end) continue;
+      range.data().copy(replacement.mutable_data()->data() + (start - replacement.offset()),
+                        end - start, start - range.offset());
+      found_.insert(&replacement);
+    }
+    return {};
+  }
+
+  std::vector<pb::ReplacementData> take_replacements() {
+    std::vector<pb::ReplacementData> replacements;
+    for (pb::ReplacementData* replacement : std::exchange(found_, {}))
+      replacements.push_back(std::move(*replacement));
+    return replacements;
+  }
+
+ private:
+  std::multimap<uint64_t, pb::ReplacementData> replacements_;
+  std::set<pb::ReplacementData*> found_;
+  uint64_t inode_ = 0;
+};
+
+class Repair {
+ public:
+  Repair(Tool& tool, std::string server, pb::LocalVolume volume, pb::CheckResult damage)
+      : tool_(tool),
+        server_(std::move(server)),
+        volume_(std::move(volume)),
+        report_{.remaining_damage = std::move(damage)} {}
+
+  Task<Result<RepairReport>> run(const Repository* repository) {
+    if (!get_damage().structure_problems().empty() ||
+        volume_.state() == pb::VOLUME_STATE_NEEDS_REPAIR) {
+      CO_TRY(co_await apply_repair({}));
+    }
+    if (repository && has_damaged_data()) {
+      CO_TRY_ASSIGN(const History history, co_await tool_.run_on_worker([&] {
+        return repository->get_catalog().list_volume_dumps(volume_.id());
+      }));
+      // Unchanged data is in the newest dump, unless that dump or an earlier one met the damage.
+      const History points = select_retained_points(history, {1, 0, 0});
+      for (const pb::DumpEntry& point : points | std::views::reverse) {
+        CO_TRY(co_await repair_from_source([&](ReplacementCollector& collector) {
+          return tool_.run_on_worker([&]() -> Result<> {
+            TRY_ASSIGN(const Chain chain, find_chain(history, point.state_id()));
+            TRY_ASSIGN(const auto source, repository->open_chain(chain));
+            return stream::visit_records(*source, std::ref(collector));
+          });
+        }));
+      }
+    }
+    if (has_damaged_data()) CO_TRY(co_await repair_from_replicas());
+    co_return report_;
+  }
+
+ private:
+  const pb::CheckResult& get_damage() const { return report_.remaining_damage; }
+  bool has_damaged_data() const { return !get_damage().damaged_ranges().empty(); }
+
+  Task<Result<>> repair_from_replicas() {
+    CO_TRY_ASSIGN(const auto lookup, co_await tool_.get_location().lookup_volume(
+                                         VolumeId{volume_.id()}, client::Consistency::kAnyMember,
+                                         tool_.get_deadline()));
+    for (const pb::ReplicaEntry& replica : lookup.volume().replicas()) {
+      CO_TRY(co_await repair_from_source([&](ReplacementCollector& collector) {
+        return read_replica(replica.server(), collector);
+      }));
+    }
+    co_return Result<>();
+  }
+
+  Task<Result<>> read_replica(std::string server, ReplacementCollector& collector) {
+    pb::OpenDump::Request request;
+    request.set_volume_id(volume_.id());
+    request.set_is_replica(true);
+    stream::Decoder decoder;
+    co_return co_await tool_.read_dump(server, request, [&](std::string_view chunk) {
+      return decoder.visit_chunk(chunk, std::ref(collector));
+    });
+  }
+
+  // Reads the source for as long as that reduces the damage. An unreadable source is skipped.
+  Task<Result<>> repair_from_source(
+      std::function<Task<Result<>>(ReplacementCollector&)> read_source) {
+    for (int previous_count = INT_MAX;
+         has_damaged_data() && get_damage().damaged_ranges_size() < previous_count;) {
+      previous_count = get_damage().damaged_ranges_size();
+      ReplacementCollector collector(get_damage());
+      if (const Result<> read = co_await read_source(collector); !read) {
+        log_warning("cannot read replacement data for {}: {}", volume_.name(),
+                    read.error().message);
+      }
+      auto replacements = collector.take_replacements();
+      if (!replacements.empty()) CO_TRY(co_await apply_repair(std::move(replacements)));
+    }
+    co_return Result<>();
+  }
+
+  // Without replacements, rebuilds the structure. Then checks the volume again.
+  Task<Result<>> apply_repair(std::vector<pb::ReplacementData> replacements) {
+    pb::AcquireClaim::Request claim_request;
+    claim_request.set_volume_id(volume_.id());
+    claim_request.set_holder(tool_.get_holder_name());
+    claim_request.set_purpose("repair");
+    claim_request.set_max_wait_ms(kClaimWaitMilliseconds);
+    CO_TRY_ASSIGN(const auto granted,
+                  co_await tool_.call<pb::AcquireClaim>(server_, claim_request));
+    CO_TRY(co_await run_under_claim(tool_, server_, granted.claim(),
+                                    send_repair(granted.claim(), std::move(replacements))));
+
+    pb::CheckVolumes::Request request;
+    request.add_volume_ids(volume_.id());
+    request.set_scrubs_data(true);
+    CO_TRY_ASSIGN(const auto reply, co_await tool_.call<pb::CheckVolumes>(
+                                        server_, request, get_scan_timeout(volume_.used_bytes())));
+    const pb::CheckResult& result = reply.results().at(0);
+    if (result.error().code() != 0) co_return std::unexpected(from_proto(result.error()));
+    report_.remaining_damage = result;
+    co_return Result<>();
+  }
+
+  Task<Result<>> send_repair(pb::Claim claim, std::vector<pb::ReplacementData> replacements) {
+    do {
+      auto request = make_claimed_request<pb::RepairVolume>(claim);
+      request.set_rebuilds_structure(replacements.empty());
+      for (size_t byte_count = 0;
+           !replacements.empty() &&
+           byte_count + replacements.back().data().size() <= kMaxRequestBytes;
+           replacements.pop_back()) {
+        byte_count += replacements.back().data().size();
+        *request.add_replacements() = std::move(replacements.back());
+      }
+      CO_TRY_ASSIGN(const auto reply,
+                    co_await tool_.call<pb::RepairVolume>(server_, std::move(request),
+                                                          get_scan_timeout(volume_.used_bytes())));
+      report_.actions.insert(report_.actions.end(), reply.actions().begin(), reply.actions().end());
+      if (reply.replaced_count() > 0)
+        report_.actions.push_back(fmt::format("replaced {} ranges", reply.replaced_count()));
+    } while (!replacements.empty());
+    co_return Result<>();
+  }
+
+  Tool& tool_;
+  std::string server_;
+  pb::LocalVolume volume_;
+  RepairReport report_;
+};
+
+}  // namespace
+
+Task<Result<RepairReport>> repair_volume(Tool& tool, const Repository* repository,
+                                         std::string server, pb::LocalVolume volume,
+                                         pb::CheckResult damage) {
+  Repair repair(tool, std::move(server), std::move(volume), std::move(damage));
+  co_return co_await repair.run(repository);
+}
+
+}  // namespace cellfs::maintenance

@@ -1,0 +1,171 @@
+#include "maintenance/repository.h"
+
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <ranges>
+#include <set>
+
+#include "base/log.h"
+#include "base/random.h"
+#include "base/units.h"
+#include "stream/merge.h"
+
+namespace cellfs::maintenance {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int64_t kFormatVersion = 1;
+constexpr char kDescriptionFile[] = "repository.toml";
+constexpr char kCatalogFile[] = "catalog.sqlite";
+
+Result<> wait_for_lock(const File& file, int operation) {
+  if (TEMP_FAILURE_RETRY(flock(file.get_descriptor(), operation)) == 0) return {};
+  return make_system_error(errno, "cannot lock " + file.get_path().string());
+}
+
+Result<std::string> load_repository_id(const Path& directory, bool may_create) {
+  const Path path = directory / kDescriptionFile;
+  if (!fs::exists(path)) {
+    const bool is_unused =
+        std::ranges::all_of(fs::directory_iterator(directory), [](const Path& entry) {
+          return entry.filename() == "lost+found" || entry.filename() == "packs" ||
+                 entry.extension() == ".tmp";
+        });
+    if (!may_create || !is_unused) {
+      return make_error(ErrorCode::kNotFound, "{} is not a backup repository{}", directory.string(),
+                        may_create ? ", and is not empty" : "");
+    }
+    TRY(write_file_atomically(path, fmt::format("version = {}\nid = \"{:016x}\"\n", kFormatVersion,
+                                                generate_random_id())));
+  }
+  TRY_ASSIGN(const ConfigTable table, ConfigTable::load_file(path));
+  if (const int64_t version = table.get_integer("version", 1, INT64_MAX);
+      version > kFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "{} has format version {}; this release reads version {}", directory.string(),
+                      version, kFormatVersion);
+  }
+  std::string id = table.get_string("id");
+  TRY(table.check_keys());
+  return id;
+}
+
+Result<pb::DumpEntry> find_newest_dump(const History& history, int64_t time_ns,
+                                       std::string_view volume) {
+  for (const pb::DumpEntry& dump : history | std::views::reverse) {
+    if (dump.time_ns() <= time_ns) return dump;
+  }
+  return make_error(
+      ErrorCode::kNotFound, "the repository has no dump of {}{}", volume,
+      history.empty() ? "" : " from before " + format_wall_time(history.front().time_ns()));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Repository>> Repository::open(const Path& directory, bool may_create) {
+  if (may_create) TRY(make_directories(directory));
+  // Creating the repository and rebuilding its catalog must not overlap between processes.
+  TRY_ASSIGN(const File opening_lock, File::open(directory, O_RDONLY | O_DIRECTORY));
+  TRY(wait_for_lock(opening_lock, LOCK_EX));
+  TRY_ASSIGN(std::string id, load_repository_id(directory, may_create));
+  TRY_ASSIGN(File lock_file, File::open(directory / kDescriptionFile, O_RDONLY));
+  TRY(wait_for_lock(lock_file, LOCK_SH));
+
+  auto repository = std::make_unique<Repository>(directory, std::move(id), std::move(lock_file));
+  TRY(make_directories(repository->get_pack_directory()));
+  Result<> loaded = repository->load_catalog();
+  if (!loaded && loaded.error().code == ErrorCode::kCorrupt) {
+    repository->catalog_.reset();
+    for (const std::string suffix : {"", "-wal", "-shm"})
+      ::unlink((directory / (kCatalogFile + suffix)).c_str());
+    loaded = repository->load_catalog();
+  }
+  TRY(loaded);
+  return repository;
+}
+
+Result<> Repository::load_catalog() {
+  TRY_ASSIGN(catalog_, Catalog::open(directory_ / kCatalogFile));
+  // In this order, a pack that another process commits meanwhile is not taken for a missing one.
+  TRY_ASSIGN(const auto catalog_ids, catalog_->list_pack_ids());
+  TRY_ASSIGN(const auto file_ids, list_pack_files());
+  std::set<uint64_t> missing_ids(catalog_ids.begin(), catalog_ids.end());
+  for (const uint64_t pack_id : file_ids) {
+    if (missing_ids.erase(pack_id)) continue;
+    const auto index = read_pack_index(get_pack_path(get_pack_directory(), pack_id));
+    if (!index && index.error().code == ErrorCode::kCorrupt) {
+      log_warning("skipping a pack: {}", index.error().message);
+      continue;
+    }
+    TRY(index);
+    TRY(catalog_->add_pack(*index));
+  }
+  for (const uint64_t pack_id : missing_ids) TRY(catalog_->remove_pack(pack_id));
+  return {};
+}
+
+// Also removes what crashed writers left. An empty partial file may not have its lock yet.
+Result<std::vector<uint64_t>> Repository::list_pack_files() const {
+  std::vector<uint64_t> ids;
+  for (const fs::directory_entry& entry : fs::directory_iterator(get_pack_directory())) {
+    const Path& path = entry.path();
+    if (path.extension() == kPackExtension) {
+      ids.push_back(std::strtoull(path.stem().c_str(), nullptr, 16));
+    } else if (path.extension() == kPartialPackExtension) {
+      const Result<File> file = File::open(path, O_RDONLY);
+      if (file && file->get_size().value_or(0) > 0 && !file->is_locked()) ::unlink(path.c_str());
+    }
+  }
+  return ids;
+}
+
+Result<std::unique_ptr<PackWriter>> Repository::create_pack() const {
+  return PackWriter::create(get_pack_directory());
+}
+
+Result<> Repository::commit_pack(PackWriter& pack) const {
+  TRY_ASSIGN(const pb::PackIndex index, pack.seal());
+  return catalog_->add_pack(index);
+}
+
+Result<std::unique_ptr<stream::RecordSource>> Repository::open_chain(
+    std::span<const pb::DumpEntry> chain) const {
+  std::vector<std::unique_ptr<stream::RecordSource>> sources;
+  for (const pb::DumpEntry& dump : chain) {
+    TRY_ASSIGN(DumpReader reader, DumpReader::open(get_pack_directory(), dump));
+    sources.push_back(stream::decode_chunks(
+        [reader = std::move(reader)]() mutable { return reader.read_chunk(); }));
+  }
+  return stream::merge_streams(std::move(sources));
+}
+
+Result<Chain> Repository::find_chain_by_id(uint64_t volume_id, int64_t time_ns) const {
+  TRY_ASSIGN(const History history, catalog_->list_volume_dumps(volume_id));
+  TRY_ASSIGN(const pb::DumpEntry dump, find_newest_dump(history, time_ns,
+                                                        volume_id == kDatabaseVolumeId
+                                                            ? "the location database"
+                                                            : fmt::format("volume {}", volume_id)));
+  return find_chain(history, dump.state_id());
+}
+
+Result<Chain> Repository::find_chain_by_name(const std::string& volume_name,
+                                             int64_t time_ns) const {
+  TRY_ASSIGN(const History history, catalog_->list_named_dumps(volume_name));
+  const auto dump = find_newest_dump(history, time_ns, volume_name);
+  if (history.empty()) return std::unexpected(dump.error());
+  // Before `time_ns`, the first volume that got this name may have had another.
+  return find_chain_by_id(dump.value_or(history.front()).volume_id(), time_ns);
+}
+
+Result<> Repository::lock_exclusively() const { return wait_for_lock(lock_file_, LOCK_EX); }
+
+Result<> Repository::remove_pack(uint64_t pack_id) const {
+  const Path path = get_pack_path(get_pack_directory(), pack_id);
+  if (::unlink(path.c_str()) != 0)
+    return make_system_error(errno, "cannot remove " + path.string());
+  return catalog_->remove_pack(pack_id);
+}
+
+}  // namespace cellfs::maintenance

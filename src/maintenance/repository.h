@@ -1,0 +1,55 @@
+// A backup repository: a directory of packs, and a catalog that is rebuilt from them.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "maintenance/catalog.h"
+#include "maintenance/history.h"
+#include "maintenance/pack.h"
+#include "stream/stream.h"
+
+namespace cellfs::maintenance {
+
+// Blocking and thread-safe. Any number of processes may read and add at once. A crash at any point
+// leaves every sealed pack in place.
+class Repository {
+ public:
+  // kNotFound unless `directory` is a repository. With `may_create`, an empty or missing directory
+  // becomes one.
+  static Result<std::unique_ptr<Repository>> open(const Path& directory, bool may_create = false);
+
+  Repository(Path directory, std::string id, File lock_file)
+      : directory_(std::move(directory)), id_(std::move(id)), lock_file_(std::move(lock_file)) {}
+
+  const std::string& get_id() const { return id_; }
+  Path get_pack_directory() const { return directory_ / "packs"; }
+  Catalog& get_catalog() const { return *catalog_; }
+
+  Result<std::unique_ptr<PackWriter>> create_pack() const;
+  [[nodiscard]] Result<> commit_pack(PackWriter& pack) const;
+
+  // The merged records of consecutive dumps.
+  Result<std::unique_ptr<stream::RecordSource>> open_chain(
+      std::span<const pb::DumpEntry> chain) const;
+
+  // The chain to the newest state that was backed up no later than `time_ns`.
+  Result<Chain> find_chain_by_id(uint64_t volume_id, int64_t time_ns) const;
+  Result<Chain> find_chain_by_name(const std::string& volume_name, int64_t time_ns) const;
+
+  // Waits until no other process has the repository open, and keeps them out. Removing needs it.
+  [[nodiscard]] Result<> lock_exclusively() const;
+  [[nodiscard]] Result<> remove_pack(uint64_t pack_id) const;
+
+  Result<std::vector<uint64_t>> list_pack_files() const;
+
+ private:
+  Result<> load_catalog();
+
+  Path directory_;
+  std::string id_;
+  File lock_file_;
+  std::unique_ptr<Catalog> catalog_;
+};
+
+}  // namespace cellfs::maintenance

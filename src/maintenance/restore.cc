@@ -1,0 +1,156 @@
+#include "maintenance/restore.h"
+
+#include "maintenance/held_claim.h"
+
+namespace cellfs::maintenance {
+namespace {
+
+using ChunkSink = std::function<Task<Result<>>(std::string)>;
+using ChunkProducer = std::function<Task<Result<>>(ChunkSink)>;
+
+Task<Result<>> send_chunk(Tool& tool, std::string server, pb::WriteRestore::Request request) {
+  CO_TRY(co_await tool.call<pb::WriteRestore>(std::move(server), std::move(request)));
+  co_return Result<>();
+}
+
+Task<Result<>> send_stream(Tool& tool, std::string server, pb::Claim claim,
+                           ChunkProducer produce_chunks) {
+  uint64_t chunk_index = 0;
+  Result<> sent = co_await produce_chunks([&](std::string chunk) {
+    auto request = make_claimed_request<pb::WriteRestore>(claim);
+    request.set_chunk_index(chunk_index++);
+    request.set_chunk(std::move(chunk));
+    return send_chunk(tool, server, std::move(request));
+  });
+  // Nothing is visible before the commit, whatever happened to a chunk.
+  if (!sent && sent.error().code == ErrorCode::kOutcomeUnknown)
+    sent.error().code = ErrorCode::kUnavailable;
+  CO_TRY(sent);
+  CO_TRY(co_await tool.call<pb::CommitRestore>(server,
+                                               make_claimed_request<pb::CommitRestore>(claim), 1h));
+  co_return Result<>();
+}
+
+// Supplies the contents for the restore job of `entry`, and waits for the job's end.
+Task<Result<>> run_restore_job(Tool& tool, pb::VolumeEntry entry, ChunkProducer produce_chunks) {
+  const pb::Job& job = entry.job();
+  pb::BeginRestore::Request request;
+  request.set_volume_id(entry.id());
+  request.set_job_id(job.id());
+  request.set_holder(tool.get_holder_name());
+  const auto begun = co_await tool.call<pb::BeginRestore>(job.server(), request);
+  Result<> result = begun ? Result<>() : std::unexpected(begun.error());
+  if (begun) {
+    result = co_await run_under_claim(
+        tool, job.server(), begun->claim(),
+        send_stream(tool, job.server(), begun->claim(), std::move(produce_chunks)));
+  } else {
+    pb::CancelJob::Request cancel_request;
+    cancel_request.set_job_id(job.id());
+    (void)co_await tool.get_location().write<pb::CancelJob>(cancel_request, tool.get_deadline(5s));
+  }
+  // After a failure too, so that the volume is free when the command returns.
+  const auto completion =
+      co_await tool.get_location().wait_for_job(job.id(), tool.get_deadline(result ? 2min : 5s));
+  if (completion) co_return Result<>();
+  co_return result ? std::unexpected(completion.error()) : result;
+}
+
+Task<Result<pb::VolumeEntry>> create_empty_volume(Tool& tool, std::string name, std::string server,
+                                                  pb::VolumeSettings settings) {
+  pb::NewVolume volume;
+  volume.set_name(std::move(name));
+  volume.set_server(std::move(server));
+  *volume.mutable_settings() = std::move(settings);
+  volume.set_awaits_restore(true);
+  co_return (co_await tool.get_location().create_volumes({volume}, tool.get_deadline())).front();
+}
+
+// Copies the volume to a removed one, which can be undeleted for kReplacedVolumeRetention. Returns
+// that volume's name, or nothing if the volume's server cannot serve it.
+Task<Result<std::string>> save_current_contents(Tool& tool, pb::VolumeEntry entry) {
+  CO_TRY_ASSIGN(const auto volumes,
+                co_await list_read_write_volumes(tool, entry.server(), {entry.id()}));
+  const auto volume = volumes.find(entry.id());
+  if (volume == volumes.end() || volume->second.state() == pb::VOLUME_STATE_OFFLINE ||
+      volume->second.state() == pb::VOLUME_STATE_NEEDS_REPAIR) {
+    co_return std::string();
+  }
+  const std::string name = fmt::format("replaced.{}.{}", entry.id(), entry.generation());
+  CO_TRY_ASSIGN(const auto copy,
+                co_await create_empty_volume(tool, name, entry.server(), entry.settings()));
+  pb::OpenDump::Request dump_request;
+  dump_request.set_volume_id(entry.id());
+  CO_TRY(co_await run_restore_job(tool, copy, [&](ChunkSink sink) {
+    return tool.fetch_dump(entry.server(), dump_request, std::move(sink));
+  }));
+  pb::RemoveVolume::Request request;
+  request.set_volume_id(copy.id());
+  request.set_retention_s(kReplacedVolumeRetention / 1s);
+  CO_TRY(co_await tool.get_location().write<pb::RemoveVolume>(request, tool.get_deadline()));
+  co_return name;
+}
+
+// Encodes the next chunk while the previous one is in transit.
+Task<Result<>> encode_records(Tool& tool, stream::RecordSource& source, stream::Encoder& encoder,
+                              ChunkSink sink) {
+  const auto encode_chunk = [&] { return stream::encode_next_chunk(source, encoder); };
+  Result<stream::Chunk> chunk = co_await tool.run_on_worker(encode_chunk);
+  while (chunk && !chunk->is_last) {
+    const auto sent = start_task(sink(std::move(chunk->bytes)));
+    chunk = co_await tool.run_on_worker(encode_chunk);
+    CO_TRY(co_await sent);
+  }
+  if (!chunk) co_return std::unexpected(chunk.error());
+  co_return co_await sink(std::move(chunk->bytes));
+}
+
+}  // namespace
+
+Task<Result<RestoreReport>> restore_volume(Tool& tool, RestoreTarget target,
+                                           stream::RecordSource& source) {
+  CO_TRY_ASSIGN(const auto header,
+                co_await tool.run_on_worker([&] { return source.read_record(); }));
+  client::LocationClient& location = tool.get_location();
+  const auto existing = co_await location.lookup_volume(
+      target.name, client::Consistency::kLinearizable, tool.get_deadline());
+  RestoreReport report;
+  pb::VolumeEntry entry;
+  if (existing) {
+    const bool changes_server =
+        !target.server.empty() && target.server != existing->volume().server();
+    if (!target.discards_current && !changes_server) {
+      CO_TRY_ASSIGN(report.replaced_volume_name,
+                    co_await save_current_contents(tool, existing->volume()));
+    }
+    CO_TRY_ASSIGN(
+        entry, co_await location.start_job(VolumeId{existing->volume().id()}, pb::JOB_KIND_RESTORE,
+                                           target.server, tool.get_deadline()));
+  } else if (existing.error().code == ErrorCode::kNoSuchVolume) {
+    CO_TRY_ASSIGN(entry, co_await create_empty_volume(tool, target.name, target.server,
+                                                      header->header().settings()));
+  } else {
+    co_return std::unexpected(existing.error());
+  }
+
+  stream::Encoder encoder;
+  encoder.add_record(*header);
+  CO_TRY(co_await run_restore_job(tool, entry, [&](ChunkSink sink) {
+    return encode_records(tool, source, encoder, std::move(sink));
+  }));
+  report.server = entry.job().server();
+  co_return report;
+}
+
+Task<Result<std::map<uint64_t, pb::LocalVolume>>> list_read_write_volumes(
+    Tool& tool, std::string server, std::vector<uint64_t> ids) {
+  CO_TRY_ASSIGN(auto volumes, co_await tool.list_volumes(std::move(server), std::move(ids)));
+  std::map<uint64_t, pb::LocalVolume> volumes_by_id;
+  for (pb::LocalVolume& volume : volumes) {
+    const uint64_t id = volume.id();
+    if (!volume.is_replica()) volumes_by_id[id] = std::move(volume);
+  }
+  co_return volumes_by_id;
+}
+
+}  // namespace cellfs::maintenance

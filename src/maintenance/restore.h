@@ -1,0 +1,33 @@
+// Puts the contents of a change stream into a volume.
+#pragma once
+
+#include "maintenance/tool.h"
+#include "stream/stream.h"
+
+namespace cellfs::maintenance {
+
+struct RestoreTarget {
+  std::string name;    // Created if it does not exist, and replaced otherwise.
+  std::string server;  // Empty: the volume's own, or automatic placement.
+  bool discards_current = false;
+};
+
+struct RestoreReport {
+  std::string server;
+  // The removed volume that holds the replaced contents, if they were readable.
+  std::string replaced_volume_name;
+};
+
+inline constexpr std::chrono::days kReplacedVolumeRetention{7};
+
+// `source` is a full stream, or a difference from the stream that was last restored into the
+// volume. It is read on worker threads. A failure leaves the volume as it was, and creates none.
+// Requires Tool::load_servers.
+Task<Result<RestoreReport>> restore_volume(Tool& tool, RestoreTarget target,
+                                           stream::RecordSource& source);
+
+// The read-write volumes that `server` has, by ID. `ids` may be empty for all.
+Task<Result<std::map<uint64_t, pb::LocalVolume>>> list_read_write_volumes(
+    Tool& tool, std::string server, std::vector<uint64_t> ids);
+
+}  // namespace cellfs::maintenance

@@ -1,0 +1,184 @@
+#include "maintenance/sweep.h"
+
+namespace cellfs::maintenance {
+namespace {
+
+// The delays between attempts add up to 25 s, which outlasts a frozen holder's claim and a restart.
+constexpr Duration kFirstRetryDelay = 100ms;
+constexpr Duration kMaxRetryDelay = 2s;
+constexpr Duration kRetryTimeout = 25s;
+
+bool is_transient(const Error& error) {
+  using enum ErrorCode;
+  constexpr ErrorCode kCodes[] = {kBusy,  kUnavailable,  kTimeout, kOutcomeUnknown, kStale,
+                                  kMoved, kNoSuchVolume, kClaimed, kFenced,         kConflict};
+  return std::ranges::count(kCodes, error.code) > 0;
+}
+
+class Sweep {
+ public:
+  Sweep(Tool& tool, VolumeSelection selection, VolumeVisitor& visitor, ProgressCallback on_progress)
+      : tool_(tool),
+        selection_(std::move(selection)),
+        visitor_(visitor),
+        on_progress_(std::move(on_progress)) {}
+
+  Task<Result<SweepReport>> run() {
+    if (!selection_.server.empty()) CO_TRY(tool_.find_server(selection_.server));
+    std::vector<Task<>> visits;
+    for (const auto& [name, server] : tool_.get_servers()) {
+      if (selection_.server.empty() || selection_.server == name)
+        visits.push_back(visit_server(name, {}));
+    }
+    co_await wait_for_all(std::move(visits));
+
+    Duration delay{};
+    TimePoint retry_deadline = tool_.get_deadline(kRetryTimeout);
+    while (true) {
+      if (delay == Duration() || has_misplaced_volume()) CO_TRY(co_await locate_pending_volumes());
+      const auto ids_by_server = group_retryable_volumes();
+      if (ids_by_server.empty() || Clock::now() + delay > retry_deadline) co_return make_report();
+      co_await tool_.get_loop().sleep_for(delay);
+      delay = std::clamp(2 * delay, kFirstRetryDelay, kMaxRetryDelay);
+
+      const uint64_t previous_done_count = done_count_;
+      std::vector<Task<>> retries;
+      retries.reserve(ids_by_server.size());
+      for (const auto& [server, ids] : ids_by_server) retries.push_back(visit_server(server, ids));
+      co_await wait_for_all(std::move(retries));
+      if (done_count_ > previous_done_count) retry_deadline = tool_.get_deadline(kRetryTimeout);
+    }
+  }
+
+ private:
+  struct VolumeProgress {
+    std::string name;
+    std::string server;
+    uint64_t generation = 0;  // Of `server`.
+    bool is_being_visited = false;
+    Result<> result = make_error(ErrorCode::kNoSuchVolume, "its server does not list it");
+  };
+
+  bool is_selected(uint64_t id, const std::string& name, const std::string& server) const {
+    return volumes_.contains(id) || (selection_.shard.contains(id) &&
+                                     (!selection_.names || selection_.names->contains(name)) &&
+                                     (selection_.server.empty() || selection_.server == server));
+  }
+
+  void update_server(uint64_t id, const std::string& server, uint64_t generation) {
+    VolumeProgress& progress = volumes_[id];
+    if (generation < progress.generation) return;
+    progress.server = server;
+    progress.generation = generation;
+  }
+
+  Task<> visit_server(std::string server, std::vector<uint64_t> ids) {
+    for (const uint64_t id : ids) volumes_[id].result = VolumeProgress().result;
+    auto listed = co_await tool_.list_volumes(server, std::move(ids));
+    if (!listed) {
+      server_errors_[server] = listed.error();
+      co_return;
+    }
+    server_errors_.erase(server);
+    std::vector<pb::LocalVolume> volumes;
+    for (pb::LocalVolume& volume : *listed) {
+      if (!is_selected(volume.id(), volume.name(), server)) continue;
+      if (volume.state() == pb::VOLUME_STATE_HANDED_OFF) {
+        if (!volumes_.contains(volume.id()) && !selection_.server.empty()) continue;
+        volumes_[volume.id()].name = volume.name();
+        update_server(volume.id(), volume.handed_off_to().server(),
+                      volume.handed_off_to().generation());
+        continue;
+      }
+      if (!volume.is_replica()) {
+        VolumeProgress& progress = volumes_[volume.id()];
+        if (progress.result || std::exchange(progress.is_being_visited, true)) continue;
+        progress.name = volume.name();
+        progress.server = server;
+      }
+      volumes.push_back(std::move(volume));
+    }
+    co_await visitor_.visit_volumes(server, std::move(volumes),
+                                    [this](uint64_t id, const Result<>& result) {
+                                      volumes_[id].is_being_visited = false;
+                                      volumes_[id].result = result;
+                                      if (result) on_progress_(++done_count_, volumes_.size());
+                                    });
+  }
+
+  // Finds the volumes of servers that did not answer, and those that moved between two listings.
+  Task<Result<>> locate_pending_volumes() {
+    CO_TRY_ASSIGN(const auto entries,
+                  co_await tool_.get_location().list_volumes(
+                      std::string(), client::Consistency::kAnyMember, tool_.get_deadline()));
+    std::set<uint64_t> existing_ids;
+    for (const pb::VolumeEntry& entry : entries) {
+      // Without a store, the volume is still being created.
+      if (entry.store_id() == 0 || !is_selected(entry.id(), entry.name(), entry.server())) continue;
+      existing_ids.insert(entry.id());
+      volumes_[entry.id()].name = entry.name();
+      update_server(entry.id(), entry.server(), entry.generation());
+    }
+    // Gone from both its server and the database: it was removed during the run.
+    std::erase_if(volumes_, [&](const auto& item) {
+      const Result<>& result = item.second.result;
+      return !result && result.error().code == ErrorCode::kNoSuchVolume &&
+             !existing_ids.contains(item.first);
+    });
+    co_return Result<>();
+  }
+
+  const Error& get_error(const VolumeProgress& progress) const {
+    const auto server_error = server_errors_.find(progress.server);
+    return server_error == server_errors_.end() ? progress.result.error() : server_error->second;
+  }
+
+  bool has_misplaced_volume() const {
+    return std::ranges::any_of(volumes_, [this](const auto& item) {
+      if (item.second.result) return false;
+      const ErrorCode code = get_error(item.second).code;
+      return code == ErrorCode::kNoSuchVolume || code == ErrorCode::kMoved;
+    });
+  }
+
+  std::map<std::string, std::vector<uint64_t>> group_retryable_volumes() const {
+    std::map<std::string, std::vector<uint64_t>> ids_by_server;
+    for (const auto& [id, progress] : volumes_) {
+      if (!progress.result && is_transient(get_error(progress)))
+        ids_by_server[progress.server].push_back(id);
+    }
+    return ids_by_server;
+  }
+
+  SweepReport make_report() const {
+    SweepReport report;
+    std::set<std::string> unknown_names = selection_.names.value_or(std::set<std::string>());
+    for (const auto& [id, progress] : volumes_) {
+      unknown_names.erase(progress.name);
+      if (!progress.result) report.failures.push_back({progress.name, get_error(progress).message});
+    }
+    for (const std::string& name : unknown_names) {
+      report.failures.push_back({name, "no such volume on the selected servers"});
+    }
+    report.volume_count = done_count_ + report.failures.size();
+    return report;
+  }
+
+  Tool& tool_;
+  VolumeSelection selection_;
+  VolumeVisitor& visitor_;
+  ProgressCallback on_progress_;
+  std::map<uint64_t, VolumeProgress> volumes_;
+  std::map<std::string, Error> server_errors_;
+  uint64_t done_count_ = 0;
+};
+
+}  // namespace
+
+Task<Result<SweepReport>> sweep_volumes(Tool& tool, VolumeSelection selection,
+                                        VolumeVisitor& visitor, ProgressCallback on_progress) {
+  Sweep sweep(tool, std::move(selection), visitor, std::move(on_progress));
+  co_return co_await sweep.run();
+}
+
+}  // namespace cellfs::maintenance

@@ -1,0 +1,39 @@
+// Visits every selected volume once, on all file servers in parallel. It asks the servers for their
+// volumes, follows volumes that move meanwhile, and retries failures that may pass. It needs one
+// location member and no majority.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "base/nightly_config.h"
+#include "maintenance/tool.h"
+
+namespace cellfs::maintenance {
+
+struct VolumeSelection {
+  std::string server;  // Empty: all.
+  std::optional<std::set<std::string>> names;
+  Shard shard;
+};
+
+class VolumeVisitor {
+ public:
+  virtual ~VolumeVisitor() = default;
+
+  // Called concurrently for different servers. `volumes` includes read-only copies. It calls
+  // `record_result` once for each read-write volume.
+  using ResultRecorder = std::function<void(uint64_t volume_id, const Result<>&)>;
+  virtual Task<> visit_volumes(std::string server, std::vector<pb::LocalVolume> volumes,
+                               ResultRecorder record_result) = 0;
+};
+
+struct SweepReport {
+  uint64_t volume_count = 0;  // Including the failures.
+  std::vector<VolumeFailure> failures;
+};
+
+Task<Result<SweepReport>> sweep_volumes(Tool& tool, VolumeSelection selection,
+                                        VolumeVisitor& visitor, ProgressCallback on_progress);
+
+}  // namespace cellfs::maintenance

@@ -1,0 +1,60 @@
+#include "maintenance/history.h"
+
+#include "base/units.h"
+#include "support/testing.h"
+
+namespace cellfs::maintenance {
+namespace {
+
+using ::testing::ElementsAre;
+
+// The dump of state `day`, at noon on that day of 2027.
+pb::DumpEntry make_dump(uint64_t base_state_id, uint64_t day) {
+  pb::DumpEntry dump;
+  dump.set_base_state_id(base_state_id);
+  dump.set_state_id(day);
+  dump.set_snapshot_id(day);
+  dump.set_time_ns(get_value(parse_time_limit("2026-12-31 12:00")) + Duration(day * 24h).count());
+  dump.set_length(1);
+  return dump;
+}
+
+History make_daily_history(uint64_t day_count) {
+  History history;
+  for (uint64_t day = 1; day <= day_count; ++day) history.push_back(make_dump(day - 1, day));
+  return history;
+}
+
+std::vector<uint64_t> list_states(const History& dumps) {
+  std::vector<uint64_t> states(dumps.size());
+  std::ranges::transform(dumps, states.begin(), &pb::DumpEntry::state_id);
+  return states;
+}
+
+TEST(HistoryTest, FindsTheShortestChain) {
+  History history = make_daily_history(5);
+  history.push_back(make_dump(1, 4));
+  EXPECT_THAT(list_states(get_value(find_chain(history, 5))), ElementsAre(1, 4, 5));
+  history.erase(history.begin());
+  EXPECT_EQ(get_error_code(find_chain(history, 5)), ErrorCode::kNotFound);
+}
+
+TEST(HistoryTest, RetainsTheLastPointOfEachDayWeekAndMonth) {
+  // Day 100 is Saturday, 10 April. Days 94 and 87 are Sundays; 90 and 59 end their months.
+  EXPECT_THAT(list_states(select_retained_points(make_daily_history(100), {2, 3, 3})),
+              ElementsAre(59, 87, 90, 94, 99, 100));
+}
+
+TEST(HistoryTest, RetainsTheLastPointBeforeDamage) {
+  History history = make_daily_history(10);
+  history[4].set_has_damage(true);
+  EXPECT_THAT(list_states(select_retained_points(history, {1, 0, 0})), ElementsAre(4, 10));
+}
+
+TEST(HistoryTest, ClockSetBackDoesNotReorderDumps) {
+  const History history = make_daily_history(3);
+  EXPECT_GT(choose_dump_time(history, make_dump(3, 4), 0), history.back().time_ns());
+}
+
+}  // namespace
+}  // namespace cellfs::maintenance
