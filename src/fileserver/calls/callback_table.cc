@@ -36,13 +36,20 @@ struct CallbackTable::Holder {
   std::shared_ptr<Session> session;
   uint64_t invalidation_sequence = 0;  // 0: none is outstanding.
   TimePoint tracking_end = TimePoint::max();
+  uint64_t grant_sequence = 0;
   bool has_callback = false;
+  bool may_read = false;
 
   void invalidate(pb::Invalidation invalidation, TimePoint now) {
+    if (!may_read) {
+      invalidation.clear_names();
+      invalidation.clear_last_byte();
+    }
     tracking_end = std::min(tracking_end, now + kNameTrackingDuration);
     has_callback = !invalidation.names().empty() && session->tracks_names() && now < tracking_end;
     invalidation.set_keeps_callback(has_callback);
-    invalidation_sequence = session->issue_invalidation(std::move(invalidation), now);
+    invalidation_sequence =
+        session->issue_invalidation(std::move(invalidation), grant_sequence, now);
   }
 };
 
@@ -52,6 +59,7 @@ struct CallbackTable::Entry {
   SessionId last_writer{};
   uint8_t last_writer_change_count = 0;
   bool is_withdrawn = false;
+  bool has_refused_mount = false;
 
   bool is_volatile(TimePoint now) const { return drain_time > now + kVolatileLevel; }
   bool is_unused(TimePoint now) const {
@@ -88,23 +96,30 @@ CallbackTable::CallbackTable(const CallbackTableOptions& options)
 
 CallbackTable::~CallbackTable() = default;
 
-CallbackTable::Grant CallbackTable::begin_call(const std::shared_ptr<Session>& session,
-                                               VolumeId volume, TimePoint now) {
+CallbackTable::Grant CallbackTable::begin_call(std::shared_ptr<Session> session, VolumeId volume,
+                                               TimePoint now,
+                                               const std::function<bool()>& is_authorized) {
   Session::Sample sample = session->begin_call(volume, now);
-  return {.lease = std::move(sample.lease),
-          .allows_callbacks =
-              !sample.has_backlog &&
-              (sample.has_volume_callback || add_callback(session, {volume, kWholeVolume}, now))};
+  Grant grant{std::move(session), std::move(sample.lease), !sample.has_backlog};
+  if (!sample.has_volume_callback) {
+    grant.allows_callbacks =
+        is_authorized() && add_callback(grant, {volume, kWholeVolume}, false, now);
+  }
+  return grant;
 }
 
-bool CallbackTable::add_callback(const std::shared_ptr<Session>& session, ObjectKey key,
-                                 TimePoint now) {
+bool CallbackTable::add_callback(const Grant& grant, ObjectKey key, bool may_read, TimePoint now) {
+  if (!grant.allows_callbacks) return false;
+  const std::shared_ptr<Session>& session = grant.session;
   Shard& shard = get_shard(key);
   const std::scoped_lock lock(shard.mutex);
   const bool is_full = shard.holder_count >= shard_capacity_;
   if (is_full && !shard.entries.contains(key)) return false;
   Entry& entry = shard.entries[key];
-  if (!entry.accepts_callback(*session, now)) return false;
+  if (!entry.accepts_callback(*session, now)) {
+    entry.has_refused_mount |= session->tracks_names();
+    return false;
+  }
 
   auto holder = std::ranges::lower_bound(entry.holders, session, {}, &Holder::session);
   if (holder == entry.holders.end() || holder->session != session) {
@@ -113,6 +128,8 @@ bool CallbackTable::add_callback(const std::shared_ptr<Session>& session, Object
     ++shard.holder_count;
   }
   holder->has_callback = true;
+  holder->may_read = may_read;
+  holder->grant_sequence = std::max(holder->grant_sequence, grant.lease.invalidation_sequence());
   holder->tracking_end = TimePoint::max();
   if (key.inode == kWholeVolume) session->add_volume_callback(key.volume);
   return true;
@@ -162,14 +179,15 @@ void CallbackTable::set_withdrawn(VolumeId volume, bool is_withdrawn) {
   shard.entries[key].is_withdrawn = is_withdrawn;
 }
 
-bool CallbackTable::is_used_by_others(ObjectKey key, const Session* session, TimePoint now) {
+bool CallbackTable::is_used_by_other_mount(ObjectKey key, const Session* session) {
   Shard& shard = get_shard(key);
   const std::scoped_lock lock(shard.mutex);
   const auto entry = shard.entries.find(key);
   if (entry == shard.entries.end()) return false;
-  return entry->second.is_volatile(now) ||
+  return entry->second.has_refused_mount ||
          std::ranges::any_of(entry->second.holders, [&](const Holder& holder) {
-           return holder.session.get() != session && !holder.session->is_ended();
+           return holder.session.get() != session && holder.session->tracks_names() &&
+                  !holder.session->is_ended();
          });
 }
 

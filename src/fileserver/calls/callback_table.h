@@ -1,8 +1,8 @@
 // Which sessions cache which objects, and which invalidations of an object are outstanding.
 // No I/O: time is an argument. Thread-safe; a shard's lock precedes a session's.
 //
-// A reader adds its callback before it reads, and a writer breaks callbacks after its change is
-// visible. So every reader either sees the change or gets an invalidation.
+// A reader verifies what it read after adding its callback, and a writer breaks callbacks after its
+// change is visible. So every reader either sees the change or gets an invalidation.
 #pragma once
 
 #include <atomic>
@@ -41,7 +41,9 @@ class CallbackTable {
   // For this long after a directory's first change, a session that tracks names keeps its callback.
   static constexpr Duration kNameTrackingDuration = 2s;
 
+  // One call's permission to add callbacks.
   struct Grant {
+    std::shared_ptr<Session> session;
     pb::LeaseState lease;
     bool allows_callbacks = false;
   };
@@ -54,10 +56,14 @@ class CallbackTable {
   explicit CallbackTable(const CallbackTableOptions& options);
   ~CallbackTable();
 
-  // Starts a call that may add callbacks on inodes of the read-write `volume`.
-  Grant begin_call(const std::shared_ptr<Session>& session, VolumeId volume, TimePoint now);
-  // Returns false if the table is full, or the object changes often or was withdrawn.
-  bool add_callback(const std::shared_ptr<Session>& session, ObjectKey key, TimePoint now);
+  // Starts a call that may add callbacks on inodes of the read-write `volume`. If the session has
+  // no callback on the whole volume, it gets one provided that `is_authorized` returns true.
+  Grant begin_call(
+      std::shared_ptr<Session> session, VolumeId volume, TimePoint now,
+      const std::function<bool()>& is_authorized = [] { return true; });
+  // Returns false if the table is full, or the object changes often. Only a holder that `may_read`
+  // is told names and data in the invalidation.
+  bool add_callback(const Grant& grant, ObjectKey key, bool may_read, TimePoint now);
 
   // Sends `details`, completed with `key`, to every holder but `writer`. `barrier` is held until no
   // invalidation of `key` is outstanding, earlier ones included. Both may be null.
@@ -69,8 +75,9 @@ class CallbackTable {
   // While a volume is withdrawn, begin_call allows no callbacks once kWholeVolume has been broken.
   void set_withdrawn(VolumeId volume, bool is_withdrawn);
 
-  // Whether a session other than `session` caches the object, or is being refused a callback on it.
-  bool is_used_by_others(ObjectKey key, const Session* session, TimePoint now);
+  // Whether a mount other than `session` caches the object, or was recently refused a callback on
+  // it.
+  bool is_used_by_other_mount(ObjectKey key, const Session* session);
 
   // Releases barriers whose leases have run out, and makes room in the table. Call it often, from
   // one thread.

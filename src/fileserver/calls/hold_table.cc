@@ -13,27 +13,53 @@ void erase_expired(std::map<Key, TimePoint>& expiries, TimePoint time) {
 
 }  // namespace
 
-void HoldTable::renew_locks(VolumeId volume, const SessionKey& session, TimePoint now) {
+void HoldTable::hold_locks(ObjectKey file, const SessionKey& session, TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  TimePoint& expiry = lock_expiries_[volume][session];
-  expiry = std::max(expiry, now + kHoldDuration);
+  lock_holds_[{file, session}] = {now + kHoldDuration};
 }
 
-bool HoldTable::is_lock_holder_alive(VolumeId volume, const SessionKey& session, TimePoint now) {
+void HoldTable::release_locks(ObjectKey file, const SessionKey& session) {
   const std::scoped_lock lock(mutex_);
-  return now < lock_expiries_[volume].try_emplace(session, now + kHoldDuration).first->second;
+  lock_holds_.erase({file, session});
 }
 
-void HoldTable::hold_orphan(ObjectKey orphan, const SessionKey& session, TimePoint expiry) {
+bool HoldTable::renew_locks(ObjectKey file, const SessionKey& session, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  LockHold& hold = lock_holds_[{file, session}];
+  if (!hold.is_revoked) hold.expiry = std::max(hold.expiry, now + kHoldDuration);
+  return !hold.is_revoked;
+}
+
+bool HoldTable::is_lock_holder_alive(ObjectKey file, const SessionKey& session, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  LockHold& hold = lock_holds_.try_emplace({file, session}, now + kHoldDuration).first->second;
+  hold.is_revoked |= hold.expiry <= now;
+  return !hold.is_revoked;
+}
+
+void HoldTable::add_orphan(ObjectKey orphan, const SessionKey& session, TimePoint expiry) {
   const std::scoped_lock lock(mutex_);
   orphan_expiries_[orphan][session] = expiry;
+}
+
+void HoldTable::adopt_orphan(ObjectKey orphan, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  orphan_expiries_.insert({orphan, {{kUnknownSession, now + kHoldDuration}}});
+}
+
+void HoldTable::renew_orphan(ObjectKey orphan, const SessionKey& session, TimePoint expiry) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = orphan_expiries_.find(orphan);
+  if (entry != orphan_expiries_.end()) entry->second[session] = expiry;
 }
 
 std::vector<ObjectKey> HoldTable::take_unheld_orphans(size_t max_count, TimePoint now) {
   const std::scoped_lock lock(mutex_);
   std::vector<ObjectKey> orphans;
   for (auto& [orphan, expiries] : orphan_expiries_) {
-    if (orphans.size() == max_count) break;
+    if (orphans.size() == max_count ||
+        (!orphans.empty() && orphans.front().volume != orphan.volume))
+      break;
     erase_expired(expiries, now);
     if (expiries.empty()) orphans.push_back(orphan);
   }
@@ -58,16 +84,16 @@ std::vector<uint64_t> HoldTable::list_held_releases(VolumeId volume, TimePoint n
 
 void HoldTable::forget_volume(VolumeId volume) {
   const std::scoped_lock lock(mutex_);
-  lock_expiries_.erase(volume);
+  std::erase_if(lock_holds_, [&](const auto& entry) { return entry.first.first.volume == volume; });
   std::erase_if(orphan_expiries_, [&](const auto& entry) { return entry.first.volume == volume; });
 }
 
 void HoldTable::remove_expired_holds(TimePoint now) {
   const std::scoped_lock lock(mutex_);
   erase_expired(release_expiries_, now);
-  for (auto& [volume, expiries] : lock_expiries_)
-    erase_expired(expiries, now - kDeadHolderRetention);
-  std::erase_if(lock_expiries_, [](const auto& entry) { return entry.second.empty(); });
+  std::erase_if(lock_holds_, [&](const auto& entry) {
+    return entry.second.expiry <= now - kDeadHolderRetention;
+  });
 }
 
 }  // namespace cellfs::fileserver

@@ -17,12 +17,20 @@ class HoldTable {
   // Stands for the clients that may have an orphan open, but have not said so yet.
   static constexpr SessionKey kUnknownSession{};
 
-  void renew_locks(VolumeId volume, const SessionKey& session, TimePoint now);
-  bool is_lock_holder_alive(VolumeId volume, const SessionKey& session, TimePoint now);
+  // Starts or restarts the session's hold on its locks on `file`.
+  void hold_locks(ObjectKey file, const SessionKey& session, TimePoint now);
+  void release_locks(ObjectKey file, const SessionKey& session);
+  // Once is_lock_holder_alive has returned false, another session may be taking the locks, so
+  // renew_locks returns false too. Until then, even a late renewal succeeds.
+  bool renew_locks(ObjectKey file, const SessionKey& session, TimePoint now);
+  bool is_lock_holder_alive(ObjectKey file, const SessionKey& session, TimePoint now);
 
-  // An `expiry` in the past ends the session's hold.
-  void hold_orphan(ObjectKey orphan, const SessionKey& session, TimePoint expiry);
-  // Removes and returns at most `max_count` orphans that nobody holds.
+  void add_orphan(ObjectKey orphan, const SessionKey& session, TimePoint expiry);
+  // Adds an orphan that was found on disk, unless it is known.
+  void adopt_orphan(ObjectKey orphan, TimePoint now);
+  // Ignores an orphan that was not added. An `expiry` in the past ends the session's hold.
+  void renew_orphan(ObjectKey orphan, const SessionKey& session, TimePoint expiry);
+  // Removes and returns at most `max_count` orphans of one volume that nobody holds.
   std::vector<ObjectKey> take_unheld_orphans(size_t max_count, TimePoint now);
 
   void hold_release(VolumeId volume, uint64_t release, TimePoint now);
@@ -33,8 +41,13 @@ class HoldTable {
   void remove_expired_holds(TimePoint now);
 
  private:
+  struct LockHold {
+    TimePoint expiry;
+    bool is_revoked = false;
+  };
+
   mutable std::mutex mutex_;
-  std::map<VolumeId, std::map<SessionKey, TimePoint>> lock_expiries_;
+  std::map<std::pair<ObjectKey, SessionKey>, LockHold> lock_holds_;
   std::map<ObjectKey, std::map<SessionKey, TimePoint>> orphan_expiries_;
   std::map<std::pair<VolumeId, uint64_t>, TimePoint> release_expiries_;
 };

@@ -16,6 +16,7 @@ uint64_t get_end(const pb::FileLock& lock) {
 }
 
 pb::FileLock copy_with_range(pb::FileLock lock, uint64_t start, uint64_t end) {
+  lock.DiscardUnknownFields();
   lock.set_offset(start);
   lock.set_length(end == kUnboundedEnd ? 0 : end - start);
   return lock;
@@ -82,6 +83,14 @@ pb::LockHolder& find_or_add_holder(pb::LockRecord& record, const SessionKey& key
 
 }  // namespace
 
+Result<pb::LockRecord> parse_lock_record(const Result<std::string>& value) {
+  if (!value) return std::unexpected(value.error());
+  pb::LockRecord record;
+  if (!record.ParseFromString(*value))
+    return make_error(ErrorCode::kCorrupt, "malformed lock record");
+  return record;
+}
+
 Result<> validate_lock(const pb::FileLock& lock) {
   if (!pb::LockKind_IsValid(lock.kind()) || !pb::LockMode_IsValid(lock.mode())) {
     return make_error(ErrorCode::kInvalidArgument, "unknown lock kind {} or mode {}",
@@ -130,6 +139,11 @@ Result<> apply_lock(pb::LockRecord& record, const SessionKey& caller, const pb::
                       kMaxLockCountPerFile);
   }
   return {};
+}
+
+void remove_locks(pb::LockRecord& record, const SessionKey& caller) {
+  erase_holders(record,
+                [&](const pb::LockHolder& holder) { return get_session_key(holder) == caller; });
 }
 
 uint64_t get_lock_token(const pb::LockRecord& record, const SessionKey& caller) {

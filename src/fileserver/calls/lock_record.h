@@ -6,13 +6,16 @@
 
 #include "base/result.h"
 #include "fileserver/calls/session.h"
-#include "proto/lock_record.pb.h"
+#include "proto/file_records.pb.h"
 
 namespace cellfs::fileserver {
 
 inline constexpr size_t kMaxLockCountPerFile = 4096;
 
 using LivenessCheck = std::function<bool(const SessionKey&)>;
+
+// Passes on the error of `value`.
+Result<pb::LockRecord> parse_lock_record(const Result<std::string>& value);
 
 Result<> validate_lock(const pb::FileLock& lock);
 
@@ -26,6 +29,8 @@ std::optional<pb::FileLock> find_lock_conflict(const pb::LockRecord& record,
 // `record`.
 Result<> apply_lock(pb::LockRecord& record, const SessionKey& caller, const pb::FileLock& lock,
                     uint64_t new_token, const LivenessCheck& is_alive);
+
+void remove_locks(pb::LockRecord& record, const SessionKey& caller);
 
 // Returns 0 if `caller` has no lock.
 uint64_t get_lock_token(const pb::LockRecord& record, const SessionKey& caller);

@@ -34,12 +34,19 @@ void Session::update_options(bool tracks_names, uint64_t abandoned_sequence) {
   abandoned_sequence_ = std::max<uint64_t>(abandoned_sequence_, abandoned_sequence);
 }
 
+void Session::update_identity(uint64_t digest, TimePoint now) {
+  const uint64_t previous_digest = identity_digest_.exchange(digest);
+  if (previous_digest != 0 && previous_digest != digest) issue_invalidation({}, 0, now);
+}
+
 Session::Sample Session::begin_call(VolumeId volume, TimePoint now) {
   const std::scoped_lock lock(mutex_);
+  const auto callback = volume_callbacks_.find(volume);
   end_if_overflowed(now);
-  return {.lease = make_lease_state(confirmed_sequence_ == issued_sequence_, now),
-          .has_backlog = issued_sequence_ - confirmed_sequence_ > kBacklogCount,
-          .has_volume_callback = volume_callbacks_.contains(volume)};
+  return {
+      .lease = make_lease_state(confirmed_sequence_ == issued_sequence_, now),
+      .has_backlog = issued_sequence_ - confirmed_sequence_ > kBacklogCount,
+      .has_volume_callback = callback != volume_callbacks_.end() && callback->second.is_registered};
 }
 
 pb::RenewLease::Reply Session::renew_lease(const pb::RenewLease::Request& request, TimePoint now) {
@@ -63,14 +70,23 @@ pb::RenewLease::Reply Session::renew_lease(const pb::RenewLease::Request& reques
 
 void Session::add_volume_callback(VolumeId volume) {
   const std::scoped_lock lock(mutex_);
-  volume_callbacks_.insert(volume);
+  volume_callbacks_[volume].is_registered = true;
   is_caching_mutable_data_ = true;
 }
 
-uint64_t Session::issue_invalidation(pb::Invalidation invalidation, TimePoint now) {
+uint64_t Session::issue_invalidation(pb::Invalidation invalidation, uint64_t grant_sequence,
+                                     TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  if (invalidation.kind() == pb::VIEW_KIND_READ_WRITE && invalidation.inode() == 0) {
-    volume_callbacks_.erase(VolumeId{invalidation.volume_id()});
+  if (invalidation.volume_id() == 0) {
+    identity_sequence_ = issued_sequence_ + 1;
+  } else if (invalidation.kind() == pb::VIEW_KIND_READ_WRITE) {
+    VolumeCallback& callback = volume_callbacks_[VolumeId{invalidation.volume_id()}];
+    const uint64_t wider_sequence = std::max(identity_sequence_, callback.break_sequence);
+    if (invalidation.inode() == 0) {
+      callback = {.break_sequence = issued_sequence_ + 1};
+    } else if (wider_sequence > grant_sequence) {
+      return wider_sequence;
+    }
   }
   const bool is_dropped =
       is_ended_ || has_overflowed() || unconfirmed_.size() == kMaxUnconfirmedCount;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <atomic>
-#include <boost/container/flat_set.hpp>
+#include <boost/container/flat_map.hpp>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -70,6 +70,9 @@ class Session {
     return mutation_sequence <= abandoned_sequence_;
   }
 
+  // Invalidates everything if `digest`, of the user's groups and roles, has changed.
+  void update_identity(uint64_t digest, TimePoint now);
+
   // Starts a call on `volume`, and renews the lease unless an invalidation is unconfirmed.
   Sample begin_call(VolumeId volume, TimePoint now);
   pb::RenewLease::Reply renew_lease(const pb::RenewLease::Request& request, TimePoint now);
@@ -79,8 +82,11 @@ class Session {
   // Whether the client may ever have cached part of a read-write volume.
   bool is_caching_mutable_data() const { return is_caching_mutable_data_; }
 
-  // Queues `invalidation`, sends it if the lease is valid, and returns its sequence.
-  uint64_t issue_invalidation(pb::Invalidation invalidation, TimePoint now);
+  // Queues `invalidation`, sends it if the lease is valid, and returns its sequence. If a wider
+  // invalidation has ended the callback since `grant_sequence`, returns that one's sequence
+  // instead.
+  uint64_t issue_invalidation(pb::Invalidation invalidation, uint64_t grant_sequence,
+                              TimePoint now);
   // Whether the client may still use what invalidation `sequence` covers.
   bool is_outstanding(uint64_t sequence, TimePoint now) const;
   // Holds `barrier` while invalidation `sequence` is outstanding. Returns whether it is.
@@ -108,6 +114,11 @@ class Session {
     std::shared_ptr<Barrier> barrier;
   };
 
+  struct VolumeCallback {
+    bool is_registered = false;
+    uint64_t break_sequence = 0;
+  };
+
   // These require mutex_.
   pb::LeaseState make_lease_state(bool renews, TimePoint now);
   TimePoint get_deadline(uint64_t sequence) const;
@@ -122,6 +133,7 @@ class Session {
   std::atomic<bool> tracks_names_ = false;
   std::atomic<bool> is_caching_mutable_data_ = false;
   std::atomic<uint64_t> abandoned_sequence_ = 0;
+  std::atomic<uint64_t> identity_digest_ = 0;
 
   mutable std::mutex mutex_;
   Notifier notifier_;
@@ -130,7 +142,8 @@ class Session {
   uint64_t confirmed_sequence_ = 0;
   std::vector<Unconfirmed> unconfirmed_;  // Consecutive, from confirmed_sequence_ + 1.
   std::vector<Waiter> waiters_;
-  boost::container::flat_set<VolumeId> volume_callbacks_;
+  uint64_t identity_sequence_ = 0;  // Of the last invalidation of everything.
+  boost::container::flat_map<VolumeId, VolumeCallback> volume_callbacks_;
 };
 
 }  // namespace cellfs::fileserver

@@ -194,8 +194,7 @@ class Simulation {
           session->update_options(false, abandoned);
           const auto grant = server_->callbacks.begin_call(session, kVolume, now_);
           const bool has_callback =
-              grant.allows_callbacks &&
-              server_->callbacks.add_callback(session, {kVolume, InodeId{inode}}, now_);
+              server_->callbacks.add_callback(grant, {kVolume, InodeId{inode}}, true, now_);
           schedule_server_step([=, this, &client] {
             send_message(client, [=, &client, version = versions_[inode]] {
               if (!adopt_epoch(client, grant.lease.callback_epoch())) return;

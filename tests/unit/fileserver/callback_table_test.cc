@@ -23,8 +23,7 @@ class CallbackTableTest : public ::testing::Test {
   }
 
   bool cache_object(const std::shared_ptr<Session>& session, ObjectKey key = kObject) {
-    return table_.begin_call(session, key.volume, now_).allows_callbacks &&
-           table_.add_callback(session, key, now_);
+    return table_.add_callback(table_.begin_call(session, key.volume, now_), key, true, now_);
   }
 
   size_t change_object(const Session* writer = nullptr, ObjectKey key = kObject) {
@@ -135,19 +134,32 @@ TEST_F(CallbackTableTest, AnOverflowingSessionEndsOnlyAfterItsLease) {
   EXPECT_NE(open_session(1), reader_);
 }
 
+TEST_F(CallbackTableTest, NamesAreNotSentWithoutTheRightToReadThem) {
+  ASSERT_TRUE(table_.add_callback(table_.begin_call(reader_, kVolume, now_), kObject, false, now_));
+  change_object();
+  EXPECT_THAT(confirm_invalidations(*reader_).at(0).names(), IsEmpty());
+
+  ASSERT_TRUE(cache_object(reader_));
+  table_.break_callbacks({kVolume, kWholeVolume}, {}, nullptr, nullptr, now_);
+  change_object();
+  EXPECT_EQ(acknowledged_count_, 1);
+  EXPECT_EQ(confirm_invalidations(*reader_).size(), 1);
+  EXPECT_EQ(acknowledged_count_, 2);
+}
+
 TEST(HoldTable, AnUnknownLockHolderGetsOneHold) {
   HoldTable holds;
   const TimePoint start{1h};
-  EXPECT_TRUE(holds.is_lock_holder_alive(kVolume, {SessionId{1}}, start));
+  EXPECT_TRUE(holds.is_lock_holder_alive(kObject, {SessionId{1}}, start));
   EXPECT_FALSE(
-      holds.is_lock_holder_alive(kVolume, {SessionId{1}}, start + HoldTable::kHoldDuration));
+      holds.is_lock_holder_alive(kObject, {SessionId{1}}, start + HoldTable::kHoldDuration));
 }
 
 TEST(HoldTable, AnOrphanLastsUntilItsLastHoldEnds) {
   HoldTable holds;
   const TimePoint start{1h};
-  holds.hold_orphan(kObject, {SessionId{1}}, start + 1s);
-  holds.hold_orphan(kObject, {SessionId{2}}, start + 2s);
+  holds.add_orphan(kObject, {SessionId{1}}, start + 1s);
+  holds.add_orphan(kObject, {SessionId{2}}, start + 2s);
   EXPECT_THAT(holds.take_unheld_orphans(10, start + 1s), IsEmpty());
   EXPECT_THAT(holds.take_unheld_orphans(10, start + 2s), ElementsAre(kObject));
 }

@@ -1,0 +1,218 @@
+#include "fileserver/calls/access.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace cellfs::fileserver {
+namespace {
+
+using auth::Rights;
+using volume::Inode;
+using volume::InodePtr;
+
+constexpr Rights kReadRights = auth::kReadRight | auth::kLookupRight;
+constexpr Rights kDataRights = auth::kReadRight | auth::kWriteRight | auth::kLockRight;
+constexpr uint32_t kSharedModeBits = 0066;
+
+// Backup hosts and servers can dump every volume, so denying them reads would protect nothing.
+Rights get_role_rights(const auth::Identity& identity) {
+  if (identity.has_role(pb::ROLE_ADMINISTRATOR)) return auth::kAllRights;
+  return identity.has_role(pb::ROLE_BACKUP) || identity.has_role(pb::ROLE_SERVER) ? kReadRights : 0;
+}
+
+bool is_stale(const auto& result) { return !result && result.error().code == ErrorCode::kStale; }
+
+// Calls `visit` with `directory` and each of its ancestors, until it returns false.
+template <typename Visitor>
+Result<> visit_ancestors(InodeSource& source, InodeId directory, Visitor visit) {
+  for (size_t depth = 0; depth < kMaxDirectoryDepth; ++depth) {
+    TRY_ASSIGN(const InodePtr inode, source.get_inode(directory));
+    if (!visit(inode) || directory == kRootInode) return {};
+    directory = get_parent(*inode);
+  }
+  return make_error(ErrorCode::kNameTooLong, "directories are nested more than {} deep",
+                    kMaxDirectoryDepth);
+}
+
+// Omits a directory whose ACL equals that of the one before it, as most inherited ACLs do.
+Result<std::vector<InodePtr>> list_ancestors(InodeSource& source, InodeId directory) {
+  std::vector<InodePtr> ancestors;
+  std::string last_acl;
+  TRY(visit_ancestors(source, directory, [&](const InodePtr& inode) {
+    std::string acl = inode->acl().SerializeAsString();
+    if (ancestors.empty() || acl != last_acl) ancestors.push_back(inode);
+    last_acl = std::move(acl);
+    return true;
+  }));
+  return ancestors;
+}
+
+// The rights that `acl` grants, or denies, to every member of `principal`.
+Rights get_entry_rights(const pb::Acl& acl, int32_t principal, bool is_negative) {
+  Rights rights = 0;
+  for (const pb::AclEntry& entry : acl.entries()) {
+    if (entry.is_negative() == is_negative &&
+        (entry.principal() == principal || PrincipalId{entry.principal()} == auth::kAnyUserGroup)) {
+      rights |= entry.rights();
+    }
+  }
+  return rights;
+}
+
+// Whether `acl` gives nobody a right of `mask` that `other` does not, whoever is in which group.
+bool is_acl_subset(const pb::Acl& acl, const pb::Acl& other, Rights mask) {
+  const auto are_covered = [mask](const pb::Acl& entries, const pb::Acl& cover, bool is_negative) {
+    return std::ranges::all_of(entries.entries(), [&](const pb::AclEntry& entry) {
+      return entry.is_negative() != is_negative ||
+             (entry.rights() & mask & ~get_entry_rights(cover, entry.principal(), is_negative)) ==
+                 0;
+    });
+  };
+  return are_covered(acl, other, false) && are_covered(other, acl, true);
+}
+
+std::unexpected<Error> make_denial(const auth::Identity& identity, const Inode& inode,
+                                   Rights alternatives) {
+  return make_error(ErrorCode::kAccessDenied,
+                    "permission denied: {} lacks the right '{}' on inode {}", identity.name,
+                    auth::format_rights(alternatives), inode.attributes().inode());
+}
+
+}  // namespace
+
+Result<Rights> AccessChecker::get_rights(const Inode& inode) {
+  const Rights role_rights = get_role_rights(identity_);
+  if (role_rights == auth::kAllRights) return role_rights;
+  TRY_ASSIGN(Rights rights, get_own_view_rights(inode));
+  if (live_ != nullptr && !is_volume_owner()) {
+    TRY_ASSIGN(const Rights live_rights, get_live_rights(inode));
+    rights &= live_rights;
+  }
+  return rights | role_rights;
+}
+
+Result<Rights> AccessChecker::require_rights(const Inode& inode, Rights alternatives) {
+  TRY_ASSIGN(const Rights rights, get_rights(inode));
+  if ((rights & alternatives) == 0) return make_denial(identity_, inode, alternatives);
+  return rights;
+}
+
+Result<Rights> AccessChecker::require_visibility(const Inode& inode) {
+  TRY_ASSIGN(const Rights rights, get_rights(inode));
+  if (rights != 0) return rights;
+  if (!is_directory(inode) || get_id(inode) == kRootInode) {
+    return make_denial(identity_, inode, auth::kLookupRight);
+  }
+  TRY_ASSIGN(const InodePtr parent, source_.get_inode(get_parent(inode)));
+  TRY_ASSIGN(const Rights parent_rights, get_rights(*parent));
+  if ((parent_rights & auth::kLookupRight) == 0)
+    return make_denial(identity_, inode, auth::kLookupRight);
+  return rights;
+}
+
+Result<> AccessChecker::require_volume_access() {
+  TRY_ASSIGN(const InodePtr root, source_.get_inode(kRootInode));
+  TRY(require_visibility(*root));
+  return {};
+}
+
+Result<> AccessChecker::require_transfer(const Inode& inode, const Inode& directory) {
+  TRY(require_visibility(inode));
+  if (get_parent(inode) == get_id(directory) || get_role_rights(identity_) == auth::kAllRights ||
+      PrincipalId{inode.attributes().owner()} == identity_.user) {
+    return {};
+  }
+  TRY_ASSIGN(const InodePtr parent, source_.get_inode(get_parent(inode)));
+  TRY_ASSIGN(const Rights parent_rights, get_rights(*parent));
+  if ((parent_rights & auth::kAdministerRight) != 0) return {};
+  TRY_ASSIGN(const bool is_subset, is_lookup_subset(get_id(directory), get_id(*parent)));
+  if (is_subset &&
+      (is_directory(inode) || is_acl_subset(directory.acl(), parent->acl(), auth::kAllRights))) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kAccessDenied,
+      "permission denied: directory {} would widen access to inode {}, which {} does not own",
+      directory.attributes().inode(), inode.attributes().inode(), identity_.name);
+}
+
+Result<bool> AccessChecker::is_lookup_subset(InodeId directory, InodeId other) {
+  TRY_ASSIGN(const auto ancestors, list_ancestors(source_, directory));
+  TRY_ASSIGN(const auto other_ancestors, list_ancestors(source_, other));
+  return std::ranges::all_of(other_ancestors, [&](const InodePtr& other_ancestor) {
+    return std::ranges::any_of(ancestors, [&](const InodePtr& ancestor) {
+      return is_acl_subset(ancestor->acl(), other_ancestor->acl(), auth::kLookupRight);
+    });
+  });
+}
+
+// The rights that the directory's own ACL gives, without regard to its ancestors.
+Rights AccessChecker::evaluate_directory(const Inode& directory) {
+  Rights rights = auth::evaluate_acl(directory.acl(), identity_);
+  if (rights != auth::kAllRights && is_volume_owner()) {
+    rights |= auth::kAdministerRight | (live_ != nullptr ? kReadRights : auth::kLookupRight);
+  }
+  return (rights & auth::kLookupRight) != 0 ? rights : rights & auth::kAdministerRight;
+}
+
+Result<Rights> AccessChecker::get_directory_rights(InodeId directory) {
+  if (directory == memoized_directory_) return memoized_rights_;
+  Rights rights = 0;
+  TRY(visit_ancestors(source_, directory, [&](const InodePtr& inode) {
+    const Rights own_rights = evaluate_directory(*inode);
+    if (get_id(*inode) == directory) rights = own_rights;
+    if ((own_rights & auth::kLookupRight) == 0) rights = 0;
+    return rights != 0;
+  }));
+  memoized_directory_ = directory;
+  return memoized_rights_ = rights;
+}
+
+Result<Rights> AccessChecker::get_own_view_rights(const Inode& inode) {
+  if (is_directory(inode)) {
+    if (get_id(inode) != kRootInode) {
+      TRY_ASSIGN(const Rights parent_rights, get_directory_rights(get_parent(inode)));
+      if (parent_rights == 0) return 0;
+    }
+    const Rights rights = evaluate_directory(inode);
+    memoized_directory_ = get_id(inode);
+    memoized_rights_ = (rights & auth::kLookupRight) != 0 ? rights : 0;
+    return rights;
+  }
+  const Result<Rights> directory_rights = get_directory_rights(get_parent(inode));
+  // An open orphan can outlive its directory.
+  if (is_stale(directory_rights)) {
+    const bool is_owner = PrincipalId{inode.attributes().owner()} == identity_.user;
+    if (inode.attributes().link_count() == 0)
+      return is_owner ? kDataRights | auth::kLookupRight : 0;
+  }
+  TRY_ASSIGN(const Rights rights, directory_rights);
+  return derive_file_rights(inode.attributes(), rights);
+}
+
+// What the caller could do today with an inode of a snapshot.
+Result<Rights> AccessChecker::get_live_rights(const Inode& inode) {
+  const Result<InodePtr> live_inode = live_->source_.get_inode(get_id(inode));
+  if (live_inode) return live_->get_own_view_rights(**live_inode);
+  if (!is_stale(live_inode)) return std::unexpected(live_inode.error());
+  if (is_directory(inode)) return 0;
+  const Result<Rights> directory_rights = live_->get_directory_rights(get_parent(inode));
+  if (is_stale(directory_rights)) return 0;
+  TRY_ASSIGN(const Rights rights, directory_rights);
+  return derive_file_rights(inode.attributes(), rights);
+}
+
+Rights AccessChecker::derive_file_rights(const pb::Attributes& file,
+                                         Rights directory_rights) const {
+  if (PrincipalId{file.owner()} == identity_.user) {
+    return (directory_rights & auth::kInsertRight) != 0 ? directory_rights | kDataRights
+                                                        : directory_rights;
+  }
+  const bool is_private =
+      file.type() == pb::FILE_TYPE_REGULAR && (file.mode() & kSharedModeBits) == 0;
+  return is_private ? directory_rights & ~kDataRights : directory_rights;
+}
+
+bool AccessChecker::is_volume_owner() { return source_.get_volume_owner() == identity_.user; }
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,63 @@
+// The access rules of docs/access.md.
+#pragma once
+
+#include "auth/acl.h"
+#include "volume/types.h"
+
+namespace cellfs::fileserver {
+
+// Bounds the walk from a directory to the root. No path within PATH_MAX is deeper.
+inline constexpr size_t kMaxDirectoryDepth = 2048;
+
+// One state of a volume: a reader or a transaction.
+class InodeSource {
+ public:
+  virtual ~InodeSource() = default;
+  virtual Result<volume::InodePtr> get_inode(InodeId inode) = 0;
+  virtual PrincipalId get_volume_owner() = 0;
+};
+
+// Evaluates one caller's rights during one call. Errors of the source are passed on.
+class AccessChecker {
+ public:
+  // If `source` is a snapshot, `live` checks the same caller in the live volume.
+  AccessChecker(const auth::Identity& identity, InodeSource& source, AccessChecker* live = nullptr)
+      : identity_(identity), source_(source), live_(live) {}
+
+  Result<auth::Rights> get_rights(const volume::Inode& inode);
+  // Returns the caller's rights, or kAccessDenied unless they include one of `alternatives`.
+  Result<auth::Rights> require_rights(const volume::Inode& inode, auth::Rights alternatives);
+  // Returns the caller's rights, or kAccessDenied unless the caller may see the attributes.
+  Result<auth::Rights> require_visibility(const volume::Inode& inode);
+  Result<> require_volume_access();
+
+  // Checks that the caller may give `inode` a name in `directory`, which may widen access to it.
+  Result<> require_transfer(const volume::Inode& inode, const volume::Inode& directory);
+  // Whether everyone who can look up in `directory` can certainly also do so in `other`.
+  Result<bool> is_lookup_subset(InodeId directory, InodeId other);
+
+ private:
+  auth::Rights evaluate_directory(const volume::Inode& directory);
+  Result<auth::Rights> get_directory_rights(InodeId directory);
+  Result<auth::Rights> get_own_view_rights(const volume::Inode& inode);
+  Result<auth::Rights> get_live_rights(const volume::Inode& inode);
+  auth::Rights derive_file_rights(const pb::Attributes& file, auth::Rights directory_rights) const;
+  bool is_volume_owner();
+
+  const auth::Identity& identity_;
+  InodeSource& source_;
+  AccessChecker* live_;
+  // The last result of get_directory_rights, which serves all entries of a listing.
+  InodeId memoized_directory_{};
+  auth::Rights memoized_rights_ = 0;
+};
+
+inline InodeId get_id(const volume::Inode& inode) { return InodeId{inode.attributes().inode()}; }
+inline InodeId get_parent(const volume::Inode& inode) {
+  return InodeId{inode.attributes().parent()};
+}
+inline bool is_directory(const volume::Inode& inode) {
+  return inode.attributes().type() == pb::FILE_TYPE_DIRECTORY;
+}
+
+}  // namespace cellfs::fileserver

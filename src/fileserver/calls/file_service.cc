@@ -1,0 +1,96 @@
+#include "fileserver/calls/file_service.h"
+
+#include <condition_variable>
+
+#include "fileserver/calls/handlers.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+constexpr Duration kLeaseCheckInterval = 50ms;
+constexpr Duration kHoldCheckInterval = 250ms;
+
+std::jthread start_periodic_thread(std::string name, Duration interval,
+                                   std::function<void()> work) {
+  return std::jthread([=](const std::stop_token& stop) {
+    set_thread_name(name);
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any condition;
+    while (!condition.wait_for(lock, stop, interval, [&] { return stop.stop_requested(); })) work();
+  });
+}
+
+}  // namespace
+
+Result<std::unique_ptr<FileService>> FileService::create(const FileServiceOptions& options,
+                                                         VolumeTable& volumes) {
+  TRY_ASSIGN(auto horizon, LeaseHorizon::open(options.runtime_directory / "lease_horizon"));
+  return std::unique_ptr<FileService>(
+      new FileService(std::make_unique<ServiceState>(options, volumes, std::move(horizon))));
+}
+
+FileService::FileService(std::unique_ptr<ServiceState> service_state)
+    : state_(std::move(service_state)) {
+  ServiceState& state = *state_;
+  state.timer_threads.push_back(start_periodic_thread("leases", kLeaseCheckInterval, [&state] {
+    state.callbacks.advance_time(Clock::now());
+    state.sessions.remove_idle_sessions(Clock::now());
+  }));
+  state.timer_threads.push_back(start_periodic_thread("holds", kHoldCheckInterval, [&state] {
+    state.holds.remove_expired_holds(Clock::now());
+    state.lock_waiters.resume_all_waiters();
+    state.truncations.remove_open_gates();
+  }));
+  // This one waits for disks.
+  state.timer_threads.push_back(start_periodic_thread(
+      "orphans", kHoldCheckInterval, [&state] { state.orphans.collect_orphans(); }));
+}
+
+FileService::~FileService() = default;
+
+void FileService::register_handlers(rpc::Server& server) {
+  register_read_handlers(*state_, server);
+  register_mutation_handlers(*state_, server);
+  register_lease_handlers(*state_, server);
+}
+
+void FileService::collect_status(pb::ServerStatus& status) const {
+  add_metric(status, "cellfs_file_sessions", state_->sessions.get_session_count());
+  add_metric(status, "cellfs_file_callbacks", state_->callbacks.get_callback_count());
+  add_metric(status, "cellfs_file_invalidations_total", state_->callbacks.get_invalidation_count());
+  add_metric(status, "cellfs_file_callback_evictions_total",
+             state_->callbacks.get_eviction_count());
+  for (const ServiceState::QueueSlot& slot : state_->queue_slots) {
+    if (!slot.is_ready) continue;
+    slot.queues->disk_reads.collect_status(status);
+    slot.queues->commits.collect_status(status);
+  }
+}
+
+void FileService::break_volume_callbacks(VolumeId volume, Callback on_done) {
+  const auto barrier =
+      std::make_shared<Barrier>([on_done = std::move(on_done)](bool) mutable { on_done(); });
+  state_->callbacks.break_callbacks({volume, kWholeVolume}, {}, nullptr, barrier, Clock::now());
+}
+
+void FileService::break_release_callbacks(VolumeId volume) {
+  state_->callbacks.break_callbacks({volume, kCurrentRelease}, {}, nullptr, nullptr, Clock::now());
+}
+
+void FileService::withdraw_callbacks(VolumeId volume, Callback on_done) {
+  state_->callbacks.set_withdrawn(volume, true);
+  break_volume_callbacks(volume, std::move(on_done));
+}
+
+void FileService::resume_callbacks(VolumeId volume) {
+  state_->holds.forget_volume(volume);
+  state_->orphans.forget_volume(volume);
+  state_->callbacks.set_withdrawn(volume, false);
+}
+
+std::vector<uint64_t> FileService::list_releases_in_use(VolumeId volume) const {
+  return state_->holds.list_held_releases(volume, Clock::now());
+}
+
+}  // namespace cellfs::fileserver

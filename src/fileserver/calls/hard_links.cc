@@ -1,0 +1,60 @@
+#include "fileserver/calls/hard_links.h"
+
+#include "fileserver/calls/access.h"
+#include "proto/file_records.pb.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+constexpr std::string_view kAttributeName = "cellfs.links";
+
+Result<pb::LinkDirectories> read_link_directories(const volume::Inode& inode) {
+  pb::LinkDirectories directories;
+  for (const pb::ExtendedAttribute& attribute : inode.extended_attributes()) {
+    if (attribute.name() == kAttributeName && !directories.ParseFromString(attribute.value())) {
+      return make_error(ErrorCode::kCorrupt, "malformed {} on inode {}", kAttributeName,
+                        inode.attributes().inode());
+    }
+  }
+  return directories;
+}
+
+}  // namespace
+
+Result<> record_link_change(volume::Transaction& transaction, InodeId file,
+                            std::optional<InodeId> old_directory,
+                            std::optional<InodeId> new_directory) {
+  const Result<volume::InodePtr> result = transaction.get_inode(file);
+  if (!result && result.error().code == ErrorCode::kStale) return {};
+  TRY_ASSIGN(const volume::InodePtr inode, result);
+  TRY_ASSIGN(pb::LinkDirectories directories, read_link_directories(*inode));
+  auto& link_counts = *directories.mutable_link_counts();
+  const bool has_attribute = !link_counts.empty();
+  if (new_directory && new_directory != get_parent(*inode)) {
+    ++link_counts[std::to_underlying(*new_directory)];
+  }
+  if (link_counts.empty()) return {};
+
+  if (old_directory) {
+    const auto entry = link_counts.find(std::to_underlying(*old_directory));
+    if (entry != link_counts.end() && --entry->second == 0) link_counts.erase(entry);
+  }
+  uint64_t other_link_count = 0;
+  uint64_t oldest_directory = UINT64_MAX;
+  for (const auto& [directory, count] : link_counts) {
+    other_link_count += count;
+    oldest_directory = std::min(oldest_directory, directory);
+  }
+  if (other_link_count > 0 && other_link_count >= inode->attributes().link_count()) {
+    TRY(transaction.set_parent(file, InodeId{oldest_directory}));
+    link_counts.erase(oldest_directory);
+  }
+  if (!link_counts.empty()) {
+    return transaction.set_extended_attribute(file, kAttributeName,
+                                              directories.SerializeAsString());
+  }
+  return has_attribute ? transaction.set_extended_attribute(file, kAttributeName, std::nullopt)
+                       : Result<>();
+}
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,192 @@
+// Mutations of one inode: its data, attributes, ACL or locks.
+#include <algorithm>
+#include <map>
+
+#include "fileserver/calls/hard_links.h"
+#include "fileserver/calls/lock_record.h"
+#include "fileserver/calls/mutations.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+Result<pb::LockRecord> load_locks(MutationContext& context, InodeId file) {
+  return parse_lock_record(
+      context.transaction.get_record(volume::RecordTable::kLocks, std::to_underlying(file)));
+}
+
+Result<> check_lock_token(MutationContext& context, InodeId file) {
+  if (context.header.lock_token() == 0) return {};
+  TRY_ASSIGN(const pb::LockRecord record, load_locks(context, file));
+  if (get_lock_token(record, context.session_key) == context.header.lock_token()) return {};
+  return make_error(ErrorCode::kLockLost,
+                    "this client's locks on inode {} expired, and another client took them",
+                    std::to_underlying(file));
+}
+
+// Checks that the caller may change the inode, and returns its attributes.
+Result<pb::Attributes> authorize_change(MutationContext& context, uint64_t inode_number) {
+  const InodeId id{inode_number};
+  TRY_ASSIGN(const volume::InodePtr inode, context.transaction.get_inode(id));
+  auth::Rights alternatives = auth::kWriteRight;
+  if (is_directory(*inode)) {
+    alternatives |= auth::kAdministerRight;
+    if (PrincipalId{inode->attributes().owner()} == context.identity.user)
+      alternatives |= auth::kInsertRight;
+  }
+  TRY(context.access.require_rights(*inode, alternatives));
+  TRY(check_lock_token(context, id));
+  return inode->attributes();
+}
+
+// Reports a change that may have affected the data. `data` was written at `offset`.
+Result<> report_file_change(MutationContext& context, const pb::Attributes& previous,
+                            pb::FileStatus& status, uint64_t offset = 0,
+                            std::string_view data = {}) {
+  TRY_ASSIGN(pb::Invalidation * change, context.report_change(previous, status));
+  if (status.attributes().data_version() == previous.data_version()) return {};
+  const uint64_t size = status.attributes().size();
+  change->set_size(size);
+  if (size > offset && size - offset <= data.size()) {
+    change->set_last_byte(std::string(1, data[size - offset - 1]));
+  } else if (size > previous.size()) {
+    change->set_last_byte(std::string(1, '\0'));
+  }
+  context.effects.written_file = InodeId{previous.inode()};
+  context.effects.shrinks_file = size < previous.size();
+  return {};
+}
+
+Result<pb::Acl> merge_acl(const pb::Acl& base, const pb::Acl& changes) {
+  std::map<std::pair<bool, int32_t>, const pb::AclEntry*> entries;
+  for (const pb::Acl* acl : {&base, &changes}) {
+    for (const pb::AclEntry& entry : acl->entries())
+      entries[{entry.is_negative(), entry.principal()}] = &entry;
+  }
+  pb::Acl merged;
+  for (const auto& [key, entry] : entries) {
+    if (entry->principal() == 0 || entry->rights() > auth::kAllRights) {
+      return make_error(ErrorCode::kInvalidArgument, "invalid ACL entry: principal {}, rights {}",
+                        entry->principal(), entry->rights());
+    }
+    if (entry->rights() != 0) *merged.add_entries() = *entry;
+  }
+  merged.DiscardUnknownFields();
+  return merged;
+}
+
+Result<> check_acl_size(const pb::Acl& acl) {
+  if (acl.entries_size() <= kMaxAclEntryCount) return {};
+  return make_error(ErrorCode::kTooLarge, "an ACL can have at most {} entries, not {}",
+                    kMaxAclEntryCount, acl.entries_size());
+}
+
+}  // namespace
+
+Result<> change_attributes(MutationContext& context, const pb::Attributes& current,
+                           const pb::AttributeChanges& changes) {
+  if (changes.has_owner() && changes.owner() != current.owner() &&
+      !context.identity.has_role(pb::ROLE_ADMINISTRATOR)) {
+    return make_error(ErrorCode::kNotPermitted,
+                      "only an administrator can change the owner of inode {}", current.inode());
+  }
+  return context.transaction.set_attributes(InodeId{current.inode()}, changes);
+}
+
+Result<uint64_t> change_lock(MutationContext& context, InodeId file, const pb::FileLock& lock) {
+  const ObjectKey key = context.make_key(file);
+  const TimePoint now = Clock::now();
+  TRY_ASSIGN(pb::LockRecord record, load_locks(context, file));
+  // A client without a token has given up whatever locks it had.
+  if (context.header.lock_token() == 0) remove_locks(record, context.session_key);
+  TRY(apply_lock(record, context.session_key, lock, context.header.sequence(),
+                 [&](const SessionKey& holder) {
+                   return context.holds.is_lock_holder_alive(key, holder, now);
+                 }));
+  TRY(context.transaction.set_record(volume::RecordTable::kLocks, std::to_underlying(file),
+                                     record.SerializeAsString()));
+  const uint64_t lock_token = get_lock_token(record, context.session_key);
+  lock_token != 0 ? context.holds.hold_locks(key, context.session_key, now)
+                  : context.holds.release_locks(key, context.session_key);
+  context.effects.relocked_file = file;
+  return lock_token;
+}
+
+Result<> execute_call(MutationContext& context, const pb::WriteFile::Request& request,
+                      pb::WriteFile::Reply& reply) {
+  TRY_ASSIGN(const pb::Attributes previous, authorize_change(context, request.inode()));
+  reply.set_offset(request.is_append() ? previous.size() : request.offset());
+  TRY(context.transaction.write_file(InodeId{request.inode()}, reply.offset(), request.data()));
+  if (request.has_attributes()) TRY(change_attributes(context, previous, request.attributes()));
+  return report_file_change(context, previous, *reply.mutable_status(), reply.offset(),
+                            request.data());
+}
+
+Result<> execute_call(MutationContext& context, const pb::SetAttributes::Request& request,
+                      pb::SetAttributes::Reply& reply) {
+  TRY_ASSIGN(const pb::Attributes previous, authorize_change(context, request.inode()));
+  TRY(change_attributes(context, previous, request.changes()));
+  return report_file_change(context, previous, *reply.mutable_status());
+}
+
+Result<> execute_call(MutationContext& context, const pb::PunchHole::Request& request,
+                      pb::PunchHole::Reply& reply) {
+  TRY_ASSIGN(const pb::Attributes previous, authorize_change(context, request.inode()));
+  TRY(context.transaction.punch_hole(InodeId{request.inode()}, request.offset(), request.length()));
+  return report_file_change(context, previous, *reply.mutable_status());
+}
+
+Result<> execute_call(MutationContext& context, const pb::SetAcl::Request& request,
+                      pb::SetAcl::Reply& reply) {
+  const InodeId id{request.directory()};
+  TRY_ASSIGN(const volume::InodePtr directory,
+             context.get_authorized_inode(id, auth::kAdministerRight));
+  const pb::Attributes previous = directory->attributes();
+  TRY(check_acl_size(request.changes()));
+  TRY_ASSIGN(const pb::Acl acl,
+             merge_acl(request.replaces_all() ? pb::Acl() : directory->acl(), request.changes()));
+  TRY(check_acl_size(acl));
+  TRY(context.transaction.set_acl(id, acl));
+  context.effects.changes.Add()->set_inode(std::to_underlying(kWholeVolume));
+  return context.report_status(previous, *reply.mutable_status());
+}
+
+Result<> execute_call(MutationContext& context, const pb::SetExtendedAttribute::Request& request,
+                      pb::SetExtendedAttribute::Reply& reply) {
+  const InodeId id{request.inode()};
+  TRY_ASSIGN(const pb::Attributes previous, authorize_change(context, request.inode()));
+  if (request.name().starts_with(kReservedAttributePrefix)) {
+    return make_error(ErrorCode::kNotPermitted, "attribute '{}' is reserved", request.name());
+  }
+  TRY_ASSIGN(const volume::InodePtr inode, context.transaction.get_inode(id));
+  const bool exists = std::ranges::count(inode->extended_attributes(), request.name(),
+                                         &pb::ExtendedAttribute::name) > 0;
+  if (exists && request.must_not_exist()) {
+    return make_error(ErrorCode::kExists, "attribute '{}' already exists", request.name());
+  }
+  if (!exists && request.must_exist()) {
+    return make_error(ErrorCode::kNoAttribute, "attribute '{}' does not exist", request.name());
+  }
+  TRY(context.transaction.set_extended_attribute(
+      id, request.name(),
+      request.has_value() ? std::optional<std::string_view>(request.value()) : std::nullopt));
+  return report_file_change(context, previous, *reply.mutable_status());
+}
+
+Result<> execute_call(MutationContext& context, const pb::SetLock::Request& request,
+                      pb::SetLock::Reply& reply) {
+  const InodeId id{request.inode()};
+  // An unlock needs no right, because the caller may have lost it.
+  if (request.lock().mode() != pb::LOCK_MODE_UNLOCKED) {
+    const auth::Rights alternatives =
+        auth::kWriteRight | auth::kLockRight |
+        (request.lock().mode() == pb::LOCK_MODE_SHARED ? auth::kReadRight : 0);
+    TRY_ASSIGN(const volume::InodePtr inode, context.get_authorized_inode(id, alternatives));
+    TRY(context.report_status(inode->attributes(), *reply.mutable_status()));
+  }
+  TRY(check_lock_token(context, id));
+  TRY_ASSIGN(const uint64_t lock_token, change_lock(context, id, request.lock()));
+  reply.set_lock_token(lock_token);
+  return {};
+}
+
+}  // namespace cellfs::fileserver

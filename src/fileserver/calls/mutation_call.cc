@@ -1,0 +1,305 @@
+// The path of a mutation: resolve the volume, take a commit permit, run the transaction, break
+// callbacks once it is durable, and reply when the invalidations are confirmed. No thread waits.
+#include "fileserver/calls/handlers.h"
+#include "fileserver/calls/mutations.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+constexpr size_t kCommitUnitBytes = 16 * kKiB;
+constexpr Duration kCommitUnitCost = 20us;    // CPU time in the commit and compaction threads.
+constexpr Duration kInvalidationCost = 25us;  // A notification, and the call that confirms it.
+constexpr Duration kOrphanNoticeDuration = 2s;
+
+class TransactionSource : public InodeSource {
+ public:
+  explicit TransactionSource(volume::Transaction& transaction) : transaction_(transaction) {}
+
+  Result<volume::InodePtr> get_inode(InodeId inode) override {
+    return transaction_.get_inode(inode);
+  }
+  PrincipalId get_volume_owner() override {
+    return PrincipalId{transaction_.get_metadata().settings().owner()};
+  }
+
+ private:
+  volume::Transaction& transaction_;
+};
+
+// One thread at a time uses it: each step hands it to the next.
+class MutationCall : public std::enable_shared_from_this<MutationCall> {
+ public:
+  MutationCall(ServiceState& state, rpc::Call call)
+      : state_(state), call_(std::move(call)), loop_(call_.get_loop()) {}
+  virtual ~MutationCall() = default;
+
+  void start(pb::MutationHeader header, size_t request_bytes);
+
+ private:
+  // Runs the method, which replaces the reply.
+  virtual Result<> execute_method(MutationContext& context) = 0;
+  virtual rpc::Message& get_reply() = 0;
+  virtual pb::MutationReplyHeader& get_reply_header() = 0;
+  virtual void release_request() = 0;
+
+  ObjectKey make_key(InodeId inode) const { return {VolumeId{header_.view().volume_id()}, inode}; }
+  VolumeId get_volume() const { return VolumeId{header_.view().volume_id()}; }
+
+  void request_permit();
+  void submit_transaction(rpc::FairSemaphore::Permit permit);
+  Result<std::string> run_transaction(volume::Transaction& transaction);
+  Result<> pass_truncation_gate();
+  void handle_failure(const Error& error);
+  void finish_commit(const volume::Commit& commit);
+  Result<> restore_result(const std::string& stored_result);
+  void fill_reply_header(const volume::Commit& commit);
+  void add_last_byte(pb::Invalidation& change) const;
+  void hold_orphans(const SessionKey& session, Duration duration);
+  void break_callbacks();
+  void handle_acknowledgement(bool waited_for_expiry);
+
+  ServiceState& state_;
+  rpc::Call call_;
+  rpc::EventLoop& loop_;
+  pb::MutationHeader header_;
+  uint64_t unit_count_ = 0;
+  std::shared_ptr<Session> session_;
+  CallbackTable::Grant grant_;
+  ResolvedView view_;
+  MutationEffects effects_;
+  std::shared_ptr<TruncationGates::Gate> own_gate_;
+  std::shared_ptr<TruncationGates::Gate> awaited_gate_;
+  bool has_replied_ = false;
+};
+
+void MutationCall::start(pb::MutationHeader header, size_t request_bytes) {
+  header_ = std::move(header);
+  call_.set_volume(get_volume());
+  if (header_.view().kind() != pb::VIEW_KIND_READ_WRITE) {
+    return call_.send_error(
+        make_error(ErrorCode::kReadOnly, "releases and snapshots are read-only").error());
+  }
+  session_ = header_.requests_callback() ? state_.open_session(call_) : state_.find_session(call_);
+  if (session_) session_->update_options(header_.tracks_names(), header_.abandoned_sequence());
+  unit_count_ = 1 + request_bytes / kCommitUnitBytes;
+  request_permit();
+}
+
+void MutationCall::request_permit() {
+  Result<ResolvedView> view = state_.volumes.resolve_view(header_.view());
+  if (!view) return handle_failure(view.error());
+  view_ = *std::move(view);
+  if (header_.requests_callback()) {
+    ReaderSource source(*view_.copy->volume, volume::ReadMode::kMemoryOnly, volume::kLiveView);
+    AccessChecker access(call_.get_identity(), source);
+    grant_ = state_.begin_call(session_, header_.view(), access, Clock::now());
+  }
+  state_.orphans.track_volume(get_volume());
+  state_.get_queues(view_).commits.acquire(
+      rpc::Demand::from_call(call_, unit_count_),
+      [self = shared_from_this()](Result<rpc::FairSemaphore::Permit> permit) {
+        permit ? self->submit_transaction(*std::move(permit))
+               : self->call_.send_error(permit.error());
+      });
+}
+
+void MutationCall::submit_transaction(rpc::FairSemaphore::Permit permit) {
+  call_.add_cost(unit_count_ * kCommitUnitCost);
+  volume::Mutation mutation;
+  const SessionKey key = get_session_key(call_);
+  if (key.session != SessionId{}) {
+    // Two users who choose the same session ID must not get each other's results.
+    const SessionId session{std::to_underlying(key.session) ^ static_cast<uint64_t>(key.user)
+                                                                  << 32};
+    mutation.request = {session, header_.sequence(), header_.watermark()};
+  }
+  mutation.body = [this](volume::Transaction& transaction) { return run_transaction(transaction); };
+  // The rest runs on the call's loop, so that the commit thread does no work for any one user.
+  mutation.on_done = [self = shared_from_this(),
+                      permit = std::move(permit)](Result<volume::Commit> commit) mutable {
+    permit = {};
+    rpc::EventLoop& loop = self->loop_;
+    loop.post([self = std::move(self), commit = std::move(commit)] {
+      commit ? self->finish_commit(*commit) : self->handle_failure(commit.error());
+    });
+  };
+  const volume::VolumePtr volume = view_.copy->volume;  // A retry can replace view_ meanwhile.
+  volume->mutate(std::move(mutation));
+}
+
+Result<std::string> MutationCall::run_transaction(volume::Transaction& transaction) {
+  TRY(view_.check_writable());
+  effects_ = {};
+  TransactionSource source(transaction);
+  AccessChecker access(call_.get_identity(), source);
+  MutationContext context{
+      transaction,    access,           call_.get_identity(), header_, get_session_key(call_),
+      session_.get(), state_.callbacks, state_.holds,         effects_};
+  TRY(execute_method(context));
+  TRY(pass_truncation_gate());
+
+  pb::MutationResult result;
+  get_reply().SerializeToString(result.mutable_reply());
+  result.mutable_changes()->Swap(&effects_.changes);
+  std::string stored_result = result.SerializeAsString();
+  result.mutable_changes()->Swap(&effects_.changes);
+  return stored_result;
+}
+
+Result<> MutationCall::pass_truncation_gate() {
+  if (!effects_.written_file) return {};
+  const ObjectKey file = make_key(*effects_.written_file);
+  if (auto gate = state_.truncations.find_closed_gate(file); gate != own_gate_) {
+    awaited_gate_ = std::move(gate);
+    return make_error(ErrorCode::kBusy, "a truncation is not yet acknowledged");
+  }
+  if (effects_.shrinks_file && !own_gate_ &&
+      state_.callbacks.is_used_by_other_mount(file, session_.get())) {
+    own_gate_ = state_.truncations.close_gate(file);
+  }
+  return {};
+}
+
+void MutationCall::handle_failure(const Error& error) {
+  own_gate_.reset();
+  if (const auto gate = std::exchange(awaited_gate_, nullptr)) {
+    state_.truncations.add_waiter(*gate, [self = shared_from_this()] {
+      self->loop_.post([self] { self->request_permit(); });
+    });
+  } else if (error.code == ErrorCode::kClaimed) {
+    state_.volumes.wait_for_claim(get_volume(), [self = shared_from_this()](Result<> result) {
+      result ? self->request_permit() : self->call_.send_error(result.error());
+    });
+  } else {
+    call_.send_error(error);
+  }
+}
+
+void MutationCall::finish_commit(const volume::Commit& commit) {
+  release_request();
+  if (commit.is_duplicate) {
+    if (const Result<> result = restore_result(commit.result); !result)
+      return call_.send_error(result.error());
+  }
+  fill_reply_header(commit);
+  if (grant_.allows_callbacks) {
+    const volume::Reader reader = view_.get_reader(volume::ReadMode::kMemoryOnly);
+    const TimePoint now = Clock::now();
+    for (pb::FileStatus* status : effects_.statuses)
+      state_.grant_callback(grant_, get_volume(), reader, *status, now);
+  }
+  if (effects_.keeps_orphan) hold_orphans(get_session_key(call_), HoldTable::kHoldDuration);
+  hold_orphans(HoldTable::kUnknownSession, HoldTable::kHoldDuration);
+  if (effects_.relocked_file) state_.lock_waiters.resume_waiters(make_key(*effects_.relocked_file));
+  break_callbacks();
+}
+
+// A duplicate breaks callbacks again, because the first execution may not have done so yet.
+Result<> MutationCall::restore_result(const std::string& stored_result) {
+  pb::MutationResult result;
+  if (!result.ParseFromString(stored_result) || !get_reply().ParseFromString(result.reply())) {
+    return make_error(ErrorCode::kOutcomeUnknown, "sequence {} was used by another method",
+                      header_.sequence());
+  }
+  effects_ = {.changes = std::move(*result.mutable_changes()), .keeps_orphan = true};
+  return {};
+}
+
+void MutationCall::fill_reply_header(const volume::Commit& commit) {
+  pb::MutationReplyHeader& header = get_reply_header();
+  if (grant_.session) *header.mutable_lease() = grant_.lease;
+  if (const uint64_t quota_bytes = commit.info.metadata->settings().quota_bytes()) {
+    header.set_available_bytes(quota_bytes - std::min(quota_bytes, commit.info.usage.used_bytes));
+  }
+  view_.copy->partition->make_receipt(commit.position, *header.mutable_receipt());
+}
+
+// Omits the byte if it is not in memory, or the file has changed size again.
+void MutationCall::add_last_byte(pb::Invalidation& change) const {
+  const InodeId file{change.inode()};
+  if (change.size() == 0 || !change.last_byte().empty() ||
+      !state_.callbacks.is_used_by_other_mount(make_key(file), session_.get())) {
+    return;
+  }
+  std::string data;
+  const auto inode =
+      view_.get_reader(volume::ReadMode::kMemoryOnly).read_file(file, change.size() - 1, 1, data);
+  if (inode && (*inode)->attributes().size() == change.size()) change.set_last_byte(data);
+}
+
+void MutationCall::hold_orphans(const SessionKey& session, Duration duration) {
+  for (const pb::Invalidation& change : effects_.changes) {
+    if (change.is_orphan())
+      state_.holds.add_orphan(make_key(InodeId{change.inode()}), session, Clock::now() + duration);
+  }
+}
+
+void MutationCall::break_callbacks() {
+  const auto barrier =
+      std::make_shared<Barrier>([self = shared_from_this()](bool waited_for_expiry) {
+        self->handle_acknowledgement(waited_for_expiry);
+      });
+  const Session* writer =
+      session_ && !session_->has_abandoned(header_.sequence()) ? session_.get() : nullptr;
+  const TimePoint now = Clock::now();
+  bool is_outstanding = false;
+  for (pb::Invalidation& change : effects_.changes) {
+    add_last_byte(change);
+    const auto result = state_.callbacks.break_callbacks(make_key(InodeId{change.inode()}), change,
+                                                         writer, barrier, now);
+    call_.add_cost(result.invalidation_count * kInvalidationCost);
+    is_outstanding |= result.is_outstanding;
+  }
+  if (!is_outstanding) return;
+  has_replied_ = header_.reply_when_durable();
+  has_replied_ ? call_.send_reply(get_reply()) : call_.mark_parked();
+}
+
+void MutationCall::handle_acknowledgement(bool waited_for_expiry) {
+  own_gate_.reset();
+  if (!waited_for_expiry) hold_orphans(HoldTable::kUnknownSession, kOrphanNoticeDuration);
+  if (has_replied_) return;
+  get_reply_header().set_is_acknowledged(true);
+  get_reply_header().set_waited_for_lease_expiry(waited_for_expiry);
+  call_.send_reply(get_reply());
+}
+
+template <typename Method>
+class MethodCall final : public MutationCall {
+ public:
+  MethodCall(ServiceState& state, rpc::Call call, Method::Request request)
+      : MutationCall(state, std::move(call)), request_(std::move(request)) {}
+
+ private:
+  Result<> execute_method(MutationContext& context) override {
+    reply_.Clear();
+    return execute_call(context, *request_, reply_);
+  }
+  rpc::Message& get_reply() override { return reply_; }
+  pb::MutationReplyHeader& get_reply_header() override { return *reply_.mutable_header(); }
+  void release_request() override { request_.reset(); }
+
+  std::optional<typename Method::Request> request_;
+  Method::Reply reply_;
+};
+
+template <typename... Methods>
+void add_handlers(ServiceState& state, rpc::Server& server) {
+  (server.add_handler<Methods>([&state](rpc::Call call, Methods::Request request) {
+    pb::MutationHeader header = std::move(*request.mutable_header());
+    const size_t request_bytes = request.ByteSizeLong();
+    std::make_shared<MethodCall<Methods>>(state, std::move(call), std::move(request))
+        ->start(std::move(header), request_bytes);
+  }),
+   ...);
+}
+
+}  // namespace
+
+void register_mutation_handlers(ServiceState& state, rpc::Server& server) {
+  add_handlers<pb::CreateFile, pb::WriteFile, pb::SetAttributes, pb::RemoveFile, pb::RenameFile,
+               pb::LinkFile, pb::PunchHole, pb::SetAcl, pb::SetExtendedAttribute, pb::SetLock>(
+      state, server);
+}
+
+}  // namespace cellfs::fileserver

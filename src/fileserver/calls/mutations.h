@@ -1,0 +1,68 @@
+// What each mutation checks and changes. These run inside a transaction, possibly more than once;
+// mutation_call.cc drives them.
+#pragma once
+
+#include <vector>
+
+#include "fileserver/calls/access.h"
+#include "fileserver/calls/hold_table.h"
+#include "proto/file_records.pb.h"
+#include "volume/transaction.h"
+
+namespace cellfs::fileserver {
+
+inline constexpr int kMaxAclEntryCount = 256;
+
+// What remains to be done once the transaction has committed.
+struct MutationEffects {
+  google::protobuf::RepeatedPtrField<pb::Invalidation> changes;
+  std::vector<pb::FileStatus*> statuses;  // Within the reply. Each may get a callback.
+  std::optional<InodeId> written_file;    // Its data or size changes.
+  bool shrinks_file = false;
+  bool keeps_orphan = false;  // The caller holds the orphan that is among `changes`.
+  std::optional<InodeId> relocked_file;
+};
+
+struct MutationContext {
+  volume::Transaction& transaction;
+  AccessChecker& access;
+  const auth::Identity& identity;
+  const pb::MutationHeader& header;
+  SessionKey session_key;
+  const Session* session;  // Null for a client without callbacks.
+  CallbackTable& callbacks;
+  HoldTable& holds;
+  MutationEffects& effects;
+
+  ObjectKey make_key(InodeId inode) const { return {VolumeId{header.view().volume_id()}, inode}; }
+  // Returns the inode, or kAccessDenied unless the caller has one of `alternatives` on it.
+  Result<volume::InodePtr> get_authorized_inode(InodeId inode, auth::Rights alternatives);
+  // Fills `status` with the inode after the mutation. `previous` describes it before.
+  Result<> report_status(const pb::Attributes& previous, pb::FileStatus& status);
+  // Does the same, and invalidates the inode in other clients.
+  Result<pb::Invalidation*> report_change(const pb::Attributes& previous, pb::FileStatus& status);
+};
+
+// name_mutations.cc
+Result<> execute_call(MutationContext&, const pb::CreateFile::Request&, pb::CreateFile::Reply&);
+Result<> execute_call(MutationContext&, const pb::RemoveFile::Request&, pb::RemoveFile::Reply&);
+Result<> execute_call(MutationContext&, const pb::RenameFile::Request&, pb::RenameFile::Reply&);
+Result<> execute_call(MutationContext&, const pb::LinkFile::Request&, pb::LinkFile::Reply&);
+
+// inode_mutations.cc
+Result<> execute_call(MutationContext&, const pb::WriteFile::Request&, pb::WriteFile::Reply&);
+Result<> execute_call(MutationContext&, const pb::SetAttributes::Request&,
+                      pb::SetAttributes::Reply&);
+Result<> execute_call(MutationContext&, const pb::PunchHole::Request&, pb::PunchHole::Reply&);
+Result<> execute_call(MutationContext&, const pb::SetAcl::Request&, pb::SetAcl::Reply&);
+Result<> execute_call(MutationContext&, const pb::SetExtendedAttribute::Request&,
+                      pb::SetExtendedAttribute::Reply&);
+Result<> execute_call(MutationContext&, const pb::SetLock::Request&, pb::SetLock::Reply&);
+
+// Checks the parts of `changes` that need more than the right to write, and applies them all.
+Result<> change_attributes(MutationContext& context, const pb::Attributes& current,
+                           const pb::AttributeChanges& changes);
+// Returns the caller's new lock token. Checks no rights.
+Result<uint64_t> change_lock(MutationContext& context, InodeId file, const pb::FileLock& lock);
+
+}  // namespace cellfs::fileserver

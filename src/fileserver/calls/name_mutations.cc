@@ -1,0 +1,224 @@
+// Mutations that add, remove or move names.
+#include "fileserver/calls/hard_links.h"
+#include "fileserver/calls/mutations.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+// A name and the inodes on both sides of it, before the mutation.
+struct Name {
+  std::string_view text;
+  pb::Attributes directory;
+  std::optional<pb::Attributes> child;
+
+  InodeId get_directory_id() const { return InodeId{directory.inode()}; }
+  InodeId get_child_id() const { return InodeId{child->inode()}; }
+};
+
+Result<Name> find_name(MutationContext& context, uint64_t directory, std::string_view text,
+                       auth::Rights right) {
+  TRY(context.get_authorized_inode(InodeId{directory}, right));
+  TRY_ASSIGN(const volume::LookupResult found,
+             context.transaction.lookup(InodeId{directory}, text));
+  Name name{text, found.directory->attributes(), std::nullopt};
+  if (found.child) name.child = found.child->attributes();
+  return name;
+}
+
+Result<Name> find_removable_name(MutationContext& context, uint64_t directory,
+                                 std::string_view text) {
+  TRY_ASSIGN(Name name, find_name(context, directory, text, auth::kDeleteRight));
+  if (!name.child) return make_error(ErrorCode::kNotFound, "'{}' does not exist", text);
+  return name;
+}
+
+Result<> require_transfer(MutationContext& context, InodeId inode, InodeId directory) {
+  TRY_ASSIGN(const volume::InodePtr moved, context.transaction.get_inode(inode));
+  TRY_ASSIGN(const volume::InodePtr target,
+             context.get_authorized_inode(directory, auth::kInsertRight));
+  return context.access.require_transfer(*moved, *target);
+}
+
+// Whether the child must outlive its last name, because a client may have it open.
+Result<bool> needs_orphan(MutationContext& context, const Name& name, bool is_open_in_caller) {
+  if (name.child->type() != pb::FILE_TYPE_REGULAR || name.child->link_count() != 1) return false;
+  context.effects.keeps_orphan = is_open_in_caller;
+  if (is_open_in_caller || context.callbacks.is_used_by_other_mount(
+                               context.make_key(name.get_child_id()), context.session)) {
+    return true;
+  }
+  TRY_ASSIGN(const std::string locks,
+             context.transaction.get_record(volume::RecordTable::kLocks, name.child->inode()));
+  return !locks.empty();
+}
+
+Result<pb::Invalidation*> report_directory(MutationContext& context, const Name& name,
+                                           pb::FileStatus& status) {
+  TRY_ASSIGN(pb::Invalidation * change, context.report_change(name.directory, status));
+  change->add_names(std::string(name.text));
+  return change;
+}
+
+// Reports the child of a name that was removed, or moved to `new_directory`.
+Result<> report_former_child(MutationContext& context, const Name& name,
+                             std::optional<InodeId> new_directory, bool is_orphan,
+                             pb::FileStatus& status) {
+  TRY(record_link_change(context.transaction, name.get_child_id(), name.get_directory_id(),
+                         new_directory));
+  TRY_ASSIGN(pb::Invalidation * change, context.report_change(*name.child, status));
+  change->set_is_orphan(is_orphan);
+  return {};
+}
+
+Result<> remove_name(MutationContext& context, const Name& name, bool is_directory,
+                     bool is_open_in_caller, pb::FileStatus& child_status) {
+  TRY_ASSIGN(const bool is_orphan, needs_orphan(context, name, is_open_in_caller));
+  TRY(context.transaction.remove_entry(name.get_directory_id(), name.text, is_directory,
+                                       is_orphan));
+  return report_former_child(context, name, std::nullopt, is_orphan, child_status);
+}
+
+uint32_t get_default_mode(pb::FileType type) {
+  switch (type) {
+    case pb::FILE_TYPE_DIRECTORY:
+    case pb::FILE_TYPE_MOUNT_POINT:
+      return 0755;
+    case pb::FILE_TYPE_SYMLINK:
+      return 0777;
+    default:
+      return 0644;
+  }
+}
+
+Result<> create_child(MutationContext& context, const Name& name,
+                      const pb::CreateFile::Request& request, pb::CreateFile::Reply& reply) {
+  const volume::NewInode new_inode{.type = request.type(),
+                                   .mode = get_default_mode(request.type()),
+                                   .owner = std::to_underlying(context.identity.user),
+                                   .group = name.directory.group(),
+                                   .target = request.target()};
+  TRY_ASSIGN(const InodeId child,
+             context.transaction.create_inode(name.get_directory_id(), name.text, new_inode));
+  pb::Attributes initial;
+  initial.set_inode(std::to_underlying(child));
+  initial.set_owner(new_inode.owner);
+  if (!request.data().empty()) TRY(context.transaction.write_file(child, 0, request.data()));
+  if (request.has_attributes()) TRY(change_attributes(context, initial, request.attributes()));
+  if (request.has_lock()) {
+    TRY_ASSIGN(const uint64_t lock_token, change_lock(context, child, request.lock()));
+    reply.set_lock_token(lock_token);
+  }
+  return context.report_status(initial, *reply.mutable_child());
+}
+
+// Rights depend on every ancestor, so moving a directory can change them throughout its tree.
+Result<> invalidate_inherited_rights(MutationContext& context, InodeId source, InodeId target) {
+  TRY_ASSIGN(const bool is_subset, context.access.is_lookup_subset(source, target));
+  TRY_ASSIGN(const bool is_superset, context.access.is_lookup_subset(target, source));
+  if (!is_subset || !is_superset)
+    context.effects.changes.Add()->set_inode(std::to_underlying(kWholeVolume));
+  return {};
+}
+
+Result<> authorize_rename(MutationContext& context, const Name& source, const Name& target,
+                          bool is_exchange) {
+  if (target.child)
+    TRY(context.get_authorized_inode(target.get_directory_id(), auth::kDeleteRight));
+  if (source.get_directory_id() == target.get_directory_id()) return {};
+  TRY(require_transfer(context, source.get_child_id(), target.get_directory_id()));
+  if (is_exchange) TRY(require_transfer(context, target.get_child_id(), source.get_directory_id()));
+  return {};
+}
+
+}  // namespace
+
+Result<> execute_call(MutationContext& context, const pb::CreateFile::Request& request,
+                      pb::CreateFile::Reply& reply) {
+  TRY_ASSIGN(const Name name,
+             find_name(context, request.directory(), request.name(), auth::kLookupRight));
+  if (name.child && request.mode() == pb::CREATE_MODE_OPEN) {
+    reply.set_is_existing(true);
+    TRY(context.report_status(*name.child, *reply.mutable_child()));
+    return context.report_status(name.directory, *reply.mutable_directory());
+  }
+  if (name.child && request.mode() != pb::CREATE_MODE_REPLACE) {
+    return make_error(ErrorCode::kExists, "'{}' already exists", name.text);
+  }
+  TRY(context.get_authorized_inode(name.get_directory_id(), auth::kInsertRight));
+  if (name.child) {
+    TRY(context.get_authorized_inode(name.get_directory_id(), auth::kDeleteRight));
+    TRY(remove_name(context, name, false, false, *reply.mutable_replaced()));
+  }
+  TRY(create_child(context, name, request, reply));
+  TRY(report_directory(context, name, *reply.mutable_directory()));
+  return {};
+}
+
+Result<> execute_call(MutationContext& context, const pb::RemoveFile::Request& request,
+                      pb::RemoveFile::Reply& reply) {
+  TRY_ASSIGN(const Name name, find_removable_name(context, request.directory(), request.name()));
+  TRY(remove_name(context, name, request.is_directory(), request.keeps_orphan(),
+                  *reply.mutable_child()));
+  TRY(report_directory(context, name, *reply.mutable_directory()));
+  return {};
+}
+
+Result<> execute_call(MutationContext& context, const pb::RenameFile::Request& request,
+                      pb::RenameFile::Reply& reply) {
+  TRY_ASSIGN(const Name source,
+             find_removable_name(context, request.source_directory(), request.source_name()));
+  TRY_ASSIGN(const Name target, find_name(context, request.target_directory(),
+                                          request.target_name(), auth::kInsertRight));
+  const InodeId source_directory = source.get_directory_id();
+  const InodeId target_directory = target.get_directory_id();
+  const bool is_exchange = target.child && request.mode() == pb::RENAME_MODE_EXCHANGE;
+  const bool is_same_inode = target.child && target.get_child_id() == source.get_child_id();
+  TRY(authorize_rename(context, source, target, is_exchange));
+
+  bool is_orphan = false;
+  if (target.child && !is_exchange && !is_same_inode) {
+    TRY_ASSIGN(is_orphan, needs_orphan(context, target, request.keeps_orphan()));
+  }
+  TRY(context.transaction.rename_entry(
+      {source_directory, source.text, target_directory, target.text, request.mode(), is_orphan}));
+
+  if (is_same_inode) {  // POSIX keeps both names.
+    TRY(context.report_status(*source.child, *reply.mutable_child()));
+    TRY(context.report_status(*target.child, *reply.mutable_replaced()));
+  } else {
+    TRY(report_former_child(context, source, target_directory, false, *reply.mutable_child()));
+    if (target.child) {
+      TRY(report_former_child(context, target,
+                              is_exchange ? std::optional(source_directory) : std::nullopt,
+                              is_orphan, *reply.mutable_replaced()));
+    }
+  }
+  TRY_ASSIGN(pb::Invalidation * source_change,
+             report_directory(context, source, *reply.mutable_source_directory()));
+  if (source_directory == target_directory) {
+    source_change->add_names(request.target_name());
+    return context.report_status(target.directory, *reply.mutable_target_directory());
+  }
+  TRY(report_directory(context, target, *reply.mutable_target_directory()));
+  const bool moves_directory = source.child->type() == pb::FILE_TYPE_DIRECTORY ||
+                               (is_exchange && target.child->type() == pb::FILE_TYPE_DIRECTORY);
+  return moves_directory ? invalidate_inherited_rights(context, source_directory, target_directory)
+                         : Result<>();
+}
+
+Result<> execute_call(MutationContext& context, const pb::LinkFile::Request& request,
+                      pb::LinkFile::Reply& reply) {
+  const InodeId file{request.inode()};
+  TRY_ASSIGN(const Name name,
+             find_name(context, request.directory(), request.name(), auth::kInsertRight));
+  TRY(require_transfer(context, file, name.get_directory_id()));
+  TRY_ASSIGN(const volume::InodePtr inode, context.transaction.get_inode(file));
+  const pb::Attributes previous = inode->attributes();
+  TRY(context.transaction.link_inode(file, name.get_directory_id(), name.text));
+  TRY(record_link_change(context.transaction, file, std::nullopt, name.get_directory_id()));
+  TRY(context.report_change(previous, *reply.mutable_child()));
+  TRY(report_directory(context, name, *reply.mutable_directory()));
+  return {};
+}
+
+}  // namespace cellfs::fileserver

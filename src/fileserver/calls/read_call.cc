@@ -1,0 +1,110 @@
+// The path of a read: answered on its connection's loop if it hits memory, and otherwise through
+// its partition's fair queue.
+#include "fileserver/calls/handlers.h"
+#include "fileserver/calls/reads.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+constexpr Duration kDiskReadCost = 40us;  // The CPU time of two thread switches and a read.
+constexpr Duration kMaxLockWait = 30s;
+
+// Lives on the stack, and moves to the heap only when it has to wait.
+template <typename Method>
+class ReadCall {
+ public:
+  ReadCall(ServiceState& state, rpc::Call call, Method::Request request)
+      : state_(&state), call_(std::move(call)), request_(std::move(request)) {
+    const pb::ReadHeader& header = request_.header();
+    call_.set_volume(get_volume());
+    if (header.requests_callback()) {
+      session_ = state.open_session(call_);
+      session_->update_options(header.tracks_names(), header.abandoned_sequence());
+    }
+  }
+
+  void run(volume::ReadMode mode = volume::ReadMode::kMemoryOnly) && {
+    const pb::ReadHeader& header = request_.header();
+    const Result<ResolvedView> view =
+        state_->volumes.resolve_view(header.view(), header.accepts_newer_release());
+    if (!view && view.error().code == ErrorCode::kClaimed) {
+      ServiceState& state = *state_;
+      const VolumeId volume = get_volume();
+      return state.volumes.wait_for_claim(volume, suspend_call(volume::ReadMode::kMemoryOnly));
+    }
+    if (!view) return call_.send_error(view.error());
+
+    const uint64_t lock_change_count = kIsTestLock ? state_->lock_waiters.get_change_count() : 0;
+    ReadContext context(*state_, call_, header, *view, session_, mode);
+    typename Method::Reply reply;
+    const Result<> result = execute_call(context, request_, reply);
+    if (!result && result.error().code == ErrorCode::kWouldBlock) return read_from_disk(*view);
+    if (!result) return call_.send_error(result.error());
+    if constexpr (kIsTestLock) {
+      const Duration max_wait = std::min<Duration>(1ms * request_.max_wait_ms(), kMaxLockWait);
+      if (reply.has_conflict() && Clock::now() < call_.get_arrival_time() + max_wait) {
+        return wait_for_unlock({get_volume(), InodeId{request_.inode()}}, lock_change_count);
+      }
+    }
+    if (session_ || view->release != 0) context.fill_header(*reply.mutable_header());
+    call_.send_reply(reply);
+  }
+
+ private:
+  static constexpr bool kIsTestLock = std::is_same_v<Method, pb::TestLock>;
+
+  VolumeId get_volume() const { return VolumeId{request_.header().view().volume_id()}; }
+
+  // Moves this call into a callback that runs it again, or refuses it.
+  auto suspend_call(volume::ReadMode mode) {
+    return [self = std::move(*this), mode](Result<> admission) mutable {
+      admission ? std::move(self).run(mode) : self.call_.send_error(admission.error());
+    };
+  }
+
+  void read_from_disk(const ResolvedView& view) {
+    call_.add_cost(kDiskReadCost);
+    const auto demand = rpc::Demand::from_call(call_);
+    rpc::FairExecutor& executor = state_->get_queues(view).disk_reads;
+    executor.submit(demand, suspend_call(volume::ReadMode::kBlocking));
+  }
+
+  void wait_for_unlock(ObjectKey file, uint64_t lock_change_count) {
+    call_.mark_parked();
+    rpc::EventLoop& loop = call_.get_loop();
+    LockWaiters& waiters = state_->lock_waiters;
+    waiters.add_waiter(file, lock_change_count, [&loop, self = std::move(*this)]() mutable {
+      loop.post([self = std::move(self)]() mutable { std::move(self).run(); });
+    });
+  }
+
+  ServiceState* state_;
+  rpc::Call call_;
+  Method::Request request_;
+  std::shared_ptr<Session> session_;
+};
+
+template <typename... Methods>
+void add_handlers(ServiceState& state, rpc::Server& server) {
+  (server.add_handler<Methods>([&state](rpc::Call call, Methods::Request request) {
+    ReadCall<Methods>(state, std::move(call), std::move(request)).run();
+  }),
+   ...);
+}
+
+}  // namespace
+
+void register_read_handlers(ServiceState& state, rpc::Server& server) {
+  add_handlers<pb::GetAttributes, pb::GetManyAttributes, pb::Lookup, pb::ListDirectory,
+               pb::ReadFile, pb::GetAcl, pb::GetExtendedAttributes, pb::SeekFile, pb::ListChanges,
+               pb::TestLock, pb::RenewHolds>(state, server);
+  server.add_handler<pb::GetVolumeInfo>(
+      [&state](rpc::Call call, pb::GetVolumeInfo::Request request) {
+        // Selects the current release, or the live volume in place of a snapshot.
+        request.mutable_header()->mutable_view()->set_number(0);
+        request.mutable_header()->set_accepts_newer_release(true);
+        ReadCall<pb::GetVolumeInfo>(state, std::move(call), std::move(request)).run();
+      });
+}
+
+}  // namespace cellfs::fileserver

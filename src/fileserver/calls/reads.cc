@@ -1,0 +1,307 @@
+#include "fileserver/calls/reads.h"
+
+#include "fileserver/calls/hard_links.h"
+#include "fileserver/calls/lock_record.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+using auth::Rights;
+using volume::InodePtr;
+
+// Page sizes, which bound how long one call occupies an event loop.
+constexpr size_t kMaxEntryCount = 1024;
+constexpr size_t kMaxStatusCount = 256;
+constexpr size_t kMaxChangeCount = 16'384;
+
+constexpr size_t kMaxRequestedStatusCount = 1024;
+constexpr size_t kMaxHoldCount = 16'384;
+
+// Refuses a list that is too long, and moves a long one off the event loop.
+Result<> check_list_size(const ReadContext& context, std::string_view field, size_t size,
+                         size_t max_size) {
+  TRY(check_count(field, size, max_size));
+  if (size > kMaxStatusCount && context.mode == volume::ReadMode::kMemoryOnly)
+    return store::make_would_block_error();
+  return {};
+}
+
+Result<> describe_inode(ReadContext& context, InodeId id, uint32_t max_data_bytes,
+                        pb::FileStatus& status) {
+  TRY_ASSIGN(const InodePtr inode, context.get_reader().get_inode(id));
+  TRY_ASSIGN(const Rights rights, context.access.require_visibility(*inode));
+  context.fill_status(*inode, rights, status);
+  return context.inline_data(max_data_bytes, status);
+}
+
+// An inode that is missing, inaccessible or damaged does not fail the others of its call.
+Result<> ignore_inode_error(Result<> result) {
+  return !result && result.error().code == ErrorCode::kWouldBlock ? std::move(result) : Result<>();
+}
+
+Result<pb::LockRecord> load_locks(const ReadContext& context, uint64_t inode) {
+  return parse_lock_record(context.get_reader().get_record(volume::RecordTable::kLocks, inode));
+}
+
+}  // namespace
+
+ReadContext::ReadContext(ServiceState& state, const rpc::Call& call, const pb::ReadHeader& header,
+                         const ResolvedView& view, std::shared_ptr<Session> session,
+                         volume::ReadMode mode)
+    : state(state),
+      call(call),
+      header(header),
+      view(view),
+      mode(mode),
+      source_(*view.copy->volume, mode, view.snapshot),
+      live_source_(*view.copy->volume, mode, volume::kLiveView),
+      live_access_(call.get_identity(), live_source_),
+      access(call.get_identity(), source_,
+             header.view().kind() == pb::VIEW_KIND_SNAPSHOT ? &live_access_ : nullptr) {
+  if (!session) return;
+  grant_time_ = Clock::now();
+  grant_ = state.begin_call(std::move(session), header.view(), access, grant_time_);
+}
+
+void ReadContext::fill_header(pb::ReadReplyHeader& reply_header) const {
+  if (grant_.session) *reply_header.mutable_lease() = grant_.lease;
+  reply_header.set_release(view.release);
+}
+
+void ReadContext::fill_status(const volume::Inode& inode, Rights rights, pb::FileStatus& status) {
+  *status.mutable_attributes() = inode.attributes();
+  status.set_rights(rights);
+  state.grant_callback(grant_, VolumeId{header.view().volume_id()}, get_reader(), status,
+                       grant_time_);
+}
+
+Result<> ReadContext::inline_data(uint32_t max_data_bytes, pb::FileStatus& status) {
+  const pb::Attributes& attributes = status.attributes();
+  if (max_data_bytes == 0 || attributes.type() != pb::FILE_TYPE_REGULAR ||
+      (status.rights() & auth::kReadRight) == 0 ||
+      attributes.size() > std::min<size_t>(max_data_bytes, remaining_inline_bytes_)) {
+    return {};
+  }
+  std::string data;
+  const Result<InodePtr> inode =
+      get_reader().read_file(InodeId{attributes.inode()}, 0, attributes.size(), data);
+  if (!inode) return ignore_inode_error(std::unexpected(inode.error()));
+  if ((*inode)->attributes().version() == attributes.version()) {
+    remaining_inline_bytes_ -= data.size();
+    status.set_data(std::move(data));
+  }
+  return {};
+}
+
+bool ReadContext::add_release_callback() {
+  if (!grant_.session ||
+      !state.callbacks.add_callback({grant_.session, grant_.lease, true}, make_key(kCurrentRelease),
+                                    false, grant_time_)) {
+    return false;
+  }
+  const Result<ResolvedView> current = state.volumes.resolve_view(header.view(), true);
+  return current && current->release == view.release;
+}
+
+Result<> execute_call(ReadContext& context, const pb::GetAttributes::Request& request,
+                      pb::GetAttributes::Reply& reply) {
+  return describe_inode(context, InodeId{request.inode()}, 0, *reply.mutable_status());
+}
+
+Result<> execute_call(ReadContext& context, const pb::GetManyAttributes::Request& request,
+                      pb::GetManyAttributes::Reply& reply) {
+  TRY(check_list_size(context, "inodes", request.inodes_size(), kMaxRequestedStatusCount));
+  for (const uint64_t inode : request.inodes()) {
+    TRY(ignore_inode_error(
+        describe_inode(context, InodeId{inode}, request.max_data_bytes(), *reply.add_statuses())));
+  }
+  return {};
+}
+
+Result<> execute_call(ReadContext& context, const pb::Lookup::Request& request,
+                      pb::Lookup::Reply& reply) {
+  TRY_ASSIGN(const volume::LookupResult found,
+             context.get_reader().lookup(InodeId{request.directory()}, request.name()));
+  TRY_ASSIGN(const Rights rights,
+             context.access.require_rights(*found.directory, auth::kLookupRight));
+  if (request.header().requests_callback())
+    context.fill_status(*found.directory, rights, *reply.mutable_directory());
+  if (!found.child) return {};
+  TRY_ASSIGN(const Rights child_rights, context.access.get_rights(*found.child));
+  context.fill_status(*found.child, child_rights, *reply.mutable_child());
+  return context.inline_data(request.max_data_bytes(), *reply.mutable_child());
+}
+
+Result<> execute_call(ReadContext& context, const pb::ListDirectory::Request& request,
+                      pb::ListDirectory::Reply& reply) {
+  size_t max_count = request.includes_status() ? kMaxStatusCount : kMaxEntryCount;
+  if (request.max_entries() != 0) max_count = std::min<size_t>(max_count, request.max_entries());
+  TRY_ASSIGN(volume::Listing listing,
+             context.get_reader().list_directory(InodeId{request.directory()}, request.after_name(),
+                                                 max_count));
+  TRY_ASSIGN(const Rights rights,
+             context.access.require_rights(*listing.directory, auth::kLookupRight));
+  context.fill_status(*listing.directory, rights, *reply.mutable_directory());
+  reply.set_is_complete(listing.is_complete);
+  reply.mutable_entries()->Reserve(listing.entries.size());
+  for (volume::Entry& entry : listing.entries) {
+    pb::DirectoryEntry& result = *reply.add_entries();
+    result.set_name(std::move(entry.name));
+    result.set_inode(std::to_underlying(entry.inode));
+    result.set_type(entry.type);
+    if (!request.includes_status()) continue;
+    TRY(ignore_inode_error(
+        describe_inode(context, entry.inode, request.max_data_bytes(), *result.mutable_status())));
+    if (!result.status().has_attributes()) result.clear_status();
+  }
+  return {};
+}
+
+Result<> execute_call(ReadContext& context, const pb::ReadFile::Request& request,
+                      pb::ReadFile::Reply& reply) {
+  if (request.length() > kMaxIoBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "length {} exceeds the limit of {} bytes",
+                      request.length(), kMaxIoBytes);
+  }
+  TRY_ASSIGN(const InodePtr inode,
+             context.get_reader().read_file(InodeId{request.inode()}, request.offset(),
+                                            request.length(), *reply.mutable_data()));
+  TRY_ASSIGN(const Rights rights, context.access.require_rights(*inode, auth::kReadRight));
+  context.fill_status(*inode, rights, *reply.mutable_status());
+  return {};
+}
+
+Result<> execute_call(ReadContext& context, const pb::GetAcl::Request& request,
+                      pb::GetAcl::Reply& reply) {
+  TRY_ASSIGN(const InodePtr inode, context.get_reader().get_inode(InodeId{request.directory()}));
+  TRY(context.access.require_rights(*inode, auth::kLookupRight | auth::kAdministerRight));
+  if (!is_directory(*inode))
+    return make_error(ErrorCode::kNotDirectory, "inode {} is not a directory, so it has no ACL",
+                      request.directory());
+  *reply.mutable_acl() = inode->acl();
+  return {};
+}
+
+Result<> execute_call(ReadContext& context, const pb::GetExtendedAttributes::Request& request,
+                      pb::GetExtendedAttributes::Reply& reply) {
+  TRY_ASSIGN(const InodePtr inode, context.get_reader().get_inode(InodeId{request.inode()}));
+  TRY_ASSIGN(const Rights rights,
+             context.access.require_rights(
+                 *inode, is_directory(*inode) ? auth::kLookupRight : auth::kReadRight));
+  context.fill_status(*inode, rights, *reply.mutable_status());
+  for (const pb::ExtendedAttribute& attribute : inode->extended_attributes()) {
+    if (!attribute.name().starts_with(kReservedAttributePrefix))
+      *reply.add_attributes() = attribute;
+  }
+  return {};
+}
+
+Result<> execute_call(ReadContext& context, const pb::SeekFile::Request& request,
+                      pb::SeekFile::Reply& reply) {
+  const InodeId id{request.inode()};
+  TRY_ASSIGN(const InodePtr inode, context.get_reader().get_inode(id));
+  TRY(context.access.require_rights(*inode, auth::kReadRight));
+  TRY_ASSIGN(const auto offset,
+             context.get_reader().seek_file(id, request.offset(), request.seeks_hole()));
+  if (offset) reply.set_offset(*offset);
+  return {};
+}
+
+// Anyone learns what is needed to address the volume, which the location database also tells.
+Result<> execute_call(ReadContext& context, const pb::GetVolumeInfo::Request& request,
+                      pb::GetVolumeInfo::Reply& reply) {
+  const pb::ViewKind kind = request.header().view().kind();
+  reply.set_incarnation(context.view.copy->incarnation);
+  reply.set_release(context.view.release);
+  reply.set_has_callback(kind == pb::VIEW_KIND_RELEASE && context.add_release_callback());
+
+  const volume::VolumeInfo info = context.view.copy->volume->get_info();
+  const Result<> access = context.access.require_volume_access();
+  if (!access && !context.call.get_identity().has_role(pb::ROLE_OPERATOR)) {
+    return kind == pb::VIEW_KIND_SNAPSHOT ? access : ignore_inode_error(access);
+  }
+  reply.set_volume_version(info.usage.version);
+  reply.set_used_bytes(info.usage.used_bytes);
+  reply.set_file_count(info.usage.file_count);
+  *reply.mutable_settings() = info.metadata->settings();
+  if (kind != pb::VIEW_KIND_SNAPSHOT) return {};
+  for (const pb::Snapshot& snapshot : info.metadata->snapshots()) {
+    if (!snapshot.labels().empty()) *reply.add_snapshots() = snapshot;
+  }
+  return {};
+}
+
+Result<> execute_call(ReadContext& context, const pb::ListChanges::Request& request,
+                      pb::ListChanges::Reply& reply) {
+  TRY(context.access.require_volume_access());
+  const ServedCopy& copy = *context.view.copy;
+  SnapshotId base{request.base_number()};
+  if (request.header().view().kind() == pb::VIEW_KIND_RELEASE) {
+    const auto release = copy.releases.find(request.base_number());
+    if (release == copy.releases.end())
+      return make_error(ErrorCode::kStale, "release {} is no longer retained",
+                        request.base_number());
+    base = release->second;
+  }
+  // A rollback publishes an older snapshot under a newer number.
+  const auto [older, newer] = std::minmax(base, context.view.snapshot);
+  if (older == volume::kLiveView)
+    return make_error(ErrorCode::kInvalidArgument, "ListChanges needs two releases or snapshots");
+  if (context.mode == volume::ReadMode::kMemoryOnly) return store::make_would_block_error();
+  TRY_ASSIGN(const auto inodes, copy.volume->list_changed_inodes(
+                                    older, newer, InodeId{request.after_inode()}, kMaxChangeCount));
+  for (const InodeId inode : inodes) reply.add_inodes(std::to_underlying(inode));
+  reply.set_is_complete(inodes.size() < kMaxChangeCount);
+  return {};
+}
+
+Result<> execute_call(ReadContext& context, const pb::TestLock::Request& request,
+                      pb::TestLock::Reply& reply) {
+  const ObjectKey file = context.make_key(InodeId{request.inode()});
+  TRY(validate_lock(request.lock()));
+  TRY_ASSIGN(const InodePtr inode, context.get_reader().get_inode(file.inode));
+  TRY(context.access.require_rights(*inode,
+                                    auth::kReadRight | auth::kWriteRight | auth::kLockRight));
+  if (context.view.snapshot != volume::kLiveView) return {};
+  TRY_ASSIGN(const pb::LockRecord record, load_locks(context, request.inode()));
+  const auto is_alive = [&](const SessionKey& holder) {
+    return context.state.holds.is_lock_holder_alive(file, holder, Clock::now());
+  };
+  if (auto conflict =
+          find_lock_conflict(record, get_session_key(context.call), request.lock(), is_alive)) {
+    *reply.mutable_conflict() = *std::move(conflict);
+  }
+  return {};
+}
+
+Result<> execute_call(ReadContext& context, const pb::RenewHolds::Request& request,
+                      pb::RenewHolds::Reply& reply) {
+  TRY(check_list_size(context, "lock_tokens", request.lock_tokens_size(), kMaxHoldCount));
+  TRY(check_list_size(context, "open_orphans", request.open_orphans_size(), kMaxHoldCount));
+  TRY(check_list_size(context, "closed_orphans", request.closed_orphans_size(), kMaxHoldCount));
+  TRY(context.access.require_volume_access());
+  HoldTable& holds = context.state.holds;
+  const VolumeId volume{request.header().view().volume_id()};
+  const SessionKey session = get_session_key(context.call);
+  const TimePoint now = Clock::now();
+  reply.set_hold_ms(to_milliseconds(HoldTable::kHoldDuration));
+  if (context.view.release != 0) holds.hold_release(volume, context.view.release, now);
+  if (context.view.snapshot != volume::kLiveView) return {};
+
+  for (const auto& [inode, token] : request.lock_tokens()) {
+    TRY_ASSIGN(const pb::LockRecord record, load_locks(context, inode));
+    if (token == 0 || get_lock_token(record, session) != token ||
+        !holds.renew_locks({volume, InodeId{inode}}, session, now)) {
+      reply.add_lost_lock_inodes(inode);
+    }
+  }
+  context.state.orphans.track_volume(volume);
+  for (const uint64_t inode : request.open_orphans()) {
+    holds.renew_orphan({volume, InodeId{inode}}, session, now + HoldTable::kHoldDuration);
+  }
+  for (const uint64_t inode : request.closed_orphans())
+    holds.renew_orphan({volume, InodeId{inode}}, session, now);
+  return {};
+}
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,91 @@
+// What the handlers of FileService share. Everything here is thread-safe unless it says otherwise.
+#pragma once
+
+#include <array>
+
+#include "fileserver/calls/access.h"
+#include "fileserver/calls/file_service.h"
+#include "fileserver/calls/lease_horizon.h"
+#include "fileserver/calls/orphan_collector.h"
+#include "fileserver/calls/session_table.h"
+#include "fileserver/calls/wait_lists.h"
+#include "rpc/fair_semaphore.h"
+
+namespace cellfs::fileserver {
+
+// Each disk has its own queues, so that a stuck one refuses only its own calls.
+struct PartitionQueues {
+  explicit PartitionQueues(size_t index);
+
+  rpc::FairExecutor disk_reads;
+  rpc::FairSemaphore commits;
+};
+
+struct ServiceState {
+  ServiceState(const FileServiceOptions& options, VolumeTable& volume_table,
+               std::unique_ptr<LeaseHorizon> lease_horizon);
+
+  // These run on the call's loop. They bind the session to the call's connection and identity.
+  std::shared_ptr<Session> open_session(const rpc::Call& call);
+  std::shared_ptr<Session> find_session(const rpc::Call& call);  // Null if there is none.
+
+  // Renews the lease. The grant allows callbacks on inodes only in a read-write view.
+  CallbackTable::Grant begin_call(std::shared_ptr<Session> session, const pb::VolumeView& view,
+                                  AccessChecker& access, TimePoint now);
+  // Call it before sending a reply that may have renewed the lease at `now`.
+  void record_lease(const Session& session, TimePoint now);
+  // Sets status.has_callback, unless the callback is refused or `status` is no longer current.
+  void grant_callback(const CallbackTable::Grant& grant, VolumeId volume,
+                      const volume::Reader& reader, pb::FileStatus& status, TimePoint now);
+
+  PartitionQueues& get_queues(const ResolvedView& view);
+
+  const Duration lease_duration;
+  VolumeTable& volumes;
+  const std::unique_ptr<LeaseHorizon> horizon;
+  SessionTable sessions;
+  HoldTable holds;
+  CallbackTable callbacks;
+  OrphanCollector orphans{volumes, holds};
+  TruncationGates truncations;
+  LockWaiters lock_waiters;
+
+  struct QueueSlot {
+    std::once_flag once;
+    std::optional<PartitionQueues> queues;
+    std::atomic<bool> is_ready = false;
+  };
+  std::array<QueueSlot, kMaxPartitionCount> queue_slots;
+  std::vector<std::jthread> timer_threads;
+};
+
+inline SessionKey get_session_key(const rpc::Call& call) {
+  return {call.get_peer()->get_session(), call.get_identity().user};
+}
+
+inline Result<> check_count(std::string_view field, size_t count, size_t max_count) {
+  if (count <= max_count) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{} has {} elements; the limit is {}", field,
+                    count, max_count);
+}
+
+// The durable inodes of a volume or snapshot. Not thread-safe.
+class ReaderSource : public InodeSource {
+ public:
+  ReaderSource(const volume::Volume& volume, volume::ReadMode mode, SnapshotId snapshot)
+      : volume_(volume), reader_(volume.get_reader(mode, snapshot)) {}
+
+  const volume::Reader& get_reader() const { return reader_; }
+  Result<volume::InodePtr> get_inode(InodeId inode) override { return reader_.get_inode(inode); }
+  PrincipalId get_volume_owner() override {
+    if (!owner_) owner_ = PrincipalId{volume_.get_info().metadata->settings().owner()};
+    return *owner_;
+  }
+
+ private:
+  const volume::Volume& volume_;
+  volume::Reader reader_;
+  std::optional<PrincipalId> owner_;
+};
+
+}  // namespace cellfs::fileserver
