@@ -30,6 +30,7 @@ struct Identity {
   uint32_t role_mask = 1U << pb::ROLE_ANYONE;
   int64_t expiry_time_ns = INT64_MAX;
 
+  bool operator==(const Identity&) const = default;
   bool has_role(pb::Role role) const { return (role_mask >> role & 1U) != 0; }
   bool matches_principal(PrincipalId principal) const {
     return principal == user || std::ranges::binary_search(groups, principal);

@@ -105,6 +105,16 @@ Result<TokenVerifier> TokenVerifier::create(std::string cell, std::string_view p
   return verifier;
 }
 
+TokenVerifier TokenVerifier::apply_key_changes(const pb::TokenKeys& changes) const {
+  TokenVerifier verifier = *this;
+  for (const std::string& pem : changes.added_public_keys()) {
+    if (Result<TokenVerifier> added = create(cell_, pem))
+      verifier.keys_by_id_.merge(added->keys_by_id_);
+  }
+  for (const uint64_t id : changes.retired_key_ids()) verifier.keys_by_id_.erase(id);
+  return verifier;
+}
+
 Result<pb::TokenClaims> TokenVerifier::verify_token(std::string_view token) const {
   TRY_ASSIGN(ParsedToken parsed, parse_token(token));
   const auto key = keys_by_id_.find(parsed.envelope.key_id());
@@ -123,6 +133,12 @@ Result<std::shared_ptr<const Identity>> TokenVerifier::authenticate(std::string_
   if (token.empty()) return std::make_shared<const Identity>();
   TRY_ASSIGN(const pb::TokenClaims claims, verify_token(token));
   return std::make_shared<const Identity>(make_identity(claims));
+}
+
+Result<uint64_t> get_public_key_id(std::string_view public_key_pem) {
+  TRY_ASSIGN(const std::vector<Key> keys, parse_public_keys(public_key_pem));
+  if (keys.size() > 1) return make_error(ErrorCode::kInvalidArgument, "expected one public key");
+  return get_key_id(keys.front());
 }
 
 Identity make_identity(const pb::TokenClaims& claims) {

@@ -31,6 +31,9 @@ class TokenVerifier : public Authenticator {
   // `public_keys_pem` holds one or more keys.
   static Result<TokenVerifier> create(std::string cell, std::string_view public_keys_pem);
 
+  // A copy that also trusts the added keys, and none of the retired ones.
+  TokenVerifier apply_key_changes(const pb::TokenKeys& changes) const;
+
   // Checks the signature, the cell and the expiry. Every failure is kUnauthenticated.
   Result<pb::TokenClaims> verify_token(std::string_view token) const;
 
@@ -43,6 +46,9 @@ class TokenVerifier : public Authenticator {
   std::string cell_;
   std::map<uint64_t, Key> keys_by_id_;
 };
+
+// The ID by which tokens name the key.
+Result<uint64_t> get_public_key_id(std::string_view public_key_pem);
 
 // The identity that `claims` prove without the user database.
 Identity make_identity(const pb::TokenClaims& claims);

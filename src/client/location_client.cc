@@ -4,6 +4,8 @@
 #include <set>
 #include <span>
 
+#include "base/repeated_field.h"
+
 namespace cellfs::client {
 namespace {
 
@@ -67,14 +69,10 @@ Task<> create_batch(LocationClient& client, std::span<pb::NewVolume> volumes, Vo
 void merge_page(pb::FollowVolumes::Reply& merged, const pb::FollowVolumes::Reply& page) {
   std::set<uint64_t> ids(page.dropped_volume_ids().begin(), page.dropped_volume_ids().end());
   for (const pb::VolumeEntry& volume : page.volumes()) ids.insert(volume.id());
-  auto& volumes = *merged.mutable_volumes();
-  volumes.erase(std::remove_if(volumes.begin(), volumes.end(),
-                               [&](const auto& volume) { return ids.contains(volume.id()); }),
-                volumes.end());
-  auto& dropped_ids = *merged.mutable_dropped_volume_ids();
-  dropped_ids.erase(std::remove_if(dropped_ids.begin(), dropped_ids.end(),
-                                   [&](uint64_t id) { return ids.contains(id); }),
-                    dropped_ids.end());
+  erase_elements(*merged.mutable_volumes(),
+                 [&](const auto& volume) { return ids.contains(volume.id()); });
+  erase_elements(*merged.mutable_dropped_volume_ids(),
+                 [&](uint64_t id) { return ids.contains(id); });
   if (!page.servers().empty()) merged.clear_servers();
   merged.clear_freshness();
   merged.clear_has_more();

@@ -1,0 +1,96 @@
+#include "auth/directory.h"
+
+#include <set>
+
+#include "auth/token.h"
+
+namespace cellfs::auth {
+namespace {
+
+constexpr std::pair<PrincipalId, pb::Role> kRolesByGroup[] = {
+    {kAdministratorsGroup, pb::ROLE_ADMINISTRATOR},
+    {kOperatorsGroup, pb::ROLE_OPERATOR},
+    {kBackupGroup, pb::ROLE_BACKUP},
+};
+
+Result<> check_revocation(const pb::Principal& user, const pb::TokenClaims& claims) {
+  if (user.is_removed() || user.is_disabled()) {
+    return make_error(ErrorCode::kUnauthenticated, "user {} is {}", user.name(),
+                      user.is_removed() ? "removed" : "disabled");
+  }
+  const auto& revoked = user.revoked_tokens();
+  if (claims.epoch() < user.token_epoch() ||
+      std::any_of(revoked.begin(), revoked.end(),
+                  [&](const auto& token) { return token.token_id() == claims.token_id(); })) {
+    return make_error(ErrorCode::kUnauthenticated, "the token of {} is revoked", claims.name());
+  }
+  return {};
+}
+
+}  // namespace
+
+void Directory::put(pb::Principal principal) {
+  pb::Principal& record = principals_[principal.id()];
+  if (find_by_name(record.name()) == &record) ids_by_name_.erase(record.name());
+  ids_by_generation_.erase(record.generation());
+  record = std::move(principal);
+  if (!record.is_removed()) ids_by_name_[record.name()] = record.id();
+  ids_by_generation_[record.generation()] = record.id();
+}
+
+const pb::Principal* Directory::find_by_id(int32_t id) const {
+  const auto entry = principals_.find(id);
+  return entry == principals_.end() ? nullptr : &entry->second;
+}
+
+const pb::Principal* Directory::find_by_name(const std::string& name) const {
+  const auto entry = ids_by_name_.find(name);
+  return entry == ids_by_name_.end() ? nullptr : find_by_id(entry->second);
+}
+
+std::vector<PrincipalId> Directory::list_groups(int32_t id) const {
+  std::set<PrincipalId> groups;
+  std::vector<const pb::Principal*> unvisited;
+  if (const pb::Principal* principal = find_by_id(id)) unvisited.push_back(principal);
+  while (!unvisited.empty()) {
+    const pb::Principal* member = unvisited.back();
+    unvisited.pop_back();
+    for (const int32_t group_id : member->groups()) {
+      const pb::Principal* group = find_by_id(group_id);
+      if (group && !group->is_removed() && groups.insert(PrincipalId{group_id}).second) {
+        unvisited.push_back(group);
+      }
+    }
+  }
+  return {groups.begin(), groups.end()};
+}
+
+Result<pb::TokenClaims> Directory::make_claims(const std::string& user_name) const {
+  const pb::Principal* user = find_by_name(user_name);
+  if (!user || user->id() < 0 || PrincipalId{user->id()} == kAnonymousUser ||
+      PrincipalId{user->id()} == kServerUser) {
+    return make_error(ErrorCode::kNotFound, "no such user: {}", user_name);
+  }
+  if (user->is_disabled())
+    return make_error(ErrorCode::kNotPermitted, "user {} is disabled", user_name);
+  pb::TokenClaims claims;
+  claims.set_user(user->id());
+  claims.set_name(user_name);
+  claims.set_epoch(user->token_epoch());
+  return claims;
+}
+
+Result<Identity> Directory::resolve_claims(const pb::TokenClaims& claims) const {
+  if (const pb::Principal* user = find_by_id(claims.user())) TRY(check_revocation(*user, claims));
+  const std::vector<PrincipalId> groups = list_groups(claims.user());
+  pb::TokenClaims extended_claims = claims;
+  for (const auto& [group, role] : kRolesByGroup) {
+    if (std::ranges::binary_search(groups, group)) extended_claims.add_roles(role);
+  }
+  Identity identity = make_identity(extended_claims);
+  const std::vector<PrincipalId> system_groups = std::exchange(identity.groups, {});
+  std::ranges::set_union(system_groups, groups, std::back_inserter(identity.groups));
+  return identity;
+}
+
+}  // namespace cellfs::auth

@@ -1,0 +1,40 @@
+// The cell's users and groups, as the location database and its followers hold them.
+#pragma once
+
+#include <map>
+#include <unordered_map>
+
+#include "auth/identity.h"
+#include "proto/identity.pb.h"
+
+namespace cellfs::auth {
+
+// Not thread-safe. A returned pointer is valid until the record is replaced.
+class Directory {
+ public:
+  // Inserts or replaces the record with the same ID.
+  void put(pb::Principal principal);
+
+  const pb::Principal* find_by_id(int32_t id) const;  // Also a removed one.
+  const pb::Principal* find_by_name(const std::string& name) const;
+  const std::map<std::string, int32_t>& get_ids_by_name() const { return ids_by_name_; }
+  const std::map<uint64_t, int32_t>& get_ids_by_generation() const { return ids_by_generation_; }
+
+  // The groups that contain `id`, directly or through other groups, in ascending order.
+  std::vector<PrincipalId> list_groups(int32_t id) const;
+
+  // The claims of a new token for an enabled user.
+  Result<pb::TokenClaims> make_claims(const std::string& user_name) const;
+
+  // Adds groups and their roles to verified claims. kUnauthenticated if the user is disabled or
+  // removed, or the token is revoked. A user without a record is newer than this copy of the
+  // directory, and has no groups.
+  Result<Identity> resolve_claims(const pb::TokenClaims& claims) const;
+
+ private:
+  std::unordered_map<int32_t, pb::Principal> principals_;
+  std::map<std::string, int32_t> ids_by_name_;
+  std::map<uint64_t, int32_t> ids_by_generation_;
+};
+
+}  // namespace cellfs::auth

@@ -1,0 +1,328 @@
+// The commands that change a volume's entry or start its jobs.
+#include <nlohmann/json.hpp>
+
+#include "base/units.h"
+#include "cli/bulk_outcome.h"
+#include "cli/volume_calls.h"
+#include "client/identity_calls.h"
+
+namespace cellfs::cli {
+namespace {
+
+uint32_t saturate_count(uint64_t count) { return std::min<uint64_t>(count, UINT32_MAX); }
+
+class SettingsOptions {
+ public:
+  void add_arguments(Arguments& arguments) {
+    arguments.add_size("--quota", quota_bytes_, "Size limit, such as 10G; 0 is unlimited");
+    arguments.add_optional("--file-quota", quota_files_, "Limit on the number of files");
+    arguments.add_optional("--owner", owner_, "The user who owns the volume");
+  }
+
+  Task<Result<>> apply_to(Context& context, pb::VolumeSettings& settings) const {
+    if (quota_bytes_) settings.set_quota_bytes(*quota_bytes_);
+    if (quota_files_) settings.set_quota_files(*quota_files_);
+    if (owner_.empty()) co_return {};
+    CO_TRY_ASSIGN(const pb::Principal owner, co_await client::find_principal(
+                                                 context.location, owner_, context.get_deadline()));
+    settings.set_owner(owner.id());
+    co_return {};
+  }
+
+ private:
+  std::optional<uint64_t> quota_bytes_;
+  std::optional<uint64_t> quota_files_;
+  std::string owner_;
+};
+
+class CreateVolumes : public CellCommand {
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_required("NAME", names_, "One or more names");
+    arguments.add_optional("--server", server_, "The file server; default: automatic placement");
+    arguments.add_optional("--replicas", replica_count_, "Read-only copies, placed automatically");
+    settings_.add_arguments(arguments);
+  }
+
+  Task<Result<>> run(Context& context) override {
+    pb::NewVolume prototype;
+    prototype.set_server(server_);
+    prototype.set_automatic_replica_count(saturate_count(replica_count_));
+    CO_TRY(co_await settings_.apply_to(context, *prototype.mutable_settings()));
+    std::vector<pb::NewVolume> volumes;
+    for (const std::string& name : names_) volumes.emplace_back(prototype).set_name(name);
+    BulkOutcome outcome;
+    for (const auto& entry :
+         co_await context.location.create_volumes(std::move(volumes), context.get_deadline())) {
+      entry ? outcome.add_success(
+                  {{"id", entry->id()}, {"name", entry->name()}, {"server", entry->server()}})
+            : outcome.add_failure(entry.error());
+    }
+    co_return outcome.report(context.options.prints_json);
+  }
+
+  std::vector<std::string> names_;
+  std::string server_;
+  uint64_t replica_count_ = 0;
+  SettingsOptions settings_;
+};
+
+// A command whose first argument names a volume.
+class VolumeCommand : public CellCommand {
+  virtual void add_volume_arguments(Arguments& /*arguments*/) {}
+  // Returns what to print after the volume's name.
+  virtual Task<Result<Json>> change_volume(Context& context, const pb::VolumeEntry& volume) = 0;
+
+  void add_arguments(Arguments& arguments) final {
+    arguments.add_required("NAME", name_, "The volume");
+    add_volume_arguments(arguments);
+  }
+
+  Task<Result<>> run(Context& context) final {
+    CO_TRY_ASSIGN(const pb::VolumeEntry volume, co_await find_volume(context, name_));
+    CO_TRY_ASSIGN(const Json details, co_await change_volume(context, volume));
+    Json result = {{"name", name_}};
+    result.update(details);
+    print_result(result, context.options.prints_json);
+    co_return {};
+  }
+
+  std::string name_;
+};
+
+Task<Result<pb::VolumeEntry>> update_volume(Context& context, const pb::VolumeEntry& volume,
+                                            pb::UpdateVolume::Request request) {
+  request.set_volume_id(volume.id());
+  CO_TRY_ASSIGN(const auto reply, co_await context.location.write<pb::UpdateVolume>(
+                                      std::move(request), context.get_deadline()));
+  co_return reply.volume();
+}
+
+Task<Result<Json>> update_replicas(Context& context, const pb::VolumeEntry& volume,
+                                   pb::UpdateVolume::Request request) {
+  CO_TRY_ASSIGN(const auto updated, co_await update_volume(context, volume, std::move(request)));
+  Json servers = Json::array();
+  for (const pb::ReplicaEntry& replica : updated.replicas()) servers.push_back(replica.server());
+  co_return Json{{"replicas", servers}};
+}
+
+class RenameVolume : public VolumeCommand {
+  void add_volume_arguments(Arguments& arguments) override {
+    arguments.add_required("NEW_NAME", new_name_, "Mount points keep the old name");
+  }
+
+  Task<Result<Json>> change_volume(Context& context, const pb::VolumeEntry& volume) override {
+    pb::UpdateVolume::Request request;
+    request.set_name(new_name_);
+    CO_TRY(co_await update_volume(context, volume, request));
+    co_return Json{{"name", new_name_}};
+  }
+
+  std::string new_name_;
+};
+
+class SetVolume : public VolumeCommand {
+  void add_volume_arguments(Arguments& arguments) override {
+    settings_.add_arguments(arguments);
+    arguments.add_optional("--add-maintainer", added_, "Users or groups that may release it");
+    arguments.add_optional("--remove-maintainer", removed_, "Users or groups that no longer may");
+  }
+
+  static Task<Result<>> resolve_names(Context& context, const std::vector<std::string>& names,
+                                      auto& ids) {
+    for (const std::string& name : names) {
+      CO_TRY_ASSIGN(
+          const pb::Principal principal,
+          co_await client::find_principal(context.location, name, context.get_deadline()));
+      ids.Add(principal.id());
+    }
+    co_return {};
+  }
+
+  Task<Result<Json>> change_volume(Context& context, const pb::VolumeEntry& volume) override {
+    pb::UpdateVolume::Request request;
+    request.set_expected_generation(volume.generation());
+    CO_TRY(co_await settings_.apply_to(context, *request.mutable_settings() = volume.settings()));
+    CO_TRY(co_await resolve_names(context, added_, *request.mutable_added_maintainers()));
+    CO_TRY(co_await resolve_names(context, removed_, *request.mutable_removed_maintainers()));
+    CO_TRY(co_await update_volume(context, volume, request));
+    co_return Json{{"quota_bytes", request.settings().quota_bytes()},
+                   {"quota_files", request.settings().quota_files()}};
+  }
+
+  SettingsOptions settings_;
+  std::vector<std::string> added_;
+  std::vector<std::string> removed_;
+};
+
+class AddReplica : public VolumeCommand {
+  void add_volume_arguments(Arguments& arguments) override {
+    arguments.add_optional("NODE", servers_, "File servers");
+    arguments.add_optional("--count", count_, "Copies to place automatically; 1 without NODE");
+  }
+
+  Task<Result<Json>> change_volume(Context& context, const pb::VolumeEntry& volume) override {
+    pb::UpdateVolume::Request request;
+    request.mutable_added_replica_servers()->Add(servers_.begin(), servers_.end());
+    request.set_automatic_replica_count(saturate_count(count_.value_or(servers_.empty() ? 1 : 0)));
+    return update_replicas(context, volume, std::move(request));
+  }
+
+  std::vector<std::string> servers_;
+  std::optional<uint64_t> count_;
+};
+
+class RemoveReplica : public VolumeCommand {
+  void add_volume_arguments(Arguments& arguments) override {
+    arguments.add_required("NODE", servers_, "File servers");
+  }
+
+  Task<Result<Json>> change_volume(Context& context, const pb::VolumeEntry& volume) override {
+    pb::UpdateVolume::Request request;
+    request.mutable_removed_replica_servers()->Add(servers_.begin(), servers_.end());
+    return update_replicas(context, volume, std::move(request));
+  }
+
+  std::vector<std::string> servers_;
+};
+
+class ReleaseVolume : public VolumeCommand {
+  Task<Result<Json>> change_volume(Context& context, const pb::VolumeEntry& volume) override {
+    pb::StartJob::Request request;
+    request.set_volume_id(volume.id());
+    request.set_kind(pb::JOB_KIND_RELEASE);
+    CO_TRY_ASSIGN(const pb::JobCompletion completion, co_await run_job(context, request));
+    const auto& servers = completion.sealed_servers();
+    co_return Json{{"release", completion.release()},
+                   {"updated_replicas", std::vector(servers.begin(), servers.end())}};
+  }
+};
+
+class MoveVolume : public VolumeCommand {
+  void add_volume_arguments(Arguments& arguments) override {
+    arguments.add_required("NODE", server_, "The new file server");
+  }
+
+  Task<Result<Json>> change_volume(Context& context, const pb::VolumeEntry& volume) override {
+    pb::StartJob::Request request;
+    request.set_volume_id(volume.id());
+    request.set_kind(pb::JOB_KIND_MOVE);
+    request.set_target_server(server_);
+    const auto completion = co_await run_job(context, request);
+    // Repeating an interrupted command finds the volume already there.
+    if (!completion && completion.error().code != ErrorCode::kExists) CO_TRY(completion);
+    co_return Json{{"server", server_}};
+  }
+
+  std::string server_;
+};
+
+class RemoveVolume : public VolumeCommand {
+  void add_volume_arguments(Arguments& arguments) override {
+    arguments.add_optional("--retain", retention_, "How long `volume undelete` works; default 7d");
+    arguments.add_flag("--purge", purges_, "Free the space now; this cannot be undone");
+  }
+
+  Task<Result<Json>> change_volume(Context& context, const pb::VolumeEntry& volume) override {
+    pb::RemoveVolume::Request request;
+    request.set_volume_id(volume.id());
+    if (!purges_)
+      request.set_retention_s(
+          saturate_count(std::chrono::ceil<std::chrono::seconds>(retention_).count()));
+    CO_TRY_ASSIGN(const auto reply, co_await context.location.write<pb::RemoveVolume>(
+                                        request, context.get_deadline()));
+    if (reply.volume().has_job()) CO_TRY(co_await watch_job(context, reply.volume().job()));
+    co_return Json{{"retained_until", format_wall_time(reply.volume().purge_time_ns())}};
+  }
+
+  Duration retention_ = std::chrono::days(7);
+  bool purges_ = false;
+};
+
+// The removed volumes that have `name` as their name or ID, in the order of their removal.
+Task<Result<std::vector<pb::VolumeEntry>>> find_removed_volumes(Context& context,
+                                                                const std::string& name) {
+  pb::ListVolumes::Request request;
+  request.set_requires_linearizable(true);
+  request.set_selects_removed(true);
+  CO_TRY_ASSIGN(auto volumes,
+                co_await context.location.list_volumes(request, context.get_deadline()));
+  std::erase_if(volumes, [&](const pb::VolumeEntry& volume) {
+    return volume.name() != name && std::to_string(volume.id()) != name;
+  });
+  if (volumes.empty()) {
+    co_return make_error(ErrorCode::kNoSuchVolume, "no removed volume {} is retained", name);
+  }
+  std::ranges::sort(volumes, {}, &pb::VolumeEntry::generation);
+  co_return volumes;
+}
+
+class UndeleteVolume : public CellCommand {
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_required("NAME", name_, "An ID, or a name: the volume that was removed last");
+    arguments.add_optional("--as", new_name_, "Another name");
+  }
+
+  Task<Result<>> run(Context& context) override {
+    CO_TRY_ASSIGN(const auto volumes, co_await find_removed_volumes(context, name_));
+    pb::UndeleteVolume::Request request;
+    request.set_volume_id(volumes.back().id());
+    request.set_name(new_name_);
+    CO_TRY_ASSIGN(const auto reply, co_await context.location.write<pb::UndeleteVolume>(
+                                        request, context.get_deadline()));
+    print_result({{"id", reply.volume().id()}, {"name", reply.volume().name()}},
+                 context.options.prints_json);
+    co_return {};
+  }
+
+  std::string name_;
+  std::string new_name_;
+};
+
+class PurgeVolume : public CellCommand {
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_required("NAME", name_, "The name or ID of a removed volume");
+  }
+
+  Task<Result<>> run(Context& context) override {
+    CO_TRY_ASSIGN(const auto volumes, co_await find_removed_volumes(context, name_));
+    if (volumes.size() > 1) {
+      co_return make_error(
+          ErrorCode::kConflict,
+          "{} removed volumes are named {}: give an ID from `cellfs volume list --removed`",
+          volumes.size(), name_);
+    }
+    pb::StartJob::Request request;
+    request.set_volume_id(volumes.front().id());
+    request.set_kind(pb::JOB_KIND_REMOVE);
+    CO_TRY(co_await run_job(context, request));
+    co_return {};
+  }
+
+  std::string name_;
+};
+
+const Registration<CreateVolumes> kCreate(
+    "volume create", "Create volumes", "cellfs volume create user.alice --quota 10G --owner alice");
+const Registration<RenameVolume> kRename("volume rename", "Rename a volume",
+                                         "cellfs volume rename user.alice user.alice2");
+const Registration<SetVolume> kSet(
+    "volume set", "Change a volume's quota, owner or maintainers",
+    "cellfs volume set sw.python --quota 50G --add-maintainer alice");
+const Registration<AddReplica> kAddReplica("volume add-replica", "Add read-only copies",
+                                           "cellfs volume add-replica sw.python file-1 file-2");
+const Registration<RemoveReplica> kRemoveReplica("volume remove-replica", "Remove read-only copies",
+                                                 "cellfs volume remove-replica sw.python file-2");
+const Registration<ReleaseVolume> kRelease("volume release",
+                                           "Publish a volume to its read-only copies",
+                                           "cellfs volume release sw.python");
+const Registration<MoveVolume> kMove("volume move", "Move a volume while it is in use",
+                                     "cellfs volume move user.alice file-3");
+const Registration<RemoveVolume> kRemove("volume remove", "Remove a volume, with 7 days to undo it",
+                                         "cellfs volume remove user.alice");
+const Registration<UndeleteVolume> kUndelete("volume undelete", "Undo `volume remove`",
+                                             "cellfs volume undelete user.alice");
+const Registration<PurgeVolume> kPurge("volume purge", "Free a removed volume's space now",
+                                       "cellfs volume purge user.alice");
+
+}  // namespace
+}  // namespace cellfs::cli

@@ -1,0 +1,73 @@
+// The writes of the database. One that returns an error has changed nothing. The RPC layer has
+// checked the method's roles; these add the checks that depend on the object.
+#pragma once
+
+#include "location/database/database.h"
+
+namespace cellfs::location {
+
+struct Transaction {
+  Database& database;
+  const pb::Command& command;
+
+  bool has_role(pb::Role role) const { return (command.role_mask() >> role & 1U) != 0; }
+  // Whether the caller is the user `id` or in the group `id`.
+  bool is_caller(int32_t id) const {
+    return id == command.user() ||
+           std::ranges::binary_search(database.directory.list_groups(command.user()),
+                                      PrincipalId{id});
+  }
+};
+
+template <typename Method>
+using Reply = Result<typename Method::Reply>;
+
+Reply<pb::CreateVolumes> execute(const Transaction& transaction,
+                                 const pb::CreateVolumes::Request& request);
+Reply<pb::UpdateVolume> execute(const Transaction& transaction,
+                                const pb::UpdateVolume::Request& request);
+Reply<pb::AllocateIds> execute(const Transaction& transaction,
+                               const pb::AllocateIds::Request& request);
+Reply<pb::RemoveVolume> execute(const Transaction& transaction,
+                                const pb::RemoveVolume::Request& request);
+Reply<pb::UndeleteVolume> execute(const Transaction& transaction,
+                                  const pb::UndeleteVolume::Request& request);
+Reply<pb::StartJob> execute(const Transaction& transaction, const pb::StartJob::Request& request);
+Reply<pb::CancelJob> execute(const Transaction& transaction, const pb::CancelJob::Request& request);
+Reply<pb::ReportProgress> execute(const Transaction& transaction,
+                                  const pb::ReportProgress::Request& request);
+Reply<pb::RegisterServer> execute(const Transaction& transaction,
+                                  const pb::RegisterServer::Request& request);
+Reply<pb::RetireStore> execute(const Transaction& transaction,
+                               const pb::RetireStore::Request& request);
+Reply<pb::UpdateServer> execute(const Transaction& transaction,
+                                const pb::UpdateServer::Request& request);
+Reply<pb::ChangeMember> execute(const Transaction& transaction,
+                                const pb::ChangeMember::Request& request);
+Reply<pb::CreatePrincipals> execute(const Transaction& transaction,
+                                    const pb::CreatePrincipals::Request& request);
+Reply<pb::UpdatePrincipal> execute(const Transaction& transaction,
+                                   const pb::UpdatePrincipal::Request& request);
+Reply<pb::ChangeGroupMembers> execute(const Transaction& transaction,
+                                      const pb::ChangeGroupMembers::Request& request);
+Reply<pb::IssueTokens> execute(const Transaction& transaction,
+                               const pb::IssueTokens::Request& request);
+Reply<pb::UpdateTokenKeys> execute(const Transaction& transaction,
+                                   const pb::UpdateTokenKeys::Request& request);
+Reply<pb::ImportDatabase> execute(const Transaction& transaction,
+                                  const pb::ImportDatabase::Request& request);
+
+template <typename... Methods>
+struct MethodList {
+  // Calls the generic lambda `visit` with each method as its template argument.
+  static void visit_each(auto visit) { (visit.template operator()<Methods>(), ...); }
+};
+
+using WriteMethods =
+    MethodList<pb::CreateVolumes, pb::UpdateVolume, pb::AllocateIds, pb::RemoveVolume,
+               pb::UndeleteVolume, pb::StartJob, pb::CancelJob, pb::ReportProgress,
+               pb::RegisterServer, pb::RetireStore, pb::UpdateServer, pb::ChangeMember,
+               pb::CreatePrincipals, pb::UpdatePrincipal, pb::ChangeGroupMembers, pb::IssueTokens,
+               pb::UpdateTokenKeys, pb::ImportDatabase>;
+
+}  // namespace cellfs::location

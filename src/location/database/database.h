@@ -1,0 +1,36 @@
+// The location database's replicated state machine. It does no I/O and reads no clock, so members
+// that apply the same entries hold the same state. Not thread-safe.
+#pragma once
+
+#include "auth/directory.h"
+#include "location/database/history.h"
+#include "location/database/volume_table.h"
+
+namespace cellfs::location {
+
+struct Database {
+  uint64_t allocate_generation() {
+    counters.set_generation(counters.generation() + 1);
+    return counters.generation();
+  }
+
+  pb::LogBase applied;  // The last applied entry, and the member set at that entry.
+  pb::DatabaseCounters counters;
+  VolumeTable volumes;
+  std::map<std::string, pb::ServerEntry, std::less<>> servers;
+  std::map<uint64_t, pb::JobProgress> job_progress;  // By job ID. Snapshots omit it.
+  JobHistory ended_jobs;
+  auth::Directory directory;
+  pb::TokenKeys token_keys;
+  RequestTable requests;
+  AuditLog audit_log;
+};
+
+// The state of a new cell, which holds the system users and groups.
+Database create_database(const pb::RaftConfiguration& members);
+
+// Applies the entry that follows database.applied. A command's result goes to database.requests.
+// Fails without a change if the command is from a later version of the program.
+[[nodiscard]] Result<> apply_entry(Database& database, const pb::LogEntry& entry);
+
+}  // namespace cellfs::location

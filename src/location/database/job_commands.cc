@@ -1,0 +1,161 @@
+#include "base/repeated_field.h"
+#include "location/database/operations.h"
+
+namespace cellfs::location {
+namespace {
+
+Result<> check_job_role(const Transaction& transaction, const pb::VolumeEntry& entry,
+                        pb::JobKind kind) {
+  const bool is_restore = kind == pb::JOB_KIND_RESTORE;
+  if (transaction.has_role(pb::ROLE_OPERATOR) ||
+      (is_restore && transaction.has_role(pb::ROLE_BACKUP))) {
+    return {};
+  }
+  const auto& maintainers = entry.maintainers();
+  if (kind == pb::JOB_KIND_RELEASE &&
+      std::any_of(maintainers.begin(), maintainers.end(),
+                  [&](int32_t id) { return transaction.is_caller(id); })) {
+    return {};
+  }
+  return make_error(ErrorCode::kAccessDenied, "this job on volume {} needs the {} role{}",
+                    entry.name(), is_restore ? "backup" : "operator",
+                    kind == pb::JOB_KIND_RELEASE ? " or a maintainer of the volume" : "");
+}
+
+Result<> prepare_release(const Transaction& transaction, const pb::StartJob::Request& request,
+                         pb::VolumeEntry& entry) {
+  if (request.source_release() > entry.release()) {
+    return make_error(ErrorCode::kNotFound, "volume {} has no release {}", entry.name(),
+                      request.source_release());
+  }
+  attach_job(transaction, entry, request.kind()).set_source_release(request.source_release());
+  return {};
+}
+
+Result<> prepare_move(const Transaction& transaction, const pb::StartJob::Request& request,
+                      pb::VolumeEntry& entry) {
+  TRY(find_file_server(transaction.database, request.target_server()));
+  if (request.target_server() == entry.server() &&
+      (request.target_store_id() == 0 || request.target_store_id() == entry.store_id())) {
+    return make_error(ErrorCode::kExists, "volume {} is already on {}", entry.name(),
+                      entry.server());
+  }
+  pb::Job& job = attach_job(transaction, entry, request.kind());
+  job.set_target_server(request.target_server());
+  job.set_target_store_id(request.target_store_id());
+  return {};
+}
+
+Result<> prepare_restore(const Transaction& transaction, const pb::StartJob::Request& request,
+                         pb::VolumeEntry& entry) {
+  const Database& database = transaction.database;
+  if (has_lost_store(database, entry)) entry.clear_store_id();
+  if (!request.target_server().empty() && request.target_server() != entry.server()) {
+    TRY(find_file_server(database, request.target_server()));
+    TRY(check_store_is_lost(database, entry));
+    entry.set_server(request.target_server());
+  }
+  attach_job(transaction, entry, request.kind());
+  return {};
+}
+
+Result<pb::VolumeEntry> start_job(const Transaction& transaction,
+                                  const pb::StartJob::Request& request, pb::VolumeEntry entry) {
+  if (request.kind() == pb::JOB_KIND_REMOVE) return start_removal(transaction, std::move(entry));
+  if (request.kind() == pb::JOB_KIND_RESTORE) {
+    TRY(prepare_restore(transaction, request, entry));
+  } else if (has_lost_store(transaction.database, entry)) {
+    return make_error(ErrorCode::kOffline, "volume {} has lost its store: restore or promote it",
+                      entry.name());
+  } else if (request.kind() == pb::JOB_KIND_RELEASE) {
+    TRY(prepare_release(transaction, request, entry));
+  } else if (request.kind() == pb::JOB_KIND_MOVE) {
+    TRY(prepare_move(transaction, request, entry));
+  } else {
+    return make_error(ErrorCode::kInvalidArgument, "cannot start a job of kind {}",
+                      std::to_underlying(request.kind()));
+  }
+  return store_volume(transaction.database, std::move(entry));
+}
+
+pb::VolumeResult complete_job(const Transaction& transaction, const pb::JobCompletion& completion) {
+  Database& database = transaction.database;
+  const std::string& server = transaction.command.user_name();
+  const pb::VolumeEntry* entry = database.volumes.find_by_id(completion.volume_id());
+  pb::VolumeResult result;
+  if (entry && entry->job().id() == completion.job_id() &&
+      (entry->job().server() == server || entry->job().target_server() == server)) {
+    end_job(database, *entry, completion);
+    entry = database.volumes.find_by_id(completion.volume_id());
+  } else {
+    *result.mutable_error() = to_proto(
+        make_error(ErrorCode::kStale, "{} has no job {}", server, completion.job_id()).error());
+  }
+  if (entry) *result.mutable_volume() = *entry;
+  return result;
+}
+
+void record_replica(const Transaction& transaction, const pb::ReplicaReport& report) {
+  Result<pb::VolumeEntry> entry = copy_volume(transaction.database, report.volume_id());
+  if (!entry) return;
+  pb::ReplicaEntry* replica = find_element(
+      *entry->mutable_replicas(), transaction.command.user_name(), &pb::ReplicaEntry::server);
+  if (!replica || replica->release() == report.release()) return;
+  replica->set_release(report.release());
+  store_volume(transaction.database, *std::move(entry));
+}
+
+}  // namespace
+
+Reply<pb::StartJob> execute(const Transaction& transaction, const pb::StartJob::Request& request) {
+  const pb::VolumeEntry* stored = transaction.database.volumes.find_by_id(request.volume_id());
+  const bool is_purge = stored && request.kind() == pb::JOB_KIND_REMOVE;
+  TRY_ASSIGN(pb::VolumeEntry entry,
+             is_purge ? *stored : copy_volume(transaction.database, request.volume_id()));
+  TRY(check_job_role(transaction, entry, request.kind()));
+  TRY(check_no_job(entry));
+  pb::StartJob::Reply reply;
+  TRY_ASSIGN(*reply.mutable_volume(), start_job(transaction, request, std::move(entry)));
+  return reply;
+}
+
+Reply<pb::CancelJob> execute(const Transaction& transaction,
+                             const pb::CancelJob::Request& request) {
+  Database& database = transaction.database;
+  const auto& entries = database.volumes.get_entries_by_job_id();
+  if (!entries.contains(request.job_id())) {
+    return make_error(ErrorCode::kNotFound, "job {} is not running", request.job_id());
+  }
+  pb::VolumeEntry entry = *entries.at(request.job_id());
+  TRY(check_job_role(transaction, entry, entry.job().kind()));
+  // Any other job may have passed the point where only its server knows the outcome.
+  const bool is_abandoned_creation =
+      entry.job().kind() == pb::JOB_KIND_CREATE &&
+      find_element(transaction.command.unresponsive_servers(), entry.server()) != nullptr;
+  if (is_abandoned_creation || has_lost_store(database, entry)) {
+    fail_job(database, std::move(entry),
+             make_error(ErrorCode::kCancelled, "the job was cancelled"));
+  } else {
+    entry.mutable_job()->set_is_cancel_requested(true);
+    store_volume(database, std::move(entry));
+  }
+  return {};
+}
+
+Reply<pb::ReportProgress> execute(const Transaction& transaction,
+                                  const pb::ReportProgress::Request& request) {
+  TRY(check_batch_size(request.completions_size()));
+  pb::ReportProgress::Reply reply;
+  for (const pb::JobCompletion& completion : request.completions()) {
+    *reply.add_results() = complete_job(transaction, completion);
+  }
+  for (const pb::ReplicaReport& report : request.replicas()) record_replica(transaction, report);
+  for (const pb::JobProgress& progress : request.progress()) {
+    if (transaction.database.volumes.get_entries_by_job_id().contains(progress.job_id())) {
+      transaction.database.job_progress[progress.job_id()] = progress;
+    }
+  }
+  return reply;
+}
+
+}  // namespace cellfs::location

@@ -1,0 +1,163 @@
+#include "location/database/operations.h"
+
+#include "base/clock.h"
+#include "location/database/placement.h"
+
+namespace cellfs::location {
+namespace {
+
+constexpr size_t kMaxEntryNameBytes = 128;
+constexpr Duration kRemovalRetryDelay = 1h;
+
+void record_job_result(pb::VolumeEntry& entry, pb::JobCompletion& completion) {
+  const pb::Job& job = entry.job();
+  if (job.kind() == pb::JOB_KIND_RELEASE) {
+    entry.set_release(entry.release() + 1);
+    entry.set_release_snapshot_id(completion.snapshot_id());
+    entry.set_release_incarnation(entry.incarnation());
+    completion.set_release(entry.release());
+    return;
+  }
+  if (completion.store_id() != 0) entry.set_store_id(completion.store_id());
+  if (job.kind() == pb::JOB_KIND_MOVE) entry.set_server(job.target_server());
+  if (job.kind() == pb::JOB_KIND_RESTORE) {
+    entry.set_incarnation(completion.incarnation() != 0
+                              ? std::max(completion.incarnation(), entry.incarnation())
+                              : entry.incarnation() + 1);
+  }
+}
+
+}  // namespace
+
+Result<> check_batch_size(size_t item_count) {
+  if (item_count <= kMaxBatchSize) return {};
+  return make_error(ErrorCode::kTooLarge, "the request has {} items; the limit is {}", item_count,
+                    kMaxBatchSize);
+}
+
+Result<> validate_name(std::string_view kind, std::string_view name,
+                       std::string_view extra_characters) {
+  if (name.size() > kMaxEntryNameBytes) {
+    return make_error(ErrorCode::kNameTooLong, "the {} name has {} bytes; the limit is {}", kind,
+                      name.size(), kMaxEntryNameBytes);
+  }
+  const auto is_allowed = [&](unsigned char character) {
+    return (character < 128 && std::isalnum(character) != 0) ||
+           std::string_view("._-").contains(static_cast<char>(character)) ||
+           extra_characters.contains(static_cast<char>(character));
+  };
+  if (!std::ranges::all_of(name, is_allowed) || name.starts_with('-') || name.starts_with('.') ||
+      name.find_first_not_of("0123456789") == std::string_view::npos) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid {} name '{}': expected ASCII letters, digits or '._-{}', not only "
+                      "digits and not starting with '-' or '.'",
+                      kind, name, extra_characters);
+  }
+  return {};
+}
+
+Result<pb::VolumeEntry> copy_volume(const Database& database, uint64_t id) {
+  const pb::VolumeEntry* entry = database.volumes.find_by_id(id);
+  if (entry && entry->purge_time_ns() == 0) return *entry;
+  return make_error(ErrorCode::kNoSuchVolume, "no such volume: {}", id);
+}
+
+const pb::VolumeEntry& store_volume(Database& database, pb::VolumeEntry entry) {
+  entry.set_generation(database.allocate_generation());
+  return database.volumes.put(std::move(entry));
+}
+
+Result<> add_automatic_replicas(const Transaction& transaction, pb::VolumeEntry& entry,
+                                size_t count) {
+  for (; count > 0; --count) {
+    TRY_ASSIGN(const std::string server, choose_server(transaction, entry));
+    entry.add_replicas()->set_server(server);
+  }
+  return {};
+}
+
+void store_principal(Database& database, pb::Principal principal) {
+  principal.set_generation(database.allocate_generation());
+  database.directory.put(std::move(principal));
+}
+
+Result<const pb::ServerEntry*> find_file_server(const Database& database, const std::string& name) {
+  const auto position = database.servers.find(name);
+  if (position != database.servers.end() && position->second.kind() == pb::SERVER_KIND_FILE) {
+    return &position->second;
+  }
+  return make_error(ErrorCode::kNotFound, "no such file server: {}", name);
+}
+
+bool has_lost_store(const Database& database, const pb::VolumeEntry& entry) {
+  if (entry.store_id() == 0) return !entry.has_job();  // Imported, and not yet restored.
+  const auto& stores = database.servers.at(entry.server()).stores();
+  return std::any_of(stores.begin(), stores.end(), [&](const pb::StoreEntry& store) {
+    return store.store_id() == entry.store_id() && store.is_retired();
+  });
+}
+
+Result<> check_store_is_lost(const Database& database, const pb::VolumeEntry& entry) {
+  if (has_lost_store(database, entry)) return {};
+  return make_error(ErrorCode::kConflict,
+                    "{} may still serve volume {}: move the volume, or retire its store with "
+                    "`cellfs partition retire`",
+                    entry.server(), entry.name());
+}
+
+Result<> check_no_job(const pb::VolumeEntry& entry) {
+  if (!entry.has_job()) return {};
+  auto conflict =
+      make_error(ErrorCode::kConflict, "volume {0} has job {1}; see `cellfs job show {1}`",
+                 entry.name(), entry.job().id());
+  conflict.error().detail = entry.job().SerializeAsString();
+  return conflict;
+}
+
+pb::Job& attach_job(const Transaction& transaction, pb::VolumeEntry& entry, pb::JobKind kind) {
+  pb::DatabaseCounters& counters = transaction.database.counters;
+  counters.set_last_job_id(counters.last_job_id() + 1);
+  pb::Job& job = *entry.mutable_job();
+  job.set_id(counters.last_job_id());
+  job.set_kind(kind);
+  job.set_server(entry.server());
+  job.set_start_time_ns(transaction.command.time_ns());
+  return job;
+}
+
+void end_job(Database& database, pb::VolumeEntry entry, pb::JobCompletion completion) {
+  const pb::Job& job = entry.job();
+  completion.set_job_id(job.id());
+  completion.set_volume_id(entry.id());
+  database.job_progress.erase(job.id());
+  const bool is_removal = job.kind() == pb::JOB_KIND_REMOVE;
+  if (completion.has_error() ? job.creates_volume() : is_removal) {
+    database.volumes.erase(entry.id(), database.allocate_generation());
+  } else {
+    if (!completion.has_error()) record_job_result(entry, completion);
+    if (is_removal) {
+      entry.set_purge_time_ns(database.counters.last_time_ns() + kRemovalRetryDelay.count());
+    }
+    entry.clear_job();
+    store_volume(database, std::move(entry));
+  }
+  database.ended_jobs.add(std::move(completion));
+}
+
+void fail_job(Database& database, pb::VolumeEntry entry, const std::unexpected<Error>& error) {
+  pb::JobCompletion completion;
+  *completion.mutable_error() = to_proto(error.error());
+  end_job(database, std::move(entry), std::move(completion));
+}
+
+pb::VolumeEntry start_removal(const Transaction& transaction, pb::VolumeEntry entry) {
+  Database& database = transaction.database;
+  const bool has_contents = !has_lost_store(database, entry);
+  entry.set_purge_time_ns(transaction.command.time_ns());
+  attach_job(transaction, entry, pb::JOB_KIND_REMOVE);
+  pb::VolumeEntry stored = store_volume(database, std::move(entry));
+  if (!has_contents) end_job(database, stored, {});
+  return stored;
+}
+
+}  // namespace cellfs::location

@@ -1,0 +1,36 @@
+// Steps that several commands share.
+#pragma once
+
+#include "location/database/commands.h"
+
+namespace cellfs::location {
+
+inline constexpr size_t kMaxBatchSize = 10'000;
+
+Result<> check_batch_size(size_t item_count);
+// Accepts up to 128 letters, digits, "._-" and `extra_characters`, but not a number, which commands
+// would read as an ID.
+Result<> validate_name(std::string_view kind, std::string_view name,
+                       std::string_view extra_characters);
+
+// A copy of the entry of a volume that is not removed, to change and pass to store_volume.
+Result<pb::VolumeEntry> copy_volume(const Database& database, uint64_t id);
+const pb::VolumeEntry& store_volume(Database& database, pb::VolumeEntry entry);
+Result<> add_automatic_replicas(const Transaction& transaction, pb::VolumeEntry& entry,
+                                size_t count);
+void store_principal(Database& database, pb::Principal principal);
+
+Result<const pb::ServerEntry*> find_file_server(const Database& database, const std::string& name);
+// Whether no server can come back with the read-write volume's contents.
+bool has_lost_store(const Database& database, const pb::VolumeEntry& entry);
+Result<> check_store_is_lost(const Database& database, const pb::VolumeEntry& entry);
+
+Result<> check_no_job(const pb::VolumeEntry& entry);
+pb::Job& attach_job(const Transaction& transaction, pb::VolumeEntry& entry, pb::JobKind kind);
+// Ends the job of `entry` as JobCompletion describes, and stores or erases the entry.
+void end_job(Database& database, pb::VolumeEntry entry, pb::JobCompletion completion);
+void fail_job(Database& database, pb::VolumeEntry entry, const std::unexpected<Error>& error);
+// Stores `entry` with a remove job, and returns it.
+pb::VolumeEntry start_removal(const Transaction& transaction, pb::VolumeEntry entry);
+
+}  // namespace cellfs::location

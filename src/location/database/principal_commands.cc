@@ -1,0 +1,252 @@
+#include "auth/token.h"
+#include "base/repeated_field.h"
+#include "location/database/operations.h"
+
+namespace cellfs::location {
+namespace {
+
+constexpr int kMaxPersonalGroupCount = 100;
+constexpr int kMaxDirectGroupCount = 5000;
+constexpr int kMaxRevokedTokenCount = 1000;
+constexpr int kMaxAddedKeyCount = 16;
+
+bool is_system_principal(const pb::Principal& principal) {
+  return principal.name().starts_with("system:") ||
+         PrincipalId{principal.id()} == auth::kAnonymousUser;
+}
+
+// Its members follow from tokens alone.
+bool is_implicit_group(int32_t id) {
+  return PrincipalId{id} == auth::kAnyUserGroup ||
+         PrincipalId{id} == auth::kAuthenticatedUsersGroup;
+}
+
+Result<pb::Principal> copy_principal(const Database& database, const std::string& name) {
+  if (const pb::Principal* principal = database.directory.find_by_name(name)) return *principal;
+  return make_error(ErrorCode::kNotFound, "no such user or group: {:.128}", name);
+}
+
+// A user may change their own record, and a group's owner the group's.
+Result<> check_control(const Transaction& transaction, const pb::Principal& principal) {
+  if (transaction.has_role(pb::ROLE_ADMINISTRATOR) ||
+      (!is_system_principal(principal) &&
+       transaction.is_caller(principal.id() > 0 ? principal.id() : principal.owner()))) {
+    return {};
+  }
+  return make_error(ErrorCode::kAccessDenied,
+                    "only the owner of {} or an administrator can change it", principal.name());
+}
+
+Result<> check_personal_group(const Transaction& transaction, const pb::NewPrincipal& group) {
+  const std::string& caller = transaction.command.user_name();
+  if (!group.is_group() || group.id() != 0 || !group.name().starts_with(caller + ":") ||
+      transaction.has_role(pb::ROLE_SERVER)) {
+    return make_error(ErrorCode::kAccessDenied,
+                      "{0} is no administrator, and can create only groups named '{0}:NAME'",
+                      caller);
+  }
+  const auto& ids = transaction.database.directory.get_ids_by_name();
+  if (std::distance(ids.lower_bound(caller + ":"), ids.lower_bound(caller + ";")) >=
+      kMaxPersonalGroupCount) {
+    return make_error(ErrorCode::kQuotaExceeded, "{} already has {} groups", caller,
+                      kMaxPersonalGroupCount);
+  }
+  return {};
+}
+
+int32_t allocate_principal_id(Database& database, bool is_group) {
+  pb::DatabaseCounters& counters = database.counters;
+  const int32_t step = is_group ? -1 : 1;
+  int32_t id = (is_group ? counters.last_group_id() : counters.last_user_id()) + step;
+  while (database.directory.find_by_id(id)) id += step;
+  is_group ? counters.set_last_group_id(id) : counters.set_last_user_id(id);
+  return id;
+}
+
+Result<> create_principal(const Transaction& transaction, const pb::NewPrincipal& request) {
+  Database& database = transaction.database;
+  const char* kind = request.is_group() ? "group" : "user";
+  TRY(validate_name(kind, request.name(), request.is_group() ? "@/:" : "@/"));
+  if (!transaction.has_role(pb::ROLE_ADMINISTRATOR))
+    TRY(check_personal_group(transaction, request));
+  if (database.directory.find_by_name(request.name())) {
+    return make_error(ErrorCode::kExists, "a user or group named {} exists", request.name());
+  }
+  if (request.name() == "system" || request.name().starts_with("system:")) {
+    return make_error(ErrorCode::kInvalidArgument, "the name {} is reserved", request.name());
+  }
+  if (request.id() != 0 && (request.id() < 0) != request.is_group()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid {} ID {}: users are positive and groups negative", kind,
+                      request.id());
+  }
+  if (const pb::Principal* holder = database.directory.find_by_id(request.id())) {
+    return make_error(ErrorCode::kConflict, "ID {} belongs to {}", request.id(), holder->name());
+  }
+  pb::Principal principal;
+  principal.set_id(request.id() != 0 ? request.id()
+                                     : allocate_principal_id(database, request.is_group()));
+  principal.set_name(request.name());
+  if (request.is_group()) {
+    principal.set_owner(request.owner() != 0 ? request.owner() : transaction.command.user());
+  }
+  store_principal(database, std::move(principal));
+  return {};
+}
+
+Result<> check_update(const Transaction& transaction, const pb::Principal& principal,
+                      const pb::UpdatePrincipal::Request& request) {
+  TRY(check_control(transaction, principal));
+  const bool is_user = principal.id() > 0;
+  const bool changes_access = request.has_is_disabled() || request.is_removed();
+  if (is_system_principal(principal) &&
+      (changes_access || request.revokes_all_tokens() || !request.owner().empty())) {
+    return make_error(ErrorCode::kNotPermitted, "{} is built in", principal.name());
+  }
+  if (changes_access && principal.id() == transaction.command.user()) {
+    return make_error(ErrorCode::kNotPermitted, "users cannot disable or remove themselves");
+  }
+  if (is_user ? !request.owner().empty()
+              : request.has_is_disabled() || request.revokes_all_tokens() ||
+                    request.has_revoked_token()) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is a {}", principal.name(),
+                      is_user ? "user" : "group");
+  }
+  return {};
+}
+
+Result<> check_membership(const Database& database, const pb::Principal& group,
+                          const pb::Principal& member) {
+  if (is_implicit_group(member.id()) || (is_system_principal(member) && member.id() > 0)) {
+    return make_error(ErrorCode::kNotPermitted, "{} cannot be a member of a group", member.name());
+  }
+  if (member.id() == group.id() ||
+      (member.id() < 0 && std::ranges::binary_search(database.directory.list_groups(group.id()),
+                                                     PrincipalId{member.id()}))) {
+    return make_error(ErrorCode::kInvalidArgument, "adding {} to {} would create a cycle",
+                      member.name(), group.name());
+  }
+  if (member.groups_size() >= kMaxDirectGroupCount) {
+    return make_error(ErrorCode::kTooLarge, "{} is already in {} groups", member.name(),
+                      kMaxDirectGroupCount);
+  }
+  return {};
+}
+
+void set_membership(Database& database, int32_t group_id, const std::string& name, bool is_member) {
+  pb::Principal member = *database.directory.find_by_name(name);
+  const bool was_member =
+      erase_elements(*member.mutable_groups(), [&](int32_t id) { return id == group_id; });
+  if (is_member) member.add_groups(group_id);
+  if (is_member != was_member) store_principal(database, std::move(member));
+}
+
+}  // namespace
+
+Reply<pb::CreatePrincipals> execute(const Transaction& transaction,
+                                    const pb::CreatePrincipals::Request& request) {
+  TRY(check_batch_size(request.principals_size()));
+  pb::CreatePrincipals::Reply reply;
+  for (const pb::NewPrincipal& principal : request.principals()) {
+    pb::PrincipalResult& result = *reply.add_results();
+    const Result<> created = create_principal(transaction, principal);
+    if (!created) *result.mutable_error() = to_proto(created.error());
+    if (const auto* stored = transaction.database.directory.find_by_name(principal.name())) {
+      result.mutable_principal()->set_id(stored->id());
+      result.mutable_principal()->set_name(stored->name());
+    }
+  }
+  return reply;
+}
+
+Reply<pb::UpdatePrincipal> execute(const Transaction& transaction,
+                                   const pb::UpdatePrincipal::Request& request) {
+  TRY_ASSIGN(pb::Principal principal, copy_principal(transaction.database, request.name()));
+  TRY(check_update(transaction, principal, request));
+  if (!request.owner().empty()) {
+    TRY_ASSIGN(const pb::Principal owner, copy_principal(transaction.database, request.owner()));
+    principal.set_owner(owner.id());
+  }
+  if (request.has_is_disabled()) principal.set_is_disabled(request.is_disabled());
+  principal.set_is_removed(request.is_removed());
+  if (request.has_revoked_token()) *principal.add_revoked_tokens() = request.revoked_token();
+  erase_elements(*principal.mutable_revoked_tokens(), [&](const pb::RevokedToken& token) {
+    return token.expiry_time_ns() < transaction.command.time_ns();
+  });
+  if (request.revokes_all_tokens()) {
+    principal.set_token_epoch(principal.token_epoch() + 1);
+    principal.clear_revoked_tokens();
+  }
+  if (principal.revoked_tokens_size() > kMaxRevokedTokenCount) {
+    return make_error(ErrorCode::kTooLarge,
+                      "{} has {} revoked tokens: revoke all with `cellfs user revoke`",
+                      principal.name(), kMaxRevokedTokenCount);
+  }
+  store_principal(transaction.database, std::move(principal));
+  return {};
+}
+
+Reply<pb::ChangeGroupMembers> execute(const Transaction& transaction,
+                                      const pb::ChangeGroupMembers::Request& request) {
+  Database& database = transaction.database;
+  TRY(check_batch_size(request.added_members_size() + request.removed_members_size()));
+  TRY_ASSIGN(const pb::Principal group, copy_principal(database, request.group()));
+  if (group.id() > 0 || is_implicit_group(group.id())) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not a group with a member list",
+                      group.name());
+  }
+  TRY(check_control(transaction, group));
+  for (const std::string& name : request.removed_members()) {
+    TRY_ASSIGN(const pb::Principal member, copy_principal(database, name));
+    if (!find_element(member.groups(), group.id())) {
+      return make_error(ErrorCode::kNotFound, "{} is not a direct member of {}", name,
+                        group.name());
+    }
+  }
+  for (const std::string& name : request.added_members()) {
+    TRY_ASSIGN(const pb::Principal member, copy_principal(database, name));
+    TRY(check_membership(database, group, member));
+  }
+  for (const std::string& name : request.removed_members()) {
+    set_membership(database, group.id(), name, /*is_member=*/false);
+  }
+  for (const std::string& name : request.added_members()) {
+    set_membership(database, group.id(), name, /*is_member=*/true);
+  }
+  return {};
+}
+
+// The member that received the call signs the claims, so that no token enters the log.
+Reply<pb::IssueTokens> execute(const Transaction& transaction,
+                               const pb::IssueTokens::Request& request) {
+  TRY(check_batch_size(request.users_size()));
+  pb::IssueTokens::Reply reply;
+  for (const std::string& name : request.users()) {
+    TRY_ASSIGN(*reply.add_claims(), transaction.database.directory.make_claims(name));
+  }
+  return reply;
+}
+
+Reply<pb::UpdateTokenKeys> execute(const Transaction& transaction,
+                                   const pb::UpdateTokenKeys::Request& request) {
+  pb::UpdateTokenKeys::Reply reply;
+  pb::TokenKeys& keys = *reply.mutable_token_keys() = transaction.database.token_keys;
+  if (!request.added_public_key().empty() &&
+      !find_element(keys.added_public_keys(), request.added_public_key())) {
+    TRY(auth::get_public_key_id(request.added_public_key()));
+    keys.add_added_public_keys(request.added_public_key());
+  }
+  if (request.retired_key_id() != 0) keys.add_retired_key_ids(request.retired_key_id());
+  erase_elements(*keys.mutable_added_public_keys(), [&](const std::string& key) {
+    return find_element(keys.retired_key_ids(), *auth::get_public_key_id(key)) != nullptr;
+  });
+  if (keys.added_public_keys_size() > kMaxAddedKeyCount) {
+    return make_error(ErrorCode::kTooLarge, "the cell has {} added keys: retire one first",
+                      kMaxAddedKeyCount);
+  }
+  keys.set_generation(transaction.database.allocate_generation());
+  transaction.database.token_keys = keys;
+  return reply;
+}
+
+}  // namespace cellfs::location

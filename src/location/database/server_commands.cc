@@ -1,0 +1,125 @@
+#include "base/repeated_field.h"
+#include "location/database/operations.h"
+
+namespace cellfs::location {
+namespace {
+
+// Usage changes with every registration. Announcing it would send each server's to all the others.
+std::string serialize_without_usage(pb::ServerEntry server) {
+  for (pb::StoreEntry& store : *server.mutable_stores()) {
+    store.clear_durable_position();
+    store.clear_capacity_bytes();
+    store.clear_used_bytes();
+  }
+  return server.SerializeAsString();
+}
+
+void store_server(Database& database, pb::ServerEntry server) {
+  pb::ServerEntry& stored = database.servers[server.name()];
+  if (serialize_without_usage(stored) != serialize_without_usage(server)) {
+    database.counters.set_servers_generation(database.allocate_generation());
+  }
+  stored = std::move(server);
+}
+
+void erase_server(Database& database, const std::string& name) {
+  database.servers.erase(name);
+  database.counters.set_servers_generation(database.allocate_generation());
+}
+
+void merge_store(pb::ServerEntry& server, const pb::StoreEntry& reported) {
+  pb::StoreEntry* store =
+      find_element(*server.mutable_stores(), reported.store_id(), &pb::StoreEntry::store_id);
+  if (!store) store = server.add_stores();
+  const pb::StoreEntry known = std::exchange(*store, reported);
+  store->set_is_retired(known.is_retired());
+  if (std::pair(known.incarnation(), known.durable_position()) >
+      std::pair(reported.incarnation(), reported.durable_position())) {
+    store->set_incarnation(known.incarnation());
+    store->set_durable_position(known.durable_position());
+  }
+}
+
+}  // namespace
+
+Reply<pb::RegisterServer> execute(const Transaction& transaction,
+                                  const pb::RegisterServer::Request& request) {
+  const pb::ServerEntry& reported = request.server();
+  if (reported.name() != transaction.command.user_name()) {
+    return make_error(ErrorCode::kAccessDenied, "the token of {} cannot register server '{}'",
+                      transaction.command.user_name(), reported.name());
+  }
+  pb::RegisterServer::Reply reply;
+  const auto& servers = transaction.database.servers;
+  if (servers.contains(reported.name())) *reply.mutable_previous() = servers.at(reported.name());
+  if (reply.has_previous() && reply.previous().kind() != reported.kind()) {
+    return make_error(ErrorCode::kExists, "another kind of server has the name {}",
+                      reported.name());
+  }
+  pb::ServerEntry server = reported;
+  server.set_is_draining(reply.previous().is_draining());
+  *server.mutable_stores() = reply.previous().stores();
+  // A store that is no longer reported offers no space.
+  for (pb::StoreEntry& store : *server.mutable_stores()) {
+    store.clear_capacity_bytes();
+    store.clear_used_bytes();
+  }
+  for (const pb::StoreEntry& store : reported.stores()) merge_store(server, store);
+  store_server(transaction.database, std::move(server));
+  return reply;
+}
+
+Reply<pb::RetireStore> execute(const Transaction& transaction,
+                               const pb::RetireStore::Request& request) {
+  Database& database = transaction.database;
+  TRY_ASSIGN(const pb::ServerEntry* stored, find_file_server(database, request.server()));
+  pb::ServerEntry server = *stored;
+  pb::StoreEntry* store =
+      find_element(*server.mutable_stores(), request.store_id(), &pb::StoreEntry::store_id);
+  if (!store) {
+    return make_error(ErrorCode::kNotFound, "{} has no store {:016x}", server.name(),
+                      request.store_id());
+  }
+  store->set_is_retired(true);
+  store_server(database, std::move(server));
+
+  // A move stays, because its target may already serve the volume.
+  for (const auto& [job_id, entry] : std::map(database.volumes.get_entries_by_job_id())) {
+    if (entry->store_id() != request.store_id()) continue;
+    if (entry->job().kind() == pb::JOB_KIND_REMOVE) {
+      end_job(database, *entry, {});
+    } else if (entry->job().kind() != pb::JOB_KIND_MOVE) {
+      fail_job(database, *entry, make_error(ErrorCode::kOffline, "the volume's store was retired"));
+    }
+  }
+  return {};
+}
+
+Reply<pb::UpdateServer> execute(const Transaction& transaction,
+                                const pb::UpdateServer::Request& request) {
+  Database& database = transaction.database;
+  TRY_ASSIGN(const pb::ServerEntry* stored, find_file_server(database, request.server()));
+  if (!request.is_removed()) {
+    pb::ServerEntry server = *stored;
+    server.set_is_draining(request.is_draining());
+    store_server(database, std::move(server));
+    return {};
+  }
+  if (const size_t count = database.volumes.get_feed(request.server()).get_volume_count()) {
+    return make_error(ErrorCode::kNotEmpty, "{} still holds {} volumes or copies", request.server(),
+                      count);
+  }
+  erase_server(database, request.server());
+  return {};
+}
+
+// The log entry that carries the command has already changed the member set.
+Reply<pb::ChangeMember> execute(const Transaction& transaction,
+                                const pb::ChangeMember::Request& request) {
+  if (request.address().empty() && !find_file_server(transaction.database, request.name())) {
+    erase_server(transaction.database, request.name());
+  }
+  return {};
+}
+
+}  // namespace cellfs::location

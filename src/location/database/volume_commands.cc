@@ -1,0 +1,171 @@
+#include "base/clock.h"
+#include "base/repeated_field.h"
+#include "location/database/operations.h"
+#include "location/database/placement.h"
+
+namespace cellfs::location {
+namespace {
+
+constexpr size_t kMaxReplicaCount = 16;
+constexpr size_t kMaxMaintainerCount = 32;
+constexpr uint32_t kMaxAllocatedIdCount = 1'000'000;
+
+Result<> check_name_is_free(const Database& database, const std::string& name) {
+  TRY(validate_name("volume", name, "+@"));
+  if (name.ends_with(".readonly") || name.ends_with(".backup")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid volume name '{}': .readonly and .backup are reserved suffixes",
+                      name);
+  }
+  if (database.volumes.find_by_name(name)) {
+    return make_error(ErrorCode::kExists, "volume {} exists", name);
+  }
+  return {};
+}
+
+Result<> add_replicas(const Transaction& transaction, pb::VolumeEntry& entry, const auto& servers,
+                      size_t automatic_count) {
+  for (const std::string& server : servers) {
+    TRY(find_file_server(transaction.database, server));
+    if (!find_element(entry.replicas(), server, &pb::ReplicaEntry::server)) {
+      entry.add_replicas()->set_server(server);
+    }
+  }
+  if (entry.replicas_size() + automatic_count > kMaxReplicaCount) {
+    return make_error(ErrorCode::kTooLarge, "a volume can have at most {} read-only copies",
+                      kMaxReplicaCount);
+  }
+  return add_automatic_replicas(transaction, entry, automatic_count);
+}
+
+Result<> change_maintainers(pb::VolumeEntry& entry, const pb::UpdateVolume::Request& request) {
+  erase_elements(*entry.mutable_maintainers(), [&](int32_t id) {
+    return find_element(request.removed_maintainers(), id) != nullptr;
+  });
+  for (const int32_t id : request.added_maintainers()) {
+    if (!find_element(entry.maintainers(), id)) entry.add_maintainers(id);
+    if (std::cmp_greater(entry.maintainers_size(), kMaxMaintainerCount)) {
+      return make_error(ErrorCode::kTooLarge, "a volume can have at most {} maintainers",
+                        kMaxMaintainerCount);
+    }
+  }
+  return {};
+}
+
+Result<pb::VolumeEntry> create_volume(const Transaction& transaction, const pb::NewVolume& volume) {
+  Database& database = transaction.database;
+  TRY(check_name_is_free(database, volume.name()));
+  const uint64_t last_id = database.counters.last_volume_id();
+  if (volume.id() > last_id || database.volumes.find_by_id(volume.id())) {
+    return make_error(ErrorCode::kInvalidArgument, "volume ID {} is in use or was not allocated",
+                      volume.id());
+  }
+  pb::VolumeEntry entry;
+  entry.set_id(volume.id() != 0 ? volume.id() : last_id + 1);
+  entry.set_name(volume.name());
+  entry.set_incarnation(database.counters.cell_incarnation());
+  *entry.mutable_settings() = volume.settings();
+  if (volume.settings().owner() == 0 && !volume.awaits_restore()) {
+    entry.mutable_settings()->set_owner(transaction.command.user());
+  }
+  if (volume.server().empty()) {
+    TRY_ASSIGN(*entry.mutable_server(), choose_server(transaction, entry));
+  } else {
+    TRY(find_file_server(database, volume.server()));
+    entry.set_server(volume.server());
+  }
+  TRY(add_replicas(transaction, entry, volume.replica_servers(), volume.automatic_replica_count()));
+
+  database.counters.set_last_volume_id(std::max(last_id, entry.id()));
+  attach_job(transaction, entry,
+             volume.awaits_restore() ? pb::JOB_KIND_RESTORE : pb::JOB_KIND_CREATE)
+      .set_creates_volume(true);
+  return store_volume(database, std::move(entry));
+}
+
+template <typename Method>
+Method::Reply make_volume_reply(pb::VolumeEntry entry) {
+  typename Method::Reply reply;
+  *reply.mutable_volume() = std::move(entry);
+  return reply;
+}
+
+}  // namespace
+
+Reply<pb::CreateVolumes> execute(const Transaction& transaction,
+                                 const pb::CreateVolumes::Request& request) {
+  TRY(check_batch_size(request.volumes_size()));
+  pb::CreateVolumes::Reply reply;
+  for (const pb::NewVolume& volume : request.volumes()) {
+    if (Result<pb::VolumeEntry> entry = create_volume(transaction, volume)) {
+      *reply.add_results()->mutable_volume() = *std::move(entry);
+    } else {
+      *reply.add_results()->mutable_error() = to_proto(entry.error());
+    }
+  }
+  return reply;
+}
+
+Reply<pb::UpdateVolume> execute(const Transaction& transaction,
+                                const pb::UpdateVolume::Request& request) {
+  TRY_ASSIGN(pb::VolumeEntry entry, copy_volume(transaction.database, request.volume_id()));
+  if (request.expected_generation() != 0 && request.expected_generation() != entry.generation()) {
+    return make_error(ErrorCode::kConflict, "volume {} has changed meanwhile", entry.name());
+  }
+  if (request.has_name()) {
+    TRY(check_name_is_free(transaction.database, request.name()));
+    entry.set_name(request.name());
+  }
+  if (request.has_settings()) *entry.mutable_settings() = request.settings();
+  for (const std::string& server : request.removed_replica_servers()) {
+    if (!erase_elements(*entry.mutable_replicas(),
+                        [&](const auto& replica) { return replica.server() == server; })) {
+      return make_error(ErrorCode::kNotFound, "volume {} has no copy on {}", entry.name(), server);
+    }
+  }
+  TRY(add_replicas(transaction, entry, request.added_replica_servers(),
+                   request.automatic_replica_count()));
+  TRY(change_maintainers(entry, request));
+  return make_volume_reply<pb::UpdateVolume>(store_volume(transaction.database, std::move(entry)));
+}
+
+Reply<pb::AllocateIds> execute(const Transaction& transaction,
+                               const pb::AllocateIds::Request& request) {
+  if (request.count() == 0 || request.count() > kMaxAllocatedIdCount) {
+    return make_error(ErrorCode::kInvalidArgument, "count is {}: expected 1 to {}", request.count(),
+                      kMaxAllocatedIdCount);
+  }
+  pb::DatabaseCounters& counters = transaction.database.counters;
+  pb::AllocateIds::Reply reply;
+  reply.set_first_id(counters.last_volume_id() + 1);
+  counters.set_last_volume_id(counters.last_volume_id() + request.count());
+  return reply;
+}
+
+Reply<pb::RemoveVolume> execute(const Transaction& transaction,
+                                const pb::RemoveVolume::Request& request) {
+  TRY_ASSIGN(pb::VolumeEntry entry, copy_volume(transaction.database, request.volume_id()));
+  TRY(check_no_job(entry));
+  entry.set_purge_time_ns(transaction.command.time_ns() +
+                          Duration(request.retention_s() * 1s).count());
+  return make_volume_reply<pb::RemoveVolume>(
+      request.retention_s() == 0 ? start_removal(transaction, std::move(entry))
+                                 : store_volume(transaction.database, std::move(entry)));
+}
+
+Reply<pb::UndeleteVolume> execute(const Transaction& transaction,
+                                  const pb::UndeleteVolume::Request& request) {
+  const pb::VolumeEntry* removed = transaction.database.volumes.find_by_id(request.volume_id());
+  if (!removed || removed->purge_time_ns() == 0 || removed->has_job()) {
+    return make_error(ErrorCode::kNoSuchVolume, "no removed volume {} is retained",
+                      request.volume_id());
+  }
+  pb::VolumeEntry entry = *removed;
+  if (!request.name().empty()) entry.set_name(request.name());
+  TRY(check_name_is_free(transaction.database, entry.name()));
+  entry.clear_purge_time_ns();
+  return make_volume_reply<pb::UndeleteVolume>(
+      store_volume(transaction.database, std::move(entry)));
+}
+
+}  // namespace cellfs::location

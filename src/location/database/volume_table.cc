@@ -1,0 +1,85 @@
+#include "location/database/volume_table.h"
+
+#include <algorithm>
+
+namespace cellfs::location {
+
+std::vector<std::string_view> list_named_servers(const pb::VolumeEntry& entry) {
+  std::vector<std::string_view> names = {entry.server()};
+  const auto add_name = [&](std::string_view name) {
+    if (!name.empty() && std::ranges::count(names, name) == 0) names.push_back(name);
+  };
+  for (const pb::ReplicaEntry& replica : entry.replicas()) add_name(replica.server());
+  add_name(entry.job().target_server());
+  return names;
+}
+
+const pb::VolumeEntry& VolumeTable::put(pb::VolumeEntry entry) {
+  const auto [position, is_new] = entries_.try_emplace(entry.id());
+  pb::VolumeEntry& stored = position->second;
+  if (!is_new) remove_from_indexes(stored, entry.generation());
+  stored = std::move(entry);
+  add_to_indexes(stored);
+  return stored;
+}
+
+void VolumeTable::erase(uint64_t id, uint64_t generation) {
+  remove_from_indexes(entries_.at(id), generation);
+  entries_.erase(id);
+}
+
+void VolumeTable::put_dropped(const std::string& server, uint64_t id, uint64_t generation) {
+  ServerFeed& feed = feeds_[server];
+  feed.ids_by_generation[generation] = id;
+  feed.drop_generations_by_id[id] = generation;
+}
+
+void VolumeTable::add_to_indexes(const pb::VolumeEntry& entry) {
+  if (entry.purge_time_ns() == 0) {
+    entries_by_name_[entry.name()] = &entry;
+  } else if (!entry.has_job()) {
+    purge_times_and_ids_.emplace(entry.purge_time_ns(), entry.id());
+  }
+  if (entry.has_job()) entries_by_job_id_[entry.job().id()] = &entry;
+  for (const std::string_view server : list_named_servers(entry)) {
+    ServerFeed& feed = feeds_[std::string(server)];
+    if (const auto drop = feed.drop_generations_by_id.extract(entry.id())) {
+      feed.ids_by_generation.erase(drop.mapped());
+    }
+    feed.ids_by_generation[entry.generation()] = entry.id();
+  }
+}
+
+void VolumeTable::remove_from_indexes(const pb::VolumeEntry& entry, uint64_t generation) {
+  if (entry.purge_time_ns() == 0) entries_by_name_.erase(entry.name());
+  purge_times_and_ids_.erase({entry.purge_time_ns(), entry.id()});
+  entries_by_job_id_.erase(entry.job().id());
+  for (const std::string_view server : list_named_servers(entry)) {
+    feeds_.find(server)->second.ids_by_generation.erase(entry.generation());
+    put_dropped(std::string(server), entry.id(), generation);
+  }
+}
+
+const pb::VolumeEntry* VolumeTable::find_by_id(uint64_t id) const {
+  const auto position = entries_.find(id);
+  return position == entries_.end() ? nullptr : &position->second;
+}
+
+const pb::VolumeEntry* VolumeTable::find_by_name(std::string_view name) const {
+  const auto position = entries_by_name_.find(name);
+  return position == entries_by_name_.end() ? nullptr : position->second;
+}
+
+const VolumeTable::ServerFeed& VolumeTable::get_feed(std::string_view server) const {
+  static const ServerFeed kEmptyFeed;
+  const auto position = feeds_.find(server);
+  return position == feeds_.end() ? kEmptyFeed : position->second;
+}
+
+const pb::VolumeEntry* VolumeTable::find_purgeable(int64_t time_ns) const {
+  if (purge_times_and_ids_.empty()) return nullptr;
+  const auto [purge_time_ns, id] = *purge_times_and_ids_.begin();
+  return purge_time_ns <= time_ns ? find_by_id(id) : nullptr;
+}
+
+}  // namespace cellfs::location

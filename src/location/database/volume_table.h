@@ -1,0 +1,61 @@
+// The volume entries and their indexes.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "proto/location_peer.pb.h"
+
+namespace cellfs::location {
+
+// Every server that `entry` names, without duplicates.
+std::vector<std::string_view> list_named_servers(const pb::VolumeEntry& entry);
+
+// Not thread-safe. A returned pointer is valid until the entry is erased, and shows later changes.
+class VolumeTable {
+ public:
+  // What one file server follows.
+  struct ServerFeed {
+    std::map<uint64_t, uint64_t> ids_by_generation;  // Each volume once, dropped ones included.
+    std::map<uint64_t, uint64_t> drop_generations_by_id;
+
+    size_t get_volume_count() const {
+      return ids_by_generation.size() - drop_generations_by_id.size();
+    }
+  };
+
+  // The indexes point into the entries, so it cannot be copied.
+  VolumeTable() = default;
+  VolumeTable(VolumeTable&&) = default;
+  VolumeTable& operator=(VolumeTable&&) = default;
+
+  // Inserts or replaces the entry with the same ID. Its generation must be new.
+  const pb::VolumeEntry& put(pb::VolumeEntry entry);
+  void erase(uint64_t id, uint64_t generation);
+  void put_dropped(const std::string& server, uint64_t id, uint64_t generation);
+
+  const pb::VolumeEntry* find_by_id(uint64_t id) const;  // Also a removed one.
+  const pb::VolumeEntry* find_by_name(std::string_view name) const;
+  const ServerFeed& get_feed(std::string_view server) const;
+
+  const auto& get_entries() const { return entries_; }
+  const auto& get_feeds() const { return feeds_; }
+  const auto& get_entries_by_job_id() const { return entries_by_job_id_; }
+  // A removed volume whose remove job is due at `time_ns`.
+  const pb::VolumeEntry* find_purgeable(int64_t time_ns) const;
+
+ private:
+  void add_to_indexes(const pb::VolumeEntry& entry);
+  // Marks the volume as dropped at `generation` on all its servers.
+  void remove_from_indexes(const pb::VolumeEntry& entry, uint64_t generation);
+
+  std::map<uint64_t, pb::VolumeEntry> entries_;
+  std::map<std::string_view, const pb::VolumeEntry*> entries_by_name_;
+  std::map<uint64_t, const pb::VolumeEntry*> entries_by_job_id_;
+  std::set<std::pair<int64_t, uint64_t>> purge_times_and_ids_;
+  std::map<std::string, ServerFeed, std::less<>> feeds_;
+};
+
+}  // namespace cellfs::location

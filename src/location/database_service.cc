@@ -1,0 +1,215 @@
+#include "location/database_service.h"
+
+#include "base/random.h"
+#include "location/database/queries.h"
+
+namespace cellfs::location {
+namespace {
+
+constexpr Duration kPeriodicWorkInterval = 1s;
+constexpr Duration kMaxPollDuration = 30s;
+constexpr Duration kMaxLeaderContactAge = 1500ms;
+constexpr size_t kCallOverheadBytes = 256;
+constexpr size_t kMaxWaitingBytesPerUser = 256 * kKiB;
+constexpr size_t kMaxCommandBytes = 2 * kMiB;
+// Limits on callers without a role, which keep them from filling the request table.
+constexpr size_t kMaxUnprivilegedCommandBytes = 16 * kKiB;
+constexpr size_t kMaxUnprivilegedRecordCount = 500;
+
+bool requires_linearizable(const auto& request) {
+  if constexpr (requires { request.requires_linearizable(); }) {
+    return request.requires_linearizable();
+  }
+  return std::is_same_v<decltype(request), const pb::ConfirmMajority::Request&>;
+}
+
+template <typename Request>
+concept LongPoll = requires(Request request) { request.max_wait_ms(); };
+
+Result<> check_command_limits(const Database& database, const auth::Identity& caller,
+                              const pb::Command& command) {
+  const bool is_privileged = caller.has_role(pb::ROLE_OPERATOR) ||
+                             caller.has_role(pb::ROLE_BACKUP) || caller.has_role(pb::ROLE_SERVER);
+  const pb::RequestId& id = command.request_id();
+  if (id.client_id() == 0 || id.first_pending_sequence() > id.sequence()) {
+    return make_error(ErrorCode::kInvalidArgument, "the request has no valid request_id");
+  }
+  const size_t max_bytes = is_privileged ? kMaxCommandBytes : kMaxUnprivilegedCommandBytes;
+  if (command.request().size() > max_bytes) {
+    return make_error(ErrorCode::kTooLarge, "the request has {} bytes; the limit is {}",
+                      command.request().size(), max_bytes);
+  }
+  if (!is_privileged &&
+      database.requests.count_records(command.user()) >= kMaxUnprivilegedRecordCount) {
+    return std::unexpected(Error{.code = ErrorCode::kBusy,
+                                 .message = fmt::format("a user can make {} changes in 10 minutes",
+                                                        kMaxUnprivilegedRecordCount),
+                                 .retry_delay = 5s});
+  }
+  return {};
+}
+
+}  // namespace
+
+void DatabaseService::add_handlers(rpc::Server& server) {
+  ReadMethods::visit_each([&]<typename Method> {
+    server.add_handler<Method>([this](rpc::Call call, Method::Request request) {
+      handle_read<Method>(std::move(call), std::move(request));
+    });
+  });
+  WriteMethods::visit_each([&]<typename Method> {
+    if (std::is_same_v<Method, pb::IssueTokens>) return;
+    server.add_handler<Method>([this](rpc::Call call, Method::Request request) {
+      dispatch_call(std::move(call), std::move(request), [this](rpc::Call& call, auto request) {
+        return this->write<Method>(call.get_identity(), std::move(request), call.get_deadline());
+      });
+    });
+  });
+}
+
+template <typename Method>
+void DatabaseService::handle_read(rpc::Call call, Method::Request request) {
+  if (std::is_same_v<Method, pb::FollowVolumes>) {
+    activity_.record_poll(call.get_identity().name, Clock::now());
+  }
+  if (!LongPoll<typename Method::Request> && !requires_linearizable(request)) {
+    call.send_result(answer_now<Method>(call.get_identity(), request));
+    return;
+  }
+  dispatch_call(std::move(call), std::move(request), [this](rpc::Call& call, auto request) {
+    return this->wait_and_answer<Method>(call, std::move(request));
+  });
+}
+
+template <typename Method>
+Task<Reply<Method>> DatabaseService::wait_and_answer(rpc::Call& call, Method::Request request) {
+  if (requires_linearizable(request)) CO_TRY(co_await replica_.synchronize(call.get_deadline()));
+  if constexpr (LongPoll<typename Method::Request>) {
+    call.mark_parked();
+    const auto is_isolated = [&] {
+      return consensus_.get_leader_contact_age() > kMaxLeaderContactAge;
+    };
+    const auto is_ready = [&] {
+      return request.max_wait_ms() == 0 || has_event(replica_.get_database(), request);
+    };
+    co_await replica_.wait_until(
+        [&] { return is_ready() || is_isolated(); },
+        Clock::now() + std::min<Duration>(request.max_wait_ms() * 1ms, kMaxPollDuration));
+    // No event can arrive here, so the caller must turn to another member.
+    if (!is_ready() && is_isolated()) {
+      co_return make_error(ErrorCode::kNoMajority, "the member reaches no sync site");
+    }
+  }
+  const TimePoint start_time = Clock::now();
+  Reply<Method> reply = answer_now<Method>(call.get_identity(), request);
+  call.add_cost(Clock::now() - start_time);
+  co_return reply;
+}
+
+template <typename Method>
+Reply<Method> DatabaseService::answer_now(const auth::Identity& caller,
+                                          const Method::Request& request) {
+  TRY(replica_.check_is_serving());
+  return replica_.read_database([&](const Database& database) -> Reply<Method> {
+    TRY_ASSIGN(auto reply, answer({database, caller}, request));
+    if constexpr (requires { reply.freshness(); }) {
+      replica_.fill_freshness(*reply.mutable_freshness());
+      reply.mutable_freshness()->set_is_linearizable(requires_linearizable(request));
+    }
+    if constexpr (std::is_same_v<Method, pb::ListServers>) {
+      reply.set_sync_site(consensus_.get_status().leader);
+      for (pb::ServerEntry& server : *reply.mutable_servers()) {
+        server.set_is_unresponsive(server.kind() == pb::SERVER_KIND_FILE &&
+                                   activity_.is_unresponsive(server.name(), Clock::now()));
+      }
+    }
+    return reply;
+  });
+}
+
+Result<> DatabaseService::admit_call(PrincipalId user, size_t request_bytes) {
+  TRY(replica_.check_is_serving());
+  size_t& waiting_bytes = waiting_bytes_by_user_[user];
+  if (waiting_bytes >= kMaxWaitingBytesPerUser && user != auth::kServerUser) {
+    return std::unexpected(Error{.code = ErrorCode::kBusy,
+                                 .message = "too many of the user's location calls are waiting",
+                                 .retry_delay = 20ms});
+  }
+  waiting_bytes += request_bytes + kCallOverheadBytes;
+  return {};
+}
+
+void DatabaseService::release_call(PrincipalId user, size_t request_bytes) {
+  size_t& waiting_bytes = waiting_bytes_by_user_.at(user);
+  waiting_bytes -= request_bytes + kCallOverheadBytes;
+  if (waiting_bytes == 0) waiting_bytes_by_user_.erase(user);
+}
+
+Task<Result<std::string>> DatabaseService::execute_command(const auth::Identity& caller,
+                                                           pb::Command command,
+                                                           TimePoint deadline) {
+  command.set_time_ns(get_wall_time_ns());
+  command.set_user(std::to_underlying(caller.user));
+  command.set_user_name(caller.name);
+  command.set_role_mask(caller.role_mask);
+  CO_TRY(check_command_limits(replica_.get_database(), caller, command));
+  for (std::string& name : list_unresponsive_servers()) {
+    command.add_unresponsive_servers(std::move(name));
+  }
+  co_return co_await replica_.execute(std::move(command), deadline);
+}
+
+std::vector<std::string> DatabaseService::list_unresponsive_servers() {
+  const TimePoint now = Clock::now();
+  std::vector<std::string> names;
+  for (const auto& [name, server] : replica_.get_database().servers) {
+    if (server.kind() == pb::SERVER_KIND_FILE && activity_.is_unresponsive(name, now)) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
+Task<> DatabaseService::run_periodic_work(NodeConfig node) {
+  while (true) {
+    co_await replica_.wait_until(
+        [this] { return consensus_.get_leader_contact_age() < kMaxLeaderContactAge; },
+        TimePoint::max());
+    list_unresponsive_servers();  // Starts the timeouts of servers that have never polled.
+    co_await publish_addresses(node);
+    const Database& database = replica_.get_database();
+    const int64_t time_ns = get_wall_time_ns();
+    const bool has_expiring_requests = !database.requests.get_records().empty() &&
+                                       Duration(time_ns - database.counters.last_time_ns()) > 1min;
+    if (consensus_.get_status().role == raft::Role::kLeader &&
+        (has_expiring_requests || database.volumes.find_purgeable(time_ns))) {
+      pb::Command clock_update;
+      clock_update.set_time_ns(time_ns);
+      co_await replica_.execute(std::move(clock_update), Clock::now());
+    }
+    co_await replica_.get_loop().sleep_for(kPeriodicWorkInterval);
+  }
+}
+
+Task<> DatabaseService::publish_addresses(const NodeConfig& node) {
+  pb::RegisterServer::Request request;
+  request.mutable_request_id()->set_client_id(generate_random_id());
+  pb::ServerEntry& entry = *request.mutable_server();
+  entry.set_name(node.name);
+  entry.set_kind(pb::SERVER_KIND_LOCATION);
+  entry.set_address(node.address);
+  entry.set_control_address(node.control_address);
+  entry.set_supervisor_address(node.supervisor_address);
+  entry.set_zone(node.zone);
+  const auto& servers = replica_.get_database().servers;
+  if (servers.contains(node.name) &&
+      servers.at(node.name).SerializeAsString() == entry.SerializeAsString()) {
+    co_return;
+  }
+  const auth::Identity self{
+      .user = auth::kServerUser, .name = node.name, .role_mask = 1U << pb::ROLE_SERVER};
+  co_await write<pb::RegisterServer>(self, std::move(request),
+                                     Clock::now() + kPeriodicWorkInterval);
+}
+
+}  // namespace cellfs::location

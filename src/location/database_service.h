@@ -1,0 +1,76 @@
+// The calls that read and change the database.
+#pragma once
+
+#include "location/database/commands.h"
+#include "location/replica.h"
+#include "rpc/server.h"
+
+namespace cellfs::location {
+
+// Its coroutines run on the replica's loop.
+class DatabaseService {
+ public:
+  DatabaseService(Consensus& consensus, Replica& replica, ServerActivity& activity)
+      : consensus_(consensus), replica_(replica), activity_(activity) {}
+
+  // Adds every read and write except those that CredentialService wraps.
+  void add_handlers(rpc::Server& server);
+  // Publishes the member's addresses and purges removed volumes. Never returns.
+  Task<> run_periodic_work(NodeConfig node);
+
+  template <typename Method>
+  Task<Reply<Method>> write(const auth::Identity& caller, Method::Request request,
+                            TimePoint deadline) {
+    pb::Command command;
+    command.set_method_id(rpc::get_declaration<Method>().id());
+    *command.mutable_request_id() = request.request_id();
+    request.clear_request_id();
+    command.set_request(request.SerializeAsString());
+    CO_TRY_ASSIGN(const std::string reply,
+                  co_await execute_command(caller, std::move(command), deadline));
+    co_return rpc::Channel::parse_payload<typename Method::Reply>(reply);
+  }
+
+  // Moves `call` to the replica's loop, and answers it with the result of the coroutine
+  // serve(call, request). A user's waiting calls are limited in number and size.
+  template <typename Request, typename Serve>
+  void dispatch_call(rpc::Call call, Request request, Serve serve) {
+    replica_.get_loop().post(
+        [this, call = std::move(call), request = std::move(request), serve]() mutable {
+          spawn_task(serve_call(std::move(call), std::move(request), serve));
+        });
+  }
+
+ private:
+  template <typename Request, typename Serve>
+  Task<> serve_call(rpc::Call call, Request request, Serve serve) {
+    const PrincipalId user = call.get_identity().user;
+    const size_t byte_count = request.ByteSizeLong();
+    if (const Result<> admitted = admit_call(user, byte_count); !admitted) {
+      co_return call.send_error(admitted.error());
+    }
+    call.send_result(co_await serve(call, std::move(request)));
+    release_call(user, byte_count);
+  }
+
+  template <typename Method>
+  void handle_read(rpc::Call call, Method::Request request);
+  template <typename Method>
+  Task<Reply<Method>> wait_and_answer(rpc::Call& call, Method::Request request);
+  template <typename Method>
+  Reply<Method> answer_now(const auth::Identity& caller, const Method::Request& request);
+
+  Result<> admit_call(PrincipalId user, size_t request_bytes);
+  void release_call(PrincipalId user, size_t request_bytes);
+  Task<Result<std::string>> execute_command(const auth::Identity& caller, pb::Command command,
+                                            TimePoint deadline);
+  std::vector<std::string> list_unresponsive_servers();
+  Task<> publish_addresses(const NodeConfig& node);
+
+  Consensus& consensus_;
+  Replica& replica_;
+  ServerActivity& activity_;
+  std::map<PrincipalId, size_t> waiting_bytes_by_user_;
+};
+
+}  // namespace cellfs::location

@@ -1,0 +1,103 @@
+// cellfs-locationd: one member of the location database.
+#include <CLI/CLI.hpp>
+
+#include "location/credential_service.h"
+#include "location/fatal_error.h"
+#include "location/member_service.h"
+#include "rpc/control_server.h"
+
+namespace cellfs::location {
+namespace {
+
+constexpr size_t kDefaultThreadCount = 4;
+
+struct Settings {
+  Path data_directory;
+  size_t thread_count = 0;
+  CredentialOptions credentials;
+};
+
+Result<Settings> read_settings(const Config& config) {
+  const ConfigTable section = config.root.get_table("location_server");
+  const Settings settings{
+      .data_directory = section.get_path("data_directory"),
+      .thread_count = static_cast<size_t>(section.get_integer(
+          "thread_count", 1, 256, std::min(kDefaultThreadCount, get_cpu_count()))),
+      .credentials = {.cell = config.cell.name,
+                      .signing_key_file = section.get_path("token_signing_key_file")},
+  };
+  TRY(section.check_keys());
+  return settings;
+}
+
+Result<> initialize_database(const Config& config, DataDirectory& directory) {
+  pb::RaftConfiguration members;
+  for (const auto& [name, address] : config.cell.location_servers) {
+    if (raft::find_member(members, name)) {
+      return make_error(ErrorCode::kInvalidArgument, "location_servers names {} twice", name);
+    }
+    pb::RaftMember& member = *members.add_members();
+    member.set_name(name);
+    member.set_address(address);
+    member.set_is_voter(true);
+  }
+  if (!raft::find_member(members, config.node.name)) {
+    return make_error(ErrorCode::kInvalidArgument, "location_servers does not name this node, {}",
+                      config.node.name);
+  }
+  return directory.initialize(members);
+}
+
+// Returns only with an error that precedes the start of any thread.
+Result<> serve(const Config& config, const Settings& settings, DataDirectory& directory) {
+  TRY_ASSIGN(const auto credentials, rpc::load_credentials(config.cell, config.node.token_file));
+  TRY_ASSIGN(rpc::ServerOptions options, rpc::load_server_options(config, config.node.address));
+  TRY_ASSIGN(const auto authenticator, auth::load_directory_authenticator(config));
+  options.authenticator = authenticator;
+  options.thread_count = settings.thread_count;
+  TRY_ASSIGN(StoredState state, directory.load());
+
+  ServerActivity activity;
+  Consensus consensus(config, credentials, directory, activity, std::move(state.log),
+                      state.database.applied, state.disk_state);
+  Replica replica(consensus, directory, credentials, *authenticator, std::move(state.database),
+                  state.snapshot_bytes);
+  DatabaseService database_service(consensus, replica, activity);
+  CredentialService credential_service(settings.credentials, replica, database_service);
+  MemberService member_service(config.node.name, consensus, replica, directory);
+  rpc::Server server(std::move(options));
+  database_service.add_handlers(server);
+  member_service.add_handlers(server);
+  exit_on_error(credential_service.add_handlers(server));
+
+  replica.start();
+  replica.get_loop().post([&] { spawn_task(database_service.run_periodic_work(config.node)); });
+  exit_on_error(server.start());
+  const auto control_server = rpc::start_control_server(
+      config, server, [&](pb::ServerStatus& status) { member_service.collect_status(status); });
+  if (!control_server) exit_process(std::unexpected(control_server.error()));
+  wait_for_stop_signal();
+  exit_process({});
+}
+
+Result<> run(const Path& config_path, bool initializes) {
+  TRY_ASSIGN(const Config config, load_server_config(config_path));
+  TRY_ASSIGN(const Settings settings, read_settings(config));
+  DataDirectory directory(settings.data_directory, config.node.runtime_directory);
+  return initializes ? initialize_database(config, directory) : serve(config, settings, directory);
+}
+
+}  // namespace
+}  // namespace cellfs::location
+
+int main(int argc, char** argv) {
+  CLI::App parser("One member of a cell's location database", "cellfs-locationd");
+  std::string config_path;
+  bool initializes = false;
+  parser.set_version_flag("--version", CELLFS_VERSION);
+  parser.add_option("--config", config_path, "The node's configuration file")->required();
+  parser.add_flag("--initialize", initializes, "Create a new cell's database and exit");
+  CLI11_PARSE(parser, argc, argv);
+  cellfs::prepare_daemon();
+  return cellfs::report_exit(cellfs::location::run(config_path, initializes));
+}

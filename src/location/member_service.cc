@@ -1,0 +1,78 @@
+#include "location/member_service.h"
+
+#include "base/log.h"
+
+namespace cellfs::location {
+namespace {
+
+constexpr Duration kMaxLeaderContactAge = 2s;
+
+}  // namespace
+
+void MemberService::add_handlers(rpc::Server& server) {
+  server.add_handler<pb::DeliverRaftMessages>([this](rpc::Call call, auto request) {
+    consensus_.deliver_messages(call.get_identity().name, std::move(request));
+    call.send_reply(pb::DeliverRaftMessages::Reply());
+  });
+  server.add_handler<pb::ForwardCommand>([this](rpc::Call call, auto request) {
+    consensus_.submit(std::move(request), /*may_forward=*/false,
+                      [call = std::move(call)](const Result<uint64_t>& index) mutable {
+                        if (!index) return call.send_error(index.error());
+                        pb::ForwardCommand::Reply reply;
+                        reply.set_commit_index(*index);
+                        call.send_reply(reply);
+                      });
+  });
+  server.add_handler<pb::ReadSnapshot>([this](rpc::Call call, const auto& request) {
+    snapshot_reader_.post([this, call = std::move(call), offset = request.offset()]() mutable {
+      call.send_result(read_snapshot(offset));
+    });
+  });
+  server.add_handler<pb::VouchForDisk>([this](rpc::Call call, const auto& /*request*/) {
+    log_warning("{} vouches for this member's disk", call.get_identity().name);
+    consensus_.vouch_for_disk();
+    call.send_reply(pb::VouchForDisk::Reply());
+  });
+}
+
+Result<pb::ReadSnapshot::Reply> MemberService::read_snapshot(uint64_t offset) const {
+  pb::ReadSnapshot::Reply reply;
+  TRY_ASSIGN(*reply.mutable_data(), directory_.read_snapshot(offset, kMiB));
+  return reply;
+}
+
+void MemberService::collect_status(pb::ServerStatus& status) const {
+  const ConsensusStatus consensus = consensus_.get_status();
+  const bool has_leader = consensus_.get_leader_contact_age() < kMaxLeaderContactAge;
+  const bool is_current = consensus.disk_state == raft::DiskState::kCurrent;
+  status.set_is_ready(has_leader && is_current && replica_.check_is_serving());
+  status.set_is_sync_site(consensus.role == raft::Role::kLeader && has_leader);
+  add_metric(status, "cellfs_location_has_sync_site", has_leader ? 1 : 0);
+  add_metric(status, "cellfs_location_sync_site_changes_total", consensus.leader_change_count);
+  add_metric(status, "cellfs_location_term", consensus.term);
+  add_metric(status, "cellfs_location_commit_index", consensus.commit_index);
+  replica_.collect_status(status);
+
+  if (!is_current) {
+    add_problem(
+        status,
+        consensus.disk_state == raft::DiskState::kStale
+            ? "its disk is empty or old, so it neither votes nor answers"
+            : "it has restarted without proof that its disk is current, so it does not vote",
+        fmt::format("start the other members; if they are lost for good, run `cellfs "
+                    "location vouch {}`",
+                    name_));
+  } else if (!consensus.is_member) {
+    add_problem(status, "it is not a member of the location database",
+                "stop it, or add it with `cellfs location add`");
+  } else if (!has_leader) {
+    add_problem(status, "it reaches no sync site, so it refuses changes",
+                "start or reconnect a majority of the location servers");
+  }
+  for (const std::string& follower : consensus.unresponsive_followers) {
+    add_problem(status, fmt::format("member {} does not answer the sync site", follower),
+                "start it, or replace it with `cellfs location replace`");
+  }
+}
+
+}  // namespace cellfs::location

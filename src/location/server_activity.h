@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+
+namespace cellfs::location {
+
+// Which file servers are running, as their long polls to any member show. It is not replicated, so
+// an idle cell writes nothing. Thread-safe.
+class ServerActivity {
+ public:
+  void record_poll(const std::string& server, TimePoint now);
+  // Records a poll that another member reports.
+  void record_report(const std::string& server, TimePoint now);
+  // The servers to report to the other members.
+  std::vector<std::string> list_polling(TimePoint now) const;
+  // The silence of an unknown server starts with the first call.
+  bool is_unresponsive(const std::string& server, TimePoint now);
+
+ private:
+  struct Times {
+    TimePoint poll;
+    TimePoint report;
+  };
+
+  mutable std::mutex mutex_;
+  std::map<std::string, Times> times_by_server_;
+};
+
+}  // namespace cellfs::location
