@@ -1,10 +1,12 @@
 """Drives a local cell through the cellfs command."""
 
+import contextlib
 import json
 import os
 import signal
 import subprocess
 import time
+import tomllib
 import uuid
 from pathlib import Path
 
@@ -32,6 +34,17 @@ def run_cellfs(*arguments, status=0, stdin=b"", environment=None, timeout_s=300)
         f"{result.stderr.decode(errors='replace')}{result.stdout[:2000].decode(errors='replace')}"
     )
     return result
+
+
+@contextlib.contextmanager
+def run_supervisor(config_path, *options):
+    """Runs the supervisor of a node that `cellfs cell init` configured."""
+    command = [BIN_DIRECTORY / "cellfs-supervisor", "--config", config_path, *options]
+    with subprocess.Popen(command) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
 
 
 class Cell:
@@ -80,6 +93,12 @@ class Cell:
 
     def get_node_config_path(self, node):
         return self.directory / "nodes" / node / "node.toml"
+
+    def get_address(self, node, key="address"):
+        """Returns the host and port of an address in the node's [node] section."""
+        config = tomllib.loads(self.get_node_config_path(node).read_text())
+        host, port = config["node"][key].split(":")
+        return host, int(port)
 
     def get_data_directory(self, node):
         return self.directory / "nodes" / node / "data"

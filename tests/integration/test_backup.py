@@ -1,0 +1,239 @@
+"""Backup, retention and every kind of restore."""
+
+import datetime
+import json
+import os
+import random
+import resource
+import shutil
+import signal
+import subprocess
+import tarfile
+import time
+
+import pytest
+
+from support.cell import run_cellfs, run_supervisor, wait_until
+
+
+def read_tree(directory):
+    return {
+        str(path.relative_to(directory)): path.read_bytes()
+        for path in directory.rglob("*") if path.is_file()
+    }
+
+
+class BackedUpVolume:
+    """A volume, its repository and the contents that it should have."""
+
+    def __init__(self, cell, directory, *create_options):
+        self.cell = cell
+        self.directory = directory
+        self.repository = directory / "repository"
+        self.name = cell.create_volume(*create_options)
+        self.files = {}
+        self.write_file("small", b"small file")
+        self.write_file("large", random.randbytes(5 << 20))
+
+    def write_file(self, path, contents):
+        self.cell.write_file(f"{self.name}:/{path}", contents)
+        self.files[path] = contents
+
+    def run_backup(self, verb, *arguments, **options):
+        return self.cell.run_json("backup", verb, "--repository", self.repository, *arguments,
+                                  **options)
+
+    def back_up(self):
+        return self.run_backup("run", "--volume", self.name)
+
+    def read_volume(self, name):
+        output_directory = self.directory / f"tree-{random.getrandbits(64)}"
+        self.cell.run("file", "get", f"{name}:/", output_directory)
+        return read_tree(output_directory)
+
+    def read_backup(self, *options):
+        new_name = f"restored{random.getrandbits(32)}"
+        self.run_backup("restore", self.name, "--as", new_name, *options)
+        return self.read_volume(new_name)
+
+
+@pytest.fixture
+def volume(cell, tmp_path):
+    return BackedUpVolume(cell, tmp_path)
+
+
+def test_backup_is_incremental_and_restores_as_of_a_date(volume):
+    first_report = volume.back_up()
+    first_files = dict(volume.files)
+    first_time = datetime.datetime.now().strftime("%F %T")
+    time.sleep(1.1)
+    assert volume.back_up()["bytes_written"] == 0
+
+    volume.write_file("new", b"new file")
+    volume.cell.run("file", "rm", f"{volume.name}:/small")
+    del volume.files["small"]
+    assert volume.back_up()["bytes_written"] < first_report["bytes_written"] / 100
+    assert volume.read_volume(f"{volume.name}.backup") == volume.files
+    assert volume.read_backup() == volume.files
+    assert volume.read_backup("--date", first_time) == first_files
+
+
+def test_chain_stays_bounded_and_survives_pruning_and_catalog_loss(volume):
+    for index in range(70):
+        volume.write_file(f"file-{index % 9}", random.randbytes(index * 50))
+        volume.back_up()
+    assert volume.run_backup("list")[0]["chain_length"] < 64
+    assert volume.read_backup() == volume.files
+
+    assert volume.run_backup("prune")["removed_count"] > 60
+    assert len(volume.run_backup("list", volume.name)) <= 2  # Two if the test spans midnight.
+    (volume.repository / "catalog.sqlite").write_bytes(random.randbytes(10000))
+    assert volume.run_backup("verify")["problems"] == []
+    volume.write_file("after", b"pruning")
+    assert volume.back_up()["bytes_written"] < 10000
+    assert volume.read_backup() == volume.files
+
+
+def test_renamed_volume_is_found_under_its_new_name(volume):
+    volume.back_up()
+    volume.cell.run("volume", "rename", volume.name, volume.name + "x")
+    volume.name += "x"
+    assert volume.back_up()["changed_count"] == 0
+    volume.run_backup("prune")
+    assert volume.read_backup() == volume.files
+
+
+def test_damaged_dump_is_reported_never_restored_and_then_replaced(volume):
+    volume.back_up()
+    (pack,) = (volume.repository / "packs").iterdir()
+    with pack.open("r+b") as file:
+        file.seek(3 << 20)
+        file.write(b"damage")
+    result = volume.cell.run("backup", "restore", volume.name, "--repository", volume.repository,
+                             status=1)
+    assert b"is damaged at offset" in result.stderr
+    assert volume.read_volume(volume.name) == volume.files
+    assert volume.name in volume.run_backup("verify", status=3)["problems"][0]
+    assert volume.back_up()["changed_count"] == 1
+    assert volume.read_backup() == volume.files
+
+
+def test_failed_repository_write_loses_nothing(volume):
+    def limit_file_size():
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
+
+    volume.back_up()
+    first_files = dict(volume.files)
+    volume.write_file("large", random.randbytes(5 << 20))
+    process = volume.cell.start_command(
+        "backup", "run", "--repository", volume.repository, "--json", "--volume", volume.name,
+        stdout=subprocess.PIPE, preexec_fn=limit_file_size)
+    assert "cannot write" in json.loads(process.communicate()[0])["failures"][0]["reason"]
+    assert process.returncode == 3
+    assert volume.read_backup() == first_files
+    volume.back_up()
+    assert volume.read_backup() == volume.files
+
+
+def test_extract_and_export_need_no_cell(volume, tmp_path):
+    volume.cell.run("file", "mkdir", f"{volume.name}:/thesis")
+    volume.write_file("thesis/chapter \udcff", b"text")
+    volume.back_up()
+    common = [volume.name, "--repository", volume.repository, "--output"]
+    run_cellfs("backup", "extract", *common, tmp_path / "thesis", "--path", "/thesis")
+    assert read_tree(tmp_path / "thesis") == {"chapter \udcff": b"text"}
+    run_cellfs("backup", "extract", *common, tmp_path / "large", "--path", "large")
+    run_cellfs("backup", "extract", *common, tmp_path / "large", "--path", "small", status=1)
+    assert (tmp_path / "large").read_bytes() == volume.files["large"]
+
+    run_cellfs("backup", "export", *common, tmp_path / "volume.tar")
+    with tarfile.open(tmp_path / "volume.tar") as archive:
+        archive.extractall(tmp_path / "untarred")
+    assert read_tree(tmp_path / "untarred") == volume.files
+
+
+def test_restore_in_place_keeps_the_replaced_contents(volume, tmp_path):
+    volume.cell.run("volume", "dump", volume.name, "--output", tmp_path / "dump")
+    dumped_files = dict(volume.files)
+    volume.write_file("later", b"written after the dump")
+    report = volume.cell.run_json("volume", "restore", volume.name, "--input", tmp_path / "dump")
+    assert volume.read_volume(volume.name) == dumped_files
+    volume.cell.run("volume", "undelete", report["replaced_volume"])
+    assert volume.read_volume(report["replaced_volume"]) == volume.files
+
+
+def test_truncated_dump_leaves_no_volume(volume):
+    dump = volume.cell.run("volume", "dump", volume.name, "--output", "-").stdout
+    result = volume.cell.run("volume", "restore", "partial", "--input", "-", stdin=dump[:-3],
+                             status=1)
+    assert b"truncated" in result.stderr
+    wait_until(lambda: volume.cell.run("volume", "show", "partial", status=None).returncode == 1)
+
+
+def test_chain_continues_after_a_move(cell, tmp_path):
+    volume = BackedUpVolume(cell, tmp_path, "--server", "file-0")
+    volume.back_up()
+    cell.run("volume", "move", volume.name, "file-1")
+    volume.write_file("new", b"new file")
+    assert volume.back_up()["bytes_written"] < 10000
+    assert volume.read_backup() == volume.files
+
+
+def test_backup_and_check_run_without_a_majority_and_past_a_frozen_server(start_cell, tmp_path):
+    cell = start_cell(file_servers=2)
+    volume = BackedUpVolume(cell, tmp_path, "--server", "file-0")
+    frozen_name = cell.create_volume("--server", "file-1")
+    cell.pause_node("location-0")
+    cell.pause_node("location-1")
+    check_report = cell.run_json("check", "run")
+    assert (check_report["volume_count"], check_report["damaged"]) == (3, [])
+    cell.pause_node("file-1")
+    report = volume.run_backup("run", status=3)
+    assert report["volume_count"] == 3
+    assert [failure["volume"] for failure in report["failures"]] == [frozen_name]
+
+
+def test_lost_server_is_restored(start_cell, tmp_path):
+    cell = start_cell(file_servers=2)
+    volumes = [BackedUpVolume(cell, tmp_path, "--server", "file-1") for _ in range(3)]
+    volumes[0].run_backup("run")
+    cell.kill_node("file-1")
+    shutil.rmtree(cell.get_data_directory("file-1"))
+    cell.get_data_directory("file-1").mkdir()
+    cell.start()
+    assert volumes[0].run_backup("restore-server", "file-1")["restored_count"] == 3
+    volumes[0].write_file("new", b"written after the restore")
+    assert volumes[0].run_backup("restore-server", "file-1")["restored_count"] == 0
+    for volume in volumes:
+        assert volume.read_volume(volume.name) == volume.files
+
+
+def test_supervisor_runs_the_missed_night(start_cell, tmp_path):
+    cell = start_cell()
+    volume = BackedUpVolume(cell, tmp_path)
+    cell.stop()
+    host, port = cell.get_address("location-0")
+    inventory = tmp_path / "inventory.toml"
+    inventory.write_text(f"""name = "local"
+[[nodes]]
+name = "location-0"
+host = "{host}"
+port = {port}
+location_server = {{}}
+[[nodes]]
+name = "backup-0"
+host = "{host}"
+listen_host = "{host}"
+runtime_directory = "run"
+supervisor = {{ log_directory = "log" }}
+nightly = {{ repository = "{volume.repository}" }}
+""")
+    shutil.copytree(cell.directory / "secrets", tmp_path / "site/secrets")
+    run_cellfs("cell", "init", inventory, "--output", tmp_path / "site")
+    with run_supervisor(tmp_path / "site/nodes/backup-0/node.toml"):
+        cell.start()
+        wait_until((volume.repository / "last-night").exists)
+    report = json.loads((volume.repository / "report.json").read_text())
+    assert (report["backup"]["volume_count"], report["check"]["volume_count"]) == (2, 2)
+    assert volume.read_backup() == volume.files
