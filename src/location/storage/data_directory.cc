@@ -22,8 +22,8 @@ DataDirectory::DataDirectory(Path path, const Path& runtime_directory)
 
 Result<> DataDirectory::lock() {
   TRY(make_directories(path_));
-  TRY_ASSIGN(directory_, File::open(path_, O_RDONLY | O_DIRECTORY));
-  return directory_->try_lock();
+  TRY_ASSIGN(lock_file_, File::open(path_ / "lock", O_WRONLY | O_CREAT));
+  return lock_file_->try_lock();
 }
 
 // The new disk is unproven, so initializing one member of an existing cell by mistake is harmless.

@@ -46,7 +46,7 @@ class DataDirectory {
   Path log_path_;
   Path snapshot_path_;
   Path proof_path_;
-  std::optional<File> directory_;
+  std::optional<File> lock_file_;
   std::optional<File> log_;
   std::optional<File> proof_;
   uint64_t boot_id_ = 0;
