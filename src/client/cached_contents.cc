@@ -47,20 +47,20 @@ void CachedData::write_range(uint64_t offset, std::string_view data) {
 }
 
 void CachedData::resize_file(uint64_t file_size) {
-  // The first block of an extension is known to be zeros. Adding it keeps appended data cached.
-  if (file_size > file_size_ && file_size_ % kBlockBytes == 0) {
-    blocks_.emplace(file_size_, "");
-    byte_count_ += kMapNodeBytes;
-  }
-  file_size_ = file_size;
+  const uint64_t old_size = std::exchange(file_size_, file_size);
   while (!blocks_.empty() && blocks_.rbegin()->first >= file_size) {
     erase_block(std::prev(blocks_.end()));
   }
-  if (blocks_.empty()) return;
-  auto& [block_offset, block] = *blocks_.rbegin();
-  byte_count_ -= block.size();
-  block.resize(std::min<uint64_t>(kBlockBytes, file_size - block_offset));
-  byte_count_ += block.size();
+  if (!blocks_.empty()) {
+    auto& [block_offset, block] = *blocks_.rbegin();
+    byte_count_ -= block.size();
+    block.resize(std::min<uint64_t>(kBlockBytes, file_size - block_offset));
+    byte_count_ += block.size();
+  }
+  // A new, short last block is known to be zeros. Adding it keeps appended data cached.
+  if (const uint64_t last_offset = get_block_offset(file_size); last_offset >= old_size) {
+    write_range(last_offset, std::string(file_size - last_offset, '\0'));
+  }
 }
 
 void CachedData::shrink_to(size_t max_bytes, uint64_t offset) {

@@ -8,26 +8,12 @@ namespace cellfs::client {
 namespace {
 
 constexpr Duration kTokenCheckInterval = 1s;
-constexpr Duration kReceiptTimeout = 10s;
+
 // How long a volume may be missing or offline before that is the answer. It covers a handoff.
-constexpr Duration kMisroutedTimeout = 3s;
+constexpr Duration kOfflineTimeout = 3s;
 // The least time between location lookups that errors cause.
 constexpr Duration kMisroutedLookupInterval = 100ms;
 constexpr Duration kUnreachableLookupInterval = 2s;
-
-void present_receipts(ClientState& client, ServerState& server) {
-  server.must_present_receipts = false;
-  pb::PresentReceipts::Request request;
-  for (const auto& [store_id, receipt] : server.receipts) *request.add_receipts() = receipt;
-  server.channel.start_call(
-      rpc::get_declaration<pb::PresentReceipts>(), request, Clock::now() + kReceiptTimeout,
-      [weak_client = client.weak_from_this(), &server](Result<std::string_view> payload) {
-        if (!payload && !weak_client.expired() &&
-            classify_error(payload.error()) != ErrorKind::kFinal) {
-          server.must_present_receipts = true;
-        }
-      });
-}
 
 // Whether the server gives `code` only after it has found that a mutation is no duplicate.
 bool is_execution_error(ErrorCode code) {
@@ -74,7 +60,7 @@ ErrorKind classify_error(const Error& error) {
 }
 
 Result<> PendingCall::check_limit(const ClientState& client) const {
-  if (server_.pending_call_count <= client.options.max_pending_calls) return {};
+  if (pending_count_ <= client.options.max_pending_calls) return {};
   // The message is short enough to need no allocation.
   return std::unexpected(Error{.code = ErrorCode::kBusy, .message = "too many calls"});
 }
@@ -88,7 +74,9 @@ Result<> RetrySchedule::check_progress(TimePoint now) {
   follow_location(client_, volume_);
   TRY(check_incarnation(volume_, incarnation_));
   const bool is_volume_gone =
-      first_misrouted_time_ && now - *first_misrouted_time_ >= kMisroutedTimeout;
+      (first_offline_time_ && now - *first_offline_time_ >= kOfflineTimeout) ||
+      (last_error_ && last_error_->code == ErrorCode::kNoSuchVolume &&
+       volume_.location->is_removed);
   if (now < options_.deadline && !is_volume_gone) return {};
   return add_context(last_error_.value_or(Error{.code = ErrorCode::kTimeout,
                                                 .message = "no server answered in time"}),
@@ -106,13 +94,14 @@ TimePoint RetrySchedule::record_error(ServerState& server, Error error, TimePoin
     client_.locations->start_refresh(volume_.view.volume, kUnreachableLookupInterval);
   }
 
-  const bool is_offline =
-      error.code == ErrorCode::kOffline || error.code == ErrorCode::kNeedsRepair;
-  if (error.code == ErrorCode::kNoSuchVolume ||
-      (is_offline && !client_.options.waits_for_offline_volumes)) {
-    first_misrouted_time_ = first_misrouted_time_.value_or(now);
+  const bool is_offline = error.code == ErrorCode::kOffline ||
+                          error.code == ErrorCode::kNeedsRepair ||
+                          error.code == ErrorCode::kNoSuchVolume;
+  if (is_offline && !client_.options.waits_for_offline_volumes &&
+      volume_.view.kind != pb::VIEW_KIND_RELEASE) {
+    first_offline_time_ = first_offline_time_.value_or(now);
   } else {
-    first_misrouted_time_.reset();
+    first_offline_time_.reset();
   }
 
   Duration delay = error.retry_delay;
@@ -138,18 +127,17 @@ bool RetrySchedule::update_route(const ServerState& server, const Error& error) 
   return false;
 }
 
-void start_attempt(ClientState& client, ServerState& server, const Call& call,
-                   const CallOptions& options, rpc::Channel::ReplyCallback on_reply) {
-  if (server.must_present_receipts) present_receipts(client, server);
+void start_attempt(ClientState& client, ServerState& server, const pb::MethodDeclaration& method,
+                   const rpc::Message& request, const CallOptions& options,
+                   rpc::Channel::ReplyCallback on_reply) {
   if (options.trace != nullptr) {
     ++options.trace->call_count;
     options.trace->server = server.endpoint.name;
   }
   if (const auto& intercept_call = client.options.call_interceptor) {
-    intercept_call(server.channel, call.method, call.request, options.deadline,
-                   std::move(on_reply));
+    intercept_call(server.channel, method, request, options.deadline, std::move(on_reply));
   } else {
-    server.channel.start_call(call.method, call.request, options.deadline, std::move(on_reply));
+    server.channel.start_call(method, request, options.deadline, std::move(on_reply));
   }
 }
 
@@ -169,7 +157,7 @@ Task<Result<>> call_server(ClientState& client, ServerState& server, const Call&
   };
   const auto exchange = std::make_shared<Exchange>(client.loop, options.cancellation);
   exchange->reply = &call.reply;
-  start_attempt(client, server, call, options,
+  start_attempt(client, server, call.method, call.request, options,
                 [weak_exchange = std::weak_ptr(exchange)](Result<std::string_view> payload) {
                   const auto exchange = weak_exchange.lock();
                   if (!exchange || exchange->reply == nullptr) return;
@@ -195,7 +183,7 @@ Task<Result<Attempt>> call_primary(ClientState& client, VolumeState& volume, con
     if (server == nullptr || server->endpoint != volume.location->server) {
       server = volume.primary_server = &client.get_server(volume.location->server);
     }
-    const PendingCall pending_call(*server);
+    const PendingCall pending_call(server->pending_call_count);
     result = pending_call.check_limit(client);
     if (!result) break;
 

@@ -34,14 +34,14 @@ ErrorKind classify_error(const Error& error);
 // Counts an operation against ClientOptions::max_pending_calls while it lives.
 class PendingCall {
  public:
-  explicit PendingCall(ServerState& server) : server_(server) { ++server_.pending_call_count; }
+  explicit PendingCall(size_t& pending_count) : pending_count_(++pending_count) {}
   PendingCall(const PendingCall&) = delete;
-  ~PendingCall() { --server_.pending_call_count; }
+  ~PendingCall() { --pending_count_; }
 
   Result<> check_limit(const ClientState& client) const;
 
  private:
-  ServerState& server_;
+  size_t& pending_count_;
 };
 
 // The reaction to failed attempts that calls to a volume's server and to its copies share.
@@ -68,12 +68,13 @@ class RetrySchedule {
   uint64_t incarnation_;
   Backoff backoff_;
   std::optional<Error> last_error_;
-  std::optional<TimePoint> first_misrouted_time_;  // Of an uninterrupted series.
+  std::optional<TimePoint> first_offline_time_;  // Of an uninterrupted series.
 };
 
 // Passes one attempt to the server's channel.
-void start_attempt(ClientState& client, ServerState& server, const Call& call,
-                   const CallOptions& options, rpc::Channel::ReplyCallback on_reply);
+void start_attempt(ClientState& client, ServerState& server, const pb::MethodDeclaration& method,
+                   const rpc::Message& request, const CallOptions& options,
+                   rpc::Channel::ReplyCallback on_reply);
 Result<> parse_reply(Result<std::string_view> payload, rpc::Message& reply);
 
 // Makes one attempt.

@@ -9,6 +9,20 @@
 #include <boost/algorithm/string/trim.hpp>
 
 namespace cellfs::client {
+namespace {
+
+constexpr Duration kReceiptTimeout = 60s;
+
+// The call is never refused under load, and is repeated if its connection ends.
+void present_receipts(ServerState& server) {
+  if (server.receipts.empty()) return;
+  pb::PresentReceipts::Request request;
+  for (const auto& [store_id, receipt] : server.receipts) *request.add_receipts() = receipt;
+  server.channel.start_call(rpc::get_declaration<pb::PresentReceipts>(), request,
+                            Clock::now() + kReceiptTimeout, [](Result<std::string_view>) {});
+}
+
+}  // namespace
 
 ServerState::ServerState(ClientState& client, const Endpoint& server)
     : endpoint(server),
@@ -18,10 +32,8 @@ ServerState::ServerState(ClientState& client, const Endpoint& server)
   channel.set_notification_handler([&client, this](uint32_t method_id, std::string_view payload) {
     handle_notification(client, *this, method_id, payload);
   });
-  channel.set_disconnect_handler([this] {
-    lease.record_disconnect();
-    must_present_receipts = !receipts.empty();
-  });
+  channel.set_connect_handler([this] { present_receipts(*this); });
+  channel.set_disconnect_handler([this] { lease.record_disconnect(); });
 }
 
 ClientState::ClientState(rpc::EventLoop& loop, rpc::Credentials credentials,

@@ -22,7 +22,8 @@ struct ClientOptions {
   Duration timeout = 60s;  // Of an operation without a deadline, retries included.
   // The memory cache's budget. 0: no cache and no callbacks, so every operation is a call.
   size_t cache_bytes = 256 * kMiB;
-  // Calls in progress to one server, those waiting to retry included. More fail with kBusy.
+  // Calls in progress to one server, or to all read-only copies, those waiting to retry included.
+  // More fail with kBusy.
   size_t max_pending_calls = 16384;
   // Whether operations also wait for a volume that is offline, needs repair or cannot be located.
   bool waits_for_offline_volumes = false;

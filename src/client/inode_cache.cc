@@ -69,9 +69,7 @@ void InodeCache::update_inode(CachedVolume& volume, const pb::FileStatus& status
     inode->rights = status.rights();
     inode->callback_time = call.start_time;
   }
-  if (!status.has_callback() || attributes.link_count() == 0) {
-    inode->invalidation_time = call.end_time;
-  }
+  if (!status.has_callback() && !volume.is_immutable) inode->invalidation_time = call.end_time;
   charge_inode(*inode);
 }
 

@@ -47,6 +47,7 @@ struct CachedVolume {
   // Does not count as a use.
   CachedInode* peek_inode(InodeId inode) const;
 
+  bool is_immutable = false;  // A release or snapshot: each status counts as having a callback.
   boost::unordered_flat_map<InodeId, std::unique_ptr<CachedInode>> inodes;
   TimePoint invalidation_time;
   // The latest invalidation or update of any inode that is not in `inodes`.

@@ -74,9 +74,9 @@ void LocationCache::finish_lookup(const Key& key, Result<pb::LookupVolume::Reply
     return lookup->set_result({});
   }
   const VolumeLocation* known = find_location(key);
-  if (reply.error().code == ErrorCode::kNoSuchVolume && known != nullptr &&
-      find_location(known->name) == known) {
-    ids_by_name_.erase(known->name);
+  if (reply.error().code == ErrorCode::kNoSuchVolume && known != nullptr) {
+    if (find_location(known->name) == known) ids_by_name_.erase(known->name);
+    if (std::holds_alternative<VolumeId>(key)) locations_.at(known->id).is_removed = true;
   }
   lookup->set_result(std::unexpected(std::move(reply).error()));
 }
@@ -94,6 +94,8 @@ const VolumeLocation& LocationCache::add_location(const pb::LookupVolume::Reply&
               .name = entry.name(),
               .cell_incarnation = cell_incarnation,
               .incarnation = entry.incarnation(),
+              .release_incarnation =
+                  entry.release() > 0 ? entry.release_incarnation() : entry.incarnation(),
               .generation = entry.generation(),
               .release = entry.release(),
               .server = find_endpoint(reply, entry.server()),

@@ -14,15 +14,21 @@
 namespace cellfs::client {
 
 struct VolumeLocation {
+  uint64_t get_incarnation(pb::ViewKind kind) const {
+    return kind == pb::VIEW_KIND_RELEASE ? release_incarnation : incarnation;
+  }
+
   VolumeId id{};
   std::string name;
   uint64_t cell_incarnation = 0;
   uint64_t incarnation = 0;
+  uint64_t release_incarnation = 0;  // Lags after a restore, until the next release.
   uint64_t generation = 0;
   uint64_t release = 0;            // 0: never released.
   Endpoint server;                 // Holds the read-write volume and its snapshots.
   std::vector<Endpoint> replicas;  // Hold read-only copies.
   TimePoint lookup_time;
+  bool is_removed = false;
 };
 
 // Entries are hints. They are replaced but never expire, so known volumes work while every location

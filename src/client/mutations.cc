@@ -87,7 +87,11 @@ class CacheUpdate {
 
  private:
   void replace_status(const pb::FileStatus& status) {
+    if (!status.has_attributes()) return;
     cache_.store_status(volume_, status, interval_);
+    if (status.attributes().link_count() == 0) {
+      volume_.invalidate_inode(InodeId{status.attributes().inode()}, interval_.end_time);
+    }
   }
 
   // Empty `child` attributes remove the name.

@@ -1,6 +1,7 @@
 #include "client/open_files.h"
 
 #include "client/coherence.h"
+#include "client/prefetch.h"
 #include "client/reads.h"
 #include "client/views.h"
 
@@ -81,6 +82,16 @@ Task<> renew_holds_in_background(ClientState& client, VolumeState& volume) {
       co_await renew_holds(client, volume, client.make_background_options(kHoldRenewalInterval));
 }
 
+// A server keeps a file that another client removes only for those who have a callback on it.
+void restore_callbacks(ClientState& client, VolumeState& volume) {
+  std::vector<InodeId> inodes;
+  for (const auto& [inode, file] : volume.open_files) {
+    const CachedInode* cached = volume.cache.peek_inode(inode);
+    if (!file->is_orphan && (cached == nullptr || !cached->has_callback())) inodes.push_back(inode);
+  }
+  client.spawn_background(fetch_statuses(client, volume, std::move(inodes), 0));
+}
+
 // Returns when it must run again.
 TimePoint maintain_volume(ClientState& client, VolumeState& volume, TimePoint now) {
   if (now >= volume.hold_renewal_time + kHoldRenewalInterval || !volume.closed_orphans.empty()) {
@@ -90,7 +101,10 @@ TimePoint maintain_volume(ClientState& client, VolumeState& volume, TimePoint no
   maintain_lease(client, *volume.callback_server, now);
   const TimePoint lease_expiry = volume.callback_server->lease.get_expiry();
   const bool was_reported = std::exchange(volume.has_reported_lease_expiry, now >= lease_expiry);
-  if (now < lease_expiry) return lease_expiry;
+  if (now < lease_expiry) {
+    restore_callbacks(client, volume);
+    return lease_expiry;
+  }
   if (!was_reported && client.options.observer != nullptr) {
     client.options.observer->handle_lease_expiry(volume.view.volume);
   }

@@ -37,24 +37,6 @@ Task<> await_prefetch(ClientState& client, const VolumeState& volume, PrefetchKe
   }
 }
 
-Task<> fetch_statuses(ClientState& client, VolumeState& volume, std::vector<InodeId> inodes,
-                      size_t max_data_bytes) {
-  const View view = volume.view;
-  for (size_t first = 0; first < inodes.size(); first += kInodesPerCall) {
-    pb::GetManyAttributes::Request request;
-    request.set_max_data_bytes(max_data_bytes);
-    const size_t count = std::min(kInodesPerCall, inodes.size() - first);
-    for (const InodeId inode : std::span(inodes).subspan(first, count)) {
-      request.add_inodes(std::to_underlying(inode));
-    }
-    pb::GetManyAttributes::Reply reply;
-    const auto origin = co_await send_read<pb::GetManyAttributes>(
-        client, volume, view, request, reply, client.make_background_options(kPrefetchTimeout));
-    if (!origin) co_return;
-    for (const auto& status : reply.statuses()) store_status(client, volume, *origin, status);
-  }
-}
-
 Task<> fetch_directory(ClientState& client, VolumeState& volume, InodeId directory,
                        size_t max_entries) {
   std::ignore = co_await fetch_listing(client, volume, volume.view, directory, max_entries,
@@ -149,6 +131,24 @@ void start_sibling_prefetch(ClientState& client, VolumeState& volume, const Cach
 }
 
 }  // namespace
+
+Task<> fetch_statuses(ClientState& client, VolumeState& volume, std::vector<InodeId> inodes,
+                      size_t max_data_bytes) {
+  const View view = volume.view;
+  for (size_t first = 0; first < inodes.size(); first += kInodesPerCall) {
+    pb::GetManyAttributes::Request request;
+    request.set_max_data_bytes(max_data_bytes);
+    const size_t count = std::min(kInodesPerCall, inodes.size() - first);
+    for (const InodeId inode : std::span(inodes).subspan(first, count)) {
+      request.add_inodes(std::to_underlying(inode));
+    }
+    pb::GetManyAttributes::Reply reply;
+    const auto origin = co_await send_read<pb::GetManyAttributes>(
+        client, volume, view, request, reply, client.make_background_options(kPrefetchTimeout));
+    if (!origin) co_return;
+    for (const auto& status : reply.statuses()) store_status(client, volume, *origin, status);
+  }
+}
 
 void start_revalidation(ClientState& client, VolumeState& volume) {
   const TimePoint invalidation_time = volume.cache.invalidation_time;

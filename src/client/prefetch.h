@@ -6,6 +6,10 @@
 
 namespace cellfs::client {
 
+// Caches the statuses of `inodes`, and the data of files of at most `max_data_bytes`.
+Task<> fetch_statuses(ClientState& client, VolumeState& volume, std::vector<InodeId> inodes,
+                      size_t max_data_bytes);
+
 // After all of a volume's callbacks have ended, gets them back in bulk.
 void start_revalidation(ClientState& client, VolumeState& volume);
 

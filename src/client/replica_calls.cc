@@ -7,19 +7,28 @@
 namespace cellfs::client {
 namespace {
 
-ErrorKind classify_payload(const Result<std::string_view>& payload) {
-  return payload ? ErrorKind::kFinal : classify_error(payload.error());
+AttemptOutcome classify_payload(const Result<std::string_view>& payload) {
+  switch (payload ? ErrorKind::kFinal : classify_error(payload.error())) {
+    case ErrorKind::kFinal:
+      return AttemptOutcome::kServed;
+    case ErrorKind::kBusy:
+      return AttemptOutcome::kBusy;
+    case ErrorKind::kUnreachable:
+      return AttemptOutcome::kUnreachable;
+    case ErrorKind::kMisrouted:
+      return AttemptOutcome::kDeclined;
+  }
 }
 
-void start_probe(ClientState& client, ServerState& server, TimePoint now) {
-  server.channel.start_call(
-      *server.probe_method, *server.probe_request, now + kSuspectDelay,
-      [weak_client = client.weak_from_this(), &server](Result<std::string_view> payload) {
-        if (weak_client.expired()) return;
-        const ErrorKind kind = classify_payload(payload);
-        server.health.finish_probe(Clock::now(),
-                                   kind == ErrorKind::kFinal || kind == ErrorKind::kMisrouted);
-      });
+void start_probe(ClientState& client, ServerState& server, TimePoint send_time) {
+  start_attempt(client, server, *server.probe_method, *server.probe_request,
+                {send_time + kProbeInterval},
+                [weak_client = client.weak_from_this(), &server,
+                 send_time](Result<std::string_view> payload) {
+                  if (weak_client.expired()) return;
+                  const TimePoint now = Clock::now();
+                  server.health.finish_probe(now, classify_payload(payload), now - send_time);
+                });
 }
 
 // Shared with the attempts, which report to their server's health even after the read has ended.
@@ -40,8 +49,8 @@ class ReplicaCall : public Waiter {
     while (!result_) {
       const TimePoint now = Clock::now();
       add_copies(now);
-      mark_overdue_attempts(now);
-      if (copy_error_ && (now >= copy_error_deadline_ || !read_.has_remaining_copy(now))) {
+
+      if (copy_error_ && (now >= copy_error_deadline_ || !read_.has_remaining_copy())) {
         result_ = std::unexpected(*copy_error_);
       } else if (Result<> progress = schedule_.check_progress(now); !progress) {
         result_ = std::unexpected(std::move(progress).error());
@@ -51,16 +60,11 @@ class ReplicaCall : public Waiter {
             std::min({read_.get_next_attempt_time(), copy_error_deadline_, options_.deadline}));
       }
     }
+    save_probe_requests();
     co_return *result_;
   }
 
  private:
-  struct Copy {
-    ServerState* server = nullptr;
-    std::optional<TimePoint> send_time;
-    bool is_overdue = false;
-  };
-
   // Also finds the copies that a refreshed location has added.
   void add_copies(TimePoint now) {
     boost::container::small_vector<ServerState*, 4> replicas;
@@ -73,7 +77,7 @@ class ReplicaCall : public Waiter {
   }
 
   void add_copy(ServerState& server, bool is_last_resort, TimePoint now) {
-    if (std::ranges::find(copies_, &server, &Copy::server) != copies_.end()) return;
+    if (std::ranges::find(copies_, &server, &Attempt::server) != copies_.end()) return;
     copies_.push_back({.server = &server});
     read_.add_copy(server.health, is_last_resort);
     if (server.probe_request && server.health.try_start_probe(now)) {
@@ -81,25 +85,20 @@ class ReplicaCall : public Waiter {
     }
   }
 
-  void mark_overdue_attempts(TimePoint now) {
-    for (Copy& copy : copies_) {
-      if (!copy.send_time || copy.is_overdue) continue;
-      if (now < *copy.send_time + copy.server->health.get_hedge_delay()) continue;
-      copy.is_overdue = true;
-      copy.server->health.add_overdue_read();
-      save_probe_request(*copy.server);
+  // Keeps this read as the probe of each server that it found unhealthy.
+  void save_probe_requests() const {
+    for (const Attempt& copy : copies_) {
+      ServerState* server = copy.server;
+      if (copy.send_time == TimePoint{} || server->health.is_healthy()) continue;
+      server->probe_method = &call_.method;
+      server->probe_request.reset(call_.request.New());
+      server->probe_request->CheckTypeAndMergeFrom(call_.request);
     }
-  }
-
-  void save_probe_request(ServerState& server) const {
-    server.probe_method = &call_.method;
-    server.probe_request.reset(call_.request.New());
-    server.probe_request->CheckTypeAndMergeFrom(call_.request);
   }
 
   void send_to_copy(size_t index, TimePoint now) {
     copies_[index].send_time = now;
-    start_attempt(client_, *copies_[index].server, call_, options_,
+    start_attempt(client_, *copies_[index].server, call_.method, call_.request, options_,
                   [self = std::static_pointer_cast<ReplicaCall>(shared_from_this()),
                    index](Result<std::string_view> payload) {
                     if (!self->weak_client_.expired())
@@ -109,22 +108,15 @@ class ReplicaCall : public Waiter {
 
   void handle_reply(size_t index, Result<std::string_view> payload) {
     const TimePoint now = Clock::now();
-    Copy& copy = copies_[index];
-    const Attempt attempt{copy.server, *std::exchange(copy.send_time, std::nullopt)};
-    ServerHealth& health = copy.server->health;
-    if (std::exchange(copy.is_overdue, false)) health.remove_overdue_read();
-    const ErrorKind kind = classify_payload(payload);
-    if (kind == ErrorKind::kFinal) health.record_service(now - attempt.send_time);
-    if (kind == ErrorKind::kBusy) health.record_refusal(now, payload.error().retry_delay);
-    if (kind == ErrorKind::kUnreachable) health.record_failure();
+    const Attempt copy = copies_[index];
+    read_.finish_attempt(index, classify_payload(payload), now);
     if (result_) return;  // call_ refers to messages that no longer exist.
 
-    if (health.get_level(now) == HealthLevel::kSuspect) save_probe_request(*copy.server);
     if (options_.trace != nullptr) options_.trace->server = copy.server->endpoint.name;
     if (Result<> parsed = parse_reply(std::move(payload), call_.reply)) {
       client_.hedge_budget.record_success();
       copy.server->retry_budget.record_success();
-      result_ = attempt;
+      result_ = copy;
     } else {
       handle_error(index, std::move(parsed).error(), now);
     }
@@ -134,11 +126,11 @@ class ReplicaCall : public Waiter {
   void handle_error(size_t index, Error error, TimePoint now) {
     ServerState& server = *copies_[index].server;
     if (classify_error(error) != ErrorKind::kFinal) {
-      read_.fail_attempt(index, schedule_.record_error(server, std::move(error), now));
+      read_.delay_copy(index, schedule_.record_error(server, std::move(error), now));
     } else if (error.code == ErrorCode::kUnauthenticated && client_.reload_token()) {
-      read_.fail_attempt(index, now);
+      read_.delay_copy(index, now);
     } else if (may_differ_between_copies(server, error.code, now)) {
-      read_.fail_attempt(index, TimePoint::max());
+      read_.delay_copy(index, TimePoint::max());
       copy_error_ = std::move(error);
       copy_error_deadline_ = std::min(copy_error_deadline_, now + kSuspectDelay);
     } else {
@@ -160,7 +152,7 @@ class ReplicaCall : public Waiter {
   CallOptions options_;
   RetrySchedule schedule_;
   HedgedRead read_;
-  boost::container::small_vector<Copy, 5> copies_;  // Indexed as in read_.
+  boost::container::small_vector<Attempt, 5> copies_;  // The latest attempts, indexed as in read_.
   // The result if no other copy does better by copy_error_deadline_.
   std::optional<Error> copy_error_;
   TimePoint copy_error_deadline_ = TimePoint::max();
@@ -171,6 +163,8 @@ class ReplicaCall : public Waiter {
 
 Task<Result<Attempt>> call_replicas(ClientState& client, VolumeState& volume, const Call& call,
                                     const CallOptions& options) {
+  const PendingCall pending_call(client.pending_replica_call_count);
+  CO_TRY(pending_call.check_limit(client));
   const auto replica_call = std::make_shared<ReplicaCall>(client, volume, call, options);
   co_return co_await replica_call->run();
 }

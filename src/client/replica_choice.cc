@@ -2,28 +2,21 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 namespace cellfs::client {
-
-HealthLevel ServerHealth::get_level(TimePoint now) const {
-  if (is_suspect_) return HealthLevel::kSuspect;
-  return overdue_count_ > 0 || now < busy_until_ ? HealthLevel::kSlow : HealthLevel::kHealthy;
-}
 
 Duration ServerHealth::get_hedge_delay() const {
   return std::clamp(4 * mean_latency_, kMinHedgeDelay, kMaxHedgeDelay);
 }
 
-void ServerHealth::record_service(Duration latency) {
-  if (latency >= kSuspectDelay) return record_failure();
-  mean_latency_ += (latency - mean_latency_) / 8;
-  first_refusal_time_.reset();
-}
-
-void ServerHealth::record_refusal(TimePoint now, Duration retry_delay) {
-  busy_until_ = std::max(busy_until_, now + retry_delay);
-  if (!first_refusal_time_) first_refusal_time_ = now;
-  if (now - *first_refusal_time_ >= kSuspectDelay) record_failure();
+void ServerHealth::record_attempt(TimePoint now, AttemptOutcome outcome, Duration latency) {
+  is_unreachable_ = outcome == AttemptOutcome::kUnreachable;
+  if (is_unreachable_ || outcome == AttemptOutcome::kBusy || latency >= kSuspectDelay) {
+    if (!std::exchange(is_suspect_, true)) next_probe_time_ = now + kProbeInterval;
+  } else if (outcome == AttemptOutcome::kServed) {
+    mean_latency_ += (latency - mean_latency_) / 8;
+  }
 }
 
 bool ServerHealth::try_start_probe(TimePoint now) {
@@ -32,33 +25,42 @@ bool ServerHealth::try_start_probe(TimePoint now) {
   return true;
 }
 
-void ServerHealth::finish_probe(TimePoint now, bool is_served) {
-  next_probe_time_ = now + kProbeInterval;
-  if (!is_served) return;
+void ServerHealth::finish_probe(TimePoint now, AttemptOutcome outcome, Duration latency) {
   is_suspect_ = false;
-  first_refusal_time_.reset();
+  record_attempt(now, outcome, latency);
 }
 
-void HedgedRead::add_copy(const ServerHealth& health, bool is_last_resort) {
+void HedgedRead::add_copy(ServerHealth& health, bool is_last_resort) {
   copies_.push_back({.health = &health, .is_last_resort = is_last_resort});
+}
+
+void HedgedRead::mark_overdue_attempts(TimePoint now) {
+  for (Copy& copy : copies_) {
+    if (copy.send_time && now >= *copy.send_time + copy.health->get_hedge_delay() &&
+        !std::exchange(copy.is_overdue, true)) {
+      copy.health->add_overdue_read();
+    }
+  }
 }
 
 TimePoint HedgedRead::get_hedge_time(bool uses_budget) const {
   TimePoint time;
   for (const Copy& copy : copies_) {
     if (!copy.send_time) continue;
-    const Duration delay = uses_budget ? copy.health->get_hedge_delay() : kRerouteDelay;
-    time = std::max(time, *copy.send_time + delay);
+    time = std::max(time, *copy.send_time + copy.health->get_hedge_delay());
+    if (!uses_budget) time = std::max(time, *reroute_time_);
   }
   return time;
 }
 
 std::optional<size_t> HedgedRead::start_attempt(TimePoint now) {
+  if (!reroute_time_) reroute_time_ = now + kRerouteDelay;
+  mark_overdue_attempts(now);
   if (now < get_hedge_time(hedge_budget_.can_spend())) return std::nullopt;
   // A copy that has failed this read comes last, so that it cannot starve the untried ones.
-  const auto get_rank = [now](const Copy& copy) {
-    const HealthLevel level = copy.health->get_level(now);
-    return std::tuple(copy.retry_time, level == HealthLevel::kSuspect, copy.is_last_resort, level);
+  const auto get_rank = [](const Copy& copy) {
+    return std::tuple(copy.retry_time, !copy.health->is_responsive(), copy.is_last_resort,
+                      !copy.health->is_healthy());
   };
   Copy* best = nullptr;
   for (Copy& copy : copies_) {
@@ -73,20 +75,26 @@ std::optional<size_t> HedgedRead::start_attempt(TimePoint now) {
 
 TimePoint HedgedRead::get_next_attempt_time() const {
   TimePoint retry_time = TimePoint::max();
+  TimePoint overdue_time = TimePoint::max();
   for (const Copy& copy : copies_) {
-    if (!copy.send_time) retry_time = std::min(retry_time, copy.retry_time);
+    if (!copy.send_time) {
+      retry_time = std::min(retry_time, copy.retry_time);
+    } else if (!copy.is_overdue) {
+      overdue_time = std::min(overdue_time, *copy.send_time + copy.health->get_hedge_delay());
+    }
   }
-  return std::max(retry_time, get_hedge_time(hedge_budget_.can_spend()));
+  return std::min(overdue_time, std::max(retry_time, get_hedge_time(hedge_budget_.can_spend())));
 }
 
-void HedgedRead::fail_attempt(size_t index, TimePoint retry_time) {
-  copies_[index].send_time.reset();
-  copies_[index].retry_time = retry_time;
+void HedgedRead::finish_attempt(size_t index, AttemptOutcome outcome, TimePoint now) {
+  Copy& copy = copies_[index];
+  if (std::exchange(copy.is_overdue, false)) copy.health->remove_overdue_read();
+  copy.health->record_attempt(now, outcome, now - *std::exchange(copy.send_time, std::nullopt));
 }
 
-bool HedgedRead::has_remaining_copy(TimePoint now) const {
-  return std::ranges::any_of(copies_, [now](const Copy& copy) {
-    return copy.retry_time == TimePoint{} && copy.health->get_level(now) != HealthLevel::kSuspect;
+bool HedgedRead::has_remaining_copy() const {
+  return std::ranges::any_of(copies_, [](const Copy& copy) {
+    return copy.retry_time == TimePoint{} && (copy.send_time || copy.health->is_responsive());
   });
 }
 

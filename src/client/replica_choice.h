@@ -12,36 +12,40 @@ namespace cellfs::client {
 inline constexpr Duration kMinHedgeDelay = 15ms;
 inline constexpr Duration kMaxHedgeDelay = 100ms;
 inline constexpr Duration kRerouteDelay = 300ms;  // After this, another copy needs no budget.
-inline constexpr Duration kSuspectDelay = 1s;
+inline constexpr Duration kSuspectDelay = 150ms;  // A slower read makes its server suspect.
 inline constexpr Duration kProbeInterval = 1s;
 
-// In order of preference.
-enum class HealthLevel { kHealthy, kSlow, kSuspect };
+enum class AttemptOutcome {
+  kServed,    // Also with an error that answers the read.
+  kDeclined,  // The server does not have this volume or release, which says nothing of its health.
+  kBusy,
+  kUnreachable,
+};
 
 // What one client has seen of one server's reads, on all volumes.
 class ServerHealth {
  public:
-  HealthLevel get_level(TimePoint now) const;
+  // False while the server is suspect or has an overdue read.
+  bool is_healthy() const { return !is_suspect_ && overdue_count_ == 0; }
+  // True also for a suspect server that is only busy or slow.
+  bool is_responsive() const { return !is_unreachable_ && overdue_count_ == 0; }
   // How long a read may take before it is overdue.
   Duration get_hedge_delay() const;
 
-  void record_service(Duration latency);
-  void record_refusal(TimePoint now, Duration retry_delay);
-  void record_failure() { is_suspect_ = true; }
+  void record_attempt(TimePoint now, AttemptOutcome outcome, Duration latency);
   void add_overdue_read() { ++overdue_count_; }
   void remove_overdue_read() { --overdue_count_; }
 
   // Only a probe, which no operation waits for, ends a suspicion. True if the caller must send one.
   bool try_start_probe(TimePoint now);
-  void finish_probe(TimePoint now, bool is_served);
+  void finish_probe(TimePoint now, AttemptOutcome outcome, Duration latency);
 
  private:
   Duration mean_latency_ = kMaxHedgeDelay / 4;
-  TimePoint busy_until_;
-  std::optional<TimePoint> first_refusal_time_;  // Since the last read that was served.
   TimePoint next_probe_time_;
   int overdue_count_ = 0;
   bool is_suspect_ = false;
+  bool is_unreachable_ = false;
 };
 
 // The attempts of one read. Copies are indexed in the order of add_copy, which is the preference
@@ -50,31 +54,37 @@ class HedgedRead {
  public:
   explicit HedgedRead(AttemptBudget& hedge_budget) : hedge_budget_(hedge_budget) {}
 
-  // A last resort gets the read only when no other copy that is not suspect can take it.
-  void add_copy(const ServerHealth& health, bool is_last_resort);
+  // A last resort gets the read only when no other responsive copy can take it.
+  void add_copy(ServerHealth& health, bool is_last_resort);
 
   // The copy to send the read to now, if any.
   std::optional<size_t> start_attempt(TimePoint now);
-  // When start_attempt can next succeed, unless an attempt fails first.
+  // When to call start_attempt again, unless an attempt ends first.
   TimePoint get_next_attempt_time() const;
-  // The copy gets no new attempt before `retry_time`.
-  void fail_attempt(size_t index, TimePoint retry_time);
-  // Whether a copy that is not suspect has not failed this read yet.
-  bool has_remaining_copy(TimePoint now) const;
+  // Call it for every attempt, also after another one has answered the read.
+  void finish_attempt(size_t index, AttemptOutcome outcome, TimePoint now);
+  // The copy has failed this read, and gets no new attempt before `retry_time`.
+  void delay_copy(size_t index, TimePoint retry_time) { copies_[index].retry_time = retry_time; }
+
+  // Whether a copy that may answer soon has not failed this read yet.
+  bool has_remaining_copy() const;
 
  private:
   struct Copy {
-    const ServerHealth* health;
+    ServerHealth* health;
     bool is_last_resort;
     std::optional<TimePoint> send_time;  // Of the pending attempt.
+    bool is_overdue = false;
     TimePoint retry_time;
   };
 
+  void mark_overdue_attempts(TimePoint now);
   // When every pending attempt is old enough for another one to start.
   TimePoint get_hedge_time(bool uses_budget) const;
 
   AttemptBudget& hedge_budget_;
   boost::container::small_vector<Copy, 5> copies_;
+  std::optional<TimePoint> reroute_time_;
 };
 
 }  // namespace cellfs::client

@@ -42,7 +42,6 @@ struct ServerState {
   bool is_renewing = false;
 
   std::map<uint64_t, pb::Receipt> receipts;  // By store ID.
-  bool must_present_receipts = false;
 };
 
 // What the view of a volume's current release knows about newer ones.
@@ -107,6 +106,7 @@ struct ClientState : std::enable_shared_from_this<ClientState> {
 
   std::vector<std::unique_ptr<ServerState>> servers;
   AttemptBudget hedge_budget;
+  size_t pending_replica_call_count = 0;
 
   InodeCache cache;
   // By volume, kind and number. The current release has number 0.

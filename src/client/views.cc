@@ -179,7 +179,9 @@ VolumeState& get_volume(ClientState& client, const View& view) {
   volume->location = client.locations->find_location(view.volume);
   CHECK(volume->location != nullptr);
   volume->view = view;
-  volume->view.incarnation = volume->location->incarnation;
+  volume->view.incarnation =
+      std::max(view.incarnation, volume->location->get_incarnation(view.kind));
+  volume->cache.is_immutable = view.kind != pb::VIEW_KIND_READ_WRITE;
   volume->cell_incarnation = volume->location->cell_incarnation;
   if (view.kind == pb::VIEW_KIND_RELEASE && view.number == 0) {
     volume->release_watch = std::make_unique<ReleaseWatch>();
@@ -195,6 +197,9 @@ Task<Result<VolumeState*>> prepare_volume(ClientState& client, View view, CallOp
     volume = &get_volume(client, view);
   }
   follow_location(client, *volume);
+  if (view.incarnation > volume->view.incarnation) {
+    adopt_incarnation(client, *volume, view.incarnation);
+  }
   if (view.number == 0 && needs_release_check(client, *volume)) {
     CO_TRY(co_await await_release_check(client, *volume, options));
   }
@@ -219,10 +224,11 @@ void adopt_incarnation(ClientState& client, VolumeState& volume, uint64_t incarn
 
 void follow_location(ClientState& client, VolumeState& volume) {
   const VolumeLocation& location = *volume.location;
+  const uint64_t incarnation = location.get_incarnation(volume.view.kind);
   if (location.cell_incarnation != volume.cell_incarnation ||
-      location.incarnation > volume.view.incarnation) {
+      incarnation > volume.view.incarnation) {
     volume.cell_incarnation = location.cell_incarnation;
-    adopt_incarnation(client, volume, location.incarnation);
+    adopt_incarnation(client, volume, incarnation);
   }
 }
 

@@ -1,0 +1,133 @@
+#include "unit/client/scripted_servers.h"
+
+namespace cellfs::client {
+namespace {
+
+class CallsTest : public ScriptedServersTest {
+ protected:
+  CallsTest() { create_client({.cache_bytes = 0, .max_pending_calls = 2}); }
+
+  static void send_release_status(ScriptedCall<pb::GetAttributes> call, uint64_t release) {
+    call.reply.mutable_header()->set_release(release);
+    send_status(std::move(call), release);
+  }
+};
+
+TEST_F(CallsTest, RetryKeepsItsRequestIdAcrossALostReplyAndAMove) {
+  const auto write = start_write();
+  auto first = receive_call<pb::WriteFile>();
+  first.send_error(ErrorCode::kOutcomeUnknown);
+  pb::Redirect redirect;
+  redirect.set_server("file-3");
+  redirect.set_address("unused");
+  redirect.set_generation(2);
+  receive_call<pb::WriteFile>().send_error(ErrorCode::kMoved, redirect.SerializeAsString());
+  auto last = receive_call<pb::WriteFile>();
+  EXPECT_EQ(last.server, "file-3");
+  EXPECT_EQ(last.request.header().sequence(), first.request.header().sequence());
+  last.send_reply();
+  EXPECT_OK(wait_for_result(write));
+
+  redirect.set_server("file-0");
+  redirect.set_generation(1);
+  locations_->apply_redirect(kReadWrite.volume, redirect);
+  EXPECT_EQ(locations_->find_location(kReadWrite.volume)->server.name, "file-3");
+}
+
+TEST_F(CallsTest, WatermarkStaysAtTheOldestPendingMutation) {
+  start_write();
+  auto oldest = receive_call<pb::WriteFile>();
+  start_write();
+  auto second = receive_call<pb::WriteFile>();
+  EXPECT_EQ(second.request.header().watermark(), oldest.request.header().sequence());
+  second.send_reply();
+  oldest.send_reply();
+  start_write();
+  auto third = receive_call<pb::WriteFile>();
+  EXPECT_EQ(third.request.header().watermark(), third.request.header().sequence());
+  third.send_reply();
+}
+
+TEST_F(CallsTest, RefusalMeansNotExecutedOnlyIfEveryAttemptWasAnswered) {
+  for (const ErrorCode first_error : {ErrorCode::kBusy, ErrorCode::kOutcomeUnknown}) {
+    const auto write = start_write();
+    receive_call<pb::WriteFile>().send_error(first_error);
+    receive_call<pb::WriteFile>().send_error(ErrorCode::kUnauthenticated);
+    EXPECT_EQ(get_error_code(wait_for_result(write)),
+              first_error == ErrorCode::kBusy ? ErrorCode::kUnauthenticated : first_error);
+  }
+}
+
+TEST_F(CallsTest, ObeysTheRetryDelay) {
+  start_write();
+  const TimePoint start_time = Clock::now();
+  receive_call<pb::WriteFile>().on_reply(
+      std::unexpected(Error{.code = ErrorCode::kBusy, .retry_delay = 100ms}));
+  receive_call<pb::WriteFile>().send_reply();
+  EXPECT_GE(Clock::now() - start_time, 100ms);
+}
+
+TEST_F(CallsTest, RefusesCallsBeyondTheLimitAndCancelsPendingOnes) {
+  Cancellation cancellation;
+  const auto write = start_write({.cancellation = &cancellation});
+  const auto read =
+      start_operation(client_->get_status(kReadWrite, kFile, {.cancellation = &cancellation}));
+  EXPECT_EQ(get_error_code(wait_for_result(start_write())), ErrorCode::kBusy);
+  cancellation.cancel();
+  EXPECT_EQ(get_error_code(wait_for_result(write)), ErrorCode::kOutcomeUnknown);
+  EXPECT_EQ(get_error_code(wait_for_result(read)), ErrorCode::kCancelled);
+  receive_call<pb::WriteFile>().send_reply();  // A late reply is ignored.
+}
+
+TEST_F(CallsTest, CurrentViewFollowsARestoreAndAnExactViewIsStale) {
+  const View old_view = fetch_status(kReadWrite, kFile, 1).view;
+  const auto status = start_operation(client_->get_status(kReadWrite, kFile));
+  receive_call<pb::GetAttributes>().send_error(ErrorCode::kStale, "2");
+  send_status(receive_call<pb::GetAttributes>(), 1);
+  EXPECT_EQ(get_value(wait_for_result(status)).view.incarnation, 2U);
+  EXPECT_EQ(get_error_code(run_to_completion(loop_, client_->get_status(old_view, kFile))),
+            ErrorCode::kStale);
+}
+
+TEST_F(CallsTest, UnansweredMutationIsNotRepeatedInARestoredVolume) {
+  const auto write = start_write();
+  receive_call<pb::WriteFile>().send_error(ErrorCode::kOutcomeUnknown);
+  receive_call<pb::WriteFile>().send_error(ErrorCode::kStale, "2");
+  EXPECT_EQ(get_error_code(wait_for_result(write)), ErrorCode::kOutcomeUnknown);
+}
+
+TEST_F(CallsTest, LateReplyFromAnOlderReleaseIsNotDelivered) {
+  const auto slow = start_operation(client_->get_status(kReadOnly, kFile));
+  auto slow_call = receive_call<pb::GetAttributes>();
+  start_operation(client_->get_status(kReadOnly, kFile));
+  send_release_status(receive_call<pb::GetAttributes>(), 2);
+  send_release_status(std::move(slow_call), 1);
+  auto retry = receive_call<pb::GetAttributes>();
+  EXPECT_EQ(retry.request.header().view().number(), 2U);
+  send_release_status(std::move(retry), 2);
+  EXPECT_EQ(get_value(wait_for_result(slow)).view.number, 2U);
+}
+
+TEST_F(CallsTest, HedgesAStalledReadAndThenAvoidsItsServer) {
+  const auto status = start_operation(client_->get_status(kReadOnly, kFile));
+  const auto stalled = receive_call<pb::GetAttributes>();
+  send_release_status(receive_call<pb::GetAttributes>(), 1);
+  EXPECT_OK(wait_for_result(status));
+  attempts_.clear();
+  start_operation(client_->get_status(kReadOnly, kFile));
+  auto later = receive_call<pb::GetAttributes>();
+  EXPECT_NE(later.server, stalled.server);
+  send_release_status(std::move(later), 1);
+}
+
+TEST_F(CallsTest, ReportsDamageOnlyAfterEveryCopyHas) {
+  const auto status = start_operation(client_->get_status(kReadOnly, kFile));
+  for (int index = 0; index < 3; ++index) {
+    ASSERT_FALSE(status->has_value());
+    receive_call<pb::GetAttributes>().send_error(ErrorCode::kIo);
+  }
+  EXPECT_EQ(get_error_code(wait_for_result(status)), ErrorCode::kIo);
+}
+
+}  // namespace
+}  // namespace cellfs::client

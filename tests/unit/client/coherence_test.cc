@@ -1,0 +1,133 @@
+#include "unit/client/scripted_servers.h"
+
+namespace cellfs::client {
+namespace {
+
+constexpr InodeId kOtherFile{3};
+
+// Its tasks end when the test sets `done`.
+struct BlockingObserver : CacheObserver {
+  Task<> invalidate(pb::Invalidation invalidation) override {
+    invalidated_inodes.push_back(InodeId{invalidation.inode()});
+    if (invalidation.inode() != 0) co_await done;
+  }
+  void handle_lease_expiry(VolumeId /*volume*/) override { has_lease_expired = true; }
+  Task<> prepare_release_switch(const ReleaseSwitch& /*change*/) override { co_await done; }
+  void commit_release_switch(const ReleaseSwitch& change) override {
+    committed_release = change.new_view.number;
+  }
+
+  Completion<> done;
+  std::vector<InodeId> invalidated_inodes;
+  bool has_lease_expired = false;
+  uint64_t committed_release = 0;
+};
+
+class CoherenceTest : public ScriptedServersTest {
+ protected:
+  CoherenceTest() { create_client({.observer = &observer_}); }
+
+  bool is_cached(View view, InodeId inode) { return client_->find_status(view, inode).has_value(); }
+
+  // Answers the renewal that a reply with a higher invalidation_sequence has caused.
+  void send_invalidation(View view, InodeId inode) {
+    auto renewal = receive_call<pb::RenewLease>();
+    pb::Invalidation& invalidation = *renewal.reply.add_invalidations();
+    invalidation.set_sequence(lease_.invalidation_sequence());
+    invalidation.set_volume_id(std::to_underlying(view.volume));
+    invalidation.set_kind(view.kind);
+    invalidation.set_inode(std::to_underlying(inode));
+    renewal.send_reply();
+  }
+
+  void send_release(uint64_t release) {
+    auto call = receive_call<pb::GetVolumeInfo>();
+    call.reply.set_release(release);
+    call.reply.set_has_callback(true);
+    call.send_reply();
+  }
+
+  void fetch_first_release() {
+    start_operation(client_->get_status(kReadOnly, kFile));
+    send_release(1);
+    send_status(receive_call<pb::GetAttributes>(), 5);
+  }
+
+  BlockingObserver observer_;
+};
+
+TEST_F(CoherenceTest, ConfirmsAnInvalidationAfterTheObserverAndReadsMeanwhile) {
+  EXPECT_GT(fetch_status(kReadWrite, kFile, 1).cache_expiry, Clock::now());
+  lease_.set_invalidation_sequence(1);
+  fetch_status(kReadWrite, kOtherFile, 1);
+  send_invalidation(kReadWrite, kFile);
+  EXPECT_TRUE(is_cached(kReadWrite, kOtherFile));
+  EXPECT_EQ(fetch_status(kReadWrite, kFile, 2).attributes.version(), 2U);
+  EXPECT_TRUE(attempts_.empty());
+  observer_.done.set_value();
+  EXPECT_EQ(receive_call<pb::RenewLease>().request.confirmed_sequence(), 1U);
+}
+
+TEST_F(CoherenceTest, ServerRestartEndsCallbacksAndOneCallRevalidatesTheVolume) {
+  fetch_status(kReadWrite, kFile, 1);
+  lease_.set_callback_epoch(2);
+  fetch_status(kReadWrite, kOtherFile, 1);
+  EXPECT_FALSE(is_cached(kReadWrite, kFile));
+  EXPECT_THAT(observer_.invalidated_inodes, testing::ElementsAre(InodeId{}));
+  EXPECT_THAT(receive_call<pb::GetManyAttributes>().request.inodes(), testing::ElementsAre(2, 3));
+}
+
+TEST_F(CoherenceTest, AbandonedMutationEndsCallbacksAndIsReportedToTheServer) {
+  fetch_status(kReadWrite, kFile, 1);
+  Cancellation cancellation;
+  start_write({.cancellation = &cancellation});
+  cancellation.cancel();
+  start_operation(client_->get_status(kReadWrite, kFile));
+  auto read = receive_call<pb::GetAttributes>();
+  EXPECT_EQ(read.request.header().abandoned_sequence(),
+            receive_call<pb::WriteFile>().request.header().sequence());
+  send_status(std::move(read), 1);
+}
+
+TEST_F(CoherenceTest, ExpiredLeaseEndsCacheHitsAndIsReportedForOpenFiles) {
+  lease_.set_lease_ms(50);
+  const OpenFile file = client_->open_file(fetch_status(kReadWrite, kFile, 1).view, kFile);
+  wait_until([&] { return observer_.has_lease_expired; });
+  EXPECT_FALSE(is_cached(kReadWrite, kFile));
+}
+
+TEST_F(CoherenceTest, SwitchesReleaseAfterTheObserverAndKeepsUnchangedInodes) {
+  lease_.set_invalidation_sequence(1);
+  fetch_first_release();
+  fetch_status(kReadOnly, kOtherFile, 1);
+  send_invalidation(kReadOnly, InodeId{});
+  send_release(2);
+  auto changes = receive_call<pb::ListChanges>();
+  changes.reply.add_inodes(std::to_underlying(kFile));
+  changes.reply.set_is_complete(true);
+  changes.send_reply();
+
+  const Status staged = get_value(run_to_completion(loop_, client_->get_status(kReadOnly, kFile)));
+  EXPECT_EQ(staged.view.number, 1U);
+  EXPECT_LT(staged.cache_expiry, Clock::now());
+  EXPECT_GT(client_->get_cache_expiry(kReadOnly, kOtherFile), TimePoint{});
+
+  observer_.done.set_value();
+  EXPECT_EQ(observer_.committed_release, 2U);
+  EXPECT_EQ(client_->find_status(kReadOnly, kOtherFile).value().view.number, 2U);
+  // The lower version is that of a rollback.
+  fetch_status(kReadOnly, kFile, 4);
+  EXPECT_EQ(client_->find_status(kReadOnly, kFile).value().attributes.version(), 4U);
+  EXPECT_EQ(fetch_status(staged.view, kFile, 5).view.number, 1U);
+}
+
+TEST_F(CoherenceTest, ServesACachedReleaseWhileNoCopyAnswers) {
+  lease_.set_invalidation_sequence(1);
+  fetch_first_release();
+  send_invalidation(kReadOnly, InodeId{});
+  EXPECT_OK(run_to_completion(loop_, client_->get_status(kReadOnly, kFile)));
+  EXPECT_TRUE(start_operation(client_->get_status(kReadOnly, kFile))->has_value());
+}
+
+}  // namespace
+}  // namespace cellfs::client
