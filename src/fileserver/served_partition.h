@@ -3,9 +3,11 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 
 #include "proto/file.pb.h"
 #include "proto/location.pb.h"
+#include "proto/server_state.pb.h"
 #include "volume/partition.h"
 
 namespace cellfs::fileserver {
@@ -36,20 +38,27 @@ class ServedPartition {
   bool is_proven_current() const { return is_proven_current_; }
   // Takes evidence that the store once reached this point. True if it exposes a rollback.
   bool observe_position(uint64_t incarnation, uint64_t position);
-  // From the detection of a rollback until end_rollback.
+  // From the detection of a rollback until handle_rollback succeeds.
   bool is_rolled_back() const { return lost_incarnation_ != 0; }
-  // Both block. Between them the caller takes the volumes offline; a crash there repeats that.
-  Result<> begin_rollback() const;
-  Result<> end_rollback();
+  // Blocks. `mark_volumes` durably takes the volumes offline. A crash repeats the whole call.
+  Result<> handle_rollback(const std::function<Result<>()>& mark_volumes);
+  // Exceeds every position and fencing number of the earlier processes that used this disk.
+  uint64_t get_start_position() const { return gaps_.back().before(); }
 
   void mark_retired() { is_retired_ = true; }
   bool is_retired() const { return is_retired_; }
   // kOffline if the partition has failed, is retired or is rolled back.
   Result<> check_usable() const;
 
+  // These block. The saved state includes a detected rollback and a retirement.
+  std::vector<Path> list_added_directories();
+  Result<> save_state(const Path& added_directory = {});
+
  private:
   ServedPartition() = default;
 
+  Result<> load_state();
+  uint64_t get_position() const { return position_offset_ + storage_->get_durable_position(); }
   std::string compute_authenticator(const pb::Receipt& receipt) const;
 
   std::unique_ptr<volume::Partition> storage_;
@@ -62,6 +71,11 @@ class ServedPartition {
   std::atomic<uint64_t> incarnation_ = 0;
   std::atomic<uint64_t> lost_incarnation_ = 0;  // The highest one with lost commits, or 0.
   std::atomic<bool> is_retired_ = false;
+  uint64_t position_offset_ = 0;
+  std::vector<pb::PartitionState::PositionGap> gaps_;
+
+  std::mutex state_mutex_;  // Held while the state file is written.
+  pb::PartitionState state_;
 };
 
 inline constexpr size_t kMaxPartitionCount = 64;

@@ -17,8 +17,7 @@ struct ServedCopy {
   ServedPartition* partition = nullptr;
   uint64_t incarnation = 0;
   std::map<uint64_t, SnapshotId> releases;  // By release number.
-
-  bool operator==(const ServedCopy&) const = default;
+  PrincipalId owner{};
 };
 
 // What a server answers for one volume ID: a copy, or the error that calls get.

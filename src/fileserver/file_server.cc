@@ -1,0 +1,152 @@
+#include "fileserver/file_server.h"
+
+#include "base/log.h"
+#include "fileserver/jobs/move.h"
+#include "fileserver/jobs/release.h"
+#include "fileserver/maintenance/handlers.h"
+#include "fileserver/partition_set.h"
+#include "fileserver/reconciler/reconciler.h"
+#include "fileserver/volumes/volume_status.h"
+#include "rpc/control_server.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+constexpr Duration kTimerInterval = 20ms;
+constexpr Duration kStatusInterval = 1s;
+constexpr Duration kLocationSilenceLimit = 10s;
+
+// The thread that owns the volumes' state, their claims and their jobs. File calls never wait for
+// it: they see only what it publishes in the VolumeTable.
+class VolumeManager {
+ public:
+  VolumeManager(const Config& config, const Settings& settings, const rpc::Credentials& credentials,
+                PartitionSet& partitions, VolumeTable& table, FileService& files)
+      : partitions_(partitions),
+        claims_(partitions.get_start_position()),
+        volumes_(config.node.name, loop_, table, claims_),
+        workers_(loop_, settings.thread_count),
+        peers_(loop_, credentials),
+        context_{{config.node.name, config.node.address},
+                 loop_,
+                 table,
+                 volumes_,
+                 claims_,
+                 workers_,
+                 peers_,
+                 files},
+        link_(context_, config, credentials),
+        reconciler_(context_, link_) {
+    peers_.set_address(config.node.name, config.node.address);
+  }
+
+  void add_handlers(rpc::Server& server, const Settings& settings) {
+    for (const auto add_group :
+         {add_claim_handlers, add_listing_handlers, add_snapshot_handlers, add_diff_handlers,
+          add_dump_handlers, add_restore_handlers, add_replica_handlers, add_move_handlers}) {
+      add_group(server, context_);
+    }
+    add_check_handlers(server, context_, settings.allows_damage_injection);
+    partitions_.add_handlers(server, context_);
+  }
+
+  // Returns when the volumes can be served.
+  void start() { rpc::run_blocking(loop_, start_on_loop()); }
+
+  void collect_status(pb::ServerStatus& status) {
+    const std::scoped_lock lock(status_mutex_);
+    status.MergeFrom(status_);
+  }
+
+ private:
+  Task<> start_on_loop() {
+    partitions_.start(context_);
+    if (partitions_.needs_verification()) co_await link_.verify_partitions();
+    reconciler_.start();
+    spawn_task(run_timers());
+    spawn_task(publish_status());
+  }
+
+  Task<> run_timers() {
+    while (true) {
+      co_await loop_.sleep_for(kTimerInterval);
+      claims_.expire_claims();
+      context_.table.expire_waiters(Clock::now());
+      workers_.sample_load(context_.table.get_resolved_call_count());
+    }
+  }
+
+  Task<> publish_status() {
+    while (true) {
+      pb::ServerStatus status;
+      status.set_is_ready(true);
+      partitions_.collect_status(status);
+      collect_volume_status(context_, status);
+      if (Clock::now() - link_.get_contact_time() > kLocationSilenceLimit) {
+        add_problem(status, "no location server answers, so jobs do not run",
+                    "Check the location servers and the network to them.");
+      }
+      {
+        const std::scoped_lock lock(status_mutex_);
+        status_.Swap(&status);
+      }
+      co_await loop_.sleep_for(kStatusInterval);
+    }
+  }
+
+  rpc::LoopThread thread_{"volumes"};
+  rpc::EventLoop& loop_ = thread_.get_loop();
+  PartitionSet& partitions_;
+  ClaimService claims_;
+  LocalVolumes volumes_;
+  Workers workers_;
+  Peers peers_;
+  Context context_;
+  LocationLink link_;
+  Reconciler reconciler_;
+  std::mutex status_mutex_;
+  pb::ServerStatus status_;
+};
+
+struct FileServer {
+  std::optional<PartitionSet> partitions;
+  VolumeTable table;
+  std::unique_ptr<FileService> files;
+  std::optional<VolumeManager> manager;
+  std::optional<rpc::Server> data_server;
+  std::unique_ptr<rpc::Server> control_server;
+};
+
+}  // namespace
+
+Result<> start_file_server(const Config& config) {
+  static FileServer& server = *new FileServer;
+  TRY_ASSIGN(const Settings settings, read_settings(config));
+  TRY_ASSIGN(const auto credentials, rpc::load_credentials(config.cell, config.node.token_file));
+  TRY_ASSIGN(rpc::ServerOptions options, rpc::load_server_options(config, config.node.address));
+  options.thread_count = settings.thread_count;
+
+  server.partitions.emplace(settings, config.node.runtime_directory,
+                            "cellfs receipts " + options.certificate.private_key_pem);
+  TRY(server.partitions->open_partitions());
+  TRY_ASSIGN(server.files,
+             FileService::create({.runtime_directory = config.node.runtime_directory,
+                                  .has_existing_volumes = server.partitions->has_volumes()},
+                                 server.table));
+  server.manager.emplace(config, settings, credentials, *server.partitions, server.table,
+                         *server.files);
+  rpc::Server& data_server = server.data_server.emplace(std::move(options));
+  server.files->register_handlers(data_server);
+  server.manager->add_handlers(data_server, settings);
+  server.manager->start();
+  TRY(data_server.start());
+  TRY_ASSIGN(server.control_server,
+             rpc::start_control_server(config, data_server, [](pb::ServerStatus& status) {
+               server.files->collect_status(status);
+               server.manager->collect_status(status);
+             }));
+  log_info("serving on {} with {} threads", config.node.address, settings.thread_count);
+  return {};
+}
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,18 @@
+// The steps of a move, on the source and on the target. jobs/move_protocol.h has its decisions.
+#pragma once
+
+#include "fileserver/jobs/steps.h"
+
+namespace cellfs::fileserver {
+
+// Sends the volume with its snapshots and records, and hands it off. The only completion that it
+// returns is a failure, after which the volume serves here.
+Task<StepResult> copy_to_target(Context& context, LocalVolume& local, const pb::VolumeEntry& entry);
+
+// Tells the target whether the volume was handed off, and completes the job by its answer.
+Task<StepResult> send_move_decision(Context& context, LocalVolume& local,
+                                    const pb::VolumeEntry& entry);
+
+void add_move_handlers(rpc::Server& server, Context& context);
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,99 @@
+// The decisions of a move, without I/O.
+//
+// Only the source's durable handoff lets the target serve, and it names the claim under which the
+// target sealed its copy. So at most one server serves, and it has every acknowledged write. An
+// attempt that ends without that commit is aborted, because its fencing number is never used again.
+#pragma once
+
+#include "base/clock.h"
+#include "fileserver/volumes/volume_facts.h"
+#include "proto/transfer.pb.h"
+
+namespace cellfs::fileserver {
+
+inline constexpr Duration kMaxHandoffDuration = 1s;
+
+inline bool is_published_by(const pb::CopyState& state, uint64_t job_id) {
+  return state.phase() == pb::COPY_PHASE_ACTIVE && state.job_id() == job_id;
+}
+
+// A source that has lost its disk or its latest commits must ask the target.
+inline bool may_have_handed_off(const std::optional<CopyFacts>& source) {
+  return !source || !source->partition_health || source->state.is_rolled_back() ||
+         source->state.phase() == pb::COPY_PHASE_HANDED_OFF;
+}
+
+// Refuses a StageMove that was delayed past a later one.
+inline Result<> check_stage_order(const VolumeFacts& target,
+                                  const pb::StageMove::Request& request) {
+  const auto is_later = [&](const pb::CopyState& state) {
+    return state.job_id() != request.job_id()
+               ? state.job_id() > request.job_id()
+               : request.fencing_number() != 0 && state.fencing_number() > request.fencing_number();
+  };
+  if ((target.read_write && target.read_write->state.job_id() >= request.job_id()) ||
+      (target.incoming && is_later(target.incoming->state))) {
+    return make_error(ErrorCode::kConflict, "the target is past this step of job {}",
+                      request.job_id());
+  }
+  return {};
+}
+
+inline pb::DecideMove::Request make_decision(const pb::VolumeEntry& entry,
+                                             const pb::CopyState& source) {
+  pb::DecideMove::Request decision;
+  decision.set_volume_id(entry.id());
+  decision.set_job_id(entry.job().id());
+  if (source.phase() == pb::COPY_PHASE_HANDED_OFF && source.job_id() == entry.job().id()) {
+    decision.set_fencing_number(source.fencing_number());
+    decision.set_is_rolled_back(source.is_rolled_back());
+  }
+  return decision;
+}
+
+inline void mark_sealed(pb::CopyState& target, uint64_t fencing_number) {
+  // A new claim of the source proves that no lost state of the target has served.
+  if (fencing_number != target.fencing_number()) target.set_is_rolled_back(false);
+  target.set_fencing_number(fencing_number);
+}
+
+inline void mark_published(pb::CopyState& target, const pb::DecideMove::Request& decision) {
+  target.set_phase(pb::COPY_PHASE_ACTIVE);
+  if (decision.is_rolled_back()) target.set_is_rolled_back(true);
+}
+
+enum class TargetAction { kConfirm, kPublish, kDiscard, kRefuse };
+
+inline TargetAction plan_target_action(const VolumeFacts& target,
+                                       const pb::DecideMove::Request& decision) {
+  if (target.read_write && is_published_by(target.read_write->state, decision.job_id())) {
+    return TargetAction::kConfirm;
+  }
+  if (!target.incoming || target.incoming->state.job_id() != decision.job_id()) {
+    return TargetAction::kRefuse;
+  }
+  const bool is_handed_off = decision.fencing_number() != 0 &&
+                             decision.fencing_number() == target.incoming->state.fencing_number();
+  return is_handed_off ? TargetAction::kPublish : TargetAction::kDiscard;
+}
+
+// Decides when little enough is left to send under the claim. The last difference takes about as
+// long as the one before it, because that is how long its changes had to accumulate.
+class CopyRounds {
+ public:
+  static constexpr Duration kShortRound = 15ms;
+  static constexpr int kMaxStalledRoundCount = 3;
+
+  // Returns whether to hand off after a round that took `duration`.
+  bool finish_round(Duration duration) {
+    if (duration > shortest_ / 4 * 3) ++stalled_count_;
+    shortest_ = std::min(shortest_, duration);
+    return duration <= kShortRound || stalled_count_ >= kMaxStalledRoundCount;
+  }
+
+ private:
+  Duration shortest_ = Duration::max();
+  int stalled_count_ = 0;
+};
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,118 @@
+#include "fileserver/jobs/move.h"
+#include "fileserver/jobs/move_protocol.h"
+#include "fileserver/jobs/pull.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+// Holds the source's locks and request IDs until the copy is published. Importing them when sealing
+// would leave those of an aborted attempt behind.
+constexpr uint64_t kSealedRecordsId = 1;
+
+Task<Result<>> receive_snapshot(Context& context, LocalVolume& local,
+                                const pb::StageMove::Request& request) {
+  const pb::SnapshotSource& source = request.source();
+  if (!local.incoming.is_usable() || local.incoming.get_state().job_id() != request.job_id()) {
+    CO_TRY(co_await context.volumes.remove_copy(local, local.incoming));
+    CO_TRY_ASSIGN(local.incoming, create_hidden_copy(context, source, /*is_replica=*/false,
+                                                     request.job_id(), request.store_id()));
+  }
+  const SnapshotId received = get_labelled_snapshot(*local.incoming.get_metadata(), kReceivedLabel);
+  if (SnapshotId{source.snapshot_id()} <= received) co_return {};
+  const WorkKind kind = request.fencing_number() != 0 ? WorkKind::kUrgent : WorkKind::kTransfer;
+  CO_TRY(co_await pull_difference(context, local.incoming, source, kind));
+  co_return co_await publish_received(
+      context, local.incoming,
+      fmt::format("{}/{}", make_job_label(request.job_id()), source.snapshot_id()));
+}
+
+// kStale if the copy lacks one of the source's snapshots, or is past them.
+Result<> seal_copy(volume::Transaction& transaction, const pb::StageMove::Request& request) {
+  const pb::VolumeMetadata& metadata = transaction.get_metadata();
+  bool is_complete =
+      get_labelled_snapshot(metadata, kReceivedLabel) == SnapshotId{request.source().snapshot_id()};
+  LabelChanges labels = list_labels(metadata);
+  labels.erase(kReceivedLabel);
+  for (auto& [label, snapshot] : labels) snapshot = {};
+  for (const pb::Snapshot& snapshot : request.snapshots()) {
+    is_complete &= has_labelled_snapshot(metadata, SnapshotId{snapshot.id()});
+    for (const std::string& label : snapshot.labels()) {
+      if (moves_with_volume(label)) labels[label] = SnapshotId{snapshot.id()};
+    }
+  }
+  if (!is_complete) return make_error(ErrorCode::kStale, "the target has other snapshots");
+  TRY(apply_label_changes(transaction, labels));
+  edit_state(transaction,
+             [&](pb::CopyState& state) { mark_sealed(state, request.fencing_number()); });
+  return transaction.set_record(volume::RecordTable::kServer, kSealedRecordsId, request.records());
+}
+
+ReplyTask<pb::StageMove> stage_move(Context& context, rpc::Call& call,
+                                    pb::StageMove::Request request) {
+  call.mark_parked();
+  LocalVolume& local = context.volumes.get_volume(VolumeId{request.source().volume_id()});
+  ++local.transfer_count;
+  const ScopeGuard lock = co_await local.incoming_lock.acquire_permit(context.loop);
+  CO_TRY(check_stage_order(local.get_facts(), request));
+  Result<> result = co_await receive_snapshot(context, local, request);
+  if (result && request.fencing_number() != 0) {
+    result = co_await context.volumes.commit(local.incoming, [&](volume::Transaction& transaction) {
+      return seal_copy(transaction, request);
+    });
+    context.volumes.publish_volume(local);
+  }
+  if (!result && needs_full_stream(result.error())) {
+    CO_TRY(co_await context.volumes.remove_copy(local, local.incoming));
+    if (result.error().code == ErrorCode::kConflict) result.error().code = ErrorCode::kStale;
+  }
+  CO_TRY(result);
+  co_return {};
+}
+
+Result<> publish_copy(volume::Transaction& transaction, const pb::DecideMove::Request& decision) {
+  TRY_ASSIGN(const std::string bytes,
+             transaction.get_record(volume::RecordTable::kServer, kSealedRecordsId));
+  pb::VolumeRecords records;
+  if (!records.ParseFromString(bytes)) {
+    return make_error(ErrorCode::kCorrupt, "the sealed records are malformed");
+  }
+  TRY(transaction.import_records(records));
+  edit_state(transaction, [&](pb::CopyState& state) { mark_published(state, decision); });
+  return transaction.set_record(volume::RecordTable::kServer, kSealedRecordsId, {});
+}
+
+ReplyTask<pb::DecideMove> decide_move(Context& context, rpc::Call& call,
+                                      pb::DecideMove::Request decision) {
+  call.mark_parked();
+  LocalVolume& local = context.volumes.get_volume(VolumeId{decision.volume_id()});
+  ++local.transfer_count;
+  const ScopeGuard lock = co_await local.incoming_lock.acquire_permit(context.loop);
+  pb::DecideMove::Reply reply;
+  switch (plan_target_action(local.get_facts(), decision)) {
+    case TargetAction::kRefuse:
+      co_return reply;
+    case TargetAction::kDiscard:
+      CO_TRY(co_await context.volumes.remove_copy(local, local.incoming));
+      co_return reply;
+    case TargetAction::kPublish:
+      context.files.resume_callbacks(local.id);
+      CO_TRY(co_await context.volumes.activate_copy(
+          local, local.incoming, local.read_write,
+          [&](volume::Transaction& transaction) { return publish_copy(transaction, decision); }));
+      break;
+    case TargetAction::kConfirm:
+      break;
+  }
+  reply.set_is_published(true);
+  reply.set_store_id(local.read_write.partition->get_store_id());
+  co_return reply;
+}
+
+}  // namespace
+
+void add_move_handlers(rpc::Server& server, Context& context) {
+  add_task_handler<pb::StageMove>(server, context, stage_move);
+  add_task_handler<pb::DecideMove>(server, context, decide_move);
+}
+
+}  // namespace cellfs::fileserver

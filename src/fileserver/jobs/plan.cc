@@ -1,0 +1,157 @@
+#include "fileserver/jobs/plan.h"
+
+#include <algorithm>
+
+#include "fileserver/jobs/move_protocol.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+bool is_release_retained(const pb::VolumeEntry& entry, const CopyFacts& copy, uint64_t release) {
+  // The source keeps the base of each lagging copy's next difference.
+  const bool is_base =
+      !copy.metadata->volume().is_replica() &&
+      std::ranges::count(entry.replicas(), release, &pb::ReplicaEntry::release) > 0;
+  return is_base || copy.releases_in_use.contains(release);
+}
+
+bool needs_update(const pb::VolumeEntry& entry, const CopyFacts& copy) {
+  return copy.metadata->volume().name() != entry.name() ||
+         copy.state.is_removed() != (entry.purge_time_ns() != 0) ||
+         !plan_label_changes(entry, copy).empty();
+}
+
+// The entry names another server, or there is none.
+Step plan_foreign_step(const pb::Job& job, const CopyFacts& copy) {
+  if (!copy.partition_health || copy.state.phase() == pb::COPY_PHASE_DISOWNED) return Step::kNone;
+  if (job.id() != 0 && is_published_by(copy.state, job.id())) return Step::kCompleteJob;
+  const bool is_obsolete =
+      copy.state.phase() == pb::COPY_PHASE_HANDED_OFF || copy.state.is_rolled_back();
+  return is_obsolete ? Step::kDropVolume : Step::kDisown;
+}
+
+// What must precede the volume's job.
+Step plan_upkeep_step(const pb::VolumeEntry& entry, const CopyFacts& copy, bool is_claimed) {
+  if (!copy.partition_health) return Step::kNone;
+  if (copy.state.phase() != pb::COPY_PHASE_ACTIVE) {
+    // If the move failed after the handoff, its target may have accepted writes.
+    const bool is_moving =
+        copy.state.phase() == pb::COPY_PHASE_HANDED_OFF && copy.state.job_id() == entry.job().id();
+    return is_moving ? Step::kNone : Step::kMarkRolledBack;
+  }
+  const bool is_superseded = copy.get_incarnation() < entry.incarnation() ||
+                             (!entry.has_job() && entry.store_id() != copy.store_id);
+  if (is_superseded && !copy.state.is_rolled_back()) return Step::kMarkRolledBack;
+  if (copy.metadata->has_staging()) return is_claimed ? Step::kNone : Step::kDiscardRestore;
+  if (entry.job().kind() == pb::JOB_KIND_RESTORE) return Step::kNone;
+  return needs_update(entry, copy) || !has_settings_of(entry, copy) ? Step::kUpdateVolume
+                                                                    : Step::kNone;
+}
+
+Step plan_job_step(const pb::Job& job, const VolumeFacts& facts) {
+  const std::optional<CopyFacts>& copy = facts.read_write;
+  const bool is_done = copy && is_published_by(copy->state, job.id());
+  const bool can_run = copy && check_online(*copy) && !job.is_cancel_requested();
+  switch (job.kind()) {
+    case pb::JOB_KIND_CREATE:
+      if (is_done) return Step::kCompleteJob;
+      return copy || job.is_cancel_requested() ? Step::kFailJob : Step::kCreate;
+    case pb::JOB_KIND_REMOVE:
+      return Step::kRemove;
+    case pb::JOB_KIND_RELEASE:
+      return can_run ? Step::kRelease : Step::kFailJob;
+    case pb::JOB_KIND_MOVE:
+      if (can_run) return Step::kCopyToTarget;
+      return may_have_handed_off(copy) ? Step::kSendDecision : Step::kFailJob;
+    case pb::JOB_KIND_RESTORE:
+      if (facts.is_claimed) return Step::kNone;
+      if (is_done) return Step::kCompleteJob;
+      return facts.is_restore_abandoned || job.is_cancel_requested() ? Step::kFailJob : Step::kNone;
+    default:
+      return Step::kNone;
+  }
+}
+
+}  // namespace
+
+bool requires_current_entry(Step step) {
+  return step == Step::kDisown || step == Step::kDropVolume || step == Step::kDropIncoming ||
+         step == Step::kDiscardRelease || step == Step::kDropReplica;
+}
+
+Step plan_volume_step(const std::string& server, const pb::VolumeEntry* entry,
+                      const VolumeFacts& facts) {
+  const pb::Job& job = entry != nullptr ? entry->job() : pb::Job::default_instance();
+  const bool is_owner = entry != nullptr && entry->server() == server;
+  if (facts.incoming && facts.incoming->state.job_id() != job.id()) {
+    // After a rollback of the target, the sealed copy can be all that is left of the volume.
+    const bool is_last_copy =
+        is_owner && !facts.read_write && facts.incoming->state.fencing_number() != 0;
+    if (!is_last_copy) return Step::kDropIncoming;
+  }
+  if (!is_owner) return facts.read_write ? plan_foreign_step(job, *facts.read_write) : Step::kNone;
+  if (facts.read_write) {
+    const Step step = plan_upkeep_step(*entry, *facts.read_write, facts.is_claimed);
+    if (step != Step::kNone) return step;
+  }
+  return plan_job_step(job, facts);
+}
+
+Step plan_replica_step(const std::string& server, const pb::VolumeEntry* entry,
+                       const VolumeFacts& facts) {
+  const std::optional<CopyFacts>& copy = facts.replica;
+  if (entry == nullptr || !has_replica_on(*entry, server)) {
+    return copy || facts.staged_replica ? Step::kDropReplica : Step::kNone;
+  }
+  const uint64_t release = copy && is_intact(*copy) ? get_current_release(*copy->metadata) : 0;
+  if (release > entry->release()) return Step::kNone;  // The entry is from a lagging member.
+  if (release < entry->release() && entry->purge_time_ns() == 0) return Step::kCatchUp;
+  if (release != 0 && (needs_update(*entry, *copy) || copy->state.is_rolled_back())) {
+    return Step::kUpdateReplica;
+  }
+  const bool has_staging = facts.staged_replica || (release != 0 && copy->metadata->has_staging());
+  return has_staging && entry->job().kind() != pb::JOB_KIND_RELEASE ? Step::kDiscardRelease
+                                                                    : Step::kNone;
+}
+
+LabelChanges plan_label_changes(const pb::VolumeEntry& entry, const CopyFacts& copy) {
+  const pb::VolumeMetadata& metadata = *copy.metadata;
+  LabelChanges changes;
+  const auto releases = list_releases(metadata);
+  size_t rank = releases.size();  // 1 for the newest.
+  for (const auto& [release, snapshot] : releases) {
+    if (rank >
+        (is_release_retained(entry, copy, release) ? kMaxReleaseCount : kRetainedReleaseCount)) {
+      changes[make_release_label(release)] = {};
+    }
+    --rank;
+  }
+  if (metadata.volume().is_replica()) return changes;
+
+  const SnapshotId released{entry.release_snapshot_id()};
+  if (!releases.contains(entry.release()) &&
+      entry.release_incarnation() == copy.get_incarnation() &&
+      has_labelled_snapshot(metadata, released)) {
+    changes[make_release_label(entry.release())] = released;
+  }
+  for (const auto& [label, snapshot] : list_labels(metadata, kJobLabelPrefix)) {
+    if (label != make_job_label(entry.job().id())) changes[label] = {};
+  }
+  // A further restored difference needs unchanged contents.
+  const pb::Snapshot* received = volume::find_snapshot(metadata, kReceivedLabel);
+  if (received != nullptr && received->volume_version() != copy.version) {
+    changes[kReceivedLabel] = {};
+  }
+  return changes;
+}
+
+bool has_settings_of(const pb::VolumeEntry& entry, const CopyFacts& copy) {
+  return copy.metadata->settings().SerializeAsString() == entry.settings().SerializeAsString();
+}
+
+bool is_intact(const CopyFacts& replica) {
+  return replica.partition_health && !replica.state.needs_repair() &&
+         !replica.state.has_damaged_data() && !replica.metadata->has_lost_metadata();
+}
+
+}  // namespace cellfs::fileserver

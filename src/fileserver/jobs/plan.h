@@ -1,0 +1,55 @@
+// Decides the next step for a volume from its location entry and its durable local state. These are
+// pure functions, and no job keeps other state, so a restarted server resumes by asking them again.
+#pragma once
+
+#include "fileserver/volumes/labels.h"
+#include "fileserver/volumes/volume_facts.h"
+
+namespace cellfs::fileserver {
+
+// The newest releases that every holder retains, for `volume rollback`.
+inline constexpr uint64_t kRetainedReleaseCount = 4;
+inline constexpr uint64_t kMaxReleaseCount = 256;
+
+enum class Step {
+  kNone,
+  // The read-write volume.
+  kCreate,
+  kRemove,
+  kRelease,
+  kCopyToTarget,  // Ends with the handoff.
+  kSendDecision,  // Of a move that was handed off, or whose source cannot tell.
+  kCompleteJob,   // Its work is durable here.
+  kFailJob,
+  kUpdateVolume,  // Name, settings, removal and labels.
+  kDiscardRestore,
+  kMarkRolledBack,
+  kDisown,
+  kDropVolume,
+  kDropIncoming,
+  // The read-only copy.
+  kCatchUp,
+  kUpdateReplica,
+  kDiscardRelease,
+  kDropReplica,
+};
+
+// Whether the step is safe only if `entry` is at least as new as the facts. Another server can
+// stage data here before this one has seen the job.
+bool requires_current_entry(Step step);
+
+// `entry` is null if the database no longer has one that names `server`. For the read-write volume
+// it must be at least as new as any entry that an earlier process of this server saw.
+Step plan_volume_step(const std::string& server, const pb::VolumeEntry* entry,
+                      const VolumeFacts& facts);
+Step plan_replica_step(const std::string& server, const pb::VolumeEntry* entry,
+                       const VolumeFacts& facts);
+
+// Labels the committed release, and removes the labels of ended jobs and unused releases.
+LabelChanges plan_label_changes(const pb::VolumeEntry& entry, const CopyFacts& copy);
+
+bool has_settings_of(const pb::VolumeEntry& entry, const CopyFacts& copy);
+// Whether a read-only copy can be the base of a difference.
+bool is_intact(const CopyFacts& replica);
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,109 @@
+#include "fileserver/jobs/pull.h"
+#include "fileserver/jobs/release.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+bool can_extend(const StoredCopy& copy, const pb::SnapshotSource& source) {
+  return copy && is_intact(copy.get_facts()) &&
+         copy.get_metadata()->volume().incarnation() == source.incarnation();
+}
+
+bool has_published(const StoredCopy& copy, const pb::SnapshotSource& source) {
+  return can_extend(copy, source) &&
+         has_labelled_snapshot(*copy.get_metadata(), SnapshotId{source.snapshot_id()});
+}
+
+bool has_sealed(const StoredCopy& copy, const pb::SnapshotSource& source) {
+  if (!can_extend(copy, source)) return false;
+  const pb::Staging staging = copy.get_metadata()->staging();
+  return staging.is_sealed() && staging.snapshot().id() == source.snapshot_id();
+}
+
+bool is_staged(const LocalVolume& local, const pb::SnapshotSource& source) {
+  return has_published(local.replica, source) || has_sealed(local.replica, source) ||
+         has_published(local.staged_replica, source);
+}
+
+// Requires local.replica_lock. Afterwards is_staged holds.
+Task<Result<>> stage_snapshot(Context& context, LocalVolume& local, pb::SnapshotSource source) {
+  if (is_staged(local, source)) co_return {};
+  if (can_extend(local.replica, source)) {
+    auto pulled = co_await pull_difference(context, local.replica, source, WorkKind::kTransfer);
+    if (pulled || !needs_full_stream(pulled.error())) co_return pulled;
+  }
+  CO_TRY(co_await context.volumes.remove_copy(local, local.staged_replica));
+  CO_TRY_ASSIGN(local.staged_replica, create_hidden_copy(context, source, /*is_replica=*/true));
+  CO_TRY(co_await pull_difference(context, local.staged_replica, source, WorkKind::kTransfer));
+  co_return co_await publish_received(context, local.staged_replica, {});
+}
+
+Task<Result<>> stage_from_any_holder(Context& context, LocalVolume& local,
+                                     const pb::VolumeEntry& entry, pb::SnapshotSource source) {
+  if (is_staged(local, source)) co_return {};
+  const ScopeGuard permit = co_await context.catch_up_permits.acquire_permit(context.loop);
+  source.set_server(entry.server());
+  Result<> result = co_await stage_snapshot(context, local, source);
+  source.set_is_replica(true);
+  for (const pb::ReplicaEntry& replica : entry.replicas()) {
+    if (result || replica.server() == context.self.name) continue;
+    source.set_server(replica.server());
+    result = co_await stage_snapshot(context, local, source);
+  }
+  co_return result;
+}
+
+// One commit, so that readers see the old release or the new one.
+Task<Result<>> switch_release(Context& context, LocalVolume& local,
+                              const pb::SnapshotSource& source, std::string label) {
+  if (has_sealed(local.replica, source)) {
+    co_return co_await publish_received(context, local.replica, label);
+  }
+  const auto add_label = [&](volume::Transaction& transaction) {
+    edit_state(transaction, [](pb::CopyState& state) { state.Clear(); });
+    return transaction.set_label(label, SnapshotId{source.snapshot_id()});
+  };
+  if (has_published(local.replica, source)) {
+    co_return co_await context.volumes.commit(local.replica, add_label);
+  }
+  co_return co_await context.volumes.activate_copy(local, local.staged_replica, local.replica,
+                                                   add_label);
+}
+
+ReplyTask<pb::StageRelease> stage_release(Context& context, rpc::Call& call,
+                                          pb::StageRelease::Request request) {
+  call.mark_parked();
+  LocalVolume& local = context.volumes.get_volume(VolumeId{request.source().volume_id()});
+  ++local.transfer_count;
+  local.last_release_job_id = std::max(local.last_release_job_id, request.job_id());
+  const ScopeGuard lock = co_await local.replica_lock.acquire_permit(context.loop);
+  if (request.job_id() < local.last_release_job_id) {
+    co_return make_error(ErrorCode::kConflict, "release job {} has ended", request.job_id());
+  }
+  CO_TRY(co_await stage_snapshot(context, local, request.source()));
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<>> catch_up_replica(Context& context, LocalVolume& local) {
+  const ScopeGuard lock = co_await local.replica_lock.acquire_permit(context.loop);
+  const auto entry = local.entry;
+  if (!entry) co_return {};
+  pb::SnapshotSource source;
+  source.set_volume_id(entry->id());
+  source.set_volume_name(entry->name());
+  source.set_incarnation(entry->release_incarnation());
+  source.set_snapshot_id(entry->release_snapshot_id());
+  CO_TRY(co_await stage_from_any_holder(context, local, *entry, source));
+  CO_TRY(co_await switch_release(context, local, source, make_release_label(entry->release())));
+  context.volumes.publish_volume(local);
+  context.files.break_release_callbacks(local.id);
+  co_return {};
+}
+
+void add_replica_handlers(rpc::Server& server, Context& context) {
+  add_task_handler<pb::StageRelease>(server, context, stage_release);
+}
+
+}  // namespace cellfs::fileserver

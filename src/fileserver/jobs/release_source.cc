@@ -1,0 +1,107 @@
+#include "fileserver/jobs/pull.h"
+#include "fileserver/jobs/release.h"
+#include "fileserver/jobs/release_quorum.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+constexpr Duration kProgressCheckInterval = 100ms;
+
+// Shared with the calls to the copies, which can outlast the release.
+struct StagingRound {
+  ReleaseQuorum quorum;
+  Signal changed;
+};
+
+// A resumed job keeps its snapshot, because an earlier process may already have reported it.
+Task<Result<SnapshotId>> take_snapshot(Context& context, StoredCopy copy,
+                                       const pb::VolumeEntry& entry) {
+  const std::string label = make_job_label(entry.job().id());
+  const uint64_t source_release = entry.job().source_release();
+  const auto add_label = [&](volume::Transaction& transaction) -> Result<> {
+    const pb::VolumeMetadata& metadata = transaction.get_metadata();
+    if (volume::find_snapshot(metadata, label) != nullptr) return {};
+    if (source_release == 0) {
+      TRY_ASSIGN(const volume::SnapshotPin pin, transaction.create_snapshot());
+      return transaction.set_label(label, SnapshotId{pin->id()});
+    }
+    const SnapshotId earlier = get_labelled_snapshot(metadata, make_release_label(source_release));
+    if (earlier != SnapshotId{}) return transaction.set_label(label, earlier);
+    return make_error(ErrorCode::kStale, "release {} of volume {} is not retained", source_release,
+                      entry.name());
+  };
+  CO_TRY_ASSIGN(const ScopedClaim claim,
+                co_await context.claims.acquire_scoped_claim(make_job_claim(entry, "release")));
+  CO_TRY(check_online(copy.get_facts()));
+  CO_TRY(co_await context.volumes.commit(copy, context.claims.make_guard(*claim, add_label)));
+  co_return get_labelled_snapshot(*copy.get_metadata(), label);
+}
+
+Task<Result<>> stage_on_copy(Context& context, std::string server,
+                             pb::StageRelease::Request request) {
+  // A copy that has just restarted is in the channel's reconnect backoff.
+  const TimePoint retry_deadline = Clock::now() + ReleaseQuorum::kFailureTimeout / 2;
+  CO_TRY_ASSIGN(rpc::Channel* const channel, context.peers.get_channel(server));
+  while (true) {
+    auto reply = co_await channel->call_until_admitted<pb::StageRelease>(
+        request, Clock::now() + kTransferTimeout);
+    if (reply) co_return {};
+    if (!is_transient(reply.error()) || Clock::now() >= retry_deadline) {
+      co_return std::unexpected(reply.error());
+    }
+    co_await context.loop.sleep_for(kProgressCheckInterval);
+    const auto& entry = context.volumes.get_volume(VolumeId{request.source().volume_id()}).entry;
+    if (!entry || entry->job().id() != request.job_id()) co_return std::unexpected(reply.error());
+  }
+}
+
+std::shared_ptr<StagingRound> start_staging(Context& context, const pb::VolumeEntry& entry,
+                                            const pb::SnapshotSource& source) {
+  std::vector<std::string> servers;
+  for (const pb::ReplicaEntry& replica : entry.replicas()) servers.push_back(replica.server());
+  auto round =
+      std::make_shared<StagingRound>(ReleaseQuorum(context.self.name, servers, Clock::now()));
+  pb::StageRelease::Request request;
+  *request.mutable_source() = source;
+  request.set_job_id(entry.job().id());
+  for (const std::string& server : servers) {
+    spawn_task(stage_on_copy(context, server, request), [round, server](const Result<>& result) {
+      round->quorum.record_reply(server, result, Clock::now());
+      round->changed.notify();
+    });
+  }
+  return round;
+}
+
+}  // namespace
+
+Task<StepResult> release_volume(Context& context, LocalVolume& local,
+                                const pb::VolumeEntry& entry) {
+  const StoredCopy copy = local.read_write;
+  const ScopeGuard permit = co_await context.release_permits.acquire_permit(context.loop);
+  const Result<SnapshotId> snapshot = co_await take_snapshot(context, copy, entry);
+  if (!snapshot) {
+    if (is_transient(snapshot.error())) co_return std::unexpected(snapshot.error());
+    co_return make_completion(entry, std::unexpected(snapshot.error()));
+  }
+
+  const auto round = start_staging(context, entry, make_source(context, copy, *snapshot));
+  ReleaseQuorum& quorum = round->quorum;
+  while (quorum.get_decision(Clock::now()) == ReleaseQuorum::Decision::kWait) {
+    const uint64_t sent_bytes = local.sent_bytes;
+    co_await round->changed.wait_for(context.loop, kProgressCheckInterval);
+    if (local.sent_bytes != sent_bytes) quorum.record_progress(Clock::now());
+    if (!local.is_job_active(entry.job().id())) co_return std::nullopt;
+  }
+  if (quorum.get_decision(Clock::now()) == ReleaseQuorum::Decision::kFail) {
+    co_return make_completion(entry,
+                              make_error(ErrorCode::kUnavailable, "{}", quorum.describe_failure()));
+  }
+  pb::JobCompletion completion = make_completion(entry);
+  completion.set_snapshot_id(std::to_underlying(*snapshot));
+  for (const std::string& server : quorum.get_sealed_copies())
+    completion.add_sealed_servers(server);
+  co_return completion;
+}
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,144 @@
+#include "base/random.h"
+#include "fileserver/maintenance/handlers.h"
+#include "fileserver/volumes/labels.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+constexpr size_t kMaxDumpCount = 256;  // Each buffers one chunk.
+
+struct Dump {
+  LocalVolume* local = nullptr;
+  StoredCopy copy;
+  uint64_t job_id = 0;  // If another file server pulls it during a job.
+  std::shared_ptr<rpc::Peer> peer;
+  std::unique_ptr<stream::RecordSource> source;  // Pins the snapshots.
+  stream::Encoder encoder;
+  uint64_t next_index = 0;
+  Completion<Result<stream::Chunk>> next_chunk;
+  bool has_reader = false;
+  std::optional<rpc::Timer> expiry_timer;
+};
+
+using Dumps = std::map<uint64_t, std::shared_ptr<Dump>>;
+
+Result<StoredCopy> find_source_copy(Context& context, const LocalVolume& local,
+                                    const pb::OpenDump::Request& request) {
+  auto copy = context.volumes.get_online_copy(local, request.is_replica());
+  if (request.incarnation() == 0) return copy;
+  // A file server names an exact snapshot, which a volume that was handed off can still supply.
+  if (!copy && copy.error().code == ErrorCode::kMoved && local.read_write) copy = local.read_write;
+  if (copy && copy->get_metadata()->volume().incarnation() != request.incarnation()) {
+    return make_error(ErrorCode::kStale, "volume {} no longer has incarnation {}", local.get_name(),
+                      request.incarnation());
+  }
+  return copy;
+}
+
+Task<Result<volume::SnapshotPin>> pin_snapshot(Context& context, StoredCopy copy,
+                                               const pb::OpenDump::Request& request) {
+  if (request.snapshot_id() != 0) {
+    co_return copy.volume->pin_snapshot(SnapshotId{request.snapshot_id()});
+  }
+  if (request.is_replica()) {
+    const auto metadata = copy.get_metadata();
+    co_return copy.volume->pin_snapshot(
+        get_labelled_snapshot(*metadata, make_release_label(get_current_release(*metadata))));
+  }
+  co_return co_await context.volumes.take_snapshot(copy);
+}
+
+// Encodes the next chunk while the previous one travels.
+void prefetch_chunk(Context& context, const std::shared_ptr<Dump>& dump) {
+  WorkKind kind = WorkKind::kDump;
+  if (dump->job_id != 0) {
+    kind = dump->local->write_block_count > 0 ? WorkKind::kUrgent : WorkKind::kTransfer;
+  }
+  dump->next_chunk = {};
+  const auto encode_chunk = [&state = *dump] {
+    return stream::encode_next_chunk(*state.source, state.encoder);
+  };
+  spawn_task(context.workers.run_work(*dump->copy.partition, kind, encode_chunk),
+             [dump, done = dump->next_chunk](auto chunk) { done.set_value(std::move(chunk)); });
+}
+
+template <typename Reply>
+Task<Result<Reply>> read_chunk(Dumps& dumps, Context& context, uint64_t dump_id, Reply reply) {
+  const std::shared_ptr<Dump> dump = dumps.at(dump_id);
+  dump->has_reader = true;
+  dump->expiry_timer.reset();
+  Result<stream::Chunk> chunk = co_await Completion(dump->next_chunk);
+  dump->has_reader = false;
+  const auto& entry = dump->local->entry;
+  if (entry && entry->job().id() == dump->job_id && entry->job().is_cancel_requested()) {
+    chunk = make_error(ErrorCode::kCancelled, "job {} was cancelled", dump->job_id);
+  }
+  if (!chunk || chunk->is_last) {
+    dumps.erase(dump_id);
+  } else {
+    ++dump->next_index;
+    prefetch_chunk(context, dump);
+    dump->expiry_timer.emplace(context.loop)
+        .start_at(Clock::now() + kClaimDuration, [&dumps, dump_id] { dumps.erase(auto(dump_id)); });
+  }
+  if (!chunk) co_return std::unexpected(chunk.error());
+  if (dump->job_id != 0) dump->local->sent_bytes += chunk->bytes.size();
+  reply.set_chunk(std::move(chunk->bytes));
+  reply.set_is_complete(chunk->is_last);
+  co_return reply;
+}
+
+ReplyTask<pb::OpenDump> open_dump(std::shared_ptr<Dumps> dumps, Context& context, rpc::Call& call,
+                                  pb::OpenDump::Request request) {
+  if (dumps->size() >= kMaxDumpCount) {
+    co_return make_busy_error(20ms, fmt::format("{} dumps are open", dumps->size()));
+  }
+  const auto dump = std::make_shared<Dump>();
+  CO_TRY_ASSIGN(dump->local, context.volumes.find_volume(request.volume_id()));
+  CO_TRY_ASSIGN(dump->copy, find_source_copy(context, *dump->local, request));
+  CO_TRY_ASSIGN(const volume::SnapshotPin pin, co_await pin_snapshot(context, dump->copy, request));
+  if (request.base_snapshot_id() > pin->id()) {
+    co_return make_error(ErrorCode::kStale, "base snapshot {} is newer than snapshot {}",
+                         request.base_snapshot_id(), pin->id());
+  }
+  CO_TRY_ASSIGN(dump->source, dump->copy.volume->open_difference(
+                                  SnapshotId{request.base_snapshot_id()}, SnapshotId{pin->id()}));
+  if (request.incarnation() != 0 && dump->local->entry)
+    dump->job_id = dump->local->entry->job().id();
+  dump->peer = call.get_peer();
+  prefetch_chunk(context, dump);
+
+  pb::OpenDump::Reply reply;
+  reply.set_dump_id(generate_random_id());
+  dumps->emplace(reply.dump_id(), dump);
+  co_return co_await read_chunk(*dumps, context, reply.dump_id(), reply);
+}
+
+ReplyTask<pb::ReadDump> read_dump(std::shared_ptr<Dumps> dumps, Context& context, rpc::Call& call,
+                                  pb::ReadDump::Request request) {
+  const auto found = dumps->find(request.dump_id());
+  if (found == dumps->end() || found->second->peer != call.get_peer()) {
+    co_return make_error(ErrorCode::kFenced, "dump {} has ended", request.dump_id());
+  }
+  if (found->second->has_reader || request.chunk_index() != found->second->next_index) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "chunk_index is {}, but chunks are read one at a time and the next is {}",
+                         request.chunk_index(), found->second->next_index);
+  }
+  co_return co_await read_chunk(*dumps, context, request.dump_id(), pb::ReadDump::Reply());
+}
+
+}  // namespace
+
+void add_dump_handlers(rpc::Server& server, Context& context) {
+  const auto dumps = std::make_shared<Dumps>();
+  add_task_handler<pb::OpenDump>(server, context, std::bind_front(open_dump, dumps));
+  add_task_handler<pb::ReadDump>(server, context, std::bind_front(read_dump, dumps));
+  server.add_disconnect_handler([&context, dumps](const std::shared_ptr<rpc::Peer>& peer) {
+    context.loop.post([dumps, peer] {
+      std::erase_if(*dumps, [&](const auto& item) { return item.second->peer == peer; });
+    });
+  });
+}
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,41 @@
+// The calls of proto/maintenance.proto. Their state lives as long as the server.
+#pragma once
+
+#include "fileserver/volumes/context.h"
+#include "proto/maintenance.pb.h"
+
+namespace cellfs::fileserver {
+
+inline constexpr int kMaxBatchSize = 10'000;  // Volumes or labels in one call.
+
+void add_claim_handlers(rpc::Server& server, Context& context);
+void add_listing_handlers(rpc::Server& server, Context& context);
+void add_snapshot_handlers(rpc::Server& server, Context& context);
+void add_diff_handlers(rpc::Server& server, Context& context);
+void add_dump_handlers(rpc::Server& server, Context& context);
+void add_restore_handlers(rpc::Server& server, Context& context);
+void add_check_handlers(rpc::Server& server, Context& context, bool allows_damage_injection);
+
+// Acquires a claim that blocks mutations and ends with the caller's connection.
+Task<Result<ClaimGrant>> acquire_tool_claim(Context& context, rpc::Call& call,
+                                            const pb::AcquireClaim::Request& request);
+pb::Claim describe_claim(Context& context, const ClaimGrant& grant);
+
+inline std::unexpected<Error> make_busy_error(std::chrono::milliseconds retry_delay,
+                                              std::string message) {
+  return std::unexpected(
+      Error{.code = ErrorCode::kBusy, .message = std::move(message), .retry_delay = retry_delay});
+}
+
+inline Result<> check_batch_size(int size) {
+  if (size <= kMaxBatchSize) return {};
+  return make_error(ErrorCode::kTooLarge, "the request has {} items, and the limit is {}", size,
+                    kMaxBatchSize);
+}
+
+inline Result<StoredCopy> find_online_copy(Context& context, uint64_t volume_id) {
+  TRY_ASSIGN(const LocalVolume* const local, context.volumes.find_volume(volume_id));
+  return context.volumes.get_online_copy(*local);
+}
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,95 @@
+#include "fileserver/maintenance/handlers.h"
+#include "fileserver/volumes/labels.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+constexpr size_t kMaxPageBytes = 256 * kKiB;
+
+// Nothing for a copy that is neither present nor expected here.
+std::optional<pb::VolumeState> get_volume_state(Context& context, const LocalVolume& local,
+                                                bool is_replica) {
+  const auto online = context.volumes.get_online_copy(local, is_replica);
+  if (online) {
+    return !is_replica && context.claims.is_claimed(local.id) ? pb::VOLUME_STATE_CLAIMED
+                                                              : pb::VOLUME_STATE_ONLINE;
+  }
+  switch (online.error().code) {
+    case ErrorCode::kNeedsRepair:
+      return pb::VOLUME_STATE_NEEDS_REPAIR;
+    case ErrorCode::kOffline:
+      return pb::VOLUME_STATE_OFFLINE;
+    case ErrorCode::kMoved:
+      // A tool that listed the target before the move must still find the volume here.
+      if (local.read_write || Clock::now() < local.listing_expiry_time) {
+        return pb::VOLUME_STATE_HANDED_OFF;
+      }
+      return std::nullopt;
+    default:
+      return std::nullopt;
+  }
+}
+
+void describe_contents(const StoredCopy& copy, bool includes_snapshots, pb::LocalVolume& result) {
+  const volume::VolumeInfo info = copy.volume->get_info();
+  result.set_incarnation(info.metadata->volume().incarnation());
+  result.set_volume_version(info.usage.version);
+  result.set_release(get_current_release(*info.metadata));
+  result.set_used_bytes(info.usage.used_bytes);
+  result.set_file_count(info.usage.file_count);
+  *result.mutable_settings() = info.metadata->settings();
+  if (includes_snapshots) *result.mutable_snapshots() = info.metadata->snapshots();
+}
+
+// Returns the size of what it added.
+size_t add_copies(Context& context, const LocalVolume& local, bool includes_snapshots,
+                  pb::ListLocalVolumes::Reply& reply) {
+  size_t added_bytes = 0;
+  for (const bool is_replica : {false, true}) {
+    const auto state = get_volume_state(context, local, is_replica);
+    if (!state) continue;
+    pb::LocalVolume& result = *reply.add_volumes();
+    result.set_id(std::to_underlying(local.id));
+    result.set_name(local.get_name());
+    result.set_is_replica(is_replica);
+    result.set_state(*state);
+    const StoredCopy& copy = is_replica ? local.replica : local.read_write;
+    if (copy) describe_contents(copy, includes_snapshots, result);
+    if (state == pb::VOLUME_STATE_HANDED_OFF) {
+      *result.mutable_handed_off_to() = copy ? copy.get_state().handed_off_to() : *local.moved_to;
+    } else if (!is_replica && state != pb::VOLUME_STATE_ONLINE) {
+      result.set_refused_call_count(context.table.get_refused_call_count(local.id));
+    }
+    added_bytes += result.ByteSizeLong();
+  }
+  return added_bytes;
+}
+
+ReplyTask<pb::ListLocalVolumes> list_volumes(Context& context, rpc::Call& /*call*/,
+                                             pb::ListLocalVolumes::Request request) {
+  CO_TRY(check_batch_size(request.volume_ids_size()));
+  const auto& volumes = context.volumes.get_volumes();
+  const std::set<uint64_t> selected(request.volume_ids().begin(), request.volume_ids().end());
+  const auto find_next = [&](uint64_t after_id) {
+    if (selected.empty()) return volumes.upper_bound(VolumeId{after_id});
+    const auto id = std::find_if(selected.upper_bound(after_id), selected.end(),
+                                 [&](uint64_t id) { return volumes.contains(VolumeId{id}); });
+    return id == selected.end() ? volumes.end() : volumes.find(VolumeId{*id});
+  };
+  pb::ListLocalVolumes::Reply reply;
+  auto next = find_next(request.after_id());
+  for (size_t page_bytes = 0; next != volumes.end() && page_bytes < kMaxPageBytes;
+       next = find_next(std::to_underlying(next->first))) {
+    page_bytes += add_copies(context, next->second, request.includes_snapshots(), reply);
+  }
+  reply.set_is_complete(next == volumes.end());
+  co_return reply;
+}
+
+}  // namespace
+
+void add_listing_handlers(rpc::Server& server, Context& context) {
+  add_task_handler<pb::ListLocalVolumes>(server, context, list_volumes);
+}
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,247 @@
+#include "fileserver/jobs/pull.h"
+#include "fileserver/jobs/steps.h"
+#include "fileserver/maintenance/handlers.h"
+#include "fileserver/volumes/stream_sink.h"
+#include "volume/check.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+constexpr Duration kJobArrivalTimeout = 5s;
+
+struct Restore {
+  LocalVolume* local = nullptr;
+  ClaimGrant grant;
+  uint64_t job_id = 0;
+  // A temporary volume for a full stream, and the volume itself for a difference.
+  StoredCopy target;
+  bool is_full = false;
+  StreamSink sink;
+  uint64_t next_index = 0;
+  Result<> status;  // The first failure.
+  TaskSemaphore lock{1};
+};
+
+// By fencing number. An element ends with its claim.
+using Restores = std::map<uint64_t, std::shared_ptr<Restore>>;
+
+Result<> check_job(const Context& context, const LocalVolume& local, uint64_t job_id) {
+  if (local.is_job_active(job_id) && local.entry->job().kind() == pb::JOB_KIND_RESTORE &&
+      local.entry->server() == context.self.name &&
+      !(local.read_write && local.read_write.get_state().job_id() == job_id)) {
+    return {};
+  }
+  return make_error(ErrorCode::kCancelled, "{} is not running restore job {}", context.self.name,
+                    job_id);
+}
+
+// The tool can be faster than this server's poll of the database.
+Task<Result<LocalVolume*>> wait_for_job(Context& context, uint64_t volume_id, uint64_t job_id) {
+  const TimePoint deadline = Clock::now() + kJobArrivalTimeout;
+  while (true) {
+    auto local = context.volumes.find_volume(volume_id);
+    if (local && check_job(context, **local, job_id)) co_return local;
+    if (Clock::now() >= deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "{} does not know restore job {}",
+                           context.self.name, job_id);
+    }
+    co_await context.loop.sleep_for(1ms);
+  }
+}
+
+uint64_t get_next_incarnation(const LocalVolume& local) {
+  const uint64_t stored = local.read_write ? local.read_write.get_facts().get_incarnation() : 0;
+  return std::max(stored, local.entry->incarnation()) + 1;
+}
+
+// Makes the transaction's volume the result of the restore job, under a new incarnation.
+Result<volume::TransactionHook> make_publish_hook(Context& context, const LocalVolume& local,
+                                                  uint64_t job_id, const ClaimGrant& grant) {
+  TRY(check_job(context, local, job_id));
+  const uint64_t incarnation = get_next_incarnation(local);
+  return context.claims.make_guard(grant, [=](volume::Transaction& transaction) {
+    pb::CopyState state;
+    state.set_job_id(job_id);
+    pb::VolumeDescriptor& descriptor = transaction.edit_descriptor();
+    descriptor.set_incarnation(incarnation);
+    descriptor.set_is_temporary(false);
+    descriptor.set_server_state(state.SerializeAsString());
+    for (const auto& [release, snapshot] : list_releases(transaction.get_metadata())) {
+      transaction.remove_label(make_release_label(release));  // They name the old incarnation.
+    }
+    return Result<>{};
+  });
+}
+
+ReplyTask<pb::BeginRestore> begin_restore(std::shared_ptr<Restores> restores, Context& context,
+                                          rpc::Call& call, pb::BeginRestore::Request request) {
+  const auto restore = std::make_shared<Restore>();
+  restore->job_id = request.job_id();
+  CO_TRY_ASSIGN(restore->local,
+                co_await wait_for_job(context, request.volume_id(), request.job_id()));
+  pb::AcquireClaim::Request claim;
+  claim.set_volume_id(request.volume_id());
+  claim.set_holder(request.holder());
+  claim.set_purpose("restore");
+  claim.set_max_wait_ms(to_milliseconds(2 * kClaimDuration));
+  CO_TRY_ASSIGN(restore->grant, co_await acquire_tool_claim(context, call, claim));
+  restores->emplace(restore->grant.fencing_number, restore);
+  pb::BeginRestore::Reply reply;
+  *reply.mutable_claim() = describe_claim(context, restore->grant);
+  co_return reply;
+}
+
+Result<std::shared_ptr<Restore>> find_restore(Restores& restores, Context& context,
+                                              const auto& request) {
+  TRY(context.claims.renew_claim(VolumeId{request.volume_id()}, request.fencing_number()));
+  const auto found = restores.find(request.fencing_number());
+  if (found != restores.end()) return found->second;
+  return make_error(ErrorCode::kFenced, "claim {} is not a restore's", request.fencing_number());
+}
+
+// Does nothing until the decoder has the whole header, which decides where the stream goes.
+Result<> open_receiver(Context& context, Restore& restore) {
+  TRY_ASSIGN(auto record, restore.sink.decoder.read_record());
+  if (!record) return {};
+  const LocalVolume& local = *restore.local;
+  restore.is_full = record->header().base_snapshot_id() == 0;
+  if (restore.is_full) {
+    pb::VolumeDescriptor descriptor;
+    descriptor.set_id(std::to_underlying(local.id));
+    descriptor.set_name(local.get_name());
+    descriptor.set_is_temporary(true);
+    // On the same partition, one commit exchanges the volumes.
+    const uint64_t store_id =
+        local.read_write.is_usable() ? local.read_write.partition->get_store_id() : 0;
+    TRY_ASSIGN(restore.target, context.volumes.create_copy(descriptor, {}, store_id));
+  } else {
+    TRY_ASSIGN(restore.target, context.volumes.get_online_copy(local));
+  }
+  restore.sink.receiver.emplace(restore.target.volume, context.claims.make_guard(restore.grant));
+  restore.sink.header = std::move(record);
+  return {};
+}
+
+Task<Result<>> store_chunk(Context& context, Restore& restore, std::string chunk) {
+  if (!restore.sink.receiver) {
+    restore.sink.decoder.add_bytes(std::exchange(chunk, {}));
+    CO_TRY(open_receiver(context, restore));
+    if (!restore.sink.receiver) co_return {};
+  }
+  co_return co_await context.workers.run_work(*restore.target.partition, WorkKind::kTransfer,
+                                              [&] { return restore.sink.add_bytes(chunk); });
+}
+
+// Replies before the chunk is stored, so that the next one travels meanwhile. The next call
+// reports a failure.
+ReplyTask<pb::WriteRestore> write_restore(std::shared_ptr<Restores> restores, Context& context,
+                                          rpc::Call& /*call*/, pb::WriteRestore::Request request) {
+  CO_TRY_ASSIGN(const auto restore, find_restore(*restores, context, request));
+  const ScopeGuard lock = co_await restore->lock.acquire_permit(context.loop);
+  CO_TRY(restore->status);
+  if (request.chunk_index() < restore->next_index) co_return {};
+  if (request.chunk_index() > restore->next_index) {
+    co_return make_busy_error(5ms, fmt::format("chunk {} must come first", restore->next_index));
+  }
+  ++restore->next_index;
+  spawn_task(store_chunk(context, *restore, std::move(*request.mutable_chunk())),
+             [held = std::pair(restore, lock)](Result<> status) { held.first->status = status; });
+  co_return {};
+}
+
+Task<Result<>> publish_restore(Context& context, Restore& restore) {
+  CO_TRY(restore.status);
+  CO_TRY(restore.sink.decoder.check_complete());
+  LocalVolume& local = *restore.local;
+  CO_TRY(co_await context.workers.run_work(*restore.target.partition, WorkKind::kUrgent,
+                                           [&] { return restore.sink.seal(); }));
+  CO_TRY_ASSIGN(const auto hook, make_publish_hook(context, local, restore.job_id, restore.grant));
+  const ScopeGuard write_block = context.volumes.block_writes(local);
+  if (!restore.is_full) co_return co_await publish_received(context, restore.target, {}, hook);
+  CO_TRY(co_await publish_received(context, restore.target, {}));
+  co_return co_await context.volumes.activate_copy(local, restore.target, local.read_write, hook);
+}
+
+ReplyTask<pb::CommitRestore> commit_restore(std::shared_ptr<Restores> restores, Context& context,
+                                            rpc::Call& call, pb::CommitRestore::Request request) {
+  call.mark_parked();
+  CO_TRY_ASSIGN(const auto restore, find_restore(*restores, context, request));
+  const ScopeGuard lock = co_await restore->lock.acquire_permit(context.loop);
+  const Result<> published = co_await publish_restore(context, *restore);
+  context.claims.release_claim(restore->local->id, request.fencing_number());
+  restore->status = make_error(ErrorCode::kFenced, "the restore has ended");
+  CO_TRY(published);
+  co_await break_callbacks(context, restore->local->id);
+  co_return {};
+}
+
+// The volume's plan discards a staged difference.
+Task<> end_restore(Context& context, std::shared_ptr<Restore> restore) {
+  if (restore->local->is_job_active(restore->job_id)) restore->local->restore_deadline = {};
+  const ScopeGuard lock = co_await restore->lock.acquire_permit(context.loop);
+  // After a failure the volume is still temporary, so the next start removes it.
+  if (restore->is_full) {
+    std::ignore = co_await context.volumes.remove_copy(*restore->local, restore->target);
+  }
+}
+
+Task<Result<>> adopt_contents(Context& context, LocalVolume& local, uint64_t job_id,
+                              pb::AcceptLoss::Reply& reply) {
+  ClaimRequest claim_request = make_job_claim(*local.entry, "accept loss");
+  claim_request.blocks_mutations = true;
+  CO_TRY_ASSIGN(const ScopedClaim claim,
+                co_await context.claims.acquire_scoped_claim(claim_request));
+  CO_TRY_ASSIGN(const auto hook, make_publish_hook(context, local, job_id, *claim));
+  const volume::TransactionHook guard = context.claims.make_guard(*claim);
+  const ScopeGuard write_block = context.volumes.block_writes(local);
+  const StoredCopy copy = local.read_write ? local.read_write : local.incoming;
+  if (!copy || copy.partition->is_retired()) {
+    reply.set_is_empty(true);
+    pb::VolumeEntry entry = *local.entry;
+    entry.set_incarnation(get_next_incarnation(local));
+    co_return co_await create_empty_volume(context, local, std::move(entry), guard);
+  }
+  CO_TRY(copy.partition->check_usable());
+  if (copy.get_state().needs_repair()) {
+    co_return make_error(ErrorCode::kNeedsRepair, "volume {} needs `cellfs check run` first",
+                         local.get_name());
+  }
+  CO_TRY_ASSIGN(const auto ranges,
+                co_await context.workers.run_work(*copy.partition, WorkKind::kCheck, [&] {
+                  return volume::accept_data_loss(*copy.volume, guard);
+                }));
+  reply.mutable_lost_ranges()->Add(ranges.begin(), ranges.end());
+  if (local.read_write) co_return co_await context.volumes.commit(copy, hook);
+  co_return co_await context.volumes.activate_copy(local, local.incoming, local.read_write, hook);
+}
+
+ReplyTask<pb::AcceptLoss> accept_loss(Context& context, rpc::Call& call,
+                                      pb::AcceptLoss::Request request) {
+  call.mark_parked();
+  CO_TRY_ASSIGN(LocalVolume* const local,
+                co_await wait_for_job(context, request.volume_id(), request.job_id()));
+  pb::AcceptLoss::Reply reply;
+  const Result<> adopted = co_await adopt_contents(context, *local, request.job_id(), reply);
+  local->restore_deadline = {};
+  CO_TRY(adopted);
+  co_await break_callbacks(context, local->id);
+  co_return reply;
+}
+
+}  // namespace
+
+void add_restore_handlers(rpc::Server& server, Context& context) {
+  const auto restores = std::make_shared<Restores>();
+  add_task_handler<pb::BeginRestore>(server, context, std::bind_front(begin_restore, restores));
+  add_task_handler<pb::WriteRestore>(server, context, std::bind_front(write_restore, restores));
+  add_task_handler<pb::CommitRestore>(server, context, std::bind_front(commit_restore, restores));
+  add_task_handler<pb::AcceptLoss>(server, context, accept_loss);
+  context.claims.add_observer([&context, restores](const ClaimGrant& grant, bool has_ended) {
+    if (!has_ended) return;
+    if (auto ended = restores->extract(grant.fencing_number)) {
+      spawn_task(end_restore(context, std::move(ended.mapped())));
+    }
+  });
+}
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,120 @@
+#include "fileserver/maintenance/handlers.h"
+#include "fileserver/volumes/labels.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+// Commits in flight for one call. They share a sync, which users' mutations also wait for.
+constexpr size_t kCommitConcurrency = 128;
+constexpr size_t kMaxLabelCount = 2048;  // Of one volume.
+constexpr Duration kLabelClaimWait = 200ms;
+
+Result<> validate_label(std::string_view label) {
+  if (label.empty() || label.size() > kMaxNameBytes || is_reserved_label(label)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "snapshot label '{:.64}' is empty, reserved or longer than {} bytes", label,
+                      kMaxNameBytes);
+  }
+  return {};
+}
+
+Result<> apply_tool_labels(volume::Transaction& transaction, const LabelChanges& changes) {
+  for (const auto& [label, snapshot] : changes) TRY(validate_label(label));
+  TRY(apply_label_changes(transaction, changes));
+  size_t label_count = 0;
+  for (const pb::Snapshot& snapshot : transaction.get_metadata().snapshots()) {
+    label_count += snapshot.labels_size();
+  }
+  if (label_count <= kMaxLabelCount) return {};
+  return make_error(ErrorCode::kTooLarge, "a volume has at most {} snapshot labels",
+                    kMaxLabelCount);
+}
+
+// The claim lasts for one commit, and does not block users: the commit is ordered with theirs.
+Task<Result<>> commit_under_claim(Context& context, ClaimRequest request,
+                                  volume::TransactionHook body) {
+  const uint64_t volume_id = std::to_underlying(request.volume);
+  CO_TRY(context.volumes.find_volume(volume_id));
+  CO_TRY_ASSIGN(const ScopedClaim claim,
+                co_await context.claims.acquire_scoped_claim(std::move(request)));
+  CO_TRY_ASSIGN(const StoredCopy copy, find_online_copy(context, volume_id));
+  co_return co_await context.volumes.commit(copy,
+                                            context.claims.make_guard(*claim, std::move(body)));
+}
+
+Result<> prune_labels(volume::Transaction& transaction, const pb::CloneVolumes::Request& request) {
+  if (request.pruned_label_prefix().empty()) return {};
+  const LabelChanges labels =
+      list_labels(transaction.get_metadata(), request.pruned_label_prefix());
+  LabelChanges removals;
+  for (const auto& [label, snapshot] : labels) {
+    if (labels.size() - removals.size() > request.retained_label_count()) removals[label] = {};
+  }
+  return apply_tool_labels(transaction, removals);
+}
+
+Task<> clone_volume(Context& context, const std::string& holder,
+                    const pb::CloneVolumes::Request& request, pb::CloneResult& result) {
+  const auto take_snapshot = [&](volume::Transaction& transaction) -> Result<> {
+    TRY_ASSIGN(const volume::SnapshotPin pin, transaction.create_snapshot());
+    *result.mutable_snapshot() = *pin;
+    result.set_incarnation(transaction.get_metadata().volume().incarnation());
+    LabelChanges labels;
+    for (const std::string& label : request.labels()) labels[label] = SnapshotId{pin->id()};
+    TRY(apply_tool_labels(transaction, labels));
+    return prune_labels(transaction, request);
+  };
+  const Result<> cloned = co_await commit_under_claim(
+      context, {VolumeId{result.volume_id()}, holder, "clone"}, take_snapshot);
+  if (cloned) co_return;
+  result.clear_snapshot();
+  *result.mutable_error() = to_proto(cloned.error());
+}
+
+ReplyTask<pb::CloneVolumes> clone_volumes(Context& context, rpc::Call& call,
+                                          pb::CloneVolumes::Request request) {
+  CO_TRY(check_batch_size(request.volume_ids_size()));
+  pb::CloneVolumes::Reply reply;
+  for (const uint64_t volume_id : request.volume_ids())
+    reply.add_results()->set_volume_id(volume_id);
+  co_await run_concurrently(reply.results_size(), kCommitConcurrency, [&](size_t index) {
+    return clone_volume(context, call.get_identity().name, request, *reply.mutable_results(index));
+  });
+  co_return reply;
+}
+
+// Takes the claim, so that the end of a move cannot lose the change.
+Task<> set_label(Context& context, const std::string& holder, const pb::SnapshotLabel& label,
+                 pb::Error& error) {
+  const Result<> result = co_await commit_under_claim(
+      context,
+      {.volume = VolumeId{label.volume_id()},
+       .holder = holder,
+       .purpose = "label",
+       .wait_deadline = Clock::now() + kLabelClaimWait},
+      [&](volume::Transaction& transaction) {
+        return apply_tool_labels(transaction, {{label.label(), SnapshotId{label.snapshot_id()}}});
+      });
+  if (!result) error = to_proto(result.error());
+}
+
+ReplyTask<pb::SetSnapshotLabels> set_labels(Context& context, rpc::Call& call,
+                                            pb::SetSnapshotLabels::Request request) {
+  CO_TRY(check_batch_size(request.labels_size()));
+  pb::SetSnapshotLabels::Reply reply;
+  while (reply.errors_size() < request.labels_size()) reply.add_errors();
+  co_await run_concurrently(request.labels_size(), kCommitConcurrency, [&](size_t index) {
+    return set_label(context, call.get_identity().name, request.labels(index),
+                     *reply.mutable_errors(index));
+  });
+  co_return reply;
+}
+
+}  // namespace
+
+void add_snapshot_handlers(rpc::Server& server, Context& context) {
+  add_task_handler<pb::CloneVolumes>(server, context, clone_volumes);
+  add_task_handler<pb::SetSnapshotLabels>(server, context, set_labels);
+}
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,230 @@
+#include "fileserver/partition_set.h"
+
+#include <thread>
+
+#include "base/log.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+constexpr Duration kHealthCheckInterval = 100ms;
+
+Result<> mark_volumes_rolled_back(const ServedPartition& partition) {
+  for (const volume::VolumePtr& volume : partition.get_storage().list_volumes()) {
+    auto marked = volume->mutate_and_wait([](volume::Transaction& transaction) {
+      // A copy that was handed off had no later changes to lose.
+      edit_state(transaction, [](pb::CopyState& state) {
+        if (state.phase() != pb::COPY_PHASE_HANDED_OFF) state.set_is_rolled_back(true);
+      });
+      return Result<>{};
+    });
+    if (!marked && marked.error().code != ErrorCode::kNoSuchVolume) return marked;
+  }
+  return {};
+}
+
+void republish_volumes(Context& context, const ServedPartition& partition) {
+  for (auto& [id, local] : context.volumes.get_volumes()) {
+    if (local.read_write.partition != &partition && local.replica.partition != &partition) continue;
+    context.volumes.publish_volume(local);
+    context.files.break_volume_callbacks(id, [] {});
+    context.files.break_release_callbacks(id);
+  }
+}
+
+Task<> watch_partition(Context& context, ServedPartition& partition) {
+  std::string reported_problem;
+  while (true) {
+    const Result<> health = partition.check_usable();
+    const std::string problem = health ? "" : health.error().message;
+    const bool has_changed = std::exchange(reported_problem, problem) != problem;
+    if (has_changed) {
+      if (!health) log_error("{}", problem);
+      republish_volumes(context, partition);
+    }
+    if (partition.is_retired() ? has_changed : partition.is_rolled_back()) {
+      const Result<> saved = co_await context.workers.run_work(partition, WorkKind::kUrgent, [&] {
+        if (partition.is_retired()) return partition.save_state();
+        return partition.handle_rollback([&] { return mark_volumes_rolled_back(partition); });
+      });
+      if (saved) continue;
+      if (has_changed) log_error("{}", saved.error().message);
+    }
+    co_await context.loop.sleep_for(kHealthCheckInterval);
+  }
+}
+
+std::string describe_problem(const Result<std::unique_ptr<ServedPartition>>& partition) {
+  if (!partition) return partition.error().message;
+  const Result<> health = (*partition)->check_usable();
+  return health ? "" : health.error().message;
+}
+
+// A missing directory is usually a disk that is not mounted, and a full one somebody's data.
+Result<> check_new_directory(const Path& directory) {
+  std::error_code error;
+  bool is_empty = true;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+    is_empty &= entry.path().filename() == "lost+found";
+  }
+  if (directory.is_absolute() && !error && is_empty) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} is not the absolute path of an empty directory on the server",
+                    directory.string());
+}
+
+}  // namespace
+
+PartitionSet::PartitionSet(const Settings& settings, Path runtime_directory,
+                           std::string receipt_key)
+    : settings_(settings),
+      runtime_directory_(std::move(runtime_directory)),
+      receipt_key_(std::move(receipt_key)) {}
+
+Result<std::unique_ptr<ServedPartition>> PartitionSet::open_partition(const Path& directory,
+                                                                      size_t index) const {
+  const size_t share_count = std::max(settings_.data_directories.size(), index + 1);
+  auto partition = ServedPartition::open(
+      {.directory = directory, .cache_bytes = settings_.cache_bytes / share_count}, index,
+      runtime_directory_, receipt_key_);
+  if (partition) return partition;
+  return add_context(partition.error(), "cannot open partition " + directory.string());
+}
+
+void PartitionSet::open_in_parallel(const std::vector<Path>& directories) {
+  const size_t first_index = members_.size();
+  for (const Path& directory : directories) {
+    if (members_.size() < kMaxPartitionCount &&
+        std::ranges::count(members_, directory, &Member::directory) == 0) {
+      members_.push_back({.directory = directory});
+    }
+  }
+  std::vector<std::jthread> threads;
+  for (size_t index = first_index; index < members_.size(); ++index) {
+    threads.emplace_back([this, index] {
+      members_[index].partition = open_partition(members_[index].directory, index);
+    });
+  }
+}
+
+Result<> PartitionSet::open_partitions() {
+  TRY(make_directories(runtime_directory_));
+  open_in_parallel(settings_.data_directories);
+  for (ServedPartition* partition : list_open_partitions()) {
+    open_in_parallel(partition->list_added_directories());
+  }
+  for (const Member& member : members_) {
+    if (member.partition) continue;
+    const Error& error = member.partition.error();
+    if (error.code == ErrorCode::kLocked || list_open_partitions().empty()) {
+      return std::unexpected(error);
+    }
+    log_error("{}", error.message);
+  }
+  return {};
+}
+
+std::vector<ServedPartition*> PartitionSet::list_open_partitions() const {
+  std::vector<ServedPartition*> partitions;
+  for (const Member& member : members_) {
+    if (member.partition) partitions.push_back(member.partition->get());
+  }
+  return partitions;
+}
+
+uint64_t PartitionSet::get_start_position() const {
+  return std::ranges::max(list_open_partitions(), {}, &ServedPartition::get_start_position)
+      ->get_start_position();
+}
+
+bool PartitionSet::has_volumes() const {
+  return std::ranges::any_of(members_, [](const Member& member) {
+    return !member.partition || !(*member.partition)->get_storage().list_volumes().empty();
+  });
+}
+
+bool PartitionSet::needs_verification() const {
+  return std::ranges::any_of(list_open_partitions(), [](const ServedPartition* partition) {
+    return !partition->is_proven_current() && !partition->get_storage().list_volumes().empty();
+  });
+}
+
+void PartitionSet::start(Context& context) {
+  for (ServedPartition* partition : list_open_partitions()) serve_partition(context, *partition);
+}
+
+void PartitionSet::serve_partition(Context& context, ServedPartition& partition) {
+  context.volumes.add_partition(partition);
+  spawn_task(watch_partition(context, partition));
+}
+
+ReplyTask<pb::AddPartition> PartitionSet::add_partition(Context& context, rpc::Call& call,
+                                                        pb::AddPartition::Request request) {
+  call.mark_parked();
+  const ScopeGuard lock = co_await addition_lock_.acquire_permit(context.loop);
+  if (members_.size() == kMaxPartitionCount) {
+    co_return make_error(ErrorCode::kTooLarge, "a server has at most {} partitions",
+                         kMaxPartitionCount);
+  }
+  const Path directory = (Path(request.directory()) / "").lexically_normal().parent_path();
+  const auto open_and_record = [&, others = list_open_partitions(),
+                                index =
+                                    members_.size()]() -> Result<std::unique_ptr<ServedPartition>> {
+    TRY(check_new_directory(directory));
+    TRY_ASSIGN(auto partition, open_partition(directory, index));
+    bool is_recorded = std::ranges::count(settings_.data_directories, directory) > 0;
+    for (ServedPartition* other : others) {
+      const bool is_configured = other->get_index() < settings_.data_directories.size();
+      is_recorded |= is_configured && other->check_usable() && other->save_state(directory);
+    }
+    if (is_recorded) return partition;
+    return make_error(ErrorCode::kIo,
+                      "no configured partition can record {}; add it to data_directories instead",
+                      directory.string());
+  };
+  CO_TRY_ASSIGN(auto partition,
+                co_await rpc::run_on_pool(context.loop, addition_thread_, open_and_record));
+  pb::AddPartition::Reply reply;
+  reply.set_store_id(partition->get_store_id());
+  serve_partition(context, *partition);
+  members_.push_back({directory, std::move(partition)});
+  co_return reply;
+}
+
+ReplyTask<pb::ListPartitions> PartitionSet::list_partitions(
+    Context& /*context*/, rpc::Call& /*call*/, pb::ListPartitions::Request /*request*/) {
+  pb::ListPartitions::Reply reply;
+  for (const auto& [directory, partition] : members_) {
+    pb::LocalPartition& row = *reply.add_partitions();
+    row.set_directory(directory);
+    row.set_problem(describe_problem(partition));
+    if (!partition) continue;
+    const pb::StoreEntry store = (*partition)->make_store_entry();
+    row.set_store_id(store.store_id());
+    row.set_capacity_bytes(store.capacity_bytes());
+    row.set_used_bytes(store.used_bytes());
+    row.set_volume_count((*partition)->get_storage().list_volumes().size());
+  }
+  co_return reply;
+}
+
+void PartitionSet::add_handlers(rpc::Server& server, Context& context) {
+  add_task_handler<pb::AddPartition>(server, context,
+                                     std::bind_front(&PartitionSet::add_partition, this));
+  add_task_handler<pb::ListPartitions>(server, context,
+                                       std::bind_front(&PartitionSet::list_partitions, this));
+}
+
+void PartitionSet::collect_status(pb::ServerStatus& status) const {
+  for (const auto& [directory, partition] : members_) {
+    if (partition && (*partition)->is_retired()) continue;
+    if (partition) (*partition)->get_storage().collect_status(status);
+    if (const std::string problem = describe_problem(partition); !problem.empty()) {
+      add_problem(status, problem,
+                  "Repair the disk and restart the server, or run `cellfs partition retire` and "
+                  "restore its volumes.");
+    }
+  }
+}
+
+}  // namespace cellfs::fileserver

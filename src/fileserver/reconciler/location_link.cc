@@ -1,0 +1,211 @@
+#include "fileserver/reconciler/location_link.h"
+
+#include "base/log.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+using client::Consistency;
+
+constexpr Duration kCallTimeout = 10s;
+constexpr Duration kStartupTimeout = 700ms;
+constexpr Duration kPollDuration = 1s;
+constexpr Duration kRetryInterval = 50ms;
+constexpr Duration kRegistrationCheckInterval = 100ms;
+constexpr Duration kRegistrationInterval = 5s;
+constexpr Duration kIdleWait = 1h;
+
+// What must be registered at once. Positions and space can wait.
+std::string summarize_stores(const pb::ServerEntry& server) {
+  std::string summary;
+  for (const pb::StoreEntry& store : server.stores()) {
+    summary += fmt::format("{}/{} ", store.store_id(), store.incarnation());
+  }
+  return summary;
+}
+
+}  // namespace
+
+LocationLink::LocationLink(Context& context, const Config& config, rpc::Credentials credentials)
+    : context_(context),
+      node_(config.node),
+      client_(context.loop, std::move(credentials), config.cell.location_servers) {}
+
+void LocationLink::start(Observer observer) {
+  observer_ = std::move(observer);
+  spawn_task(register_server());
+  spawn_task(follow_entries());
+  spawn_task(confirm_entries());
+  spawn_task(send_reports());
+}
+
+Task<> LocationLink::verify_partitions() {
+  for (const Consistency consistency : {Consistency::kLinearizable, Consistency::kAnyMember}) {
+    const auto reply = co_await client_.list_servers(consistency, Clock::now() + kStartupTimeout);
+    if (!reply) continue;
+    for (const pb::ServerEntry& server : reply->servers()) observe_server(server);
+    co_return;
+  }
+  log_warning("no location server answers; the partitions will be verified when one does");
+}
+
+void LocationLink::request_current_entries() {
+  requested_time_ = Clock::now();
+  confirmation_requested_.notify();
+}
+
+Task<pb::VolumeResult> LocationLink::report_completion(pb::JobCompletion completion) {
+  const Completion<pb::VolumeResult> result;
+  completions_.push_back({std::move(completion), result});
+  report_added_.notify();
+  co_return co_await result;
+}
+
+void LocationLink::report_release(VolumeId volume, uint64_t release) {
+  releases_[volume] = release;
+  report_added_.notify();
+}
+
+void LocationLink::report_progress(std::vector<pb::JobProgress> progress) {
+  progress_ = std::move(progress);
+  report_added_.notify();
+}
+
+Task<> LocationLink::follow_entries() {
+  while (true) {
+    if (!co_await fetch_entries(kPollDuration)) co_await context_.loop.sleep_for(kRetryInterval);
+  }
+}
+
+Task<Result<>> LocationLink::fetch_entries(Duration max_wait) {
+  pb::FollowVolumes::Request request;
+  request.set_server(node_.name);
+  request.set_cell_incarnation(position_.first);
+  request.set_after_index(position_.second);
+  request.set_max_wait_ms(to_milliseconds(max_wait));
+  CO_TRY_ASSIGN(const auto reply,
+                co_await client_.follow_volumes(request, Clock::now() + kCallTimeout));
+  contact_time_ = Clock::now();
+  const std::pair position(reply.freshness().cell_incarnation(), reply.freshness().applied_index());
+  if (position <= position_) co_return {};
+  position_ = position;
+  for (const pb::ServerEntry& server : reply.servers()) observe_server(server);
+  observer_.on_entries(reply);
+  co_return {};
+}
+
+Task<> LocationLink::confirm_entries() {
+  while (true) {
+    const TimePoint start_time = Clock::now();
+    if (requested_time_ <= current_time_) {
+      co_await confirmation_requested_.wait_for(context_.loop, kIdleWait);
+    } else if (!co_await fetch_committed_entries()) {
+      co_await context_.loop.sleep_for(kRetryInterval);
+    } else if (std::exchange(current_time_, start_time) == TimePoint{}) {
+      observer_.on_current();
+    }
+  }
+}
+
+Task<Result<>> LocationLink::fetch_committed_entries() {
+  CO_TRY_ASSIGN(const auto reply, co_await client_.list_servers(Consistency::kLinearizable,
+                                                                Clock::now() + kCallTimeout));
+  const std::pair committed(reply.freshness().cell_incarnation(),
+                            reply.freshness().applied_index());
+  while (position_ < committed) CO_TRY(co_await fetch_entries(5ms));
+  co_return {};
+}
+
+Task<> LocationLink::register_server() {
+  std::optional<pb::ServerEntry> registered;
+  TimePoint next_time{};
+  while (true) {
+    pb::RegisterServer::Request request;
+    const pb::ServerEntry& entry = *request.mutable_server() = make_server_entry();
+    const bool is_due =
+        !registered || summarize_stores(entry) != summarize_stores(*registered) ||
+        (Clock::now() >= next_time && entry.SerializeAsString() != registered->SerializeAsString());
+    if (is_due) {
+      const auto reply =
+          co_await client_.write<pb::RegisterServer>(request, Clock::now() + kCallTimeout);
+      if (reply) {
+        observe_server(reply->previous());
+        registered = entry;
+        next_time = Clock::now() + kRegistrationInterval;
+      } else {
+        log_debug("cannot register: {}", reply.error().message);
+      }
+    }
+    co_await context_.loop.sleep_for(kRegistrationCheckInterval);
+  }
+}
+
+pb::ReportProgress::Request LocationLink::make_report() {
+  pb::ReportProgress::Request request;
+  request.set_server(node_.name);
+  for (size_t index = 0; index < std::min(completions_.size(), client::kLocationBatchSize);
+       ++index) {
+    *request.add_completions() = completions_[index].completion;
+  }
+  while (!releases_.empty() && std::cmp_less(request.replicas_size(), client::kLocationBatchSize)) {
+    const auto release = releases_.extract(releases_.begin());
+    pb::ReplicaReport& report = *request.add_replicas();
+    report.set_volume_id(std::to_underlying(release.key()));
+    report.set_release(release.mapped());
+  }
+  request.mutable_progress()->Add(progress_.begin(), progress_.end());
+  progress_.clear();
+  return request;
+}
+
+Task<> LocationLink::send_reports() {
+  while (true) {
+    if (completions_.empty() && releases_.empty() && progress_.empty()) {
+      co_await report_added_.wait_for(context_.loop, kIdleWait);
+      continue;
+    }
+    const pb::ReportProgress::Request request = make_report();
+    auto reply = co_await client_.write<pb::ReportProgress>(request, Clock::now() + kCallTimeout);
+    if (!reply || reply->results_size() != request.completions_size()) {
+      for (const pb::ReplicaReport& report : request.replicas()) {
+        releases_.try_emplace(VolumeId{report.volume_id()}, report.release());
+      }
+      co_await context_.loop.sleep_for(kRetryInterval);
+      continue;
+    }
+    for (pb::VolumeResult& result : *reply->mutable_results()) {
+      const Completion<pb::VolumeResult> waiter = completions_.front().result;
+      completions_.pop_front();
+      waiter.set_value(std::move(result));
+    }
+  }
+}
+
+pb::ServerEntry LocationLink::make_server_entry() const {
+  pb::ServerEntry entry;
+  entry.set_name(node_.name);
+  entry.set_address(node_.address);
+  entry.set_control_address(node_.control_address);
+  entry.set_supervisor_address(node_.supervisor_address);
+  entry.set_zone(node_.zone);
+  for (const ServedPartition* partition : context_.volumes.get_partitions()) {
+    *entry.add_stores() = partition->make_store_entry();
+  }
+  return entry;
+}
+
+void LocationLink::observe_server(const pb::ServerEntry& server) {
+  if (server.name() != node_.name) {
+    context_.peers.set_address(server.name(), server.address());
+    return;
+  }
+  for (const pb::StoreEntry& store : server.stores()) {
+    for (ServedPartition* partition : context_.volumes.get_partitions()) {
+      if (partition->get_store_id() != store.store_id()) continue;
+      partition->observe_position(store.incarnation(), store.durable_position());
+      if (store.is_retired()) partition->mark_retired();
+    }
+  }
+}
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,212 @@
+#include "fileserver/reconciler/reconciler.h"
+
+#include "base/log.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+constexpr Duration kMinRetryDelay = 20ms;
+constexpr Duration kMaxRetryDelay = 2s;
+constexpr Duration kRestoreStartTimeout = 20s;
+constexpr Duration kSupersededRetention = 20s;  // See FileService::list_releases_in_use.
+constexpr Duration kSweepInterval = 250ms;
+constexpr size_t kSweepBatchSize = 64;
+constexpr Duration kProgressInterval = 1s;
+
+bool names_server(const pb::VolumeEntry& entry, const std::string& server) {
+  return entry.server() == server || entry.job().target_server() == server ||
+         has_replica_on(entry, server);
+}
+
+}  // namespace
+
+void Reconciler::start() {
+  context_.claims.add_observer([this](const ClaimGrant& grant, bool has_ended) {
+    const auto found = tracked_.find(grant.request.volume);
+    if (has_ended && grant.request.blocks_mutations && found != tracked_.end()) {
+      schedule_volume(found->second);
+    }
+  });
+  const auto schedule_all = [this] {
+    context_.table.mark_complete();
+    for (auto& [id, tracked] : tracked_) schedule_volume(tracked);
+  };
+  link_.start({std::bind_front(&Reconciler::apply_entries, this), schedule_all});
+  spawn_task(sweep_volumes());
+  spawn_task(report_progress());
+}
+
+void Reconciler::apply_entries(const pb::FollowVolumes::Reply& reply) {
+  if (cell_incarnation_ != reply.freshness().cell_incarnation()) {
+    cell_incarnation_ = reply.freshness().cell_incarnation();
+    for (auto& [id, tracked] : tracked_) tracked.min_generation = 0;
+  }
+  for (const uint64_t id : reply.dropped_volume_ids()) apply_entry(VolumeId{id}, nullptr);
+  for (const pb::VolumeEntry& entry : reply.volumes()) apply_entry(VolumeId{entry.id()}, &entry);
+}
+
+// The reply to a report can overtake the poll, so an entry can be obsolete.
+void Reconciler::apply_entry(VolumeId id, const pb::VolumeEntry* entry) {
+  if (entry == nullptr && !context_.volumes.get_volumes().contains(id)) return;
+  TrackedVolume& tracked = tracked_[id];
+  LocalVolume& local = context_.volumes.get_volume(id);
+  tracked.local = &local;
+  if (entry != nullptr) {
+    if (entry->generation() < tracked.min_generation) return;
+    tracked.min_generation = entry->generation();
+    if (!local.entry || local.entry->job().id() != entry->job().id()) {
+      local.restore_deadline = Clock::now() + kRestoreStartTimeout;
+      local.sent_bytes = 0;
+    }
+  } else if (local.entry) {
+    tracked.min_generation = local.entry->generation() + 1;
+  }
+  local.entry = entry != nullptr && names_server(*entry, context_.self.name)
+                    ? std::make_shared<pb::VolumeEntry>(*entry)
+                    : nullptr;
+  tracked.reported_release = 0;
+  if (!local.read_write) context_.volumes.publish_volume(local);
+  schedule_volume(tracked);
+}
+
+void Reconciler::schedule_volume(TrackedVolume& tracked) {
+  context_.loop.defer([this, &tracked] {
+    for (StepRunner* runner : {&tracked.read_write, &tracked.replica}) {
+      if (runner->is_running) {
+        runner->changed.notify();
+      } else {
+        spawn_task(run_steps(tracked, *runner));
+      }
+    }
+  });
+}
+
+Task<> Reconciler::run_steps(TrackedVolume& tracked, StepRunner& runner) {
+  LocalVolume& local = *tracked.local;
+  runner.is_running = true;
+  Duration retry_delay = kMinRetryDelay;
+  for (Step step; (step = plan_step(local, runner.is_replica)) != Step::kNone;) {
+    if (requires_current_entry(step) && !co_await confirm_step(local, runner, step)) continue;
+    const auto planned_entry = local.entry;
+    const Result<> result = co_await execute_step(local, step);
+    report_release(tracked);
+    if (!result && retry_delay < kMaxRetryDelay) {
+      log_warning("volume {}: {}", local.get_name(), result.error().message);
+    }
+    if (local.entry == planned_entry && (!result || plan_step(local, runner.is_replica) == step)) {
+      co_await runner.changed.wait_for(context_.loop, retry_delay);
+      retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
+    }
+  }
+  report_release(tracked);
+  runner.is_running = false;
+}
+
+// Waits for entries that are newer than the local state. False if the plan changes meanwhile.
+Task<bool> Reconciler::confirm_step(const LocalVolume& local, StepRunner& runner, Step step) {
+  const TimePoint start_time = Clock::now();
+  const uint64_t transfer_count = local.transfer_count;
+  link_.request_current_entries();
+  do {
+    co_await runner.changed.wait_for(context_.loop, 100ms);
+    if (local.transfer_count != transfer_count || plan_step(local, runner.is_replica) != step) {
+      co_return false;
+    }
+  } while (link_.get_current_time() < start_time);
+  co_return true;
+}
+
+Task<Result<>> Reconciler::execute_step(LocalVolume& local, Step step) {
+  const bool is_transfer = step == Step::kRelease || step == Step::kCopyToTarget;
+  if (is_transfer) transferring_.insert(&local);
+  StepResult outcome = co_await run_step(context_, local, step, collect_facts(local));
+  if (is_transfer) transferring_.erase(&local);
+  CO_TRY_ASSIGN(auto completion, std::move(outcome));
+  if (!completion) co_return {};
+
+  // The step has returned, and so has released its claims.
+  const pb::VolumeResult result = co_await link_.report_completion(*std::move(completion));
+  const Error error = from_proto(result.error());
+  if (result.error().code() != 0 && error.code != ErrorCode::kStale &&
+      error.code != ErrorCode::kNoSuchVolume) {
+    co_return add_context(error, "the location database refused a job's completion");
+  }
+  apply_entry(local.id, result.volume().id() != 0 ? &result.volume() : nullptr);
+  co_return {};
+}
+
+Step Reconciler::plan_step(const LocalVolume& local, bool is_replica) const {
+  const std::string& server = context_.self.name;
+  if (is_replica) return plan_replica_step(server, local.entry.get(), collect_facts(local));
+  // A lagging member could show a job that an earlier process has finished.
+  if (link_.get_current_time() == TimePoint{}) return Step::kNone;
+  return plan_volume_step(server, local.entry.get(), collect_facts(local));
+}
+
+VolumeFacts Reconciler::collect_facts(const LocalVolume& local) const {
+  const TimePoint now = Clock::now();
+  VolumeFacts facts = local.get_facts();
+  facts.is_claimed = context_.claims.is_claimed(local.id) || local.write_block_count > 0;
+  facts.is_restore_abandoned = now >= local.restore_deadline;
+  if (local.supersession_times.empty()) return facts;
+  const std::vector<uint64_t> held = context_.files.list_releases_in_use(local.id);
+  for (const auto& [key, time] : local.supersession_times) {
+    const auto [is_replica, release] = key;
+    std::optional<CopyFacts>& copy = is_replica ? facts.replica : facts.read_write;
+    if (copy && (now - time < kSupersededRetention || std::ranges::binary_search(held, release))) {
+      copy->releases_in_use.insert(release);
+    }
+  }
+  return facts;
+}
+
+void Reconciler::report_release(TrackedVolume& tracked) {
+  const LocalVolume& local = *tracked.local;
+  if (!local.entry || !local.replica || !check_online(local.replica.get_facts())) return;
+  const uint64_t release = get_current_release(*local.replica.get_metadata());
+  if (std::exchange(tracked.reported_release, release) == release) return;
+  for (const pb::ReplicaEntry& replica : local.entry->replicas()) {
+    if (replica.server() == context_.self.name && replica.release() < release) {
+      link_.report_release(local.id, release);
+    }
+  }
+}
+
+// Finds the steps that time alone makes due, such as dropping an unused release.
+Task<> Reconciler::sweep_volumes() {
+  VolumeId last_id{};
+  while (true) {
+    co_await context_.loop.sleep_for(kSweepInterval);
+    auto next = tracked_.upper_bound(last_id);
+    for (size_t count = 0; count < kSweepBatchSize && next != tracked_.end(); ++count, ++next) {
+      last_id = next->first;
+      for (StepRunner* runner : {&next->second.read_write, &next->second.replica}) {
+        if (!runner->is_running) spawn_task(run_steps(next->second, *runner));
+      }
+    }
+    if (next == tracked_.end()) last_id = {};
+  }
+}
+
+Task<> Reconciler::report_progress() {
+  while (true) {
+    co_await context_.loop.sleep_for(kProgressInterval);
+    std::vector<pb::JobProgress> reports;
+    for (const LocalVolume* local : transferring_) {
+      if (!local->entry || !local->read_write || local->sent_bytes == 0) continue;
+      pb::JobProgress& progress = reports.emplace_back();
+      progress.set_job_id(local->entry->job().id());
+      progress.set_step("copying");
+      progress.set_done_bytes(local->sent_bytes);
+      // The size of a difference is not known in advance.
+      const bool is_move = local->entry->job().kind() == pb::JOB_KIND_MOVE;
+      if (!is_move && local->entry->release() != 0) continue;
+      const uint64_t used_bytes = local->read_write.volume->get_info().usage.used_bytes;
+      progress.set_total_bytes(
+          std::max(local->sent_bytes, used_bytes * (is_move ? 1 : local->entry->replicas_size())));
+    }
+    link_.report_progress(std::move(reports));
+  }
+}
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,53 @@
+// Makes the volumes of this server match their location entries: it plans a step, runs it, reports
+// the job if the step ended it, and plans again. Used only on the manager's loop.
+#pragma once
+
+#include "fileserver/jobs/steps.h"
+#include "fileserver/reconciler/location_link.h"
+
+namespace cellfs::fileserver {
+
+class Reconciler {
+ public:
+  Reconciler(Context& context, LocationLink& link) : context_(context), link_(link) {}
+
+  void start();
+
+ private:
+  // Runs one copy's steps in turn. A slow read-only copy does not delay the read-write volume.
+  struct StepRunner {
+    bool is_replica = false;
+    bool is_running = false;
+    Signal changed;
+  };
+
+  struct TrackedVolume {
+    LocalVolume* local = nullptr;
+    uint64_t min_generation = 0;  // Of an entry that is not obsolete.
+    uint64_t reported_release = 0;
+    StepRunner read_write;
+    StepRunner replica{.is_replica = true};
+  };
+
+  void apply_entries(const pb::FollowVolumes::Reply& reply);
+  // `entry` is null if the volume was removed or has left this server.
+  void apply_entry(VolumeId id, const pb::VolumeEntry* entry);
+  void schedule_volume(TrackedVolume& tracked);
+  Task<> run_steps(TrackedVolume& tracked, StepRunner& runner);
+  Task<bool> confirm_step(const LocalVolume& local, StepRunner& runner, Step step);
+  Task<Result<>> execute_step(LocalVolume& local, Step step);
+  Step plan_step(const LocalVolume& local, bool is_replica) const;
+  VolumeFacts collect_facts(const LocalVolume& local) const;
+  void report_release(TrackedVolume& tracked);
+  Task<> sweep_volumes();
+  Task<> report_progress();
+
+  Context& context_;
+  LocationLink& link_;
+  uint64_t cell_incarnation_ = 0;
+  // A local volume that the database has never mentioned is not here, so nothing changes it.
+  std::map<VolumeId, TrackedVolume> tracked_;
+  std::set<const LocalVolume*> transferring_;
+};
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,238 @@
+#include "fileserver/volume_table.h"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <list>
+#include <mutex>
+#include <shared_mutex>
+#include <unordered_map>
+
+#include "base/random.h"
+
+namespace cellfs::fileserver {
+
+// Lives as long as its table, so that threads can keep pointers to it.
+struct RouteSlot {
+  std::atomic<uint64_t> version = 0;
+  // The volume and incarnation that accept mutations now. The incarnation is stored first.
+  std::atomic<const volume::Volume*> writable_volume = nullptr;
+  std::atomic<uint64_t> writable_incarnation = 0;
+  mutable std::atomic<uint64_t> refused_call_count = 0;
+  // Guarded by the table's mutex.
+  VolumeRoute route;
+  bool blocks_calls = false;
+};
+
+namespace {
+
+constexpr uint64_t kCallCountBatch = 16;
+
+// A thread's own copy of a route, so that its reference count is not contended.
+struct CachedRoute {
+  const RouteSlot* slot = nullptr;
+  uint64_t version = 0;
+  std::shared_ptr<const VolumeRoute> route;
+};
+
+struct ThreadCache {
+  uint64_t table_id = 0;
+  uint64_t call_count = 0;
+  boost::unordered_flat_map<uint64_t, CachedRoute> routes;
+};
+
+struct Waiter {
+  VolumeId volume;
+  TimePoint deadline;
+  VolumeTable::Callback on_done;
+};
+
+std::unexpected<Error> make_busy_error(VolumeId volume) {
+  auto error = make_error(ErrorCode::kBusy, "volume {} is claimed for maintenance",
+                          std::to_underlying(volume));
+  error.error().retry_delay = 20ms;
+  return error;
+}
+
+Result<ResolvedView> resolve_in_copy(const CachedRoute& cached, const Result<ServedCopy>& copy,
+                                     const pb::VolumeView& view) {
+  if (!copy) return std::unexpected(copy.error());
+  if (copy->partition->is_rolled_back()) {
+    return make_error(ErrorCode::kOffline, "the disk of volume {} was rolled back",
+                      view.volume_id());
+  }
+  if (view.incarnation() > copy->incarnation && view.kind() == pb::VIEW_KIND_RELEASE) {
+    return make_error(ErrorCode::kReleaseMissing, "this copy of volume {} lacks incarnation {}",
+                      view.volume_id(), view.incarnation());
+  }
+  if (view.incarnation() != copy->incarnation && view.incarnation() != 0) {
+    auto error = make_error(ErrorCode::kStale, "volume {} has incarnation {}, not {}",
+                            view.volume_id(), copy->incarnation, view.incarnation());
+    error.error().detail = std::to_string(copy->incarnation);
+    return error;
+  }
+  return ResolvedView{.copy = {cached.route, &*copy}, .slot = cached.slot};
+}
+
+Result<ResolvedView> resolve_release(const CachedRoute& cached, const Result<ServedCopy>& copy,
+                                     const pb::VolumeView& view, bool accepts_newer_release) {
+  if (!copy) return std::unexpected(copy.error());
+  const auto& releases = copy->releases;
+  if (releases.empty() || releases.rbegin()->first < view.number()) {
+    return make_error(ErrorCode::kReleaseMissing, "this copy of volume {} lacks release {}",
+                      view.volume_id(), view.number());
+  }
+  TRY_ASSIGN(ResolvedView resolved, resolve_in_copy(cached, copy, view));
+  const auto found =
+      accepts_newer_release ? std::prev(releases.end()) : releases.find(view.number());
+  if (found == releases.end()) {
+    return make_error(ErrorCode::kStale, "release {} of volume {} is no longer retained",
+                      view.number(), view.volume_id());
+  }
+  std::tie(resolved.release, resolved.snapshot) = *found;
+  return resolved;
+}
+
+Result<ResolvedView> resolve_in_route(const CachedRoute& cached, const pb::VolumeView& view,
+                                      bool accepts_newer_release) {
+  const VolumeRoute& route = *cached.route;
+  if (view.kind() != pb::VIEW_KIND_RELEASE) return resolve_in_copy(cached, route.read_write, view);
+
+  auto from_replica = resolve_release(cached, route.replica, view, accepts_newer_release);
+  if (from_replica || !route.read_write) return from_replica;
+  // The source's snapshot is the copy of last resort.
+  auto from_source = resolve_release(cached, route.read_write, view, accepts_newer_release);
+  return from_source || !route.replica ? from_source : from_replica;
+}
+
+}  // namespace
+
+struct VolumeTable::State {
+  const CachedRoute* find_route(uint64_t volume_id) {
+    thread_local ThreadCache cache;
+    if (cache.table_id != table_id) cache = {.table_id = table_id};
+    if (++cache.call_count % kCallCountBatch == 0) resolved_call_count += kCallCountBatch;
+
+    const auto cached = cache.routes.find(volume_id);
+    if (cached != cache.routes.end() && cached->second.version == cached->second.slot->version) {
+      return &cached->second;
+    }
+    const std::shared_lock lock(mutex);
+    const auto found = slots.find(VolumeId{volume_id});
+    if (found == slots.end()) return nullptr;
+    const RouteSlot& slot = found->second;
+    return &(
+        cache.routes[volume_id] = {&slot, slot.version, std::make_shared<VolumeRoute>(slot.route)});
+  }
+
+  // Requires `mutex`.
+  std::list<Waiter> take_waiters(auto predicate) {
+    std::list<Waiter> taken;
+    for (auto next = waiters.begin(); next != waiters.end();) {
+      const auto waiter = next++;
+      if (predicate(*waiter)) taken.splice(taken.end(), waiters, waiter);
+    }
+    return taken;
+  }
+
+  const uint64_t table_id = generate_random_id();
+  std::atomic<bool> is_complete = false;
+  alignas(64) std::atomic<uint64_t> resolved_call_count = 0;
+
+  std::shared_mutex mutex;
+  std::unordered_map<VolumeId, RouteSlot> slots;
+  std::list<Waiter> waiters;
+  std::vector<ServedPartition*> partitions;
+};
+
+Result<> ResolvedView::check_writable() const {
+  if (slot->writable_volume == copy->volume.get() &&
+      slot->writable_incarnation == copy->incarnation) {
+    return {};
+  }
+  return make_error(ErrorCode::kClaimed, "the volume is claimed for maintenance");
+}
+
+VolumeTable::VolumeTable() : state_(std::make_unique<State>()) {}
+VolumeTable::~VolumeTable() = default;
+
+Result<ResolvedView> VolumeTable::resolve_view(const pb::VolumeView& view,
+                                               bool accepts_newer_release) const {
+  const CachedRoute* cached = state_->find_route(view.volume_id());
+  if (cached == nullptr) {
+    return make_error(state_->is_complete ? ErrorCode::kNoSuchVolume : ErrorCode::kUnavailable,
+                      "volume {} is not on this server", view.volume_id());
+  }
+  auto resolved = resolve_in_route(*cached, view, accepts_newer_release);
+  if (!resolved && view.kind() != pb::VIEW_KIND_RELEASE && !cached->route->read_write) {
+    ++cached->slot->refused_call_count;
+  }
+  return resolved;
+}
+
+void VolumeTable::wait_for_claim(VolumeId volume, Callback on_done) {
+  Result<> result;
+  {
+    const std::scoped_lock lock(state_->mutex);
+    const auto found = state_->slots.find(volume);
+    if (found != state_->slots.end() && found->second.blocks_calls) {
+      if (state_->waiters.size() < kMaxWaiterCount) {
+        state_->waiters.push_back({volume, Clock::now() + kMaxClaimWait, std::move(on_done)});
+        return;
+      }
+      result = make_busy_error(volume);
+    }
+  }
+  on_done(std::move(result));
+}
+
+void VolumeTable::check_receipt(const pb::Receipt& receipt) {
+  const std::shared_lock lock(state_->mutex);
+  for (ServedPartition* partition : state_->partitions) {
+    if (partition->is_authentic(receipt)) {
+      partition->observe_position(receipt.store_incarnation(), receipt.position());
+    }
+  }
+}
+
+void VolumeTable::add_partition(ServedPartition& partition) {
+  const std::scoped_lock lock(state_->mutex);
+  state_->partitions.push_back(&partition);
+}
+
+void VolumeTable::publish_route(VolumeId volume, VolumeRoute route, bool is_writable) {
+  std::list<Waiter> resumed;
+  {
+    const std::scoped_lock lock(state_->mutex);
+    RouteSlot& slot = state_->slots[volume];
+    std::swap(slot.route, route);
+    ++slot.version;
+    const Result<ServedCopy>& copy = slot.route.read_write;
+    if (copy) slot.writable_incarnation = copy->incarnation;
+    slot.writable_volume = copy && is_writable ? copy->volume.get() : nullptr;
+    slot.blocks_calls = copy ? !is_writable : copy.error().code == ErrorCode::kClaimed;
+    if (!slot.blocks_calls) {
+      resumed = state_->take_waiters([&](const Waiter& waiter) { return waiter.volume == volume; });
+    }
+  }
+  for (Waiter& waiter : resumed) waiter.on_done({});
+}
+
+void VolumeTable::mark_complete() { state_->is_complete = true; }
+
+void VolumeTable::expire_waiters(TimePoint now) {
+  std::list<Waiter> expired;
+  {
+    const std::scoped_lock lock(state_->mutex);
+    expired = state_->take_waiters([&](const Waiter& waiter) { return waiter.deadline <= now; });
+  }
+  for (Waiter& waiter : expired) waiter.on_done(make_busy_error(waiter.volume));
+}
+
+uint64_t VolumeTable::get_refused_call_count(VolumeId volume) const {
+  const std::shared_lock lock(state_->mutex);
+  const auto found = state_->slots.find(volume);
+  return found == state_->slots.end() ? 0 : found->second.refused_call_count.load();
+}
+
+uint64_t VolumeTable::get_resolved_call_count() const { return state_->resolved_call_count; }
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,83 @@
+#pragma once
+
+#include "fileserver/calls/file_service.h"
+#include "fileserver/volumes/local_volumes.h"
+#include "fileserver/volumes/workers.h"
+#include "rpc/channel.h"
+
+namespace cellfs::fileserver {
+
+// Connections to the other file servers.
+class Peers {
+ public:
+  Peers(rpc::EventLoop& loop, rpc::Credentials credentials)
+      : loop_(loop), credentials_(std::move(credentials)) {}
+
+  void set_address(const std::string& server, const std::string& address) {
+    addresses_[server] = address;
+  }
+
+  // The channel lives as long as this object.
+  Result<rpc::Channel*> get_channel(const std::string& server) {
+    const auto found = addresses_.find(server);
+    if (found == addresses_.end()) {
+      return make_error(ErrorCode::kUnavailable, "the address of {} is unknown", server);
+    }
+    const Endpoint endpoint{server, found->second};
+    return &channels_.try_emplace(*found, loop_, credentials_, endpoint, SessionId{}).first->second;
+  }
+
+ private:
+  rpc::EventLoop& loop_;
+  rpc::Credentials credentials_;
+  std::map<std::string, std::string> addresses_;
+  std::map<std::pair<std::string, std::string>, rpc::Channel> channels_;
+};
+
+// Everything that job steps and maintenance calls can reach, on the manager's loop. Only they take
+// claims, and nothing here leads to the location database, so no claim holder can wait for it.
+struct Context {
+  Endpoint self;
+  rpc::EventLoop& loop;
+  VolumeTable& table;
+  LocalVolumes& volumes;
+  ClaimService& claims;
+  Workers& workers;
+  Peers& peers;
+  FileService& files;
+  // These bound the transfers in progress, and so their buffers.
+  TaskSemaphore release_permits{16};
+  TaskSemaphore move_permits{8};
+  TaskSemaphore catch_up_permits{16};
+};
+
+// Registers a coroutine, handler(context, call, request), that runs on the manager's loop.
+template <typename Method>
+void add_task_handler(rpc::Server& server, Context& context, auto handler) {
+  server.add_handler<Method>([&context, handler](rpc::Call call, Method::Request request) {
+    auto shared_call = std::make_shared<rpc::Call>(std::move(call));
+    context.loop.post([&context, handler, shared_call, request = std::move(request)]() mutable {
+      spawn_task(handler(context, *shared_call, std::move(request)),
+                 [shared_call](const auto& reply) { shared_call->send_result(reply); });
+    });
+  });
+}
+
+template <typename Method>
+using ReplyTask = Task<Result<typename Method::Reply>>;
+
+// Calls start(on_done), and resumes on `loop` once any thread has run on_done.
+Task<> wait_for_callback(rpc::EventLoop& loop, auto start) {
+  const Completion<> done;
+  start([&loop, done] { loop.post([done] { done.set_value(); }); });
+  co_await done;
+}
+
+// Returns when no client uses what it cached of the read-write volume.
+inline Task<> break_callbacks(Context& context, VolumeId volume) {
+  return wait_for_callback(context.loop, [&context, volume](auto on_done) {
+    context.files.break_volume_callbacks(volume, on_done);
+  });
+}
+
+}  // namespace cellfs::fileserver

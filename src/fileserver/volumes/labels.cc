@@ -1,0 +1,65 @@
+#include "fileserver/volumes/labels.h"
+
+#include "volume/transaction.h"
+
+namespace cellfs::fileserver {
+
+std::string make_release_label(uint64_t release) {
+  return fmt::format("{}{}", kReleaseLabelPrefix, release);
+}
+
+std::string make_job_label(uint64_t job_id) { return fmt::format("{}{}", kJobLabelPrefix, job_id); }
+
+bool is_reserved_label(std::string_view label) {
+  return !moves_with_volume(label) || label.starts_with(kReleaseLabelPrefix);
+}
+
+bool moves_with_volume(std::string_view label) {
+  return label != kReceivedLabel && !label.starts_with(kJobLabelPrefix);
+}
+
+LabelChanges list_labels(const pb::VolumeMetadata& metadata, std::string_view prefix) {
+  LabelChanges labels;
+  for (const pb::Snapshot& snapshot : metadata.snapshots()) {
+    for (const std::string& label : snapshot.labels()) {
+      if (label.starts_with(prefix)) labels[label] = SnapshotId{snapshot.id()};
+    }
+  }
+  return labels;
+}
+
+std::map<uint64_t, SnapshotId> list_releases(const pb::VolumeMetadata& metadata) {
+  std::map<uint64_t, SnapshotId> releases;
+  for (const auto& [label, snapshot] : list_labels(metadata, kReleaseLabelPrefix)) {
+    releases[std::strtoull(label.c_str() + kReleaseLabelPrefix.size(), nullptr, 10)] = snapshot;
+  }
+  return releases;
+}
+
+uint64_t get_current_release(const pb::VolumeMetadata& metadata) {
+  const auto releases = list_releases(metadata);
+  return releases.empty() ? 0 : releases.rbegin()->first;
+}
+
+SnapshotId get_labelled_snapshot(const pb::VolumeMetadata& metadata, std::string_view label) {
+  const pb::Snapshot* snapshot = volume::find_snapshot(metadata, label);
+  return SnapshotId{snapshot != nullptr ? snapshot->id() : 0};
+}
+
+bool has_labelled_snapshot(const pb::VolumeMetadata& metadata, SnapshotId snapshot) {
+  const pb::Snapshot* found = volume::find_snapshot(metadata, snapshot);
+  return found != nullptr && !found->labels().empty();
+}
+
+Result<> apply_label_changes(volume::Transaction& transaction, const LabelChanges& changes) {
+  // Additions come first, so that a snapshot whose label is exchanged always has one.
+  for (const auto& [label, snapshot] : changes) {
+    if (snapshot != SnapshotId{}) TRY(transaction.set_label(label, snapshot));
+  }
+  for (const auto& [label, snapshot] : changes) {
+    if (snapshot == SnapshotId{}) transaction.remove_label(label);
+  }
+  return {};
+}
+
+}  // namespace cellfs::fileserver

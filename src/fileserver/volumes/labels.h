@@ -1,0 +1,35 @@
+// The snapshot labels that the file server manages itself.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "volume/types.h"
+
+namespace cellfs::fileserver {
+
+// On the snapshot of the last stream that a copy received, which is the base of the next one.
+inline constexpr char kReceivedLabel[] = "received";
+inline constexpr std::string_view kReleaseLabelPrefix = "release/";
+inline constexpr std::string_view kJobLabelPrefix = "job/";
+
+// Snapshot 0 removes the label.
+using LabelChanges = std::map<std::string, SnapshotId>;
+
+std::string make_release_label(uint64_t release);
+std::string make_job_label(uint64_t job_id);
+bool is_reserved_label(std::string_view label);
+bool moves_with_volume(std::string_view label);
+
+LabelChanges list_labels(const pb::VolumeMetadata& metadata, std::string_view prefix = {});
+std::map<uint64_t, SnapshotId> list_releases(const pb::VolumeMetadata& metadata);
+// These return 0 if there is none.
+uint64_t get_current_release(const pb::VolumeMetadata& metadata);
+SnapshotId get_labelled_snapshot(const pb::VolumeMetadata& metadata, std::string_view label);
+// A snapshot without labels can vanish at any time.
+bool has_labelled_snapshot(const pb::VolumeMetadata& metadata, SnapshotId snapshot);
+
+Result<> apply_label_changes(volume::Transaction& transaction, const LabelChanges& changes);
+
+}  // namespace cellfs::fileserver

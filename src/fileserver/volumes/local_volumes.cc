@@ -1,0 +1,242 @@
+#include "fileserver/volumes/local_volumes.h"
+
+#include "base/log.h"
+#include "base/random.h"
+#include "fileserver/volumes/labels.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+pb::CopyState parse_state(const pb::VolumeDescriptor& descriptor) {
+  pb::CopyState state;
+  CHECK(state.ParseFromString(descriptor.server_state()));
+  return state;
+}
+
+StoredCopy& select_slot(LocalVolume& local, const CopyFacts& copy) {
+  const bool is_staged = copy.state.phase() == pb::COPY_PHASE_STAGED;
+  if (copy.metadata->volume().is_replica()) return is_staged ? local.staged_replica : local.replica;
+  return is_staged ? local.incoming : local.read_write;
+}
+
+auto get_recency(const CopyFacts& copy) {
+  return std::tuple(copy.partition_health.has_value(), copy.get_incarnation(), copy.state.job_id(),
+                    get_current_release(*copy.metadata));
+}
+
+}  // namespace
+
+pb::CopyState StoredCopy::get_state() const { return parse_state(get_metadata()->volume()); }
+
+CopyFacts StoredCopy::get_facts() const {
+  const volume::VolumeInfo info = volume->get_info();
+  return {.state = parse_state(info.metadata->volume()),
+          .metadata = info.metadata,
+          .version = info.usage.version,
+          .store_id = partition->get_store_id(),
+          .partition_health = partition->check_usable()};
+}
+
+void edit_state(volume::Transaction& transaction, const std::function<void(pb::CopyState&)>& edit) {
+  pb::VolumeDescriptor& descriptor = transaction.edit_descriptor();
+  pb::CopyState state = parse_state(descriptor);
+  edit(state);
+  descriptor.set_server_state(state.SerializeAsString());
+}
+
+std::string LocalVolume::get_name() const {
+  if (entry) return entry->name();
+  const StoredCopy& copy = read_write ? read_write : replica;
+  return copy ? copy.get_metadata()->volume().name() : std::to_string(std::to_underlying(id));
+}
+
+VolumeFacts LocalVolume::get_facts() const {
+  const auto describe_copy = [](const StoredCopy& copy) {
+    return copy ? std::optional(copy.get_facts()) : std::nullopt;
+  };
+  return {describe_copy(read_write), describe_copy(incoming), describe_copy(replica),
+          describe_copy(staged_replica)};
+}
+
+LocalVolumes::LocalVolumes(std::string server_name, rpc::EventLoop& loop, VolumeTable& table,
+                           ClaimService& claims)
+    : server_name_(std::move(server_name)), loop_(loop), table_(table), claims_(claims) {
+  claims.add_observer([this](const ClaimGrant& grant, bool /*has_ended*/) {
+    if (grant.request.blocks_mutations) publish_volume(get_volume(grant.request.volume));
+  });
+}
+
+void LocalVolumes::add_partition(ServedPartition& partition) {
+  partitions_.push_back(&partition);
+  table_.add_partition(partition);
+  for (const volume::VolumePtr& volume : partition.get_storage().list_volumes()) {
+    const StoredCopy copy{volume, &partition};
+    const CopyFacts facts = copy.get_facts();
+    LocalVolume& local = get_volume(VolumeId{facts.metadata->volume().id()});
+    StoredCopy& slot = select_slot(local, facts);
+    // A disk that returns after a failure can hold a copy that was replaced on another one.
+    if (slot) log_warning("volume {} is on two partitions; using the newer", local.get_name());
+    if (!slot || get_recency(slot.get_facts()) < get_recency(facts)) slot = copy;
+    publish_volume(local);
+  }
+}
+
+// Weighted by free space, so that a burst of new volumes spreads over the disks.
+Result<ServedPartition*> LocalVolumes::choose_partition(uint64_t store_id) const {
+  ServedPartition* chosen = nullptr;
+  uint64_t total_weight = 0;
+  for (ServedPartition* partition : partitions_) {
+    if (store_id != 0 && partition->get_store_id() != store_id) continue;
+    if (!partition->check_usable()) continue;
+    const uint64_t weight = partition->get_storage().get_space_usage().available_bytes + 1;
+    total_weight += weight;
+    if (generate_random_id() % total_weight < weight) chosen = partition;
+  }
+  if (chosen != nullptr) return chosen;
+  return make_error(ErrorCode::kOffline, "{} has no usable partition{}", server_name_,
+                    store_id == 0 ? "" : fmt::format(" with store ID {:016x}", store_id));
+}
+
+Result<StoredCopy> LocalVolumes::create_copy(pb::VolumeDescriptor descriptor,
+                                             const pb::CopyState& state, uint64_t store_id) {
+  TRY_ASSIGN(ServedPartition* const partition, choose_partition(store_id));
+  descriptor.set_server_state(state.SerializeAsString());
+  return StoredCopy{partition->get_storage().create_volume(descriptor), partition};
+}
+
+LocalVolume& LocalVolumes::get_volume(VolumeId id) {
+  LocalVolume& local = volumes_[id];
+  local.id = id;
+  return local;
+}
+
+Result<LocalVolume*> LocalVolumes::find_volume(uint64_t id) {
+  const auto found = volumes_.find(VolumeId{id});
+  if (found != volumes_.end()) return &found->second;
+  return make_error(ErrorCode::kNoSuchVolume, "volume {} is not on {}", id, server_name_);
+}
+
+Result<StoredCopy> LocalVolumes::get_online_copy(const LocalVolume& local, bool is_replica) const {
+  if (is_replica && !local.replica) {
+    return make_error(ErrorCode::kReleaseMissing, "{} has no release of volume {}", server_name_,
+                      local.get_name());
+  }
+  // Redirected clients can arrive before the source's decision does.
+  if (!is_replica && local.incoming && local.incoming.get_state().fencing_number() != 0 &&
+      !local.incoming.get_state().is_rolled_back()) {
+    return make_error(ErrorCode::kClaimed, "volume {} is moving to {}", local.get_name(),
+                      server_name_);
+  }
+  const StoredCopy& copy = is_replica ? local.replica : local.read_write;
+  if (!copy) return make_absence_error(local);
+  TRY(check_online(copy.get_facts()));
+  return copy;
+}
+
+std::unexpected<Error> LocalVolumes::make_absence_error(const LocalVolume& local) const {
+  const std::string name = local.get_name();
+  if (local.entry && local.entry->server() == server_name_ && local.entry->purge_time_ns() == 0) {
+    if (local.entry->job().kind() == pb::JOB_KIND_CREATE) {
+      return make_error(ErrorCode::kClaimed, "volume {} is being created", name);
+    }
+    return make_error(ErrorCode::kOffline, "volume {} is offline: no disk of {} holds it", name,
+                      server_name_);
+  }
+  if (local.moved_to) return make_moved_error(name, *local.moved_to);
+  return make_error(ErrorCode::kNoSuchVolume, "volume {} is not on {}", name, server_name_);
+}
+
+Result<ServedCopy> LocalVolumes::make_served_copy(LocalVolume& local, bool is_replica) {
+  TRY_ASSIGN(const StoredCopy copy, get_online_copy(local, is_replica));
+  const auto metadata = copy.get_metadata();
+  ServedCopy served{copy.volume, copy.partition, metadata->volume().incarnation(),
+                    list_releases(*metadata), PrincipalId{metadata->settings().owner()}};
+  std::erase_if(local.supersession_times, [&](const auto& item) {
+    return item.first.first == is_replica && !served.releases.contains(item.first.second);
+  });
+  for (const auto& [release, snapshot] : served.releases) {
+    if (release == served.releases.rbegin()->first) break;
+    local.supersession_times.try_emplace({is_replica, release}, Clock::now());
+  }
+  return served;
+}
+
+void LocalVolumes::publish_volume(LocalVolume& local) {
+  const bool is_writable = local.read_write && local.write_block_count == 0 &&
+                           !claims_.are_mutations_blocked(local.id) &&
+                           !local.read_write.get_metadata()->has_staging();
+  table_.publish_route(local.id, {make_served_copy(local, false), make_served_copy(local, true)},
+                       is_writable);
+}
+
+ScopeGuard LocalVolumes::block_writes(LocalVolume& local) {
+  ++local.write_block_count;
+  publish_volume(local);
+  return make_scope_guard([this, &local] {
+    --local.write_block_count;
+    publish_volume(local);
+  });
+}
+
+Task<Result<>> LocalVolumes::commit(StoredCopy copy, volume::TransactionHook body) {
+  const Completion<Result<volume::Commit>> completion;
+  const auto run_body = [&body](volume::Transaction& transaction) -> Result<std::string> {
+    TRY(body(transaction));
+    return {};
+  };
+  const auto resume = [this, completion](Result<volume::Commit> result) {
+    loop_.post([completion, result = std::move(result)] { completion.set_value(result); });
+  };
+  copy.volume->mutate({.body = run_body, .on_done = resume});
+  CO_TRY_ASSIGN(const volume::Commit committed, co_await completion);
+  copy.partition->record_position(committed.position);
+  co_return {};
+}
+
+Task<Result<>> LocalVolumes::commit_state(LocalVolume& local, StoredCopy copy,
+                                          std::function<void(pb::CopyState&)> edit,
+                                          volume::TransactionHook guard) {
+  auto result = co_await commit(std::move(copy), [&](volume::Transaction& transaction) {
+    edit_state(transaction, edit);
+    return guard ? guard(transaction) : Result<>{};
+  });
+  publish_volume(local);
+  co_return result;
+}
+
+Task<Result<volume::SnapshotPin>> LocalVolumes::take_snapshot(StoredCopy copy,
+                                                              LabelChanges labels) {
+  volume::SnapshotPin pin;
+  CO_TRY(co_await commit(std::move(copy), [&](volume::Transaction& transaction) -> Result<> {
+    TRY_ASSIGN(pin, transaction.create_snapshot());
+    return apply_label_changes(transaction, labels);
+  }));
+  co_return pin;
+}
+
+Task<Result<>> LocalVolumes::remove_copy(LocalVolume& local, StoredCopy& slot) {
+  const StoredCopy copy = std::exchange(slot, {});
+  publish_volume(local);
+  if (!copy.is_usable()) co_return {};
+  co_return co_await commit(copy, [&](volume::Transaction& transaction) {
+    transaction.remove_volume(*copy.volume);
+    return Result<>{};
+  });
+}
+
+Task<Result<>> LocalVolumes::activate_copy(LocalVolume& local, StoredCopy& staged,
+                                           StoredCopy& active, volume::TransactionHook body) {
+  const StoredCopy copy = staged;
+  StoredCopy replaced = active;
+  const bool shares_partition = replaced.partition == copy.partition;
+  CO_TRY(co_await commit(copy, [&](volume::Transaction& transaction) {
+    if (shares_partition) transaction.remove_volume(*replaced.volume);
+    return body(transaction);
+  }));
+  staged = {};
+  active = copy;
+  publish_volume(local);
+  co_return shares_partition ? Result<>{} : co_await remove_copy(local, replaced);
+}
+
+}  // namespace cellfs::fileserver

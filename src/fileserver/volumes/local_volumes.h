@@ -1,0 +1,107 @@
+// The volumes on this server. Everything here is used only on the manager's loop.
+#pragma once
+
+#include "fileserver/claims/claim_service.h"
+#include "fileserver/volume_table.h"
+#include "fileserver/volumes/labels.h"
+#include "fileserver/volumes/synchronization.h"
+#include "fileserver/volumes/volume_facts.h"
+
+namespace cellfs::fileserver {
+
+// A volume in a partition, or nothing. Coroutines copy it, because its owner's can be replaced.
+struct StoredCopy {
+  volume::VolumePtr volume;
+  ServedPartition* partition = nullptr;
+
+  explicit operator bool() const { return volume != nullptr; }
+  std::shared_ptr<const pb::VolumeMetadata> get_metadata() const {
+    return volume->get_info().metadata;
+  }
+  pb::CopyState get_state() const;
+  CopyFacts get_facts() const;
+  bool is_usable() const { return volume && partition->check_usable(); }
+};
+
+// Changes the CopyState of the transaction's volume.
+void edit_state(volume::Transaction& transaction, const std::function<void(pb::CopyState&)>& edit);
+
+// Everything with one volume ID. It is never destroyed, so references stay valid.
+struct LocalVolume {
+  VolumeId id{};
+  StoredCopy read_write;
+  StoredCopy incoming;  // The hidden target of a move.
+  StoredCopy replica;
+  StoredCopy staged_replica;  // Receives a full stream, and then replaces `replica`.
+  TaskSemaphore incoming_lock{1};
+  TaskSemaphore replica_lock{1};
+
+  // The latest known location entry. Null if it is unknown or does not name this server.
+  std::shared_ptr<const pb::VolumeEntry> entry;
+  std::optional<pb::Redirect> moved_to;  // Outlives the copy that was handed off.
+  TimePoint listing_expiry_time{};       // Until when tools are told of `moved_to`.
+  TimePoint restore_deadline{};          // When a restore job without a claim is abandoned.
+  uint64_t sent_bytes = 0;               // To other file servers, for the current job.
+  uint64_t transfer_count = 0;           // Rises whenever another server starts to stage data.
+  uint64_t last_release_job_id = 0;      // That staged data here.
+  uint64_t repair_count = 0;             // Rises when a repair starts or ends.
+  size_t write_block_count = 0;
+  // When a copy stopped serving a release as its current one, by (is_replica, release).
+  std::map<std::pair<bool, uint64_t>, TimePoint> supersession_times;
+
+  std::string get_name() const;
+  VolumeFacts get_facts() const;  // Of the copies alone.
+  bool is_job_active(uint64_t job_id) const {
+    return entry && entry->job().id() == job_id && !entry->job().is_cancel_requested();
+  }
+};
+
+class LocalVolumes {
+ public:
+  LocalVolumes(std::string server_name, rpc::EventLoop& loop, VolumeTable& table,
+               ClaimService& claims);
+
+  void add_partition(ServedPartition& partition);
+  const std::vector<ServedPartition*>& get_partitions() const { return partitions_; }
+  // Creates a volume without contents. `store_id` 0 selects a usable partition by free space.
+  Result<StoredCopy> create_copy(pb::VolumeDescriptor descriptor, const pb::CopyState& state,
+                                 uint64_t store_id = 0);
+
+  LocalVolume& get_volume(VolumeId id);
+  Result<LocalVolume*> find_volume(uint64_t id);  // kNoSuchVolume.
+  std::map<VolumeId, LocalVolume>& get_volumes() { return volumes_; }
+  // The copy, or the error that file calls get.
+  Result<StoredCopy> get_online_copy(const LocalVolume& local, bool is_replica = false) const;
+
+  // Call after changing `local` or its copies, to make the change visible to file calls.
+  void publish_volume(LocalVolume& local);
+  // Mutations wait while the guard exists. A claim can expire while its last commit is in flight.
+  ScopeGuard block_writes(LocalVolume& local);
+
+  // Commits `body` without a worker thread. The caller publishes.
+  Task<Result<>> commit(StoredCopy copy, volume::TransactionHook body);
+  Task<Result<>> commit_state(LocalVolume& local, StoredCopy copy,
+                              std::function<void(pb::CopyState&)> edit,
+                              volume::TransactionHook guard = {});
+  // Pins a new snapshot, and applies `labels` in the same commit.
+  Task<Result<volume::SnapshotPin>> take_snapshot(StoredCopy copy, LabelChanges labels = {});
+  // Removes the volume in `slot`, a member of `local`. On an unusable partition it is forgotten.
+  Task<Result<>> remove_copy(LocalVolume& local, StoredCopy& slot);
+  // Commits `body` on the copy in `staged`, and lets it replace the one in `active`.
+  Task<Result<>> activate_copy(LocalVolume& local, StoredCopy& staged, StoredCopy& active,
+                               volume::TransactionHook body);
+
+ private:
+  Result<ServedPartition*> choose_partition(uint64_t store_id) const;
+  std::unexpected<Error> make_absence_error(const LocalVolume& local) const;
+  Result<ServedCopy> make_served_copy(LocalVolume& local, bool is_replica);
+
+  std::string server_name_;
+  rpc::EventLoop& loop_;
+  VolumeTable& table_;
+  ClaimService& claims_;
+  std::vector<ServedPartition*> partitions_;
+  std::map<VolumeId, LocalVolume> volumes_;
+};
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,64 @@
+// Synchronization between the coroutines of one loop.
+#pragma once
+
+#include <list>
+
+#include "rpc/event_loop.h"
+
+namespace cellfs::fileserver {
+
+// Runs a function when its last copy is destroyed.
+using ScopeGuard = std::shared_ptr<void>;
+
+ScopeGuard make_scope_guard(auto on_exit) {
+  return {nullptr, [on_exit](void*) { on_exit(); }};
+}
+
+// Wakes one coroutine, if it is waiting. The waiter checks its condition before it waits.
+class Signal {
+ public:
+  void notify() { Completion<>(wake_).set_value(); }
+
+  Task<> wait_for(rpc::EventLoop& loop, Duration timeout) {
+    const Completion<> wake = wake_ = {};
+    rpc::Timer timer(loop);
+    timer.start_at(Clock::now() + timeout, [wake] { Completion<>(wake).set_value(); });
+    co_await wake;
+  }
+
+ private:
+  Completion<> wake_;
+};
+
+// Grants its permits in FIFO order.
+class TaskSemaphore {
+ public:
+  explicit TaskSemaphore(size_t permit_count) : free_count_(permit_count) {}
+
+  Task<ScopeGuard> acquire_permit(rpc::EventLoop& loop) {
+    if (free_count_ > 0) {
+      --free_count_;
+    } else {
+      const Completion<> granted = waiters_.emplace_back();
+      co_await granted;
+    }
+    co_return make_scope_guard([this, &loop] { release_permit(loop); });
+  }
+
+  bool is_exhausted() const { return free_count_ == 0; }
+
+ private:
+  void release_permit(rpc::EventLoop& loop) {
+    if (waiters_.empty()) {
+      ++free_count_;
+      return;
+    }
+    loop.defer([granted = waiters_.front()] { granted.set_value(); });
+    waiters_.pop_front();
+  }
+
+  size_t free_count_;
+  std::list<Completion<>> waiters_;
+};
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,39 @@
+#include "fileserver/volumes/volume_facts.h"
+
+namespace cellfs::fileserver {
+
+bool has_replica_on(const pb::VolumeEntry& entry, const std::string& server) {
+  return std::ranges::count(entry.replicas(), server, &pb::ReplicaEntry::server) > 0;
+}
+
+Result<> check_online(const CopyFacts& copy) {
+  const std::string& name = copy.metadata->volume().name();
+  const pb::CopyState& state = copy.state;
+  if (state.phase() == pb::COPY_PHASE_HANDED_OFF) {
+    return make_moved_error(name, state.handed_off_to());
+  }
+  if (state.is_removed() || state.phase() != pb::COPY_PHASE_ACTIVE) {
+    return make_error(ErrorCode::kNoSuchVolume, "volume {} is not on this server", name);
+  }
+  if (!copy.partition_health) {
+    return add_context(copy.partition_health.error(), fmt::format("volume {} is offline", name));
+  }
+  if (state.needs_repair() || copy.metadata->has_lost_metadata()) {
+    return make_error(ErrorCode::kNeedsRepair, "volume {} needs repair", name);
+  }
+  if (state.is_rolled_back()) {
+    return make_error(ErrorCode::kOffline,
+                      "volume {} is offline: its disk lacks acknowledged changes", name);
+  }
+  return {};
+}
+
+std::unexpected<Error> make_moved_error(std::string_view volume_name,
+                                        const pb::Redirect& redirect) {
+  auto error =
+      make_error(ErrorCode::kMoved, "volume {} has moved to {}", volume_name, redirect.server());
+  error.error().detail = redirect.SerializeAsString();
+  return error;
+}
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,39 @@
+// A value that describes one volume on this server, for the code that decides without I/O.
+#pragma once
+
+#include <set>
+
+#include "proto/location.pb.h"
+#include "proto/server_state.pb.h"
+#include "volume/types.h"
+
+namespace cellfs::fileserver {
+
+struct CopyFacts {
+  pb::CopyState state;
+  std::shared_ptr<const pb::VolumeMetadata> metadata;
+  uint64_t version = 0;
+  uint64_t store_id = 0;
+  Result<> partition_health;
+  std::set<uint64_t> releases_in_use;  // With those that were superseded recently.
+
+  uint64_t get_incarnation() const { return metadata->volume().incarnation(); }
+};
+
+struct VolumeFacts {
+  std::optional<CopyFacts> read_write;
+  std::optional<CopyFacts> incoming;
+  std::optional<CopyFacts> replica;
+  std::optional<CopyFacts> staged_replica;
+  bool is_claimed = false;
+  bool is_restore_abandoned = false;
+};
+
+bool has_replica_on(const pb::VolumeEntry& entry, const std::string& server);
+
+// Fails with the error that file calls get: kOffline, kMoved, kNoSuchVolume or kNeedsRepair.
+Result<> check_online(const CopyFacts& copy);
+
+std::unexpected<Error> make_moved_error(std::string_view volume_name, const pb::Redirect& redirect);
+
+}  // namespace cellfs::fileserver

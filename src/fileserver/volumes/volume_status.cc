@@ -1,0 +1,54 @@
+#include "fileserver/volumes/volume_status.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+using VolumeList = std::vector<const LocalVolume*>;
+
+void add_volume_problem(pb::ServerStatus& status, const VolumeList& volumes,
+                        std::string_view condition, std::string remedy) {
+  if (volumes.empty()) return;
+  const std::string others =
+      volumes.size() > 1 ? fmt::format(" and {} more", volumes.size() - 1) : "";
+  add_problem(status, fmt::format("{}: {}{}", condition, volumes.front()->get_name(), others),
+              std::move(remedy));
+}
+
+bool is_replica_lagging(const Context& context, const LocalVolume& local) {
+  if (!local.entry || !has_replica_on(*local.entry, context.self.name)) return false;
+  return (local.replica ? get_current_release(*local.replica.get_metadata()) : 0) <
+         local.entry->release();
+}
+
+}  // namespace
+
+void collect_volume_status(Context& context, pb::ServerStatus& status) {
+  size_t online_count = 0;
+  size_t replica_count = 0;
+  size_t lagging_count = 0;
+  size_t job_count = 0;
+  std::map<ErrorCode, VolumeList> refusing;
+  for (const auto& [id, local] : context.volumes.get_volumes()) {
+    const auto copy = context.volumes.get_online_copy(local);
+    if (!copy) refusing[copy.error().code].push_back(&local);
+    online_count += copy.has_value();
+    replica_count += static_cast<bool>(local.replica);
+    lagging_count += is_replica_lagging(context, local);
+    job_count += local.entry && local.entry->job().server() == context.self.name;
+  }
+  const VolumeList& offline = refusing[ErrorCode::kOffline];
+  const VolumeList& damaged = refusing[ErrorCode::kNeedsRepair];
+  add_metric(status, "cellfs_volumes", online_count, {{"state", "online"}});
+  add_metric(status, "cellfs_volumes", offline.size(), {{"state", "offline"}});
+  add_metric(status, "cellfs_volumes", damaged.size(), {{"state", "needs_repair"}});
+  add_metric(status, "cellfs_replicas", replica_count);
+  add_metric(status, "cellfs_lagging_replicas", lagging_count);
+  add_metric(status, "cellfs_server_jobs", job_count);
+  add_metric(status, "cellfs_claims", context.claims.list_claims().size());
+  add_volume_problem(status, offline, "offline volumes",
+                     "Run `cellfs backup restore`, `cellfs volume promote` or `cellfs volume "
+                     "accept-loss`.");
+  add_volume_problem(status, damaged, "volumes that need repair", "Run `cellfs check run`.");
+}
+
+}  // namespace cellfs::fileserver

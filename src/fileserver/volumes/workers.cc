@@ -1,0 +1,42 @@
+#include "fileserver/volumes/workers.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+constexpr size_t kThreadsPerPool = 4;
+constexpr Duration kSampleInterval = 100ms;
+
+Duration read_cpu_time(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+}  // namespace
+
+void Workers::yield_to_users() {
+  thread_local Duration charged_time{};
+  const Duration cpu_time = read_cpu_time(CLOCK_THREAD_CPUTIME_ID);
+  std::unique_lock lock(mutex_);
+  const Duration delay = pacer_.charge_work(cpu_time - charged_time, Clock::now());
+  lock.unlock();
+  charged_time = cpu_time;
+  std::this_thread::sleep_for(delay);
+}
+
+void Workers::sample_load(uint64_t call_count) {
+  const TimePoint now = Clock::now();
+  if (now - last_sample_.time < kSampleInterval) return;
+  const LoadSample sample{now, read_cpu_time(CLOCK_PROCESS_CPUTIME_ID), call_count};
+  const LoadSample previous = std::exchange(last_sample_, sample);
+  const std::scoped_lock lock(mutex_);
+  pacer_.observe_load(now - previous.time, sample.cpu_time - previous.cpu_time,
+                      call_count - previous.call_count);
+}
+
+ThreadPool& Workers::get_pool(const ServedPartition& partition, WorkKind kind) {
+  return pools_.try_emplace({partition.get_index(), kind}, "maintenance", kThreadsPerPool)
+      .first->second;
+}
+
+}  // namespace cellfs::fileserver
