@@ -70,6 +70,10 @@ std::shared_ptr<const TokenVerifier> DirectoryAuthenticator::get_verifier() cons
 
 Result<Identity> DirectoryAuthenticator::resolve_claims(const pb::TokenClaims& claims) const {
   const std::shared_lock lock(directory_mutex_);
+  if (directory_.get_ids_by_name().empty() && claims.roles().empty()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the server has not received the user directory yet");
+  }
   return directory_.resolve_claims(claims);
 }
 

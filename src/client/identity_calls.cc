@@ -66,22 +66,37 @@ Task<Result<std::vector<pb::PrincipalResult>>> create_principals(
   co_return results;
 }
 
+Task<Result<pb::FollowPrincipals::Reply>> follow_principals(LocationClient& location,
+                                                            pb::Freshness position,
+                                                            Duration max_wait, TimePoint deadline) {
+  pb::FollowPrincipals::Reply merged;
+  *merged.mutable_freshness() = std::move(position);
+  do {
+    pb::FollowPrincipals::Request request;
+    request.set_after_index(merged.freshness().applied_index());
+    request.set_cell_incarnation(merged.freshness().cell_incarnation());
+    request.set_max_wait_ms(to_milliseconds(max_wait));
+    CO_TRY_ASSIGN(const auto page, co_await location.read<pb::FollowPrincipals>(request, deadline));
+    if (page.is_full()) merged.Clear();
+    if (page.has_token_keys()) merged.clear_token_keys();
+    merged.clear_freshness();
+    merged.clear_has_more();
+    merged.MergeFrom(page);
+  } while (merged.has_more());
+  co_return merged;
+}
+
 Task<Result<pb::DatabaseExport>> export_database(LocationClient& location, TimePoint deadline) {
   pb::DatabaseExport database;
   CO_TRY_ASSIGN(auto volumes,
                 co_await location.list_volumes("", Consistency::kAnyMember, deadline));
   rename_duplicates(volumes);
   for (pb::VolumeEntry& volume : volumes) *database.add_volumes() = std::move(volume);
-  pb::FollowPrincipals::Request request;
-  while (true) {
-    CO_TRY_ASSIGN(const auto page, co_await location.read<pb::FollowPrincipals>(request, deadline));
-    database.set_cell_incarnation(page.freshness().cell_incarnation());
-    database.mutable_principals()->MergeFrom(page.principals());
-    if (page.has_token_keys()) *database.mutable_token_keys() = page.token_keys();
-    if (!page.has_more()) co_return database;
-    request.set_after_index(page.freshness().applied_index());
-    request.set_cell_incarnation(page.freshness().cell_incarnation());
-  }
+  CO_TRY_ASSIGN(auto directory, co_await follow_principals(location, {}, 0s, deadline));
+  database.set_cell_incarnation(directory.freshness().cell_incarnation());
+  database.mutable_principals()->Swap(directory.mutable_principals());
+  *database.mutable_token_keys() = directory.token_keys();
+  co_return database;
 }
 
 Task<Result<>> import_database(LocationClient& location, pb::DatabaseExport database,

@@ -19,6 +19,12 @@ Task<std::vector<std::string>> get_principal_names(LocationClient& location,
 Task<Result<std::vector<pb::PrincipalResult>>> create_principals(
     LocationClient& location, std::vector<pb::NewPrincipal> principals, TimePoint deadline);
 
+// The changes after `position`, which is the freshness of the previous result, with all their
+// pages.
+Task<Result<pb::FollowPrincipals::Reply>> follow_principals(LocationClient& location,
+                                                            pb::Freshness position,
+                                                            Duration max_wait, TimePoint deadline);
+
 // Reads page by page, from any member, so each record is as it was at some time during the call.
 Task<Result<pb::DatabaseExport>> export_database(LocationClient& location, TimePoint deadline);
 
