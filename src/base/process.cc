@@ -58,7 +58,7 @@ Result<Process> Process::start(const ProcessOptions& options) {
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
   const pid_t parent_pid = getpid();
   volatile int error_number = 0;
-  const pid_t pid = vfork();
+  const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions)
   if (pid == 0) {
     execute_child(options, arguments.data(), parent_pid);
     error_number = errno;
