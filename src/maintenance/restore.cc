@@ -5,9 +5,6 @@
 namespace cellfs::maintenance {
 namespace {
 
-using ChunkSink = std::function<Task<Result<>>(std::string)>;
-using ChunkProducer = std::function<Task<Result<>>(ChunkSink)>;
-
 Task<Result<>> send_chunk(Tool& tool, std::string server, pb::WriteRestore::Request request) {
   CO_TRY(co_await tool.call<pb::WriteRestore>(std::move(server), std::move(request)));
   co_return Result<>();
@@ -29,31 +26,6 @@ Task<Result<>> send_stream(Tool& tool, std::string server, pb::Claim claim,
   CO_TRY(co_await tool.call<pb::CommitRestore>(server,
                                                make_claimed_request<pb::CommitRestore>(claim), 1h));
   co_return Result<>();
-}
-
-// Supplies the contents for the restore job of `entry`, and waits for the job's end.
-Task<Result<>> run_restore_job(Tool& tool, pb::VolumeEntry entry, ChunkProducer produce_chunks) {
-  const pb::Job& job = entry.job();
-  pb::BeginRestore::Request request;
-  request.set_volume_id(entry.id());
-  request.set_job_id(job.id());
-  request.set_holder(tool.get_holder_name());
-  const auto begun = co_await tool.call<pb::BeginRestore>(job.server(), request);
-  Result<> result = begun ? Result<>() : std::unexpected(begun.error());
-  if (begun) {
-    result = co_await run_under_claim(
-        tool, job.server(), begun->claim(),
-        send_stream(tool, job.server(), begun->claim(), std::move(produce_chunks)));
-  } else {
-    pb::CancelJob::Request cancel_request;
-    cancel_request.set_job_id(job.id());
-    (void)co_await tool.get_location().write<pb::CancelJob>(cancel_request, tool.get_deadline(5s));
-  }
-  // After a failure too, so that the volume is free when the command returns.
-  const auto completion =
-      co_await tool.get_location().wait_for_job(job.id(), tool.get_deadline(result ? 2min : 5s));
-  if (completion) co_return Result<>();
-  co_return result ? std::unexpected(completion.error()) : result;
 }
 
 Task<Result<pb::VolumeEntry>> create_empty_volume(Tool& tool, std::string name, std::string server,
@@ -106,6 +78,30 @@ Task<Result<>> encode_records(Tool& tool, stream::RecordSource& source, stream::
 }
 
 }  // namespace
+
+Task<Result<>> run_restore_job(Tool& tool, pb::VolumeEntry entry, ChunkProducer produce_chunks) {
+  const pb::Job& job = entry.job();
+  pb::BeginRestore::Request request;
+  request.set_volume_id(entry.id());
+  request.set_job_id(job.id());
+  request.set_holder(tool.get_holder_name());
+  const auto begun = co_await tool.call<pb::BeginRestore>(job.server(), request);
+  Result<> result = begun ? Result<>() : std::unexpected(begun.error());
+  if (begun) {
+    result = co_await run_under_claim(
+        tool, job.server(), begun->claim(),
+        send_stream(tool, job.server(), begun->claim(), std::move(produce_chunks)));
+  } else {
+    pb::CancelJob::Request cancel_request;
+    cancel_request.set_job_id(job.id());
+    (void)co_await tool.get_location().write<pb::CancelJob>(cancel_request, tool.get_deadline(5s));
+  }
+  // After a failure too, so that the volume is free when the command returns.
+  const auto completion =
+      co_await tool.get_location().wait_for_job(job.id(), tool.get_deadline(result ? 2min : 5s));
+  if (completion) co_return Result<>();
+  co_return result ? std::unexpected(completion.error()) : result;
+}
 
 Task<Result<RestoreReport>> restore_volume(Tool& tool, RestoreTarget target,
                                            stream::RecordSource& source) {

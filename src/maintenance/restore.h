@@ -26,6 +26,12 @@ inline constexpr std::chrono::days kReplacedVolumeRetention{7};
 Task<Result<RestoreReport>> restore_volume(Tool& tool, RestoreTarget target,
                                            stream::RecordSource& source);
 
+using ChunkSink = std::function<Task<Result<>>(std::string)>;
+using ChunkProducer = std::function<Task<Result<>>(ChunkSink)>;
+
+// Supplies the contents for the restore job of `entry`, and waits for the job's end.
+Task<Result<>> run_restore_job(Tool& tool, pb::VolumeEntry entry, ChunkProducer produce_chunks);
+
 // The read-write volumes that `server` has, by ID. `ids` may be empty for all.
 Task<Result<std::map<uint64_t, pb::LocalVolume>>> list_read_write_volumes(
     Tool& tool, std::string server, std::vector<uint64_t> ids);

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/daemon.h"
+#include "client/directory_follower.h"
 #include "supervisor/log_file.h"
 #include "supervisor/nightly_runner.h"
 #include "supervisor/supervised_server.h"
@@ -71,6 +72,9 @@ class Supervisor {
           settings.limits);
     }
     TRY_ASSIGN(auto options, rpc::load_server_options(config, config.node.supervisor_address));
+    TRY_ASSIGN(directory_, client::DirectoryFollower::start(
+                               config, config.node.runtime_directory / "directory"));
+    options.authenticator = directory_->get_authenticator();
     channel_.emplace(std::move(options));
     add_handler<pb::GetSupervisorStatus>(&Supervisor::send_status);
     add_handler<pb::ControlServer>(&Supervisor::control_server);
@@ -122,6 +126,7 @@ class Supervisor {
   Path log_path_;
   std::optional<SupervisedServer> server_;
   std::optional<NightlyRunner> nightly_;
+  std::unique_ptr<client::DirectoryFollower> directory_;
   std::optional<rpc::Server> channel_;
 };
 
