@@ -1,0 +1,164 @@
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <thread>
+
+#include "base/checksum.h"
+#include "cli/context.h"
+#include "mount/mount_table.h"
+#include "mount/session.h"
+
+namespace cellfs::cli {
+namespace {
+
+constexpr Duration kDefaultTimeout = 30s;
+constexpr Duration kExitPollInterval = 2ms;
+
+// A cache serves one mount at a time, so each mount directory has its own.
+Path get_default_cache_directory(const Path& mount_directory) {
+  const char* cache_home = std::getenv("XDG_CACHE_HOME");
+  const char* home = std::getenv("HOME");
+  const Path directory = cache_home ? Path(cache_home) : Path(home ? home : "/") / ".cache";
+  return directory / "cellfs" / fmt::format("{:016x}", compute_checksum(mount_directory.native()));
+}
+
+Result<> prepare_mount_directory(const Path& directory) {
+  if (const std::optional<pid_t> pid = mount::find_mount_daemon(directory)) {
+    if (mount::is_daemon_running(*pid)) {
+      return make_error(ErrorCode::kExists, "{} is already mounted by process {}",
+                        directory.string(), *pid);
+    }
+    TRY(mount::force_unmount(directory));
+  }
+  if (std::filesystem::is_directory(directory)) return {};
+  return make_error(ErrorCode::kNotDirectory, "{} is not a directory", directory.string());
+}
+
+// Returns in a child process. The parent exits with status 0 at SIGUSR1, or with the child's.
+Result<> fork_daemon() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGUSR1);
+  sigaddset(&signals, SIGCHLD);
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  const pid_t pid = fork();
+  if (pid < 0) return make_system_error(errno, "cannot start the mount's daemon");
+  if (pid == 0) return {};
+  int signal_number = 0;
+  int status = 0;
+  sigwait(&signals, &signal_number);
+  if (signal_number == SIGCHLD) waitpid(pid, &status, 0);
+  _exit(WIFEXITED(status) ? WEXITSTATUS(status) : 1);
+}
+
+void detach_daemon(const File& null_device, const File& log_file) {
+  setsid();
+  std::filesystem::current_path("/");
+  dup2(null_device.get_descriptor(), STDIN_FILENO);
+  dup2(null_device.get_descriptor(), STDOUT_FILENO);
+  dup2(log_file.get_descriptor(), STDERR_FILENO);
+}
+
+class Mount : public Command {
+ public:
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_required("MOUNT_DIRECTORY", directory_, "An existing directory");
+    arguments.add_optional("--volume", volume_,
+                           "NAME, NAME.readonly or NAME.backup (default: the cell root)");
+    arguments.add_optional("--cache-directory", cache_directory_,
+                           "For the disk cache and the log (default: below ~/.cache/cellfs)");
+    arguments.add_optional("--outage-timeout", outage_timeout_,
+                           "How long a call waits for a server before it fails (default: 120s)");
+    arguments.add_flag("--foreground", is_foreground_, "Serve until unmounted, and log to stderr");
+    arguments.add_flag("--shared", is_shared_,
+                       "Let every local user act with this token, limited only by mode bits");
+  }
+
+  Result<> execute(const GlobalOptions& global_options) override {
+    TRY_ASSIGN(const Config config, load_config(global_options.config_file));
+    TRY_ASSIGN(const rpc::Credentials credentials, load_credentials(global_options, config));
+    TRY_ASSIGN(const mount::MountOptions options, make_options(global_options, config));
+    TRY(prepare_mount_directory(options.directory));
+    const TimePoint deadline = Clock::now() + global_options.timeout.value_or(kDefaultTimeout);
+    if (is_foreground_)
+      return mount::serve_mount(config.cell, credentials, options, deadline, [] {});
+
+    TRY(make_directories(options.cache_directory));
+    TRY_ASSIGN(const File null_device, File::open("/dev/null", O_RDWR));
+    // A full cache disk must not prevent the mount.
+    const Result<File> log_file =
+        File::open(options.cache_directory / "mount.log", O_WRONLY | O_CREAT | O_APPEND);
+    const pid_t parent_pid = getpid();
+    TRY(fork_daemon());
+    return mount::serve_mount(config.cell, credentials, options, deadline, [&] {
+      detach_daemon(null_device, log_file ? *log_file : null_device);
+      if (getppid() == parent_pid) kill(parent_pid, SIGUSR1);
+    });
+  }
+
+ private:
+  Result<mount::MountOptions> make_options(const GlobalOptions& global_options,
+                                           const Config& config) const {
+    TRY_ASSIGN(mount::MountOptions options, mount::read_mount_options(config));
+    TRY_ASSIGN(options.directory, mount::resolve_mount_directory(directory_));
+    options.volume = volume_;
+    options.cache_directory = std::filesystem::absolute(
+        cache_directory_.value_or(get_default_cache_directory(options.directory)));
+    options.token_file = std::filesystem::absolute(get_token_path(global_options, config));
+    options.is_shared = is_shared_;
+    options.outage_timeout = outage_timeout_.value_or(options.outage_timeout);
+    // The daemon would wait for itself.
+    for (const Path& path : {options.cache_directory, options.token_file}) {
+      if ((path.lexically_normal() / "").native().starts_with((options.directory / "").native())) {
+        return make_error(ErrorCode::kInvalidArgument, "{} must not be inside the mount {}",
+                          path.string(), options.directory.string());
+      }
+    }
+    return options;
+  }
+
+  Path directory_;
+  std::string volume_;
+  std::optional<Path> cache_directory_;
+  std::optional<Duration> outage_timeout_;
+  bool is_foreground_ = false;
+  bool is_shared_ = false;
+};
+
+class Unmount : public Command {
+ public:
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_required("MOUNT_DIRECTORY", directory_, "Where the cell is mounted");
+    arguments.add_flag("--force", is_forced_, "Unmount even if files are open");
+  }
+
+  Result<> execute(const GlobalOptions& options) override {
+    const TimePoint deadline = Clock::now() + options.timeout.value_or(kDefaultTimeout);
+    TRY_ASSIGN(const Path directory, mount::resolve_mount_directory(directory_));
+    const std::optional<pid_t> pid = mount::find_mount_daemon(directory);
+    if (!pid)
+      return make_error(ErrorCode::kNotFound, "{} is not a cellfs mount", directory.string());
+    TRY(is_forced_ || !mount::is_daemon_running(*pid) ? mount::force_unmount(directory)
+                                                      : mount::unmount(directory));
+    // The daemon still saves queued writes and releases its locks, leases and cache directory.
+    while (mount::is_daemon_running(*pid)) {
+      if (Clock::now() >= deadline) {
+        return make_error(ErrorCode::kOutcomeUnknown, "{} is unmounted, but process {} still runs",
+                          directory.string(), *pid);
+      }
+      std::this_thread::sleep_for(kExitPollInterval);
+    }
+    return {};
+  }
+
+ private:
+  Path directory_;
+  bool is_forced_ = false;
+};
+
+const Registration<Mount> kMount("mount", "Mount the cell or one volume", "cellfs mount ~/cell");
+const Registration<Unmount> kUnmount("unmount", "Remove a mount", "cellfs unmount ~/cell");
+
+}  // namespace
+}  // namespace cellfs::cli

@@ -1,0 +1,132 @@
+#include <sys/statvfs.h>
+
+#include "mount/name_space.h"
+#include "mount/operations.h"
+
+namespace cellfs::mount {
+namespace {
+
+constexpr uint64_t kStatfsBlockBytes = 4096;
+// What df shows as free in a volume without a quota.
+constexpr uint64_t kUnlimitedFreeBytes = uint64_t{1} << 44;
+constexpr uint64_t kUnlimitedFreeFiles = uint64_t{1} << 31;
+
+pb::AttributeChanges make_changes(const struct stat& values, int fields, const OwnerMap& owners) {
+  const auto has_field = [fields](int field) { return (fields & field) != 0; };
+  const int64_t now_ns = get_wall_time_ns();
+  pb::AttributeChanges changes;
+  if (has_field(FUSE_SET_ATTR_MODE)) changes.set_mode(values.st_mode & ALLPERMS);
+  if (has_field(FUSE_SET_ATTR_UID)) changes.set_owner(owners.map_owner(values.st_uid));
+  if (has_field(FUSE_SET_ATTR_GID)) changes.set_group(values.st_gid);
+  if (has_field(FUSE_SET_ATTR_SIZE)) changes.set_size(values.st_size);
+  if (has_field(FUSE_SET_ATTR_ATIME)) {
+    changes.set_access_time_ns(has_field(FUSE_SET_ATTR_ATIME_NOW) ? now_ns
+                                                                  : to_nanoseconds(values.st_atim));
+  }
+  if (has_field(FUSE_SET_ATTR_MTIME)) {
+    changes.set_modification_time_ns(
+        has_field(FUSE_SET_ATTR_MTIME_NOW) ? now_ns : to_nanoseconds(values.st_mtim));
+  }
+  return changes;
+}
+
+// A refusal would lose the data of the write that carries the changes.
+bool can_accompany_write(const Request& request, const pb::AttributeChanges& changes) {
+  return !changes.has_size() && !changes.has_owner() && !changes.has_group() &&
+         request.node->attributes.st_uid == request.mount.owners.local_user;
+}
+
+Task<Result<client::Status>> change_attributes(Request& request, pb::AttributeChanges changes) {
+  // tar and cp set the times between their last write and close, so this saves them a round trip.
+  const auto state = request.node->open_state.lock();
+  if (state && can_accompany_write(request, changes) && state->writes.attach_changes(changes)) {
+    CO_TRY(co_await state->flush_writes(state->failure_count, request.get_call_options()));
+    co_return co_await request.get_status();
+  }
+  CO_TRY(co_await drain_writes(request.node, request.get_call_options()));
+  pb::SetAttributes::Request message;
+  message.set_inode(std::to_underlying(request.node->inode));
+  *message.mutable_changes() = std::move(changes);
+  CO_TRY_ASSIGN(const auto reply, co_await request.mutate<pb::SetAttributes>(std::move(message)));
+  co_return client::Status{.attributes = reply.status().attributes()};
+}
+
+// The kernel asks with a handle before a read or a seek, which need only the size. stat must show
+// the final times, so it waits for the queued writes.
+Task<Result<client::Status>> get_current_status(Request& request, bool needs_only_size) {
+  const auto state = request.node->open_state.lock();
+  if (state && (!needs_only_size || state->has_uncached_writes)) {
+    CO_TRY(co_await state->drain_writes(request.get_call_options()));
+  }
+  const uint64_t queued_end = state ? state->writes.get_end_offset() : 0;
+  CO_TRY_ASSIGN(client::Status status,
+                co_await revalidate_pages(request.mount, request.node, request.get_call_options()));
+  status.attributes.set_size(std::max(status.attributes.size(), queued_end));
+  if (queued_end > 0) status.cache_expiry = {};
+  co_return status;
+}
+
+}  // namespace
+
+Task<Result<>> handle_getattr(Request& request, std::optional<uint64_t> handle_id) {
+  Node& node = *request.node;
+  if (handle_id) get_file_handle(request.mount, *handle_id);
+  double timeout = 0;
+  if (node.has_inode()) {
+    CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
+    const auto status = co_await get_current_status(request, handle_id.has_value());
+    // The kernel opens FIFOs and working directories without a request, so nothing holds them.
+    if (!status && status.error().code == ErrorCode::kStale && node.open_state.expired()) {
+      node.attributes.st_nlink = 0;
+    } else {
+      CO_TRY(status);
+      timeout = update_attributes(request.mount, node, *status);
+    }
+  }
+  co_return request.send_reply(fuse_reply_attr, &node.attributes, timeout);
+}
+
+Task<Result<>> handle_setattr(Request& request, struct stat values, int fields) {
+  CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
+  CO_TRY_ASSIGN(
+      const client::Status status,
+      co_await change_attributes(request, make_changes(values, fields, request.mount.owners)));
+  update_attributes(request.mount, *request.node, status);
+  // The kernel applies this reply even if a notification overtook it, so it gets no timeout.
+  co_return request.send_reply(fuse_reply_attr, &request.node->attributes, 0.0);
+}
+
+Task<Result<>> handle_access(Request& request, int access) {
+  CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
+  if (!request.node->has_inode()) {
+    if ((access & W_OK) == 0) co_return {};
+    co_return make_error(ErrorCode::kReadOnly, "synthetic directories are read-only");
+  }
+  CO_TRY_ASSIGN(const client::Status status, co_await request.get_status());
+  co_return request.check_access(status, access);
+}
+
+Task<Result<>> handle_readlink(Request& request) {
+  co_return request.send_reply(fuse_reply_readlink, request.node->target.c_str());
+}
+
+Task<Result<>> handle_statfs(Request& request) {
+  CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
+  CO_TRY_ASSIGN(const auto info, co_await request.read<pb::GetVolumeInfo>({}));
+  const pb::VolumeSettings& settings = info.settings();
+  const uint64_t max_bytes = settings.quota_bytes() != 0 ? settings.quota_bytes()
+                                                         : info.used_bytes() + kUnlimitedFreeBytes;
+  const uint64_t max_files = settings.quota_files() != 0 ? settings.quota_files()
+                                                         : info.file_count() + kUnlimitedFreeFiles;
+  struct statvfs result = {};
+  result.f_bsize = result.f_frsize = kStatfsBlockBytes;
+  result.f_blocks = max_bytes / kStatfsBlockBytes;
+  result.f_bfree = result.f_bavail =
+      (max_bytes - std::min(max_bytes, info.used_bytes())) / kStatfsBlockBytes;
+  result.f_files = max_files;
+  result.f_ffree = result.f_favail = max_files - std::min(max_files, info.file_count());
+  result.f_namemax = kMaxNameBytes;
+  co_return request.send_reply(fuse_reply_statfs, &result);
+}
+
+}  // namespace cellfs::mount

@@ -1,0 +1,127 @@
+// Listings. A handle keeps the listing that it opened, and an offset is an index into it.
+#include "mount/name_space.h"
+#include "mount/operations.h"
+
+namespace cellfs::mount {
+namespace {
+
+constexpr uint64_t kDotEntryCount = 2;
+
+Task<Result<client::Listing>> fetch_listing(Request& request) {
+  const Node& node = *request.node;
+  const client::CallOptions options = request.get_call_options();
+  if (node.has_inode()) {
+    co_return co_await request.client.list_directory(node.view, node.inode, options);
+  }
+  CO_TRY_ASSIGN(const auto snapshots,
+                co_await list_snapshots(request.mount, node.view.volume, options));
+  auto entries = std::make_shared<std::vector<client::DirectoryEntry>>();
+  for (const auto& [name, id] : snapshots) {
+    entries->push_back({name, kRootInode, pb::FILE_TYPE_DIRECTORY});
+  }
+  co_return client::Listing{.entries = std::move(entries), .is_atomic = false};
+}
+
+// Until when the kernel may cache the entries of `listing`. Empty if the directory has changed.
+std::optional<TimePoint> get_listing_expiry(Request& request, const client::Listing& listing) {
+  if (!listing.is_atomic) return std::nullopt;
+  const auto status = request.client.find_status(request.node->view, request.node->inode);
+  if (!status || status->view != listing.directory.view ||
+      status->attributes.data_version() != listing.directory.attributes.data_version()) {
+    return std::nullopt;
+  }
+  return status->cache_expiry;
+}
+
+// An entry without a node: the kernel lists it and caches nothing.
+fuse_entry_param make_plain_entry(uint64_t inode_number, mode_t type_bits) {
+  fuse_entry_param entry{};
+  entry.attr.st_ino = inode_number;
+  entry.attr.st_mode = type_bits;
+  return entry;
+}
+
+fuse_entry_param make_listed_entry(Request& request, const client::View& view,
+                                   const client::DirectoryEntry& entry,
+                                   std::optional<TimePoint> expiry) {
+  if (const auto status = expiry ? request.client.find_status(view, entry.inode) : std::nullopt) {
+    const NodePointer child = find_child_node(request.mount, *request.node, *status);
+    if (!child || !has_queued_writes(*child)) {
+      return make_entry(request.mount, *request.node, entry.name, *status, *expiry);
+    }
+  }
+  pb::Attributes attributes;
+  attributes.set_inode(std::to_underlying(entry.inode));
+  attributes.set_type(entry.type);
+  return make_plain_entry(compute_inode_number(make_node_key(view, attributes, 0)),
+                          to_type_bits(entry.type));
+}
+
+std::string format_entries(Request& request, const client::Listing& listing, uint64_t offset,
+                           size_t max_bytes) {
+  const Node& directory = *request.node;
+  const std::optional<TimePoint> expiry = get_listing_expiry(request, listing);
+  std::string buffer;
+  // Making an entry counts a lookup, so it happens only once the entry is known to fit.
+  const auto append_entry = [&](const char* name, const auto& make) {
+    const size_t start = buffer.size();
+    const size_t size = fuse_add_direntry_plus(nullptr, nullptr, 0, name, nullptr, 0);
+    if (start + size > max_bytes) return false;
+    const fuse_entry_param entry = make();
+    buffer.resize(start + size);
+    fuse_add_direntry_plus(nullptr, &buffer[start], size, name, &entry, ++offset);
+    return true;
+  };
+  if (offset == 0) {
+    append_entry(".",
+                 [&] { return make_plain_entry(compute_inode_number(directory.key), S_IFDIR); });
+  }
+  if (offset == 1) {
+    append_entry("..", [&] { return make_plain_entry(directory.parent_inode_number, S_IFDIR); });
+  }
+  while (offset - kDotEntryCount < listing.entries->size()) {
+    const client::DirectoryEntry& entry = (*listing.entries)[offset - kDotEntryCount];
+    const auto make = [&] {
+      return make_listed_entry(request, listing.directory.view, entry, expiry);
+    };
+    if (!append_entry(entry.name.c_str(), make)) break;
+  }
+  return buffer;
+}
+
+}  // namespace
+
+Task<Result<>> handle_opendir(Request& request, fuse_file_info info) {
+  CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
+  DirectoryHandle handle;
+  if (request.node->has_inode()) {
+    CO_TRY_ASSIGN(const client::Status status, co_await request.get_status());
+    CO_TRY(request.check_access(status, R_OK));
+  }
+  // A listing stays on the release that it was opened on. Other directories are often opened only
+  // for openat or fsync, so they are listed at the first read.
+  if (request.node->view.kind == pb::VIEW_KIND_RELEASE) {
+    CO_TRY_ASSIGN(handle.listing, co_await fetch_listing(request));
+    handle.is_fixed = true;
+  }
+  info.fh = ++request.mount.last_handle_id;
+  request.mount.directory_handles.emplace(info.fh, std::move(handle));
+  co_return request.send_reply(fuse_reply_open, &info);
+}
+
+Task<Result<>> handle_readdirplus(Request& request, uint64_t handle_id, uint64_t offset,
+                                  size_t max_bytes) {
+  DirectoryHandle& handle = request.mount.directory_handles.at(handle_id);
+  if (!handle.listing.entries || (offset == 0 && !handle.is_fixed)) {
+    CO_TRY_ASSIGN(handle.listing, co_await fetch_listing(request));
+  }
+  const std::string buffer = format_entries(request, handle.listing, offset, max_bytes);
+  co_return request.send_reply(fuse_reply_buf, buffer.data(), buffer.size());
+}
+
+Task<Result<>> handle_releasedir(Request& request, uint64_t handle_id) {
+  request.mount.directory_handles.erase(handle_id);
+  co_return {};
+}
+
+}  // namespace cellfs::mount

@@ -1,0 +1,219 @@
+// Requests that add, remove or rename entries.
+#include <cstdio>
+
+#include "mount/file_handles.h"
+#include "mount/locks.h"
+#include "mount/name_space.h"
+#include "mount/operations.h"
+
+namespace cellfs::mount {
+namespace {
+
+Task<Result<client::Status>> prepare_directory(Request& request, NodePointer directory) {
+  const client::CallOptions options = request.get_call_options();
+  CO_TRY(co_await resolve_mount_point(request.mount, directory, options));
+  if (!directory->is_read_write()) {
+    co_return make_error(ErrorCode::kReadOnly, "releases and snapshots are read-only");
+  }
+  CO_TRY_ASSIGN(client::Status status,
+                co_await request.client.get_status(directory->view, directory->inode, options));
+  CO_TRY(request.check_access(status, W_OK));
+  co_return status;
+}
+
+// The kernel updates the directory that it changed. It does not know that a second mount point of
+// the volume shows the same directory, and the server does not report a client's own changes.
+Task<> invalidate_aliases(MountState& mount, NodePointer directory, std::string name) {
+  for (const NodePointer& alias :
+       mount.nodes.list_nodes(directory->view.volume, pb::VIEW_KIND_READ_WRITE, directory->inode)) {
+    if (alias == directory) continue;
+    pb::Invalidation invalidation;
+    invalidation.set_keeps_callback(true);
+    invalidation.add_names(name);
+    co_await mount.kernel_cache.invalidate_node(alias, std::move(invalidation));
+  }
+}
+
+// Until when the entries that a mutation left in `directory` may be cached.
+TimePoint get_entry_expiry(Request& request, const pb::FileStatus& directory) {
+  const pb::Attributes& attributes = directory.attributes();
+  const auto status = request.client.find_status(request.node->view, InodeId{attributes.inode()});
+  return status && status->attributes.data_version() == attributes.data_version()
+             ? status->cache_expiry
+             : TimePoint{};
+}
+
+// The attributes get no timeout, because the kernel applies them even if a notification overtook
+// the reply.
+template <typename Reply>
+fuse_entry_param make_new_entry(Request& request, const client::View& view, const std::string& name,
+                                const Reply& reply) {
+  return make_entry(request.mount, *request.node, name,
+                    {.view = view, .attributes = reply.child().attributes()},
+                    get_entry_expiry(request, reply.directory()));
+}
+
+pb::CreateFile::Request make_create_message(const Request& request, const pb::Attributes& directory,
+                                            const std::string& name, mode_t mode) {
+  const bool inherits_group = (directory.mode() & S_ISGID) != 0;
+  if (inherits_group && S_ISDIR(mode)) mode |= S_ISGID;
+  pb::CreateFile::Request message;
+  message.set_directory(directory.inode());
+  message.set_name(name);
+  message.set_type(to_file_type(mode));
+  pb::AttributeChanges& attributes = *message.mutable_attributes();
+  attributes.set_mode(mode & ALLPERMS);
+  attributes.set_group(inherits_group ? directory.group() : request.get_caller().gid);
+  if (request.mount.options.is_shared) {
+    attributes.set_owner(request.mount.owners.map_owner(request.get_caller().uid));
+  }
+  return message;
+}
+
+// Makes the queued writes of the entry's file durable. Returns its node, if the kernel has one.
+Task<Result<NodePointer>> prepare_child(Request& request, NodePointer directory,
+                                        const std::string& name) {
+  const client::CallOptions options = request.get_call_options();
+  CO_TRY_ASSIGN(
+      const client::LookupResult result,
+      co_await request.client.lookup_name(directory->view, directory->inode, name, options));
+  const NodePointer child =
+      result.child ? find_child_node(request.mount, *directory, *result.child) : nullptr;
+  if (child) CO_TRY(co_await drain_writes(child, options));
+  co_return child;
+}
+
+bool is_open(const NodePointer& node) { return node && !node->open_state.expired(); }
+
+Result<pb::RenameMode> to_rename_mode(unsigned flags) {
+  if (flags == 0) return pb::RENAME_MODE_REPLACE;
+  if (flags == RENAME_NOREPLACE) return pb::RENAME_MODE_NO_REPLACE;
+  if (flags == RENAME_EXCHANGE) return pb::RENAME_MODE_EXCHANGE;
+  return make_error(ErrorCode::kInvalidArgument, "rename flags {} are unsupported", flags);
+}
+
+// The kernel moves an entry with its timeout. If no callback covers it in its new directory, it
+// must expire before the rename returns.
+Task<> cover_moved_entry(Request& request, NodePointer old_directory, NodePointer new_directory,
+                         KernelTime entry_expiry) {
+  const Duration remaining_time = entry_expiry - KernelClock::now();
+  if (remaining_time <= 0ns || old_directory == new_directory ||
+      request.client.get_cache_expiry(new_directory->view, new_directory->inode) >=
+          Clock::now() + remaining_time) {
+    co_return;
+  }
+  co_await request.mount.loop.sleep_for(remaining_time);
+  KernelCache::mark_contended(*old_directory);  // So that the next rename does not wait.
+}
+
+}  // namespace
+
+Task<Result<>> handle_mknod(Request& request, std::string name, mode_t mode, std::string target) {
+  if (to_file_type(mode) == pb::FILE_TYPE_UNSPECIFIED) {
+    co_return make_error(ErrorCode::kNotPermitted, "device files are not supported");
+  }
+  CO_TRY_ASSIGN(const client::Status directory, co_await prepare_directory(request, request.node));
+  pb::CreateFile::Request message = make_create_message(request, directory.attributes, name, mode);
+  message.set_target(std::move(target));
+  CO_TRY_ASSIGN(const auto reply, co_await request.mutate<pb::CreateFile>(std::move(message)));
+  co_await invalidate_aliases(request.mount, request.node, name);
+  const fuse_entry_param entry = make_new_entry(request, directory.view, name, reply);
+  co_return request.send_reply(fuse_reply_entry, &entry);
+}
+
+Task<Result<>> handle_create(Request& request, std::string name, mode_t mode, fuse_file_info info) {
+  CO_TRY_ASSIGN(const client::Status directory, co_await prepare_directory(request, request.node));
+  pb::CreateFile::Request message = make_create_message(request, directory.attributes, name, mode);
+  if ((info.flags & O_EXCL) == 0) message.set_mode(pb::CREATE_MODE_OPEN);
+  if (needs_mapping_lock(info.flags)) {
+    *message.mutable_lock() = make_mapping_lock(pb::LOCK_MODE_EXCLUSIVE);
+  }
+  CO_TRY_ASSIGN(const auto reply, co_await request.mutate<pb::CreateFile>(std::move(message)));
+  if (reply.child().attributes().type() != pb::FILE_TYPE_REGULAR) {
+    // ESTALE makes the kernel look the name up again.
+    co_return make_error(ErrorCode::kStale, "another client created {}", name);
+  }
+  const client::OpenFile file = request.client.open_created_file(directory.view, reply);
+  co_await invalidate_aliases(request.mount, request.node, name);
+  fuse_entry_param entry = make_new_entry(request, directory.view, name, reply);
+  const NodePointer node = request.mount.nodes.find_node(entry.ino);
+  if (reply.is_existing()) {
+    entry.entry_timeout = 0;
+    const Result<> result = co_await open_existing_file(request, node, info);
+    if (!result) request.mount.nodes.forget_lookups(node->id, 1);
+    CO_TRY(result);
+  } else {
+    open_new_file(request.mount, node, reply, info);
+  }
+  co_return request.send_reply(fuse_reply_create, &entry, &info);
+}
+
+Task<Result<>> handle_link(Request& request, std::string name, NodeId source_id) {
+  const NodePointer source = request.mount.nodes.find_node(source_id);
+  CO_TRY_ASSIGN(const client::Status directory, co_await prepare_directory(request, request.node));
+  if (source->view != directory.view) {
+    co_return make_error(ErrorCode::kCrossVolume, "a hard link cannot leave its volume");
+  }
+  CO_TRY(co_await drain_writes(source, request.get_call_options()));
+  pb::LinkFile::Request message;
+  message.set_inode(std::to_underlying(source->inode));
+  message.set_directory(directory.attributes.inode());
+  message.set_name(name);
+  CO_TRY_ASSIGN(const auto reply, co_await request.mutate<pb::LinkFile>(std::move(message)));
+  co_await invalidate_aliases(request.mount, request.node, name);
+  const fuse_entry_param entry = make_new_entry(request, directory.view, name, reply);
+  co_return request.send_reply(fuse_reply_entry, &entry);
+}
+
+Task<Result<>> handle_unlink(Request& request, std::string name, bool is_directory) {
+  CO_TRY(co_await prepare_directory(request, request.node));
+  CO_TRY_ASSIGN(const NodePointer child, co_await prepare_child(request, request.node, name));
+  if (child && child->key.kind == NodeKind::kMountPoint) {
+    co_return request.send_reply(fuse_reply_err, EBUSY);
+  }
+  pb::RemoveFile::Request message;
+  message.set_directory(std::to_underlying(request.node->inode));
+  message.set_name(name);
+  message.set_is_directory(is_directory);
+  message.set_keeps_orphan(is_open(child));
+  CO_TRY(co_await request.mutate<pb::RemoveFile>(std::move(message)));
+  co_await invalidate_aliases(request.mount, request.node, name);
+  co_return {};
+}
+
+Task<Result<>> handle_rename(Request& request, std::string name, NodeId target_directory_id,
+                             std::string target_name, unsigned flags) {
+  const NodePointer source = request.node;
+  const NodePointer target = request.mount.nodes.find_node(target_directory_id);
+  CO_TRY_ASSIGN(const pb::RenameMode mode, to_rename_mode(flags));
+  if (source->get_scope() != target->get_scope()) {
+    co_return make_error(ErrorCode::kCrossVolume, "a rename cannot cross a mount point");
+  }
+  CO_TRY(co_await prepare_directory(request, source));
+  if (target != source) CO_TRY(co_await prepare_directory(request, target));
+  CO_TRY(co_await prepare_child(request, source, name));
+  CO_TRY_ASSIGN(const NodePointer replaced, co_await prepare_child(request, target, target_name));
+
+  // Recorded before the call, because an invalidation of the new name can precede its reply.
+  const KernelTime source_expiry = source->entries.get_expiry(name);
+  const KernelTime target_expiry =
+      mode == pb::RENAME_MODE_EXCHANGE ? target->entries.get_expiry(target_name) : KernelTime{};
+  target->entries.extend_expiry(target_name, source_expiry, KernelClock::now());
+  source->entries.extend_expiry(name, target_expiry, KernelClock::now());
+
+  pb::RenameFile::Request message;
+  message.set_source_directory(std::to_underlying(source->inode));
+  message.set_source_name(name);
+  message.set_target_directory(std::to_underlying(target->inode));
+  message.set_target_name(target_name);
+  message.set_mode(mode);
+  message.set_keeps_orphan(is_open(replaced));
+  CO_TRY(co_await request.mutate<pb::RenameFile>(std::move(message)));
+  co_await invalidate_aliases(request.mount, source, name);
+  co_await invalidate_aliases(request.mount, target, target_name);
+  co_await cover_moved_entry(request, source, target, source_expiry);
+  co_await cover_moved_entry(request, target, source, target_expiry);
+  co_return {};
+}
+
+}  // namespace cellfs::mount

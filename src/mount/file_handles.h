@@ -1,0 +1,20 @@
+// Opening and closing files, and the choice between the kernel's page cache and direct I/O.
+#pragma once
+
+#include "mount/request.h"
+
+namespace cellfs::mount {
+
+// Whether a descriptor with these open flags could map the file shared and writable. Mappings write
+// whole pages, so only one client at a time may have such a descriptor.
+bool needs_mapping_lock(int flags);
+
+// Both create a handle and fill in `info`.
+Task<Result<>> open_existing_file(Request& request, NodePointer node, fuse_file_info& info);
+void open_new_file(MountState& mount, const NodePointer& node, const pb::CreateFile::Reply& reply,
+                   fuse_file_info& info);
+
+// Flushes the handle's writes and releases its locks. Failures can only be logged.
+Task<> close_file_handle(MountState& mount, uint64_t handle_id);
+
+}  // namespace cellfs::mount

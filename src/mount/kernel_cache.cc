@@ -1,0 +1,185 @@
+#include "mount/kernel_cache.h"
+
+#include <fuse_lowlevel.h>
+
+#include "mount/state.h"
+
+namespace cellfs::mount {
+namespace {
+
+// The kernel starts a timeout when the calling process applies the reply, which is a little later.
+constexpr Duration kReplyDelayMargin = 100ms;
+// Bounds the wait for an entry whose notification is blocked, or whose directory has no callback.
+constexpr Duration kMaxEntryTimeout = 1s;
+constexpr Duration kContentionDuration = 2s;
+constexpr Duration kCallbackRenewalTimeout = 1s;
+constexpr Duration kNotificationRetryDelay = 200us;
+// If all are blocked, confirmations are late and the lease lapses, which is slow but correct.
+constexpr size_t kNotificationThreadCount = 8;
+
+Duration compute_timeout(TimePoint cache_expiry, TimePoint now) {
+  return std::max(cache_expiry - now - kReplyDelayMargin, 0ns);
+}
+
+// A GETATTR reply that a notification overtakes is discarded, and a read then uses the old size.
+// Storing a byte is the only notification that raises the size.
+int notify_data_change(fuse_session* session, NodeId id, uint64_t size, std::string last_byte) {
+  const int result = fuse_lowlevel_notify_inval_inode(session, id, 0, 0);
+  if (result != 0 || last_byte.empty()) return result;
+  fuse_bufvec buffer{.count = 1, .buf = {{.size = 1, .mem = last_byte.data()}}};
+  fuse_lowlevel_notify_store(session, id, size - 1, &buffer, FUSE_BUF_NO_SPLICE);
+  // The byte may already be out of date.
+  return fuse_lowlevel_notify_inval_inode(session, id, size - 1, 1);
+}
+
+// After a remote unlink, the server keeps a file only for the clients that have a callback on it.
+Task<> renew_callback(MountState& mount, NodePointer node) {
+  std::ignore = co_await mount.client->get_status(
+      node->view, node->inode,
+      {.deadline = Clock::now() + kCallbackRenewalTimeout, .cancellation = &mount.shutdown});
+}
+
+}  // namespace
+
+KernelCache::KernelCache(MountState& mount, fuse_session* session)
+    : mount_(mount),
+      session_(session),
+      entry_threads_("notify-entry", kNotificationThreadCount),
+      page_threads_("notify-pages", kNotificationThreadCount) {}
+
+double KernelCache::grant_attributes(Node& node, TimePoint cache_expiry) {
+  const Duration timeout = compute_timeout(cache_expiry, Clock::now());
+  node.attribute_expiry =
+      std::max(node.attribute_expiry, KernelClock::now() + timeout + kReplyDelayMargin);
+  return to_seconds(timeout);
+}
+
+double KernelCache::grant_entry(Node& directory, const std::string& name, Node* child,
+                                TimePoint cache_expiry) {
+  const TimePoint now = Clock::now();
+  const Duration timeout = std::min(compute_timeout(cache_expiry, now), kMaxEntryTimeout);
+  if (timeout == 0ns || now < directory.contention_end) return 0;
+  const KernelTime kernel_now = KernelClock::now();
+  const KernelTime expiry = kernel_now + timeout + kReplyDelayMargin;
+  directory.entries.extend_expiry(name, expiry, kernel_now);
+  if (child != nullptr) child->name_expiry = std::max(child->name_expiry, expiry);
+  return to_seconds(timeout);
+}
+
+void KernelCache::mark_contended(Node& node) {
+  node.contention_end = Clock::now() + kContentionDuration;
+}
+
+Task<> KernelCache::wait_until(KernelTime time) {
+  while (time > KernelClock::now()) co_await mount_.loop.sleep_for(time - KernelClock::now());
+}
+
+// This notification waits for no request, so it needs no thread. It fails with ENOENT until the
+// kernel has applied the node's first LOOKUP reply.
+Task<> KernelCache::invalidate_attributes(NodePointer node) {
+  while (fuse_lowlevel_notify_inval_inode(session_, node->id, -1, 0) == -ENOENT &&
+         node->lookup_count > 0 && KernelClock::now() < node->attribute_expiry) {
+    co_await mount_.loop.sleep_for(kNotificationRetryDelay);
+  }
+}
+
+// The notification needs the directory's lock. A local mutation may hold it while it waits for the
+// very client that waits for us, so the entry's expiry ends the wait too.
+Task<> KernelCache::invalidate_entry(NodePointer directory, std::string name) {
+  const Duration remaining_time = directory->entries.get_expiry(name) - KernelClock::now();
+  if (remaining_time <= 0ns) co_return;
+  const Completion<> done;
+  rpc::Timer timer(mount_.loop);
+  timer.start_at(Clock::now() + remaining_time, [done] { done.set_value(); });
+  entry_threads_.post([this, id = directory->id, name = std::move(name), done] {
+    fuse_lowlevel_notify_inval_entry(session_, id, name.c_str(), name.size());
+    mount_.loop.post([done] { done.set_value(); });
+  });
+  co_await done;
+}
+
+Task<> KernelCache::purge_pages(NodePointer node, uint64_t size, std::string last_byte) {
+  const auto notify = [&] { return notify_data_change(session_, node->id, size, last_byte); };
+  while (co_await rpc::run_on_pool(mount_.loop, page_threads_, notify) == -ENOENT &&
+         has_cached_handles(*node)) {
+    co_await mount_.loop.sleep_for(kNotificationRetryDelay);
+  }
+}
+
+Task<> KernelCache::invalidate_node(NodePointer node, pb::Invalidation invalidation) {
+  if (has_cached_handles(*node)) {
+    co_return co_await purge_pages(node, invalidation.size(), invalidation.last_byte());
+  }
+  // A closed file's pages are checked at the next OPEN. Unchanged entries are left to expire,
+  // because a notification would break getcwd in those that are directories.
+  std::vector<Task<>> tasks;
+  tasks.push_back(invalidate_attributes(node));
+  if (!invalidation.keeps_callback())
+    tasks.push_back(wait_until(node->entries.get_latest_expiry()));
+  for (const std::string& name : invalidation.names())
+    tasks.push_back(invalidate_entry(node, name));
+  co_await wait_for_all(std::move(tasks));
+}
+
+Task<> KernelCache::invalidate_all() {
+  std::vector<Task<>> tasks;
+  for (const NodePointer& node : mount_.nodes.list_all_nodes()) {
+    pb::Invalidation invalidation;
+    for (std::string& name : node->entries.list_cached_names(KernelClock::now())) {
+      invalidation.add_names(std::move(name));
+    }
+    tasks.push_back(invalidate_node(node, std::move(invalidation)));
+  }
+  return wait_for_all(std::move(tasks));
+}
+
+Task<> KernelCache::invalidate(pb::Invalidation invalidation) {
+  std::vector<Task<>> tasks;
+  if (fuse_session_exited(session_) != 0) return wait_for_all({});
+  for (const NodePointer& node :
+       mount_.nodes.list_nodes(VolumeId{invalidation.volume_id()}, pb::VIEW_KIND_READ_WRITE,
+                               InodeId{invalidation.inode()})) {
+    if (invalidation.inode() != 0) mark_contended(*node);
+    if (!node->open_state.expired()) tasks.push_back(renew_callback(mount_, node));
+    tasks.push_back(invalidate_node(node, invalidation));
+  }
+  return wait_for_all(std::move(tasks));
+}
+
+// Attributes and entries have expired with the lease, but mapped pages would stay readable.
+void KernelCache::handle_lease_expiry(VolumeId volume) {
+  for (const OpenState* state : mount_.open_states) {
+    const NodePointer& node = state->node;
+    if (node->view.volume == volume && node->is_read_write() && has_cached_handles(*node)) {
+      mount_.spawn(purge_pages(node));
+    }
+  }
+}
+
+Task<> KernelCache::prepare_release_switch(const client::ReleaseSwitch& change) {
+  KernelTime latest_expiry;
+  const std::vector<InodeId> all_inodes = {InodeId{}};
+  for (const InodeId inode : change.changed_inodes ? *change.changed_inodes : all_inodes) {
+    for (const NodePointer& node :
+         mount_.nodes.list_nodes(change.old_view.volume, pb::VIEW_KIND_RELEASE, inode)) {
+      latest_expiry =
+          std::max({latest_expiry, node->name_expiry, node->entries.get_latest_expiry()});
+      if (S_ISDIR(node->attributes.st_mode)) co_await invalidate_attributes(node);
+    }
+  }
+  co_await wait_until(latest_expiry);
+}
+
+// The kernel keeps the nodes of unchanged files, which must not depend on the old release.
+void KernelCache::commit_release_switch(const client::ReleaseSwitch& change) {
+  if (!change.changed_inodes) return;
+  for (const NodePointer& node :
+       mount_.nodes.list_nodes(change.old_view.volume, pb::VIEW_KIND_RELEASE)) {
+    if (node->view == change.old_view &&
+        !std::ranges::binary_search(*change.changed_inodes, node->inode)) {
+      set_file_view(mount_, *node, change.new_view);
+    }
+  }
+}
+
+}  // namespace cellfs::mount

@@ -1,0 +1,56 @@
+// Keeps the kernel's attributes, entries and pages coherent. See journal/mount-coherence.md.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/thread_pool.h"
+#include "client/cache_observer.h"
+#include "mount/node_table.h"
+
+struct fuse_session;
+
+namespace cellfs::mount {
+
+struct MountState;
+
+// Notifications that can wait for a kernel lock run on other threads, because that lock may be held
+// until the loop answers a request. READ and cached WRITE requests hold page locks, so their
+// handlers must never await a task of this class.
+class KernelCache : public client::CacheObserver {
+ public:
+  KernelCache(MountState& mount, fuse_session* session);
+
+  // Both return the timeout in seconds for a reply that is sent before the next suspension.
+  static double grant_attributes(Node& node, TimePoint cache_expiry);
+  // `child` is null for a missing name.
+  static double grant_entry(Node& directory, const std::string& name, Node* child,
+                            TimePoint cache_expiry);
+  // Stops caching the node's entries for a while.
+  static void mark_contended(Node& node);
+
+  // Ends when the kernel no longer uses what `invalidation` covers.
+  Task<> invalidate_node(NodePointer node, pb::Invalidation invalidation);
+  // Drops the attributes and pages, and raises the kernel's file size to `size`. `last_byte` is
+  // empty if the size is 0 or unknown.
+  Task<> purge_pages(NodePointer node, uint64_t size = 0, std::string last_byte = {});
+  // After a suspend, during which the leases ran out but the kernel's timeouts did not.
+  Task<> invalidate_all();
+
+  Task<> invalidate(pb::Invalidation invalidation) override;
+  void handle_lease_expiry(VolumeId volume) override;
+  Task<> prepare_release_switch(const client::ReleaseSwitch& change) override;
+  void commit_release_switch(const client::ReleaseSwitch& change) override;
+
+ private:
+  Task<> invalidate_attributes(NodePointer node);
+  Task<> invalidate_entry(NodePointer directory, std::string name);
+  Task<> wait_until(KernelTime time);
+
+  MountState& mount_;
+  fuse_session* session_;
+  ThreadPool entry_threads_;
+  ThreadPool page_threads_;
+};
+
+}  // namespace cellfs::mount

@@ -1,0 +1,126 @@
+#include "mount/mount_table.h"
+
+#include <mntent.h>
+#include <poll.h>
+#include <sys/mount.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/log.h"
+#include "base/process.h"
+
+namespace cellfs::mount {
+namespace {
+
+constexpr Duration kHelperTimeout = 30s;
+constexpr Duration kExitGracePeriod = 1s;
+constexpr int kMaxSymlinkCount = 40;
+
+Result<> remove_mount(const Path& directory, bool is_forced) {
+  if (geteuid() == 0) {
+    if (umount2(directory.c_str(), is_forced ? MNT_FORCE | MNT_DETACH : 0) == 0) return {};
+    return make_system_error(errno, fmt::format("cannot unmount {}", directory.string()));
+  }
+  TRY_ASSIGN(Process helper,
+             Process::start({.arguments = {"fusermount3", is_forced ? "-uz" : "-u", directory}}));
+  if (helper.wait_for_exit(kHelperTimeout) == 0) return {};
+  return make_error(ErrorCode::kIo, "fusermount3 cannot unmount {}", directory.string());
+}
+
+// This is how a user other than root aborts a connection.
+Result<> abort_connection(const Path& directory) {
+  struct statx status = {};
+  if (statx(AT_FDCWD, directory.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0) {
+    return make_system_error(errno, directory.string());
+  }
+  const Path path = fmt::format("/sys/fs/fuse/connections/{}/abort", status.stx_dev_minor);
+  TRY_ASSIGN(const File file, File::open(path, O_WRONLY));
+  return file.write("1");
+}
+
+void watch_daemon(const Path& directory, pid_t daemon_pid, int daemon_handle) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGUSR1);
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  // A caller that captures the mount command's output waits until these are closed.
+  close_range(STDIN_FILENO, STDERR_FILENO, 0);
+  setsid();
+  std::ignore = chdir("/");
+  prctl(PR_SET_NAME, "cellfs-watchdog");
+  prctl(PR_SET_PDEATHSIG, SIGUSR1);
+  if (getppid() == daemon_pid) sigwaitinfo(&signals, nullptr);
+  pollfd exit_event{.fd = daemon_handle, .events = POLLIN};
+  if (poll(&exit_event, 1, to_milliseconds(kExitGracePeriod)) != 0) return;
+  if (is_daemon_running(daemon_pid) || find_mount_daemon(directory) != daemon_pid) return;
+  std::ignore = force_unmount(directory);
+}
+
+}  // namespace
+
+Result<Path> resolve_mount_directory(const Path& directory) {
+  Path path = std::filesystem::absolute(directory);
+  for (int count = 0; count < kMaxSymlinkCount; ++count) {
+    path = path.lexically_normal();
+    if (!path.has_filename()) path = path.parent_path();
+    std::error_code error;
+    path = std::filesystem::canonical(path.parent_path(), error) / path.filename();
+    if (error) return make_system_error(error.value(), directory.string());
+    if (find_mount_daemon(path) || !std::filesystem::is_symlink(path, error)) return path;
+    path = path.parent_path() / std::filesystem::read_symlink(path);
+  }
+  return make_system_error(ELOOP, directory.string());
+}
+
+std::string make_mount_source(std::string_view name) {
+  return fmt::format("{}:{}", name, getpid());
+}
+
+std::optional<pid_t> find_mount_daemon(const Path& directory) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"),
+                                                    endmntent);
+  std::optional<pid_t> pid;
+  while (const mntent* entry = table ? getmntent(table.get()) : nullptr) {
+    if (directory != entry->mnt_dir) continue;
+    const std::string source = entry->mnt_fsname;
+    pid.reset();  // A later mount covers an earlier one.
+    if (entry->mnt_type == std::string("fuse.") + kFileSystemSubtype) {
+      pid = std::atoi(source.c_str() + (source.rfind(':') + 1));
+    }
+  }
+  return pid;
+}
+
+// The link disappears when the main thread exits, even if other threads remain.
+bool is_daemon_running(pid_t pid) {
+  std::error_code error;
+  std::ignore = std::filesystem::read_symlink(fmt::format("/proc/{}/exe", pid), error);
+  return error != std::errc::no_such_file_or_directory;
+}
+
+Result<> unmount(const Path& directory) { return remove_mount(directory, false); }
+
+Result<> force_unmount(const Path& directory) {
+  if (geteuid() != 0) {
+    if (const Result<> result = abort_connection(directory); !result) {
+      log_warning("cannot abort the connection: {}", result.error().message);
+    }
+  }
+  return remove_mount(directory, true);
+}
+
+Result<> start_watchdog(const Path& directory) {
+  const pid_t daemon_pid = getpid();
+  const FileDescriptor daemon_handle(syscall(SYS_pidfd_open, daemon_pid, 0));
+  const pid_t pid = daemon_handle.is_open() ? fork() : -1;
+  if (pid < 0) return make_system_error(errno, "cannot start the watchdog");
+  if (pid > 0) return {};
+  watch_daemon(directory, daemon_pid, daemon_handle.get());
+  _exit(0);
+}
+
+}  // namespace cellfs::mount

@@ -1,0 +1,187 @@
+#include "mount/name_space.h"
+
+#include "mount/operations.h"
+
+namespace cellfs::mount {
+namespace {
+
+// These names are not listed, so that tools which copy or remove a tree skip them. A stored entry
+// of the same name takes precedence.
+constexpr std::string_view kSnapshotListName = "OldFiles";
+constexpr std::string_view kReadWriteRootName = ".rw";
+constexpr std::string_view kPlatformLinkName = "@sys";
+
+constexpr std::string_view kUserLabelPrefix = "user/";
+constexpr Duration kResolutionLifetime = 1s;
+
+void set_synthetic_attributes(const MountState& mount, Node& node, pb::Attributes attributes) {
+  const bool is_link = node.key.kind == NodeKind::kPlatformLink;
+  attributes.set_type(is_link ? pb::FILE_TYPE_SYMLINK : pb::FILE_TYPE_DIRECTORY);
+  attributes.set_mode(is_link ? 0777 : 0755);
+  attributes.set_link_count(1);  // For a directory: the number of subdirectories is unknown.
+  node.attributes = make_stat(attributes, compute_inode_number(node.key), mount.owners);
+}
+
+fuse_entry_param make_synthetic_entry(Request& request, NodeKind kind, std::string target,
+                                      uint64_t version = 0) {
+  const Node& directory = *request.node;
+  const NodePointer node = request.mount.nodes.add_lookup({.volume = directory.view.volume,
+                                                           .view_kind = pb::VIEW_KIND_SNAPSHOT,
+                                                           .kind = kind,
+                                                           .version = version,
+                                                           .scope = directory.id});
+  if (!node->has_inode()) node->view = {directory.view.volume, pb::VIEW_KIND_SNAPSHOT};
+  node->target = std::move(target);
+  node->parent_inode_number = compute_inode_number(directory.key);
+  pb::Attributes attributes;
+  attributes.set_owner(request.mount.owners.cell_user);
+  set_synthetic_attributes(request.mount, *node, attributes);
+  return {.ino = node->id, .attr = node->attributes};
+}
+
+Task<Result<fuse_entry_param>> look_up_platform_link(Request& request) {
+  const std::vector<std::string>& names = request.mount.options.platform_names;
+  for (size_t index = 0; index < names.size(); ++index) {
+    CO_TRY_ASSIGN(const client::LookupResult result,
+                  co_await request.client.lookup_name(request.node->view, request.node->inode,
+                                                      names[index], request.get_call_options()));
+    if (result.child) {
+      co_return make_synthetic_entry(request, NodeKind::kPlatformLink, names[index], index);
+    }
+  }
+  co_return make_error(ErrorCode::kNotFound, "no entry matches a platform name");
+}
+
+Task<Result<fuse_entry_param>> look_up_snapshot(Request& request, const std::string& name) {
+  const VolumeId volume = request.node->view.volume;
+  CO_TRY_ASSIGN(const auto snapshots,
+                co_await list_snapshots(request.mount, volume, request.get_call_options()));
+  const auto snapshot = snapshots.find(name);
+  if (snapshot == snapshots.end())
+    co_return make_error(ErrorCode::kNotFound, "no snapshot {}", name);
+  const client::View view{volume, pb::VIEW_KIND_SNAPSHOT, snapshot->second};
+  CO_TRY_ASSIGN(const client::Status root,
+                co_await request.client.get_status(view, kRootInode, request.get_call_options()));
+  co_return make_entry(request.mount, *request.node, name, root, {});
+}
+
+Task<Result<fuse_entry_param>> look_up_missing_name(Request& request, const std::string& name,
+                                                    TimePoint cache_expiry) {
+  Node& directory = *request.node;
+  if (name == kPlatformLinkName) co_return co_await look_up_platform_link(request);
+  if (name == kSnapshotListName && directory.inode == kRootInode && directory.is_read_write()) {
+    co_return make_synthetic_entry(request, NodeKind::kSnapshotList, {});
+  }
+  if (name == kReadWriteRootName && directory.id == kRootNodeId &&
+      request.mount.options.volume.empty()) {
+    co_return make_synthetic_entry(request, NodeKind::kMountPoint,
+                                   std::string("%") + kRootVolumeName);
+  }
+  co_return fuse_entry_param{.entry_timeout =
+                                 KernelCache::grant_entry(directory, name, nullptr, cache_expiry)};
+}
+
+Task<Result<fuse_entry_param>> look_up_entry(Request& request, const std::string& name) {
+  Node& directory = *request.node;
+  const client::CallOptions options = request.get_call_options();
+  CO_TRY(co_await resolve_mount_point(request.mount, request.node, options));
+  CO_TRY_ASSIGN(client::LookupResult result, co_await request.client.lookup_name(
+                                                 directory.view, directory.inode, name, options));
+  // No callback reports that NAME.backup has moved to a newer snapshot.
+  if (directory.key.kind == NodeKind::kMountPoint && result.view.kind == pb::VIEW_KIND_SNAPSHOT) {
+    result.cache_expiry = {};
+  }
+  if (!result.child) co_return co_await look_up_missing_name(request, name, result.cache_expiry);
+
+  // The kernel adopts the size in the reply, so it must include the queued writes.
+  const NodePointer child = find_child_node(request.mount, directory, *result.child);
+  if (child && has_queued_writes(*child)) {
+    CO_TRY(co_await drain_writes(child, options));
+    CO_TRY_ASSIGN(result.child,
+                  co_await request.client.get_status(child->view, child->inode, options));
+    result.cache_expiry = {};
+  }
+  co_return make_entry(request.mount, directory, name, *result.child, result.cache_expiry);
+}
+
+}  // namespace
+
+Task<Result<>> resolve_mount_point(MountState& mount, NodePointer node,
+                                   client::CallOptions options) {
+  if (node->key.kind != NodeKind::kMountPoint) co_return {};
+  if (node->has_inode() && node->view.kind != pb::VIEW_KIND_SNAPSHOT &&
+      Clock::now() < node->resolution_time + kResolutionLifetime) {
+    co_return {};
+  }
+  const client::View parent{node->key.volume, node->key.view_kind};
+  CO_TRY_ASSIGN(const client::View view,
+                co_await mount.client->resolve_mount_point(parent, node->target, options));
+  const bool is_changed = node->has_inode() && view != node->view;
+  mount.nodes.set_mount_target(*node, view);
+  node->resolution_time = Clock::now();
+  if (is_changed) mount.spawn(mount.kernel_cache.invalidate_node(node, {}));
+  co_return {};
+}
+
+Task<Result<std::map<std::string, uint64_t>>> list_snapshots(MountState& mount, VolumeId volume,
+                                                             client::CallOptions options) {
+  const client::View view{volume, pb::VIEW_KIND_SNAPSHOT};
+  CO_TRY_ASSIGN(const auto info, co_await mount.client->read<pb::GetVolumeInfo>(view, {}, options));
+  std::map<std::string, uint64_t> snapshots;
+  for (const pb::Snapshot& snapshot : info.snapshots()) {
+    for (const std::string& label : snapshot.labels()) {
+      if (label == "backup") snapshots.emplace(label, snapshot.id());
+      if (label.starts_with(kUserLabelPrefix)) {
+        snapshots[label.substr(kUserLabelPrefix.size())] = snapshot.id();
+      }
+    }
+  }
+  co_return snapshots;
+}
+
+double update_attributes(MountState& mount, Node& node, const client::Status& status) {
+  node.attributes = make_stat(status.attributes, compute_inode_number(node.key), mount.owners);
+  // Without valid attributes, each read asks GETATTR, which purges stale pages.
+  const bool is_cacheable = !has_stale_pages(node, status.attributes) && !has_queued_writes(node);
+  return KernelCache::grant_attributes(node, is_cacheable ? status.cache_expiry : TimePoint{});
+}
+
+fuse_entry_param make_entry(MountState& mount, Node& directory, const std::string& name,
+                            const client::Status& child, TimePoint entry_expiry) {
+  const NodePointer node =
+      mount.nodes.add_lookup(make_node_key(child.view, child.attributes, directory.get_scope()));
+  node->target = child.attributes.target();
+  node->parent_inode_number = compute_inode_number(directory.key);
+  fuse_entry_param entry{.ino = node->id};
+  if (node->key.kind == NodeKind::kMountPoint) {
+    if (!node->has_inode()) set_synthetic_attributes(mount, *node, child.attributes);
+  } else {
+    const bool is_directory = child.attributes.type() == pb::FILE_TYPE_DIRECTORY;
+    node->inode = child.get_inode();
+    client::View view = child.view;
+    if (is_directory) view.number = view.to_current().number;
+    set_file_view(mount, *node, view);
+    entry.attr_timeout = update_attributes(mount, *node, child);
+  }
+  // A release that changes only the file still makes its name lead to a new node.
+  if (child.view.kind == pb::VIEW_KIND_RELEASE) {
+    entry_expiry = std::min(entry_expiry, child.cache_expiry);
+  }
+  entry.attr = node->attributes;
+  entry.entry_timeout = KernelCache::grant_entry(directory, name, node.get(), entry_expiry);
+  return entry;
+}
+
+NodePointer find_child_node(const MountState& mount, const Node& directory,
+                            const client::Status& child) {
+  return mount.nodes.find_node(make_node_key(child.view, child.attributes, directory.get_scope()));
+}
+
+Task<Result<>> handle_lookup(Request& request, std::string name) {
+  const auto look_up =
+      request.node->key.kind == NodeKind::kSnapshotList ? look_up_snapshot : look_up_entry;
+  CO_TRY_ASSIGN(const fuse_entry_param entry, co_await look_up(request, name));
+  co_return request.send_reply(fuse_reply_entry, &entry);
+}
+
+}  // namespace cellfs::mount

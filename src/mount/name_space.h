@@ -1,0 +1,30 @@
+// The cell's name space: entries, mount points and the synthetic names. See docs/mount.md.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include "mount/state.h"
+
+namespace cellfs::mount {
+
+// Makes a mount point stand for its target's root. Does nothing for any other node. Only entering
+// a mount point resolves it, so that listing its directory contacts no other server.
+Task<Result<>> resolve_mount_point(MountState& mount, NodePointer node,
+                                   client::CallOptions options);
+
+// The snapshots in OldFiles, by name.
+Task<Result<std::map<std::string, uint64_t>>> list_snapshots(MountState& mount, VolumeId volume,
+                                                             client::CallOptions options);
+
+// Records `status` as the node's attributes, and returns their timeout.
+double update_attributes(MountState& mount, Node& node, const client::Status& status);
+
+// Counts a lookup of `child`. The entry must reach the kernel before the next suspension.
+fuse_entry_param make_entry(MountState& mount, Node& directory, const std::string& name,
+                            const client::Status& child, TimePoint entry_expiry);
+
+// The kernel's node for `child`, or null.
+NodePointer find_child_node(const MountState& mount, const Node& directory,
+                            const client::Status& child);
+
+}  // namespace cellfs::mount

@@ -1,0 +1,106 @@
+#include "mount/node_table.h"
+
+#include <array>
+
+#include "base/checksum.h"
+
+namespace cellfs::mount {
+namespace {
+
+NodeKey make_target_key(const Node& mount_point) {
+  return {.volume = mount_point.view.volume,
+          .view_kind = mount_point.view.kind,
+          .inode = kRootInode,
+          .scope = mount_point.id};
+}
+
+}  // namespace
+
+NodeKey make_node_key(const client::View& view, const pb::Attributes& attributes, NodeId scope) {
+  const bool is_mount_point = attributes.type() == pb::FILE_TYPE_MOUNT_POINT;
+  const bool is_directory = is_mount_point || attributes.type() == pb::FILE_TYPE_DIRECTORY;
+  return {.volume = view.volume,
+          .view_kind = view.kind,
+          .inode = InodeId{attributes.inode()},
+          .snapshot = view.to_current().number,
+          .incarnation = view.incarnation,
+          .kind = is_mount_point ? NodeKind::kMountPoint : NodeKind::kInode,
+          .version = view.kind == pb::VIEW_KIND_RELEASE && !is_directory ? attributes.version() : 0,
+          .scope = is_directory ? scope : 0};
+}
+
+uint64_t compute_inode_number(const NodeKey& key) {
+  const std::array<uint64_t, 5> fields = {std::to_underlying(key.volume),
+                                          static_cast<uint64_t>(key.view_kind), key.snapshot,
+                                          static_cast<uint64_t>(key.kind), key.version};
+  const uint64_t hash = compute_checksum({reinterpret_cast<const char*>(&fields), sizeof(fields)});
+  // Adding the inode rules out collisions within a volume. The result fits a signed integer.
+  return (hash >> 2) + std::to_underlying(key.inode);
+}
+
+NodeTable::NodeTable(std::string root_target) {
+  // A mount point in a release prefers its target's release.
+  const NodePointer root =
+      add_lookup({.view_kind = pb::VIEW_KIND_RELEASE, .kind = NodeKind::kMountPoint});
+  root->target = std::move(root_target);
+  root->parent_inode_number = compute_inode_number(root->key);
+}
+
+NodePointer NodeTable::find_node(NodeId id) const {
+  const auto node = nodes_by_id_.find(id);
+  return node == nodes_by_id_.end() ? nullptr : node->second;
+}
+
+NodePointer NodeTable::find_node(const NodeKey& key) const {
+  const auto node = nodes_by_key_.find(key);
+  return node == nodes_by_key_.end() ? nullptr : node->second;
+}
+
+NodePointer NodeTable::add_lookup(const NodeKey& key) {
+  NodePointer& node = nodes_by_key_[key];
+  if (!node) {
+    node = std::make_shared<Node>();
+    node->id = next_id_++;
+    node->key = key;
+    nodes_by_id_.emplace(node->id, node);
+  }
+  ++node->lookup_count;
+  return node;
+}
+
+void NodeTable::forget_lookups(NodeId id, uint64_t count) {
+  const NodePointer node = find_node(id);
+  if (!node || id == kRootNodeId) return;
+  node->lookup_count -= std::min(count, node->lookup_count);
+  if (node->lookup_count > 0) return;
+  if (node->key.kind == NodeKind::kMountPoint) nodes_by_key_.erase(make_target_key(*node));
+  nodes_by_key_.erase(node->key);
+  nodes_by_id_.erase(id);
+}
+
+void NodeTable::set_mount_target(Node& mount_point, const client::View& view) {
+  nodes_by_key_.erase(make_target_key(mount_point));
+  mount_point.view = view;
+  mount_point.inode = kRootInode;
+  nodes_by_key_.emplace(make_target_key(mount_point), mount_point.shared_from_this());
+}
+
+std::vector<NodePointer> NodeTable::list_nodes(VolumeId volume, pb::ViewKind kind,
+                                               InodeId inode) const {
+  const InodeId end_inode{inode == InodeId{} ? UINT64_MAX : std::to_underlying(inode) + 1};
+  const auto end = nodes_by_key_.lower_bound({volume, kind, end_inode});
+  std::vector<NodePointer> nodes;
+  for (auto node = nodes_by_key_.lower_bound({volume, kind, inode}); node != end; ++node) {
+    nodes.push_back(node->second);
+  }
+  return nodes;
+}
+
+std::vector<NodePointer> NodeTable::list_all_nodes() const {
+  std::vector<NodePointer> nodes;
+  nodes.reserve(nodes_by_id_.size());
+  for (const auto& [id, node] : nodes_by_id_) nodes.push_back(node);
+  return nodes;
+}
+
+}  // namespace cellfs::mount

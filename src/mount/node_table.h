@@ -1,0 +1,105 @@
+// The objects that the kernel knows by node ID. No I/O.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <map>
+#include <memory>
+#include <unordered_map>
+#include <vector>
+
+#include "client/types.h"
+#include "mount/entry_expiries.h"
+
+namespace cellfs::mount {
+
+using NodeId = uint64_t;
+inline constexpr NodeId kRootNodeId = 1;
+
+enum class NodeKind {
+  kInode,
+  kMountPoint,    // Stands for the root of its target, once that is resolved.
+  kSnapshotList,  // OldFiles.
+  kPlatformLink,  // @sys.
+};
+
+// Lookups with equal keys give the same node.
+struct NodeKey {
+  VolumeId volume{};
+  pb::ViewKind view_kind = pb::VIEW_KIND_READ_WRITE;
+  InodeId inode{};
+  uint64_t snapshot = 0;
+  uint64_t incarnation = 0;
+  NodeKind kind = NodeKind::kInode;
+  // Of a file in a release, so that open files keep their pages when a release changes the file.
+  uint64_t version = 0;
+  // Of a directory: the mount point above it, because the kernel allows a directory only one path.
+  NodeId scope = 0;
+
+  auto operator<=>(const NodeKey&) const = default;
+};
+
+NodeKey make_node_key(const client::View& view, const pb::Attributes& attributes, NodeId scope);
+
+// st_ino. It is the same on every client and after a remount.
+uint64_t compute_inode_number(const NodeKey& key);
+
+struct OpenState;
+
+struct Node : std::enable_shared_from_this<Node> {
+  NodeId get_scope() const { return key.kind == NodeKind::kMountPoint ? id : key.scope; }
+  // False for a synthetic node and for an unresolved mount point.
+  bool has_inode() const { return inode != InodeId{}; }
+  bool is_read_write() const { return view.kind == pb::VIEW_KIND_READ_WRITE; }
+
+  NodeId id = 0;
+  NodeKey key;
+  uint64_t lookup_count = 0;
+
+  // What operations on the node address. A directory's view follows new releases.
+  client::View view;
+  InodeId inode{};
+  std::string target;  // Of a symlink or mount point.
+  TimePoint resolution_time;
+  uint64_t parent_inode_number = 0;
+
+  // The state of the kernel's caches.
+  struct stat attributes = {};
+  KernelTime attribute_expiry;
+  KernelTime name_expiry;  // Of the entries that lead to this node.
+  EntryExpiries entries;
+  uint64_t page_version = 0;  // No cached page is older than this data_version. 0: unknown.
+  TimePoint contention_end;   // Until then, the node counts as changing on another client.
+
+  std::weak_ptr<OpenState> open_state;
+};
+
+using NodePointer = std::shared_ptr<Node>;
+
+// Node IDs are never reused.
+class NodeTable {
+ public:
+  // The root is a mount point with `root_target`.
+  explicit NodeTable(std::string root_target);
+
+  NodePointer find_node(NodeId id) const;
+  NodePointer find_node(const NodeKey& key) const;
+  // Creates the node if necessary, and counts one lookup by the kernel.
+  NodePointer add_lookup(const NodeKey& key);
+  void forget_lookups(NodeId id, uint64_t count);
+
+  // Makes `mount_point` stand for the root of `view`.
+  void set_mount_target(Node& mount_point, const client::View& view);
+
+  // The nodes that stand for `inode`, or for any inode of the volume if `inode` is 0.
+  std::vector<NodePointer> list_nodes(VolumeId volume, pb::ViewKind kind, InodeId inode = {}) const;
+  std::vector<NodePointer> list_all_nodes() const;
+
+ private:
+  std::unordered_map<NodeId, NodePointer> nodes_by_id_;
+  // A resolved mount point is here twice: as itself, and as the root of its target.
+  std::map<NodeKey, NodePointer> nodes_by_key_;
+  NodeId next_id_ = kRootNodeId;
+};
+
+}  // namespace cellfs::mount

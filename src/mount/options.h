@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/cell_config.h"
+
+namespace cellfs::mount {
+
+// See docs/mount.md.
+struct MountOptions {
+  Path directory;      // Canonical.
+  std::string volume;  // Empty: the cell root.
+  Path cache_directory;
+  Path token_file;
+  bool is_shared = false;  // Admits every local user, with this mount's token.
+
+  uint64_t memory_cache_bytes = 0;
+  uint64_t disk_cache_bytes = 0;
+  Duration outage_timeout{};
+  Duration busy_poll_duration{};
+  std::vector<std::string> platform_names;  // What @sys stands for, in order of preference.
+};
+
+// Reads the section [mount].
+Result<MountOptions> read_mount_options(const Config& config);
+
+}  // namespace cellfs::mount

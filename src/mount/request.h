@@ -1,0 +1,66 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include "mount/state.h"
+
+namespace cellfs::mount {
+
+inline MountState& get_mount_state(fuse_req_t request) {
+  return **static_cast<MountState**>(fuse_req_userdata(request));
+}
+
+// One request from the kernel. It gets exactly one reply.
+//
+// The kernel reports every signal to the caller as an interrupt, but programs expect no EINTR from
+// a file system. So only a signal that asks the caller to end cancels the request's operations.
+class Request {
+ public:
+  Request(fuse_req_t request, NodeId node_id);
+  Request(const Request&) = delete;
+  ~Request() { mount.request_cancellations.erase(&cancellation_); }
+
+  const fuse_ctx& get_caller() const { return caller_; }
+  client::CallOptions get_call_options() { return {.cancellation = &cancellation_}; }
+  // For a blocking lock, which any signal interrupts.
+  void allow_any_interrupt() { allows_any_interrupt_ = true; }
+
+  // Replies through one of libfuse's fuse_reply functions.
+  template <typename Function, typename... Arguments>
+  Result<> send_reply(Function function, Arguments... arguments) {
+    function(std::exchange(request_, nullptr), arguments...);
+    return {};
+  }
+  // Replies with the errno of `result`, or with 0, unless there was a reply.
+  void finish(const Result<>& result);
+
+  Task<Result<client::Status>> get_status() {
+    return client.get_status(node->view, node->inode, get_call_options());
+  }
+  template <typename Method>
+  Task<Result<typename Method::Reply>> read(Method::Request message) {
+    return client.read<Method>(node->view, std::move(message), get_call_options());
+  }
+  template <typename Method>
+  Task<Result<typename Method::Reply>> mutate(Method::Request message) {
+    return client.mutate<Method>(node->view, std::move(message), get_call_options());
+  }
+
+  // Checks `access` (R_OK, W_OK, X_OK) for the caller. The server checks the rights again.
+  Result<> check_access(const client::Status& status, int access) const;
+
+  MountState& mount;
+  client::Client& client;
+  const NodePointer node;  // Null if the kernel names an unknown node.
+
+ private:
+  void handle_interrupt();
+
+  fuse_req_t request_;
+  fuse_ctx caller_;
+  client::Cancellation cancellation_;
+  rpc::Timer interrupt_timer_;
+  bool allows_any_interrupt_ = false;
+};
+
+}  // namespace cellfs::mount

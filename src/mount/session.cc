@@ -1,0 +1,190 @@
+#include "mount/session.h"
+
+#include <sys/signalfd.h>
+#include <unistd.h>
+
+#include <boost/algorithm/string/trim.hpp>
+#include <csignal>
+
+#include "auth/token.h"
+#include "base/daemon.h"
+#include "base/log.h"
+#include "client/disk_cache.h"
+#include "mount/file_handles.h"
+#include "mount/mount_table.h"
+#include "mount/name_space.h"
+#include "mount/operations.h"
+
+namespace cellfs::mount {
+namespace {
+
+constexpr Duration kUpkeepInterval = 1s;
+constexpr Duration kMinSuspendDuration = 100ms;
+constexpr Duration kShutdownPollInterval = 1ms;
+
+using FuseSession = std::unique_ptr<fuse_session, void (*)(fuse_session*)>;
+
+Result<FuseSession> create_fuse_session(const MountOptions& options, MountState** state) {
+  const std::string source =
+      make_mount_source(options.volume.empty() ? kRootVolumeName : options.volume);
+  if (source.find_first_of(",\\") != std::string::npos) {
+    return make_error(ErrorCode::kInvalidArgument, "'{}' is not a volume name", options.volume);
+  }
+  std::string program = "cellfs";
+  std::string mount_options =
+      fmt::format("-onosuid,nodev,noatime,subtype={},fsname={}{}", kFileSystemSubtype, source,
+                  options.is_shared ? ",allow_other,default_permissions" : "");
+  std::array values = {program.data(), mount_options.data()};
+  fuse_args arguments{.argc = values.size(), .argv = values.data()};
+  const fuse_lowlevel_ops operations = make_operations();
+  FuseSession session(
+      fuse_session_new(&arguments, &operations, sizeof(operations), static_cast<void*>(state)),
+      fuse_session_destroy);
+  fuse_opt_free_args(&arguments);
+  if (!session) return make_error(ErrorCode::kIo, "cannot create a FUSE session");
+  return session;
+}
+
+Result<> create_client(MountState& mount, const CellConfig& cell,
+                       const rpc::Credentials& credentials) {
+  const MountOptions& options = mount.options;
+  TRY_ASSIGN(const std::string cell_identity, read_file(cell.certificate_authority_file));
+  TRY_ASSIGN(auto disk_cache, client::open_disk_cache(mount.loop, options.cache_directory,
+                                                      options.disk_cache_bytes, cell_identity));
+  mount.client = std::make_unique<client::Client>(
+      mount.loop, credentials,
+      std::make_shared<client::LocationCache>(mount.loop, credentials, cell.location_servers),
+      client::ClientOptions{.timeout = options.outage_timeout,
+                            .cache_bytes = options.memory_cache_bytes,
+                            .waits_for_offline_volumes = true,
+                            .prefetches = true,
+                            .disk_cache = std::move(disk_cache),
+                            .token_file = options.token_file,
+                            .observer = &mount.kernel_cache});
+  return {};
+}
+
+// The user can log in after mounting.
+void update_owner_map(MountState& mount) {
+  const auto claims =
+      auth::decode_token(boost::trim_copy(read_file(mount.options.token_file).value_or("")));
+  if (claims) mount.owners = {static_cast<uint32_t>(claims->user()), getuid()};
+}
+
+// An open file needs a callback even while nobody reads it: its pages may be mapped, and the server
+// keeps it after a remote unlink only for clients that have one.
+Task<> revalidate_open_files(MountState& mount) {
+  std::vector<NodePointer> nodes;
+  for (const OpenState* state : mount.open_states) {
+    const NodePointer& node = state->node;
+    if (node->is_read_write() &&
+        mount.client->get_cache_expiry(node->view, node->inode) <= Clock::now()) {
+      nodes.push_back(node);
+    }
+  }
+  const client::CallOptions options{.deadline = Clock::now() + kUpkeepInterval,
+                                    .cancellation = &mount.shutdown};
+  for (const NodePointer& node : nodes)
+    std::ignore = co_await revalidate_pages(mount, node, options);
+}
+
+Duration get_total_suspend_time() {
+  return Clock::now().time_since_epoch() - KernelClock::now().time_since_epoch();
+}
+
+Task<> run_upkeep(MountState& mount) {
+  while (!mount.shutdown.is_cancelled()) {
+    const Duration suspend_time = get_total_suspend_time();
+    update_owner_map(mount);
+    mount.spawn(revalidate_open_files(mount));
+    co_await client::sleep_until(mount.loop, Clock::now() + kUpkeepInterval, &mount.shutdown);
+    if (get_total_suspend_time() - suspend_time >= kMinSuspendDuration) {
+      mount.spawn(mount.kernel_cache.invalidate_all());
+    }
+  }
+}
+
+Task<> await_tasks(MountState& mount) {
+  while (mount.task_count > 0) co_await mount.loop.sleep_for(kShutdownPollInterval);
+}
+
+// Saves what is queued, and leaves no lock or lease that another client would wait for.
+Task<> shut_down(MountState& mount) {
+  mount.shutdown.cancel();
+  while (!mount.request_cancellations.empty()) {
+    mount.request_cancellations.extract(mount.request_cancellations.begin()).value()->cancel();
+  }
+  co_await await_tasks(mount);
+  while (!mount.file_handles.empty()) {
+    mount.spawn(close_file_handle(mount, mount.file_handles.begin()->first));
+  }
+  co_await await_tasks(mount);
+  co_await mount.client->surrender_leases();
+}
+
+FileDescriptor open_stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  return FileDescriptor(signalfd(-1, &signals, SFD_CLOEXEC));
+}
+
+// The loop reads the device itself, so a request that hits the cache wakes no second thread.
+void serve_requests(MountState& mount, fuse_session* session) {
+  rpc::EventLoop& loop = mount.loop;
+  const int device = fuse_session_fd(session);
+  CHECK(fcntl(device, F_SETFL, O_NONBLOCK) == 0);
+  fuse_buf buffer{};
+  loop.watch_descriptor(device, [&] {
+    const int size = fuse_session_receive_buf(session, &buffer);
+    if (size > 0) {
+      fuse_session_process_buf(session, &buffer);
+    } else if (size != -EAGAIN && size != -EINTR) {
+      loop.unwatch_descriptor(device);
+      if (!mount.shutdown.is_cancelled()) loop.stop();
+    }
+  });
+  const FileDescriptor signals = open_stop_signals();
+  loop.watch_descriptor(signals.get(), [&] { loop.stop(); });
+  loop.set_busy_poll(mount.options.busy_poll_duration);
+  mount.spawn(run_upkeep(mount));
+  loop.run();
+
+  loop.unwatch_descriptor(signals.get());
+  if (find_mount_daemon(mount.options.directory) == getpid()) {
+    if (const Result<> result = force_unmount(mount.options.directory); !result) {
+      log_error("{}", result.error().message);
+    }
+  }
+  spawn_task(shut_down(mount), [&] { loop.stop(); });
+  loop.run();
+  loop.unwatch_descriptor(device);
+  std::free(buffer.mem);
+}
+
+}  // namespace
+
+Result<> serve_mount(const CellConfig& cell, const rpc::Credentials& credentials,
+                     const MountOptions& options, TimePoint mount_deadline,
+                     const std::function<void()>& on_mounted) {
+  prepare_daemon();
+  TRY(start_watchdog(options.directory));
+  rpc::EventLoop loop;
+  MountState* user_data = nullptr;
+  TRY_ASSIGN(const FuseSession session, create_fuse_session(options, &user_data));
+  MountState mount(loop, session.get(), options);
+  user_data = &mount;
+  TRY(create_client(mount, cell, credentials));
+  TRY(run_to_completion(loop, resolve_mount_point(mount, mount.nodes.find_node(kRootNodeId),
+                                                  {.deadline = mount_deadline})));
+  if (fuse_session_mount(session.get(), options.directory.c_str()) != 0) {
+    return make_error(ErrorCode::kIo, "cannot mount on {}", options.directory.string());
+  }
+  on_mounted();
+  serve_requests(mount, session.get());
+  mount.client.reset();  // Before its observer.
+  return {};
+}
+
+}  // namespace cellfs::mount

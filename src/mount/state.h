@@ -1,0 +1,54 @@
+// What the request handlers of one mount share. Everything is used on the loop's thread.
+#pragma once
+
+#include <unordered_map>
+#include <unordered_set>
+
+#include "client/client.h"
+#include "mount/attributes.h"
+#include "mount/kernel_cache.h"
+#include "mount/node_table.h"
+#include "mount/open_state.h"
+#include "mount/options.h"
+
+namespace cellfs::mount {
+
+struct DirectoryHandle {
+  client::Listing listing;
+  bool is_fixed = false;  // rewinddir does not list the directory again.
+};
+
+struct MountState {
+  MountState(rpc::EventLoop& loop, fuse_session* session, MountOptions options)
+      : loop(loop),
+        options(std::move(options)),
+        nodes(this->options.volume.empty() ? std::string("#") + kRootVolumeName
+                                           : "%" + this->options.volume),
+        kernel_cache(*this, session) {}
+
+  // Runs `task`. Shutdown waits for it.
+  void spawn(Task<> task) {
+    ++task_count;
+    spawn_task(std::move(task), [this] { --task_count; });
+  }
+
+  rpc::EventLoop& loop;
+  const MountOptions options;
+  std::unique_ptr<client::Client> client;
+  OwnerMap owners;
+
+  size_t task_count = 0;
+  client::Cancellation shutdown;
+  std::unordered_set<client::Cancellation*> request_cancellations;
+
+  WriteBudget write_budget;
+  std::unordered_set<OpenState*> open_states;
+  NodeTable nodes;
+  KernelCache kernel_cache;
+
+  uint64_t last_handle_id = 0;
+  std::unordered_map<uint64_t, FileHandle> file_handles;
+  std::unordered_map<uint64_t, DirectoryHandle> directory_handles;
+};
+
+}  // namespace cellfs::mount

@@ -1,0 +1,108 @@
+#include "mount/write_queue.h"
+
+#include <algorithm>
+
+#include "base/limits.h"
+
+namespace cellfs::mount {
+
+pb::WriteFile::Request make_write_request(std::optional<uint64_t> offset, std::string data) {
+  pb::WriteFile::Request request;
+  request.set_offset(offset.value_or(0));
+  request.set_is_append(!offset);
+  request.set_data(std::move(data));
+  return request;
+}
+
+void WriteOverlay::apply_to(std::string& data) const {
+  if (data.size() < min_length) data.resize(min_length);
+  for (const Patch& patch : patches) data.replace(patch.offset, patch.data.size(), patch.data);
+}
+
+bool WriteQueue::Write::commutes_with(const Write& other) const {
+  if (!offset || !other.offset || changes || other.changes) return false;
+  return get_end_offset() <= *other.offset || other.get_end_offset() <= *offset;
+}
+
+WriteQueue::Write* WriteQueue::find_extensible_write() {
+  if (writes_.empty() || writes_.back().is_sent || writes_.back().changes) return nullptr;
+  return &writes_.back();
+}
+
+void WriteQueue::add_write(std::optional<uint64_t> offset, std::string data) {
+  byte_count_ += data.size();
+  Write* last = find_extensible_write();
+  if (last != nullptr && last->data.size() + data.size() <= kMaxIoBytes &&
+      (last->offset ? offset == last->get_end_offset() : !offset)) {
+    last->data.append(data);
+  } else {
+    writes_.push_back({.sequence = ++last_sequence_, .offset = offset, .data = std::move(data)});
+  }
+}
+
+bool WriteQueue::attach_changes(const pb::AttributeChanges& changes) {
+  Write* last = find_extensible_write();
+  if (last != nullptr) last->changes = changes;
+  return last != nullptr;
+}
+
+uint64_t WriteQueue::seal_writes() { return sealed_sequence_ = last_sequence_; }
+
+std::optional<WriteQueue::Call> WriteQueue::take_next_call() {
+  const auto next = std::ranges::find(writes_, false, &Write::is_sent);
+  if (next == writes_.end() || std::distance(writes_.begin(), next) == kMaxCallsInFlight) {
+    return std::nullopt;
+  }
+  const bool can_grow = next->sequence == last_sequence_ && next->sequence > sealed_sequence_ &&
+                        next->data.size() < kMaxIoBytes;
+  const auto commutes = [&](const Write& sent) { return sent.commutes_with(*next); };
+  if (can_grow || !std::all_of(writes_.begin(), next, commutes)) return std::nullopt;
+
+  next->is_sent = true;
+  Call call{next->sequence, make_write_request(next->offset, next->data)};
+  if (next->changes) *call.request.mutable_attributes() = *next->changes;
+  return call;
+}
+
+void WriteQueue::finish_call(uint64_t sequence) {
+  const auto write = std::ranges::find(writes_, sequence, &Write::sequence);
+  byte_count_ -= write->data.size();
+  writes_.erase(write);
+}
+
+void WriteQueue::discard_unsent_writes() {
+  while (!writes_.empty() && !writes_.back().is_sent) {
+    byte_count_ -= writes_.back().data.size();
+    writes_.pop_back();
+  }
+}
+
+bool WriteQueue::is_finished_through(uint64_t sequence) const {
+  return writes_.empty() || writes_.front().sequence > sequence;
+}
+
+bool WriteQueue::has_appends() const {
+  return std::ranges::any_of(writes_, [](const Write& write) { return !write.offset; });
+}
+
+uint64_t WriteQueue::get_end_offset() const {
+  uint64_t end_offset = 0;
+  for (const Write& write : writes_) end_offset = std::max(end_offset, write.get_end_offset());
+  return end_offset;
+}
+
+WriteOverlay WriteQueue::make_overlay(uint64_t offset, size_t length) const {
+  WriteOverlay overlay{.min_length =
+                           std::clamp(get_end_offset(), offset, offset + length) - offset};
+  for (const Write& write : writes_) {
+    if (!write.offset) continue;
+    const uint64_t start = std::max(offset, *write.offset);
+    const uint64_t end = std::min(offset + length, write.get_end_offset());
+    if (start >= end) continue;
+    overlay.patches.push_back(
+        {start - offset, write.data.substr(start - *write.offset, end - start)});
+  }
+  return overlay;
+}
+
+}  // namespace cellfs::mount

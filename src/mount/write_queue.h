@@ -1,0 +1,82 @@
+// The writes to one file that are not durable yet. No I/O.
+#pragma once
+
+#include <list>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "proto/file.pb.h"
+
+namespace cellfs::mount {
+
+// An empty `offset` appends.
+pb::WriteFile::Request make_write_request(std::optional<uint64_t> offset, std::string data);
+
+// The effect of queued writes on one range of a file.
+struct WriteOverlay {
+  struct Patch {
+    size_t offset = 0;  // From the start of the range.
+    std::string data;
+  };
+
+  // `data` is the range as the server has it, before or after any of the writes.
+  void apply_to(std::string& data) const;
+
+  std::vector<Patch> patches;
+  size_t min_length = 0;
+};
+
+// Merges consecutive writes into calls of up to kMaxIoBytes, and never splits one. Retries can
+// reorder the calls in flight, so it releases a call only if it commutes with all of those.
+class WriteQueue {
+ public:
+  static constexpr size_t kMaxCallsInFlight = 32;
+
+  struct Call {
+    uint64_t sequence = 0;
+    pb::WriteFile::Request request;  // Without header and inode.
+  };
+
+  // An empty `offset` appends.
+  void add_write(std::optional<uint64_t> offset, std::string data);
+  // Applies `changes` with the last write. False if that was already sent.
+  bool attach_changes(const pb::AttributeChanges& changes);
+  // Lets the last call go before it is full. Returns its sequence.
+  uint64_t seal_writes();
+
+  std::optional<Call> take_next_call();
+  void finish_call(uint64_t sequence);
+  void discard_unsent_writes();
+
+  bool is_empty() const { return writes_.empty(); }
+  bool is_finished_through(uint64_t sequence) const;
+  size_t get_byte_count() const { return byte_count_; }
+  size_t get_call_count() const { return writes_.size(); }
+
+  // The offset of an append is unknown, so the next two functions ignore appends.
+  bool has_appends() const;
+  uint64_t get_end_offset() const;
+  WriteOverlay make_overlay(uint64_t offset, size_t length) const;
+
+ private:
+  struct Write {
+    uint64_t get_end_offset() const { return offset ? *offset + data.size() : 0; }
+    bool commutes_with(const Write& other) const;
+
+    uint64_t sequence = 0;
+    std::optional<uint64_t> offset;
+    std::string data;
+    std::optional<pb::AttributeChanges> changes;
+    bool is_sent = false;
+  };
+
+  Write* find_extensible_write();
+
+  std::list<Write> writes_;  // In sequence. Those in flight come first.
+  size_t byte_count_ = 0;
+  uint64_t last_sequence_ = 0;
+  uint64_t sealed_sequence_ = 0;
+};
+
+}  // namespace cellfs::mount

@@ -1,0 +1,75 @@
+#include <sys/xattr.h>
+
+#include "mount/name_space.h"
+#include "mount/operations.h"
+
+namespace cellfs::mount {
+namespace {
+
+// Commands use this unlisted attribute to address a path inside a mount.
+constexpr std::string_view kAddressName = "system.cellfs.id";
+
+// The other name spaces carry privileges, which no user of the cell may grant on a client.
+Result<> check_name_space(const std::string& name) {
+  if (name.starts_with("user.")) return {};
+  return make_error(ErrorCode::kUnsupported, "only user.* attributes are supported");
+}
+
+Result<> send_value(Request& request, const std::string& value, size_t max_bytes) {
+  if (max_bytes == 0) return request.send_reply(fuse_reply_xattr, value.size());
+  if (max_bytes < value.size()) return request.send_reply(fuse_reply_err, ERANGE);
+  return request.send_reply(fuse_reply_buf, value.data(), value.size());
+}
+
+Task<Result<pb::GetExtendedAttributes::Reply>> fetch_attributes(Request& request) {
+  if (!request.node->has_inode()) co_return pb::GetExtendedAttributes::Reply{};
+  pb::GetExtendedAttributes::Request message;
+  message.set_inode(std::to_underlying(request.node->inode));
+  co_return co_await request.read<pb::GetExtendedAttributes>(std::move(message));
+}
+
+Task<Result<>> send_address(Request& request, size_t max_bytes) {
+  CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
+  const Node& node = *request.node;
+  const std::string address = fmt::format("{} {} {} {}", std::to_underlying(node.view.volume),
+                                          std::to_underlying(node.view.kind), node.view.number,
+                                          std::to_underlying(node.inode));
+  co_return send_value(request, address, max_bytes);
+}
+
+}  // namespace
+
+Task<Result<>> handle_getxattr(Request& request, std::string name, size_t max_bytes) {
+  if (name == kAddressName) co_return co_await send_address(request, max_bytes);
+  CO_TRY(check_name_space(name));
+  CO_TRY_ASSIGN(const auto reply, co_await fetch_attributes(request));
+  for (const pb::ExtendedAttribute& attribute : reply.attributes()) {
+    if (attribute.name() == name) co_return send_value(request, attribute.value(), max_bytes);
+  }
+  co_return make_error(ErrorCode::kNoAttribute, "no attribute {}", name);
+}
+
+Task<Result<>> handle_listxattr(Request& request, size_t max_bytes) {
+  CO_TRY_ASSIGN(const auto reply, co_await fetch_attributes(request));
+  std::string names;
+  for (const pb::ExtendedAttribute& attribute : reply.attributes()) {
+    names.append(attribute.name()).push_back('\0');
+  }
+  co_return send_value(request, names, max_bytes);
+}
+
+Task<Result<>> handle_setxattr(Request& request, std::string name, std::optional<std::string> value,
+                               int flags) {
+  CO_TRY(check_name_space(name));
+  CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
+  pb::SetExtendedAttribute::Request message;
+  message.set_inode(std::to_underlying(request.node->inode));
+  message.set_name(std::move(name));
+  message.set_must_exist(!value || (flags & XATTR_REPLACE) != 0);
+  message.set_must_not_exist((flags & XATTR_CREATE) != 0);
+  if (value) message.set_value(*std::move(value));
+  CO_TRY(co_await request.mutate<pb::SetExtendedAttribute>(std::move(message)));
+  co_return {};
+}
+
+}  // namespace cellfs::mount

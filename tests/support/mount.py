@@ -1,0 +1,109 @@
+"""Mounts of a local cell."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from support.cell import wait_until
+
+
+def is_mounted(path):
+    """Reads the mount table, so it sends no request to a daemon."""
+    return f" {path} fuse.cellfs " in Path("/proc/self/mounts").read_text()
+
+
+def run_program(*arguments, **options):
+    """Returns the standard output of a program that must succeed."""
+    result = subprocess.run(
+        list(map(str, arguments)), capture_output=True, text=True, timeout=300, **options
+    )
+    assert result.returncode == 0, f"{arguments} failed: {result.stderr}{result.stdout[-2000:]}"
+    return result.stdout
+
+
+@contextlib.contextmanager
+def expect_errno(*error_numbers):
+    with pytest.raises(OSError) as error:
+        yield
+    assert error.value.errno in error_numbers, error.value
+
+
+class Mount:
+    """One `cellfs mount --foreground` process, which stands for one client machine."""
+
+    def __init__(self, cell, directory, options, token_file):
+        self.cell = cell
+        self.path = directory / "mount"
+        self.cache_directory = directory / "cache"
+        self.log_path = directory / "mount.log"
+        self.options = options
+        self.token_file = token_file
+        self.process = None
+        self.path.mkdir(parents=True)
+
+    def start(self):
+        with self.log_path.open("ab") as log_file:
+            self.process = self.cell.start_command(
+                "mount", self.path, "--foreground", "--cache-directory", self.cache_directory,
+                *self.options, token_file=self.token_file, stderr=log_file,
+            )
+        wait_until(lambda: is_mounted(self.path) or self.process.poll() is not None)
+        assert self.process.poll() is None, self.log_path.read_text()
+
+    def stop(self):
+        self.resume()
+        if is_mounted(self.path):
+            self.cell.run("unmount", self.path, "--force", "--timeout", 10, status=None)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self.process.wait(timeout=1)
+        self.process.kill()
+        self.process.wait()
+
+    def pause(self):
+        self.process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.process.pid, os.WSTOPPED)
+
+    def resume(self):
+        self.process.send_signal(signal.SIGCONT)
+
+
+@pytest.fixture
+def start_mount(start_cell):
+    """start_mount(cell, volume=None, *options, token_file=None) returns a Mount.
+
+    It depends on start_cell so that mounts end before their cells do.
+    """
+    if not os.access("/dev/fuse", os.R_OK | os.W_OK):
+        pytest.skip("requires /dev/fuse")
+    directory = Path(tempfile.mkdtemp(prefix="cellfs-mounts-"))
+    directory.chmod(0o755)
+    mounts = []
+
+    def start(cell, volume=None, *options, token_file=None):
+        options += ("--volume", volume) if volume else ()
+        mounts.append(Mount(cell, directory / str(len(mounts)), options, token_file))
+        mounts[-1].start()
+        return mounts[-1]
+
+    yield start
+    for mount in mounts:
+        mount.stop()
+    log_text = "".join(mount.log_path.read_text(errors="replace") for mount in mounts)
+    shutil.rmtree(directory)
+    print(log_text[-20000:])
+    for marker in ("invariant failed", "Sanitizer", "runtime error:", "terminate called"):
+        assert marker not in log_text, f"a mount's log contains '{marker}'"
+    assert all(mount.process.returncode in (0, -signal.SIGKILL) for mount in mounts)
+
+
+@pytest.fixture
+def mount_pair(cell, start_mount):
+    """The paths of two independent mounts of a new volume."""
+    volume = cell.create_volume()
+    return start_mount(cell, volume).path, start_mount(cell, volume).path
