@@ -92,6 +92,10 @@ Task<> renew_lease(ClientState& client, ServerState& server) {
     server.lease.record_renewal(request);
     apply_invalidations(client, server, reply.lease().callback_epoch(), reply.invalidations());
     server.lease.apply_grant(reply.lease(), send_time);
+    // A server that has dropped invalidations renews nothing until it starts a new epoch.
+    if (reply.lease().lease_ms() == 0) {
+      co_await sleep_until(client.loop, Clock::now() + kRenewalRetryDelay, &client.shutdown);
+    }
   } while (server.lease.needs_synchronization() && !client.is_closed() &&
            Clock::now() < options.deadline);
   server.is_renewing = false;

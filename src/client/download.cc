@@ -223,7 +223,8 @@ class Download {
   // Starts again if the file is changed or replaced meanwhile, unless a stream has part of it.
   Task<Result<>> copy_latest_data(RemoteEntry& entry, const File& file, bool is_stream) {
     for (int attempt_count = 1;; ++attempt_count) {
-      const Result<> result = co_await copy_data(*entry.status.mutable_attributes(), file);
+      const Result<> result =
+          co_await copy_data(*entry.status.mutable_attributes(), file, is_stream);
       if (result || attempt_count == kMaxAttemptsPerFile || (is_stream && totals_.byte_count > 0) ||
           (result.error().code != ErrorCode::kStale &&
            result.error().code != ErrorCode::kConflict)) {
@@ -240,7 +241,7 @@ class Download {
   }
 
   // Updates `attributes` to those of the copied version. kConflict if the data changes meanwhile.
-  Task<Result<>> copy_data(pb::Attributes& attributes, const File& file) {
+  Task<Result<>> copy_data(pb::Attributes& attributes, const File& file, bool is_stream) {
     std::deque<Completion<Result<ReadResult>>> reads;
     uint64_t next_offset = 0;
     const auto start_read = [&] {
@@ -258,18 +259,25 @@ class Download {
       if (chunk && is_first) attributes = chunk->status.attributes;
       while (chunk && reads.size() < kChunksInFlight && next_offset < attributes.size())
         start_read();
-      result = co_await write_chunk(chunk, attributes, file);
+      // The last chunk is always written, to give the file its size.
+      const bool may_be_hole =
+          !is_stream && !reads.empty() && attributes.allocated_bytes() < attributes.size();
+      result = co_await write_chunk(chunk, attributes, file, may_be_hole);
     }
     co_return result;
   }
 
   Task<Result<>> write_chunk(const Result<ReadResult>& chunk, const pb::Attributes& attributes,
-                             const File& file) {
+                             const File& file, bool may_be_hole) {
     if (!chunk) co_return std::unexpected(chunk.error());
     if (chunk->status.attributes.data_version() != attributes.data_version()) {
       co_return make_error(ErrorCode::kConflict, "the file changed while it was being read");
     }
-    CO_TRY(co_await run_on_writer([&] { return file.write(chunk->data); }));
+    if (!may_be_hole || !is_all_zeros(chunk->data)) {
+      CO_TRY(co_await run_on_writer([&] { return file.write(chunk->data); }));
+    } else if (lseek(file.get_descriptor(), chunk->data.size(), SEEK_CUR) < 0) {
+      co_return make_system_error(errno, file.get_path().native());
+    }
     report_bytes(chunk->data.size());
     co_return {};
   }

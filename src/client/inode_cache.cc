@@ -50,6 +50,7 @@ void InodeCache::update_inode(CachedVolume& volume, const pb::FileStatus& status
   if (inode == nullptr) {
     inode = (volume.inodes[InodeId{attributes.inode()}] = std::make_unique<CachedInode>()).get();
     inode->volume = &volume;
+    inode->rights = status.rights();
     inode->invalidation_time = volume.absent_invalidation_time;
     inode->data = CachedData(attributes.size());
     use_order_.push_back(*inode);
@@ -66,6 +67,11 @@ void InodeCache::update_inode(CachedVolume& volume, const pb::FileStatus& status
   inode->update_time = call.end_time;
   // Rights change without a new version, so they come from the call that started last.
   if (call.start_time >= inode->callback_time) {
+    // A release's change list names the directory whose ACL changed, but not the files in it.
+    if (volume.is_immutable && attributes.type() == pb::FILE_TYPE_DIRECTORY &&
+        inode->rights != status.rights()) {
+      volume.invalidate_all(call.end_time);
+    }
     inode->rights = status.rights();
     inode->callback_time = call.start_time;
   }

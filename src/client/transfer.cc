@@ -20,6 +20,10 @@ std::string make_temporary_name() {
   return fmt::format(".cellfs-partial-{:016x}", generate_random_id());
 }
 
+bool is_all_zeros(std::string_view data) {
+  return data.starts_with('\0') && data.starts_with(data.substr(1));  // One memcmp.
+}
+
 Task<Result<>> run_until_error(size_t count, size_t concurrency,
                                std::function<Task<Result<>>(size_t)> make_task) {
   Result<> result;

@@ -41,6 +41,7 @@ inline constexpr size_t kConcurrentLargeFiles = 4;
 inline constexpr size_t kChunksInFlight = 16;  // For each large file, of kMaxIoBytes each.
 
 std::string make_temporary_name();
+bool is_all_zeros(std::string_view data);
 
 // Awaits make_task(0) to make_task(count - 1), at most `concurrency` at a time, and starts none
 // after the first error.

@@ -14,6 +14,7 @@ struct LocalEntry {
   pb::FileType type = pb::FILE_TYPE_REGULAR;
   uint32_t mode = 0644;
   std::optional<uint64_t> size;  // Unknown for a stream.
+  bool is_sparse = false;
   std::optional<int64_t> modification_time_ns;
   InodeAddress address;  // Of a directory's copy, once it exists.
 };
@@ -41,6 +42,7 @@ Result<LocalEntry> inspect_entry(const Path& path, size_t parent_index, bool is_
   }
   entry.mode = status.st_mode & (ACCESSPERMS | S_ISVTX);
   entry.size = S_ISREG(status.st_mode) ? status.st_size : 0;
+  entry.is_sparse = status.st_blocks * S_BLKSIZE < status.st_size;
   entry.modification_time_ns = (status.st_mtim.tv_sec * 1s + status.st_mtim.tv_nsec * 1ns).count();
   return entry;
 }
@@ -203,7 +205,7 @@ class Upload {
                   co_await client_.mutate<pb::CreateFile>(
                       view, make_create_request(temporary, entry.type, 0600), options_.call));
     const InodeAddress address{view, InodeId{reply.child().attributes().inode()}};
-    Result<> result = co_await write_chunks(file, std::move(first_chunk), address);
+    Result<> result = co_await write_chunks(entry, file, std::move(first_chunk), address);
     if (result) result = co_await set_attributes(address, entry);
     if (result) result = co_await rename_entry(client_, temporary, target, options_.call);
     if (result) {
@@ -215,14 +217,23 @@ class Upload {
     co_return result;
   }
 
-  Task<Result<>> write_chunks(const File& file, std::string chunk, InodeAddress address) {
+  Task<Result<>> write_chunks(const LocalEntry& entry, const File& file, std::string chunk,
+                              InodeAddress address) {
     std::deque<Completion<Result<>>> writes;
     Result<> result;
+    uint64_t hole_end = 0;  // Of the latest chunk, if it was skipped.
     for (uint64_t offset = 0; result && !chunk.empty(); offset += kMaxIoBytes) {
       const bool is_last = chunk.size() < kMaxIoBytes;
-      spawn_task(
-          write_chunk(address, offset, std::exchange(chunk, {})),
-          [write = writes.emplace_back()](Result<> done) { write.set_value(std::move(done)); });
+      const bool is_hole = entry.is_sparse && is_all_zeros(chunk);
+      if (is_hole) {
+        hole_end = offset + chunk.size();
+        chunk.clear();
+      } else {
+        hole_end = 0;
+        spawn_task(
+            write_chunk(address, offset, std::exchange(chunk, {})),
+            [write = writes.emplace_back()](Result<> done) { write.set_value(std::move(done)); });
+      }
       if (is_last) break;
       result = co_await rpc::run_on_pool(client_.get_loop(), reader_,
                                          [&] { return fill_buffer(file, chunk, kMaxIoBytes); });
@@ -234,6 +245,9 @@ class Upload {
     for (const auto& write : writes) {
       Result<> done = co_await write;
       if (result) result = std::move(done);
+    }
+    if (result && hole_end > 0) {
+      result = co_await write_chunk(address, hole_end - 1, std::string(1, 0));
     }
     co_return result;
   }

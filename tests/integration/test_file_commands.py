@@ -80,6 +80,17 @@ def test_tree_round_trips_merges_and_is_removed(cell, volume, tmp_path):
     assert list_names(cell, f"{volume}:/") == []
 
 
+def test_sparse_file_stays_sparse(cell, volume, tmp_path):
+    with open(tmp_path / "source", "wb") as source:
+        source.seek(30 * MIB)
+        source.write(b"data")
+        source.truncate(60 * MIB + 5)
+    cell.run("file", "put", tmp_path / "source", f"{volume}:/file")
+    cell.run("file", "get", f"{volume}:/file", tmp_path / "copy")
+    assert (tmp_path / "copy").read_bytes() == (tmp_path / "source").read_bytes()
+    assert (tmp_path / "copy").stat().st_blocks * 512 < 4 * MIB
+
+
 def test_killed_put_leaves_the_old_contents(cell, volume):
     cell.write_file(f"{volume}:/file", b"old")
     with cell.start_command("file", "put", "-", f"{volume}:/file", stdin=subprocess.PIPE) as put:
