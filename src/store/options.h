@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/clock.h"
 #include "base/file.h"
 #include "base/limits.h"
@@ -10,10 +12,15 @@ struct StoreOptions {
   Path directory;  // A missing or empty directory becomes a new store.
   // The budget of all caches: file data, decoded metadata and table blocks.
   size_t cache_bytes = 4 * kGiB;
-  // Below this much free disk space, only changes that add no data are accepted.
-  uint64_t reserved_bytes = 256 * kMiB;
+  // Below this much free disk space, only changes that add no data are accepted. Default: an eighth
+  // of the disk, at most 1 GiB.
+  std::optional<uint64_t> reserved_bytes;
   size_t segment_bytes = 64 * kMiB;
   Duration checkpoint_interval = 10s;
+
+  size_t get_blob_cache_bytes() const { return cache_bytes / 10 * 6; }
+  size_t get_node_cache_bytes() const { return cache_bytes / 10 * 3; }
+  size_t get_table_cache_bytes() const { return cache_bytes / 10; }
 };
 
 struct StoreIdentity {

@@ -20,6 +20,7 @@ inline constexpr SnapshotId kLiveView{0};
 inline constexpr uint32_t kMaxLinkCount = 65'000;  // Of a file. Directories have no limit.
 inline constexpr size_t kMaxExtendedAttributeValueBytes = 64 * kKiB;
 inline constexpr size_t kMaxExtendedAttributeBytes = 128 * kKiB;  // Names and values of one inode.
+inline constexpr int kMaxExtendedAttributeCount = 1024;
 inline constexpr int kMaxSnapshotCount = 1024;
 
 // An immutable version of an inode: attributes(), acl() and extended_attributes().
@@ -69,5 +70,9 @@ class Transaction;
 // Runs inside a transaction, under the rules of Mutation::body. An error discards the transaction,
 // so this is where a maintenance commit checks its fencing number. May be empty.
 using TransactionHook = std::function<Result<>(Transaction&)>;
+
+inline Result<> run_hook(const TransactionHook& hook, Transaction& transaction) {
+  return hook ? hook(transaction) : Result<>();
+}
 
 }  // namespace cellfs::volume

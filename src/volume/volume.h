@@ -37,6 +37,9 @@ struct Mutation {
   // is also reported only once the state that caused it is visible. A failed sync is
   // kOutcomeUnknown.
   std::move_only_function<void(Result<Commit>)> on_done;
+
+  // The body takes too long for an event loop, so it runs only on a worker thread, and once.
+  bool is_long_running = false;
 };
 
 // A read-write volume, a read-only copy or a staging area. Thread-safe. It and its pins may outlive
@@ -53,6 +56,7 @@ class Volume {
 
   // The rest block.
   Result<> mutate_and_wait(const TransactionHook& body) const;
+  Result<SnapshotPin> create_snapshot() const;  // Without a label.
   Result<std::vector<InodeId>> list_orphans() const;
   // All durable records and request results, for Transaction::import_records on a move's target.
   Result<pb::VolumeRecords> export_records() const;

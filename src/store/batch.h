@@ -1,0 +1,64 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "store/blob.h"
+#include "store/encoding.h"
+
+namespace cellfs::store {
+
+enum class OperationType : uint8_t { kPut = 1, kInsert = 2, kErase = 3, kRetain = 4, kRelease = 5 };
+
+struct Operation {
+  OperationType type{};
+  std::string_view key;
+  std::string_view value;  // A BlobPointer for kRetain and kRelease.
+};
+
+// Changes that commit atomically. A key has at most 255 bytes, and starts with an ordered integer
+// (encoding.h): its prefix.
+class Batch {
+ public:
+  void put(std::string_view key, std::string_view value) { add({OperationType::kPut, key, value}); }
+  // A put of a key that does not exist. If the key is erased before the next checkpoint, the tables
+  // see neither operation.
+  void insert(std::string_view key, std::string_view value) {
+    add({OperationType::kInsert, key, value});
+  }
+  void erase(std::string_view key) { add({OperationType::kErase, key, {}}); }
+  // These add a blob to the live bytes of its segment, and subtract it.
+  void retain_blob(const BlobPointer& blob) { add({OperationType::kRetain, {}, as_bytes(blob)}); }
+  void release_blob(const BlobPointer& blob) { add({OperationType::kRelease, {}, as_bytes(blob)}); }
+
+  std::string_view get_operations() const { return operations_; }
+  const std::vector<SegmentPin>& get_pins() const { return pins_; }
+
+ private:
+  friend class Store;
+
+  void add(const Operation& operation) {
+    constexpr size_t kTypicalBytes = 1000;
+    CHECK(operation.key.size() <= UINT8_MAX);
+    if (operations_.empty()) operations_.reserve(kTypicalBytes);
+    operations_.push_back(static_cast<char>(operation.type));
+    operations_.push_back(static_cast<char>(operation.key.size()));
+    operations_.append(as_bytes(static_cast<uint32_t>(operation.value.size())));
+    operations_.append(operation.key).append(operation.value);
+  }
+
+  std::string operations_;
+  std::vector<SegmentPin> pins_;
+  uint64_t bulk_position_ = 0;  // The last bulk frame that must be durable first.
+};
+
+// Consumes one operation of Batch::get_operations.
+inline Operation take_operation(std::string_view& operations) {
+  const auto type = take_fixed<OperationType>(operations);
+  const auto key_size = take_fixed<uint8_t>(operations);
+  const auto value_size = take_fixed<uint32_t>(operations);
+  return {type, take_bytes(operations, key_size), take_bytes(operations, value_size)};
+}
+
+}  // namespace cellfs::store

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "store/segment_set.h"
+
+namespace cellfs::store {
+
+// Reads and caches blobs. Thread-safe.
+class BlobReader {
+ public:
+  BlobReader(SegmentSet& segments, size_t cache_bytes);
+
+  // Verifies what it reads from disk, and reads adjacent blobs with one system call. Damage and a
+  // missing segment are kIo.
+  Result<> read_blobs(std::span<const BlobRead> reads, CachePolicy policy);
+  // The bytes on disk, damaged or not, with zeros for those beyond the end of the segment.
+  Result<std::string> read_unverified(const BlobPointer& blob);
+
+  void add_to_cache(const BlobPointer& blob, std::string_view data);
+  void remove_from_cache(const BlobPointer& blob) { cache_.erase(blob); }
+
+  size_t get_cached_bytes() const { return cache_.get_charge(); }
+  uint64_t get_checksum_failure_count() const { return checksum_failure_count_; }
+
+ private:
+  bool read_from_cache(const BlobRead& read);
+  Result<> read_adjacent_blobs(std::span<const BlobRead> reads, CachePolicy policy);
+
+  SegmentSet& segments_;
+  Cache<BlobPointer, std::shared_ptr<const char[]>> cache_;
+  std::atomic<uint64_t> checksum_failure_count_ = 0;
+};
+
+}  // namespace cellfs::store

@@ -1,0 +1,48 @@
+#include "store/checkpoint_file.h"
+
+#include "base/checksum.h"
+#include "store/encoding.h"
+
+namespace cellfs::store {
+namespace {
+
+constexpr std::array kFileNames = {"checkpoint", "checkpoint.copy"};
+
+Result<pb::StoreCheckpoint> read_copy(const Path& path) {
+  TRY_ASSIGN(const std::string contents, read_file(path));
+  std::string_view input = contents;
+  pb::StoreCheckpoint checkpoint;
+  const uint64_t checksum = input.size() < sizeof(uint64_t) ? 0 : take_fixed<uint64_t>(input);
+  if (checksum != compute_checksum(input) ||
+      !checkpoint.ParseFromArray(input.data(), input.size())) {
+    return make_error(ErrorCode::kCorrupt, "{} is damaged", path.string());
+  }
+  if (checkpoint.format_version() != kFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "{} has format version {}; this release reads version {}", path.string(),
+                      checkpoint.format_version(), kFormatVersion);
+  }
+  return checkpoint;
+}
+
+}  // namespace
+
+Result<std::optional<pb::StoreCheckpoint>> read_checkpoint_file(const Path& directory) {
+  Result<std::optional<pb::StoreCheckpoint>> result;
+  for (const char* name : kFileNames) {
+    Result<pb::StoreCheckpoint> copy = read_copy(directory / name);
+    if (copy) return *std::move(copy);
+    if (copy.error().code == ErrorCode::kUnsupportedVersion) return std::unexpected(copy.error());
+    if (copy.error().code != ErrorCode::kNotFound) result = std::unexpected(copy.error());
+  }
+  return result;
+}
+
+Result<> write_checkpoint_file(const Path& directory, const pb::StoreCheckpoint& checkpoint) {
+  const std::string message = checkpoint.SerializeAsString();
+  const std::string contents = std::string(as_bytes(compute_checksum(message))) + message;
+  for (const char* name : kFileNames) TRY(write_file_atomically(directory / name, contents));
+  return {};
+}
+
+}  // namespace cellfs::store

@@ -1,0 +1,18 @@
+// The checkpoint is stored twice, because without it nothing else in a store can be interpreted.
+#pragma once
+
+#include <optional>
+
+#include "base/file.h"
+#include "proto/store.pb.h"
+
+namespace cellfs::store {
+
+// Covers everything in a partition's directory.
+inline constexpr uint32_t kFormatVersion = 1;
+
+// Returns nothing if neither copy exists.
+Result<std::optional<pb::StoreCheckpoint>> read_checkpoint_file(const Path& directory);
+Result<> write_checkpoint_file(const Path& directory, const pb::StoreCheckpoint& checkpoint);
+
+}  // namespace cellfs::store

@@ -1,0 +1,99 @@
+#include "store/frame.h"
+
+#include "base/checksum.h"
+#include "store/encoding.h"
+
+namespace cellfs::store {
+namespace {
+
+struct FrameHeader {
+  uint64_t header_checksum = 0;
+  uint64_t trailer_checksum = 0;
+  uint64_t position = 0;
+  uint64_t data_size = 0;
+  uint64_t descriptions_size = 0;
+  uint64_t operations_size = 0;
+};
+
+// Covers the salt and the location, so that file data which resembles a frame is never taken for
+// one.
+uint64_t compute_header_checksum(const FrameHeader& header, uint64_t salt, SegmentId segment,
+                                 uint64_t offset) {
+  const uint64_t seed = compute_checksum(as_bytes(std::array{salt, segment, offset}));
+  return compute_checksum(as_bytes(header).substr(sizeof(header.header_checksum)), seed);
+}
+
+size_t round_up_to_block(size_t size) {
+  return (size + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+}
+
+Frame parse_trailer(const FrameHeader& header, std::string_view trailer) {
+  Frame frame{.position = header.position};
+  std::string_view descriptions = take_bytes(trailer, header.descriptions_size);
+  while (!descriptions.empty()) frame.blobs.push_back(take_fixed<BlobDescription>(descriptions));
+  frame.operations = trailer;
+  return frame;
+}
+
+}  // namespace
+
+void FrameBuilder::reset(const FrameAddress& address) {
+  address_ = address;
+  buffer_.assign(sizeof(FrameHeader), '\0');
+  data_size_ = 0;
+  descriptions_.clear();
+  operations_.clear();
+}
+
+BlobPointer FrameBuilder::add_blob(const BlobOwner& owner, std::string_view data,
+                                   uint64_t checksum) {
+  const BlobPointer pointer{.segment = address_.segment,
+                            .offset = static_cast<uint32_t>(address_.offset + buffer_.size()),
+                            .size = static_cast<uint32_t>(data.size()),
+                            .checksum = checksum};
+  buffer_.append(data);
+  data_size_ += data.size();
+  descriptions_.append(as_bytes(BlobDescription{owner, pointer}));
+  return pointer;
+}
+
+size_t FrameBuilder::get_size() const {
+  return round_up_to_block(sizeof(FrameHeader) + data_size_ + descriptions_.size() +
+                           operations_.size());
+}
+
+std::string_view FrameBuilder::finish(uint64_t salt) {
+  const size_t trailer_offset = buffer_.size();
+  buffer_.append(descriptions_).append(operations_);
+  FrameHeader header{
+      .trailer_checksum = compute_checksum(std::string_view(buffer_).substr(trailer_offset)),
+      .position = address_.position,
+      .data_size = data_size_,
+      .descriptions_size = descriptions_.size(),
+      .operations_size = operations_.size()};
+  header.header_checksum = compute_header_checksum(header, salt, address_.segment, address_.offset);
+  std::memcpy(buffer_.data(), &header, sizeof(header));
+  buffer_.resize(get_size());
+  return buffer_;
+}
+
+Result<std::optional<Frame>> FrameReader::read_frame() {
+  for (;; offset_ += kBlockBytes, has_skipped_bytes_ = true) {
+    FrameHeader header;
+    TRY_ASSIGN(const size_t header_size,
+               file_->read_at(offset_, {reinterpret_cast<char*>(&header), sizeof(header)}));
+    if (header_size == 0) return std::nullopt;
+    if (header.header_checksum != compute_header_checksum(header, salt_, segment_, offset_))
+      continue;
+
+    const uint64_t trailer_offset = offset_ + sizeof(header) + header.data_size;
+    std::string trailer(header.descriptions_size + header.operations_size, '\0');
+    TRY_ASSIGN(const size_t trailer_size, file_->read_at(trailer_offset, trailer));
+    if (trailer_size < trailer.size() || compute_checksum(trailer) != header.trailer_checksum)
+      continue;
+    offset_ = round_up_to_block(trailer_offset + trailer_size);
+    return parse_trailer(header, trailer);
+  }
+}
+
+}  // namespace cellfs::store

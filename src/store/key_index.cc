@@ -1,0 +1,131 @@
+#include "store/key_index.h"
+
+#include <algorithm>
+
+namespace cellfs::store {
+namespace {
+
+constexpr int64_t kUpdateOverheadBytes = 128;
+
+}  // namespace
+
+KeyIndex::Shard& KeyIndex::get_shard(std::string_view key) const {
+  return shards_[take_ordered(key) % shards_.size()];
+}
+
+void KeyIndex::apply_operations(std::string_view operations, bool is_replay) {
+  std::unique_lock<std::mutex> lock;
+  int64_t added_bytes = 0;
+  while (!operations.empty()) {
+    Operation operation = take_operation(operations);
+    if (operation.key.empty()) continue;
+    // After a crash during a checkpoint, the tables can be ahead of the replayed log.
+    if (is_replay && operation.type == OperationType::kInsert) operation.type = OperationType::kPut;
+    Shard& shard = get_shard(operation.key);
+    if (lock.mutex() != &shard.mutex) {
+      if (lock) lock.unlock();
+      lock = std::unique_lock(shard.mutex);
+    }
+    added_bytes += apply_operation(shard.recent, operation);
+  }
+  recent_bytes_ += added_bytes;
+}
+
+int64_t KeyIndex::apply_operation(Updates& updates, const Operation& operation) {
+  int64_t added_bytes = std::ssize(operation.value);
+  auto entry = updates.lower_bound(operation.key);
+  if (entry == updates.end() || entry->first != operation.key) {
+    entry = updates.emplace_hint(entry, operation.key,
+                                 Update{.is_new = operation.type == OperationType::kInsert});
+    added_bytes += kUpdateOverheadBytes;
+  }
+  Update& update = entry->second;
+  if (update.value) added_bytes -= std::ssize(*update.value);
+  if (operation.type != OperationType::kErase) {
+    update.value = operation.value;
+  } else if (update.is_new) {
+    updates.erase(entry);
+    added_bytes -= kUpdateOverheadBytes;
+  } else {
+    update.value.reset();
+  }
+  return added_bytes;
+}
+
+Result<std::optional<std::string>> KeyIndex::get(std::string_view key) const {
+  {
+    Shard& shard = get_shard(key);
+    const std::lock_guard lock(shard.mutex);
+    for (const Updates* updates : {&shard.recent, &shard.frozen}) {
+      if (const auto entry = updates->find(key); entry != updates->end())
+        return entry->second.value;
+    }
+  }
+  return tables_.get(key);
+}
+
+Result<std::vector<KeyValue>> KeyIndex::scan(KeyRange& range, size_t count) const {
+  Shard& shard = get_shard(range.begin);
+  KeyRange page = range;  // Shrinks to what every layer has covered.
+  Updates updates;
+  std::unique_lock lock(shard.mutex);
+  const uint64_t freeze_count = shard.freeze_count;
+  for (const Updates* layer : {&shard.recent, &shard.frozen}) {
+    size_t copied_count = 0;
+    for (auto entry = layer->lower_bound(page.begin);
+         entry != layer->end() && entry->first < page.end; ++entry) {
+      updates.insert(updates.end(), *entry);
+      if (++copied_count == count) page.end = get_successor(entry->first);
+    }
+  }
+  lock.unlock();
+
+  TRY_ASSIGN(std::vector<KeyValue> stored_entries, tables_.scan(page, count));
+  if (stored_entries.size() == count) page.end = get_successor(stored_entries.back().key);
+  std::vector<KeyValue> entries;
+  lock.lock();
+  // The tables may now be newer than `updates`.
+  if (shard.freeze_count != freeze_count) return entries;
+  lock.unlock();
+
+  entries.reserve(stored_entries.size() + updates.size());
+  auto stored = stored_entries.begin();
+  for (auto& [key, update] : updates) {
+    if (key >= page.end) break;
+    for (; stored != stored_entries.end() && stored->key <= key; ++stored) {
+      if (stored->key != key) entries.push_back(std::move(*stored));
+    }
+    if (update.value) entries.push_back({key, *std::move(update.value)});
+  }
+  std::move(stored, stored_entries.end(), std::back_inserter(entries));
+  range.begin = std::move(page.end);
+  return entries;
+}
+
+void KeyIndex::freeze_updates() {
+  for (Shard& shard : shards_) {
+    const std::lock_guard lock(shard.mutex);
+    CHECK(shard.frozen.empty());
+    shard.frozen.swap(shard.recent);
+    ++shard.freeze_count;
+  }
+  recent_bytes_ = 0;
+}
+
+Result<> KeyIndex::write_frozen_updates() {
+  std::vector<TableUpdate> updates;
+  for (const Shard& shard : shards_) {
+    for (const auto& [key, update] : shard.frozen) updates.push_back({key, update.value});
+  }
+  if (updates.empty()) return {};
+  std::ranges::sort(updates, {}, &TableUpdate::key);
+  TRY(tables_.ingest(updates));
+  for (Shard& shard : shards_) {
+    Updates written;  // Destroyed outside the lock.
+    const std::lock_guard lock(shard.mutex);
+    written.swap(shard.frozen);
+  }
+  return {};
+}
+
+}  // namespace cellfs::store

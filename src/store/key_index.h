@@ -1,0 +1,61 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <map>
+#include <mutex>
+
+#include "store/batch.h"
+#include "store/table_set.h"
+
+namespace cellfs::store {
+
+// The ordered map of a store: recent commits in memory, above the tables. Updates of one key
+// coalesce in memory until a checkpoint writes them as one table. Thread-safe.
+class KeyIndex {
+ public:
+  explicit KeyIndex(TableSet& tables) : tables_(tables) {}
+
+  // Applies the key operations of Batch::get_operations. A scan sees the consecutive operations on
+  // one prefix atomically.
+  void apply_operations(std::string_view operations, bool is_replay);
+
+  // These block.
+  Result<std::optional<std::string>> get(std::string_view key) const;
+  // Returns the first entries of `range` as of one instant, and advances range.begin past them. The
+  // range lies within one prefix. The result has up to about `count` entries, and may have none
+  // although more follow.
+  Result<std::vector<KeyValue>> scan(KeyRange& range, size_t count) const;
+
+  // A checkpoint freezes the recent updates while no apply_operations runs, and then repeats
+  // write_frozen_updates until it succeeds.
+  void freeze_updates();
+  Result<> write_frozen_updates();
+
+  size_t get_recent_bytes() const { return recent_bytes_; }
+
+ private:
+  struct Update {
+    std::optional<std::string> value;  // Nothing: erased.
+    bool is_new = false;               // No lower layer has the key.
+  };
+  using Updates = std::map<std::string, Update, std::less<>>;
+
+  // All keys of a prefix are in one shard.
+  struct Shard {
+    std::mutex mutex;
+    Updates recent;
+    Updates frozen;
+    uint64_t freeze_count = 0;
+  };
+
+  Shard& get_shard(std::string_view key) const;
+  // Returns the change in memory use.
+  static int64_t apply_operation(Updates& updates, const Operation& operation);
+
+  TableSet& tables_;
+  mutable std::array<Shard, 4093> shards_;
+  std::atomic<int64_t> recent_bytes_ = 0;
+};
+
+}  // namespace cellfs::store

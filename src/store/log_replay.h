@@ -1,0 +1,22 @@
+#pragma once
+
+#include <functional>
+
+#include "proto/store.pb.h"
+#include "store/blob_reader.h"
+
+namespace cellfs::store {
+
+struct ReplayResult {
+  uint64_t position = 0;  // Of the last frame that was applied.
+  // A frame is unreadable although a later one exists, which proves that it had been synced.
+  bool is_rolled_back = false;
+};
+
+// Passes the operations of each complete frame after `checkpoint` to `apply_operations`, up to the
+// first gap.
+Result<ReplayResult> replay_log(const pb::StoreCheckpoint& checkpoint, SegmentSet& segments,
+                                BlobReader& blobs,
+                                const std::function<void(std::string_view)>& apply_operations);
+
+}  // namespace cellfs::store

@@ -1,0 +1,55 @@
+#include "store/rocksdb_support.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+
+#include "base/limits.h"
+
+namespace cellfs::store {
+
+rocksdb::Options make_database_options(size_t cache_bytes) {
+  rocksdb::BlockBasedTableOptions table;
+  table.checksum = rocksdb::kXXH3;  // Debian's build computes CRC32C in software.
+  table.block_size = 8 * kKiB;
+  table.block_cache = rocksdb::NewLRUCache(cache_bytes);
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  // Partitioned indexes and filters in the cache keep memory independent of the key count.
+  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.partition_filters = true;
+  table.cache_index_and_filter_blocks = true;
+
+  rocksdb::Options options;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.compression = rocksdb::kLZ4Compression;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.max_open_files = 256;
+  options.bytes_per_sync = kMiB;  // A large burst of writeback would delay the log's syncs.
+  options.compaction_readahead_size = kMiB;
+  options.avoid_unnecessary_blocking_io = true;
+  options.skip_stats_update_on_db_open = true;
+  options.allow_fallocate = false;
+  options.info_log_level = rocksdb::WARN_LEVEL;
+  options.keep_log_file_num = 2;
+  options.max_manifest_file_size = 4 * kMiB;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  return options;
+}
+
+Result<std::unique_ptr<rocksdb::DB>> open_database(const rocksdb::Options& options,
+                                                   const Path& directory) {
+  rocksdb::DB* database = nullptr;
+  TRY(to_result(rocksdb::DB::Open(options, directory, &database)));
+  return std::unique_ptr<rocksdb::DB>(database);
+}
+
+Result<> to_result(const rocksdb::Status& status) {
+  if (status.ok()) return {};
+  ErrorCode code = ErrorCode::kIo;
+  if (status.IsCorruption()) code = ErrorCode::kCorrupt;
+  if (status.IsNoSpace()) code = ErrorCode::kNoSpace;
+  return make_error(code, "metadata tables: {}", status.ToString());
+}
+
+}  // namespace cellfs::store

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <rocksdb/db.h>
+
+#include "base/file.h"
+
+namespace cellfs::store {
+
+rocksdb::Options make_database_options(size_t cache_bytes);
+
+Result<std::unique_ptr<rocksdb::DB>> open_database(const rocksdb::Options& options,
+                                                   const Path& directory);
+
+// Fails with kCorrupt, kNoSpace or kIo.
+Result<> to_result(const rocksdb::Status& status);
+
+}  // namespace cellfs::store

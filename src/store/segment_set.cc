@@ -1,0 +1,101 @@
+#include "store/segment_set.h"
+
+#include <unistd.h>
+
+#include <charconv>
+
+namespace cellfs::store {
+namespace {
+
+constexpr size_t kMaxOpenFileCount = 126;
+
+}  // namespace
+
+SegmentSet::SegmentSet(Path directory)
+    : directory_(std::move(directory)), open_files_(kMaxOpenFileCount, 1) {}
+
+Result<> SegmentSet::load() {
+  TRY(make_directories(directory_));
+  std::error_code error;
+  for (const auto& file : std::filesystem::directory_iterator(directory_, error)) {
+    const std::string name = file.path().filename();
+    SegmentId id = 0;
+    std::from_chars(name.data(), name.data() + name.size(), id);
+    if (file.path() != get_path(id)) continue;
+    const uint64_t size = file.file_size(error);
+    if (error) break;
+    add_segment(id);
+    add_size(id, size);
+  }
+  if (error) return make_system_error(error.value(), "list " + directory_.string());
+  return {};
+}
+
+SegmentPin SegmentSet::add_segment(SegmentId id) {
+  auto pin = std::make_shared<const SegmentId>(id);
+  const std::lock_guard lock(mutex_);
+  segments_[id].pin = pin;
+  return pin;
+}
+
+Result<> SegmentSet::remove_segment(SegmentId id) {
+  const Path path = get_path(id);
+  if (unlink(path.c_str()) != 0 && errno != ENOENT) {
+    return make_system_error(errno, "remove " + path.string());
+  }
+  open_files_.erase(id);
+  const std::lock_guard lock(mutex_);
+  if (const auto segment = segments_.extract(id)) {
+    total_size_ -= segment.mapped().size;
+    total_live_bytes_ -= segment.mapped().live_bytes;
+  }
+  return {};
+}
+
+Result<File> SegmentSet::create_file(SegmentId id) const {
+  TRY_ASSIGN(File file, File::open(get_path(id), O_WRONLY | O_CREAT | O_DIRECT));
+  TRY(sync_directory(directory_));
+  return file;
+}
+
+Result<std::shared_ptr<const File>> SegmentSet::open_file(SegmentId id) {
+  if (auto file = open_files_.find(id)) return *std::move(file);
+  TRY_ASSIGN(File opened_file, File::open(get_path(id), O_RDONLY));
+  auto file = std::make_shared<const File>(std::move(opened_file));
+  open_files_.insert(id, file, 0);
+  // A descriptor of a segment that was removed meanwhile would keep its space allocated.
+  if (access(file->get_path().c_str(), F_OK) != 0) open_files_.erase(id);
+  return file;
+}
+
+Path SegmentSet::get_path(SegmentId id) const {
+  return directory_ / fmt::format("{:010}.{}", id, get_stream(id) == Stream::kLog ? "log" : "bulk");
+}
+
+void SegmentSet::add_size(SegmentId id, uint64_t byte_count) {
+  const std::lock_guard lock(mutex_);
+  if (const auto segment = segments_.find(id); segment != segments_.end()) {
+    segment->second.size += byte_count;
+    total_size_ += byte_count;
+  }
+}
+
+void SegmentSet::add_live_bytes(SegmentId id, int64_t byte_count) {
+  const std::lock_guard lock(mutex_);
+  if (const auto segment = segments_.find(id); segment != segments_.end()) {
+    segment->second.live_bytes += byte_count;
+    total_live_bytes_ += byte_count;
+  }
+}
+
+std::vector<SegmentUsage> SegmentSet::list_segments() const {
+  std::vector<SegmentUsage> usages;
+  const std::lock_guard lock(mutex_);
+  usages.reserve(segments_.size());
+  for (const auto& [id, segment] : segments_) {
+    usages.push_back({id, segment.size, segment.live_bytes, !segment.pin.expired()});
+  }
+  return usages;
+}
+
+}  // namespace cellfs::store

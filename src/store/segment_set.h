@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/file.h"
+#include "store/blob.h"
+#include "store/cache.h"
+
+namespace cellfs::store {
+
+struct SegmentUsage {
+  SegmentId id = 0;
+  uint64_t size = 0;
+  int64_t live_bytes = 0;
+  bool is_pinned = false;
+};
+
+// The segment files of a store, with their sizes, live bytes and pins. Thread-safe.
+class SegmentSet {
+ public:
+  explicit SegmentSet(Path directory);
+
+  // Registers the existing files.
+  Result<> load();
+  // Registers a segment whose file will be created later.
+  SegmentPin add_segment(SegmentId id);
+  Result<> remove_segment(SegmentId id);
+
+  Result<File> create_file(SegmentId id) const;  // For direct, durable writes.
+  Result<std::shared_ptr<const File>> open_file(SegmentId id);
+  Path get_path(SegmentId id) const;
+
+  // Both ignore a segment that was removed.
+  void add_size(SegmentId id, uint64_t byte_count);
+  void add_live_bytes(SegmentId id, int64_t byte_count);
+
+  std::vector<SegmentUsage> list_segments() const;  // Ascending by ID.
+  // These take no lock.
+  uint64_t get_total_size() const { return total_size_; }
+  int64_t get_total_live_bytes() const { return total_live_bytes_; }
+
+ private:
+  struct Segment {
+    uint64_t size = 0;
+    int64_t live_bytes = 0;
+    SegmentPin::weak_type pin;
+  };
+
+  Path directory_;
+  Cache<SegmentId, std::shared_ptr<const File>, 7> open_files_;
+  mutable std::mutex mutex_;
+  std::map<SegmentId, Segment> segments_;
+  std::atomic<uint64_t> total_size_ = 0;
+  std::atomic<int64_t> total_live_bytes_ = 0;
+};
+
+}  // namespace cellfs::store

@@ -1,0 +1,154 @@
+#include "store/segment_writer.h"
+
+#include "base/clock.h"
+#include "base/limits.h"
+#include "base/thread_pool.h"
+
+namespace cellfs::store {
+namespace {
+
+constexpr size_t kTargetFrameBytes = 4 * kMiB;
+constexpr size_t kMaxFreeFrameCount = 8;
+constexpr Duration kConfirmationDelay = 100ms;
+constexpr Duration kFullDiskRetryDelay = 50ms;
+
+}  // namespace
+
+SegmentWriter::SegmentWriter(SegmentSet& segments, DiskSpace& disk_space, Options options)
+    : segments_(segments),
+      disk_space_(disk_space),
+      options_(std::move(options)),
+      next_frame_(options_.first_frame),
+      thread_([this] { run(); }) {}
+
+SegmentWriter::~SegmentWriter() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  has_work_.notify_one();
+  thread_.join();
+}
+
+AppendedBlob SegmentWriter::append_blob(const BlobOwner& owner, std::string_view data,
+                                        uint64_t checksum) {
+  const std::lock_guard lock(mutex_);
+  if (open_frame_ && open_frame_->builder.get_size() >= kTargetFrameBytes) {
+    close_frame();
+    has_work_.notify_one();
+  }
+  PendingFrame& frame = get_open_frame();
+  return {frame.builder.add_blob(owner, data, checksum), frame.pin, next_frame_.position};
+}
+
+void SegmentWriter::append_commit(std::string_view operations, std::vector<SegmentPin> pins,
+                                  CommitCallback callback) {
+  std::unique_lock lock(mutex_);
+  PendingFrame& frame = get_open_frame();
+  frame.builder.add_operations(operations);
+  frame.commits.push_back({std::move(pins), std::move(callback)});
+  if (std::exchange(is_flush_requested_, true)) return;
+  lock.unlock();
+  has_work_.notify_one();
+}
+
+void SegmentWriter::request_flush() {
+  const std::lock_guard lock(mutex_);
+  is_flush_requested_ = open_frame_ != nullptr;
+  has_work_.notify_one();
+}
+
+void SegmentWriter::rotate_segment() {
+  const std::lock_guard lock(mutex_);
+  if (open_frame_) close_frame();
+  if (segment_pin_) advance_segment();
+  has_work_.notify_one();
+}
+
+SegmentWriter::PendingFrame& SegmentWriter::get_open_frame() {
+  if (open_frame_) return *open_frame_;
+  if (free_frames_.empty()) free_frames_.push_back(std::make_unique<PendingFrame>());
+  open_frame_ = std::move(free_frames_.back());
+  free_frames_.pop_back();
+  if (!segment_pin_) segment_pin_ = segments_.add_segment(next_frame_.segment);
+  open_frame_->pin = segment_pin_;
+  open_frame_->builder.reset(next_frame_);
+  return *open_frame_;
+}
+
+void SegmentWriter::close_frame() {
+  next_frame_.offset += open_frame_->builder.get_size();
+  ++next_frame_.position;
+  if (next_frame_.offset >= options_.segment_bytes) advance_segment();
+  closed_frames_.push_back(std::move(open_frame_));
+  is_flush_requested_ = false;
+}
+
+void SegmentWriter::advance_segment() {
+  next_frame_.segment += 2;
+  next_frame_.offset = 0;
+  segment_pin_.reset();
+}
+
+void SegmentWriter::run() {
+  set_thread_name(options_.thread_name);
+  Result<> status;
+  bool needs_confirmation = false;
+  while (std::unique_ptr<PendingFrame> frame = wait_for_frame(needs_confirmation)) {
+    if (status) status = write_frame(frame->builder);
+    options_.on_frame_done(frame->builder, status);
+    Result<uint64_t> position = frame->builder.get_address().position;
+    if (!status) position = make_error(ErrorCode::kOutcomeUnknown, "{}", status.error().message);
+    for (PendingCommit& commit : frame->commits) commit.callback(position);
+    needs_confirmation = !frame->builder.get_operations().empty();
+    frame->commits.clear();
+    frame->pin.reset();
+
+    const std::lock_guard lock(mutex_);
+    if (free_frames_.size() < kMaxFreeFrameCount) free_frames_.push_back(std::move(frame));
+  }
+}
+
+// Recovery cannot distinguish a damaged last frame from a torn write. So when the stream becomes
+// idle, an empty frame confirms that the last commit was complete.
+std::unique_ptr<SegmentWriter::PendingFrame> SegmentWriter::wait_for_frame(
+    bool needs_confirmation) {
+  const auto is_ready = [this] {
+    return is_flush_requested_ || !closed_frames_.empty() || is_stopping_;
+  };
+  std::unique_lock lock(mutex_);
+  if (needs_confirmation && !has_work_.wait_for(lock, kConfirmationDelay, is_ready)) {
+    get_open_frame();
+    close_frame();
+  }
+  has_work_.wait(lock, is_ready);
+  if (closed_frames_.empty() && is_flush_requested_) close_frame();
+  if (closed_frames_.empty()) return nullptr;
+  std::unique_ptr<PendingFrame> frame = std::move(closed_frames_.front());
+  closed_frames_.pop_front();
+  return frame;
+}
+
+Result<> SegmentWriter::write_frame(FrameBuilder& builder) {
+  const std::string_view bytes = builder.finish(options_.salt);
+  Result<> result = write_bytes(builder.get_address(), bytes);
+  // A direct write leaves no dirty page behind, so unlike a sync it can be repeated.
+  while (!result && result.error().code == ErrorCode::kNoSpace && !is_stopping_) {
+    disk_space_.release_ballast();
+    std::this_thread::sleep_for(kFullDiskRetryDelay);
+    result = write_bytes(builder.get_address(), bytes);
+  }
+  TRY(result);
+  segments_.add_size(file_segment_, bytes.size());
+  return file_->sync_data();
+}
+
+Result<> SegmentWriter::write_bytes(const FrameAddress& address, std::string_view bytes) {
+  if (file_segment_ != address.segment) {
+    TRY_ASSIGN(file_, segments_.create_file(address.segment));
+    file_segment_ = address.segment;
+  }
+  return file_->write_at(address.offset, bytes);
+}
+
+}  // namespace cellfs::store

@@ -1,0 +1,244 @@
+// Commits, segments and status. Recovery and checkpoints are in store_checkpoint.cc.
+#include "store/store.h"
+
+#include <future>
+
+#include "base/log.h"
+#include "base/metrics.h"
+#include "store/periodic_thread.h"
+
+namespace cellfs::store {
+
+Result<std::unique_ptr<Store>> Store::open(const StoreOptions& options) {
+  TRY(make_directories(options.directory));
+  TRY_ASSIGN(File lock_file, File::open(options.directory / "lock", O_RDWR | O_CREAT));
+  TRY(lock_file.try_lock());
+  std::unique_ptr<Store> store(new Store(options, std::move(lock_file)));
+  if (Result<> result = store->recover(); !result) {
+    return add_context(std::move(result).error(), "open partition " + options.directory.string());
+  }
+  store->start_threads();
+  return store;
+}
+
+Store::Store(const StoreOptions& options, File lock_file)
+    : options_(options),
+      lock_file_(std::move(lock_file)),
+      disk_space_(options.directory, options.reserved_bytes),
+      segments_(options.directory / "segments"),
+      blob_reader_(segments_, options.get_blob_cache_bytes()) {}
+
+Store::~Store() {
+  if (!log_writer_) return;
+  periodic_thread_ = {};
+  bulk_writer_.reset();
+  log_writer_.reset();
+  if (const Result<> result = write_checkpoint(); !result) {
+    log_warning("no final checkpoint: {}", result.error().message);
+  }
+}
+
+void Store::start_threads() {
+  // On a small disk, the reserve must still hold the live blobs of a segment that is being cleaned.
+  const size_t segment_bytes =
+      std::min(options_.segment_bytes, disk_space_.get_capacity_bytes() / 32);
+  const auto start_writer = [&](const char* name, FrameAddress first_frame, auto handler) {
+    return std::make_unique<SegmentWriter>(
+        segments_, disk_space_,
+        SegmentWriter::Options{name, frame_salt_, segment_bytes, first_frame,
+                               std::bind_front(handler, this)});
+  };
+  log_writer_ = start_writer("store-log", {log_end_.segment, 0, log_end_.position + 1},
+                             &Store::handle_log_frame);
+  bulk_writer_ =
+      start_writer("store-bulk", {log_end_.segment + 1, 0, 1}, &Store::handle_bulk_frame);
+  periodic_thread_ = start_periodic_thread("store-tables", 100ms,
+                                           [this](const std::stop_token&) { run_periodic_work(); });
+}
+
+BlobPointer Store::append_blob(Batch& batch, Stream stream, const BlobOwner& owner,
+                               std::string_view data, uint64_t checksum) {
+  SegmentWriter& writer = stream == Stream::kLog ? *log_writer_ : *bulk_writer_;
+  AppendedBlob blob = writer.append_blob(owner, data, checksum);
+  disk_space_.consume(data.size());
+  if (batch.pins_.empty() || batch.pins_.back() != blob.pin)
+    batch.pins_.push_back(std::move(blob.pin));
+  if (stream == Stream::kBulk) {
+    batch.bulk_position_ = blob.position;
+  } else {
+    blob_reader_.add_to_cache(blob.pointer, data);
+  }
+  return blob.pointer;
+}
+
+void Store::commit(Batch batch, uint64_t ordering_key, CommitCallback callback) {
+  if (batch.bulk_position_ != 0) bulk_writer_->request_flush();
+  WaitingCommit commit{std::move(batch), std::move(callback)};
+  const std::lock_guard lock(waiting_mutex_);
+  if (commit.batch.bulk_position_ > finished_bulk_position_ ||
+      waiting_commits_.contains(ordering_key)) {
+    waiting_commits_[ordering_key].push_back(std::move(commit));
+  } else {
+    submit_to_log(std::move(commit));
+  }
+}
+
+Result<> Store::commit_and_wait(Batch batch) {
+  std::promise<Result<uint64_t>> promise;
+  auto position = promise.get_future();
+  commit(std::move(batch), 0,
+         [promise = std::move(promise)](const Result<uint64_t>& result) mutable {
+           promise.set_value(result);
+         });
+  TRY(position.get());
+  return {};
+}
+
+void Store::submit_to_log(WaitingCommit commit) {
+  if (has_failed_) {
+    // The batch may refer to bulk blobs that were not written. Its callback keeps its order.
+    log_writer_->append_commit(
+        {}, {}, [this, callback = std::move(commit.callback)](const auto&) mutable {
+          callback(make_error(ErrorCode::kOutcomeUnknown, "{}", check_health().error().message));
+        });
+    return;
+  }
+  log_writer_->append_commit(commit.batch.get_operations(), std::move(commit.batch.pins_),
+                             std::move(commit.callback));
+}
+
+void Store::handle_bulk_frame(const FrameBuilder& frame, const Result<>& result) {
+  if (!result) record_failure(result.error());
+  const std::lock_guard lock(waiting_mutex_);
+  finished_bulk_position_ = frame.get_address().position;
+  for (auto& [ordering_key, commits] : waiting_commits_) {
+    while (!commits.empty() && commits.front().batch.bulk_position_ <= finished_bulk_position_) {
+      submit_to_log(std::move(commits.front()));
+      commits.pop_front();
+    }
+  }
+  std::erase_if(waiting_commits_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+void Store::handle_log_frame(const FrameBuilder& frame, const Result<>& result) {
+  if (!result) return record_failure(result.error());
+  const std::lock_guard lock(apply_mutex_);
+  apply_operations(frame.get_operations(), /*is_replay=*/false);
+  log_end_ = frame.get_address();
+  log_end_.offset += frame.get_size();
+  replay_bytes_ += frame.get_size();
+  durable_position_ = log_end_.position;
+}
+
+void Store::apply_operations(std::string_view operations, bool is_replay) {
+  index_->apply_operations(operations, is_replay);
+  while (!operations.empty()) {
+    Operation operation = take_operation(operations);
+    if (!operation.key.empty()) continue;
+    const auto blob = take_fixed<BlobPointer>(operation.value);
+    const int64_t stored_bytes = blob.size + sizeof(BlobDescription);
+    if (operation.type == OperationType::kRetain) {
+      segments_.add_live_bytes(blob.segment, stored_bytes);
+    } else {
+      segments_.add_live_bytes(blob.segment, -stored_bytes);
+      blob_reader_.remove_from_cache(blob);
+    }
+  }
+}
+
+void Store::record_failure(const Error& error) {
+  const std::lock_guard lock(status_mutex_);
+  if (has_failed_) return;
+  health_ = make_error(ErrorCode::kIo, "partition {} has stopped: {}", options_.directory.string(),
+                       error.message);
+  has_failed_ = true;
+  log_error("{}", health_.error().message);
+}
+
+Result<> Store::check_health() const {
+  if (!has_failed_) return {};
+  const std::lock_guard lock(status_mutex_);
+  return health_;
+}
+
+Result<> Store::check_free_space() const {
+  if (disk_space_.get_available_bytes() > 0) return {};
+  return make_error(ErrorCode::kNoSpace, "the disk of partition {} is full",
+                    options_.directory.string());
+}
+
+StoreIdentity Store::get_identity() const {
+  const std::lock_guard lock(status_mutex_);
+  return identity_;
+}
+
+SpaceUsage Store::get_space_usage() const {
+  return {
+      .capacity_bytes = disk_space_.get_capacity_bytes(),
+      .available_bytes = disk_space_.get_available_bytes(),
+      .segment_bytes = segments_.get_total_size(),
+      .live_bytes = static_cast<uint64_t>(std::max<int64_t>(segments_.get_total_live_bytes(), 0))};
+}
+
+void Store::collect_status(pb::ServerStatus& status) const {
+  const auto add = [&](const char* name, uint64_t value) {
+    add_metric(status, name, static_cast<double>(value), {{"partition", options_.directory}});
+  };
+  const SpaceUsage usage = get_space_usage();
+  add("cellfs_partition_capacity_bytes", usage.capacity_bytes);
+  add("cellfs_partition_available_bytes", usage.available_bytes);
+  add("cellfs_partition_segment_bytes", usage.segment_bytes);
+  add("cellfs_partition_live_bytes", usage.live_bytes);
+  add("cellfs_partition_syncs_total", durable_position_);
+  add("cellfs_partition_replay_bytes", replay_bytes_);
+  add("cellfs_partition_data_cache_bytes", blob_reader_.get_cached_bytes());
+  add("cellfs_partition_checksum_failures_total", blob_reader_.get_checksum_failure_count());
+  add("cellfs_partition_failed", has_failed_ ? 1 : 0);
+  if (const Result<> health = check_health(); !health) {
+    add_problem(status, health.error().message,
+                "check the disk, then run `cellfs server restart`, or `cellfs partition retire` if "
+                "the disk is dead");
+  }
+  if (const Result<> space = check_free_space(); !space) {
+    add_problem(status, space.error().message,
+                "remove files or snapshots, or run `cellfs volume move`");
+  }
+}
+
+std::vector<SegmentUsage> Store::list_cleanable_segments() const {
+  const SegmentId first_replayed_segment = first_replayed_segment_;
+  std::vector<SegmentUsage> segments = segments_.list_segments();
+  std::erase_if(segments, [&](const SegmentUsage& segment) {
+    return segment.is_pinned ||
+           (get_stream(segment.id) == Stream::kLog && segment.id >= first_replayed_segment);
+  });
+  return segments;
+}
+
+Result<> Store::close_segments() {
+  bulk_writer_->rotate_segment();
+  log_writer_->rotate_segment();
+  TRY(commit_and_wait({}));  // Moves the end of the log into the new segment.
+  return write_checkpoint();
+}
+
+Result<SegmentContents> Store::list_blobs(SegmentId segment) {
+  TRY_ASSIGN(const auto file, segments_.open_file(segment));
+  FrameReader reader(file, frame_salt_, segment, 0);
+  SegmentContents contents;
+  while (true) {
+    TRY_ASSIGN(const std::optional<Frame> frame, reader.read_frame());
+    if (!frame) break;
+    contents.blobs.insert(contents.blobs.end(), frame->blobs.begin(), frame->blobs.end());
+  }
+  contents.is_complete = !reader.has_skipped_bytes();
+  return contents;
+}
+
+Result<> Store::remove_segment(SegmentId segment) {
+  TRY(check_health());  // A commit whose sync failed may yet be replayed, with its references.
+  TRY(segments_.remove_segment(segment));
+  return disk_space_.refresh();
+}
+
+}  // namespace cellfs::store

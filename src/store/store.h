@@ -1,0 +1,120 @@
+// The storage engine of one partition: an ordered key-value map and blobs, with atomic group
+// commit.
+//
+// A commit is one frame of the log, which holds its small blobs too, so it needs one write and one
+// sync. Checkpoints move the keys to sorted tables; the blobs stay in their segments until the
+// caller's cleaner copies the live ones and removes the segment.
+#pragma once
+
+#include <unordered_map>
+
+#include "proto/control.pb.h"
+#include "proto/store.pb.h"
+#include "store/blob_reader.h"
+#include "store/key_index.h"
+#include "store/options.h"
+#include "store/segment_writer.h"
+
+namespace cellfs::store {
+
+struct SegmentContents {
+  std::vector<BlobDescription> blobs;
+  bool is_complete = false;  // No frame is damaged or torn.
+};
+
+// Thread-safe. Reads see only durable commits.
+class Store {
+ public:
+  static Result<std::unique_ptr<Store>> open(const StoreOptions& options);
+  ~Store();  // Completes the submitted commits and writes a checkpoint.
+
+  // These never wait for the disk.
+
+  // The blob is durable once `batch` is. `checksum` is that of the undamaged data.
+  BlobPointer append_blob(Batch& batch, Stream stream, const BlobOwner& owner,
+                          std::string_view data, uint64_t checksum);
+  // Batches with the same `ordering_key` commit in order. A batch waits only for the bulk blobs of
+  // those and its own. `callback` runs on the log's thread.
+  void commit(Batch batch, uint64_t ordering_key, CommitCallback callback);
+
+  // These take no lock that a commit or a read holds.
+  Result<> check_health() const;
+  Result<> check_free_space() const;
+  StoreIdentity get_identity() const;
+  uint64_t get_durable_position() const { return durable_position_; }
+  SpaceUsage get_space_usage() const;
+  void collect_status(pb::ServerStatus& status) const;
+
+  // The rest block.
+
+  const KeyIndex& get_index() const { return *index_; }
+  BlobReader& get_blob_reader() { return blob_reader_; }
+  Result<> commit_and_wait(Batch batch);
+  Result<> raise_incarnation(uint64_t incarnation);
+  Result<> write_checkpoint();
+
+  // Segments that get no further blob or reference, and that recovery does not need.
+  std::vector<SegmentUsage> list_cleanable_segments() const;
+  // Makes the segments that are being written cleanable.
+  Result<> close_segments();
+  Result<SegmentContents> list_blobs(SegmentId segment);
+  Result<> remove_segment(SegmentId segment);
+  Path get_segment_path(SegmentId segment) const { return segments_.get_path(segment); }
+
+ private:
+  struct WaitingCommit {
+    Batch batch;
+    CommitCallback callback;
+  };
+
+  Store(const StoreOptions& options, File lock_file);
+
+  Result<> load_checkpoint();
+  Result<> recover();
+  void start_threads();
+
+  void apply_operations(std::string_view operations, bool is_replay);
+  void handle_log_frame(const FrameBuilder& frame, const Result<>& result);
+  void handle_bulk_frame(const FrameBuilder& frame, const Result<>& result);
+  void submit_to_log(WaitingCommit commit);
+  void record_failure(const Error& error);
+
+  void freeze_checkpoint();
+  void run_periodic_work();
+  bool is_checkpoint_due();
+
+  const StoreOptions options_;
+  const File lock_file_;
+  DiskSpace disk_space_;
+  SegmentSet segments_;
+  BlobReader blob_reader_;
+  std::unique_ptr<TableSet> tables_;
+  std::unique_ptr<KeyIndex> index_;
+  uint64_t frame_salt_ = 0;
+
+  mutable std::mutex status_mutex_;
+  StoreIdentity identity_;
+  Result<> health_;
+  std::atomic<bool> has_failed_ = false;
+
+  std::mutex apply_mutex_;  // Held while a frame is applied, so a checkpoint falls between frames.
+  FrameAddress log_end_;
+  std::atomic<uint64_t> durable_position_ = 0;
+  std::atomic<uint64_t> replay_bytes_ = 0;  // Of the log since the last checkpoint.
+
+  std::mutex checkpoint_mutex_;
+  pb::StoreCheckpoint checkpoint_;
+  bool is_checkpoint_frozen_ = false;  // checkpoint_ is not yet written.
+  TimePoint checkpoint_time_;
+  std::atomic<SegmentId> first_replayed_segment_ = 0;
+
+  std::mutex waiting_mutex_;
+  std::unordered_map<uint64_t, std::deque<WaitingCommit>> waiting_commits_;  // By ordering key.
+  uint64_t finished_bulk_position_ = 0;
+
+  std::unique_ptr<SegmentWriter> log_writer_;
+  std::unique_ptr<SegmentWriter> bulk_writer_;
+  std::jthread periodic_thread_;
+};
+
+}  // namespace cellfs::store

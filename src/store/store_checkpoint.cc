@@ -1,0 +1,126 @@
+// Recovery and checkpoints of a Store.
+#include "base/log.h"
+#include "base/random.h"
+#include "store/checkpoint_file.h"
+#include "store/log_replay.h"
+#include "store/store.h"
+
+namespace cellfs::store {
+namespace {
+
+// These bound the time of recovery and the memory of the index.
+constexpr uint64_t kMaxReplayBytes = 512 * kMiB;
+constexpr size_t kMaxRecentBytes = 48 * kMiB;
+
+}  // namespace
+
+Result<> Store::load_checkpoint() {
+  TRY(segments_.load());
+  TRY_ASSIGN(const auto checkpoint, read_checkpoint_file(options_.directory));
+  if (checkpoint) {
+    checkpoint_ = *checkpoint;
+  } else if (segments_.list_segments().empty()) {
+    checkpoint_.set_format_version(kFormatVersion);
+    checkpoint_.set_store_id(generate_random_id());
+    checkpoint_.set_frame_salt(generate_random_id());
+    checkpoint_.set_incarnation(1);
+  } else {
+    return make_error(ErrorCode::kCorrupt, "the directory has segments but no checkpoint file");
+  }
+  frame_salt_ = checkpoint_.frame_salt();
+  for (const auto& [segment, live_bytes] : checkpoint_.live_bytes()) {
+    segments_.add_live_bytes(segment, live_bytes);
+  }
+  TRY_ASSIGN(tables_, TableSet::open(options_.directory / "tables",
+                                     options_.get_table_cache_bytes(), !checkpoint));
+  index_ = std::make_unique<KeyIndex>(*tables_);
+  return {};
+}
+
+Result<> Store::recover() {
+  disk_space_.release_ballast();  // Recovery must succeed on a full disk.
+  TRY(load_checkpoint());
+  TRY_ASSIGN(const ReplayResult replay,
+             replay_log(checkpoint_, segments_, blob_reader_, [this](std::string_view operations) {
+               apply_operations(operations, /*is_replay=*/true);
+             }));
+  if (replay.is_rolled_back) {
+    log_error("the log of partition {} is damaged: the commits after position {} are lost",
+              options_.directory.string(), replay.position);
+    checkpoint_.set_is_rolled_back(true);
+  }
+  identity_ = {checkpoint_.store_id(), checkpoint_.incarnation(), checkpoint_.is_rolled_back()};
+
+  // The log continues in a new segment, so that no later recovery meets what this one has rejected.
+  SegmentId last_segment = checkpoint_.log_segment();
+  for (const SegmentUsage& segment : segments_.list_segments())
+    last_segment = std::max(last_segment, segment.id);
+  log_end_ = {.segment = last_segment / 2 * 2 + 2, .position = replay.position};
+  durable_position_ = replay.position;
+  TRY(write_checkpoint());
+  return disk_space_.refresh();
+}
+
+Result<> Store::write_checkpoint() {
+  const std::lock_guard lock(checkpoint_mutex_);
+  TRY(check_health());
+  if (!std::exchange(is_checkpoint_frozen_, true)) freeze_checkpoint();
+  TRY(index_->write_frozen_updates());
+  TRY(write_checkpoint_file(options_.directory, checkpoint_));
+  is_checkpoint_frozen_ = false;
+  checkpoint_time_ = Clock::now();
+  first_replayed_segment_ = checkpoint_.log_segment();
+  return {};
+}
+
+void Store::freeze_checkpoint() {
+  std::unique_lock lock(apply_mutex_);
+  index_->freeze_updates();
+  replay_bytes_ = 0;
+  checkpoint_.set_position(log_end_.position);
+  checkpoint_.set_log_segment(log_end_.segment);
+  checkpoint_.set_log_offset(log_end_.offset);
+  const std::vector<SegmentUsage> segments = segments_.list_segments();
+  lock.unlock();
+
+  auto& live_bytes = *checkpoint_.mutable_live_bytes();
+  live_bytes.clear();
+  for (const SegmentUsage& segment : segments) live_bytes[segment.id] = segment.live_bytes;
+}
+
+Result<> Store::raise_incarnation(uint64_t incarnation) {
+  {
+    const std::lock_guard lock(checkpoint_mutex_);
+    if (incarnation <= get_identity().incarnation) {
+      return make_error(ErrorCode::kInvalidArgument, "incarnation {} is not above {}", incarnation,
+                        checkpoint_.incarnation());
+    }
+    checkpoint_.set_incarnation(incarnation);
+    checkpoint_.set_is_rolled_back(false);
+  }
+  TRY(write_checkpoint());
+  const std::lock_guard lock(status_mutex_);
+  identity_.incarnation = incarnation;
+  identity_.is_rolled_back = false;
+  return {};
+}
+
+bool Store::is_checkpoint_due() {
+  const std::lock_guard lock(checkpoint_mutex_);
+  return is_checkpoint_frozen_ || replay_bytes_ > kMaxReplayBytes ||
+         index_->get_recent_bytes() > kMaxRecentBytes ||
+         (replay_bytes_ > 0 && Clock::now() - checkpoint_time_ > options_.checkpoint_interval);
+}
+
+void Store::run_periodic_work() {
+  Result<> result = disk_space_.refresh();
+  if (result && is_checkpoint_due()) result = write_checkpoint();
+  if (result) return;
+  if (result.error().code == ErrorCode::kNoSpace) {
+    disk_space_.release_ballast();
+  } else {
+    record_failure(result.error());
+  }
+}
+
+}  // namespace cellfs::store

@@ -1,0 +1,99 @@
+#include "volume/catalog.h"
+
+#include "store/cursor.h"
+
+namespace cellfs::volume {
+namespace {
+
+struct StoredVolume {
+  pb::VolumeMetadata metadata;
+  VolumeUsage usage;
+  bool is_removed = false;
+};
+
+Result<> parse_catalog_value(CatalogTable table, std::string_view value, StoredVolume& volume) {
+  if (table == CatalogTable::kRemoved) {
+    volume.is_removed = true;
+  } else if (table == CatalogTable::kUsage) {
+    volume.usage = store::take_fixed<VolumeUsage>(value);
+  } else if (!volume.metadata.ParseFromArray(value.data(), value.size())) {
+    return make_error(ErrorCode::kCorrupt, "a volume's stored metadata is malformed");
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> Catalog::load() {
+  TRY(load_volumes());
+  return load_requests();
+}
+
+Result<> Catalog::load_volumes() {
+  std::map<StorageId, StoredVolume> stored_volumes;
+  for (const auto table : {CatalogTable::kMetadata, CatalogTable::kUsage, CatalogTable::kRemoved}) {
+    TRY(store::for_each_key(context_.store->get_index(), make_catalog_range(table),
+                            [&](const store::KeyValue& entry) {
+                              return parse_catalog_value(
+                                  table, entry.value, stored_volumes[parse_catalog_key(entry.key)]);
+                            }));
+  }
+  for (auto& [id, stored] : stored_volumes) {
+    const auto metadata = std::make_shared<const pb::VolumeMetadata>(std::move(stored.metadata));
+    const VolumePtr volume = add_volume(id, {metadata, stored.usage}, /*is_stored=*/true);
+    volume->get_state().is_removed = stored.is_removed || metadata->volume().is_temporary();
+    last_id_ = id;
+  }
+  return {};
+}
+
+Result<> Catalog::load_requests() {
+  // Downtime does not count as idle time, since clients cannot retry during it.
+  const int64_t now_ns = get_wall_time_ns();
+  return store::for_each_key(
+      context_.store->get_index(), make_catalog_range(CatalogTable::kRequests),
+      [&](const store::KeyValue& entry) -> Result<> {
+        pb::ExecutedRequest record;
+        if (!record.ParseFromString(entry.value))
+          return make_error(ErrorCode::kCorrupt, "a stored request is malformed");
+        record.set_time_ns(now_ns);
+        context_.requests.load_record(std::move(record));
+        return {};
+      });
+}
+
+VolumePtr Catalog::create_volume(const pb::VolumeDescriptor& descriptor) {
+  auto metadata = std::make_shared<pb::VolumeMetadata>();
+  *metadata->mutable_volume() = descriptor;
+  metadata->set_epoch(1);
+  return add_volume(++last_id_, {.metadata = std::move(metadata)}, /*is_stored=*/false);
+}
+
+VolumePtr Catalog::add_volume(StorageId id, const VolumeInfo& info, bool is_stored) {
+  auto volume =
+      std::make_shared<Volume>(std::make_shared<VolumeState>(context_, id, info, is_stored));
+  const std::lock_guard lock(mutex_);
+  volumes_.emplace(id, volume);
+  return volume;
+}
+
+VolumePtr Catalog::find_volume(StorageId id) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = volumes_.find(id);
+  return entry == volumes_.end() ? nullptr : entry->second;
+}
+
+std::vector<VolumePtr> Catalog::list_volumes() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<VolumePtr> volumes;
+  volumes.reserve(volumes_.size());
+  for (const auto& [id, volume] : volumes_) volumes.push_back(volume);
+  return volumes;
+}
+
+void Catalog::erase_volume(StorageId id) {
+  const std::lock_guard lock(mutex_);
+  volumes_.erase(id);
+}
+
+}  // namespace cellfs::volume

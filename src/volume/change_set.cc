@@ -1,0 +1,171 @@
+#include "volume/change_set.h"
+
+namespace cellfs::volume {
+namespace {
+
+std::shared_ptr<pb::Node> copy_node(const NodePtr& node) {
+  return node ? std::make_shared<pb::Node>(*node) : nullptr;
+}
+
+}  // namespace
+
+pb::VolumeMetadata& ChangeSet::edit_metadata() {
+  if (!metadata_) metadata_ = std::make_shared<pb::VolumeMetadata>(*initial_info_.metadata);
+  return *metadata_;
+}
+
+Result<NodePtr> ChangeSet::get_node(NodeKey key) {
+  if (const auto change = changes_.find({key}); change != changes_.end())
+    return change->second.after;
+  return state_.get_latest_node(key, mode_);
+}
+
+ChangeSet::Change& ChangeSet::add_change(NodeKey key, NodePtr before) {
+  CHECK(key.is_record() || get_metadata().epoch() == initial_info_.metadata->epoch());
+  const auto [entry, is_new] = changes_.try_emplace({key});
+  Change& change = entry->second;
+  if (!is_new) return change;
+  const auto& snapshots = get_metadata().snapshots();
+  change.is_first_in_epoch = !key.is_record() && !snapshots.empty() &&
+                             (!before || before->birth_epoch() <= snapshots.rbegin()->id());
+  change.after = copy_node(before);
+  change.before = std::move(before);
+  if (change.after && change.is_first_in_epoch) {
+    change.after->set_birth_epoch(get_metadata().epoch());
+    edit_each_extent(*change.after, [](Extent& extent) { extent.is_shared = 1; });
+  }
+  return change;
+}
+
+Result<ChangeSet::Change*> ChangeSet::get_change(NodeKey key) {
+  TRY_ASSIGN(NodePtr node, get_node(key));
+  return &add_change(key, std::move(node));
+}
+
+pb::Node& ChangeSet::get_or_create_node(Change& change) const {
+  if (!change.after) {
+    change.after = std::make_shared<pb::Node>();
+    change.after->set_birth_epoch(get_metadata().epoch());
+  }
+  return *change.after;
+}
+
+Result<pb::Node*> ChangeSet::edit_node(NodeKey key) {
+  TRY_ASSIGN(Change* const change, get_change(key));
+  return &get_or_create_node(*change);
+}
+
+pb::Node& ChangeSet::create_node(NodeKey key) {
+  return get_or_create_node(add_change(key, nullptr));
+}
+
+Result<> ChangeSet::erase_node(NodeKey key) {
+  TRY_ASSIGN(Change* const change, get_change(key));
+  change->after.reset();
+  return {};
+}
+
+Result<pb::Node*> ChangeSet::rewrite_version(const NodeVersion& version) {
+  NodePtr node = version.node;
+  if (version.key.death_epoch == kLiveEpoch) {
+    TRY_ASSIGN(node, get_node(version.key.node));
+    if (!node || node->birth_epoch() != version.node->birth_epoch()) return nullptr;
+  }
+  const auto [change, is_new] = changes_.try_emplace(version.key);
+  if (is_new) change->second = {node, copy_node(node)};
+  return change->second.after.get();
+}
+
+Result<> ChangeSet::replace_live_version(NodeKey key, const NodePtr& node) {
+  TRY_ASSIGN(NodePtr before, state_.get_latest_node(key, mode_));
+  changes_[{key}] = {std::move(before), copy_node(node)};
+  return {};
+}
+
+void ChangeSet::erase_old_version(const NodeVersion& version) {
+  changes_[version.key] = {.before = version.node};
+}
+
+void ChangeSet::remove_volume(VolumeState& volume) {
+  batch_.put(make_catalog_key(CatalogTable::kRemoved, volume.get_id()), {});
+  removed_volumes_.push_back(volume.shared_from_this());
+}
+
+bool ChangeSet::is_empty() const {
+  return changes_.empty() && !metadata_ && usage_ == initial_info_.usage &&
+         request_records_.empty() && batch_.get_operations().empty();
+}
+
+std::pair<store::Batch, Publication> ChangeSet::finish() {
+  Publication publication{.removed_volumes = std::move(removed_volumes_),
+                          .info = {metadata_ ? metadata_ : initial_info_.metadata, usage_}};
+  account_for_blobs();
+  for (auto& [key, change] : changes_) {
+    if (!change.before && !change.after) continue;
+    write_change(key, change);
+    if (key.death_epoch == kLiveEpoch) {
+      publication.live_nodes.push_back(
+          {key.node, std::move(change.before), std::move(change.after)});
+    } else if (change.after) {
+      publication.rewritten_history.push_back(key.node);
+    }
+  }
+
+  const StorageId id = state_.get_id();
+  if (metadata_)
+    batch_.put(make_catalog_key(CatalogTable::kMetadata, id), metadata_->SerializeAsString());
+  if (usage_ != initial_info_.usage)
+    batch_.put(make_catalog_key(CatalogTable::kUsage, id), store::as_bytes(usage_));
+  for (pb::ExecutedRequest& record : request_records_) {
+    record.set_storage_id(id);
+    record.set_time_ns(time_ns_);
+    state_.get_context().requests.add_record(std::move(record), batch_);
+  }
+  return {std::move(batch_), std::move(publication)};
+}
+
+void ChangeSet::write_change(const VersionKey& key, const Change& change) {
+  const StorageId id = state_.get_id();
+  if (change.is_first_in_epoch) {
+    const VersionKey old_key{key.node, initial_info_.metadata->epoch()};
+    if (change.before) {
+      batch_.insert(make_node_key(id, old_key), change.before->SerializeAsString());
+      batch_.insert(make_change_key(id, old_key), {});
+    } else {
+      batch_.put(make_change_key(id, old_key),
+                 {});  // It exists if the node was erased in this epoch.
+    }
+  }
+  const std::string node_key = make_node_key(id, key);
+  if (!change.after) {
+    batch_.erase(node_key);
+  } else if (change.before) {
+    batch_.put(node_key, change.after->SerializeAsString());
+  } else {
+    batch_.insert(node_key, change.after->SerializeAsString());
+  }
+}
+
+void ChangeSet::account_for_blobs() {
+  BlobSet old_blobs;
+  BlobSet new_blobs;
+  const auto add_owned_blobs = [](BlobSet& blobs, const pb::Node* node) {
+    if (node == nullptr || node->extents().empty()) return;
+    const BlobSet owned_blobs = get_owned_blobs(node);
+    blobs.insert(blobs.end(), owned_blobs.begin(), owned_blobs.end());
+  };
+  for (const auto& [key, change] : changes_) {
+    if (!change.is_first_in_epoch) add_owned_blobs(old_blobs, change.before.get());
+    add_owned_blobs(new_blobs, change.after.get());
+  }
+  std::sort(old_blobs.begin(), old_blobs.end());
+  std::sort(new_blobs.begin(), new_blobs.end());
+  for (const store::BlobPointer& blob : old_blobs) {
+    if (!contains_blob(new_blobs, blob)) batch_.release_blob(blob);
+  }
+  for (const store::BlobPointer& blob : new_blobs) {
+    if (!contains_blob(old_blobs, blob)) batch_.retain_blob(blob);
+  }
+}
+
+}  // namespace cellfs::volume

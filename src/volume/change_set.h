@@ -1,0 +1,77 @@
+#pragma once
+
+#include "volume/extent.h"
+#include "volume/volume_state.h"
+
+namespace cellfs::volume {
+
+// The uncommitted changes of one transaction, as nodes. It implements copy-on-write for snapshots,
+// the change index and the accounting of blobs, and knows nothing of files or directories. Pointers
+// to nodes stay valid until the node is erased.
+class ChangeSet final : public NodeSource {
+ public:
+  ChangeSet(VolumeState& state, const VolumeInfo& info, ReadMode mode)
+      : state_(state), initial_info_(info), usage_(info.usage), mode_(mode) {}
+
+  VolumeState& get_state() const { return state_; }
+  ReadMode get_read_mode() const { return mode_; }
+  int64_t get_time_ns() const { return time_ns_; }
+  store::Batch& get_batch() { return batch_; }
+
+  const pb::VolumeMetadata& get_metadata() const {
+    return metadata_ ? *metadata_ : *initial_info_.metadata;
+  }
+  pb::VolumeMetadata& edit_metadata();
+  VolumeUsage& get_usage() { return usage_; }
+  // Raises the volume's version, once, and returns it.
+  uint64_t raise_version() { return usage_.version = initial_info_.usage.version + 1; }
+
+  // Changes of the contents, which snapshots do not see.
+  Result<NodePtr> get_node(NodeKey key) override;
+  Result<pb::Node*> edit_node(NodeKey key);  // Creates it if necessary.
+  pb::Node& create_node(NodeKey key);        // The caller knows that it does not exist.
+  Result<> erase_node(NodeKey key);
+
+  // Changes of the representation, without copy-on-write. The caller holds the history mutex.
+  // Returns null if `version` was live and has since been replaced.
+  Result<pb::Node*> rewrite_version(const NodeVersion& version);
+  Result<> replace_live_version(NodeKey key, const NodePtr& node);
+  void erase_old_version(const NodeVersion& version);
+  void erase_change_key(const VersionKey& key) {
+    batch_.erase(make_change_key(state_.get_id(), key));
+  }
+
+  pb::ExecutedRequest& add_request_record() { return request_records_.emplace_back(); }
+  void remove_volume(VolumeState& volume);
+
+  bool is_empty() const;
+  // Call once. The batch must then be committed.
+  std::pair<store::Batch, Publication> finish();
+
+ private:
+  struct Change {
+    NodePtr before;
+    std::shared_ptr<pb::Node> after;
+    bool is_first_in_epoch = false;  // A snapshot shows `before`, or shows that the node is absent.
+  };
+
+  Change& add_change(NodeKey key, NodePtr before);
+  Result<Change*> get_change(NodeKey key);
+  pb::Node& get_or_create_node(Change& change) const;
+  void write_change(const VersionKey& key, const Change& change);
+  void account_for_blobs();
+
+  VolumeState& state_;
+  const VolumeInfo& initial_info_;
+  VolumeUsage usage_;
+  const ReadMode mode_;
+  const int64_t time_ns_ = get_wall_time_ns();
+
+  std::shared_ptr<pb::VolumeMetadata> metadata_;  // Null while it is unchanged.
+  std::map<VersionKey, Change> changes_;
+  boost::container::small_vector<pb::ExecutedRequest, 1> request_records_;
+  std::vector<std::shared_ptr<VolumeState>> removed_volumes_;
+  store::Batch batch_;
+};
+
+}  // namespace cellfs::volume

@@ -1,0 +1,150 @@
+#include "volume/check/defects.h"
+
+#include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <set>
+
+namespace cellfs::volume {
+namespace {
+
+// Walks the directory tree, and then each subtree that is cut off from it.
+class TreeChecker {
+ public:
+  TreeChecker(const Survey& survey, std::vector<Defect>& defects)
+      : inodes_(survey.inodes), defects_(defects) {}
+
+  void check_tree() {
+    if (inodes_.contains(kRootInode)) {
+      walk_subtree(kRootInode);
+      check_parent(kRootInode, kRootInode);
+    } else {
+      defects_.push_back({.kind = DefectKind::kMissingRoot});
+    }
+    if (name_counts_.size() < inodes_.size()) walk_unreachable_subtrees();
+    for (const auto& [id, inode] : inodes_) {
+      if (inode.type != pb::FILE_TYPE_DIRECTORY) check_link_count(id, name_counts_[id]);
+    }
+  }
+
+ private:
+  void walk_subtree(InodeId root) {
+    ++name_counts_[root];
+    if (inodes_.at(root).type != pb::FILE_TYPE_DIRECTORY) return;
+    std::vector<InodeId> directories{root};
+    while (!directories.empty()) {
+      const InodeId directory = directories.back();
+      directories.pop_back();
+      const size_t earlier_count = directories.size();
+      for (const Entry& entry : inodes_.at(directory).entries)
+        check_entry(directory, entry, directories);
+      check_link_count(directory, 2 + directories.size() - earlier_count);
+    }
+  }
+
+  void check_entry(InodeId directory, const Entry& entry, std::vector<InodeId>& subdirectories) {
+    const auto child = inodes_.find(entry.inode);
+    const bool is_directory =
+        child != inodes_.end() && child->second.type == pb::FILE_TYPE_DIRECTORY;
+    if (child == inodes_.end() || (is_directory && name_counts_.contains(entry.inode))) {
+      return defects_.push_back({DefectKind::kDanglingEntry, directory, entry});
+    }
+    ++name_counts_[entry.inode];
+    if (entry.type != child->second.type) {
+      defects_.push_back(
+          {DefectKind::kWrongEntryType, directory, {entry.name, entry.inode, child->second.type}});
+    }
+    if (!is_directory) return;
+    check_parent(entry.inode, directory);
+    subdirectories.push_back(entry.inode);
+  }
+
+  void walk_unreachable_subtrees() {
+    std::set<InodeId> named_inodes;
+    for (const auto& [id, inode] : inodes_) {
+      if (name_counts_.contains(id)) continue;
+      for (const Entry& entry : inode.entries) named_inodes.insert(entry.inode);
+    }
+    const auto add_subtree = [this](InodeId id) {
+      if (name_counts_.contains(id)) return;
+      defects_.push_back({.kind = DefectKind::kUnreachableInode, .inode = id});
+      walk_subtree(id);
+    };
+    for (const auto& [id, inode] : inodes_) {
+      const bool is_orphan = inode.link_count == 0 && inode.type == pb::FILE_TYPE_REGULAR;
+      if (!named_inodes.contains(id) && !is_orphan) add_subtree(id);
+    }
+    // What remains lies in or below a cycle.
+    for (const auto& [id, inode] : inodes_) {
+      if (inode.type == pb::FILE_TYPE_DIRECTORY) add_subtree(id);
+    }
+  }
+
+  void check_parent(InodeId directory, InodeId parent) {
+    if (inodes_.at(directory).parent == parent) return;
+    defects_.push_back({DefectKind::kWrongParent, directory, {}, std::to_underlying(parent)});
+  }
+
+  void check_link_count(InodeId inode, uint64_t link_count) {
+    if (inodes_.at(inode).link_count == link_count) return;
+    defects_.push_back({DefectKind::kWrongLinkCount, inode, {}, link_count});
+  }
+
+  const std::map<InodeId, SurveyedInode>& inodes_;
+  std::vector<Defect>& defects_;
+  boost::unordered_flat_map<InodeId, uint32_t> name_counts_;  // Of the inodes that were reached.
+};
+
+}  // namespace
+
+VolumeUsage compute_usage(const Survey& survey) {
+  VolumeUsage usage = survey.recorded_usage.value_or(VolumeUsage{});
+  usage.used_bytes = survey.used_bytes;
+  usage.file_count = survey.inodes.size();
+  if (!survey.inodes.empty()) {
+    usage.next_inode =
+        std::max(usage.next_inode, std::to_underlying(survey.inodes.rbegin()->first) + 1);
+  }
+  return usage;
+}
+
+std::vector<Defect> find_defects(const Survey& survey) {
+  std::vector<Defect> defects;
+  for (const auto& [id, inode] : survey.inodes) {
+    if (inode.is_malformed) defects.push_back({.kind = DefectKind::kMalformedInode, .inode = id});
+  }
+  TreeChecker(survey, defects).check_tree();
+  if (survey.recorded_usage && *survey.recorded_usage != compute_usage(survey))
+    defects.push_back({.kind = DefectKind::kWrongUsage});
+  if (survey.has_lost_metadata) defects.push_back({.kind = DefectKind::kLostMetadata});
+  std::ranges::sort(defects, {}, [](const Defect& defect) {
+    return std::tie(defect.kind, defect.inode, defect.entry.name);
+  });
+  return defects;
+}
+
+std::string describe_defect(const Defect& defect, const PathIndex& paths) {
+  const std::string path = paths.get_path(defect.inode);
+  switch (defect.kind) {
+    case DefectKind::kMalformedInode:
+      return fmt::format("{}: the inode's metadata is incomplete", path);
+    case DefectKind::kMissingRoot:
+      return "the root directory is missing";
+    case DefectKind::kDanglingEntry:
+      return fmt::format("{}: entry '{}' is dangling", path, defect.entry.name);
+    case DefectKind::kWrongEntryType:
+      return fmt::format("{}: entry '{}' has the wrong type", path, defect.entry.name);
+    case DefectKind::kUnreachableInode:
+      return fmt::format("{} is unreachable, and belongs in /lost+found", path);
+    case DefectKind::kWrongParent:
+      return fmt::format("{}: the parent should be inode {}", path, defect.correct_value);
+    case DefectKind::kWrongLinkCount:
+      return fmt::format("{}: the link count should be {}", path, defect.correct_value);
+    case DefectKind::kWrongUsage:
+      return "the recorded usage differs from the contents";
+    case DefectKind::kLostMetadata:
+      return "metadata was lost to a damaged table";
+  }
+  std::unreachable();
+}
+
+}  // namespace cellfs::volume

@@ -1,0 +1,148 @@
+// check_volume and repair_structure.
+#include "volume/check.h"
+#include "volume/check/defects.h"
+#include "volume/check/inode_rebuild.h"
+#include "volume/entry_tree.h"
+#include "volume/inode_changes.h"
+
+namespace cellfs::volume {
+namespace {
+
+constexpr std::string_view kRepairLabel = "repair";
+constexpr size_t kDefectsPerCommit = 256;
+constexpr int kMaxRepairPassCount = 32;
+
+// Returns `name`, with underscores appended until `is_usable` accepts what it names.
+Result<std::pair<std::string, InodePtr>> find_usable_name(Transaction& transaction,
+                                                          InodeId directory, std::string name,
+                                                          auto is_usable) {
+  for (;; name += '_') {
+    TRY_ASSIGN(const LookupResult existing, transaction.lookup(directory, name));
+    if (!existing.child || is_usable(*existing.child)) return std::pair(name, existing.child);
+  }
+}
+
+// Link counts are left to a later pass.
+Result<> move_to_lost_and_found(Transaction& transaction, InodeId inode) {
+  ChangeSet& changes = transaction.get_change_set();
+  // Another user's directory of that name would disclose the files.
+  const auto is_owners_directory = [&](const Inode& existing) {
+    return is_directory(existing) &&
+           existing.attributes().owner() == changes.get_metadata().settings().owner();
+  };
+  TRY_ASSIGN(const auto found,
+             find_usable_name(transaction, kRootInode, "lost+found", is_owners_directory));
+  const InodeId directory =
+      found.second ? get_inode_id(*found.second) : InodeId{changes.get_usage().next_inode};
+  if (!found.second) {
+    TRY(add_private_inode(changes, directory, pb::FILE_TYPE_DIRECTORY));
+    TRY(touch_contents(changes, kRootInode));
+    TRY(put_entry(changes, kRootInode, {found.first, directory, pb::FILE_TYPE_DIRECTORY}));
+  }
+
+  TRY_ASSIGN(
+      const auto free_name,
+      find_usable_name(transaction, directory, fmt::format("inode-{}", std::to_underlying(inode)),
+                       [](const Inode&) { return false; }));
+  TRY_ASSIGN(pb::Node* const node, touch_inode(changes, inode));
+  node->mutable_attributes()->set_parent(std::to_underlying(directory));
+  TRY(touch_contents(changes, directory));
+  return put_entry(changes, directory, {free_name.first, inode, node->attributes().type()});
+}
+
+Result<> repair_defect(Transaction& transaction, const Survey& survey, const Defect& defect) {
+  ChangeSet& changes = transaction.get_change_set();
+  const VolumeUsage usage = compute_usage(survey);
+  changes.get_usage().next_inode = std::max(changes.get_usage().next_inode, usage.next_inode);
+  changes.raise_version();
+  switch (defect.kind) {
+    case DefectKind::kMalformedInode:
+    case DefectKind::kMissingRoot:
+      return rebuild_inode(changes, defect.inode);
+    case DefectKind::kDanglingEntry:
+      TRY(touch_contents(changes, defect.inode));
+      return erase_entry(changes, defect.inode, defect.entry.name);
+    case DefectKind::kWrongEntryType:
+      TRY(touch_contents(changes, defect.inode));
+      return put_entry(changes, defect.inode, defect.entry);
+    case DefectKind::kUnreachableInode:
+      return move_to_lost_and_found(transaction, defect.inode);
+    case DefectKind::kWrongParent: {
+      TRY_ASSIGN(pb::Node* const node, touch_inode(changes, defect.inode));
+      node->mutable_attributes()->set_parent(defect.correct_value);
+      return {};
+    }
+    case DefectKind::kWrongLinkCount: {
+      TRY_ASSIGN(pb::Node* const node, touch_inode(changes, defect.inode));
+      node->mutable_attributes()->set_link_count(defect.correct_value);
+      return set_is_orphan(changes, defect.inode, false);
+    }
+    case DefectKind::kWrongUsage:
+      changes.get_usage().used_bytes = usage.used_bytes;
+      changes.get_usage().file_count = usage.file_count;
+      return {};
+    case DefectKind::kLostMetadata:
+      changes.edit_metadata().set_has_lost_metadata(false);
+      changes.edit_metadata().set_first_comparable_epoch(changes.get_metadata().epoch());
+      return {};
+  }
+  std::unreachable();
+}
+
+// Repairs the defects of the first kind, since those of later kinds may be their consequences.
+Result<> repair_first_kind(const Volume& volume, const TransactionHook& guard, const Survey& survey,
+                           std::vector<Defect> defects, std::vector<std::string>& actions) {
+  std::erase_if(
+      defects, [kind = defects.front().kind](const Defect& defect) { return defect.kind != kind; });
+  for (size_t first = 0; first < defects.size(); first += kDefectsPerCommit) {
+    TRY(volume.mutate_and_wait([&](Transaction& transaction) -> Result<> {
+      TRY(run_hook(guard, transaction));
+      if (actions.empty())
+        TRY(transaction.set_label(kRepairLabel, SnapshotId{survey.snapshot->id()}));
+      for (size_t index = first; index < std::min(defects.size(), first + kDefectsPerCommit);
+           ++index) {
+        TRY(repair_defect(transaction, survey, defects[index]));
+      }
+      return {};
+    }));
+  }
+  const PathIndex paths(survey);
+  for (const Defect& defect : defects)
+    actions.push_back("repaired: " + describe_defect(defect, paths));
+  return {};
+}
+
+}  // namespace
+
+Result<pb::CheckResult> check_volume(const Volume& volume, bool scrubs_data,
+                                     const std::function<void()>& yield) {
+  TRY_ASSIGN(const Survey survey, survey_volume(volume, scrubs_data, yield));
+  pb::CheckResult result;
+  result.set_volume_id(volume.get_info().metadata->volume().id());
+  result.set_scrubbed_bytes(survey.scrubbed_bytes);
+  result.mutable_damaged_ranges()->Add(survey.damaged_ranges.begin(), survey.damaged_ranges.end());
+  if (const std::vector<Defect> defects = find_defects(survey); !defects.empty()) {
+    const PathIndex paths(survey);
+    for (const Defect& defect : defects)
+      result.add_structure_problems(describe_defect(defect, paths));
+  }
+  return result;
+}
+
+Result<std::vector<std::string>> repair_structure(const Volume& volume,
+                                                  const TransactionHook& guard) {
+  std::vector<std::string> actions;
+  for (int pass = 0; pass < kMaxRepairPassCount; ++pass) {
+    TRY_ASSIGN(const Survey survey, survey_volume(volume, /*scrubs_data=*/false));
+    std::vector<Defect> defects = find_defects(survey);
+    if (defects.empty()) return actions;
+    if (!survey.recorded_usage)
+      return make_error(ErrorCode::kClaimed, "the volume is receiving a change stream");
+    TRY(repair_first_kind(volume, guard, survey, std::move(defects), actions));
+  }
+  return make_error(ErrorCode::kCorrupt,
+                    "the structure is still damaged after {} passes; restore the volume",
+                    kMaxRepairPassCount);
+}
+
+}  // namespace cellfs::volume

@@ -1,0 +1,152 @@
+#include "volume/check/survey.h"
+
+#include "volume/entry_tree.h"
+#include "volume/node_differences.h"
+
+namespace cellfs::volume {
+namespace {
+
+constexpr Duration kYieldInterval = 1ms;
+
+// Takes the nodes of one inode in key order, and checks that they agree.
+class InodeSurveyor {
+ public:
+  void add_node(NodeKey key, const pb::Node& node) {
+    if (key.node == 0) {
+      const pb::Attributes& attributes = node.attributes();
+      inode_ = {attributes.type(),
+                attributes.link_count(),
+                InodeId{attributes.parent()},
+                {},
+                get_inode_id(node) != key.inode};
+      size_ = attributes.size();
+      recorded_bytes_ = attributes.allocated_bytes();
+    } else {
+      present_nodes_.push_back(key.node);
+    }
+    for (Entry& entry : get_node_entries(node)) add_entry(node, std::move(entry));
+    uint32_t previous_end = 0;
+    for (const Extent& extent : get_extents(&node)) {
+      inode_.is_malformed |=
+          extent.offset < previous_end || key.get_page() * kPageBytes + extent.get_end() > size_;
+      previous_end = extent.get_end();
+      allocated_bytes_ += extent.length;
+    }
+  }
+
+  void finish(InodeId id, Survey& survey) {
+    std::ranges::sort(referenced_nodes_);
+    inode_.is_malformed |= inode_.type == pb::FILE_TYPE_UNSPECIFIED ||
+                           referenced_nodes_ != present_nodes_ ||
+                           allocated_bytes_ != recorded_bytes_;
+    survey.used_bytes += allocated_bytes_;
+    survey.inodes.emplace_hint(survey.inodes.end(), id, std::move(inode_));
+  }
+
+ private:
+  void add_entry(const pb::Node& node, Entry entry) {
+    const uint64_t value = std::to_underlying(entry.inode);
+    if (node.tree_height() > 0) {
+      referenced_nodes_.push_back(value);
+    } else if (inode_.type == pb::FILE_TYPE_DIRECTORY) {
+      inode_.entries.push_back(std::move(entry));
+    } else {
+      referenced_nodes_.push_back(NodeKey::for_page({}, value).node);
+    }
+  }
+
+  SurveyedInode inode_;
+  uint64_t size_ = 0;
+  uint64_t recorded_bytes_ = 0;
+  uint64_t allocated_bytes_ = 0;
+  std::vector<uint64_t> present_nodes_;
+  std::vector<uint64_t> referenced_nodes_;
+};
+
+Result<> scrub_page(const NodeDifferences& nodes, NodeKey page, const pb::Node& node,
+                    Survey& survey) {
+  std::string data;
+  const auto is_intact = [&](const Extents& extents) -> Result<bool> {
+    const Result<> result = nodes.read_extents(page, extents, store::CachePolicy::kBypass, data);
+    if (!result && result.error().code != ErrorCode::kIo) return std::unexpected(result.error());
+    return result.has_value();
+  };
+  const Extents extents = get_extents(&node);
+  if (extents.empty()) return {};
+  survey.scrubbed_bytes += get_total_length(extents);
+  TRY_ASSIGN(const bool is_page_intact, is_intact(extents));
+  if (is_page_intact) return {};
+  for (const Extent& extent : extents) {
+    TRY_ASSIGN(const bool is_extent_intact, is_intact({extent}));
+    if (is_extent_intact) continue;
+    pb::DamagedRange& range = survey.damaged_ranges.emplace_back();
+    range.set_inode(std::to_underlying(page.inode));
+    range.set_offset(page.get_page() * kPageBytes + extent.offset);
+    range.set_length(extent.length);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Survey> survey_volume(const Volume& volume, bool scrubs_data,
+                             const std::function<void()>& yield) {
+  Survey survey;
+  TRY(volume.mutate_and_wait([&](Transaction& transaction) -> Result<> {
+    TRY_ASSIGN(survey.snapshot, transaction.create_snapshot());
+    if (!transaction.get_metadata().has_staging()) survey.recorded_usage = transaction.get_usage();
+    return {};
+  }));
+  TRY_ASSIGN(NodeDifferences nodes,
+             NodeDifferences::open(volume, {}, SnapshotId{survey.snapshot->id()}));
+  TRY_ASSIGN(std::optional<NodeDifference> node, nodes.read_next());
+  TimePoint yield_time = Clock::now() + kYieldInterval;
+  while (node) {
+    const InodeId inode = node->key.inode;
+    InodeSurveyor surveyor;
+    while (node && node->key.inode == inode) {
+      surveyor.add_node(node->key, *node->target);
+      if (scrubs_data) TRY(scrub_page(nodes, node->key, *node->target, survey));
+      if (yield && Clock::now() >= yield_time) {
+        yield();
+        yield_time = Clock::now() + kYieldInterval;
+      }
+      TRY_ASSIGN(node, nodes.read_next());
+    }
+    surveyor.finish(inode, survey);
+  }
+  survey.has_lost_metadata = volume.get_info().metadata->has_lost_metadata();
+  if (!survey.damaged_ranges.empty()) {
+    const PathIndex paths(survey);
+    for (pb::DamagedRange& range : survey.damaged_ranges)
+      range.set_path(paths.get_path(InodeId{range.inode()}));
+  }
+  return survey;
+}
+
+PathIndex::PathIndex(const Survey& survey) {
+  std::vector<InodeId> directories{kRootInode};
+  while (!directories.empty()) {
+    const auto directory = survey.inodes.find(directories.back());
+    directories.pop_back();
+    if (directory == survey.inodes.end()) continue;
+    for (const Entry& entry : directory->second.entries) {
+      if (links_.try_emplace(entry.inode, directory->first, entry.name).second)
+        directories.push_back(entry.inode);
+    }
+  }
+}
+
+std::string PathIndex::get_path(InodeId inode) const {
+  if (inode == kRootInode) return "/";
+  if (!links_.contains(inode)) return fmt::format("inode {}", std::to_underlying(inode));
+  std::string path;
+  while (inode != kRootInode) {
+    const auto& [directory, name] = links_.at(inode);
+    path = fmt::format("/{}{}", name, path);
+    inode = directory;
+  }
+  return path;
+}
+
+}  // namespace cellfs::volume

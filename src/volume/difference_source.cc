@@ -1,0 +1,153 @@
+#include "volume/difference_source.h"
+
+#include "volume/entry_tree.h"
+
+namespace cellfs::volume {
+namespace {
+
+void append_leaf_entries(const NodePtr& node, std::vector<Entry>& entries) {
+  if (node && node->tree_height() == 0)
+    std::ranges::move(get_node_entries(*node), std::back_inserter(entries));
+}
+
+// Between two consecutive boundaries, each list has one extent or none.
+std::vector<uint32_t> get_boundaries(const Extents& base, const Extents& target) {
+  std::vector<uint32_t> boundaries;
+  for (const Extents* extents : {&base, &target}) {
+    for (const Extent& extent : *extents)
+      boundaries.insert(boundaries.end(), {extent.offset, extent.get_end()});
+  }
+  std::ranges::sort(boundaries);
+  boundaries.erase(std::unique(boundaries.begin(), boundaries.end()), boundaries.end());
+  return boundaries;
+}
+
+}  // namespace
+
+DifferenceSource::DifferenceSource(const Volume& volume, SnapshotId base,
+                                   NodeDifferences differences)
+    : differences_(std::move(differences)) {
+  const VolumeInfo info = volume.get_info();
+  pb::StreamHeader& header = *records_.emplace_back().mutable_header();
+  header.set_volume_id(info.metadata->volume().id());
+  header.set_volume_incarnation(info.metadata->volume().incarnation());
+  header.set_volume_name(info.metadata->volume().name());
+  header.set_base_snapshot_id(std::to_underlying(base));
+  *header.mutable_snapshot() = differences_.get_target();
+  *header.mutable_settings() = info.metadata->settings();
+  header.set_next_inode(info.usage.next_inode);
+}
+
+Result<std::optional<pb::StreamRecord>> DifferenceSource::read_record() {
+  while (records_.empty() && !is_complete_) {
+    TRY_ASSIGN(const std::optional<NodeDifference> difference, differences_.read_next());
+    is_complete_ = !difference;
+    if (is_complete_ || difference->key.inode != inode_) add_changed_entries();
+    if (difference) TRY(add_node(*difference));
+  }
+  if (records_.empty()) return std::nullopt;
+  pb::StreamRecord record = std::move(records_.front());
+  records_.pop_front();
+  return record;
+}
+
+Result<> DifferenceSource::add_node(const NodeDifference& difference) {
+  const auto& [key, base, target] = difference;
+  if (key == NodeKey::for_inode(key.inode)) add_inode(key.inode, target);
+  if (key.inode != inode_) {
+    return make_error(ErrorCode::kCorrupt, "node {} of inode {} has no inode", key.node,
+                      std::to_underlying(key.inode));
+  }
+  if (inode_type_ == pb::FILE_TYPE_DIRECTORY) {
+    append_leaf_entries(base, base_entries_);
+    append_leaf_entries(target, target_entries_);
+  } else if (inode_type_ == pb::FILE_TYPE_REGULAR && key.is_page()) {
+    // The inode's record has already dropped the data beyond its size.
+    const Extents base_extents =
+        slice_extents(get_extents(base.get()), 0, clamp_to_page(file_size_, key.get_page()));
+    return add_page(key.get_page() * kPageBytes, base_extents, get_extents(target.get()));
+  }
+  return {};
+}
+
+void DifferenceSource::add_inode(InodeId inode, const NodePtr& node) {
+  inode_ = inode;
+  inode_type_ = node ? node->attributes().type() : pb::FILE_TYPE_UNSPECIFIED;
+  file_size_ = node ? node->attributes().size() : 0;
+  if (!node) return records_.emplace_back().set_removed_inode(std::to_underlying(inode));
+  pb::StreamInode& record = *records_.emplace_back().mutable_inode();
+  *record.mutable_attributes() = node->attributes();
+  if (node->has_acl()) *record.mutable_acl() = node->acl();
+  *record.mutable_extended_attributes() = node->extended_attributes();
+}
+
+void DifferenceSource::add_changed_entries() {
+  const auto add_entry = [this](Entry& entry, bool is_removed) {
+    pb::StreamEntry& record = *records_.emplace_back().mutable_entry();
+    record.set_name(std::move(entry.name));
+    if (is_removed) return;
+    record.set_inode(std::to_underlying(entry.inode));
+    record.set_type(entry.type);
+  };
+  std::ranges::sort(base_entries_, {}, &Entry::name);
+  std::ranges::sort(target_entries_, {}, &Entry::name);
+  auto base = base_entries_.begin();
+  for (Entry& entry : target_entries_) {
+    while (base != base_entries_.end() && base->name < entry.name) add_entry(*base++, true);
+    const bool existed = base != base_entries_.end() && base->name == entry.name;
+    if (!existed || *base != entry) add_entry(entry, false);
+    if (existed) ++base;
+  }
+  while (base != base_entries_.end()) add_entry(*base++, true);
+  base_entries_.clear();
+  target_entries_.clear();
+}
+
+Result<> DifferenceSource::add_page(uint64_t page_offset, const Extents& base,
+                                    const Extents& target) {
+  const std::vector<uint32_t> boundaries = get_boundaries(base, target);
+  Extents changed_run;
+  for (size_t index = 1; index < boundaries.size(); ++index) {
+    const uint32_t begin = boundaries[index - 1];
+    const uint32_t end = boundaries[index];
+    const Extents before = slice_extents(base, begin, end);
+    const Extents after = slice_extents(target, begin, end);
+    if (!after.empty() && (before.empty() || before[0].blob != after[0].blob ||
+                           before[0].blob_offset != after[0].blob_offset)) {
+      changed_run.push_back(after[0]);
+      continue;
+    }
+    TRY(add_data(page_offset, std::exchange(changed_run, {})));
+    if (after.empty() && !before.empty())
+      add_range(page_offset + begin).set_hole_length(end - begin);
+  }
+  return add_data(page_offset, changed_run);
+}
+
+Result<> DifferenceSource::add_data(uint64_t page_offset, const Extents& extents) {
+  if (extents.empty()) return {};
+  const uint64_t offset = page_offset + extents.front().offset;
+  const uint64_t length = get_total_length(extents);
+  std::string data;
+  const Result<> result =
+      differences_.read_extents(NodeKey::for_page(inode_, page_offset / kPageBytes), extents,
+                                store::CachePolicy::kNoFill, data);
+  if (result) {
+    add_range(offset).set_data(std::move(data));
+  } else if (result.error().code != ErrorCode::kIo) {
+    return result;
+  } else if (extents.size() == 1) {
+    add_range(offset).set_damaged_length(length);
+  } else {
+    for (const Extent& extent : extents) TRY(add_data(page_offset, {extent}));
+  }
+  return {};
+}
+
+pb::StreamRange& DifferenceSource::add_range(uint64_t offset) {
+  pb::StreamRange& range = *records_.emplace_back().mutable_range();
+  range.set_offset(offset);
+  return range;
+}
+
+}  // namespace cellfs::volume

@@ -1,0 +1,77 @@
+#include "volume/inode_changes.h"
+
+#include <sys/stat.h>
+
+#include "volume/entry_tree.h"
+#include "volume/file_data.h"
+
+namespace cellfs::volume {
+
+Result<pb::Node*> touch_inode(ChangeSet& changes, InodeId inode) {
+  if (changes.get_metadata().has_staging()) {
+    return make_error(ErrorCode::kClaimed, "volume {} is receiving a change stream",
+                      changes.get_metadata().volume().id());
+  }
+  TRY_ASSIGN(pb::Node* const node, changes.edit_node(NodeKey::for_inode(inode)));
+  if (!node->has_attributes()) return make_missing_inode_error(inode);
+  node->mutable_attributes()->set_version(changes.raise_version());
+  node->mutable_attributes()->set_change_time_ns(changes.get_time_ns());
+  return node;
+}
+
+Result<pb::Attributes*> touch_contents(ChangeSet& changes, InodeId inode) {
+  TRY_ASSIGN(pb::Node* const node, touch_inode(changes, inode));
+  pb::Attributes* attributes = node->mutable_attributes();
+  attributes->set_data_version(attributes->version());
+  attributes->set_modification_time_ns(changes.get_time_ns());
+  return attributes;
+}
+
+Result<pb::Node*> add_inode(ChangeSet& changes, InodeId inode, InodeId parent,
+                            const NewInode& description) {
+  pb::Node& node = changes.create_node(NodeKey::for_inode(inode));
+  pb::Attributes& attributes = *node.mutable_attributes();
+  attributes.set_inode(std::to_underlying(inode));
+  attributes.set_type(description.type);
+  attributes.set_mode(description.mode & ALLPERMS);
+  attributes.set_owner(description.owner);
+  attributes.set_group(description.group);
+  attributes.set_link_count(description.type == pb::FILE_TYPE_DIRECTORY ? 2 : 1);
+  attributes.set_access_time_ns(changes.get_time_ns());
+  attributes.set_parent(std::to_underlying(parent));
+  attributes.set_size(description.target.size());
+  if (!description.target.empty()) attributes.mutable_target()->assign(description.target);
+  TRY(touch_contents(changes, inode));
+
+  VolumeUsage& usage = changes.get_usage();
+  usage.next_inode = std::max(usage.next_inode, attributes.inode() + 1);
+  ++usage.file_count;
+  return &node;
+}
+
+Result<> erase_inode(ChangeSet& changes, InodeId inode) {
+  TRY_ASSIGN(const InodePtr node, changes.get_inode(inode));
+  if (node->attributes().link_count() == 0) TRY(set_is_orphan(changes, inode, false));
+  TRY(set_record_value(changes, RecordTable::kLocks, std::to_underlying(inode), {}));
+  TRY(is_directory(*node) ? erase_all_entries(changes, inode)
+                          : erase_data(changes, inode, 0, kMaxFileBytes));
+  --changes.get_usage().file_count;
+  return changes.erase_node(NodeKey::for_inode(inode));
+}
+
+Result<> set_record_value(ChangeSet& changes, RecordTable table, uint64_t id, std::string value) {
+  const NodeKey key = NodeKey::for_record(table, id);
+  if (value.empty()) return changes.erase_node(key);
+  TRY_ASSIGN(pb::Node* const node, changes.edit_node(key));
+  node->set_record(std::move(value));
+  if (!changes.get_metadata().has_used_records())
+    changes.edit_metadata().set_has_used_records(true);
+  return {};
+}
+
+Result<> set_is_orphan(ChangeSet& changes, InodeId inode, bool is_orphan) {
+  return set_record_value(changes, RecordTable::kOrphans, std::to_underlying(inode),
+                          is_orphan ? "1" : "");
+}
+
+}  // namespace cellfs::volume

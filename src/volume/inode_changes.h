@@ -1,0 +1,22 @@
+// Steps that transactions, the receiver and repair share.
+#pragma once
+
+#include "volume/change_set.h"
+
+namespace cellfs::volume {
+
+// Gives an existing inode a new version and change time.
+Result<pb::Node*> touch_inode(ChangeSet& changes, InodeId inode);
+// Also a new data version and modification time.
+Result<pb::Attributes*> touch_contents(ChangeSet& changes, InodeId inode);
+
+// Creates an inode that no entry names yet, with the link count that it has once one does.
+Result<pb::Node*> add_inode(ChangeSet& changes, InodeId inode, InodeId parent,
+                            const NewInode& description);
+// Erases an inode with its data, entries and records, but not the entries that name it.
+Result<> erase_inode(ChangeSet& changes, InodeId inode);
+
+Result<> set_record_value(ChangeSet& changes, RecordTable table, uint64_t id, std::string value);
+Result<> set_is_orphan(ChangeSet& changes, InodeId inode, bool is_orphan);
+
+}  // namespace cellfs::volume

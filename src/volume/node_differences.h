@@ -1,0 +1,47 @@
+#pragma once
+
+#include "store/cursor.h"
+#include "volume/extent.h"
+#include "volume/volume_state.h"
+
+namespace cellfs::volume {
+
+struct NodeDifference {
+  NodeKey key;
+  NodePtr base;  // Null: the node does not exist in that snapshot.
+  NodePtr target;
+};
+
+// Iterates over the nodes that differ between two snapshots, in key order, at a cost proportional
+// to their number. Without a base, those are all nodes of the target. Pins both snapshots.
+class NodeDifferences {
+ public:
+  // `base` 0 is the empty volume. Does not block.
+  static Result<NodeDifferences> open(const Volume& volume, SnapshotId base, SnapshotId target,
+                                      InodeId first_inode = {});
+
+  // Blocks. Returns nothing at the end.
+  Result<std::optional<NodeDifference>> read_next();
+
+  // Blocks. Replaces `data` by that of adjacent extents of a page of the target. kIo is damage.
+  Result<> read_extents(NodeKey page, Extents extents, store::CachePolicy policy,
+                        std::string& data) const;
+
+  const pb::Snapshot& get_target() const { return *target_; }
+
+ private:
+  NodeDifferences(const Volume& volume, SnapshotPin base, SnapshotPin target, InodeId first_inode);
+
+  Result<std::optional<NodeDifference>> read_next_node();
+  Result<std::optional<NodeDifference>> read_next_change();
+  Result<> load_changed_keys();
+
+  Volume volume_;
+  SnapshotPin base_;
+  SnapshotPin target_;
+  InodeId first_inode_;
+  store::Cursor node_cursor_;
+  std::optional<std::vector<NodeKey>> changed_keys_;  // Descending.
+};
+
+}  // namespace cellfs::volume

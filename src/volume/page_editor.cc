@@ -1,0 +1,139 @@
+#include "volume/page_editor.h"
+
+#include "base/checksum.h"
+#include "volume/entry_tree.h"
+#include "volume/file_data.h"
+
+namespace cellfs::volume {
+namespace {
+
+constexpr size_t kMaxChunkExtentCount = 16;
+// A rewrite fills the holes of a chunk that has more separate runs of data than this.
+constexpr size_t kMaxChunkRunCount = 8;
+
+uint32_t get_chunk_begin(uint32_t offset) { return offset / kChunkBytes * kChunkBytes; }
+
+// `new_bytes` of the chunk have no blob yet.
+bool is_fragmented(const Extents& chunk, uint64_t new_bytes) {
+  uint64_t stored_bytes = new_bytes;
+  for (const store::BlobPointer& blob : get_blobs(chunk)) stored_bytes += blob.size;
+  return chunk.size() > kMaxChunkExtentCount || 2 * stored_bytes > 3 * get_total_length(chunk);
+}
+
+// Only the offsets and lengths of the result are meaningful.
+Extents join_adjacent_extents(const Extents& extents) {
+  Extents runs;
+  for (const Extent& extent : extents) {
+    if (!runs.empty() && runs.back().get_end() == extent.offset) {
+      runs.back().length += extent.length;
+    } else {
+      runs.push_back(extent);
+    }
+  }
+  return runs;
+}
+
+}  // namespace
+
+Result<PageEditor> PageEditor::open(ChangeSet& changes, InodeId file, uint64_t page) {
+  const NodeKey key = NodeKey::for_page(file, page);
+  TRY_ASSIGN(NodePtr node, changes.get_inode(file));
+  if (page == 0) return PageEditor(changes, key, node);
+  // The list of pages is usually in memory, so a growing file needs no read.
+  TRY_ASSIGN(const auto entry, find_entry(changes, node, make_page_entry(page).name));
+  if (!entry) return PageEditor(changes, key, nullptr);
+  TRY_ASSIGN(node, changes.get_node(key));
+  return PageEditor(changes, key, node);
+}
+
+Result<> PageEditor::write(uint32_t offset, std::string_view data, store::Stream stream) {
+  const Extent new_extent{.offset = offset, .length = static_cast<uint32_t>(data.size())};
+  const uint32_t chunk_begin = get_chunk_begin(offset);
+  Extents chunk = slice_extents(extents_, chunk_begin, chunk_begin + kChunkBytes);
+  splice_extents(chunk, offset, new_extent.get_end(), {new_extent});
+  if (is_fragmented(chunk, data.size())) {
+    TRY_ASSIGN(const bool is_rewritten, rewrite_chunk(chunk, new_extent, data, stream));
+    if (is_rewritten) return {};
+  }
+  splice_extents(extents_, offset, new_extent.get_end(), {store_extent(offset, data, stream)});
+  return {};
+}
+
+void PageEditor::mark_lost(uint32_t offset, uint32_t length) {
+  splice_extents(extents_, offset, offset + length, {Extent{.offset = offset, .length = length}});
+}
+
+Result<> PageEditor::erase(uint32_t begin, uint32_t end) {
+  splice_extents(extents_, begin, end, {});
+  const uint32_t chunk_begin = get_chunk_begin(begin);
+  const Extents chunk = slice_extents(extents_, chunk_begin, chunk_begin + kChunkBytes);
+  if (is_fragmented(chunk, 0) && changes_.get_state().get_store().check_free_space()) {
+    TRY(rewrite_chunk(chunk, {.offset = chunk.front().offset}, {}, store::Stream::kLog));
+  }
+  return {};
+}
+
+Extent PageEditor::store_extent(uint32_t offset, std::string_view data, store::Stream stream) {
+  const VolumeState& volume = changes_.get_state();
+  const store::BlobPointer blob = volume.get_store().append_blob(
+      changes_.get_batch(), stream, make_blob_owner(volume.get_id(), key_), data,
+      compute_checksum(data));
+  return {.blob = blob, .offset = offset, .length = blob.size};
+}
+
+Result<bool> PageEditor::rewrite_chunk(const Extents& chunk, const Extent& new_extent,
+                                       std::string_view new_data, store::Stream stream) {
+  const uint32_t begin = chunk.front().offset;
+  const uint32_t end = chunk.back().get_end();
+  Extents old_extents = chunk;
+  splice_extents(old_extents, new_extent.offset, new_extent.get_end(), {});
+  std::string data(end - begin, '\0');
+  new_data.copy(&data[new_extent.offset - begin], new_data.size());
+  BlobReads reads;
+  Result<> result = plan_extent_reads(old_extents, begin, data, reads);
+  if (result) {
+    const bool may_block = changes_.get_read_mode() == ReadMode::kBlocking;
+    result =
+        execute_reads(changes_.get_state().get_store().get_blob_reader(), reads,
+                      may_block ? store::CachePolicy::kNoFill : store::CachePolicy::kMemoryOnly);
+  }
+  // A blob is damaged, or neither cached nor written yet.
+  if (!result && result.error().code == ErrorCode::kIo) return false;
+  TRY(result);
+
+  Extents runs = join_adjacent_extents(chunk);
+  // A receiver keeps every hole, so that its copy equals the source.
+  if (runs.size() > kMaxChunkRunCount && !changes_.get_metadata().has_staging()) {
+    runs = {Extent{.offset = begin, .length = end - begin}};
+  }
+  for (Extent& run : runs)
+    run = store_extent(run.offset, std::string_view(data).substr(run.offset - begin, run.length),
+                       stream);
+  splice_extents(extents_, begin, end, runs);
+  return true;
+}
+
+Result<> PageEditor::save() {
+  TRY_ASSIGN(pb::Node * page, changes_.edit_node(NodeKey::for_inode(key_.inode)));
+  const uint64_t added_bytes = get_total_length(extents_) - initial_length_;  // Modulo 2^64.
+  page->mutable_attributes()->set_allocated_bytes(page->attributes().allocated_bytes() +
+                                                  added_bytes);
+  changes_.get_usage().used_bytes += added_bytes;
+
+  if (key_.get_page() > 0) {
+    const Entry entry = make_page_entry(key_.get_page());
+    if (extents_.empty()) {
+      TRY(changes_.erase_node(key_));
+      return erase_entry(changes_, key_.inode, entry.name);
+    }
+    if (initial_length_ == 0) {
+      changes_.create_node(key_);
+      TRY(put_entry(changes_, key_.inode, entry));
+    }
+    TRY_ASSIGN(page, changes_.edit_node(key_));
+  }
+  set_extents(*page, extents_);
+  return {};
+}
+
+}  // namespace cellfs::volume

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "base/thread_pool.h"
+#include "store/store.h"
+#include "volume/request_table.h"
+
+namespace cellfs::volume {
+
+struct NodeCacheKey {
+  StorageId volume = 0;
+  NodeKey node;
+  SnapshotId snapshot = kLiveView;
+
+  bool operator==(const NodeCacheKey&) const = default;
+  friend size_t hash_value(const NodeCacheKey& key) {
+    return boost::hash_value(std::tuple(key.volume, key.node.inode, key.node.node, key.snapshot));
+  }
+};
+
+// What the volumes of a partition share. Members are destroyed before those that they use.
+struct PartitionContext {
+  static constexpr size_t kNodeOverheadBytes = 96;
+  static constexpr size_t kWorkerCount = 16;  // They wait for disk reads.
+
+  PartitionContext(const store::StoreOptions& options, std::unique_ptr<store::Store> opened_store)
+      : node_cache(options.get_node_cache_bytes(), kNodeOverheadBytes),
+        store(std::move(opened_store)) {}
+
+  store::Cache<NodeCacheKey, NodePtr> node_cache;  // Null: the node does not exist.
+  RequestTable requests;
+  // Held from reading old versions of nodes until the changes to them are durable. Users' mutations
+  // only add old versions, so they never take it.
+  std::mutex history_mutex;
+  std::unique_ptr<store::Store> store;
+  ThreadPool workers{"volume-worker", kWorkerCount};
+};
+
+}  // namespace cellfs::volume

@@ -1,0 +1,90 @@
+#include "volume/reclaim/segment_cleaner.h"
+
+#include "volume/mutation_group.h"
+
+namespace cellfs::volume {
+namespace {
+
+constexpr size_t kMaxStepBytes = 4 * kMiB;
+constexpr size_t kMaxStepOwnerCount = 512;
+
+}  // namespace
+
+SegmentCleaner::SegmentCleaner(PartitionContext& context, const Catalog& catalog,
+                               const std::vector<store::BlobDescription>& blobs)
+    : context_(context), catalog_(catalog) {
+  for (const store::BlobDescription& blob : blobs)
+    blobs_by_owner_[blob.owner].push_back(blob.pointer);
+}
+
+Result<> SegmentCleaner::run_step() {
+  const std::lock_guard lock(context_.history_mutex);
+  store::Batch copies;
+  TRY_ASSIGN(Plan plan, copy_blobs(copies));
+  if (plan.empty()) return {};
+  // The copies are synced first, or the later commits of each volume would wait for them.
+  const std::vector<store::SegmentPin> pins = copies.get_pins();
+  TRY(context_.store->commit_and_wait(std::move(copies)));
+
+  MutationGroup commits(plan.size());
+  for (auto& [volume, relocations] : plan) {
+    commits.submit(*volume, [&relocations](Transaction& transaction) -> Result<> {
+      for (PlannedRelocation& planned : relocations) {
+        TRY_ASSIGN(planned.is_applied,
+                   apply_relocation(transaction.get_change_set(), planned.relocation));
+      }
+      return {};
+    });
+  }
+  TRY(commits.wait_for_all());
+  for (const auto& [volume, relocations] : plan) {
+    for (const PlannedRelocation& planned : relocations) {
+      if (planned.is_applied) blobs_by_owner_.erase(planned.owner);
+    }
+  }
+  return {};
+}
+
+Result<SegmentCleaner::Plan> SegmentCleaner::copy_blobs(store::Batch& batch) {
+  Plan plan;
+  size_t copied_bytes = 0;
+  auto entry = blobs_by_owner_.begin();
+  for (size_t count = 0;
+       entry != blobs_by_owner_.end() && count < kMaxStepOwnerCount && copied_bytes < kMaxStepBytes;
+       ++count) {
+    const auto& [owner, blobs] = *entry;
+    const VolumePtr volume = catalog_.find_volume(get_owner_volume(owner));
+    Relocation relocation;
+    if (volume && !volume->get_state().is_removed) {
+      TRY_ASSIGN(relocation, copy_blobs_of(volume->get_state(), owner, blobs, batch));
+    }
+    if (relocation.moves.empty()) {
+      entry = blobs_by_owner_.erase(entry);
+      continue;
+    }
+    for (const auto& [old_blob, new_blob] : relocation.moves) copied_bytes += new_blob.size;
+    plan[volume].push_back({owner, std::move(relocation)});
+    ++entry;
+  }
+  return plan;
+}
+
+Result<Relocation> SegmentCleaner::copy_blobs_of(const VolumeState& volume,
+                                                 const store::BlobOwner& owner,
+                                                 const BlobSet& blobs, store::Batch& batch) {
+  Relocation relocation;
+  TRY_ASSIGN(relocation.versions, load_all_versions(volume, get_owner_node(owner)));
+  for (const NodeVersion& version : relocation.versions) {
+    for (const Extent& extent : get_extents(version.node.get())) {
+      if (!contains_blob(blobs, extent.blob) || relocation.moves.contains(extent.blob)) continue;
+      // A damaged blob keeps its bytes and its checksum, so it stays detectable and repairable.
+      TRY_ASSIGN(const std::string data,
+                 context_.store->get_blob_reader().read_unverified(extent.blob));
+      relocation.moves[extent.blob] = context_.store->append_blob(
+          batch, store::Stream::kBulk, owner, data, extent.blob.checksum);
+    }
+  }
+  return relocation;
+}
+
+}  // namespace cellfs::volume

@@ -1,0 +1,23 @@
+// A stream is staged in the live nodes of its volume, while readers see the base snapshot. So
+// publishing it takes constant time, and discarding it restores the nodes of the base.
+#pragma once
+
+#include "proto/stream.pb.h"
+#include "volume/change_set.h"
+
+namespace cellfs::volume {
+
+// Applies one record. `inode` is that of the last inode record.
+Result<> stage_record(ChangeSet& changes, InodeId inode, const pb::StreamRecord& record,
+                      store::Stream stream);
+
+// Makes a sealed stream visible.
+Result<SnapshotPin> publish_staging(ChangeSet& changes);
+
+// Blocks. Does nothing if no stream is staged.
+Result<> roll_back_staging(const Volume& volume, const TransactionHook& guard);
+
+// Extends `guard` to fail once the volume's staging generation is no longer `generation`.
+TransactionHook make_staging_guard(uint64_t generation, TransactionHook guard);
+
+}  // namespace cellfs::volume

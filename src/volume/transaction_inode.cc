@@ -1,0 +1,143 @@
+// The operations of a Transaction on the data and attributes of one inode.
+#include <sys/stat.h>
+
+#include "volume/file_data.h"
+#include "volume/inode_changes.h"
+#include "volume/transaction.h"
+
+namespace cellfs::volume {
+namespace {
+
+// In the log, a larger write would noticeably delay the other commits of its frame.
+constexpr size_t kMinBulkWriteBytes = 128 * kKiB;
+
+Result<> validate_file_range(uint64_t offset, uint64_t length) {
+  if (offset <= kMaxFileBytes && length <= kMaxFileBytes - offset) return {};
+  return make_error(ErrorCode::kTooLarge, "the file would exceed the limit of {} bytes",
+                    kMaxFileBytes);
+}
+
+Result<> set_file_size(ChangeSet& changes, InodeId inode, uint64_t size) {
+  TRY(validate_file_range(size, 0));
+  TRY(changes.get_regular_file(inode));
+  TRY_ASSIGN(pb::Attributes* const attributes, touch_contents(changes, inode));
+  TRY(erase_data(changes, inode, size, attributes->size()));
+  attributes->set_size(size);
+  return {};
+}
+
+Result<> validate_extended_attributes(const pb::Node& node) {
+  size_t total_size = 0;
+  for (const pb::ExtendedAttribute& attribute : node.extended_attributes()) {
+    if (attribute.name().empty() || attribute.name().size() > kMaxNameBytes ||
+        attribute.name().contains('\0')) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "an attribute name must have 1 to {} nonzero bytes", kMaxNameBytes);
+    }
+    if (attribute.value().size() > kMaxExtendedAttributeValueBytes) {
+      return make_error(ErrorCode::kTooLarge, "the attribute value has {} bytes; the limit is {}",
+                        attribute.value().size(), kMaxExtendedAttributeValueBytes);
+    }
+    total_size += attribute.name().size() + attribute.value().size();
+  }
+  if (total_size > kMaxExtendedAttributeBytes ||
+      node.extended_attributes_size() > kMaxExtendedAttributeCount) {
+    return make_error(ErrorCode::kNoSpace,
+                      "an inode holds at most {} extended attributes of {} bytes in all",
+                      kMaxExtendedAttributeCount, kMaxExtendedAttributeBytes);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<InodePtr> Transaction::get_inode(InodeId inode) { return changes_.get_inode(inode); }
+
+Result<> Transaction::write_file(InodeId inode, uint64_t offset, std::string_view data) {
+  if (data.size() > kMaxIoBytes) {
+    return make_error(ErrorCode::kTooLarge, "the write has {} bytes; the limit is {}", data.size(),
+                      kMaxIoBytes);
+  }
+  TRY(validate_file_range(offset, data.size()));
+  TRY(changes_.get_regular_file(inode));
+  if (data.empty()) return {};
+  TRY(changes_.get_state().get_store().check_free_space());
+  TRY_ASSIGN(pb::Attributes* const attributes, touch_contents(changes_, inode));
+
+  const uint64_t quota = get_metadata().settings().quota_bytes();
+  const uint64_t max_used_bytes = std::max(quota, get_usage().used_bytes);
+  const auto check_quota = [&](uint64_t used_bytes) -> Result<> {
+    if (quota == 0 || used_bytes <= max_used_bytes) return {};
+    return make_error(ErrorCode::kQuotaExceeded, "the volume's quota of {} bytes is exhausted",
+                      quota);
+  };
+  // The first check keeps most refused data off the disk. The second also counts filled holes.
+  const uint64_t size = std::max(attributes->size(), offset + data.size());
+  TRY(check_quota(get_usage().used_bytes + size - std::max(offset, attributes->size())));
+  TRY(write_data(changes_, inode, offset, data,
+                 data.size() < kMinBulkWriteBytes ? store::Stream::kLog : store::Stream::kBulk));
+  attributes->set_size(size);
+  return check_quota(get_usage().used_bytes);
+}
+
+Result<> Transaction::punch_hole(InodeId inode, uint64_t offset, uint64_t length) {
+  TRY_ASSIGN(const InodePtr file, changes_.get_regular_file(inode));
+  const uint64_t size = file->attributes().size();
+  if (offset >= size || length == 0) return {};
+  TRY(touch_contents(changes_, inode));
+  return erase_data(changes_, inode, offset, offset + std::min(length, size - offset));
+}
+
+Result<> Transaction::set_attributes(InodeId inode, const pb::AttributeChanges& changes) {
+  if (changes.has_size()) TRY(set_file_size(changes_, inode, changes.size()));
+  TRY_ASSIGN(pb::Node* const node, touch_inode(changes_, inode));
+  pb::Attributes& attributes = *node->mutable_attributes();
+  if (changes.has_mode()) attributes.set_mode(changes.mode() & ALLPERMS);
+  if (changes.has_owner()) attributes.set_owner(changes.owner());
+  if (changes.has_group()) attributes.set_group(changes.group());
+  if (changes.has_access_time_ns()) attributes.set_access_time_ns(changes.access_time_ns());
+  if (changes.has_modification_time_ns())
+    attributes.set_modification_time_ns(changes.modification_time_ns());
+  return {};
+}
+
+Result<> Transaction::set_parent(InodeId file, InodeId directory) {
+  TRY(changes_.get_directory(directory));
+  TRY_ASSIGN(pb::Node* const node, touch_inode(changes_, file));
+  if (is_directory(*node) && InodeId{node->attributes().parent()} != directory) {
+    return make_error(ErrorCode::kIsDirectory, "only a rename changes the parent of a directory");
+  }
+  node->mutable_attributes()->set_parent(std::to_underlying(directory));
+  return {};
+}
+
+Result<> Transaction::set_acl(InodeId directory, const pb::Acl& acl) {
+  TRY(changes_.get_directory(directory));
+  TRY_ASSIGN(pb::Node* const node, touch_inode(changes_, directory));
+  *node->mutable_acl() = acl;
+  return {};
+}
+
+Result<> Transaction::set_extended_attribute(InodeId inode, std::string_view name,
+                                             std::optional<std::string_view> value) {
+  TRY_ASSIGN(pb::Node* const node, touch_inode(changes_, inode));
+  auto& attributes = *node->mutable_extended_attributes();
+  int index = 0;
+  while (index < attributes.size() && attributes[index].name() < name) ++index;
+  if (index < attributes.size() && attributes[index].name() == name) {
+    attributes.DeleteSubrange(index, 1);
+  } else if (!value) {
+    return make_error(ErrorCode::kNoAttribute, "there is no attribute '{}'", name);
+  }
+  if (!value) return {};
+
+  TRY(changes_.get_state().get_store().check_free_space());
+  pb::ExtendedAttribute& attribute = *attributes.Add();
+  attribute.mutable_name()->assign(name);
+  attribute.mutable_value()->assign(*value);
+  std::rotate(attributes.pointer_begin() + index, attributes.pointer_end() - 1,
+              attributes.pointer_end());
+  return validate_extended_attributes(*node);
+}
+
+}  // namespace cellfs::volume

@@ -1,0 +1,175 @@
+#include "volume/volume_state.h"
+
+#include "store/cursor.h"
+
+namespace cellfs::volume {
+namespace {
+
+size_t estimate_memory(const pb::Node& node) {
+  constexpr size_t kFixedBytes = 400;
+  constexpr size_t kAclEntryBytes = 56;
+  constexpr size_t kExtendedAttributeBytes = 160;
+  size_t size = kFixedBytes + node.extents().capacity() + node.entries().capacity() +
+                node.record().size() + node.attributes().target().size() +
+                node.acl().entries_size() * kAclEntryBytes;
+  for (const pb::ExtendedAttribute& attribute : node.extended_attributes()) {
+    size += kExtendedAttributeBytes + attribute.name().size() + attribute.value().size();
+  }
+  return size;
+}
+
+}  // namespace
+
+VolumeState::VolumeState(PartitionContext& context, StorageId id, const VolumeInfo& info,
+                         bool is_stored)
+    : context_(context), id_(id), durable_info_(info), latest_info_(info), is_stored_(is_stored) {
+  for (const pb::Snapshot& snapshot : info.metadata->snapshots())
+    pin_latest_snapshot(snapshot, /*is_new=*/true);
+}
+
+VolumeInfo VolumeState::get_info() const {
+  const std::shared_lock lock(mutex_);
+  return durable_info_;
+}
+
+Result<> VolumeState::check_view(SnapshotId snapshot) const {
+  const std::shared_lock lock(mutex_);
+  return check_view_locked(snapshot);
+}
+
+Result<> VolumeState::check_view_locked(SnapshotId snapshot) const {
+  const pb::VolumeMetadata& metadata = *durable_info_.metadata;
+  if (is_removed)
+    return make_error(ErrorCode::kNoSuchVolume, "volume {} was removed", metadata.volume().id());
+  if (snapshot != kLiveView && find_snapshot(metadata, snapshot) == nullptr) {
+    return make_error(ErrorCode::kStale, "volume {} has no snapshot {}", metadata.volume().id(),
+                      std::to_underlying(snapshot));
+  }
+  return {};
+}
+
+Result<NodePtr> VolumeState::get_node(NodeKey key, SnapshotId snapshot, ReadMode mode) {
+  return resolve_node(key, snapshot, mode, Visibility::kDurable);
+}
+
+Result<NodePtr> VolumeState::get_latest_node(NodeKey key, ReadMode mode) {
+  return resolve_node(key, kLiveView, mode, Visibility::kLatest);
+}
+
+Result<NodePtr> VolumeState::resolve_node(NodeKey key, SnapshotId snapshot, ReadMode mode,
+                                          Visibility visibility) {
+  // What this call has read from the store, in case the cache evicts it at once.
+  std::optional<NodePtr> live_node;
+  std::optional<NodePtr> old_node;
+  std::shared_lock lock(mutex_);
+  while (true) {
+    TRY(check_view_locked(snapshot));
+    const pb::VolumeMetadata& metadata = *durable_info_.metadata;
+    if (snapshot == kLiveView && visibility == Visibility::kDurable && metadata.has_staging() &&
+        !key.is_record()) {
+      snapshot = SnapshotId{metadata.staging().base_snapshot_id()};
+      if (snapshot == kLiveView) return nullptr;
+    }
+
+    if (key.is_record() && !metadata.has_used_records() && !pending_nodes_.contains(key))
+      return nullptr;
+
+    NodeCacheKey cache_key{id_, key};
+    if (!live_node) live_node = find_in_memory(cache_key, visibility);
+    if (live_node) {
+      if (snapshot == kLiveView ||
+          (*live_node && SnapshotId{(*live_node)->birth_epoch()} <= snapshot)) {
+        return *std::move(live_node);
+      }
+      cache_key.snapshot = snapshot;
+      if (!old_node) old_node = find_in_memory(cache_key, visibility);
+      if (old_node) return *std::move(old_node);
+    }
+
+    if (mode == ReadMode::kMemoryOnly) return store::make_would_block_error();
+    const uint32_t publication_count = get_publication_count(key);
+    lock.unlock();
+    TRY_ASSIGN(NodePtr node, load_node(cache_key));
+    lock.lock();
+    // The store has a commit slightly before it is published.
+    const bool may_be_unpublished = !live_node && pending_nodes_.contains(key);
+    if (may_be_unpublished || get_publication_count(key) != publication_count) continue;
+    add_to_cache(cache_key, node);
+    (live_node ? old_node : live_node) = std::move(node);
+  }
+}
+
+std::optional<NodePtr> VolumeState::find_in_memory(const NodeCacheKey& key,
+                                                   Visibility visibility) const {
+  if (key.snapshot == kLiveView && !pending_nodes_.empty()) {
+    if (const auto entry = pending_nodes_.find(key.node); entry != pending_nodes_.end()) {
+      return visibility == Visibility::kLatest ? entry->second.latest : entry->second.durable;
+    }
+  }
+  return context_.node_cache.find(key);
+}
+
+void VolumeState::add_to_cache(const NodeCacheKey& key, NodePtr node) const {
+  const size_t size = node ? estimate_memory(*node) : 0;
+  context_.node_cache.insert(key, std::move(node), size);
+}
+
+Result<NodePtr> VolumeState::load_node(const NodeCacheKey& key) const {
+  if (key.snapshot == kLiveView) return load_version({key.node});
+  const Epoch epoch = std::to_underlying(key.snapshot);
+  TRY_ASSIGN(const std::vector<NodeVersion> versions, load_versions(key.node, epoch, 1));
+  if (versions.empty() || versions.front().node->birth_epoch() > epoch) return nullptr;
+  return versions.front().node;
+}
+
+Result<NodePtr> VolumeState::load_version(const VersionKey& key) const {
+  TRY_ASSIGN(const auto value, get_store().get_index().get(make_node_key(id_, key)));
+  return value ? parse_node(*value) : nullptr;
+}
+
+Result<std::vector<NodeVersion>> VolumeState::load_versions(NodeKey key, Epoch epoch,
+                                                            size_t max_count) const {
+  store::Cursor cursor(get_store().get_index(), make_version_range(id_, key, epoch), max_count);
+  std::vector<NodeVersion> versions;
+  while (versions.size() < max_count) {
+    TRY_ASSIGN(const store::KeyValue* entry, cursor.read_next());
+    if (entry == nullptr) break;
+    TRY_ASSIGN(NodePtr node, parse_node(entry->value));
+    versions.push_back({parse_node_key(entry->key), std::move(node)});
+  }
+  return versions;
+}
+
+Result<SnapshotPin> VolumeState::pin_snapshot(SnapshotId snapshot) const {
+  const std::shared_lock lock(mutex_);
+  TRY(check_view_locked(snapshot));
+  const auto entry = pins_.find(snapshot);
+  if (entry != pins_.end()) return entry->second;
+  return make_error(ErrorCode::kStale, "snapshot {} was deleted", std::to_underlying(snapshot));
+}
+
+SnapshotPin VolumeState::pin_latest_snapshot(const pb::Snapshot& snapshot, bool is_new) {
+  const std::unique_lock lock(mutex_);
+  SnapshotPin& pin = pins_[SnapshotId{snapshot.id()}];
+  if (is_new || !pin) {
+    auto copy = std::make_shared<pb::Snapshot>(snapshot);
+    copy->clear_labels();
+    pin = std::move(copy);
+  }
+  return pin;
+}
+
+bool VolumeState::try_retire_snapshot(SnapshotId snapshot) {
+  const std::unique_lock lock(mutex_);
+  if (pins_[snapshot].use_count() > 1) return false;
+  pins_.erase(snapshot);
+  return true;
+}
+
+bool VolumeState::is_pinned(SnapshotId snapshot) const {
+  const std::shared_lock lock(mutex_);
+  const auto entry = pins_.find(snapshot);
+  return entry != pins_.end() && entry->second.use_count() > 1;
+}
+
+}  // namespace cellfs::volume

@@ -1,0 +1,130 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <list>
+#include <shared_mutex>
+
+#include "volume/node_source.h"
+#include "volume/partition_context.h"
+
+namespace cellfs::volume {
+
+// What a transaction changes in memory: for later transactions at once, and for readers once it is
+// durable.
+struct Publication {
+  struct NodeChange {
+    NodeKey key;
+    NodePtr before;
+    NodePtr after;
+  };
+
+  boost::container::small_vector<NodeChange, 3> live_nodes;
+  std::vector<NodeKey> rewritten_history;
+  std::vector<std::shared_ptr<VolumeState>> removed_volumes;
+  VolumeInfo info;
+};
+
+// The state of one volume in memory. Thread-safe.
+//
+// Transactions run one at a time, and do not wait for each other's syncs. A node that they have
+// changed is pending until they are durable, and meanwhile has two values: the latest for
+// transactions and the durable one for readers. Any other node is in the cache or in the store.
+class VolumeState : public std::enable_shared_from_this<VolumeState> {
+ public:
+  VolumeState(PartitionContext& context, StorageId id, const VolumeInfo& info, bool is_stored);
+
+  PartitionContext& get_context() const { return context_; }
+  store::Store& get_store() const { return *context_.store; }
+  StorageId get_id() const { return id_; }
+  VolumeInfo get_info() const;
+
+  // Reading the durable state.
+  Result<NodePtr> get_node(NodeKey key, SnapshotId snapshot, ReadMode mode);
+  Result<> check_view(SnapshotId snapshot) const;
+  // Blocks. The first `max_count` versions of a node that die after `epoch`, oldest first.
+  Result<std::vector<NodeVersion>> load_versions(NodeKey key, Epoch epoch, size_t max_count) const;
+  Result<NodePtr> load_version(const VersionKey& key) const;
+
+  // Mutations, in volume_state_mutation.cc.
+  // With kBlocking, the body may read the disk on the calling thread.
+  void mutate(Mutation mutation, ReadMode mode);
+  // For the running transaction.
+  Result<NodePtr> get_latest_node(NodeKey key, ReadMode mode);
+
+  Result<SnapshotPin> pin_snapshot(SnapshotId snapshot) const;
+  // For the running transaction, whose snapshots need not be durable.
+  SnapshotPin pin_latest_snapshot(const pb::Snapshot& snapshot, bool is_new);
+  // Unless the snapshot is pinned, refuses later pins and returns true.
+  bool try_retire_snapshot(SnapshotId snapshot);
+  bool is_pinned(SnapshotId snapshot) const;
+
+  std::atomic<bool> is_removed = false;
+  std::atomic<bool> needs_collection =
+      true;  // May have a snapshot to delete or a stream to discard.
+  std::atomic<uint64_t> staging_generation = 0;  // Fences earlier receivers.
+
+ private:
+  enum class Visibility { kDurable, kLatest };
+
+  struct PendingNode {
+    NodePtr durable;
+    NodePtr latest;
+    size_t commit_count = 0;
+  };
+
+  Result<NodePtr> resolve_node(NodeKey key, SnapshotId snapshot, ReadMode mode,
+                               Visibility visibility);
+  Result<NodePtr> load_node(const NodeCacheKey& key) const;
+  // These need mutex_.
+  Result<> check_view_locked(SnapshotId snapshot) const;
+  std::optional<NodePtr> find_in_memory(const NodeCacheKey& key, Visibility visibility) const;
+  void add_to_cache(const NodeCacheKey& key, NodePtr node) const;
+  uint32_t& get_publication_count(NodeKey key) {
+    return publication_counts_[hash_value(key) % publication_counts_.size()];
+  }
+
+  void run_mutations(Mutation mutation, ReadMode mode, size_t max_count);
+  std::optional<Mutation> take_queued_mutation();
+  // Returns false, and leaves `mutation` intact, if it must run on a worker.
+  bool try_mutation(Mutation& mutation, ReadMode mode);
+  void complete_without_change(Mutation& mutation, Result<Commit> outcome);
+  void commit_changes(Mutation& mutation, ChangeSet& changes, std::string result);
+  void add_pending_nodes(const Publication& publication);
+  void publish(const Publication& publication);
+
+  PartitionContext& context_;
+  const StorageId id_;
+
+  mutable std::shared_mutex mutex_;
+  VolumeInfo durable_info_;
+  boost::unordered_flat_map<NodeKey, PendingNode> pending_nodes_;
+  // By hash of the key. A node that was read from the store is current if its count is unchanged.
+  std::array<uint32_t, 64> publication_counts_{};
+  std::map<SnapshotId, SnapshotPin> pins_;  // A snapshot is pinned while its value has a copy.
+
+  std::mutex queue_mutex_;
+  std::list<Mutation> queued_mutations_;
+  bool is_mutating_ = false;
+
+  // Used only by the running transaction.
+  VolumeInfo latest_info_;
+  bool is_stored_;
+
+  std::atomic<size_t> pending_commit_count_ = 0;
+};
+
+// The durable state of a volume, or a snapshot.
+class View final : public NodeSource {
+ public:
+  View(VolumeState& state, SnapshotId snapshot, ReadMode mode = ReadMode::kBlocking)
+      : state_(state), snapshot_(snapshot), mode_(mode) {}
+
+  Result<NodePtr> get_node(NodeKey key) override { return state_.get_node(key, snapshot_, mode_); }
+
+ private:
+  VolumeState& state_;
+  SnapshotId snapshot_;
+  ReadMode mode_;
+};
+
+}  // namespace cellfs::volume

@@ -1,0 +1,243 @@
+// Random operations, snapshots, streams, cleaning and reopening, compared with the model.
+#include "unit/volume/model.h"
+
+#include "unit/volume/volume_fixture.h"
+#include "volume/mutation_group.h"
+
+namespace cellfs::volume {
+namespace {
+
+void expect_equal_contents(const Reader& reader, const Model& model) {
+  for (uint64_t number = 1; number < model.next_inode + 50; ++number) {
+    const InodeId id{number};
+    SCOPED_TRACE(number);
+    if (!model.files.contains(id)) {
+      ASSERT_EQ(get_error_code(reader.get_inode(id)), ErrorCode::kStale);
+      continue;
+    }
+    const Model::File& expected = model.files.at(id);
+    const InodePtr inode = get_value(reader.get_inode(id));
+    Model::File actual;
+    if (expected.is_directory) {
+      for (const Entry& entry : list_whole_directory(reader, id)) {
+        ASSERT_TRUE(actual.entries.empty() || actual.entries.rbegin()->first < entry.name);
+        actual.entries[entry.name] =
+            InodeId{get_value(reader.lookup(id, entry.name)).child->attributes().inode()};
+      }
+    } else {
+      actual.data = get_value(read_whole_file(reader, id));
+    }
+    for (const auto& attribute : inode->extended_attributes())
+      actual.extended_attributes[attribute.name()] = attribute.value();
+    ASSERT_EQ(actual.entries, expected.entries);
+    ASSERT_TRUE(actual.data == expected.data);
+    ASSERT_EQ(actual.extended_attributes, expected.extended_attributes);
+    ASSERT_EQ(inode->attributes().link_count(), model.count_links(id));
+  }
+}
+
+class ModelTest : public VolumeFixture, public ::testing::WithParamInterface<int> {
+ protected:
+  struct Snapshot {
+    SnapshotId id{};
+    Model model;
+  };
+
+  uint64_t choose_below(uint64_t limit) { return random_() % limit; }
+  uint64_t choose_size() { return choose_below(uint64_t{1} << (4 + choose_below(17))); }
+
+  // Prefers low numbers, so that some files and directories grow large.
+  std::optional<InodeId> choose_inode(bool is_directory) {
+    std::vector<InodeId> candidates;
+    for (const auto& [id, file] : model_.files) {
+      if (file.is_directory == is_directory) candidates.push_back(id);
+    }
+    if (candidates.empty()) return std::nullopt;
+    return candidates[choose_below(candidates.size()) >> choose_below(8)];
+  }
+
+  // Long names split the nodes of a directory early.
+  std::string choose_name(InodeId directory, int existing_percent) {
+    const auto& entries = model_.files[directory].entries;
+    if (!entries.empty() && std::cmp_less(choose_below(100), existing_percent)) {
+      return std::next(entries.begin(), static_cast<long>(choose_below(entries.size())))->first;
+    }
+    return std::to_string(choose_below(1000)) + std::string(choose_below(4) == 0 ? 0 : 250, 'n');
+  }
+
+  // Does not wait for the sync, so that later operations build on pending ones.
+  void submit(Model::Outcome expected, TransactionHook body) {
+    volume_->mutate(
+        {.body = [body = std::move(body)](Transaction& transaction) -> Result<std::string> {
+           TRY(body(transaction));
+           return {};
+         },
+         .on_done =
+             [expected](const Result<Commit>& commit) {
+               EXPECT_EQ(get_error_code(commit), expected);
+             }});
+  }
+
+  void change_names() {
+    const InodeId directory = *choose_inode(true);
+    const bool is_directory = choose_below(5) == 0;
+    const bool keeps_orphan = choose_below(8) == 0;
+    const uint64_t choice = choose_below(10);
+    const std::string name = choose_name(directory, choice < 5 ? 5 : 95);
+    if (choice < 4) {
+      submit(model_.create_inode(directory, name, is_directory),
+             [=](Transaction& transaction) -> Result<> {
+               TRY(transaction.create_inode(
+                   directory, name,
+                   {.type = is_directory ? pb::FILE_TYPE_DIRECTORY : pb::FILE_TYPE_REGULAR}));
+               return {};
+             });
+    } else if (choice < 5) {
+      const InodeId inode = choose_inode(is_directory).value_or(kRootInode);
+      submit(model_.link_inode(inode, directory, name), [=](Transaction& transaction) {
+        return transaction.link_inode(inode, directory, name);
+      });
+    } else if (choice < 8) {
+      submit(model_.remove_entry(directory, name, is_directory, keeps_orphan),
+             [=](Transaction& transaction) {
+               return transaction.remove_entry(directory, name, is_directory, keeps_orphan);
+             });
+    } else {
+      const InodeId target = *choose_inode(true);
+      const std::string target_name = choose_name(target, 50);
+      const auto mode = static_cast<pb::RenameMode>(choose_below(3));
+      submit(model_.rename_entry({directory, name, target, target_name, mode, keeps_orphan}),
+             [=](Transaction& transaction) {
+               return transaction.rename_entry(
+                   {directory, name, target, target_name, mode, keeps_orphan});
+             });
+    }
+  }
+
+  void change_file(InodeId inode) {
+    Model::File& file = model_.files[inode];
+    const uint64_t offset =
+        choose_below(2) == 0 ? choose_size() : choose_below(file.data.size() + 1);
+    const uint64_t length = choose_size() + 1;
+    const uint64_t choice = choose_below(12);
+    if (choice < 7) {
+      const std::string data = make_random_data(length);
+      file.data.resize(std::max(file.data.size(), offset + length));
+      file.data.replace(offset, length, data);
+      submit({},
+             [=](Transaction& transaction) { return transaction.write_file(inode, offset, data); });
+    } else if (choice < 9) {
+      if (offset < file.data.size())
+        std::fill_n(&file.data[offset], std::min(length, file.data.size() - offset), '\0');
+      submit({}, [=](Transaction& transaction) {
+        return transaction.punch_hole(inode, offset, length);
+      });
+    } else if (choice < 10) {
+      file.data.resize(offset);
+      pb::AttributeChanges changes;
+      changes.set_size(offset);
+      submit({},
+             [=](Transaction& transaction) { return transaction.set_attributes(inode, changes); });
+    } else if (model_.count_links(inode) == 0) {
+      model_.files.erase(inode);
+      submit({}, [=](Transaction& transaction) { return transaction.delete_orphan(inode); });
+    } else {
+      const std::string name = fmt::format("user.{}", choose_below(4));
+      std::optional<std::string> value;
+      if (file.extended_attributes.erase(name) == 0)
+        value = file.extended_attributes[name] = make_random_data(length % 50);
+      submit({}, [=](Transaction& transaction) {
+        return transaction.set_extended_attribute(inode, name, value);
+      });
+    }
+  }
+
+  // Sometimes stages the stream twice, or across a restart, before it is published.
+  void release() {
+    const Snapshot next{create_snapshot("next"), model_};
+    const Records records = read_difference(*volume_, released_.id, next.id);
+    if (choose_below(2) == 0) {
+      ASSERT_OK(stage_records(get_replica(), records));
+      if (choose_below(2) == 0) ASSERT_OK(discard_staged(*get_replica()));
+      expect_equal_contents(get_replica()->get_reader(ReadMode::kBlocking), released_.model);
+    }
+    ASSERT_OK(stage_records(get_replica(), records));
+    if (choose_below(4) == 0) reopen_partition();
+    publish_with_label(*get_replica(), "release");
+    released_ = {create_snapshot("release"), model_};
+    expect_equal_contents(get_replica()->get_reader(ReadMode::kBlocking, next.id), model_);
+    EXPECT_EQ(get_replica()->get_info().usage, volume_->get_info().usage);
+  }
+
+  void run_maintenance() {
+    const std::string label = std::to_string(choose_below(4));
+    const uint64_t choice = choose_below(10);
+    if (choice < 4) {
+      snapshots_[label] = {create_snapshot(label), model_};
+    } else if (choice < 5) {
+      remove_label(label);
+      snapshots_.erase(label);
+    } else if (choice < 7) {
+      release();
+    } else if (choice < 9) {
+      ASSERT_OK(partition_->reclaim_space());
+    } else {
+      reopen_partition();
+    }
+  }
+
+  void verify_everything() {
+    expect_healthy(*volume_);
+    expect_equal_contents(get_reader(), model_);
+    for (const auto& [label, snapshot] : snapshots_)
+      expect_equal_contents(get_reader(snapshot.id), snapshot.model);
+  }
+
+  VolumePtr get_replica() const { return find_volume(kVolumeId, /*is_replica=*/true); }
+
+  Model model_;
+  std::map<std::string, Snapshot> snapshots_;
+  Snapshot released_{.model = {.files = {}}};
+};
+
+TEST_P(ModelTest, MatchesModel) {
+  random_.seed(GetParam());
+  if (GetParam() % 2 == 1) options_.cache_bytes = kMiB;  // Nearly every read misses.
+  options_.checkpoint_interval = 50ms;
+  reopen_partition();
+  ASSERT_OK(create_empty_volume(kVolumeId, /*is_replica=*/true)->mutate_and_wait({}));
+
+  for (int step = 1; step <= 2000 && !HasFailure(); ++step) {
+    const std::optional<InodeId> file = choose_inode(false);
+    if (choose_below(50) == 0) {
+      run_maintenance();
+    } else if (file && choose_below(2) == 0) {
+      change_file(*file);
+    } else {
+      change_names();
+    }
+    if (step % 400 == 0) verify_everything();
+  }
+
+  mutate([&](Transaction& transaction) -> Result<> {
+    transaction.remove_volume(*get_replica());
+    transaction.remove_volume(*volume_);
+    return {};
+  });
+  ASSERT_OK(partition_->reclaim_space());
+  EXPECT_EQ(partition_->get_space_usage().live_bytes, 0);
+  EXPECT_LT(partition_->get_space_usage().segment_bytes, 64 * kKiB);
+  reopen_partition();
+  EXPECT_TRUE(partition_->list_volumes().empty());
+}
+
+// A longer run: CELLFS_SEED_COUNT=500.
+int get_seed_count() {
+  const char* count = std::getenv("CELLFS_SEED_COUNT");
+  return count == nullptr ? 4 : std::stoi(count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ModelTest, ::testing::Range(0, get_seed_count()));
+
+}  // namespace
+}  // namespace cellfs::volume
