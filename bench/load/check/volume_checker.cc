@@ -10,6 +10,11 @@ namespace {
 
 constexpr uint32_t kInitialRelease = 1;
 
+bool is_based_on(const Record& mutation, const Record& predecessor) {
+  return mutation.version > predecessor.version &&
+         mutation.previous_data_version >= predecessor.data_version;
+}
+
 class VolumeChecker {
  public:
   VolumeChecker(const VolumeCheckOptions& options, pb::RunReport& report)
@@ -129,9 +134,9 @@ class VolumeChecker {
             is_loss ? Violation::kLostWrite : Violation::kWrongData, result,
             last_mutation ? "differs from the state after " : "differs from the initial state",
             last_mutation);
-      } else if (last_mutation && result.is_mutation() &&
-                 last_mutation->version == result.version) {
-        report_violation(Violation::kLostWrite, result, "reuses the version of ", last_mutation);
+      } else if (last_mutation && result.is_mutation() && !is_based_on(result, *last_mutation)) {
+        report_violation(Violation::kLostWrite, result, "was applied to a state without ",
+                         last_mutation);
       } else if (last_mutation && !result.is_mutation() && ends_before(result, *last_mutation)) {
         report_violation(Violation::kWrongData, result, "shows the later ", last_mutation);
       }

@@ -192,7 +192,7 @@ Task<Result<>> MaintenanceEvents::restore_and_read(const Event& event, uint32_t 
 }
 
 Result<Path> MaintenanceEvents::write_volume_list(const Event& event) const {
-  const Path path = get_event_path(event, "volumes");
+  Path path = get_event_path(event, "volumes");
   if (std::filesystem::exists(path)) return path;
   std::string names;
   for (uint32_t rank = 0; rank < event.count; ++rank) {

@@ -30,7 +30,7 @@ Result<Path> ShardExchange::fetch_path(const std::string& name) {
     }
     std::this_thread::sleep_for(kPollInterval);
   }
-  const Path path = plan_.directory / name;
+  Path path = plan_.directory / name;
   TRY(run_file_command("get", get_remote_path(name), path));
   return path;
 }

@@ -175,6 +175,7 @@ TEST_F(VolumeCheckerTest, DetectsARollback) {
 
 TEST_F(VolumeCheckerTest, DetectsARollbackThatALaterWriteCovers) {
   add_result(live_, make_write(1, 0, 10));
+  old_.version = 10;
   add_result(old_, make_write(2, 0, 10));
   EXPECT_THAT(check_history(), ElementsAre(Key("lost_write")));
 }

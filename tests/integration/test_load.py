@@ -1,0 +1,224 @@
+"""cellfs-load on real cells."""
+
+import json
+import os
+import signal
+import subprocess
+
+import pytest
+
+from support.cell import BIN_DIRECTORY, REPOSITORY_ROOT, Cell, wait_until
+
+WORKLOAD = """
+seed = 3
+warmup_s = 0.5
+duration_s = {duration_s}
+
+[cell]
+file_servers = 3
+location_servers = 3
+
+[[volume_groups]]
+name = "data"
+count = 2
+replicas = 2
+placement = "single"
+files_per_volume = {{ distribution = "uniform", min = 10, max = 20 }}
+files_per_directory = {{ distribution = "fixed", value = 6 }}
+file_size_bytes = {{ distribution = "lognormal", median = 5000, sigma = 3.0, max = 1500000 }}
+
+[[client_groups]]
+name = "writer"
+count = 6
+volume_group = "data"
+rate = [[0, {write_rate}]]
+io_size_bytes = {{ distribution = "uniform", min = 1, max = 9000 }}
+[client_groups.mix]
+stat = 4
+lookup = 2
+lookup_missing = 1
+list = 1
+read = 4
+write = 2
+append = 1
+create = 1
+remove = 1
+rename = 1
+set_attributes = 1
+
+[[client_groups]]
+name = "reader"
+count = 4
+volume_group = "data"
+access = "read_only"
+cache = false
+behavior = "storm"
+volume_choice = {{ distribution = "own" }}
+rate = [[0, 300]]
+mix = {{ stat = 4, lookup_missing = 1, list = 1, read = 2 }}
+"""
+RELEASE = {"at_s": 0.3, "action": "release", "volume_group": "data"}
+
+
+def write_workload(directory, events=(), duration_s=2, write_rate=300):
+    text = WORKLOAD.format(duration_s=duration_s, write_rate=write_rate)
+    for event in events:
+        text += "[[events]]\n"
+        text += "".join(f"{key} = {json.dumps(value)}\n" for key, value in event.items())
+    path = directory / "workload.toml"
+    path.write_text(text)
+    return path
+
+
+class LoadProcess:
+    def __init__(self, command, workload, directory, *options):
+        self.output_path = directory / "result.json"
+        arguments = [command, workload, "--directory", directory, *options]
+        if command != "fill":
+            arguments += ["--output", self.output_path]
+        self.process = subprocess.Popen(
+            [BIN_DIRECTORY / "cellfs-load", *map(str, arguments)],
+            stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True,
+        )
+
+    def wait_for_output(self, status=0):
+        output, _ = self.process.communicate(timeout=300)
+        assert self.process.returncode == status, output
+        return output
+
+    def wait_for_result(self, status=0):
+        output = self.wait_for_output(status)
+        assert self.output_path.exists(), output
+        return json.loads(self.output_path.read_text())
+
+
+@pytest.fixture
+def start_load():
+    started = []
+
+    def start(*arguments):
+        started.append(LoadProcess(*arguments))
+        return started[-1]
+
+    yield start
+    for load in started:
+        load.process.kill()
+        load.process.wait()
+
+
+def find_processes(directory):
+    """Returns the command lines that mention `directory`."""
+    listing = subprocess.run(["ps", "-eww", "-o", "args="], capture_output=True, check=True)
+    return [line for line in listing.stdout.splitlines() if bytes(directory) in line]
+
+
+def test_every_action_runs_without_violations(start_load, tmp_path):
+    volumes = {"volume_group": "data"}
+    writers = {"client_group": "writer", "count": 2}
+    events = [
+        {"at_s": 0, "action": "backup", "repeat": True, **volumes},
+        RELEASE,
+        {"at_s": 0.5, "action": "pause_clients", **writers},
+        {"at_s": 1, "action": "resume_clients", **writers},
+        {"at_s": 1, "action": "reconnect_clients", "client_group": "writer"},
+        {"at_s": 1, "action": "corrupt", "count": 1, **volumes},
+        {"at_s": 1.5, "action": "check", **volumes},
+        {"at_s": 2, "action": "kill_tool", "tool": "backup"},
+        {"at_s": 2, "action": "kill", "node": "file-0"},
+        {"at_s": 2.5, "action": "start", "node": "file-0"},
+        {"at_s": 3, "action": "pause", "node": "sync-site"},
+        {"at_s": 3.5, "action": "resume", "node": "sync-site"},
+        {"at_s": 5, "action": "move", **volumes},
+    ]
+    result = start_load("run", write_workload(tmp_path, events, 6), tmp_path).wait_for_result()
+    assert not any(result["violations"].values())
+    assert [event["action"] for event in result["events"]] == [event["action"] for event in events]
+    assert all(event["run_count"] > 0 for event in result["events"])
+    assert result["verification"]["restored_dump_count"] > 0
+    assert result["servers"]["file-0"]["max_connections"] >= 6
+    writer = result["groups"]["writer"]
+    assert len(writer["by_operation"]) == 11
+    for parts in (writer["by_second"], writer["by_operation"].values()):
+        assert sum(part["operation_count"] for part in parts) == writer["operation_count"]
+
+
+def test_readers_survive_a_wiped_copy(start_load, tmp_path):
+    events = [
+        {"at_s": 0, "action": "wipe", "node": "file-1"},
+        {"at_s": 0.5, "action": "start", "node": "file-1"},
+    ]
+    result = start_load("run", write_workload(tmp_path, events), tmp_path).wait_for_result()
+    assert all(event["succeeded"] for event in result["events"])
+    assert result["groups"]["reader"]["failed_count"] == 0
+
+
+@pytest.mark.parametrize("fault", [
+    "wrong_data", "lost_write", "partial_write", "stale_read", "mixed_release",
+    "release_regression", "double_claim",
+])
+def test_injected_fault_is_detected(start_load, tmp_path, fault):
+    if "release" in fault:
+        workload = write_workload(tmp_path, [RELEASE], duration_s=5)
+    else:
+        workload = write_workload(tmp_path, duration_s=1)
+    result = start_load("run", workload, tmp_path, "--inject-fault", fault).wait_for_result(1)
+    assert result["violations"][fault] > 0
+
+
+def test_server_crash_is_an_unexpected_exit(start_load, tmp_path):
+    events = [{"at_s": 1, "action": "check", "volume_group": "data"}]
+    load = start_load("run", write_workload(tmp_path, events, duration_s=4), tmp_path)
+    wait_until((tmp_path / "load/tools").exists, description="the first event")
+    os.kill(Cell(tmp_path / "cell").get_pid("file-2"), signal.SIGKILL)
+    assert load.wait_for_result(1)["violations"]["unexpected_exit"] == 1
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_no_process_outlives_the_program(start_load, tmp_path, signal_number):
+    events = [
+        {"at_s": 0, "action": "pause", "node": "file-0"},
+        {"at_s": 0.1, "action": "backup", "volume_group": "data"},
+    ]
+    load = start_load("run", write_workload(tmp_path, events, duration_s=600), tmp_path)
+    wait_until((tmp_path / "load/tools").exists, description="the backup")
+    assert len(find_processes(tmp_path)) > 6
+    load.process.send_signal(signal_number)
+    wait_until(lambda: not find_processes(tmp_path), description="the exit of every process")
+
+
+def test_shards_check_each_others_results(start_load, start_cell, tmp_path):
+    cell = start_cell(file_servers=3)
+    workload = write_workload(tmp_path, [RELEASE])
+    options = ["--config", cell.config_path, "--run-name", "first"]
+    key_file = cell.directory / "secrets/token-signing.key"
+    start_load("fill", workload, tmp_path, *options, "--token-key-file", key_file).wait_for_output()
+    shards = [
+        start_load("run", workload, tmp_path / str(index), *options,
+                   "--shard-index", index, "--shard-count", 3)
+        for index in range(3)
+    ]
+    results = [shard.wait_for_result() for shard in shards]
+    assert results[0] == results[1] == results[2]
+    assert results[0]["groups"]["writer"]["operation_count"] == pytest.approx(600, rel=0.2)
+    assert "was used before" in start_load("run", workload, tmp_path, *options).wait_for_output(1)
+
+
+@pytest.mark.parametrize(("old", "new", "message"), [
+    ("stat = 4\n", "status = 4\n", "mix.status"),
+    ("replicas = 2", "replicas = 0", "read_only requires"),
+    ("[[0, 300]]", "[[5, 300], [1, 300]]", "ascending"),
+    ('"single"', '"any"', "spread, single"),
+    ("file-0", "file-3", "sync-site, file-0"),
+])
+def test_bad_workload_is_rejected_with_its_line(start_load, tmp_path, old, new, message):
+    workload = write_workload(tmp_path, [{"at_s": 0, "action": "kill", "node": "file-0"}])
+    workload.write_text(workload.read_text().replace(old, new))
+    output = start_load("run", workload, tmp_path).wait_for_output(1)
+    assert message in output and "workload.toml:" in output
+
+
+def test_foreign_cell_directory_is_kept(start_load, tmp_path):
+    (tmp_path / "cell").mkdir()
+    workload = REPOSITORY_ROOT / "bench/workloads/demo.toml"
+    assert "not from cellfs-load" in start_load("run", workload, tmp_path).wait_for_output(1)
+    assert (tmp_path / "cell").exists()
