@@ -45,7 +45,9 @@ Buffer answer_frames(Buffer& input) {
     input.consume(sizeof(header) + header.payload_size);
     header.type = header.type == FrameType::kCall ? FrameType::kReply : FrameType::kWelcome;
     header.credit_count = rpc::kMaxCreditCount;
-    rpc::append_frame(output, header, &get_reply(header.method_id));
+    Buffer frame = *rpc::encode_frame(header, &get_reply(header.method_id));
+    if (output.is_empty()) std::swap(output, frame);
+    output.append(frame.get_view());
   }
   return output;
 }

@@ -1,1 +1,1 @@
-cellfs_add_library(rpc cellfs_auth OpenSSL::SSL)
+cellfs_add_library(rpc cellfs_auth OpenSSL::SSL ${IPSEC_MB_LIBRARY})

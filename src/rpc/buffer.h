@@ -45,14 +45,6 @@ class Buffer {
 
   void append(std::string_view bytes) { bytes.copy(extend(bytes.size()), bytes.size()); }
 
-  void append(Buffer other) {
-    if (is_empty()) {
-      *this = std::move(other);
-    } else {
-      append(other.get_view());
-    }
-  }
-
   void remove_suffix(size_t size) { end_ -= size; }
 
   void consume(size_t size) {

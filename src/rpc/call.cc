@@ -17,17 +17,12 @@ void run_on_shard(Shard& shard, Function function) {
 // Serializes on the calling thread, which spares the connection's loop.
 void send_answer(std::unique_ptr<Call::State> call, FrameType type, const Message& message) {
   CHECK(call != nullptr);
-  Buffer frame;
-  if (!append_frame(frame, {.type = type, .call_id = call->header.call_id}, &message)) {
-    const auto error =
-        make_error(ErrorCode::kTooLarge, "the reply has {} bytes, over the limit of {}",
-                   message.ByteSizeLong(), kMaxFrameBytes);
-    return send_answer(std::move(call), FrameType::kError, to_proto(error.error()));
-  }
+  auto frame = encode_frame({.type = type, .call_id = call->header.call_id}, &message);
+  if (!frame) return send_answer(std::move(call), FrameType::kError, to_proto(frame.error()));
   const std::shared_ptr<Peer> peer = call->peer;  // Keeps the shard alive during the post.
   ServerConnection& connection = get_connection(*call);
   run_on_shard(connection.get_shard(),
-               [&connection, call = std::move(call), frame = std::move(frame)]() mutable {
+               [&connection, call = std::move(call), frame = *std::move(frame)]() mutable {
                  connection.finish_call(*call, std::move(frame));
                });
 }
@@ -75,7 +70,8 @@ void Call::send_reply(const Message& reply) {
 
 void Call::send_error(const Error& error) {
   pb::Error message = to_proto(error);
-  if (error.code == ErrorCode::kBusy && error.retry_delay == 0s) {
+  state_->is_refused = error.code == ErrorCode::kBusy;
+  if (state_->is_refused && error.retry_delay == 0s) {
     message.set_retry_delay_ms(kBusyRetryDelay.count());
   }
   send_answer(std::move(state_), FrameType::kError, message);

@@ -68,8 +68,12 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
         endpoint(std::move(endpoint)),
         session(session) {}
 
-  // Leaves `queued` intact on failure.
-  Result<> submit_call(QueuedCall& queued) {
+  // Fills in `queued` and takes it, except on failure.
+  Result<> submit_call(QueuedCall& queued, const pb::MethodDeclaration& method,
+                       const Message& request) {
+    TRY_ASSIGN(queued.frame,
+               encode_frame({.type = FrameType::kCall, .method_id = method.id()}, &request));
+    queued.call.credit_cost = get_credit_cost(method.call_class(), request.GetCachedSize());
     const TimePoint now = Clock::now();
     if (queued.call.deadline <= now) return make_unsent_timeout();
     if (!connection) TRY(connect(now));
@@ -101,7 +105,7 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
     } while (sent_calls.contains(header.call_id));
     header.timeout_ms = std::clamp<int64_t>((queued.call.deadline - now) / 1ms + 1, 0, UINT32_MAX);
     std::memcpy(queued.frame.get_data(), &header, sizeof(header));
-    connection->get_output().append(std::move(queued.frame));
+    connection->send_frame(std::move(queued.frame));
     queued.call.send_time = now;
     used_credit_count += queued.call.credit_cost;
     sent_calls.emplace(header.call_id, std::move(queued.call));
@@ -134,7 +138,7 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
     hello.set_maximum_version(kMaximumProtocolVersion);
     hello.set_token(credentials.token);
     hello.set_session(std::to_underlying(session));
-    append_frame(connection->get_output(), {.type = FrameType::kHello}, &hello);
+    connection->send_frame(encode_frame({.type = FrameType::kHello}, &hello).value_or(Buffer()));
   }
 
   void handle_frame(const FrameHeader& header, std::string_view payload) override {
@@ -242,7 +246,7 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
     }
     const TimePoint due_time = get_silence_start_time() + kPingDelay;
     if (now < due_time) return start_timer(due_time);
-    if (!is_paused) append_frame(connection->get_output(), {.type = FrameType::kPing}, nullptr);
+    if (!is_paused) connection->send_frame(*encode_frame({.type = FrameType::kPing}));
     ping_time = now;
     start_timer(now + kPingTimeout);
   }
@@ -348,14 +352,7 @@ Channel::~Channel() {
 void Channel::start_call(const pb::MethodDeclaration& method, const Message& request,
                          TimePoint deadline, ReplyCallback on_reply) {
   QueuedCall queued{.call = {.on_reply = std::move(on_reply), .deadline = deadline}};
-  Result<> result;
-  if (append_frame(queued.frame, {.type = FrameType::kCall, .method_id = method.id()}, &request)) {
-    queued.call.credit_cost = get_credit_cost(method.call_class(), request.GetCachedSize());
-    result = state_->submit_call(queued);
-  } else {
-    result = make_error(ErrorCode::kTooLarge, "the request has {} bytes, over the limit of {}",
-                        request.ByteSizeLong(), kMaxFrameBytes);
-  }
+  Result<> result = state_->submit_call(queued, method, request);
   if (result) return;
   state_->loop.defer(
       [on_reply = std::move(queued.call.on_reply), error = std::move(result).error()]() mutable {

@@ -19,10 +19,10 @@ ClientConnection::ClientConnection(EventLoop& loop, std::shared_ptr<ClientTlsCon
   });
 }
 
-Buffer& ClientConnection::get_output() {
-  if (!has_received_) return early_output_;
+void ClientConnection::send_frame(Buffer frame) {
+  if (!has_received_) return early_output_.append(frame.get_view());
+  transport_->queue_frame(std::move(frame));
   schedule_transfer();
-  return transport_->get_output();
 }
 
 void ClientConnection::set_paused(bool is_paused) {
@@ -68,7 +68,7 @@ Result<> ClientConnection::receive_frames() {
     TRY_ASSIGN(const size_t size, transport_->receive());
     if (size > 0) activity_time_ = Clock::now();
     if (size > 0 && !std::exchange(has_received_, true)) {
-      transport_->get_output().append(std::move(early_output_));
+      transport_->queue_frame(std::move(early_output_));
       untried_addresses_ = {};
     }
   }

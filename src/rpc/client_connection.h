@@ -25,8 +25,8 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   ClientConnection(EventLoop& loop, std::shared_ptr<ClientTlsContext> tls, const Endpoint& endpoint,
                    SessionDigest session, Listener& listener);
 
-  // Frames that are appended to this buffer in one iteration of the loop share a system call.
-  Buffer& get_output();
+  // Frames of one iteration of the loop share a system call.
+  void send_frame(Buffer frame);
   // Stops all I/O and all calls of the listener.
   void close() { listener_ = nullptr; }
   void set_paused(bool is_paused);

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/limits.h"
+#include "base/result.h"
 #include "proto/rpc.pb.h"
 #include "rpc/buffer.h"
 #include "rpc/method.h"
@@ -40,17 +41,19 @@ struct FrameHeader {
 };
 static_assert(sizeof(FrameHeader) == 20 && std::endian::native == std::endian::little);
 
-// Appends nothing and returns false if `payload` exceeds kMaxFrameBytes.
-inline bool append_frame(Buffer& buffer, FrameHeader header, const Message* payload) {
+// Fails if `payload` exceeds kMaxFrameBytes.
+inline Result<Buffer> encode_frame(FrameHeader header, const Message* payload = nullptr) {
   const size_t payload_size = payload != nullptr ? payload->ByteSizeLong() : 0;
-  if (payload_size > kMaxFrameBytes) return false;
-  header.payload_size = payload_size;
-  char* frame = buffer.extend(sizeof(header) + payload_size);
-  std::memcpy(frame, &header, sizeof(header));
-  if (payload != nullptr) {
-    payload->SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(frame + sizeof(header)));
+  if (payload_size > kMaxFrameBytes) {
+    return make_error(ErrorCode::kTooLarge, "{} has {} bytes, over the limit of {}",
+                      payload->GetTypeName(), payload_size, kMaxFrameBytes);
   }
-  return true;
+  header.payload_size = payload_size;
+  Buffer frame;
+  auto* bytes = reinterpret_cast<uint8_t*>(frame.extend(sizeof(header) + payload_size));
+  std::memcpy(bytes, &header, sizeof(header));
+  if (payload != nullptr) payload->SerializeWithCachedSizesToArray(bytes + sizeof(header));
+  return frame;
 }
 
 // `bytes` must start with a whole header.

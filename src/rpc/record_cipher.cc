@@ -9,7 +9,7 @@ namespace {
 
 using namespace std::string_view_literals;
 
-constexpr size_t kTagBytes = EVP_GCM_TLS_TAG_LEN;
+constexpr size_t kTagBytes = sizeof(AesGcm::Tag);
 constexpr size_t kRecordOverheadBytes = kRecordHeaderBytes + 1 + kTagBytes;
 constexpr std::string_view kKeyUpdate = "\x18\0\0\1\0"sv;
 constexpr std::string_view kKeyUpdateWithRequest = "\x18\0\0\1\1"sv;
@@ -32,17 +32,6 @@ std::array<uint8_t, kSize> expand_label(const TrafficSecret& secret, std::string
   return output;
 }
 
-void transform_bytes(EVP_CIPHER_CTX* context, const uint8_t* input, size_t size, uint8_t* output) {
-  int output_size = 0;
-  CHECK(EVP_CipherUpdate(context, output, &output_size, input, size) == 1);
-}
-
-// When receiving, returns false if the tag does not match.
-bool finish_record(EVP_CIPHER_CTX* context) {
-  int output_size = 0;
-  return EVP_CipherFinal_ex(context, nullptr, &output_size) == 1;
-}
-
 }  // namespace
 
 Result<std::string_view> find_first_record(std::string_view bytes) {
@@ -55,18 +44,13 @@ Result<std::string_view> find_first_record(std::string_view bytes) {
   return bytes.substr(0, size <= bytes.size() ? size : 0);
 }
 
-RecordCipher::Direction::Direction(const TrafficSecret& secret, bool is_sending)
-    : context_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free), secret_(secret) {
-  CHECK(EVP_CipherInit_ex2(context_.get(), EVP_aes_128_gcm(), nullptr, nullptr, is_sending,
-                           nullptr) == 1);
-  install_key();
-}
+RecordCipher::Direction::Direction(const TrafficSecret& secret) : secret_(secret) { install_key(); }
 
 RecordCipher::Direction::~Direction() { OPENSSL_cleanse(secret_.data(), secret_.size()); }
 
 void RecordCipher::Direction::install_key() {
   auto key = expand_label<16>(secret_, "tls13 key");
-  CHECK(EVP_CipherInit_ex2(context_.get(), nullptr, key.data(), nullptr, -1, nullptr) == 1);
+  cipher_.set_key(key);
   OPENSSL_cleanse(key.data(), key.size());
   iv_ = expand_label<12>(secret_, "tls13 iv");
   sequence_ = 0;
@@ -77,26 +61,20 @@ void RecordCipher::Direction::update_key() {
   install_key();
 }
 
-EVP_CIPHER_CTX* RecordCipher::Direction::begin_record(const uint8_t* header) {
+AesGcm::Nonce RecordCipher::Direction::take_nonce() {
   auto nonce = iv_;
   for (size_t index = 0; index < sizeof(sequence_); ++index) {
     nonce[nonce.size() - 1 - index] ^= sequence_ >> (8 * index);
   }
   ++sequence_;
-  CHECK(EVP_CipherInit_ex2(context_.get(), nullptr, nullptr, nonce.data(), -1, nullptr) == 1);
-  transform_bytes(context_.get(), header, kRecordHeaderBytes, nullptr);
-  return context_.get();
+  return nonce;
 }
 
 RecordCipher::RecordCipher(const TrafficSecret& send_secret, const TrafficSecret& receive_secret,
                            uint64_t records_per_key)
-    : send_(send_secret, true),
-      receive_(receive_secret, false),
-      records_per_key_(records_per_key) {}
+    : send_(send_secret), receive_(receive_secret), records_per_key_(records_per_key) {}
 
 void RecordCipher::seal_records(std::string_view plaintext, Buffer& output) {
-  const size_t record_count = 1 + plaintext.size() / kMaxRecordContentBytes;
-  output.reserve(plaintext.size() + record_count * kRecordOverheadBytes);
   for (size_t offset = 0; offset < plaintext.size(); offset += kMaxRecordContentBytes) {
     if (std::exchange(is_key_update_requested_, false) ||
         send_.get_sequence() >= records_per_key_) {
@@ -113,14 +91,12 @@ void RecordCipher::seal_record(uint8_t content_type, std::string_view content, B
       SSL3_RT_APPLICATION_DATA, TLS1_2_VERSION_MAJOR, TLS1_2_VERSION_MINOR,
       static_cast<uint8_t>(length >> 8), static_cast<uint8_t>(length)};
   auto* record = reinterpret_cast<uint8_t*>(output.extend(header.size() + length));
-  uint8_t* ciphertext = std::ranges::copy(header, record).out;
-
-  EVP_CIPHER_CTX* context = send_.begin_record(record);
-  transform_bytes(context, get_bytes(content), content.size(), ciphertext);
-  transform_bytes(context, &content_type, 1, ciphertext + content.size());
-  CHECK(finish_record(context));
-  uint8_t* tag = ciphertext + content.size() + 1;
-  CHECK(EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag) == 1);
+  uint8_t* body = std::ranges::copy(header, record).out;
+  std::copy_n(get_bytes(content), content.size(), body);
+  body[content.size()] = content_type;
+  const AesGcm::Tag tag =
+      send_.get_cipher().encrypt(send_.take_nonce(), header, {body, content.size() + 1});
+  std::ranges::copy(tag, body + content.size() + 1);
 }
 
 Result<> RecordCipher::open_record(std::string_view record, Buffer& plaintext) {
@@ -133,11 +109,10 @@ Result<> RecordCipher::open_record(std::string_view record, Buffer& plaintext) {
   // The bytes join `plaintext` only once they are verified.
   plaintext.remove_suffix(size);
 
-  EVP_CIPHER_CTX* context = receive_.begin_record(get_bytes(record));
-  transform_bytes(context, ciphertext, size, reinterpret_cast<uint8_t*>(output));
-  auto* tag = const_cast<uint8_t*>(ciphertext + size);
-  CHECK(EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, kTagBytes, tag) == 1);
-  if (!finish_record(context)) {
+  AesGcm::Tag tag;
+  std::copy_n(ciphertext + size, tag.size(), tag.begin());
+  if (!receive_.get_cipher().decrypt(receive_.take_nonce(), {get_bytes(record), kRecordHeaderBytes},
+                                     {ciphertext, size}, tag, reinterpret_cast<uint8_t*>(output))) {
     return make_error(ErrorCode::kCorrupt, "a TLS record failed authentication");
   }
 

@@ -2,13 +2,11 @@
 // handshake. It replaces SSL_read and SSL_write: see journal/rpc-transport.md.
 #pragma once
 
-#include <openssl/types.h>
-
 #include <array>
-#include <memory>
 
 #include "base/limits.h"
 #include "base/result.h"
+#include "rpc/aes_gcm.h"
 #include "rpc/buffer.h"
 
 namespace cellfs::rpc {
@@ -39,18 +37,18 @@ class RecordCipher {
  private:
   class Direction {
    public:
-    Direction(const TrafficSecret& secret, bool is_sending);
+    explicit Direction(const TrafficSecret& secret);
     ~Direction();
 
     void update_key();
-    // Sets the next nonce, and authenticates the record's `header`.
-    EVP_CIPHER_CTX* begin_record(const uint8_t* header);
+    AesGcm& get_cipher() { return cipher_; }
+    AesGcm::Nonce take_nonce();
     uint64_t get_sequence() const { return sequence_; }
 
    private:
     void install_key();
 
-    std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> context_;
+    AesGcm cipher_;
     TrafficSecret secret_;
     std::array<uint8_t, 12> iv_{};
     uint64_t sequence_ = 0;

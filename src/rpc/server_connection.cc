@@ -169,9 +169,8 @@ Result<> ServerConnection::handle_connection_frame(const FrameHeader& header,
 
 void ServerConnection::send_notification(const pb::MethodDeclaration& method,
                                          const Message& message) {
-  Buffer frame;
-  CHECK(
-      append_frame(frame, {.type = FrameType::kNotification, .method_id = method.id()}, &message));
+  Buffer frame =
+      encode_frame({.type = FrameType::kNotification, .method_id = method.id()}, &message).value();
   // Posted even on the shard's thread, to stay behind replies that other threads have posted.
   shard_->post([self = shared_from_this(), frame = std::move(frame)]() mutable {
     self->queue_frame(std::move(frame));
@@ -179,9 +178,7 @@ void ServerConnection::send_notification(const pb::MethodDeclaration& method,
 }
 
 void ServerConnection::send_frame(FrameType type, const Message* payload, uint32_t call_id) {
-  Buffer frame;
-  CHECK(append_frame(frame, {.type = type, .call_id = call_id}, payload));
-  queue_frame(std::move(frame));
+  queue_frame(encode_frame({.type = type, .call_id = call_id}, payload).value());
 }
 
 void ServerConnection::queue_frame(Buffer frame) {
@@ -190,7 +187,7 @@ void ServerConnection::queue_frame(Buffer frame) {
   std::memcpy(frame.get_data() + offsetof(FrameHeader, credit_count), &granted_credit_count_,
               sizeof(granted_credit_count_));
   const bool was_idle = transport_->get_unsent_size() == 0;
-  transport_->get_output().append(std::move(frame));
+  transport_->queue_frame(std::move(frame));
   if (is_in_turn_) return;
   update_buffer_size();
   if (was_idle) shard_->get_loop().defer([self = shared_from_this()] { self->flush_output(); });

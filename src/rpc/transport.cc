@@ -100,13 +100,20 @@ bool Transport::can_send() const {
   return is_writable_ && (!sealed_output_.is_empty() || (cipher_ && !output_.is_empty()));
 }
 
-Result<size_t> Transport::send() {
-  if (!can_send()) return 0;
-  if (cipher_ && sealed_output_.get_size() < kMaxRecordBytes) {
-    const std::string_view plaintext = output_.get_view().substr(0, kChunkBytes);
+void Transport::seal_next_chunk() {
+  size_t remaining_size = std::min(output_.get_size(), kChunkBytes);
+  sealed_output_.reserve(remaining_size + remaining_size / 64 + 64);  // With the records' overhead.
+  while (remaining_size > 0) {
+    const std::string_view plaintext = output_.peek_bytes().substr(0, remaining_size);
     cipher_->seal_records(plaintext, sealed_output_);
     output_.consume(plaintext.size());
+    remaining_size -= plaintext.size();
   }
+}
+
+Result<size_t> Transport::send() {
+  if (!can_send()) return 0;
+  if (cipher_ && sealed_output_.get_size() < kMaxRecordBytes) seal_next_chunk();
   const std::string_view bytes = sealed_output_.get_view();
   const ssize_t result = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (result < 0 && errno != EAGAIN) return make_system_error(errno, "send");
@@ -117,7 +124,7 @@ Result<size_t> Transport::send() {
 }
 
 size_t Transport::get_memory_size() const {
-  return partial_record_.get_capacity() + input_.get_capacity() + output_.get_capacity() +
+  return partial_record_.get_capacity() + input_.get_capacity() + output_.get_memory_size() +
          sealed_output_.get_capacity();
 }
 

@@ -5,6 +5,7 @@
 #include "base/file.h"
 #include "rpc/event_loop.h"
 #include "rpc/frame.h"
+#include "rpc/frame_queue.h"
 #include "rpc/tls.h"
 
 namespace cellfs::rpc {
@@ -40,8 +41,7 @@ class Transport : private Watcher {
   // Removes the first frame. A part that has not arrived yet is dropped on arrival.
   void discard_frame();
 
-  // Append frames to this buffer, then call `send`.
-  Buffer& get_output() { return output_; }
+  void queue_frame(Buffer frame) { output_.push(std::move(frame)); }
   size_t get_unsent_size() const { return output_.get_size() + sealed_output_.get_size(); }
   bool can_send() const;
   // Returns the number of bytes that it wrote.
@@ -54,6 +54,7 @@ class Transport : private Watcher {
   void handle_events(uint32_t events) override;
   Result<> process_record(std::string_view record);
   void drop_discarded_input();
+  void seal_next_chunk();
 
   EventLoop& loop_;
   FileDescriptor socket_;
@@ -65,7 +66,7 @@ class Transport : private Watcher {
   Buffer partial_record_;
   Buffer input_;
   size_t discard_size_ = 0;  // Bytes of a discarded frame that are still to arrive.
-  Buffer output_;
+  FrameQueue output_;
   Buffer sealed_output_;
 
   std::optional<RecordCipher> cipher_;

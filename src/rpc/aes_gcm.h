@@ -1,0 +1,33 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <span>
+
+namespace cellfs::rpc {
+
+// AES-128-GCM with one key. Not thread-safe.
+class AesGcm {
+ public:
+  using Key = std::array<uint8_t, 16>;
+  using Nonce = std::array<uint8_t, 12>;
+  using Tag = std::array<uint8_t, 16>;
+  using Bytes = std::span<const uint8_t>;
+
+  AesGcm();
+  ~AesGcm();
+
+  void set_key(const Key& key);
+  // Encrypts `data` in place.
+  Tag encrypt(const Nonce& nonce, Bytes associated_data, std::span<uint8_t> data);
+  // Returns false if `tag` does not match. `plaintext` is then meaningless.
+  [[nodiscard]] bool decrypt(const Nonce& nonce, Bytes associated_data, Bytes ciphertext, Tag tag,
+                             uint8_t* plaintext);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace cellfs::rpc

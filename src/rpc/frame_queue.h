@@ -1,0 +1,49 @@
+#pragma once
+
+#include <list>
+
+#include "base/limits.h"
+#include "rpc/buffer.h"
+
+namespace cellfs::rpc {
+
+// Frames that wait to be sent. Small ones are joined, so that they share a TLS record, and large
+// ones are never copied.
+class FrameQueue {
+ public:
+  bool is_empty() const { return size_ == 0; }
+  size_t get_size() const { return size_; }
+  size_t get_memory_size() const { return size_ - first_.get_size() + first_.get_capacity(); }
+  // The contiguous bytes at the front.
+  std::string_view peek_bytes() const { return first_.get_view(); }
+
+  void push(Buffer frame) {
+    Buffer& last = others_.empty() ? first_ : others_.back();
+    size_ += frame.get_size();
+    if (last.is_empty()) {
+      last = std::move(frame);
+    } else if (last.get_size() + frame.get_size() <= kMaxJoinedBytes) {
+      last.append(frame.get_view());
+    } else {
+      others_.push_back(std::move(frame));
+    }
+  }
+
+  // `size` is at most that of peek_bytes.
+  void consume(size_t size) {
+    size_ -= size;
+    first_.consume(size);
+    if (!first_.is_empty() || others_.empty()) return;
+    first_ = std::move(others_.front());
+    others_.pop_front();
+  }
+
+ private:
+  static constexpr size_t kMaxJoinedBytes = 16 * kKiB;
+
+  Buffer first_;  // Apart from the list, so that a single frame needs no list node.
+  std::list<Buffer> others_;
+  size_t size_ = 0;
+};
+
+}  // namespace cellfs::rpc
