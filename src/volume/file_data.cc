@@ -9,7 +9,13 @@ namespace {
 Result<Extents> get_page_extents(NodeSource& source, const InodePtr& file, uint64_t page) {
   if (page == 0) return get_extents(file.get());
   TRY_ASSIGN(const NodePtr node, source.get_node(NodeKey::for_page(get_inode_id(*file), page)));
-  return get_extents(node.get());
+  if (node) return get_extents(node.get());
+  // A lost page must not read as a hole.
+  TRY_ASSIGN(const auto entry, find_entry(source, file, make_page_entry(page).name));
+  if (entry)
+    return make_error(ErrorCode::kCorrupt, "page {} of inode {} is missing", page,
+                      file->attributes().inode());
+  return {};
 }
 
 // The first page of `file` at or after `page`.

@@ -37,13 +37,14 @@ Extents join_adjacent_extents(const Extents& extents) {
 
 Result<PageEditor> PageEditor::open(ChangeSet& changes, InodeId file, uint64_t page) {
   const NodeKey key = NodeKey::for_page(file, page);
-  TRY_ASSIGN(NodePtr node, changes.get_inode(file));
-  if (page == 0) return PageEditor(changes, key, node);
-  // The list of pages is usually in memory, so a growing file needs no read.
-  TRY_ASSIGN(const auto entry, find_entry(changes, node, make_page_entry(page).name));
-  if (!entry) return PageEditor(changes, key, nullptr);
-  TRY_ASSIGN(node, changes.get_node(key));
-  return PageEditor(changes, key, node);
+  if (page > 0) {
+    // The list of pages is usually in memory, so a growing file needs no read.
+    TRY_ASSIGN(const InodePtr inode, changes.get_inode(file));
+    TRY_ASSIGN(const auto entry, find_entry(changes, inode, make_page_entry(page).name));
+    if (!entry) changes.create_node(key);
+  }
+  TRY_ASSIGN(pb::Node* const node, changes.edit_node(key));
+  return PageEditor(changes, key, *node);
 }
 
 Result<> PageEditor::write(uint32_t offset, std::string_view data, store::Stream stream) {
@@ -114,26 +115,20 @@ Result<bool> PageEditor::rewrite_chunk(const Extents& chunk, const Extent& new_e
 }
 
 Result<> PageEditor::save() {
-  TRY_ASSIGN(pb::Node * page, changes_.edit_node(NodeKey::for_inode(key_.inode)));
+  set_extents(node_, extents_);
+  TRY_ASSIGN(pb::Node* const inode, changes_.edit_node(NodeKey::for_inode(key_.inode)));
   const uint64_t added_bytes = get_total_length(extents_) - initial_length_;  // Modulo 2^64.
-  page->mutable_attributes()->set_allocated_bytes(page->attributes().allocated_bytes() +
-                                                  added_bytes);
+  inode->mutable_attributes()->set_allocated_bytes(inode->attributes().allocated_bytes() +
+                                                   added_bytes);
   changes_.get_usage().used_bytes += added_bytes;
 
-  if (key_.get_page() > 0) {
-    const Entry entry = make_page_entry(key_.get_page());
-    if (extents_.empty()) {
-      TRY(changes_.erase_node(key_));
-      return erase_entry(changes_, key_.inode, entry.name);
-    }
-    if (initial_length_ == 0) {
-      changes_.create_node(key_);
-      TRY(put_entry(changes_, key_.inode, entry));
-    }
-    TRY_ASSIGN(page, changes_.edit_node(key_));
+  if (key_.get_page() == 0) return {};
+  const Entry entry = make_page_entry(key_.get_page());
+  if (extents_.empty()) {
+    TRY(changes_.erase_node(key_));
+    return erase_entry(changes_, key_.inode, entry.name);
   }
-  set_extents(*page, extents_);
-  return {};
+  return initial_length_ == 0 ? put_entry(changes_, key_.inode, entry) : Result<>();
 }
 
 }  // namespace cellfs::volume

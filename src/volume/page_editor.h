@@ -19,10 +19,11 @@ class PageEditor {
   Result<> save();
 
  private:
-  PageEditor(ChangeSet& changes, NodeKey key, const NodePtr& node)
+  PageEditor(ChangeSet& changes, NodeKey key, pb::Node& node)
       : changes_(changes),
         key_(key),
-        extents_(get_extents(node.get())),
+        node_(node),
+        extents_(get_extents(&node)),
         initial_length_(get_total_length(extents_)) {}
 
   Extent store_extent(uint32_t offset, std::string_view data, store::Stream stream);
@@ -33,6 +34,7 @@ class PageEditor {
 
   ChangeSet& changes_;
   NodeKey key_;
+  pb::Node& node_;
   Extents extents_;
   uint64_t initial_length_;
 };

@@ -1,8 +1,9 @@
 // Random operations, snapshots, streams, cleaning and reopening, compared with the model.
 #include "unit/volume/model.h"
 
+#include "store/cursor.h"
 #include "unit/volume/volume_fixture.h"
-#include "volume/mutation_group.h"
+#include "volume/change_set.h"
 
 namespace cellfs::volume {
 namespace {
@@ -180,10 +181,36 @@ class ModelTest : public VolumeFixture, public ::testing::WithParamInterface<int
     } else if (choice < 7) {
       release();
     } else if (choice < 9) {
+      ASSERT_OK(volume_->mutate_and_wait({}));
       ASSERT_OK(partition_->reclaim_space());
+      verify_live_bytes();
     } else {
       reopen_partition();
     }
+  }
+
+  // Each referenced blob has exactly one owner, and the store counts exactly those blobs.
+  void verify_live_bytes() {
+    const std::lock_guard lock(volume_->get_state().get_context().history_mutex);
+    std::map<store::BlobPointer, int> owner_counts;
+    const auto count_owners = [&](const store::KeyValue& entry) -> Result<> {
+      TRY_ASSIGN(const NodePtr node, parse_node(entry.value));
+      for (const auto& blob : get_blobs(get_extents(node.get()))) owner_counts.try_emplace(blob);
+      for (const auto& blob : get_owned_blobs(node.get())) ++owner_counts[blob];
+      return {};
+    };
+    for (const VolumePtr& volume : partition_->list_volumes()) {
+      const VolumeState& state = volume->get_state();
+      ASSERT_OK(store::for_each_key(state.get_store().get_index(),
+                                    make_volume_range(state.get_id(), VolumeTable::kNodes),
+                                    count_owners));
+    }
+    uint64_t live_bytes = 0;
+    for (const auto& [blob, owner_count] : owner_counts) {
+      ASSERT_EQ(owner_count, 1);
+      live_bytes += blob.size + sizeof(store::BlobDescription);
+    }
+    EXPECT_EQ(partition_->get_space_usage().live_bytes, live_bytes);
   }
 
   void verify_everything() {
