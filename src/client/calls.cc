@@ -7,8 +7,6 @@
 namespace cellfs::client {
 namespace {
 
-constexpr Duration kTokenCheckInterval = 1s;
-
 // How long a volume may be missing or offline before that is the answer. It covers a handoff.
 constexpr Duration kOfflineTimeout = 3s;
 // The least time between location lookups that errors cause.
@@ -67,10 +65,7 @@ Result<> PendingCall::check_limit(const ClientState& client) const {
 
 Result<> RetrySchedule::check_progress(TimePoint now) {
   if (is_cancelled(options_)) return make_error(ErrorCode::kCancelled, "interrupted");
-  if (now >= client_.next_token_check_time) {
-    client_.next_token_check_time = now + kTokenCheckInterval;
-    client_.reload_token();
-  }
+  client_.poll_token_file(now);
   follow_location(client_, volume_);
   TRY(check_incarnation(volume_, incarnation_));
   const bool is_volume_gone =
@@ -173,11 +168,16 @@ Task<Result<>> call_server(ClientState& client, ServerState& server, const Call&
 Task<Result<Attempt>> call_primary(ClientState& client, VolumeState& volume, const Call& call,
                                    const CallOptions& options) {
   RetrySchedule schedule(client, volume, options);
+  const uint32_t user_change_count = client.user_change_count;
   bool may_have_executed = false;
   Result<> result;
   while (true) {
     const TimePoint send_time = Clock::now();
     result = schedule.check_progress(send_time);
+    // A server does not recognize another user's request ID as a duplicate.
+    if (may_have_executed && client.user_change_count != user_change_count) {
+      result = make_error(ErrorCode::kUnauthenticated, "the token is now another user's");
+    }
     if (!result) break;
     ServerState* server = volume.primary_server;
     if (server == nullptr || server->endpoint != volume.location->server) {

@@ -11,7 +11,12 @@
 namespace cellfs::client {
 namespace {
 
+constexpr Duration kTokenCheckInterval = 1s;
 constexpr Duration kReceiptTimeout = 60s;
+
+int32_t get_token_user(std::string_view token) {
+  return auth::decode_token(token).value_or(pb::TokenClaims()).user();
+}
 
 // The call is never refused under load, and is repeated if its connection ends.
 void present_receipts(ServerState& server) {
@@ -59,15 +64,25 @@ void ClientState::set_default_deadline(CallOptions& call_options) const {
 
 bool ClientState::reload_token() {
   if (options.token_file.empty()) return false;
-  // While the file is missing or half written, the old token is the best one.
-  const std::string token = boost::trim_copy(cellfs::read_file(options.token_file).value_or(""));
-  if (token == credentials.token || !auth::decode_token(token)) return false;
+  const Result<std::string> text = cellfs::read_file(options.token_file);
+  const std::string token = boost::trim_copy(text.value_or(""));
+  // A removed file is a logout. While the file is unreadable or half written, the old token stays.
+  const bool is_logout = !text && text.error().code == ErrorCode::kNotFound;
+  if (token == credentials.token || !(is_logout || auth::decode_token(token))) return false;
+  if (get_token_user(token) != get_token_user(credentials.token)) ++user_change_count;
   credentials.token = token;
-  for (const auto& server : servers) server->channel.set_token(token);
+  // Calls that fail inside set_token can add servers.
+  for (size_t index = 0; index < servers.size(); ++index) servers[index]->channel.set_token(token);
   for (VolumeState* volume : list_volumes(*this)) {
     spawn_background(end_callbacks(*this, *volume));
   }
   return true;
+}
+
+void ClientState::poll_token_file(TimePoint now) {
+  if (now < next_token_check_time) return;
+  next_token_check_time = now + kTokenCheckInterval;
+  reload_token();
 }
 
 void ClientState::spawn_background(Task<> task) {

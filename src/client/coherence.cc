@@ -79,6 +79,7 @@ Task<> renew_lease(ClientState& client, ServerState& server) {
   // After kRenewalTimeout without an answer, no writer waits for a confirmation any more.
   CallOptions options = client.make_background_options(kRenewalTimeout);
   do {
+    client.poll_token_file(Clock::now());
     const pb::RenewLease::Request request = server.lease.make_renewal();
     pb::RenewLease::Reply reply;
     const TimePoint send_time = Clock::now();

@@ -90,6 +90,8 @@ struct ClientState : std::enable_shared_from_this<ClientState> {
   void set_default_deadline(CallOptions& call_options) const;
   // Adopts a new token in options.token_file, and returns whether there was one.
   bool reload_token();
+  // The same, at most once a second.
+  void poll_token_file(TimePoint now);
 
   // Keeps this state alive until `task` ends. Its waits must use make_background_options.
   void spawn_background(Task<> task);
@@ -103,6 +105,7 @@ struct ClientState : std::enable_shared_from_this<ClientState> {
   std::minstd_rand random;
   Cancellation shutdown;
   TimePoint next_token_check_time;
+  uint32_t user_change_count = 0;
 
   std::vector<std::unique_ptr<ServerState>> servers;
   AttemptBudget hedge_budget;
