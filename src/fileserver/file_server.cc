@@ -1,6 +1,7 @@
 #include "fileserver/file_server.h"
 
 #include "base/log.h"
+#include "client/directory_follower.h"
 #include "fileserver/jobs/move.h"
 #include "fileserver/jobs/release.h"
 #include "fileserver/maintenance/handlers.h"
@@ -110,6 +111,7 @@ class VolumeManager {
 
 struct FileServer {
   std::optional<PartitionSet> partitions;
+  std::unique_ptr<client::DirectoryFollower> directory;
   VolumeTable table;
   std::unique_ptr<FileService> files;
   std::optional<VolumeManager> manager;
@@ -129,6 +131,10 @@ Result<> start_file_server(const Config& config) {
   server.partitions.emplace(settings, config.node.runtime_directory,
                             "cellfs receipts " + options.certificate.private_key_pem);
   TRY(server.partitions->open_partitions());
+  TRY_ASSIGN(server.directory,
+             client::DirectoryFollower::start(
+                 config, server.partitions->get_state_directory() / "principals"));
+  options.authenticator = server.directory->get_authenticator();
   TRY_ASSIGN(server.files,
              FileService::create({.runtime_directory = config.node.runtime_directory,
                                   .has_existing_volumes = server.partitions->has_volumes()},
@@ -142,6 +148,7 @@ Result<> start_file_server(const Config& config) {
   TRY(data_server.start());
   TRY_ASSIGN(server.control_server,
              rpc::start_control_server(config, data_server, [](pb::ServerStatus& status) {
+               server.directory->collect_status(status);
                server.files->collect_status(status);
                server.manager->collect_status(status);
              }));

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "fileserver/jobs/move_protocol.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -12,10 +13,7 @@ constexpr Duration kHealthCheckInterval = 100ms;
 Result<> mark_volumes_rolled_back(const ServedPartition& partition) {
   for (const volume::VolumePtr& volume : partition.get_storage().list_volumes()) {
     auto marked = volume->mutate_and_wait([](volume::Transaction& transaction) {
-      // A copy that was handed off had no later changes to lose.
-      edit_state(transaction, [](pb::CopyState& state) {
-        if (state.phase() != pb::COPY_PHASE_HANDED_OFF) state.set_is_rolled_back(true);
-      });
+      edit_state(transaction, mark_rolled_back);
       return Result<>{};
     });
     if (!marked && marked.error().code != ErrorCode::kNoSuchVolume) return marked;
@@ -135,6 +133,10 @@ std::vector<ServedPartition*> PartitionSet::list_open_partitions() const {
 uint64_t PartitionSet::get_start_position() const {
   return std::ranges::max(list_open_partitions(), {}, &ServedPartition::get_start_position)
       ->get_start_position();
+}
+
+Path PartitionSet::get_state_directory() const {
+  return list_open_partitions().front()->get_directory();
 }
 
 bool PartitionSet::has_volumes() const {

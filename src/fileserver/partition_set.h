@@ -15,6 +15,7 @@ class PartitionSet {
   // Blocks. A directory that cannot be opened is reported, and is an error only if all are.
   Result<> open_partitions();
   uint64_t get_start_position() const;
+  Path get_state_directory() const;  // For files that belong to no partition.
   bool has_volumes() const;
   // Whether a partition holds volumes and could be rolled back unnoticed.
   bool needs_verification() const;

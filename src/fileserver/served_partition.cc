@@ -16,7 +16,7 @@ constexpr char kStateFile[] = "server-state";
 constexpr uint32_t kStateFormatVersion = 1;
 constexpr size_t kChecksumDigitCount = 16;
 constexpr int kMaxGapCount = 64;
-constexpr uint64_t kMinPositionJump = uint64_t{1} << 28;
+constexpr uint64_t kFallbackPositionJump = uint64_t{1} << 32;  // If the clock went back.
 constexpr size_t kAuthenticatorBytes = 16;
 
 std::string format_checksum(std::string_view bytes) {
@@ -83,7 +83,8 @@ Result<> ServedPartition::load_state() {
   if (state_.gaps_size() == kMaxGapCount) state_.mutable_gaps()->DeleteSubrange(0, 1);
   pb::PartitionState::PositionGap& gap = *state_.add_gaps();
   gap.set_after(state_.position_offset() + store_position);
-  gap.set_before(std::max<uint64_t>(gap.after(), get_wall_time_ns()) + kMinPositionJump);
+  const uint64_t wall_time_ns = get_wall_time_ns();
+  gap.set_before(wall_time_ns > gap.after() ? wall_time_ns : gap.after() + kFallbackPositionJump);
   position_offset_ = gap.before() - store_position;
   gaps_.assign(state_.gaps().begin(), state_.gaps().end());
   lost_incarnation_ = state_.lost_incarnation();

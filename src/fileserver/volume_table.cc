@@ -69,7 +69,9 @@ Result<ResolvedView> resolve_in_copy(const CachedRoute& cached, const Result<Ser
     error.error().detail = std::to_string(copy->incarnation);
     return error;
   }
-  return ResolvedView{.copy = {cached.route, &*copy}, .slot = cached.slot};
+  const SnapshotId snapshot =
+      view.kind() == pb::VIEW_KIND_SNAPSHOT ? SnapshotId{view.number()} : volume::kLiveView;
+  return ResolvedView{.copy = {cached.route, &*copy}, .snapshot = snapshot, .slot = cached.slot};
 }
 
 Result<ResolvedView> resolve_release(const CachedRoute& cached, const Result<ServedCopy>& copy,

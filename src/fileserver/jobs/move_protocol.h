@@ -46,20 +46,18 @@ inline pb::DecideMove::Request make_decision(const pb::VolumeEntry& entry,
   decision.set_job_id(entry.job().id());
   if (source.phase() == pb::COPY_PHASE_HANDED_OFF && source.job_id() == entry.job().id()) {
     decision.set_fencing_number(source.fencing_number());
-    decision.set_is_rolled_back(source.is_rolled_back());
   }
   return decision;
 }
 
-inline void mark_sealed(pb::CopyState& target, uint64_t fencing_number) {
-  // A new claim of the source proves that no lost state of the target has served.
-  if (fencing_number != target.fencing_number()) target.set_is_rolled_back(false);
-  target.set_fencing_number(fencing_number);
+// A copy that was handed off had no later changes to lose.
+inline void mark_rolled_back(pb::CopyState& state) {
+  if (state.phase() != pb::COPY_PHASE_HANDED_OFF) state.set_is_rolled_back(true);
 }
 
-inline void mark_published(pb::CopyState& target, const pb::DecideMove::Request& decision) {
-  target.set_phase(pb::COPY_PHASE_ACTIVE);
-  if (decision.is_rolled_back()) target.set_is_rolled_back(true);
+inline void mark_sealed(pb::CopyState& target, const pb::StageMove::Request& request) {
+  target.set_fencing_number(request.fencing_number());
+  target.set_is_rolled_back(request.is_rolled_back());
 }
 
 enum class TargetAction { kConfirm, kPublish, kDiscard, kRefuse };

@@ -60,6 +60,7 @@ class MoveSender {
                       return copy_.volume->export_records();
                     }));
       last_request.set_fencing_number(fencing_number);
+      last_request.set_is_rolled_back(copy_.get_state().phase() == pb::COPY_PHASE_HANDED_OFF);
       last_request.set_records(records.SerializeAsString());
     }
     co_return co_await send_snapshot(std::move(last_request), newest, deadline);
@@ -87,6 +88,7 @@ class MoveSender {
     const auto reply = co_await target->call_until_admitted<pb::StageMove>(request, deadline);
     if (reply || local_.sent_bytes != sent_bytes) reply_time_ = Clock::now();
     CO_TRY(reply);
+    target_store_id_ = reply->store_id();
     sent_snapshot_ = SnapshotId{pin->id()};
     if (!base_ || base_->id() < pin->id()) base_ = std::move(pin);
     co_return {};
@@ -105,6 +107,7 @@ class MoveSender {
     state.set_phase(pb::COPY_PHASE_HANDED_OFF);
     state.set_job_id(entry_.job().id());
     state.set_fencing_number(claim->fencing_number);
+    state.set_target_store_id(target_store_id_);
     state.mutable_handed_off_to()->set_server(target->get_endpoint().name);
     state.mutable_handed_off_to()->set_address(target->get_endpoint().address);
     state.mutable_handed_off_to()->set_generation(entry_.generation() + 1);
@@ -127,19 +130,10 @@ class MoveSender {
   StoredCopy copy_;
   SnapshotId sent_snapshot_{};  // In this attempt.
   volume::SnapshotPin base_;    // The newest that the target has confirmed.
+  uint64_t target_store_id_ = 0;
   TimePoint reply_time_ = Clock::now();
   int handoff_attempt_count_ = 0;
 };
-
-// The target lost its sealed copy. It may have accepted writes first, so the volume that it now
-// gets stays offline until an operator restores it or accepts that.
-Task<Result<>> resend_volume(Context& context, LocalVolume& local, const pb::VolumeEntry& entry,
-                             uint64_t fencing_number) {
-  CO_TRY(co_await context.volumes.commit_state(
-      local, local.read_write, [](pb::CopyState& state) { state.set_is_rolled_back(true); }));
-  MoveSender sender(context, local, entry);
-  co_return co_await sender.send_round(fencing_number, Clock::now() + kTransferTimeout);
-}
 
 }  // namespace
 
@@ -162,8 +156,13 @@ Task<StepResult> copy_to_target(Context& context, LocalVolume& local,
 
 Task<StepResult> send_move_decision(Context& context, LocalVolume& local,
                                     const pb::VolumeEntry& entry) {
-  const pb::DecideMove::Request decision =
-      make_decision(entry, local.read_write ? local.read_write.get_state() : pb::CopyState());
+  const pb::CopyState state = local.read_write ? local.read_write.get_state() : pb::CopyState();
+  const pb::DecideMove::Request decision = make_decision(entry, state);
+  if (decision.fencing_number() != 0 && context.peers.is_retired(state.target_store_id())) {
+    co_return make_completion(
+        entry, make_error(ErrorCode::kOffline, "the store that volume {} moved to was retired",
+                          entry.name()));
+  }
   CO_TRY_ASSIGN(rpc::Channel* const target, context.peers.get_channel(entry.job().target_server()));
   CO_TRY_ASSIGN(const auto reply, co_await target->call_until_admitted<pb::DecideMove>(
                                       decision, Clock::now() + kUnreachableTimeout));
@@ -173,7 +172,10 @@ Task<StepResult> send_move_decision(Context& context, LocalVolume& local,
     co_return completion;
   }
   if (decision.fencing_number() != 0 && local.read_write.is_usable()) {
-    CO_TRY(co_await resend_volume(context, local, entry, decision.fencing_number()));
+    // The target lost its sealed copy. It may have accepted writes first, so the volume that it
+    // now gets stays offline until an operator restores it or accepts that.
+    MoveSender sender(context, local, entry);
+    CO_TRY(co_await sender.send_round(decision.fencing_number(), Clock::now() + kTransferTimeout));
     co_return std::nullopt;
   }
   co_return make_completion(entry, make_error(ErrorCode::kOffline, "volume {} is offline on {}",

@@ -42,8 +42,7 @@ Result<> seal_copy(volume::Transaction& transaction, const pb::StageMove::Reques
   }
   if (!is_complete) return make_error(ErrorCode::kStale, "the target has other snapshots");
   TRY(apply_label_changes(transaction, labels));
-  edit_state(transaction,
-             [&](pb::CopyState& state) { mark_sealed(state, request.fencing_number()); });
+  edit_state(transaction, [&](pb::CopyState& state) { mark_sealed(state, request); });
   return transaction.set_record(volume::RecordTable::kServer, kSealedRecordsId, request.records());
 }
 
@@ -66,10 +65,12 @@ ReplyTask<pb::StageMove> stage_move(Context& context, rpc::Call& call,
     if (result.error().code == ErrorCode::kConflict) result.error().code = ErrorCode::kStale;
   }
   CO_TRY(result);
-  co_return {};
+  pb::StageMove::Reply reply;
+  reply.set_store_id(local.incoming.partition->get_store_id());
+  co_return reply;
 }
 
-Result<> publish_copy(volume::Transaction& transaction, const pb::DecideMove::Request& decision) {
+Result<> publish_copy(volume::Transaction& transaction) {
   TRY_ASSIGN(const std::string bytes,
              transaction.get_record(volume::RecordTable::kServer, kSealedRecordsId));
   pb::VolumeRecords records;
@@ -77,7 +78,7 @@ Result<> publish_copy(volume::Transaction& transaction, const pb::DecideMove::Re
     return make_error(ErrorCode::kCorrupt, "the sealed records are malformed");
   }
   TRY(transaction.import_records(records));
-  edit_state(transaction, [&](pb::CopyState& state) { mark_published(state, decision); });
+  edit_state(transaction, [&](pb::CopyState& state) { state.set_phase(pb::COPY_PHASE_ACTIVE); });
   return transaction.set_record(volume::RecordTable::kServer, kSealedRecordsId, {});
 }
 
@@ -96,9 +97,8 @@ ReplyTask<pb::DecideMove> decide_move(Context& context, rpc::Call& call,
       co_return reply;
     case TargetAction::kPublish:
       context.files.resume_callbacks(local.id);
-      CO_TRY(co_await context.volumes.activate_copy(
-          local, local.incoming, local.read_write,
-          [&](volume::Transaction& transaction) { return publish_copy(transaction, decision); }));
+      CO_TRY(co_await context.volumes.activate_copy(local, local.incoming, local.read_write,
+                                                    publish_copy));
       break;
     case TargetAction::kConfirm:
       break;

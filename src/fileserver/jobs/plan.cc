@@ -21,6 +21,19 @@ bool needs_update(const pb::VolumeEntry& entry, const CopyFacts& copy) {
          !plan_label_changes(entry, copy).empty();
 }
 
+// Catching up to `entry` would discard it, although the source counts this copy as a holder.
+bool has_sealed_later_release(const pb::VolumeEntry& entry, const VolumeFacts& facts) {
+  const std::pair released(entry.release_incarnation(), SnapshotId{entry.release_snapshot_id()});
+  if (const auto& copy = facts.staged_replica) {
+    const SnapshotId received = get_labelled_snapshot(*copy->metadata, kReceivedLabel);
+    if (std::pair(copy->get_incarnation(), received) > released) return true;
+  }
+  if (!facts.replica || !is_intact(*facts.replica)) return false;
+  const pb::Staging& staging = facts.replica->metadata->staging();
+  return staging.is_sealed() && std::pair(facts.replica->get_incarnation(),
+                                          SnapshotId{staging.snapshot().id()}) > released;
+}
+
 // The entry names another server, or there is none.
 Step plan_foreign_step(const pb::Job& job, const CopyFacts& copy) {
   if (!copy.partition_health || copy.state.phase() == pb::COPY_PHASE_DISOWNED) return Step::kNone;
@@ -61,6 +74,7 @@ Step plan_job_step(const pb::Job& job, const VolumeFacts& facts) {
     case pb::JOB_KIND_RELEASE:
       return can_run ? Step::kRelease : Step::kFailJob;
     case pb::JOB_KIND_MOVE:
+      if (is_done) return Step::kCompleteJob;  // Between two partitions of this server.
       if (can_run) return Step::kCopyToTarget;
       return may_have_handed_off(copy) ? Step::kSendDecision : Step::kFailJob;
     case pb::JOB_KIND_RESTORE:
@@ -105,11 +119,15 @@ Step plan_replica_step(const std::string& server, const pb::VolumeEntry* entry,
   }
   const uint64_t release = copy && is_intact(*copy) ? get_current_release(*copy->metadata) : 0;
   if (release > entry->release()) return Step::kNone;  // The entry is from a lagging member.
-  if (release < entry->release() && entry->purge_time_ns() == 0) return Step::kCatchUp;
+  if (release < entry->release() && entry->purge_time_ns() == 0 &&
+      !has_sealed_later_release(*entry, facts)) {
+    return Step::kCatchUp;
+  }
   if (release != 0 && (needs_update(*entry, *copy) || copy->state.is_rolled_back())) {
     return Step::kUpdateReplica;
   }
-  const bool has_staging = facts.staged_replica || (release != 0 && copy->metadata->has_staging());
+  const bool has_staging =
+      facts.staged_replica || (copy && is_intact(*copy) && copy->metadata->has_staging());
   return has_staging && entry->job().kind() != pb::JOB_KIND_RELEASE ? Step::kDiscardRelease
                                                                     : Step::kNone;
 }

@@ -32,9 +32,16 @@ Task<Result<>> stage_snapshot(Context& context, LocalVolume& local, pb::Snapshot
     auto pulled = co_await pull_difference(context, local.replica, source, WorkKind::kTransfer);
     if (pulled || !needs_full_stream(pulled.error())) co_return pulled;
   }
-  CO_TRY(co_await context.volumes.remove_copy(local, local.staged_replica));
-  CO_TRY_ASSIGN(local.staged_replica, create_hidden_copy(context, source, /*is_replica=*/true));
-  CO_TRY(co_await pull_difference(context, local.staged_replica, source, WorkKind::kTransfer));
+  if (!can_extend(local.staged_replica, source)) {
+    CO_TRY(co_await context.volumes.remove_copy(local, local.staged_replica));
+    CO_TRY_ASSIGN(local.staged_replica, create_hidden_copy(context, source, /*is_replica=*/true));
+  }
+  const auto pulled =
+      co_await pull_difference(context, local.staged_replica, source, WorkKind::kTransfer);
+  if (!pulled && needs_full_stream(pulled.error())) {
+    CO_TRY(co_await context.volumes.remove_copy(local, local.staged_replica));
+  }
+  CO_TRY(pulled);
   co_return co_await publish_received(context, local.staged_replica, {});
 }
 
@@ -53,32 +60,50 @@ Task<Result<>> stage_from_any_holder(Context& context, LocalVolume& local,
   co_return result;
 }
 
-// One commit, so that readers see the old release or the new one.
-Task<Result<>> switch_release(Context& context, LocalVolume& local,
-                              const pb::SnapshotSource& source, std::string label) {
-  if (has_sealed(local.replica, source)) {
-    co_return co_await publish_received(context, local.replica, label);
-  }
+pb::SnapshotSource describe_release(const pb::VolumeEntry& entry) {
+  pb::SnapshotSource source;
+  source.set_volume_id(entry.id());
+  source.set_volume_name(entry.name());
+  source.set_incarnation(entry.release_incarnation());
+  source.set_snapshot_id(entry.release_snapshot_id());
+  return source;
+}
+
+// Requires that the release is staged. One commit, so readers see the old release or the new one.
+Task<Result<>> switch_release(Context& context, LocalVolume& local, const pb::VolumeEntry& entry) {
+  const pb::SnapshotSource source = describe_release(entry);
+  const std::string label = make_release_label(entry.release());
   const auto add_label = [&](volume::Transaction& transaction) {
     edit_state(transaction, [](pb::CopyState& state) { state.Clear(); });
     return transaction.set_label(label, SnapshotId{source.snapshot_id()});
   };
-  if (has_published(local.replica, source)) {
-    co_return co_await context.volumes.commit(local.replica, add_label);
+  if (has_sealed(local.replica, source)) {
+    CO_TRY(co_await publish_received(context, local.replica, label));
+  } else if (has_published(local.replica, source)) {
+    CO_TRY(co_await context.volumes.commit(local.replica, add_label));
+  } else {
+    CO_TRY(co_await context.volumes.activate_copy(local, local.staged_replica, local.replica,
+                                                  add_label));
   }
-  co_return co_await context.volumes.activate_copy(local, local.staged_replica, local.replica,
-                                                   add_label);
+  context.volumes.publish_volume(local);
+  context.files.break_release_callbacks(local.id);
+  co_return {};
 }
 
 ReplyTask<pb::StageRelease> stage_release(Context& context, rpc::Call& call,
                                           pb::StageRelease::Request request) {
   call.mark_parked();
-  LocalVolume& local = context.volumes.get_volume(VolumeId{request.source().volume_id()});
+  const pb::VolumeEntry& entry = request.entry();
+  LocalVolume& local = context.volumes.get_volume(VolumeId{entry.id()});
   ++local.transfer_count;
-  local.last_release_job_id = std::max(local.last_release_job_id, request.job_id());
+  local.last_release_job_id = std::max(local.last_release_job_id, entry.job().id());
   const ScopeGuard lock = co_await local.replica_lock.acquire_permit(context.loop);
-  if (request.job_id() < local.last_release_job_id) {
-    co_return make_error(ErrorCode::kConflict, "release job {} has ended", request.job_id());
+  if (entry.job().id() < local.last_release_job_id) {
+    co_return make_error(ErrorCode::kConflict, "release job {} has ended", entry.job().id());
+  }
+  // Staging the next release discards the previous one, unless the copy has switched to it.
+  if (local.get_replica_release() < entry.release() && is_staged(local, describe_release(entry))) {
+    CO_TRY(co_await switch_release(context, local, entry));
   }
   CO_TRY(co_await stage_snapshot(context, local, request.source()));
   co_return {};
@@ -89,17 +114,11 @@ ReplyTask<pb::StageRelease> stage_release(Context& context, rpc::Call& call,
 Task<Result<>> catch_up_replica(Context& context, LocalVolume& local) {
   const ScopeGuard lock = co_await local.replica_lock.acquire_permit(context.loop);
   const auto entry = local.entry;
-  if (!entry) co_return {};
-  pb::SnapshotSource source;
-  source.set_volume_id(entry->id());
-  source.set_volume_name(entry->name());
-  source.set_incarnation(entry->release_incarnation());
-  source.set_snapshot_id(entry->release_snapshot_id());
-  CO_TRY(co_await stage_from_any_holder(context, local, *entry, source));
-  CO_TRY(co_await switch_release(context, local, source, make_release_label(entry->release())));
-  context.volumes.publish_volume(local);
-  context.files.break_release_callbacks(local.id);
-  co_return {};
+  if (plan_replica_step(context.self.name, entry.get(), local.get_facts()) != Step::kCatchUp) {
+    co_return {};
+  }
+  CO_TRY(co_await stage_from_any_holder(context, local, *entry, describe_release(*entry)));
+  co_return co_await switch_release(context, local, *entry);
 }
 
 void add_replica_handlers(rpc::Server& server, Context& context) {

@@ -50,8 +50,8 @@ Task<Result<>> stage_on_copy(Context& context, std::string server,
       co_return std::unexpected(reply.error());
     }
     co_await context.loop.sleep_for(kProgressCheckInterval);
-    const auto& entry = context.volumes.get_volume(VolumeId{request.source().volume_id()}).entry;
-    if (!entry || entry->job().id() != request.job_id()) co_return std::unexpected(reply.error());
+    const LocalVolume& local = context.volumes.get_volume(VolumeId{request.entry().id()});
+    if (!local.is_job_active(request.entry().job().id())) co_return std::unexpected(reply.error());
   }
 }
 
@@ -63,7 +63,7 @@ std::shared_ptr<StagingRound> start_staging(Context& context, const pb::VolumeEn
       std::make_shared<StagingRound>(ReleaseQuorum(context.self.name, servers, Clock::now()));
   pb::StageRelease::Request request;
   *request.mutable_source() = source;
-  request.set_job_id(entry.job().id());
+  *request.mutable_entry() = entry;
   for (const std::string& server : servers) {
     spawn_task(stage_on_copy(context, server, request), [round, server](const Result<>& result) {
       round->quorum.record_reply(server, result, Clock::now());

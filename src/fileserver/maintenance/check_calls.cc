@@ -20,7 +20,8 @@ Task<Result<pb::CheckResult>> check_copy(Context& context, uint64_t volume_id,
   CO_TRY_ASSIGN(const StoredCopy copy, find_checkable_copy(context, *local, request.is_replica()));
   const uint64_t repair_count = local->repair_count;
   auto result = co_await context.workers.run_work(*copy.partition, WorkKind::kCheck, [&] {
-    return volume::check_volume(*copy.volume, request.scrubs_data());
+    return volume::check_volume(*copy.volume, request.scrubs_data(),
+                                [&] { context.workers.yield_to_users(); });
   });
   // If the volume has left meanwhile, the tool needs the redirect.
   if (!result) CO_TRY(find_checkable_copy(context, *local, request.is_replica()));

@@ -1,3 +1,4 @@
+#include "base/log.h"
 #include "fileserver/jobs/pull.h"
 #include "fileserver/jobs/steps.h"
 #include "fileserver/maintenance/handlers.h"
@@ -171,6 +172,7 @@ ReplyTask<pb::CommitRestore> commit_restore(std::shared_ptr<Restores> restores, 
   context.claims.release_claim(restore->local->id, request.fencing_number());
   restore->status = make_error(ErrorCode::kFenced, "the restore has ended");
   CO_TRY(published);
+  log_info("restored volume {}", restore->local->get_name());
   co_await break_callbacks(context, restore->local->id);
   co_return {};
 }
@@ -181,21 +183,27 @@ Task<> end_restore(Context& context, std::shared_ptr<Restore> restore) {
   const ScopeGuard lock = co_await restore->lock.acquire_permit(context.loop);
   // After a failure the volume is still temporary, so the next start removes it.
   if (restore->is_full) {
-    std::ignore = co_await context.volumes.remove_copy(*restore->local, restore->target);
+    (void)co_await context.volumes.remove_copy(*restore->local, restore->target);
   }
 }
 
-Task<Result<>> adopt_contents(Context& context, LocalVolume& local, uint64_t job_id,
+Task<Result<>> adopt_contents(Context& context, LocalVolume& local,
+                              const pb::AcceptLoss::Request& request,
                               pb::AcceptLoss::Reply& reply) {
   ClaimRequest claim_request = make_job_claim(*local.entry, "accept loss");
   claim_request.blocks_mutations = true;
   CO_TRY_ASSIGN(const ScopedClaim claim,
                 co_await context.claims.acquire_scoped_claim(claim_request));
-  CO_TRY_ASSIGN(const auto hook, make_publish_hook(context, local, job_id, *claim));
+  CO_TRY_ASSIGN(const auto hook, make_publish_hook(context, local, request.job_id(), *claim));
   const volume::TransactionHook guard = context.claims.make_guard(*claim);
   const ScopeGuard write_block = context.volumes.block_writes(local);
   const StoredCopy copy = local.read_write ? local.read_write : local.incoming;
   if (!copy || copy.partition->is_retired()) {
+    if (!request.allows_empty()) {
+      co_return make_error(ErrorCode::kOffline,
+                           "{} has no data of volume {}: restore it, or pass --empty",
+                           context.self.name, local.get_name());
+    }
     reply.set_is_empty(true);
     pb::VolumeEntry entry = *local.entry;
     entry.set_incarnation(get_next_incarnation(local));
@@ -221,7 +229,7 @@ ReplyTask<pb::AcceptLoss> accept_loss(Context& context, rpc::Call& call,
   CO_TRY_ASSIGN(LocalVolume* const local,
                 co_await wait_for_job(context, request.volume_id(), request.job_id()));
   pb::AcceptLoss::Reply reply;
-  const Result<> adopted = co_await adopt_contents(context, *local, request.job_id(), reply);
+  const Result<> adopted = co_await adopt_contents(context, *local, request, reply);
   local->restore_deadline = {};
   CO_TRY(adopted);
   co_await break_callbacks(context, local->id);

@@ -60,7 +60,13 @@ Task<> clone_volume(Context& context, const std::string& holder,
     *result.mutable_snapshot() = *pin;
     result.set_incarnation(transaction.get_metadata().volume().incarnation());
     LabelChanges labels;
-    for (const std::string& label : request.labels()) labels[label] = SnapshotId{pin->id()};
+    for (const std::string& label : request.labels()) {
+      if (request.requires_new_labels() &&
+          volume::find_snapshot(transaction.get_metadata(), label)) {
+        return make_error(ErrorCode::kExists, "snapshot '{}' already exists", label);
+      }
+      labels[label] = SnapshotId{pin->id()};
+    }
     TRY(apply_tool_labels(transaction, labels));
     return prune_labels(transaction, request);
   };
@@ -92,7 +98,11 @@ Task<> set_label(Context& context, const std::string& holder, const pb::Snapshot
        .holder = holder,
        .purpose = "label",
        .wait_deadline = Clock::now() + kLabelClaimWait},
-      [&](volume::Transaction& transaction) {
+      [&](volume::Transaction& transaction) -> Result<> {
+        if (label.must_exist() &&
+            !volume::find_snapshot(transaction.get_metadata(), label.label())) {
+          return make_error(ErrorCode::kNotFound, "snapshot '{}' does not exist", label.label());
+        }
         return apply_tool_labels(transaction, {{label.label(), SnapshotId{label.snapshot_id()}}});
       });
   if (!result) error = to_proto(result.error());

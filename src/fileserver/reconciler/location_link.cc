@@ -195,11 +195,9 @@ pb::ServerEntry LocationLink::make_server_entry() const {
 }
 
 void LocationLink::observe_server(const pb::ServerEntry& server) {
-  if (server.name() != node_.name) {
-    context_.peers.set_address(server.name(), server.address());
-    return;
-  }
+  if (server.name() != node_.name) context_.peers.set_address(server.name(), server.address());
   for (const pb::StoreEntry& store : server.stores()) {
+    if (store.is_retired()) context_.peers.mark_retired(store.store_id());
     for (ServedPartition* partition : context_.volumes.get_partitions()) {
       if (partition->get_store_id() != store.store_id()) continue;
       partition->observe_position(store.incarnation(), store.durable_position());

@@ -64,7 +64,7 @@ void Reconciler::apply_entry(VolumeId id, const pb::VolumeEntry* entry) {
   local.entry = entry != nullptr && names_server(*entry, context_.self.name)
                     ? std::make_shared<pb::VolumeEntry>(*entry)
                     : nullptr;
-  tracked.reported_release = 0;
+  tracked.reported_release.reset();
   if (!local.read_write) context_.volumes.publish_volume(local);
   schedule_volume(tracked);
 }
@@ -88,8 +88,8 @@ Task<> Reconciler::run_steps(TrackedVolume& tracked, StepRunner& runner) {
   for (Step step; (step = plan_step(local, runner.is_replica)) != Step::kNone;) {
     if (requires_current_entry(step) && !co_await confirm_step(local, runner, step)) continue;
     const auto planned_entry = local.entry;
-    const Result<> result = co_await execute_step(local, step);
     report_release(tracked);
+    const Result<> result = co_await execute_step(local, step);
     if (!result && retry_delay < kMaxRetryDelay) {
       log_warning("volume {}: {}", local.get_name(), result.error().message);
     }
@@ -162,11 +162,11 @@ VolumeFacts Reconciler::collect_facts(const LocalVolume& local) const {
 
 void Reconciler::report_release(TrackedVolume& tracked) {
   const LocalVolume& local = *tracked.local;
-  if (!local.entry || !local.replica || !check_online(local.replica.get_facts())) return;
-  const uint64_t release = get_current_release(*local.replica.get_metadata());
+  if (!local.entry) return;
+  const uint64_t release = local.replica.is_usable() ? local.get_replica_release() : 0;
   if (std::exchange(tracked.reported_release, release) == release) return;
   for (const pb::ReplicaEntry& replica : local.entry->replicas()) {
-    if (replica.server() == context_.self.name && replica.release() < release) {
+    if (replica.server() == context_.self.name && replica.release() != release) {
       link_.report_release(local.id, release);
     }
   }

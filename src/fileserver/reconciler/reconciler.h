@@ -24,7 +24,7 @@ class Reconciler {
   struct TrackedVolume {
     LocalVolume* local = nullptr;
     uint64_t min_generation = 0;  // Of an entry that is not obsolete.
-    uint64_t reported_release = 0;
+    std::optional<uint64_t> reported_release;
     StepRunner read_write;
     StepRunner replica{.is_replica = true};
   };

@@ -17,6 +17,9 @@ class Peers {
     addresses_[server] = address;
   }
 
+  void mark_retired(uint64_t store_id) { retired_store_ids_.insert(store_id); }
+  bool is_retired(uint64_t store_id) const { return retired_store_ids_.contains(store_id); }
+
   // The channel lives as long as this object.
   Result<rpc::Channel*> get_channel(const std::string& server) {
     const auto found = addresses_.find(server);
@@ -31,6 +34,7 @@ class Peers {
   rpc::EventLoop& loop_;
   rpc::Credentials credentials_;
   std::map<std::string, std::string> addresses_;
+  std::set<uint64_t> retired_store_ids_;
   std::map<std::pair<std::string, std::string>, rpc::Channel> channels_;
 };
 

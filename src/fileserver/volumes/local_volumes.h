@@ -51,6 +51,9 @@ struct LocalVolume {
 
   std::string get_name() const;
   VolumeFacts get_facts() const;  // Of the copies alone.
+  uint64_t get_replica_release() const {
+    return replica ? get_current_release(*replica.get_metadata()) : 0;
+  }
   bool is_job_active(uint64_t job_id) const {
     return entry && entry->job().id() == job_id && !entry->job().is_cancel_requested();
   }

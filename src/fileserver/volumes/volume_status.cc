@@ -16,8 +16,7 @@ void add_volume_problem(pb::ServerStatus& status, const VolumeList& volumes,
 
 bool is_replica_lagging(const Context& context, const LocalVolume& local) {
   if (!local.entry || !has_replica_on(*local.entry, context.self.name)) return false;
-  return (local.replica ? get_current_release(*local.replica.get_metadata()) : 0) <
-         local.entry->release();
+  return local.get_replica_release() < local.entry->release();
 }
 
 }  // namespace

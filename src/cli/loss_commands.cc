@@ -1,0 +1,127 @@
+// Commands that bring a read-write volume back without a backup.
+#include <nlohmann/json.hpp>
+
+#include "cli/file_server_calls.h"
+#include "cli/volume_calls.h"
+#include "maintenance/restore.h"
+
+namespace cellfs::cli {
+namespace {
+
+using maintenance::Tool;
+
+class PromoteVolume : public ToolCommand {
+ public:
+  PromoteVolume() : ToolCommand("promote") {}
+
+ private:
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_required("NAME", name_, "A volume whose read-write copy is lost");
+    arguments.add_optional("NODE", server_,
+                           "Its new server; default: one that has the newest release");
+  }
+
+  Task<Result<>> run_tool(Context& context, Tool& tool) override {
+    CO_TRY_ASSIGN(const pb::VolumeEntry entry, co_await find_volume(context, name_));
+    CO_TRY(co_await find_newest_copy(tool, entry));
+    if (server_.empty()) server_ = source_;
+    // On another server, the database requires that the old store is retired.
+    if (server_ == entry.server()) {
+      CO_TRY_ASSIGN(const auto current, co_await fetch_local_volume(tool, server_, entry));
+      if (current.state() != pb::VOLUME_STATE_OFFLINE) {
+        co_return make_error(ErrorCode::kExists, "volume {} is not offline on {}", name_, server_);
+      }
+    }
+    CO_TRY_ASSIGN(const auto started,
+                  co_await context.location.start_job(VolumeId{entry.id()}, pb::JOB_KIND_RESTORE,
+                                                      server_, tool.get_deadline()));
+    pb::OpenDump::Request request;
+    request.set_volume_id(entry.id());
+    request.set_is_replica(true);
+    CO_TRY(co_await maintenance::run_restore_job(tool, started, [&](maintenance::ChunkSink sink) {
+      return tool.fetch_dump(source_, request, std::move(sink));
+    }));
+    print_result({{"name", name_}, {"server", server_}, {"source_release", release_}},
+                 context.options.prints_json);
+    co_return {};
+  }
+
+  Task<Result<>> find_newest_copy(Tool& tool, const pb::VolumeEntry& entry) {
+    for (const pb::ReplicaEntry& replica : entry.replicas()) {
+      const auto copy = co_await fetch_local_volume(tool, replica.server(), entry, true);
+      if (!copy || copy->state() != pb::VOLUME_STATE_ONLINE || copy->release() <= release_)
+        continue;
+      source_ = replica.server();
+      release_ = copy->release();
+    }
+    if (release_ != 0) co_return {};
+    co_return make_error(ErrorCode::kUnavailable, "no read-only copy of volume {} answers", name_);
+  }
+
+  std::string name_;
+  std::string server_;
+  std::string source_;
+  uint64_t release_ = 0;
+};
+
+class AcceptLoss : public ToolCommand {
+ public:
+  AcceptLoss() : ToolCommand("accept-loss") {}
+
+ private:
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_required("NAME", name_, "A volume that is offline or has unreadable data");
+    arguments.add_flag("--empty", allows_empty_, "Start again empty if none of its data is left");
+  }
+
+  Task<Result<>> run_tool(Context& context, Tool& tool) override {
+    CO_TRY_ASSIGN(const pb::VolumeEntry entry, co_await find_volume(context, name_));
+    CO_TRY(co_await check_has_loss(tool, entry));
+    CO_TRY_ASSIGN(const auto started,
+                  co_await context.location.start_job(VolumeId{entry.id()}, pb::JOB_KIND_RESTORE,
+                                                      {}, tool.get_deadline()));
+    pb::AcceptLoss::Request request;
+    request.set_volume_id(entry.id());
+    request.set_job_id(started.job().id());
+    request.set_allows_empty(allows_empty_);
+    const auto reply = co_await tool.call<pb::AcceptLoss>(entry.server(), request, kScrubTimeout);
+    const auto completion = co_await watch_job(context, started.job());
+    CO_TRY(reply);
+    CO_TRY(completion);
+    Json ranges = Json::array();
+    for (const pb::DamagedRange& range : reply->lost_ranges()) {
+      ranges.push_back(
+          {{"path", range.path()}, {"offset", range.offset()}, {"length", range.length()}});
+    }
+    print_result({{"name", name_}, {"is_empty", reply->is_empty()}, {"zeroed_ranges", ranges}},
+                 context.options.prints_json);
+    co_return {};
+  }
+
+  Task<Result<>> check_has_loss(Tool& tool, const pb::VolumeEntry& entry) const {
+    CO_TRY_ASSIGN(const auto volume, co_await fetch_local_volume(tool, entry.server(), entry));
+    if (volume.state() == pb::VOLUME_STATE_OFFLINE) co_return {};
+    pb::CheckVolumes::Request request;
+    request.add_volume_ids(entry.id());
+    request.set_scrubs_data(true);
+    CO_TRY_ASSIGN(const auto reply,
+                  co_await tool.call<pb::CheckVolumes>(entry.server(), request, kScrubTimeout));
+    if (!reply.results(0).damaged_ranges().empty()) co_return {};
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "volume {} is not offline and has no unreadable data", name_);
+  }
+
+  static constexpr Duration kScrubTimeout = 24h;
+  std::string name_;
+  bool allows_empty_ = false;
+};
+
+const Registration<PromoteVolume> kPromote("volume promote",
+                                           "Rebuild a lost read-write volume from a read-only copy",
+                                           "cellfs volume promote software.gcc file-2");
+const Registration<AcceptLoss> kAcceptLoss("volume accept-loss",
+                                           "Serve a volume again with the data that is left",
+                                           "cellfs volume accept-loss user.ada");
+
+}  // namespace
+}  // namespace cellfs::cli

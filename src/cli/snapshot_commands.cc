@@ -1,0 +1,219 @@
+#include <nlohmann/json.hpp>
+
+#include "base/units.h"
+#include "cli/file_server_calls.h"
+#include "cli/volume_calls.h"
+
+namespace cellfs::cli {
+namespace {
+
+using maintenance::Tool;
+
+constexpr char kBackupLabel[] = "backup";
+constexpr std::string_view kNamedPrefix = "user/";
+constexpr size_t kMaxSnapshotNameBytes = 64;
+
+Result<std::string> make_named_label(const std::string& name) {
+  const bool is_valid =
+      !name.empty() && name.size() <= kMaxSnapshotNameBytes && name[0] != '.' &&
+      std::ranges::all_of(name, [](unsigned char character) {
+        return std::isalnum(character) || std::string_view("._-").contains(character);
+      });
+  if (is_valid) return fmt::format("{}{}", kNamedPrefix, name);
+  return make_error(ErrorCode::kInvalidArgument,
+                    "snapshot name '{}' must have 1 to {} letters, digits, '.', '_' or '-', and "
+                    "not start with '.'",
+                    name, kMaxSnapshotNameBytes);
+}
+
+Result<> check_error(const pb::Error& error) {
+  return error.code() == 0 ? Result<>() : std::unexpected(from_proto(error));
+}
+
+// Works without a majority. It follows a volume that is moving, and waits for a claim to end.
+class SnapshotCommand : public ToolCommand {
+ public:
+  SnapshotCommand() : ToolCommand("snapshot") {}
+
+ protected:
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_required("NAME", volume_name_, "The volume");
+  }
+
+ private:
+  virtual Task<Result<>> run_on_volume(Context& context, Tool& tool, pb::VolumeEntry entry) = 0;
+
+  Task<Result<>> run_tool(Context& context, Tool& tool) final {
+    CO_TRY_ASSIGN(auto lookup, co_await read_with_fallback([&](client::Consistency consistency) {
+                    return context.location.lookup_volume(volume_name_, consistency,
+                                                          context.get_deadline());
+                  }));
+    while (true) {
+      const Result<> result = co_await run_on_volume(context, tool, lookup.volume());
+      if (result || Clock::now() >= context.get_deadline()) co_return result;
+      pb::Redirect redirect;
+      if (result.error().code == ErrorCode::kMoved &&
+          redirect.ParseFromString(result.error().detail)) {
+        lookup.mutable_volume()->set_server(redirect.server());
+      } else if (result.error().code != ErrorCode::kClaimed) {
+        co_return result;
+      }
+      co_await context.loop.sleep_for(20ms);
+    }
+  }
+
+  std::string volume_name_;
+};
+
+class TakeSnapshot : public SnapshotCommand {
+  void add_arguments(Arguments& arguments) override {
+    SnapshotCommand::add_arguments(arguments);
+    arguments.add_optional("SNAPSHOT", name_,
+                           "A new snapshot's name; default: refresh NAME.backup");
+  }
+
+  Task<Result<>> run_on_volume(Context& context, Tool& tool, pb::VolumeEntry entry) override {
+    pb::CloneVolumes::Request request;
+    request.add_volume_ids(entry.id());
+    CO_TRY_ASSIGN(*request.add_labels(), name_ ? make_named_label(*name_) : kBackupLabel);
+    request.set_requires_new_labels(name_.has_value());
+    CO_TRY_ASSIGN(const auto reply, co_await tool.call<pb::CloneVolumes>(entry.server(), request));
+    CO_TRY(check_error(reply.results(0).error()));
+    print_result({{"volume", entry.name()},
+                  {"name", name_.value_or(entry.name() + ".backup")},
+                  {"id", reply.results(0).snapshot().id()}},
+                 context.options.prints_json);
+    co_return {};
+  }
+
+  std::optional<std::string> name_;
+};
+
+class ListSnapshots : public SnapshotCommand {
+  Task<Result<>> run_on_volume(Context& context, Tool& tool, pb::VolumeEntry entry) override {
+    CO_TRY_ASSIGN(auto volume, co_await fetch_local_volume(tool, entry.server(), entry));
+    if (volume.has_handed_off_to()) {
+      CO_TRY_ASSIGN(volume,
+                    co_await fetch_local_volume(tool, volume.handed_off_to().server(), entry));
+    }
+    Json rows = Json::array();
+    for (const pb::Snapshot& snapshot : volume.snapshots()) {
+      for (const std::string& label : snapshot.labels()) {
+        const size_t separator = label.find('/');
+        if (separator == std::string::npos && label != kBackupLabel && label != "repair") continue;
+        rows.push_back(
+            {{"name",
+              label == kBackupLabel ? entry.name() + ".backup" : label.substr(separator + 1)},
+             {"kind", label.starts_with(kNamedPrefix) ? "named" : label.substr(0, separator)},
+             {"id", snapshot.id()},
+             {"time", format_wall_time(snapshot.creation_time_ns())}});
+      }
+    }
+    print_result(rows, context.options.prints_json);
+    co_return {};
+  }
+};
+
+class DeleteSnapshot : public SnapshotCommand {
+  void add_arguments(Arguments& arguments) override {
+    SnapshotCommand::add_arguments(arguments);
+    arguments.add_required("SNAPSHOT", name_, "A name from `volume list-snapshots`");
+    arguments.add_optional("--kind", kind_, "named (default), repository or repair");
+  }
+
+  Result<std::string> make_label(const pb::VolumeEntry& entry) const {
+    if (name_ == entry.name() + ".backup") return kBackupLabel;
+    if (kind_ == "named") return make_named_label(name_);
+    return kind_ == name_ ? name_ : kind_ + "/" + name_;
+  }
+
+  Task<Result<>> run_on_volume(Context& /*context*/, Tool& tool, pb::VolumeEntry entry) override {
+    pb::SetSnapshotLabels::Request request;
+    pb::SnapshotLabel& label = *request.add_labels();
+    label.set_volume_id(entry.id());
+    label.set_must_exist(true);
+    CO_TRY_ASSIGN(*label.mutable_label(), make_label(entry));
+    CO_TRY_ASSIGN(const auto reply,
+                  co_await tool.call<pb::SetSnapshotLabels>(entry.server(), request));
+    co_return check_error(reply.errors(0));
+  }
+
+  std::string name_;
+  std::string kind_ = "named";
+};
+
+class DiffVolume : public SnapshotCommand {
+  void add_arguments(Arguments& arguments) override {
+    SnapshotCommand::add_arguments(arguments);
+    arguments.add_optional("--snapshot", snapshot_, "Compare with this named snapshot instead");
+  }
+
+  Task<Result<>> run_on_volume(Context& context, Tool& tool, pb::VolumeEntry entry) override {
+    static constexpr std::array kChangeNames{"modified", "added", "removed"};
+    pb::DiffVolume::Request request;
+    request.set_volume_id(entry.id());
+    if (snapshot_) {
+      CO_TRY_ASSIGN(*request.mutable_base_label(), make_named_label(*snapshot_));
+    } else if (entry.release_incarnation() == entry.incarnation()) {
+      request.set_base_label(fmt::format("release/{}", entry.release()));
+    }
+    CO_TRY_ASSIGN(auto reply, co_await tool.call<pb::DiffVolume>(entry.server(), request));
+    std::vector<pb::PathChange> changes(reply.changes().begin(), reply.changes().end());
+    std::ranges::sort(changes, {}, &pb::PathChange::path);
+    Json rows = Json::array();
+    for (const pb::PathChange& change : changes) {
+      rows.push_back(
+          {{"change", kChangeNames.at(change.kind())},
+           {"path", change.path() + (change.type() == pb::FILE_TYPE_DIRECTORY ? "/" : "")}});
+    }
+    print_result(rows, context.options.prints_json);
+    if (reply.is_complete()) co_return {};
+    co_return make_error(ErrorCode::kOutcomeUnknown, "only {} changes are shown", changes.size());
+  }
+
+  std::optional<std::string> snapshot_;
+};
+
+class RollBackVolume : public CellCommand {
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_required("NAME", name_, "The volume");
+    arguments.add_optional("RELEASE", release_, "A retained release; default: the previous one");
+  }
+
+  Task<Result<>> run(Context& context) override {
+    CO_TRY_ASSIGN(const pb::VolumeEntry entry, co_await find_volume(context, name_));
+    const uint64_t release = release_.value_or(std::max<uint64_t>(entry.release(), 1) - 1);
+    if (release == 0) {
+      co_return make_error(ErrorCode::kNotFound, "volume {} has no release before release 1",
+                           name_);
+    }
+    pb::StartJob::Request request;
+    request.set_volume_id(entry.id());
+    request.set_kind(pb::JOB_KIND_RELEASE);
+    request.set_source_release(release);
+    CO_TRY_ASSIGN(const pb::JobCompletion completion, co_await run_job(context, request));
+    print_result({{"name", name_}, {"release", completion.release()}, {"source_release", release}},
+                 context.options.prints_json);
+    co_return {};
+  }
+
+  std::string name_;
+  std::optional<uint64_t> release_;
+};
+
+const Registration<TakeSnapshot> kSnapshot("volume snapshot",
+                                           "Refresh NAME.backup, or take a named snapshot",
+                                           "cellfs volume snapshot user.ada before-upgrade");
+const Registration<ListSnapshots> kList("volume list-snapshots",
+                                        "List a volume's snapshots and retained releases",
+                                        "cellfs volume list-snapshots user.ada");
+const Registration<DeleteSnapshot> kDelete("volume delete-snapshot", "Delete a snapshot",
+                                           "cellfs volume delete-snapshot user.ada before-upgrade");
+const Registration<DiffVolume> kDiff("volume diff", "List what a release would publish",
+                                     "cellfs volume diff software.gcc");
+const Registration<RollBackVolume> kRollback(
+    "volume rollback", "Publish an earlier release's contents under a new number",
+    "cellfs volume rollback software.gcc 41");
+
+}  // namespace
+}  // namespace cellfs::cli

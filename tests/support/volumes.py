@@ -1,0 +1,93 @@
+"""Helpers for tests of volumes and their jobs."""
+
+import contextlib
+import random
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from support.cell import wait_until
+
+
+def show_volume(cell, name):
+    return cell.run_json("volume", "show", name)
+
+
+def wait_for_state(cell, name, state):
+    wait_until(lambda: show_volume(cell, name)["state"] == state, description=f"state {state}")
+
+
+def wait_for_replicas(cell, name):
+    def are_current():
+        volume = show_volume(cell, name)
+        return all(replica["release"] == volume["release"] for replica in volume["replicas"])
+
+    wait_until(are_current, description="the read-only copies")
+
+
+def wait_for_jobs(cell):
+    wait_until(lambda: not cell.run_json("job", "list"), description="the end of all jobs")
+
+
+def count_stored_copies(cell, server):
+    """Includes hidden copies."""
+    return sum(row["volume_count"] for row in cell.run_json("partition", "list", server))
+
+
+def list_snapshot_names(cell, name):
+    return sorted(row["name"] for row in cell.run_json("volume", "list-snapshots", name))
+
+
+def put_random_tree(cell, directory, destination, file_count, max_bytes=20_000):
+    """Returns the contents by file name."""
+    files = {str(index): random.randbytes(random.randrange(max_bytes))
+             for index in range(file_count)}
+    directory.mkdir()
+    for name, contents in files.items():
+        (directory / name).write_bytes(contents)
+    cell.run("file", "put", directory, destination)
+    shutil.rmtree(directory)
+    return files
+
+
+def get_tree(cell, source, directory):
+    cell.run("file", "get", source, directory)
+    files = {path.name: path.read_bytes() for path in directory.iterdir()}
+    shutil.rmtree(directory)
+    return files
+
+
+def save_disk(cell, node, directory):
+    cell.kill_node(node)
+    shutil.copytree(cell.get_data_directory(node), directory)
+    cell.start_node(node)
+
+
+def replace_disk(cell, node, saved_directory=None):
+    """Leaves the node down, with an empty or an older disk."""
+    cell.kill_node(node)
+    shutil.rmtree(cell.get_data_directory(node))
+    if saved_directory:
+        shutil.move(saved_directory, cell.get_data_directory(node))
+
+
+@contextlib.contextmanager
+def write_continuously(cell, directory):
+    """Yields the acknowledged contents by file name. Every write must succeed."""
+    files = {}
+    stop = threading.Event()
+
+    def write_files():
+        while not stop.is_set():
+            name, contents = str(len(files)), random.randbytes(100)
+            cell.run("file", "put", "-", f"{directory}/{name}", "--timeout", 120, stdin=contents)
+            files[name] = contents
+
+    cell.run("file", "mkdir", directory)
+    with ThreadPoolExecutor(1) as executor:
+        writer = executor.submit(write_files)
+        try:
+            yield files
+        finally:
+            stop.set()
+        writer.result()
