@@ -42,7 +42,7 @@ void FairQueue::charge(Flow& flow, Duration cost) {
 }
 
 FairQueue::Entry& FairQueue::pop_next() {
-  virtual_time_ = std::max(virtual_time_, flows_.begin()->virtual_time_);
+  record_service(*flows_.begin());
   Entry& entry = peek_next();
   remove(entry);
   return entry;

@@ -56,6 +56,10 @@ class FairQueue {
   // Does nothing if `entry` is not queued.
   void remove(Entry& entry);
   void charge(Flow& flow, Duration cost);
+  // For a flow that is served without queueing, so that use of an idle resource leaves no debt.
+  void record_service(const Flow& flow) {
+    virtual_time_ = std::max(virtual_time_, flow.virtual_time_);
+  }
 
   bool is_empty() const { return entries_.empty(); }
   size_t get_entry_count() const { return entries_.size(); }

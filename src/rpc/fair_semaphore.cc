@@ -33,6 +33,7 @@ struct FairSemaphore::Permit::Grant {
   std::shared_ptr<State> semaphore;
   Holder& holder;
   uint64_t unit_count;
+  bool uses_reserve;
   TimePoint start_time = Clock::now();
 };
 
@@ -43,18 +44,26 @@ struct FairSemaphore::State : std::enable_shared_from_this<State> {
     return demand.call_class == pb::CALL_CLASS_MAINTENANCE ? maintenance : users[demand.user];
   }
 
-  // The last grant may overshoot, so a large demand never waits for the semaphore to drain.
+  // A grant may overshoot its part of the capacity, so a large demand never waits for the
+  // semaphore to drain. The two parts are counted apart, so an overshoot leaves the reserve intact.
+  bool has_shared_capacity() const {
+    return held_unit_count - reserve_unit_count < capacity - capacity / 4;
+  }
   bool can_grant(const Holder& holder) const {
-    return held_unit_count < (holder.held_unit_count == 0 ? capacity : capacity - capacity / 4);
+    return has_shared_capacity() ||
+           (holder.held_unit_count == 0 && reserve_unit_count < capacity / 4);
   }
 
   bool can_grant_next() { return !queue.is_empty() && can_grant(*peek_waiter().holder); }
   Waiter& peek_waiter() { return static_cast<Waiter&>(queue.peek_next()); }
 
   Permit grant_permit(Holder& holder, uint64_t unit_count) {
+    const bool uses_reserve = !has_shared_capacity();
+    if (uses_reserve) reserve_unit_count += unit_count;
     holder.held_unit_count += unit_count;
     held_unit_count += unit_count;
-    return Permit(std::make_unique<Permit::Grant>(shared_from_this(), holder, unit_count));
+    return Permit(
+        std::make_unique<Permit::Grant>(shared_from_this(), holder, unit_count, uses_reserve));
   }
 
   void run_dispatcher() {
@@ -92,6 +101,7 @@ struct FairSemaphore::State : std::enable_shared_from_this<State> {
   std::unordered_map<PrincipalId, Holder> users;
   Holder maintenance{FairQueue::Flow(kMaintenanceShare)};
   FairQueue queue{kBurstCost};
+  uint64_t reserve_unit_count = 0;  // The held units that come from the reserve.
   bool is_stopping = false;
 
   // The control thread reads these without the mutex.
@@ -105,6 +115,7 @@ FairSemaphore::Permit::Grant::~Grant() {
   std::unique_lock lock(semaphore->mutex);
   holder.held_unit_count -= unit_count;
   semaphore->held_unit_count -= unit_count;
+  if (uses_reserve) semaphore->reserve_unit_count -= unit_count;
   semaphore->queue.charge(holder.flow, cost);
   const bool has_work = semaphore->can_grant_next();
   lock.unlock();
@@ -138,19 +149,21 @@ FairSemaphore::~FairSemaphore() {
 }
 
 void FairSemaphore::acquire(const Demand& demand, PermitCallback on_permit) {
-  auto* waiter = new Waiter{.unit_count = demand.unit_count, .on_permit = std::move(on_permit)};
-  const TimePoint expiry_time = demand.arrival_time + kResourceQueueTimeout;
   std::unique_lock lock(state_->mutex);
-  waiter->holder = &state_->get_holder(demand);
-  // A demand that need not wait passes through the queue too, which advances its virtual time.
-  state_->queue.push(waiter->holder->flow, *waiter, expiry_time);
-  ++state_->waiting_count;
-  if (&state_->peek_waiter() == waiter && state_->can_grant_next()) {
-    state_->notify_waiter(lock, state_->queue.pop_next(),
-                          state_->grant_permit(*waiter->holder, waiter->unit_count));
-  } else if (state_->queue.get_next_expiry_time() == expiry_time) {
-    state_->wakeup.notify_one();
+  Holder& holder = state_->get_holder(demand);
+  // The reserve may be free while the next waiter, who already holds units, cannot use it.
+  if (state_->can_grant(holder) && !state_->can_grant_next() &&
+      holder.flow.get_entry_count() == 0) {
+    if (state_->queue.is_empty()) state_->queue.record_service(holder.flow);
+    Permit permit = state_->grant_permit(holder, demand.unit_count);
+    lock.unlock();
+    return on_permit(std::move(permit));
   }
+  const TimePoint expiry_time = demand.arrival_time + kResourceQueueTimeout;
+  auto* waiter = new Waiter{{}, &holder, demand.unit_count, std::move(on_permit)};
+  state_->queue.push(holder.flow, *waiter, expiry_time);
+  ++state_->waiting_count;
+  if (state_->queue.get_next_expiry_time() == expiry_time) state_->wakeup.notify_one();
 }
 
 void FairSemaphore::collect_status(pb::ServerStatus& status) const {

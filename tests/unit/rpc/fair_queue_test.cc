@@ -1,0 +1,126 @@
+#include "rpc/fair_queue.h"
+
+#include <deque>
+
+#include "rpc/admission.h"
+#include "support/testing.h"
+
+namespace cellfs::rpc {
+namespace {
+
+// A flow that always has one entry waiting.
+struct Source : FairQueue::Entry {
+  Source(Duration cost, double share) : flow(share), cost(cost) {}
+
+  FairQueue::Flow flow;
+  Duration cost;
+  Duration service_time{0};
+};
+
+class FairQueueTest : public ::testing::Test {
+ protected:
+  Source& add_source(Duration cost, double share = 0) {
+    Source& source = sources_.emplace_back(cost, share);
+    queue_.push(source.flow, source, TimePoint::max());
+    return source;
+  }
+
+  void serve_for(Duration duration) {
+    while (duration > 0s) {
+      auto& source = static_cast<Source&>(queue_.pop_next());
+      source.service_time += source.cost;
+      duration -= source.cost;
+      queue_.charge(source.flow, source.cost);
+      queue_.push(source.flow, source, TimePoint::max());
+    }
+  }
+
+  std::deque<Source> sources_;
+  FairQueue queue_{2ms};
+};
+
+TEST_F(FairQueueTest, SharesByCostRatherThanByCount) {
+  const Source& cheap = add_source(10us);
+  add_source(1ms);
+  serve_for(1s);
+  EXPECT_NEAR(to_seconds(cheap.service_time), 0.5, 0.005);
+}
+
+TEST_F(FairQueueTest, FixedShareDoesNotDependOnTheNumberOfUsers) {
+  Source& maintenance = add_source(100us, kMaintenanceShare);
+  for (const size_t user_count : {1, 500}) {
+    while (sources_.size() <= user_count) add_source(100us);
+    serve_for(2s);
+    maintenance.service_time = 0s;
+    serve_for(1s);
+    EXPECT_NEAR(to_seconds(maintenance.service_time), kMaintenanceShare, 0.01) << user_count;
+  }
+}
+
+TEST_F(FairQueueTest, LightFlowPrecedesEveryBackloggedFlow) {
+  for (int index = 0; index < 200; ++index) add_source(100us);
+  serve_for(1s);
+  Source light(30us, 0);
+  for (int index = 0; index < 100; ++index) {
+    queue_.push(light.flow, light, TimePoint::max());
+    EXPECT_EQ(&queue_.pop_next(), &light);
+    queue_.remove(light);
+    queue_.charge(light.flow, light.cost);
+    serve_for(10ms);
+  }
+}
+
+TEST_F(FairQueueTest, IdleTimeEarnsOnlyOneBurst) {
+  add_source(100us);
+  serve_for(1s);
+  const Source& newcomer = add_source(100us);
+  serve_for(100ms);
+  EXPECT_NEAR(to_seconds(newcomer.service_time), 0.051, 0.0005);
+}
+
+TEST_F(FairQueueTest, EntriesExpireInOrderOfTime) {
+  FairQueue::Flow flow;
+  FairQueue::Entry early;
+  FairQueue::Entry late;
+  queue_.push(flow, late, TimePoint(2s));
+  queue_.push(flow, early, TimePoint(1s));
+  EXPECT_EQ(queue_.pop_expired(TimePoint(999ms)), nullptr);
+  EXPECT_EQ(queue_.pop_expired(TimePoint(3s)), &early);
+  EXPECT_EQ(queue_.pop_expired(TimePoint(3s)), &late);
+  EXPECT_TRUE(queue_.is_empty());
+}
+
+TEST(AdmissionTest, GreedyUsersLeaveMemoryForASmallCall) {
+  MemoryBudget budget(100 * kMiB);
+  for (int user = 0; user < 1000; ++user) {
+    for (int64_t bytes = kMiB; budget.can_admit(bytes, pb::CALL_CLASS_USER); bytes += kMiB) {
+      budget.add_usage(kMiB);
+    }
+    if (user == 0) EXPECT_EQ(budget.get_used_bytes(), 33 * kMiB);
+  }
+  EXPECT_TRUE(budget.can_admit(64 * kKiB, pb::CALL_CLASS_USER));
+}
+
+TEST(AdmissionTest, CreditsShrinkWithLongWaitsAndRecover) {
+  CreditWindow window;
+  for (int index = 0; index < 10; ++index) window.record_wait(30ms);
+  EXPECT_EQ(window.get_credit_count(), CreditWindow::kMinimumCreditCount);
+  for (int index = 0; index < 40; ++index) window.record_wait(0ms);
+  EXPECT_EQ(window.get_credit_count(), kMaxCreditCount);
+}
+
+TEST(AdmissionTest, CapEnforcesTheStricterRate) {
+  for (const auto [call_bytes, expected_count] : {std::pair(10, 1000), std::pair(10'000, 100)}) {
+    RateCap cap(100, 100'000);
+    int admitted_count = 0;
+    for (TimePoint now(1s); now < TimePoint(11s); now += 1ms) {
+      if (cap.try_admit_call(now) > 0s) continue;
+      cap.consume_bytes(call_bytes, now);
+      ++admitted_count;
+    }
+    EXPECT_NEAR(admitted_count, expected_count, 0.02 * expected_count);
+  }
+}
+
+}  // namespace
+}  // namespace cellfs::rpc

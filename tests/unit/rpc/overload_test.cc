@@ -1,0 +1,198 @@
+// Fairness and the bounds on a server's resources.
+#include <list>
+
+#include "rpc/refusal.h"
+#include "unit/rpc/raw_client.h"
+
+namespace cellfs::rpc {
+namespace {
+
+constexpr size_t kMemoryBudget = 32 * kMiB;
+
+class OverloadTest : public RpcTest {
+ protected:
+  OverloadTest() {
+    options_.memory_budget_bytes = kMemoryBudget;
+    create_server();
+  }
+
+  size_t count_busy_replies(const std::vector<PendingReply>& replies) {
+    return std::ranges::count_if(replies, [&](const PendingReply& pending) {
+      const Reply reply = wait_for_reply(pending);
+      if (reply) return false;
+      EXPECT_EQ(reply.error().code, ErrorCode::kBusy) << reply.error().message;
+      EXPECT_GE(reply.error().retry_delay, kBusyRetryDelay);
+      return true;
+    });
+  }
+};
+
+TEST_F(OverloadTest, LightUserOvertakesAUserWithManyConnections) {
+  std::optional<RawClient> light_client;
+  std::vector<int32_t> served_users;
+  server_->add_raw_handler(kCustom, [&](Call call, auto) {
+    served_users.push_back(std::to_underlying(call.get_identity().user));
+    // Sent from the handler, so that the position of the call in the backlog is known.
+    if (served_users.size() == 10) light_client->send_call(kCustom);
+    for (const auto end = std::clock() + CLOCKS_PER_SEC / 2000; std::clock() < end;) {
+    }
+    call.send_reply(Payload());
+  });
+  start_server();
+  light_client.emplace(*server_).log_in("2");
+  std::vector<std::unique_ptr<Channel>> heavy_channels(50);
+  for (auto& heavy_channel : heavy_channels) {
+    heavy_channel = open_channel("1");
+    heavy_channel->ignore_credits();
+    ASSERT_OK(call_method(*heavy_channel));
+  }
+
+  std::vector<PendingReply> replies;
+  for (const auto& heavy_channel : heavy_channels) {
+    std::ranges::move(start_calls(*heavy_channel, 100, kCustom), std::back_inserter(replies));
+  }
+  const size_t busy_count = count_busy_replies(replies);
+  server_->stop();
+  EXPECT_GT(busy_count, 0);
+  EXPECT_EQ(std::ranges::count(served_users, 1), replies.size() - busy_count);
+  EXPECT_LE(std::ranges::find(served_users, 2) - served_users.begin(), 12);
+}
+
+TEST_F(OverloadTest, CreditsHoldCallsInTheClientExceptParkedAndLeaseCalls) {
+  start_server();
+  const auto channel = open_channel();
+  wait_until([&] {
+    if (channel->get_sent_call_count() < kMaxCreditCount) start_call(*channel, kHold);
+    return channel->get_sent_call_count() == kMaxCreditCount;
+  });
+  const PendingReply queued_reply = start_call(*channel, kEcho);
+  EXPECT_OK(call_method(*channel, kLeaseEcho));
+  EXPECT_FALSE(queued_reply->has_value());
+
+  std::vector<Call> calls = take_held_calls(kMaxCreditCount);
+  for (Call& call : calls) call.mark_parked();
+  EXPECT_OK(wait_for_reply(queued_reply));
+}
+
+TEST_F(OverloadTest, ClientQueueIsBounded) {
+  start_server();
+  const auto channel = open_channel();
+  const auto replies = start_calls(*channel, 5000, kHold);
+  EXPECT_EQ(count_busy_replies({replies.begin() + 2000, replies.end()}), 3000);
+}
+
+TEST_F(OverloadTest, StuckHandlersHoldBoundedMemory) {
+  start_server();
+  const auto channel = open_channel("1");
+  channel->ignore_credits();
+  start_calls(*channel, 64, kHold, std::string(kMiB, 'x'));
+  wait_until([&] { return get_metric("cellfs_rpc_received_calls_total") == 64; });
+  EXPECT_LE(get_held_count() * kMiB, kMemoryBudget / 2);
+  EXPECT_GT(get_refusal_count("memory_share"), 0);
+  EXPECT_OK(call_method(*open_channel("2"), kEcho, std::string(kMiB, 'x')));
+}
+
+TEST_F(OverloadTest, HalfSentFramesHoldBoundedMemory) {
+  start_server();
+  std::list<RawClient> clients;
+  for (int user = 100; user < 200; ++user) {
+    clients.emplace_back(*server_).log_in(std::to_string(user));
+    clients.back().write_header({.payload_size = kMaxFrameBytes,
+                                 .type = FrameType::kCall,
+                                 .method_id = kEcho.id(),
+                                 .timeout_ms = 60'000});
+  }
+  wait_until([&] { return get_metric("cellfs_rpc_received_calls_total") == 100; });
+  EXPECT_OK(call_method(*open_channel(), kEcho, std::string(kMiB, 'x')));
+  EXPECT_GE(get_refusal_count("memory_share") + get_refusal_count("fair_share"),
+            100 - kMemoryBudget / kMaxFrameBytes);
+}
+
+TEST_F(OverloadTest, ClientThatNeverReadsStopsBeingServed) {
+  std::atomic<size_t> served_count = 0;
+  const auto method = declare_method(9, pb::CALL_CLASS_LEASE);
+  server_->add_raw_handler(method, [&](Call call, auto) {
+    ++served_count;
+    call.send_reply(make_payload(std::string(kMiB, 'x')));
+  });
+  start_server();
+  RawClient client(*server_);
+  client.log_in();
+  for (int index = 0; index < 100; ++index) client.send_call(method);
+  run_loop_for(500ms);
+  EXPECT_OK(call_method(*open_channel()));
+  EXPECT_LT(served_count, 50);  // The kernel's socket buffers hold the rest.
+  for (int index = 0; index < 100; ++index) EXPECT_GT(client.read_frame().payload.size(), kMiB);
+}
+
+TEST_F(OverloadTest, UnreadRepliesBeyondTheBudgetCloseTheirConnection) {
+  start_server();
+  const auto other_channel = open_channel();
+  EXPECT_OK(call_method(*other_channel));
+  RawClient client(*server_);
+  client.log_in();
+  wait_until([&] {
+    client.send_call(kHold);
+    return get_held_count() >= 100;
+  });
+  for (Call& call : take_held_calls(100)) call.send_reply(make_payload(std::string(kMiB, 'x')));
+  wait_until([&] { return get_refusal_count("slow_client") == 1; });
+  EXPECT_OK(call_method(*other_channel));
+  EXPECT_EQ(get_metric("cellfs_rpc_handshakes_total"), 2);
+}
+
+TEST_F(OverloadTest, IdleConnectionsCannotLockOtherUsersOut) {
+  options_.max_connection_count = 20;
+  create_server();
+  start_server();
+  const auto earlier_channel = open_channel("2");
+  earlier_channel->set_disconnect_handler([] { ADD_FAILURE() << "the wrong user was evicted"; });
+  EXPECT_OK(call_method(*earlier_channel));
+  std::list<RawClient> clients;
+  for (int index = 0; index < 40; ++index) clients.emplace_back(*server_).log_in("1");
+  for (int index = 0; index < 40; ++index) clients.emplace_back(*server_);
+
+  EXPECT_OK(call_method(*open_channel("3")));
+  EXPECT_OK(call_method(*earlier_channel));
+  EXPECT_LE(get_metric("cellfs_rpc_connections"), 20);
+}
+
+TEST_F(OverloadTest, SessionKeepsItsResponsiveConnection) {
+  options_.thread_count = 2;
+  create_server();
+  start_server();
+  const SessionId session{5};
+  const auto first = open_channel("1", session);
+  const PendingReply held_reply = start_call(*first, kHold);
+  const std::vector<Call> calls = take_held_calls(1);
+
+  auto second = open_channel("1", session);
+  EXPECT_EQ(get_error_code(wait_for_reply(start_call(*second, kEcho))), ErrorCode::kBusy);
+  EXPECT_EQ(get_refusal_count("duplicate_session"), 1);
+  EXPECT_OK(call_method(*open_channel("2", session)));
+
+  first->pause();
+  EXPECT_OK(call_method(*second));
+  first->resume();
+  EXPECT_EQ(get_error_code(wait_for_reply(held_reply)), ErrorCode::kOutcomeUnknown);
+}
+
+TEST_F(OverloadTest, CapLimitsOneUserUntilItIsRemoved) {
+  start_server();
+  const auto channel = open_channel("1");
+  pb::UserCaps caps;
+  (*caps.mutable_by_user())["user1"].set_calls_per_s(1);
+  server_->set_user_caps(caps);
+  EXPECT_GE(count_busy_replies(start_calls(*channel, 100, kEcho)), 90);
+  EXPECT_GT(get_refusal_count("user_cap"), 0);
+
+  const double refusal_count = get_refusal_count("user_cap");
+  EXPECT_OK(call_method(*channel, kLeaseEcho));
+  EXPECT_OK(call_method(*open_channel("2")));
+  server_->set_user_caps({});
+  for (int index = 0; index < 10; ++index) EXPECT_OK(call_method(*channel));
+  EXPECT_EQ(get_refusal_count("user_cap"), refusal_count);
+}
+
+}  // namespace
+}  // namespace cellfs::rpc
