@@ -7,6 +7,7 @@ cd "$(dirname "$0")/packages"
 missing=()
 for list in "$@"; do
   while read -r package; do
+    [[ $package != *:* || $package == *:$(dpkg --print-architecture) ]] || continue
     status=$(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null || true)
     [[ $status == installed ]] || missing+=("$package")
   done <"$list.txt"

@@ -54,9 +54,12 @@ Result<> Catalog::remove_pack(uint64_t pack_id) {
   return execute("DELETE FROM dumps WHERE pack_id = ?", {pack_id});
 }
 
-Result<> Catalog::remove_dump(const pb::DumpEntry& dump) {
-  return execute("DELETE FROM dumps WHERE pack_id = ? AND entry = ?",
-                 {dump.pack_id(), dump.SerializeAsString()});
+Result<> Catalog::mark_unreadable(pb::DumpEntry dump) {
+  const std::string old_entry = dump.SerializeAsString();
+  dump.set_is_unreadable(true);
+  const std::string entry = dump.SerializeAsString();
+  return execute("UPDATE dumps SET entry = ?, checksum = ? WHERE pack_id = ? AND entry = ?",
+                 {entry, compute_checksum(entry), dump.pack_id(), old_entry});
 }
 
 Result<std::vector<uint64_t>> Catalog::list_pack_ids() {

@@ -1,4 +1,4 @@
-// An SQLite index over the packs' indexes. It holds nothing that they do not.
+// An SQLite index over the packs' indexes. Everything in it can be derived from the packs.
 #pragma once
 
 #include <functional>
@@ -25,7 +25,7 @@ class Catalog {
   // Adding a pack again changes nothing.
   [[nodiscard]] Result<> add_pack(const pb::PackIndex& index);
   [[nodiscard]] Result<> remove_pack(uint64_t pack_id);
-  [[nodiscard]] Result<> remove_dump(const pb::DumpEntry& dump);
+  [[nodiscard]] Result<> mark_unreadable(pb::DumpEntry dump);
 
   Result<std::vector<uint64_t>> list_pack_ids();
   Result<std::vector<uint64_t>> list_volume_ids();

@@ -32,7 +32,7 @@ Result<Chain> find_chain(const History& history, uint64_t state_id) {
   std::map<uint64_t, const pb::DumpEntry*> next_dump_by_state = {{state_id, nullptr}};
   for (std::deque queue = {state_id}; !queue.empty() && queue.front() != 0; queue.pop_front()) {
     for (const pb::DumpEntry& dump : history) {
-      if (dump.state_id() == queue.front() && dump.length() > 0 &&
+      if (dump.state_id() == queue.front() && dump.length() > 0 && !dump.is_unreadable() &&
           next_dump_by_state.emplace(dump.base_state_id(), &dump).second) {
         queue.push_back(dump.base_state_id());
       }
@@ -44,7 +44,7 @@ Result<Chain> find_chain(const History& history, uint64_t state_id) {
     chain.push_back(*dump);
   }
   if (chain.empty())
-    return make_error(ErrorCode::kNotFound, "a dump of the chain is missing from the repository");
+    return make_error(ErrorCode::kNotFound, "a dump of the chain is missing or damaged");
   return chain;
 }
 

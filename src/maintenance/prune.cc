@@ -102,6 +102,7 @@ Result<> remove_entries(const Repository& repository, uint64_t pack_id,
 Result<> verify_dump(const Repository& repository, const History& history,
                      const pb::DumpEntry& dump) {
   TRY(find_chain(history, dump.state_id()));
+  if (dump.is_unreadable()) return {};  // Another dump has replaced it.
   if (dump.volume_id() == kDatabaseVolumeId || dump.length() == 0) {
     return read_chunks(repository, dump, [](std::string_view) { return Result<>(); });
   }
@@ -174,9 +175,8 @@ Result<RepositoryReport> verify_repository(const Repository& repository, uint64_
       const Result<> verified = verify_dump(repository, history, dump);
       if (verified) continue;
       report.problems.push_back(describe_problem(dump, verified.error()));
-      // Without its catalog row, the next backup starts a new chain instead of extending this one.
       if (verified.error().code == ErrorCode::kCorrupt)
-        TRY(repository.get_catalog().remove_dump(dump));
+        TRY(repository.get_catalog().mark_unreadable(dump));
     }
   }
   return report;

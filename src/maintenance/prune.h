@@ -31,7 +31,7 @@ Result<RepositoryReport> prune_repository(const Repository& repository,
                                           const PruneOptions& options);
 
 // Reads the dumps of one volume in `period_days`, and checks that their chains are complete. A
-// damaged dump leaves the catalog, so that the volume's next backup does not depend on it.
+// damaged dump is marked, so that the volume's next backup does not depend on it.
 Result<RepositoryReport> verify_repository(const Repository& repository, uint64_t period_days = 1);
 
 }  // namespace cellfs::maintenance

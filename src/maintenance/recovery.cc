@@ -17,7 +17,10 @@ Result<uint64_t> write_database(const Repository& repository, const std::string&
   entry.set_volume_id(kDatabaseVolumeId);
   entry.set_state_id(compute_checksum(bytes));
   TRY_ASSIGN(const History history, repository.get_catalog().list_volume_dumps(kDatabaseVolumeId));
-  if (!history.empty() && history.back().state_id() == entry.state_id()) return 0;
+  if (!history.empty() && history.back().state_id() == entry.state_id() &&
+      !history.back().is_unreadable()) {
+    return 0;
+  }
   entry.set_time_ns(choose_dump_time(history, entry, get_wall_time_ns()));
 
   PackBatcher batcher(repository);
