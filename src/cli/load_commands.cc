@@ -9,6 +9,7 @@
 #include "cli/context.h"
 #include "cli/output.h"
 #include "proto/control.pb.h"
+#include "proto/identity.pb.h"
 
 namespace cellfs::cli {
 namespace {
@@ -157,7 +158,7 @@ class ShowTop : public ControlCommand {
 
   void keep_costliest_rows(Json& table) const {
     auto& rows = table.get_ref<Json::array_t&>();
-    std::ranges::stable_sort(rows, std::greater(), [](const Json& row) {
+    std::ranges::sort(rows, std::greater(), [](const Json& row) {
       return std::pair<uint64_t, uint64_t>(row["cost_percent"], row["calls_per_s"]);
     });
     rows.resize(std::min(rows.size(), row_count_));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <openssl/ssl.h>
 
 #include <csignal>
@@ -23,6 +24,8 @@ class RawClient {
 
   explicit RawClient(const Server& server) {
     std::signal(SIGPIPE, SIG_IGN);
+    const int is_enabled = 1;
+    setsockopt(get_socket(), IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof(is_enabled));
     const sockaddr_in address{.sin_family = AF_INET,
                               .sin_port = htons(server.get_port()),
                               .sin_addr = {htonl(INADDR_LOOPBACK)}};
