@@ -1,7 +1,9 @@
 """Backup, retention and every kind of restore."""
 
+import contextlib
 import datetime
 import json
+import os
 import random
 import resource
 import shutil
@@ -12,48 +14,8 @@ import time
 
 import pytest
 
-from support.cell import run_cellfs, run_supervisor, wait_until
-
-
-def read_tree(directory):
-    return {
-        str(path.relative_to(directory)): path.read_bytes()
-        for path in directory.rglob("*") if path.is_file()
-    }
-
-
-class BackedUpVolume:
-    """A volume, its repository and the contents that it should have."""
-
-    def __init__(self, cell, directory, *create_options):
-        self.cell = cell
-        self.directory = directory
-        self.repository = directory / "repository"
-        self.name = cell.create_volume(*create_options)
-        self.files = {}
-        self.write_file("small", b"small file")
-        self.write_file("large", random.randbytes(5 << 20))
-
-    def write_file(self, path, contents):
-        self.cell.write_file(f"{self.name}:/{path}", contents)
-        self.files[path] = contents
-
-    def run_backup(self, verb, *arguments, **options):
-        return self.cell.run_json("backup", verb, "--repository", self.repository, *arguments,
-                                  **options)
-
-    def back_up(self):
-        return self.run_backup("run", "--volume", self.name)
-
-    def read_volume(self, name):
-        output_directory = self.directory / f"tree-{random.getrandbits(64)}"
-        self.cell.run("file", "get", f"{name}:/", output_directory)
-        return read_tree(output_directory)
-
-    def read_backup(self, *options):
-        new_name = f"restored{random.getrandbits(32)}"
-        self.run_backup("restore", self.name, "--as", new_name, *options)
-        return self.read_volume(new_name)
+from support.backup import BackedUpVolume, read_tree
+from support.cell import BIN_DIRECTORY, run_cellfs, run_supervisor, wait_until
 
 
 @pytest.fixture
@@ -206,6 +168,67 @@ def test_lost_server_is_restored(start_cell, tmp_path):
     assert volumes[0].run_backup("restore-server", "file-1")["restored_count"] == 0
     for volume in volumes:
         assert volume.read_volume(volume.name) == volume.files
+
+
+def test_lost_cell_is_restored_under_a_running_mount(start_cell, start_mount, tmp_path):
+    cell = start_cell(file_servers=2)
+    cell.run("user", "create", "reader")
+    cell.run("group", "create", "readers")
+    cell.run("group", "add", "readers", "reader")
+    cell.run("user", "token", "reader", "--output", tmp_path / "token")
+    volume = BackedUpVolume(cell, tmp_path, "--server", "file-0")
+    cell.run("acl", "set", f"{volume.name}:/", "readers", "read")
+    cell.run("volume", "add-replica", volume.name, "file-1")
+    cell.run("volume", "release", volume.name)
+    volume.run_backup("run")
+    mount = start_mount(cell, volume.name)
+    (mount.path / "small").write_bytes(b"written after the backup")
+
+    cell.stop()
+    for node in cell.get_nodes():
+        for directory in ("data", "run"):
+            shutil.rmtree(cell.directory / "nodes" / node / directory)
+        cell.get_data_directory(node).mkdir()
+        if node.startswith("location"):
+            subprocess.run([BIN_DIRECTORY / "cellfs-locationd", "--initialize", "--config",
+                            cell.get_node_config_path(node)], check=True)
+    with contextlib.ExitStack() as supervisors:
+        for node in cell.get_nodes():
+            supervisors.enter_context(run_supervisor(cell.get_node_config_path(node)))
+        wait_until(lambda: all(node["is_ready"] for node in cell.get_nodes().values()))
+        assert volume.run_backup("restore-cell")["restored_count"] == 2
+        assert cell.read_file(f"{volume.name}.readonly:/small",
+                              token_file=tmp_path / "token") == volume.files["small"]
+        wait_until(lambda: read_tree(mount.path) == volume.files)
+
+
+def test_export_keeps_links_holes_and_attributes(volume, start_mount, tmp_path):
+    root = start_mount(volume.cell, volume.name).path
+    with (root / "sparse").open("wb") as file:
+        file.seek(1 << 30)
+        file.write(b"middle")
+        file.truncate(2 << 30)
+    with (root / "hole").open("wb") as file:
+        file.truncate(1 << 30)
+    os.link(root / "small", root / "hard")
+    os.symlink("small", root / "soft")
+    os.setxattr(root / "small", "user.key", b"value")
+    os.utime(root / "small", ns=(1, 1234567890123456789))
+    volume.back_up()
+    common = [volume.name, "--repository", volume.repository, "--output"]
+    run_cellfs("backup", "extract", *common, tmp_path / "extracted")
+    archive = run_cellfs("backup", "export", *common, "-").stdout
+    assert len(archive) < 6 << 20
+    (tmp_path / "untarred").mkdir()
+    subprocess.run(["tar", "-x", "--xattrs", "-C", tmp_path / "untarred"], input=archive, check=True)
+    for copy in (tmp_path / "extracted", tmp_path / "untarred"):
+        assert (copy / "hard").samefile(copy / "small")
+        assert os.readlink(copy / "soft") == "small"
+        assert os.getxattr(copy / "small", "user.key") == b"value"
+        assert (copy / "small").stat().st_mtime_ns == 1234567890123456789
+        assert [(copy / name).stat().st_size for name in ("hole", "sparse")] == [1 << 30, 2 << 30]
+        with (copy / "sparse").open("rb") as file:
+            assert os.pread(file.fileno(), 8, (1 << 30) - 1) == b"\0middle\0"
 
 
 def test_supervisor_runs_the_missed_night(start_cell, tmp_path):
