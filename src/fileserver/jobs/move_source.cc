@@ -172,6 +172,7 @@ Task<StepResult> send_move_decision(Context& context, LocalVolume& local,
     co_return completion;
   }
   if (decision.fencing_number() != 0 && local.read_write.is_usable()) {
+    if (local.read_write.get_state().job_id() != state.job_id()) co_return std::nullopt;
     // The target lost its sealed copy. It may have accepted writes first, so the volume that it
     // now gets stays offline until an operator restores it or accepts that.
     MoveSender sender(context, local, entry);

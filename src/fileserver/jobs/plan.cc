@@ -97,6 +97,9 @@ Step plan_volume_step(const std::string& server, const pb::VolumeEntry* entry,
                       const VolumeFacts& facts) {
   const pb::Job& job = entry != nullptr ? entry->job() : pb::Job::default_instance();
   const bool is_owner = entry != nullptr && entry->server() == server;
+  // The volume can move back here before this server has seen the end of the move that took it.
+  if (job.id() != 0 && facts.read_write && facts.read_write->state.job_id() > job.id())
+    return Step::kNone;
   if (facts.incoming && facts.incoming->state.job_id() != job.id()) {
     // After a rollback of the target, the sealed copy can be all that is left of the volume.
     const bool is_last_copy =

@@ -101,7 +101,7 @@ class ReleaseSimulation {
       source_.entry_index = history_.size() - 1;
     } else {
       // After a restart, a copy follows any member, however far that lags.
-      if (wipes_disks_) copy = {.name = copy.name};
+      if (wipes_disks_) copy = {.name = copy.name, .is_pending = copy.is_pending};
       copy.entry_index = random_() % history_.size();
     }
   }

@@ -1,0 +1,182 @@
+#!/usr/bin/env python3
+"""Times bulk creation, cloning, dumps, releases and moves on a local cell, and verifies the results.
+
+Times are those of whole commands, process start and TLS handshakes included. Client waits are
+measured through a mount, as the time of one 4 KiB write and fsync.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from file_transfer import create_large_file, create_tree
+
+SERVERS = [f"file-{index}" for index in range(4)]
+
+
+class Benchmark:
+    def __init__(self, options: argparse.Namespace, directory: Path) -> None:
+        self.options = options
+        self.directory = directory
+
+    def run(self, *arguments: str | Path, stdin: bytes = b"") -> bytes:
+        command = [self.options.cellfs, *arguments]
+        return subprocess.run(command, input=stdin, check=True, stdout=subprocess.PIPE).stdout
+
+    def run_json(self, *arguments: str | Path) -> Any:
+        return json.loads(self.run(*arguments, "--json"))
+
+    def time_ms(self, *arguments: str | Path) -> float:
+        start_time = time.monotonic()
+        self.run(*arguments)
+        return 1000 * (time.monotonic() - start_time)
+
+    def repeat(self, measure: Callable[[int], dict[str, float]]) -> None:
+        results = [measure(index) for index in range(self.options.repeat_count)]
+        for key in results[0]:
+            print(f"{key}: {' '.join(f'{result[key]:.1f}' for result in results)}", flush=True)
+
+    def fill_volume(self, name: str) -> Path:
+        tree = self.directory / "tree"
+        if not tree.exists():
+            create_tree(tree, self.options.file_count)
+            os.sync()
+        self.run("volume", "create", name, "--server", SERVERS[0])
+        self.run("file", "put", tree, f"{name}:/tree")
+        return tree
+
+    @contextlib.contextmanager
+    def record_write_waits(self, name: str) -> Iterator[list[float]]:
+        """Yields the waits, in ms, of a client that appends to a file of the volume."""
+        mount = Path(tempfile.mkdtemp(dir=self.directory))
+        waits: list[float] = []
+        stop = threading.Event()
+
+        def append_blocks() -> bytes:
+            blocks = []
+            with (mount / "log").open("wb", buffering=0) as log:
+                while not stop.wait(0.001):
+                    blocks.append(os.urandom(4096))
+                    start_time = time.monotonic()
+                    log.write(blocks[-1])
+                    os.fsync(log.fileno())
+                    waits.append(1000 * (time.monotonic() - start_time))
+            return b"".join(blocks)
+
+        self.run("mount", mount, "--volume", name, "--cache-directory", f"{mount}.cache")
+        with ThreadPoolExecutor(1) as executor:
+            written = executor.submit(append_blocks)
+            try:
+                yield waits
+            finally:
+                stop.set()
+                executor.shutdown()
+                self.run("unmount", mount)
+        assert self.run("file", "get", f"{name}:/log", "-") == written.result()
+
+    def time_under_writes(self, waits: list[float], *arguments: str) -> dict[str, float]:
+        waits.clear()
+        time.sleep(0.3)
+        usual_ms = max(waits)
+        waits.clear()
+        duration_ms = self.time_ms("volume", *arguments)
+        time.sleep(0.1)
+        return {f"{arguments[0]}, ms": duration_ms, "  longest write, ms": max(waits),
+                "  longest write in the 0.3 s before, ms": usual_ms}
+
+    def measure_creation(self) -> None:
+        def create_and_clone(index: int) -> dict[str, float]:
+            names = [f"bulk.{index}.{number}" for number in range(self.options.volume_count)]
+            server = SERVERS[index % len(SERVERS)]
+            create_ms = self.time_ms("volume", "create", *names, "--server", server)
+            report = self.run_json("backup", "run", "--volume", *names,
+                                   "--repository", self.directory / "repository")
+            assert (report["volume_count"], report["failed_count"]) == (len(names), 0)
+            return {"volumes created per second": 1000 * len(names) / create_ms,
+                    f"clone of {len(names)} volumes, ms": 1000 * report["clone_s"],
+                    "  with their dumps, ms": 1000 * report["total_s"]}
+
+        self.repeat(create_and_clone)
+
+    def measure_release(self) -> None:
+        def release_change(_: int) -> dict[str, float]:
+            contents = os.urandom(4096)
+            self.run("file", "put", "-", "software:/tree/directory0/file0", stdin=contents)
+            duration_ms = self.time_ms("volume", "release", "software")
+            volume = self.run_json("volume", "show", "software")
+            assert [copy["release"] for copy in volume["replicas"]] == [volume["release"]] * 4
+            path = "software.readonly:/tree/directory0/file0"
+            assert self.run("file", "get", path, "-") == contents
+            return {"release of one file to four copies, ms": duration_ms,
+                    "  a command that only reads, ms": self.time_ms("job", "list")}
+
+        self.fill_volume("software")
+        self.run("volume", "add-replica", "software", *SERVERS)
+        print(f"first release, ms: {self.time_ms('volume', 'release', 'software'):.0f}")
+        self.repeat(release_change)
+
+    def measure_move(self) -> None:
+        tree = self.fill_volume("home")
+        with self.record_write_waits("home") as waits:
+            self.repeat(lambda index: self.time_under_writes(
+                waits, "move", "home", SERVERS[(index + 1) % len(SERVERS)]))
+            self.repeat(lambda _: self.time_under_writes(waits, "snapshot", "home"))
+        self.run("file", "get", "home:/tree", self.directory / "copy")
+        subprocess.run(["diff", "--recursive", tree, self.directory / "copy"], check=True)
+        shutil.rmtree(self.directory / "copy")
+
+    def measure_dump(self) -> None:
+        dump = self.directory / "dump"
+        create_large_file(dump, self.options.size_mib)
+        self.run("volume", "create", "large")
+        self.run("file", "put", dump, "large:/file")
+        self.run("volume", "dump", "large", "--output", dump)
+        kilobytes = dump.stat().st_size / 1000
+
+        def dump_and_restore(_: int) -> dict[str, float]:
+            dump_ms = self.time_ms("volume", "dump", "large", "--output", dump)
+            restore_ms = self.time_ms("volume", "restore", "large", "--input", dump,
+                                      "--discard-current")
+            return {"dump, MB/s": kilobytes / dump_ms, "restore, MB/s": kilobytes / restore_ms}
+
+        self.repeat(dump_and_restore)
+
+
+PHASES = {"release": Benchmark.measure_release, "move": Benchmark.measure_move,
+          "create": Benchmark.measure_creation, "dump": Benchmark.measure_dump}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cellfs", type=Path, default=Path("build/release/bin/cellfs"))
+    parser.add_argument("--phases", nargs="+", choices=PHASES, default=list(PHASES))
+    parser.add_argument("--file-count", type=int, default=50000)
+    parser.add_argument("--volume-count", type=int, default=5000)
+    parser.add_argument("--size-mib", type=int, default=512)
+    parser.add_argument("--repeat-count", type=int, default=3)
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory(prefix="cellfs-jobs-") as directory_name:
+        benchmark = Benchmark(options, Path(directory_name))
+        cell = benchmark.directory / "cell"
+        os.environ["CELLFS_CONFIG"] = str(cell / "admin.toml")
+        for phase in options.phases:
+            benchmark.run("cluster", "up", cell)
+            try:
+                PHASES[phase](benchmark)
+            finally:
+                benchmark.run("cluster", "down", cell)
+                shutil.rmtree(cell)
+
+
+if __name__ == "__main__":
+    main()
