@@ -18,6 +18,7 @@ pkg_check_modules(gssapi REQUIRED IMPORTED_TARGET krb5-gssapi)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 
+find_library(CSV_LIBRARY csv REQUIRED)
 find_library(RAPIDCHECK_LIBRARY rapidcheck REQUIRED)
 find_library(ROCKSDB_LIBRARY rocksdb REQUIRED)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)

@@ -24,12 +24,10 @@ struct Extension {
   std::string value;
 };
 
-// Generates a key and certifies it. Without `issuer`, the certificate is self-signed.
-Result<CertifiedKey> certify_new_key(const std::string& name, int lifetime_days, X509* issuer,
-                                     const Key& issuer_key,
-                                     std::initializer_list<Extension> extensions) {
-  KeyPair pair = generate_certificate_key();
-  TRY_ASSIGN(const Key key, parse_private_key(pair.private_key_pem));
+// Without `issuer`, the certificate is self-signed.
+Result<std::string> certify_key(const Key& key, const std::string& name, int lifetime_days,
+                                X509* issuer, const Key& issuer_key,
+                                std::initializer_list<Extension> extensions) {
   const Certificate owner(X509_new());
   X509* certificate = owner.get();
   X509* signer = issuer ? issuer : certificate;
@@ -52,39 +50,57 @@ Result<CertifiedKey> certify_new_key(const std::string& name, int lifetime_days,
         X509V3_EXT_nconf_nid(nullptr, &context, id, value.c_str()));
     is_valid = is_valid && extension && X509_add_ext(certificate, extension.get(), -1);
   }
-  if (!is_valid || !X509_sign(certificate, (issuer ? issuer_key : key).get(), EVP_sha256())) {
+  if (!is_valid || !X509_sign(certificate, issuer_key.get(), EVP_sha256())) {
     ERR_clear_error();
     return make_error(ErrorCode::kInvalidArgument, "cannot create a certificate for '{}'", name);
   }
-  return CertifiedKey{capture_text([&](BIO* bio) { return PEM_write_bio_X509(bio, certificate); }),
-                      std::move(pair.private_key_pem)};
+  return capture_text([&](BIO* bio) { return PEM_write_bio_X509(bio, certificate); });
+}
+
+Result<Certificate> find_certificate(std::string_view certificates_pem, const Key& private_key) {
+  const Bio input = open_text(certificates_pem);
+  Certificate certificate;
+  do {
+    certificate.reset(PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr));
+  } while (certificate && X509_check_private_key(certificate.get(), private_key.get()) != 1);
+  ERR_clear_error();
+  if (certificate) return certificate;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the authority's certificate is malformed or does not match its key");
 }
 
 }  // namespace
 
 Result<CertifiedKey> create_certificate_authority(const std::string& cell) {
-  return certify_new_key("cellfs " + cell, kAuthorityLifetimeDays, nullptr, nullptr,
+  CertifiedKey authority{.private_key_pem = generate_certificate_key().private_key_pem};
+  TRY_ASSIGN(const Key key, parse_private_key(authority.private_key_pem));
+  TRY_ASSIGN(authority.certificate_pem,
+             certify_key(key, "cellfs " + cell, kAuthorityLifetimeDays, nullptr, key,
                          {{NID_basic_constraints, "critical,CA:TRUE"},
                           {NID_key_usage, "critical,keyCertSign"},
-                          {NID_subject_key_identifier, "hash"}});
+                          {NID_subject_key_identifier, "hash"}}));
+  return authority;
 }
 
 Result<CertifiedKey> issue_server_certificate(const CertifiedKey& authority,
                                               const std::string& node_name) {
+  KeyPair pair = generate_certificate_key();
+  TRY_ASSIGN(std::string certificate,
+             certify_server_key(authority, node_name, pair.public_key_pem));
+  return CertifiedKey{std::move(certificate), std::move(pair.private_key_pem)};
+}
+
+Result<std::string> certify_server_key(const CertifiedKey& authority, const std::string& node_name,
+                                       std::string_view public_key_pem) {
   TRY(validate_node_name(node_name));
+  TRY_ASSIGN(const std::vector<Key> keys, parse_public_keys(public_key_pem));
   TRY_ASSIGN(const Key issuer_key, parse_private_key(authority.private_key_pem));
-  const Certificate issuer(
-      PEM_read_bio_X509(open_text(authority.certificate_pem).get(), nullptr, nullptr, nullptr));
-  if (!issuer || X509_check_private_key(issuer.get(), issuer_key.get()) != 1) {
-    ERR_clear_error();
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the authority's certificate is malformed or does not match its key");
-  }
-  return certify_new_key(node_name, kServerLifetimeDays, issuer.get(), issuer_key,
-                         {{NID_basic_constraints, "critical,CA:FALSE"},
-                          {NID_ext_key_usage, "serverAuth"},
-                          {NID_authority_key_identifier, "keyid"},
-                          {NID_subject_alt_name, "DNS:" + node_name}});
+  TRY_ASSIGN(const Certificate issuer, find_certificate(authority.certificate_pem, issuer_key));
+  return certify_key(keys.front(), node_name, kServerLifetimeDays, issuer.get(), issuer_key,
+                     {{NID_basic_constraints, "critical,CA:FALSE"},
+                      {NID_ext_key_usage, "serverAuth"},
+                      {NID_authority_key_identifier, "keyid"},
+                      {NID_subject_alt_name, "DNS:" + node_name}});
 }
 
 Result<> validate_node_name(std::string_view name) {

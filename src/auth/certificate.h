@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "base/result.h"
+#include "base/file.h"
 
 namespace cellfs::auth {
 
@@ -17,8 +17,16 @@ Result<CertifiedKey> create_certificate_authority(const std::string& cell);
 // Generates a key and a TLS server certificate whose DNS name is `node_name`.
 Result<CertifiedKey> issue_server_certificate(const CertifiedKey& authority,
                                               const std::string& node_name);
+// The same for an existing key. During a rotation `authority` can hold several certificates.
+Result<std::string> certify_server_key(const CertifiedKey& authority, const std::string& node_name,
+                                       std::string_view public_key_pem);
 
 // A node name must be a valid DNS name.
 Result<> validate_node_name(std::string_view name);
+
+// Where a location member keeps the authority's private key.
+inline Path get_authority_key_path(const Path& token_signing_key_file) {
+  return token_signing_key_file.parent_path() / "ca.key";
+}
 
 }  // namespace cellfs::auth

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "auth/token.h"
+#include "base/repeated_field.h"
 
 namespace cellfs::auth {
 namespace {
@@ -13,15 +14,18 @@ constexpr std::pair<PrincipalId, pb::Role> kRolesByGroup[] = {
     {kBackupGroup, pb::ROLE_BACKUP},
 };
 
+uint32_t get_token_epoch(const pb::Principal& user, const std::string& token_name) {
+  const auto* server = find_element(user.server_epochs(), token_name, &pb::ServerEpoch::server);
+  return server ? server->token_epoch() : user.token_epoch();
+}
+
 Result<> check_revocation(const pb::Principal& user, const pb::TokenClaims& claims) {
   if (user.is_removed() || user.is_disabled()) {
     return make_error(ErrorCode::kUnauthenticated, "user {} is {}", user.name(),
                       user.is_removed() ? "removed" : "disabled");
   }
-  const auto& revoked = user.revoked_tokens();
-  if (claims.epoch() < user.token_epoch() ||
-      std::any_of(revoked.begin(), revoked.end(),
-                  [&](const auto& token) { return token.token_id() == claims.token_id(); })) {
+  if (claims.epoch() < get_token_epoch(user, claims.name()) ||
+      find_element(user.revoked_tokens(), claims.token_id(), &pb::RevokedToken::token_id)) {
     return make_error(ErrorCode::kUnauthenticated, "the token of {} is revoked", claims.name());
   }
   return {};
@@ -63,6 +67,10 @@ std::vector<PrincipalId> Directory::list_groups(int32_t id) const {
     }
   }
   return {groups.begin(), groups.end()};
+}
+
+uint32_t Directory::get_server_epoch(const std::string& server) const {
+  return get_token_epoch(principals_.at(std::to_underlying(kServerUser)), server);
 }
 
 Result<pb::TokenClaims> Directory::make_claims(const std::string& user_name) const {

@@ -23,6 +23,7 @@ class Directory {
   // The groups that contain `id`, directly or through other groups, in ascending order.
   std::vector<PrincipalId> list_groups(int32_t id) const;
 
+  uint32_t get_server_epoch(const std::string& server) const;
   // The claims of a new token for an enabled user.
   Result<pb::TokenClaims> make_claims(const std::string& user_name) const;
 

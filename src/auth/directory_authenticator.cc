@@ -53,9 +53,11 @@ Result<std::shared_ptr<const Identity>> DirectoryAuthenticator::authenticate(
   const std::shared_ptr<const TokenVerifier> verifier = get_verifier();
   if (verified.verifier != verifier || verified.claims.expiry_time_ns() <= get_wall_time_ns()) {
     TRY_ASSIGN(verified.claims, verifier->verify_token(token));
+    TRY_ASSIGN(verified.key_id, get_token_key_id(token));
     verified.verifier = verifier;
   }
   TRY_ASSIGN(Identity identity, resolve_claims(verified.claims));
+  identity.token_key_id = verified.key_id;
   if (!verified.identity || *verified.identity != identity) {
     verified.identity = std::make_shared<const Identity>(std::move(identity));
   }

@@ -20,6 +20,7 @@ class DirectoryAuthenticator : public Authenticator {
   void apply_changes(const pb::FollowPrincipals::Reply& changes);
   // The changes that reproduce the current state, without freshness.
   pb::FollowPrincipals::Reply export_state() const;
+  std::shared_ptr<const TokenVerifier> get_verifier() const;
 
   Result<std::shared_ptr<const Identity>> authenticate(std::string_view token) const override;
   uint64_t get_generation() const override { return generation_; }
@@ -27,12 +28,12 @@ class DirectoryAuthenticator : public Authenticator {
  private:
   struct VerifiedToken {
     pb::TokenClaims claims;
+    uint64_t key_id = 0;
     std::shared_ptr<const TokenVerifier> verifier;
     std::shared_ptr<const Identity> identity;
   };
   using TokenCache = std::unordered_map<std::string, VerifiedToken>;
 
-  std::shared_ptr<const TokenVerifier> get_verifier() const;
   Result<Identity> resolve_claims(const pb::TokenClaims& claims) const;
   VerifiedToken find_cached_token(const std::string& token) const;
   void cache_token(const std::string& token, const VerifiedToken& verified) const;

@@ -29,6 +29,7 @@ struct Identity {
   std::vector<PrincipalId> groups = {kAnyUserGroup};  // Sorted, including nested and system groups.
   uint32_t role_mask = 1U << pb::ROLE_ANYONE;
   int64_t expiry_time_ns = INT64_MAX;
+  uint64_t token_key_id = 0;  // Only a DirectoryAuthenticator sets it.
 
   bool operator==(const Identity&) const = default;
   bool has_role(pb::Role role) const { return (role_mask >> role & 1U) != 0; }

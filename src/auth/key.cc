@@ -15,7 +15,7 @@ KeyPair encode_key_pair(EVP_PKEY* generated_key) {
   return {capture_text([&](BIO* bio) {
             return PEM_write_bio_PrivateKey(bio, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
           }),
-          capture_text([&](BIO* bio) { return PEM_write_bio_PUBKEY(bio, key.get()); })};
+          encode_public_key(key)};
 }
 
 }  // namespace
@@ -26,6 +26,10 @@ KeyPair generate_signing_key() {
 
 KeyPair generate_certificate_key() {
   return encode_key_pair(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
+}
+
+std::string encode_public_key(const Key& key) {
+  return capture_text([&](BIO* bio) { return PEM_write_bio_PUBKEY(bio, key.get()); });
 }
 
 Result<Key> parse_private_key(std::string_view pem) {

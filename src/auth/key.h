@@ -21,6 +21,7 @@ struct KeyPair {
 KeyPair generate_signing_key();      // Ed25519, for tokens.
 KeyPair generate_certificate_key();  // ECDSA P-256, which OpenSSL verifies faster.
 
+std::string encode_public_key(const Key& key);
 Result<Key> parse_private_key(std::string_view pem);
 // Fails unless `pem` holds at least one key.
 Result<std::vector<Key>> parse_public_keys(std::string_view pem);

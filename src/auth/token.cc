@@ -24,7 +24,7 @@ const unsigned char* get_bytes(const std::string& text) {
   return reinterpret_cast<const unsigned char*>(text.data());
 }
 
-Result<uint64_t> get_key_id(const Key& key) {
+Result<uint64_t> compute_key_id(const Key& key) {
   unsigned char bytes[kPublicKeyBytes];
   size_t size = sizeof(bytes);
   if (!EVP_PKEY_is_a(key.get(), "ED25519") ||
@@ -71,19 +71,19 @@ bool has_valid_signature(const pb::SignedToken& token, const Key& key) {
 
 Result<TokenSigner> TokenSigner::create(std::string cell, std::string_view private_key_pem) {
   TRY_ASSIGN(Key key, parse_private_key(private_key_pem));
-  TRY(get_key_id(key));
+  TRY(compute_key_id(key));
   return TokenSigner(std::move(cell), std::move(key));
 }
 
 std::string TokenSigner::issue_token(pb::TokenClaims claims, Duration lifetime) const {
   claims.set_cell(cell_);
-  claims.set_token_id(generate_random_id());
+  if (claims.token_id() == 0) claims.set_token_id(generate_random_id());
   claims.set_issue_time_ns(get_wall_time_ns());
   claims.set_expiry_time_ns(claims.issue_time_ns() + lifetime.count());
 
   pb::SignedToken token;
   token.set_claims(claims.SerializeAsString());
-  token.set_key_id(*get_key_id(key_));
+  token.set_key_id(get_key_id());
   unsigned char signature[kSignatureBytes];
   size_t size = sizeof(signature);
   const DigestContext context(EVP_MD_CTX_new());
@@ -94,12 +94,14 @@ std::string TokenSigner::issue_token(pb::TokenClaims claims, Duration lifetime) 
   return std::string(kTokenPrefix) + boost::algorithm::hex_lower(token.SerializeAsString());
 }
 
+uint64_t TokenSigner::get_key_id() const { return *compute_key_id(key_); }
+
 Result<TokenVerifier> TokenVerifier::create(std::string cell, std::string_view public_keys_pem) {
   TRY_ASSIGN(const std::vector<Key> keys, parse_public_keys(public_keys_pem));
   TokenVerifier verifier;
   verifier.cell_ = std::move(cell);
   for (const Key& key : keys) {
-    TRY_ASSIGN(const uint64_t id, get_key_id(key));
+    TRY_ASSIGN(const uint64_t id, compute_key_id(key));
     verifier.keys_by_id_[id] = key;
   }
   return verifier;
@@ -115,12 +117,16 @@ TokenVerifier TokenVerifier::apply_key_changes(const pb::TokenKeys& changes) con
   return verifier;
 }
 
-Result<pb::TokenClaims> TokenVerifier::verify_token(std::string_view token) const {
+Result<pb::TokenClaims> TokenVerifier::verify_token(std::string_view token, TokenKind kind) const {
   TRY_ASSIGN(ParsedToken parsed, parse_token(token));
   const auto key = keys_by_id_.find(parsed.envelope.key_id());
   if (parsed.claims.cell() != cell_ || key == keys_by_id_.end() ||
       !has_valid_signature(parsed.envelope, key->second)) {
     return make_error(ErrorCode::kUnauthenticated, "the token was not signed by cell {}", cell_);
+  }
+  if (parsed.claims.invited_roles().empty() != (kind == TokenKind::kAccess)) {
+    return make_error(ErrorCode::kUnauthenticated, "expected {}",
+                      kind == TokenKind::kAccess ? "a token, not an invitation" : "an invitation");
   }
   if (parsed.claims.expiry_time_ns() <= get_wall_time_ns()) {
     return make_error(ErrorCode::kUnauthenticated, "the token of {} expired at {}",
@@ -138,7 +144,7 @@ Result<std::shared_ptr<const Identity>> TokenVerifier::authenticate(std::string_
 Result<uint64_t> get_public_key_id(std::string_view public_key_pem) {
   TRY_ASSIGN(const std::vector<Key> keys, parse_public_keys(public_key_pem));
   if (keys.size() > 1) return make_error(ErrorCode::kInvalidArgument, "expected one public key");
-  return get_key_id(keys.front());
+  return compute_key_id(keys.front());
 }
 
 Identity make_identity(const pb::TokenClaims& claims) {
@@ -160,6 +166,11 @@ Identity make_identity(const pb::TokenClaims& claims) {
 Result<pb::TokenClaims> decode_token(std::string_view token) {
   TRY_ASSIGN(ParsedToken parsed, parse_token(token));
   return std::move(parsed.claims);
+}
+
+Result<uint64_t> get_token_key_id(std::string_view token) {
+  TRY_ASSIGN(const ParsedToken parsed, parse_token(token));
+  return parsed.envelope.key_id();
 }
 
 }  // namespace cellfs::auth

@@ -11,12 +11,15 @@
 
 namespace cellfs::auth {
 
+enum class TokenKind { kAccess, kInvitation };
+
 class TokenSigner {
  public:
   static Result<TokenSigner> create(std::string cell, std::string_view private_key_pem);
 
-  // Fills in the cell, the token ID and the times.
+  // Fills in the cell and the times, and the token ID unless it is set.
   std::string issue_token(pb::TokenClaims claims, Duration lifetime) const;
+  uint64_t get_key_id() const;
 
  private:
   TokenSigner(std::string cell, Key key) : cell_(std::move(cell)), key_(std::move(key)) {}
@@ -35,7 +38,9 @@ class TokenVerifier : public Authenticator {
   TokenVerifier apply_key_changes(const pb::TokenKeys& changes) const;
 
   // Checks the signature, the cell and the expiry. Every failure is kUnauthenticated.
-  Result<pb::TokenClaims> verify_token(std::string_view token) const;
+  Result<pb::TokenClaims> verify_token(std::string_view token,
+                                       TokenKind kind = TokenKind::kAccess) const;
+  const std::map<uint64_t, Key>& get_keys_by_id() const { return keys_by_id_; }
 
   Result<std::shared_ptr<const Identity>> authenticate(std::string_view token) const override;
   uint64_t get_generation() const override { return 0; }
@@ -55,5 +60,6 @@ Identity make_identity(const pb::TokenClaims& claims);
 
 // Reads the claims without verifying them, for display on a client.
 Result<pb::TokenClaims> decode_token(std::string_view token);
+Result<uint64_t> get_token_key_id(std::string_view token);
 
 }  // namespace cellfs::auth

@@ -1,3 +1,4 @@
-cellfs_add_library(cli cellfs_maintenance cellfs_mount cellfs_supervisor CLI11::CLI11)
+cellfs_add_library(cli cellfs_maintenance cellfs_mount cellfs_supervisor CLI11::CLI11
+                   ${CSV_LIBRARY})
 # Commands register themselves, so the linker must keep objects that nothing references.
 cellfs_add_program(cellfs "$<LINK_LIBRARY:WHOLE_ARCHIVE,cellfs_cli>")

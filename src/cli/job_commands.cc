@@ -11,7 +11,7 @@ Json describe_running_job(const pb::VolumeEntry& volume, const pb::JobProgress& 
   const pb::Job& job = volume.job();
   return {{"id", job.id()},
           {"state", job.is_cancel_requested() ? "cancelling" : "running"},
-          {"kind", get_job_kind_name(job.kind())},
+          {"kind", shorten_enum_name(pb::JobKind_Name(job.kind()))},
           {"volume", volume.name()},
           {"server", job.server()},
           {"target", job.target_server()},

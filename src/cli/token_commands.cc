@@ -1,6 +1,8 @@
 // The commands that issue and revoke tokens.
+#include "auth/token.h"
 #include "cli/context.h"
 #include "client/identity_calls.h"
+#include "client/token_renewal.h"
 
 namespace cellfs::cli {
 namespace {
@@ -22,7 +24,7 @@ class IssueToken : public CellCommand {
     request.set_lifetime_s(lifetime_ / 1s);
     CO_TRY_ASSIGN(const auto reply, co_await context.location.write<pb::IssueTokens>(
                                         request, context.get_deadline()));
-    co_return write_file_atomically(output_path_, reply.tokens(0) + "\n");
+    co_return client::write_token_file(output_path_, reply.tokens(0));
   }
 
   std::string user_;
@@ -30,6 +32,22 @@ class IssueToken : public CellCommand {
   Duration lifetime_ = std::chrono::days(30);
 };
 
+class RevokeToken : public CellCommand {
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_required("FILE", path_, "The token");
+  }
+
+  Task<Result<>> run(Context& context) override {
+    CO_TRY_ASSIGN(const std::string token, client::read_token_file(path_));
+    CO_TRY_ASSIGN(const pb::TokenClaims claims, auth::decode_token(token));
+    co_return co_await client::revoke_token(context.location, claims, context.get_deadline());
+  }
+
+  Path path_;
+};
+
+const Registration<RevokeToken> kRevoke("user revoke-token", "Revoke one token",
+                                        "cellfs user revoke-token alice.token");
 const Registration<IssueToken> kIssue("user token", "Issue a token for a user",
                                       "cellfs user token alice --output alice.token");
 

@@ -79,7 +79,7 @@ Task<Result<pb::JobCompletion>> run_job(Context& context, pb::StartJob::Request 
 }
 
 Task<Result<pb::JobCompletion>> watch_job(Context& context, pb::Job job) {
-  ProgressBar bar(get_job_kind_name(job.kind()));
+  ProgressBar bar(shorten_enum_name(pb::JobKind_Name(job.kind())));
   TimePoint advance_time = Clock::now();
   while (true) {
     const TimePoint deadline =
@@ -98,8 +98,7 @@ Task<Result<pb::JobCompletion>> watch_job(Context& context, pb::Job job) {
   }
 }
 
-std::string get_job_kind_name(pb::JobKind kind) {
-  const std::string& name = pb::JobKind_Name(kind);
+std::string shorten_enum_name(const std::string& name) {
   return boost::to_lower_copy(name.substr(name.rfind('_') + 1));
 }
 

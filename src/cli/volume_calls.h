@@ -16,7 +16,8 @@ Task<Result<pb::JobCompletion>> run_job(Context& context, pb::StartJob::Request 
 // run. kOutcomeUnknown if it stops waiting.
 Task<Result<pb::JobCompletion>> watch_job(Context& context, pb::Job job);
 
-std::string get_job_kind_name(pb::JobKind kind);
+// "JOB_KIND_MOVE" becomes "move".
+std::string shorten_enum_name(const std::string& name);
 void warn_of_stale_read(const Error& cause);
 
 // Awaits read(consistency) as a linearizable read. Without a majority, it says so on standard error

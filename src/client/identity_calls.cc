@@ -66,6 +66,16 @@ Task<Result<std::vector<pb::PrincipalResult>>> create_principals(
   co_return results;
 }
 
+Task<Result<>> revoke_token(LocationClient& location, pb::TokenClaims claims, TimePoint deadline) {
+  pb::UpdatePrincipal::Request request;
+  request.set_name(claims.name());
+  request.mutable_revoked_token()->set_token_id(claims.token_id());
+  request.mutable_revoked_token()->set_expiry_time_ns(
+      std::max(claims.expiry_time_ns(), claims.renewal_limit_ns()));
+  CO_TRY(co_await location.write<pb::UpdatePrincipal>(request, deadline));
+  co_return {};
+}
+
 Task<Result<pb::FollowPrincipals::Reply>> follow_principals(LocationClient& location,
                                                             pb::Freshness position,
                                                             Duration max_wait, TimePoint deadline) {
@@ -113,6 +123,17 @@ Task<Result<>> import_database(LocationClient& location, pb::DatabaseExport data
     part.Clear();
   }
   co_return {};
+}
+
+std::string describe_audited_request(const pb::AuditRecord& record) {
+  namespace protobuf = google::protobuf;
+  const auto* type = protobuf::DescriptorPool::generated_pool()->FindMessageTypeByName(
+      fmt::format("cellfs.pb.{}.Request", record.method()));
+  if (!type) return "(a method of a later version)";
+  const std::unique_ptr<protobuf::Message> request(
+      protobuf::MessageFactory::generated_factory()->GetPrototype(type)->New());
+  request->ParseFromString(record.command().request());
+  return request->ShortDebugString();
 }
 
 }  // namespace cellfs::client

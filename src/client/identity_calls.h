@@ -19,6 +19,9 @@ Task<std::vector<std::string>> get_principal_names(LocationClient& location,
 Task<Result<std::vector<pb::PrincipalResult>>> create_principals(
     LocationClient& location, std::vector<pb::NewPrincipal> principals, TimePoint deadline);
 
+// Also revokes the token's renewals.
+Task<Result<>> revoke_token(LocationClient& location, pb::TokenClaims claims, TimePoint deadline);
+
 // The changes after `position`, which is the freshness of the previous result, with all their
 // pages.
 Task<Result<pb::FollowPrincipals::Reply>> follow_principals(LocationClient& location,
@@ -33,5 +36,8 @@ Task<Result<pb::DatabaseExport>> export_database(LocationClient& location, TimeP
 // It can be repeated after a failure.
 Task<Result<>> import_database(LocationClient& location, pb::DatabaseExport database,
                                TimePoint deadline);
+
+// The record's request as one line of text.
+std::string describe_audited_request(const pb::AuditRecord& record);
 
 }  // namespace cellfs::client

@@ -97,6 +97,7 @@ class LocationClient {
   void set_token(std::string token) { members_->set_token(std::move(token)); }
 
   rpc::EventLoop& get_loop() const { return members_->get_loop(); }
+  // The member that answered last is the first.
   std::vector<Endpoint> get_members() const { return members_->get_endpoints(); }
 
  private:

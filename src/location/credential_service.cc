@@ -1,15 +1,50 @@
 #include "location/credential_service.h"
 
+#include "auth/kerberos.h"
+#include "base/log.h"
+#include "base/repeated_field.h"
+
 namespace cellfs::location {
 namespace {
 
 constexpr Duration kDefaultTokenLifetime = std::chrono::days(30);
+constexpr Duration kInvitationLifetime = 24h;
+constexpr Duration kServerTokenLifetime = std::chrono::years(10);
+
+using CredentialMethods = MethodList<pb::IssueTokens, pb::LogIn, pb::RenewToken, pb::InviteServer,
+                                     pb::EnrolServer, pb::ListTokenKeys>;
+
+Result<std::string> get_user_name(const CredentialOptions& options,
+                                  const auth::KerberosContext& context) {
+  const auto& [client, service] = context;
+  if (service.name != auth::get_service_name(options.cell.name)) {
+    return make_error(ErrorCode::kUnauthenticated, "the ticket is for {}, not for {}", service.name,
+                      auth::get_service_name(options.cell.name));
+  }
+  if (client.realm != service.realm && std::ranges::count(options.realms, client.realm) == 0) {
+    return make_error(ErrorCode::kUnauthenticated, "cell {} does not accept users of realm {}",
+                      options.cell.name, client.realm);
+  }
+  return client.name;
+}
 
 }  // namespace
 
+CredentialOptions read_credential_options(const CellConfig& cell, const ConfigTable& section) {
+  const Path signing_key_file = section.get_path("token_signing_key_file");
+  return {.cell = cell,
+          .signing_key_file = signing_key_file,
+          .authority_key_file = auth::get_authority_key_path(signing_key_file),
+          .keytab_file = section.get_path("kerberos_keytab_file", Path()),
+          .realms = section.get_strings("kerberos_realms"),
+          .login_lifetime = section.get_duration("login_lifetime", 24h),
+          .renewal_limit = section.get_duration("login_renewal_limit", std::chrono::days(30))};
+}
+
 Result<> CredentialService::add_handlers(rpc::Server& server) {
   TRY(load_signer());
-  MethodList<pb::IssueTokens>::visit_each([&]<typename Method> {
+  if (!options_.keytab_file.empty()) TRY(File::open(options_.keytab_file, O_RDONLY));
+  CredentialMethods::visit_each([&]<typename Method> {
     server.add_handler<Method>([this](rpc::Call call, Method::Request request) {
       database_service_.dispatch_call(
           std::move(call), std::move(request),
@@ -21,7 +56,24 @@ Result<> CredentialService::add_handlers(rpc::Server& server) {
 
 Result<auth::TokenSigner> CredentialService::load_signer() const {
   TRY_ASSIGN(const std::string pem, read_file(options_.signing_key_file));
-  return auth::TokenSigner::create(options_.cell, pem);
+  return auth::TokenSigner::create(options_.cell.name, pem);
+}
+
+Task<Result<std::string>> CredentialService::sign_token(const pb::TokenClaims& claims,
+                                                        Duration lifetime) {
+  return run_on_pool([this, claims, lifetime]() -> Result<std::string> {
+    TRY_ASSIGN(const auth::TokenSigner signer, load_signer());
+    return signer.issue_token(claims, lifetime);
+  });
+}
+
+Task<Result<pb::TokenClaims>> CredentialService::verify_token(const std::string& token,
+                                                              auth::TokenKind kind) {
+  CO_TRY_ASSIGN(const pb::TokenClaims claims, co_await run_on_pool([&] {
+                  return authenticator_.get_verifier()->verify_token(token, kind);
+                }));
+  CO_TRY(replica_.get_database().directory.resolve_claims(claims));
+  co_return claims;
 }
 
 Task<Reply<pb::IssueTokens>> CredentialService::serve(rpc::Call& call,
@@ -30,13 +82,125 @@ Task<Reply<pb::IssueTokens>> CredentialService::serve(rpc::Call& call,
       request.lifetime_s() != 0 ? request.lifetime_s() * 1s : kDefaultTokenLifetime;
   CO_TRY_ASSIGN(auto reply, co_await database_service_.write<pb::IssueTokens>(
                                 call.get_identity(), std::move(request), call.get_deadline()));
-  co_return co_await rpc::run_on_pool(replica_.get_loop(), pool_, [&]() -> Reply<pb::IssueTokens> {
+  co_return co_await run_on_pool([&]() -> Reply<pb::IssueTokens> {
     TRY_ASSIGN(const auth::TokenSigner signer, load_signer());
     for (const pb::TokenClaims& claims : reply.claims()) {
       reply.add_tokens(signer.issue_token(claims, lifetime));
     }
     return std::move(reply);
   });
+}
+
+// Logins and renewals work without a majority. A revocation that this member has missed also covers
+// the tokens that it issues.
+Task<Reply<pb::LogIn>> CredentialService::serve(rpc::Call& call, pb::LogIn::Request request) {
+  if (options_.keytab_file.empty()) {
+    co_return make_error(ErrorCode::kNotPermitted,
+                         "cell {} has no Kerberos login: ask an administrator for a token",
+                         options_.cell.name);
+  }
+  CO_TRY_ASSIGN(const auth::KerberosContext context, co_await run_on_pool([&] {
+                  return auth::accept_kerberos_context(options_.keytab_file,
+                                                       request.context_token(),
+                                                       call.get_peer()->get_channel_binding());
+                }));
+  CO_TRY_ASSIGN(const std::string name, get_user_name(options_, context));
+  std::ignore = co_await replica_.synchronize(call.get_deadline());
+  CO_TRY_ASSIGN(pb::TokenClaims claims, replica_.get_database().directory.make_claims(name));
+  claims.set_renewal_limit_ns(get_wall_time_ns() + options_.renewal_limit.count());
+  pb::LogIn::Reply reply;
+  CO_TRY_ASSIGN(*reply.mutable_token(), co_await sign_token(claims, options_.login_lifetime));
+  log_info("{}@{} logged in", name, context.client.realm);
+  co_return reply;
+}
+
+Task<Reply<pb::RenewToken>> CredentialService::serve(rpc::Call& /*call*/,
+                                                     pb::RenewToken::Request request) {
+  CO_TRY_ASSIGN(const auto claims,
+                co_await verify_token(request.token(), auth::TokenKind::kAccess));
+  if (claims.renewal_limit_ns() <= claims.expiry_time_ns()) {
+    co_return make_error(ErrorCode::kNotPermitted, "the token cannot be renewed: log in again");
+  }
+  const Duration lifetime =
+      std::min(options_.login_lifetime, Duration(claims.renewal_limit_ns() - get_wall_time_ns()));
+  pb::RenewToken::Reply reply;
+  CO_TRY_ASSIGN(*reply.mutable_token(), co_await sign_token(claims, lifetime));
+  co_return reply;
+}
+
+Task<Reply<pb::InviteServer>> CredentialService::serve(rpc::Call& call,
+                                                       pb::InviteServer::Request request) {
+  CO_TRY_ASSIGN(auto reply, co_await database_service_.write<pb::InviteServer>(
+                                call.get_identity(), std::move(request), call.get_deadline()));
+  CO_TRY_ASSIGN(*reply.mutable_invitation(),
+                co_await sign_token(reply.claims(), kInvitationLifetime));
+  co_return reply;
+}
+
+Task<Reply<pb::EnrolServer>> CredentialService::serve(rpc::Call& call,
+                                                      pb::EnrolServer::Request request) {
+  CO_TRY(co_await replica_.synchronize(call.get_deadline()));
+  pb::TokenClaims claims;
+  if (request.invitation().empty()) {
+    CO_TRY_ASSIGN(claims, co_await verify_token(request.token(), auth::TokenKind::kAccess));
+  } else {
+    CO_TRY_ASSIGN(claims, co_await redeem_invitation(request, call.get_deadline()));
+  }
+  if (PrincipalId{claims.user()} != auth::kServerUser) {
+    co_return make_error(ErrorCode::kAccessDenied, "{} is not a server", claims.name());
+  }
+  log_info("issuing credentials to server {}", claims.name());
+  co_return co_await run_on_pool([&] { return issue_server_credentials(claims, request); });
+}
+
+// Returns the claims of the new server's token.
+Task<Result<pb::TokenClaims>> CredentialService::redeem_invitation(
+    const pb::EnrolServer::Request& request, TimePoint deadline) {
+  CO_TRY_ASSIGN(const auto invitation,
+                co_await verify_token(request.invitation(), auth::TokenKind::kInvitation));
+  pb::TokenClaims claims;
+  claims.set_user(std::to_underlying(auth::kServerUser));
+  claims.set_name(invitation.name());
+  *claims.mutable_roles() = invitation.invited_roles();
+  pb::RevokeServer::Request revocation;
+  *revocation.mutable_request_id() = request.request_id();
+  revocation.set_server(invitation.name());
+  revocation.set_expected_epoch(invitation.epoch());
+  CO_TRY_ASSIGN(const auto revoked, co_await database_service_.write<pb::RevokeServer>(
+                                        auth::make_identity(claims), revocation, deadline));
+  claims.set_epoch(revoked.token_epoch());
+  co_return claims;
+}
+
+Reply<pb::EnrolServer> CredentialService::issue_server_credentials(
+    const pb::TokenClaims& claims, const pb::EnrolServer::Request& request) const {
+  auth::CertifiedKey authority;
+  TRY_ASSIGN(authority.certificate_pem, read_file(options_.cell.certificate_authority_file));
+  TRY_ASSIGN(authority.private_key_pem, read_file(options_.authority_key_file));
+  TRY_ASSIGN(const auth::TokenSigner signer, load_signer());
+  pb::EnrolServer::Reply reply;
+  TRY_ASSIGN(*reply.mutable_certificate(),
+             auth::certify_server_key(authority, claims.name(), request.public_key()));
+  reply.set_token(signer.issue_token(claims, kServerTokenLifetime));
+  const auto verifier = authenticator_.get_verifier();
+  for (const auto& [id, key] : verifier->get_keys_by_id()) {
+    *reply.mutable_token_keys() += auth::encode_public_key(key);
+  }
+  if (!request.invitation().empty() && find_element(claims.roles(), pb::ROLE_LOCATION)) {
+    TRY_ASSIGN(*reply.mutable_token_signing_key(), read_file(options_.signing_key_file));
+    reply.set_authority_key(authority.private_key_pem);
+  }
+  return reply;
+}
+
+Task<Reply<pb::ListTokenKeys>> CredentialService::serve(rpc::Call& /*call*/,
+                                                        pb::ListTokenKeys::Request /*request*/) {
+  CO_TRY_ASSIGN(const auto signer, co_await run_on_pool([this] { return load_signer(); }));
+  pb::ListTokenKeys::Reply reply;
+  reply.set_signing_key_id(signer.get_key_id());
+  const auto verifier = authenticator_.get_verifier();
+  for (const auto& [id, key] : verifier->get_keys_by_id()) reply.add_key_ids(id);
+  co_return reply;
 }
 
 }  // namespace cellfs::location

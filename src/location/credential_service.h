@@ -1,29 +1,59 @@
-// The calls that hand out tokens.
+// The calls that hand out tokens and certificates.
 #pragma once
 
 #include "location/database_service.h"
 
 namespace cellfs::location {
 
+// Key files are read for each call, so that a new key needs no restart.
 struct CredentialOptions {
-  std::string cell;
-  Path signing_key_file;  // Read for each call, so that a new key needs no restart.
+  CellConfig cell;
+  Path signing_key_file;
+  Path authority_key_file;
+  Path keytab_file;                 // Empty: no Kerberos login.
+  std::vector<std::string> realms;  // Accepted in addition to the service's own.
+  Duration login_lifetime;
+  Duration renewal_limit;
 };
 
-// Its coroutines run on the replica's loop.
+// Reads its keys of the [location_server] section.
+CredentialOptions read_credential_options(const CellConfig& cell, const ConfigTable& section);
+
+// Its coroutines run on the replica's loop, and leave files and cryptography to a pool.
 class CredentialService {
  public:
-  CredentialService(CredentialOptions options, Replica& replica, DatabaseService& database_service)
-      : options_(std::move(options)), replica_(replica), database_service_(database_service) {}
+  CredentialService(CredentialOptions options, const auth::DirectoryAuthenticator& authenticator,
+                    Replica& replica, DatabaseService& database_service)
+      : options_(std::move(options)),
+        authenticator_(authenticator),
+        replica_(replica),
+        database_service_(database_service) {}
 
-  // Fails if a configured key cannot be used.
+  // Fails if the signing key cannot be used.
   [[nodiscard]] Result<> add_handlers(rpc::Server& server);
 
  private:
   Task<Reply<pb::IssueTokens>> serve(rpc::Call& call, pb::IssueTokens::Request request);
+  Task<Reply<pb::LogIn>> serve(rpc::Call& call, pb::LogIn::Request request);
+  Task<Reply<pb::RenewToken>> serve(rpc::Call& call, pb::RenewToken::Request request);
+  Task<Reply<pb::InviteServer>> serve(rpc::Call& call, pb::InviteServer::Request request);
+  Task<Reply<pb::EnrolServer>> serve(rpc::Call& call, pb::EnrolServer::Request request);
+  Task<Reply<pb::ListTokenKeys>> serve(rpc::Call& call, pb::ListTokenKeys::Request request);
+
+  auto run_on_pool(auto work) {
+    return rpc::run_on_pool(replica_.get_loop(), pool_, std::move(work));
+  }
+  Task<Result<std::string>> sign_token(const pb::TokenClaims& claims, Duration lifetime);
+  Task<Result<pb::TokenClaims>> verify_token(const std::string& token, auth::TokenKind kind);
+  Task<Result<pb::TokenClaims>> redeem_invitation(const pb::EnrolServer::Request& request,
+                                                  TimePoint deadline);
+  // These block.
   Result<auth::TokenSigner> load_signer() const;
+  Reply<pb::EnrolServer> issue_server_credentials(const pb::TokenClaims& claims,
+                                                  const pb::EnrolServer::Request& request) const;
 
   const CredentialOptions options_;
+  const auth::DirectoryAuthenticator& authenticator_;
   Replica& replica_;
   DatabaseService& database_service_;
   ThreadPool pool_{"credentials", 2};

@@ -58,7 +58,6 @@ void DatabaseService::add_handlers(rpc::Server& server) {
     });
   });
   WriteMethods::visit_each([&]<typename Method> {
-    if (std::is_same_v<Method, pb::IssueTokens>) return;
     server.add_handler<Method>([this](rpc::Call call, Method::Request request) {
       dispatch_call(std::move(call), std::move(request), [this](rpc::Call& call, auto request) {
         return this->write<Method>(call.get_identity(), std::move(request), call.get_deadline());
@@ -152,6 +151,7 @@ Task<Result<std::string>> DatabaseService::execute_command(const auth::Identity&
   command.set_user(std::to_underlying(caller.user));
   command.set_user_name(caller.name);
   command.set_role_mask(caller.role_mask);
+  command.set_token_key_id(caller.token_key_id);
   CO_TRY(check_command_limits(replica_.get_database(), caller, command));
   for (std::string& name : list_unresponsive_servers()) {
     command.add_unresponsive_servers(std::move(name));
@@ -170,13 +170,13 @@ std::vector<std::string> DatabaseService::list_unresponsive_servers() {
   return names;
 }
 
-Task<> DatabaseService::run_periodic_work(NodeConfig node) {
+Task<> DatabaseService::run_periodic_work(NodeConfig node, auth::Identity identity) {
   while (true) {
     co_await replica_.wait_until(
         [this] { return consensus_.get_leader_contact_age() < kMaxLeaderContactAge; },
         TimePoint::max());
     list_unresponsive_servers();  // Starts the timeouts of servers that have never polled.
-    co_await publish_addresses(node);
+    co_await publish_addresses(node, identity);
     const Database& database = replica_.get_database();
     const int64_t time_ns = get_wall_time_ns();
     const bool has_expiring_requests = !database.requests.get_records().empty() &&
@@ -191,7 +191,7 @@ Task<> DatabaseService::run_periodic_work(NodeConfig node) {
   }
 }
 
-Task<> DatabaseService::publish_addresses(const NodeConfig& node) {
+Task<> DatabaseService::publish_addresses(const NodeConfig& node, const auth::Identity& identity) {
   pb::RegisterServer::Request request;
   request.mutable_request_id()->set_client_id(generate_random_id());
   pb::ServerEntry& entry = *request.mutable_server();
@@ -201,14 +201,13 @@ Task<> DatabaseService::publish_addresses(const NodeConfig& node) {
   entry.set_control_address(node.control_address);
   entry.set_supervisor_address(node.supervisor_address);
   entry.set_zone(node.zone);
+  entry.set_token_key_id(identity.token_key_id);
   const auto& servers = replica_.get_database().servers;
   if (servers.contains(node.name) &&
       servers.at(node.name).SerializeAsString() == entry.SerializeAsString()) {
     co_return;
   }
-  const auth::Identity self{
-      .user = auth::kServerUser, .name = node.name, .role_mask = 1U << pb::ROLE_SERVER};
-  co_await write<pb::RegisterServer>(self, std::move(request),
+  co_await write<pb::RegisterServer>(identity, std::move(request),
                                      Clock::now() + kPeriodicWorkInterval);
 }
 

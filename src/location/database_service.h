@@ -16,7 +16,7 @@ class DatabaseService {
   // Adds every read and write except those that CredentialService wraps.
   void add_handlers(rpc::Server& server);
   // Publishes the member's addresses and purges removed volumes. Never returns.
-  Task<> run_periodic_work(NodeConfig node);
+  Task<> run_periodic_work(NodeConfig node, auth::Identity identity);
 
   template <typename Method>
   Task<Reply<Method>> write(const auth::Identity& caller, Method::Request request,
@@ -65,7 +65,7 @@ class DatabaseService {
   Task<Result<std::string>> execute_command(const auth::Identity& caller, pb::Command command,
                                             TimePoint deadline);
   std::vector<std::string> list_unresponsive_servers();
-  Task<> publish_addresses(const NodeConfig& node);
+  Task<> publish_addresses(const NodeConfig& node, const auth::Identity& identity);
 
   Consensus& consensus_;
   Replica& replica_;

@@ -23,8 +23,7 @@ Result<Settings> read_settings(const Config& config) {
       .data_directory = section.get_path("data_directory"),
       .thread_count = static_cast<size_t>(section.get_integer(
           "thread_count", 1, 256, std::min(kDefaultThreadCount, get_cpu_count()))),
-      .credentials = {.cell = config.cell.name,
-                      .signing_key_file = section.get_path("token_signing_key_file")},
+      .credentials = read_credential_options(config.cell, section),
   };
   TRY(section.check_keys());
   return settings;
@@ -53,6 +52,7 @@ Result<> serve(const Config& config, const Settings& settings, DataDirectory& di
   TRY_ASSIGN(const auto credentials, rpc::load_credentials(config.cell, config.node.token_file));
   TRY_ASSIGN(rpc::ServerOptions options, rpc::load_server_options(config, config.node.address));
   TRY_ASSIGN(const auto authenticator, auth::load_directory_authenticator(config));
+  TRY_ASSIGN(const auto identity, authenticator->authenticate(credentials.token));
   options.authenticator = authenticator;
   options.thread_count = settings.thread_count;
   TRY_ASSIGN(StoredState state, directory.load());
@@ -63,7 +63,8 @@ Result<> serve(const Config& config, const Settings& settings, DataDirectory& di
   Replica replica(consensus, directory, credentials, *authenticator, std::move(state.database),
                   state.snapshot_bytes);
   DatabaseService database_service(consensus, replica, activity);
-  CredentialService credential_service(settings.credentials, replica, database_service);
+  CredentialService credential_service(settings.credentials, *authenticator, replica,
+                                       database_service);
   MemberService member_service(config.node.name, consensus, replica, directory);
   rpc::Server server(std::move(options));
   database_service.add_handlers(server);
@@ -71,7 +72,8 @@ Result<> serve(const Config& config, const Settings& settings, DataDirectory& di
   exit_on_error(credential_service.add_handlers(server));
 
   replica.start();
-  replica.get_loop().post([&] { spawn_task(database_service.run_periodic_work(config.node)); });
+  replica.get_loop().post(
+      [&] { spawn_task(database_service.run_periodic_work(config.node, *identity)); });
   exit_on_error(server.start());
   const auto control_server = rpc::start_control_server(
       config, server, [&](pb::ServerStatus& status) { member_service.collect_status(status); });

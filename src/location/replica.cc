@@ -1,7 +1,7 @@
 #include "location/replica.h"
 
 #include "base/log.h"
-#include "client/location_members.h"
+#include "client/identity_calls.h"
 #include "location/database/queries.h"
 #include "location/fatal_error.h"
 #include "location/storage/snapshot.h"
@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kTickInterval = 50ms;
 constexpr Duration kSnapshotChunkTimeout = 10s;
+constexpr size_t kMaxLoggedRequestBytes = kKiB;
 constexpr size_t kMinLogBytesPerSnapshot = 4 * kMiB;
 
 }  // namespace
@@ -91,6 +92,23 @@ void Replica::publish_changes() {
   job_count_ = database_.volumes.get_entries_by_job_id().size();
   applied_index_ = database_.applied.position().index();
   conditions_.notify();
+  log_audit_records();
+}
+
+// The server's log outlives the database's audit records. A replay at start is not logged again.
+void Replica::log_audit_records() {
+  const uint64_t sequence =
+      std::exchange(logged_audit_sequence_, database_.audit_log.get_last_sequence());
+  if (applied_index_ <= consensus_.get_serving_index()) return;
+  const auto& records = database_.audit_log.get_records();
+  for (auto record = std::ranges::upper_bound(records, sequence, {}, &pb::AuditRecord::sequence);
+       record != records.end(); ++record) {
+    const size_t byte_count = record->command().request().size();
+    log_info("audit {}: {} called {}: {}", record->sequence(), record->command().user_name(),
+             record->method(),
+             byte_count <= kMaxLoggedRequestBytes ? client::describe_audited_request(*record)
+                                                  : fmt::format("{} bytes", byte_count));
+  }
 }
 
 Task<Result<uint64_t>> Replica::submit(pb::ForwardCommand::Request request) {

@@ -45,6 +45,7 @@ class Replica : public ConsensusObserver {
 
   void tick();
   void publish_changes();
+  void log_audit_records();
   Task<Result<uint64_t>> submit(pb::ForwardCommand::Request request);
   Task<> confirm_reads();
   Task<> take_snapshot();
@@ -71,6 +72,7 @@ class Replica : public ConsensusObserver {
   std::vector<Completion<Result<uint64_t>>> unconfirmed_reads_;
   bool is_confirming_ = false;
   bool is_snapshot_in_progress_ = false;
+  uint64_t logged_audit_sequence_ = 0;
   size_t snapshot_bytes_;
   size_t log_bytes_ = 0;  // Applied since the snapshot.
 };

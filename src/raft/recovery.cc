@@ -38,49 +38,59 @@ void Recovery::advance(uint64_t term, TimePoint now) {
   std::erase_if(replies_, [&](const auto& entry) {
     return now > entry.second.time + 2 * options_.election_timeout;
   });
-  if (!has_enough_replies(now)) return;
+  const Configuration& configuration = get_latest_configuration();
+  if (!has_enough_replies(configuration, now)) return;
   if (!fence_term_) {
     fence_term_ = term + 2;
     replies_.clear();
     request_time_ = step_start_time_ = now;
     return;
   }
-  const Reply* best = find_best_reply();
-  const Position floor = best ? decode_position(best->body.last()) : Position{};
+  // A log that only a non-voter holds can never win an election.
+  Position floor;
+  for (const auto& [name, reply] : replies_) {
+    if (is_voter(configuration, name)) floor = std::max(floor, decode_position(reply.body.last()));
+  }
   floor_ = std::min(floor, floor_.value_or(floor));  // The floor of any majority is safe.
 }
 
-const Recovery::Reply* Recovery::find_best_reply() const {
-  const auto best = std::ranges::max_element(
-      replies_, {}, [](const auto& entry) { return decode_position(entry.second.body.last()); });
-  return best == replies_.end() ? nullptr : &best->second;
+const Configuration& Recovery::get_latest_configuration() const {
+  std::pair best(log_.get_last(), &log_.get_configuration());
+  for (const auto& [name, reply] : replies_) {
+    const Position last = decode_position(reply.body.last());
+    if (last > best.first) best = {last, &reply.body.configuration()};
+  }
+  return *best.second;
 }
 
-bool Recovery::has_enough_replies(TimePoint now) const {
+bool Recovery::has_enough_replies(const Configuration& configuration, TimePoint now) const {
   if (is_vouched_) return true;
-  const Reply* best = find_best_reply();
-  const Configuration& configuration = best && decode_position(best->body.last()) > log_.get_last()
-                                           ? best->body.configuration()
-                                           : log_.get_configuration();
   size_t voter_count = 0;
-  size_t other_count = 0;
+  size_t silent_count = 0;
+  size_t stale_count = 0;
   size_t usable_count = 0;
   size_t proven_count = 0;
   for (const pb::RaftMember& member : configuration.members()) {
     if (!member.is_voter()) continue;
     ++voter_count;
-    if (member.name() != options_.name) ++other_count;
     const auto reply = replies_.find(member.name());
-    if (reply == replies_.end() || reply->second.body.is_stale()) continue;
-    ++usable_count;
-    if (!reply->second.body.is_recovering()) ++proven_count;
+    if (member.name() == options_.name) {
+      stale_count += is_stale_ ? 1 : 0;
+    } else if (reply == replies_.end()) {
+      ++silent_count;
+    } else if (reply->second.body.is_stale()) {
+      ++stale_count;
+    } else {
+      ++usable_count;
+      proven_count += reply->second.body.is_recovering() ? 0 : 1;
+    }
   }
-  if (other_count == 0) return !is_stale_;
-  const size_t required_count = std::min(voter_count / 2 + 1, other_count);
+  const size_t majority_count = voter_count / 2 + 1;
+  if (silent_count == 0) return voter_count > 0 && stale_count < majority_count;
   // After a power cut no disk is proven. A short wait for every member then also covers several
   // disks that were rolled back together.
-  return proven_count >= required_count || usable_count == other_count ||
-         (usable_count >= required_count && now >= step_start_time_ + options_.election_timeout);
+  return proven_count >= majority_count ||
+         (usable_count >= majority_count && now >= step_start_time_ + options_.election_timeout);
 }
 
 }  // namespace cellfs::raft

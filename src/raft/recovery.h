@@ -1,7 +1,8 @@
 // How a node rejoins when its disk may have lost votes and entries that it had confirmed.
 //
 // Messages that it sent before the loss may still be counted, so learning the others' state is not
-// enough. It proceeds in two steps, each needing replies from a majority that excludes itself:
+// enough. It proceeds in two steps, each needing replies from a majority that excludes itself, or
+// from every member if only a minority of the disks is stale:
 //
 // 1. It learns their highest term H. A candidate enters a term only after pre-votes from a majority
 //    in the term before, so the node has acted in no term after H + 1.
@@ -44,8 +45,8 @@ class Recovery {
     TimePoint time;
   };
 
-  const Reply* find_best_reply() const;
-  bool has_enough_replies(TimePoint now) const;
+  const Configuration& get_latest_configuration() const;
+  bool has_enough_replies(const Configuration& configuration, TimePoint now) const;
 
   const Options& options_;
   const Log& log_;

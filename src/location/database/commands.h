@@ -52,6 +52,10 @@ Reply<pb::ChangeGroupMembers> execute(const Transaction& transaction,
                                       const pb::ChangeGroupMembers::Request& request);
 Reply<pb::IssueTokens> execute(const Transaction& transaction,
                                const pb::IssueTokens::Request& request);
+Reply<pb::InviteServer> execute(const Transaction& transaction,
+                                const pb::InviteServer::Request& request);
+Reply<pb::RevokeServer> execute(const Transaction& transaction,
+                                const pb::RevokeServer::Request& request);
 Reply<pb::UpdateTokenKeys> execute(const Transaction& transaction,
                                    const pb::UpdateTokenKeys::Request& request);
 Reply<pb::ImportDatabase> execute(const Transaction& transaction,
@@ -67,7 +71,9 @@ using WriteMethods =
     MethodList<pb::CreateVolumes, pb::UpdateVolume, pb::AllocateIds, pb::RemoveVolume,
                pb::UndeleteVolume, pb::StartJob, pb::CancelJob, pb::ReportProgress,
                pb::RegisterServer, pb::RetireStore, pb::UpdateServer, pb::ChangeMember,
-               pb::CreatePrincipals, pb::UpdatePrincipal, pb::ChangeGroupMembers, pb::IssueTokens,
+               pb::CreatePrincipals, pb::UpdatePrincipal, pb::ChangeGroupMembers, pb::RevokeServer,
                pb::UpdateTokenKeys, pb::ImportDatabase>;
+// Their replies hold claims. The member that received the call signs them, so no token is stored.
+using SigningWriteMethods = MethodList<pb::IssueTokens, pb::InviteServer>;
 
 }  // namespace cellfs::location

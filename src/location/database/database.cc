@@ -42,12 +42,14 @@ Result<std::string> execute_serialized(const Transaction& transaction) {
 const std::map<uint32_t, Handler>& get_handlers() {
   static const auto kHandlers = [] {
     std::map<uint32_t, Handler> handlers;
-    WriteMethods::visit_each([&]<typename Method> {
+    const auto add_handler = [&]<typename Method> {
       const bool is_routine =
           std::is_same_v<Method, pb::ReportProgress> || std::is_same_v<Method, pb::RegisterServer>;
       handlers[rpc::get_declaration<Method>().id()] = {Method::descriptor()->name(),
                                                        execute_serialized<Method>, !is_routine};
-    });
+    };
+    WriteMethods::visit_each(add_handler);
+    SigningWriteMethods::visit_each(add_handler);
     return handlers;
   }();
   return kHandlers;

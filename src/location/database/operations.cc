@@ -6,7 +6,6 @@
 namespace cellfs::location {
 namespace {
 
-constexpr size_t kMaxEntryNameBytes = 128;
 constexpr Duration kRemovalRetryDelay = 1h;
 
 void record_job_result(pb::VolumeEntry& entry, pb::JobCompletion& completion) {
@@ -33,27 +32,6 @@ Result<> check_batch_size(size_t item_count) {
   if (item_count <= kMaxBatchSize) return {};
   return make_error(ErrorCode::kTooLarge, "the request has {} items; the limit is {}", item_count,
                     kMaxBatchSize);
-}
-
-Result<> validate_name(std::string_view kind, std::string_view name,
-                       std::string_view extra_characters) {
-  if (name.size() > kMaxEntryNameBytes) {
-    return make_error(ErrorCode::kNameTooLong, "the {} name has {} bytes; the limit is {}", kind,
-                      name.size(), kMaxEntryNameBytes);
-  }
-  const auto is_allowed = [&](unsigned char character) {
-    return (character < 128 && std::isalnum(character) != 0) ||
-           std::string_view("._-").contains(static_cast<char>(character)) ||
-           extra_characters.contains(static_cast<char>(character));
-  };
-  if (!std::ranges::all_of(name, is_allowed) || name.starts_with('-') || name.starts_with('.') ||
-      name.find_first_not_of("0123456789") == std::string_view::npos) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "invalid {} name '{}': expected ASCII letters, digits or '._-{}', not only "
-                      "digits and not starting with '-' or '.'",
-                      kind, name, extra_characters);
-  }
-  return {};
 }
 
 Result<pb::VolumeEntry> copy_volume(const Database& database, uint64_t id) {

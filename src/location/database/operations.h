@@ -8,10 +8,6 @@ namespace cellfs::location {
 inline constexpr size_t kMaxBatchSize = 10'000;
 
 Result<> check_batch_size(size_t item_count);
-// Accepts up to 128 letters, digits, "._-" and `extra_characters`, but not a number, which commands
-// would read as an ID.
-Result<> validate_name(std::string_view kind, std::string_view name,
-                       std::string_view extra_characters);
 
 // A copy of the entry of a volume that is not removed, to change and pass to store_volume.
 Result<pb::VolumeEntry> copy_volume(const Database& database, uint64_t id);

@@ -1,4 +1,4 @@
-#include "auth/token.h"
+#include "base/names.h"
 #include "base/repeated_field.h"
 #include "location/database/operations.h"
 
@@ -8,7 +8,6 @@ namespace {
 constexpr int kMaxPersonalGroupCount = 100;
 constexpr int kMaxDirectGroupCount = 5000;
 constexpr int kMaxRevokedTokenCount = 1000;
-constexpr int kMaxAddedKeyCount = 16;
 
 bool is_system_principal(const pb::Principal& principal) {
   return principal.name().starts_with("system:") ||
@@ -66,7 +65,7 @@ int32_t allocate_principal_id(Database& database, bool is_group) {
 Result<> create_principal(const Transaction& transaction, const pb::NewPrincipal& request) {
   Database& database = transaction.database;
   const char* kind = request.is_group() ? "group" : "user";
-  TRY(validate_name(kind, request.name(), request.is_group() ? "@/:" : "@/"));
+  TRY((request.is_group() ? validate_group_name : validate_user_name)(request.name()));
   if (!transaction.has_role(pb::ROLE_ADMINISTRATOR))
     TRY(check_personal_group(transaction, request));
   if (database.directory.find_by_name(request.name())) {
@@ -214,39 +213,6 @@ Reply<pb::ChangeGroupMembers> execute(const Transaction& transaction,
     set_membership(database, group.id(), name, /*is_member=*/true);
   }
   return {};
-}
-
-// The member that received the call signs the claims, so that no token enters the log.
-Reply<pb::IssueTokens> execute(const Transaction& transaction,
-                               const pb::IssueTokens::Request& request) {
-  TRY(check_batch_size(request.users_size()));
-  pb::IssueTokens::Reply reply;
-  for (const std::string& name : request.users()) {
-    TRY_ASSIGN(*reply.add_claims(), transaction.database.directory.make_claims(name));
-  }
-  return reply;
-}
-
-Reply<pb::UpdateTokenKeys> execute(const Transaction& transaction,
-                                   const pb::UpdateTokenKeys::Request& request) {
-  pb::UpdateTokenKeys::Reply reply;
-  pb::TokenKeys& keys = *reply.mutable_token_keys() = transaction.database.token_keys;
-  if (!request.added_public_key().empty() &&
-      !find_element(keys.added_public_keys(), request.added_public_key())) {
-    TRY(auth::get_public_key_id(request.added_public_key()));
-    keys.add_added_public_keys(request.added_public_key());
-  }
-  if (request.retired_key_id() != 0) keys.add_retired_key_ids(request.retired_key_id());
-  erase_elements(*keys.mutable_added_public_keys(), [&](const std::string& key) {
-    return find_element(keys.retired_key_ids(), *auth::get_public_key_id(key)) != nullptr;
-  });
-  if (keys.added_public_keys_size() > kMaxAddedKeyCount) {
-    return make_error(ErrorCode::kTooLarge, "the cell has {} added keys: retire one first",
-                      kMaxAddedKeyCount);
-  }
-  keys.set_generation(transaction.database.allocate_generation());
-  transaction.database.token_keys = keys;
-  return reply;
 }
 
 }  // namespace cellfs::location

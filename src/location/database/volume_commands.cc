@@ -1,4 +1,5 @@
 #include "base/clock.h"
+#include "base/names.h"
 #include "base/repeated_field.h"
 #include "location/database/operations.h"
 #include "location/database/placement.h"
@@ -11,12 +12,7 @@ constexpr size_t kMaxMaintainerCount = 32;
 constexpr uint32_t kMaxAllocatedIdCount = 1'000'000;
 
 Result<> check_name_is_free(const Database& database, const std::string& name) {
-  TRY(validate_name("volume", name, "+@"));
-  if (name.ends_with(".readonly") || name.ends_with(".backup")) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "invalid volume name '{}': .readonly and .backup are reserved suffixes",
-                      name);
-  }
+  TRY(validate_volume_name(name));
   if (database.volumes.find_by_name(name)) {
     return make_error(ErrorCode::kExists, "volume {} exists", name);
   }

@@ -1,0 +1,13 @@
+// The syntax of the names in the location database: up to 128 ASCII letters, digits and "._-", with
+// a few more characters for each kind. A name is not a number, and starts with neither '-' nor '.'.
+#pragma once
+
+#include "base/result.h"
+
+namespace cellfs {
+
+Result<> validate_volume_name(std::string_view name);
+Result<> validate_user_name(std::string_view name);
+Result<> validate_group_name(std::string_view name);
+
+}  // namespace cellfs

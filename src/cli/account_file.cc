@@ -1,0 +1,175 @@
+#include "cli/account_file.h"
+
+#include <csv.h>
+
+#include <boost/algorithm/string.hpp>
+#include <charconv>
+#include <map>
+
+#include "base/limits.h"
+#include "base/names.h"
+#include "base/units.h"
+
+namespace cellfs::cli {
+namespace {
+
+constexpr size_t kMaxAccountFileBytes = 64 * kMiB;
+constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+constexpr std::string_view kNoBreakSpace = "\xc2\xa0";
+
+enum class Column { kUser, kId, kQuota, kServer, kVolume, kGroups };
+
+constexpr std::pair<std::string_view, Column> kColumnsByHeading[] = {
+    {"user", Column::kUser},     {"username", Column::kUser}, {"login", Column::kUser},
+    {"uid", Column::kId},        {"quota", Column::kQuota},   {"server", Column::kServer},
+    {"volume", Column::kVolume}, {"groups", Column::kGroups}, {"group", Column::kGroups}};
+
+using Row = std::vector<std::string>;
+
+struct Table {
+  std::vector<Row> rows = {{}};  // The last one is being read.
+  int last_terminator = 0;
+  bool is_malformed = false;
+};
+
+void add_cell(void* data, size_t size, void* table) {
+  std::string cell(std::string_view(static_cast<char*>(data), size));
+  boost::replace_all(cell, kNoBreakSpace, " ");
+  static_cast<Table*>(table)->rows.back().push_back(boost::trim_copy(cell));
+}
+
+void end_row(int terminator, void* pointer) {
+  Table& table = *static_cast<Table*>(pointer);
+  const bool ends_crlf =
+      terminator == '\n' && table.last_terminator == '\r' && table.rows.back().empty();
+  if (!ends_crlf) table.rows.emplace_back();
+  table.last_terminator = terminator;
+}
+
+Table parse_table(std::string_view text, char delimiter) {
+  Table table;
+  csv_parser parser{};
+  CHECK(csv_init(&parser, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL) == 0);
+  csv_set_delim(&parser, delimiter);
+  table.is_malformed =
+      csv_parse(&parser, text.data(), text.size(), add_cell, end_row, &table) != text.size() ||
+      csv_fini(&parser, add_cell, end_row, &table) != 0;
+  csv_free(&parser);
+  return table;
+}
+
+std::optional<Column> find_column(std::string heading) {
+  std::erase_if(heading, boost::is_any_of(" _-"));
+  for (const auto& [name, column] : kColumnsByHeading) {
+    if (boost::iequals(heading, name)) return column;
+  }
+  return std::nullopt;
+}
+
+bool is_header(const Row& row) { return std::ranges::count(row, Column::kUser, find_column) > 0; }
+
+Result<int32_t> parse_id(const std::string& cell) {
+  int32_t id = 0;
+  const char* end = cell.data() + cell.size();
+  if (std::from_chars(cell.data(), end, id).ptr == end && id > 0) return id;
+  return make_error(ErrorCode::kInvalidArgument, "uid '{}' is not a number from 1 to {}", cell,
+                    INT32_MAX);
+}
+
+Result<uint64_t> parse_quota(const std::string& cell) {
+  TRY_ASSIGN(const uint64_t bytes, parse_size(cell));
+  if (bytes == 0 || std::isalpha(static_cast<unsigned char>(cell.back())) != 0) return bytes;
+  return make_error(ErrorCode::kInvalidArgument, "quota '{}' needs a unit: B, K, M, G or T", cell);
+}
+
+Result<> read_cell(Column column, const std::string& cell, Account& account) {
+  if (column == Column::kUser) {
+    account.user = cell;
+  } else if (column == Column::kId) {
+    TRY_ASSIGN(account.id, parse_id(cell));
+  } else if (column == Column::kQuota) {
+    TRY_ASSIGN(account.quota_bytes, parse_quota(cell));
+  } else if (column == Column::kServer) {
+    account.server = cell;
+  } else if (column == Column::kVolume) {
+    account.volume = cell;
+  } else {
+    boost::split(account.groups, cell, boost::is_any_of(" ,;|\t\r\n"));
+    std::erase(account.groups, "");
+  }
+  return {};
+}
+
+Result<Account> read_account(const std::vector<std::optional<Column>>& columns, const Row& row) {
+  Account account;
+  for (size_t index = 0; index < row.size(); ++index) {
+    if (row[index].empty()) continue;
+    if (index >= columns.size()) {
+      return make_error(ErrorCode::kInvalidArgument, "'{}' is in column {}, but the header has {}",
+                        row[index], index + 1, columns.size());
+    }
+    if (const std::optional<Column> column = columns[index])
+      TRY(read_cell(*column, row[index], account));
+  }
+  if (account.volume.empty()) account.volume = "user." + account.user;
+  TRY(validate_user_name(account.user));
+  TRY(validate_volume_name(account.volume));
+  for (const std::string& group : account.groups) TRY(validate_group_name(group));
+  return account;
+}
+
+Result<AccountFile> read_accounts(const std::vector<Row>& rows, size_t header_index) {
+  AccountFile file;
+  std::vector<std::optional<Column>> columns;
+  for (const std::string& heading : rows[header_index]) {
+    const std::optional<Column> column = find_column(heading);
+    if (column && std::ranges::count(columns, column) > 0) {
+      return make_error(ErrorCode::kInvalidArgument, "row {}: column '{}' repeats an earlier one",
+                        header_index + 1, heading);
+    }
+    if (!column && !heading.empty()) file.ignored_columns.push_back(heading);
+    columns.push_back(column);
+  }
+  std::map<std::string, size_t> row_numbers_by_item;
+  for (size_t index = header_index + 1; index < rows.size(); ++index) {
+    const Row& row = rows[index];
+    if (std::ranges::all_of(row, &std::string::empty) || row == rows[header_index]) continue;
+    Result<Account> account = read_account(columns, row);
+    if (!account) return add_context(account.error(), fmt::format("row {}", index + 1));
+    account->row_number = index + 1;
+    for (const std::string& item : {"user " + account->user, "volume " + account->volume}) {
+      const auto [earlier, is_new] = row_numbers_by_item.try_emplace(item, index + 1);
+      if (is_new) continue;
+      return make_error(ErrorCode::kInvalidArgument, "row {}: {} is also in row {}", index + 1,
+                        item, earlier->second);
+    }
+    file.accounts.push_back(*std::move(account));
+  }
+  return file;
+}
+
+}  // namespace
+
+Result<AccountFile> parse_account_file(std::string_view text) {
+  if (text.size() > kMaxAccountFileBytes) {
+    return make_error(ErrorCode::kTooLarge, "the file exceeds {}",
+                      format_size(kMaxAccountFileBytes));
+  }
+  if (text.contains('\0')) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the file is UTF-16 or binary: save it as CSV UTF-8");
+  }
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  for (const char delimiter : {',', ';', '\t', '|'}) {
+    const Table table = parse_table(text, delimiter);
+    const auto header = std::ranges::find_if(table.rows, is_header);
+    if (header == table.rows.end()) continue;
+    if (!table.is_malformed) return read_accounts(table.rows, header - table.rows.begin());
+    return make_error(ErrorCode::kInvalidArgument, "row {}: misplaced or unclosed quotation mark",
+                      table.rows.size());
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "no header row: expected a column named user, username or login");
+}
+
+}  // namespace cellfs::cli

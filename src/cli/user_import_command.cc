@@ -1,0 +1,245 @@
+// cellfs user import. Every step accepts what an earlier run has created, so it can be run again.
+#include <map>
+
+#include "cli/account_file.h"
+#include "cli/bulk_outcome.h"
+#include "cli/file_context.h"
+#include "client/identity_calls.h"
+
+namespace cellfs::cli {
+namespace {
+
+constexpr size_t kConcurrency = 128;
+constexpr Duration kImportTimeout = 10min;
+
+// Runs each step for the accounts that have not failed.
+class AccountImport {
+ public:
+  AccountImport(FileContext& context, const std::vector<Account>& accounts)
+      : context_(context),
+        location_(context.cell.location),
+        deadline_(context.cell.get_deadline(kImportTimeout)) {
+    for (const Account& account : accounts) rows_.push_back({.account = account});
+  }
+
+  Task<Result<>> run(client::InodeAddress home_directory) {
+    CO_TRY(co_await create_users());
+    co_await add_memberships();
+    co_await create_volumes();
+    co_await create_mount_points(home_directory);
+    print_result({{"account_count", rows_.size()},
+                  {"created_user_count", created_user_count_},
+                  {"created_volume_count", created_volume_count_},
+                  {"failed_count", rows_.size() - list_pending_rows().size()}},
+                 context_.cell.options.prints_json);
+    BulkOutcome outcome;
+    for (const Row& row : rows_) {
+      row.error ? outcome.add_failure(*row.error) : outcome.add_success({});
+    }
+    Result<> result = outcome.report_failures();
+    if (!result && created_user_count_ > 0) result.error().code = ErrorCode::kOutcomeUnknown;
+    co_return result;
+  }
+
+ private:
+  struct Row {
+    Account account;
+    std::optional<Error> error;
+
+    void fail(Error cause) {
+      error = add_context(std::move(cause), fmt::format("row {}", account.row_number)).error();
+    }
+    void fail_with_conflict(std::string message) {
+      fail({.code = ErrorCode::kConflict, .message = std::move(message)});
+    }
+  };
+
+  std::vector<Row*> list_pending_rows() {
+    std::vector<Row*> rows;
+    for (Row& row : rows_) {
+      if (!row.error) rows.push_back(&row);
+    }
+    return rows;
+  }
+
+  Task<Result<>> create_users() {
+    // Given IDs come first, so that no automatic one takes them.
+    std::vector<Row*> rows = list_pending_rows();
+    std::ranges::sort(rows, {},
+                      [](const Row* row) { return std::pair(row->account.id == 0, row); });
+    std::vector<pb::NewPrincipal> users(rows.size());
+    for (size_t index = 0; index < rows.size(); ++index) {
+      users[index].set_name(rows[index]->account.user);
+      users[index].set_id(rows[index]->account.id);
+    }
+    CO_TRY_ASSIGN(const auto results,
+                  co_await client::create_principals(location_, users, deadline_));
+    for (size_t index = 0; index < rows.size(); ++index) {
+      Account& account = rows[index]->account;
+      const pb::PrincipalResult& result = results[index];
+      const int32_t id = result.principal().id();
+      if (!result.has_error()) {
+        ++created_user_count_;
+      } else if (const Error error = from_proto(result.error()); error.code != ErrorCode::kExists) {
+        rows[index]->fail(error);
+      } else if (id < 0 || (account.id != 0 && account.id != id)) {
+        rows[index]->fail_with_conflict(fmt::format("{} exists with ID {}", account.user, id));
+      }
+      account.id = id;
+    }
+    co_return {};
+  }
+
+  Task<> add_memberships() {
+    std::map<std::string, std::vector<Row*>> rows_by_group;
+    for (Row* row : list_pending_rows()) {
+      for (const std::string& group : row->account.groups) rows_by_group[group].push_back(row);
+    }
+    const std::vector groups(rows_by_group.begin(), rows_by_group.end());
+    co_await run_concurrently(groups.size(), kConcurrency, [&](size_t index) {
+      return add_members(groups[index].first, groups[index].second);
+    });
+  }
+
+  Task<> add_members(std::string name, std::vector<Row*> rows) {
+    pb::NewPrincipal group;
+    group.set_name(name);
+    group.set_is_group(true);
+    // If the group is still missing, the next call says so.
+    std::ignore = co_await client::create_principals(location_, {group}, deadline_);
+    for (size_t offset = 0; offset < rows.size(); offset += client::kLocationBatchSize) {
+      const auto batch = std::span(rows).subspan(
+          offset, std::min(client::kLocationBatchSize, rows.size() - offset));
+      pb::ChangeGroupMembers::Request request;
+      request.set_group(name);
+      for (const Row* row : batch) request.add_added_members(row->account.user);
+      const auto reply = co_await location_.write<pb::ChangeGroupMembers>(request, deadline_);
+      if (reply) continue;
+      for (Row* row : batch) row->fail(reply.error());
+    }
+  }
+
+  // A new volume's ACL admits its owner alone.
+  Task<> create_volumes() {
+    const std::vector<Row*> rows = list_pending_rows();
+    std::vector<pb::NewVolume> volumes;
+    for (const Row* row : rows) {
+      pb::NewVolume& volume = volumes.emplace_back();
+      volume.set_name(row->account.volume);
+      volume.set_server(row->account.server);
+      volume.mutable_settings()->set_owner(row->account.id);
+      volume.mutable_settings()->set_quota_bytes(row->account.quota_bytes.value_or(0));
+    }
+    const auto results = co_await location_.create_volumes(std::move(volumes), deadline_);
+    co_await run_concurrently(rows.size(), kConcurrency, [&](size_t index) {
+      return check_volume(*rows[index], results[index]);
+    });
+  }
+
+  Task<> check_volume(Row& row, const Result<pb::VolumeEntry>& created) {
+    if (created) {
+      ++created_volume_count_;
+      co_return;
+    }
+    if (created.error().code != ErrorCode::kExists) co_return row.fail(created.error());
+    const auto existing = co_await location_.lookup_volume(
+        row.account.volume, client::Consistency::kAnyMember, deadline_);
+    if (!existing) co_return row.fail(existing.error());
+    if (existing->volume().settings().owner() == row.account.id) co_return;
+    row.fail_with_conflict(fmt::format("volume {} exists with another owner", row.account.volume));
+  }
+
+  Task<> create_mount_points(client::InodeAddress directory) {
+    const std::vector<Row*> rows = list_pending_rows();
+    ProgressBar bar("mount points");
+    co_await run_concurrently(rows.size(), kConcurrency, [&](size_t index) {
+      bar.show_progress(index, rows.size());
+      return create_mount_point(*rows[index], {directory, rows[index]->account.user});
+    });
+  }
+
+  Task<> create_mount_point(Row& row, client::EntryAddress entry) {
+    auto request = make_create_request(entry, pb::FILE_TYPE_MOUNT_POINT, 0755);
+    request.set_target("#" + row.account.volume);
+    const client::CallOptions options{.deadline = deadline_};
+    const auto created =
+        co_await context_.client.mutate<pb::CreateFile>(entry.directory.view, request, options);
+    if (created) co_return;
+    if (created.error().code != ErrorCode::kExists) co_return row.fail(created.error());
+    const auto existing = co_await get_entry_status(context_.client, entry, options);
+    if (!existing) co_return row.fail(existing.error());
+    if (existing->attributes.target() == request.target()) co_return;
+    row.fail_with_conflict(
+        fmt::format("the entry {} exists and does not lead to {}", entry.name, row.account.volume));
+  }
+
+  FileContext& context_;
+  client::LocationClient& location_;
+  TimePoint deadline_;
+  std::vector<Row> rows_;
+  size_t created_user_count_ = 0;
+  size_t created_volume_count_ = 0;
+};
+
+class ImportUsers : public FileCommand {
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_required(
+        "FILE", path_,
+        "CSV with the columns user and optionally uid, quota, groups, server, volume");
+    arguments.add_optional("--home-directory", home_directory_,
+                           "Gets the mount points; default root.cell:/users");
+    arguments.add_size("--quota", default_quota_bytes_, "For rows without one; default 10G");
+    arguments.add_flag("--dry-run", is_dry_run_, "Only show how the file is read");
+  }
+
+  Result<std::vector<Account>> load_accounts() const {
+    TRY_ASSIGN(const std::string text, read_file(path_));
+    TRY_ASSIGN(AccountFile file, name_argument(parse_account_file(text), path_.string()));
+    for (const std::string& heading : file.ignored_columns) {
+      fmt::print(stderr, "warning: ignoring the column '{}'\n", escape_text(heading));
+    }
+    for (Account& account : file.accounts) {
+      if (!account.quota_bytes) account.quota_bytes = default_quota_bytes_.value_or(10 * kGiB);
+    }
+    return std::move(file.accounts);
+  }
+
+  static Json describe_accounts(const std::vector<Account>& accounts) {
+    Json rows = Json::array();
+    for (const Account& account : accounts) {
+      rows.push_back({{"user", account.user},
+                      {"uid", account.id != 0 ? Json(account.id) : Json()},
+                      {"volume", account.volume},
+                      {"quota_bytes", account.quota_bytes.value_or(0)},
+                      {"server", account.server},
+                      {"groups", account.groups}});
+    }
+    return rows;
+  }
+
+  Task<Result<>> run_on_files(FileContext& context) override {
+    CO_TRY_ASSIGN(const std::vector<Account> accounts, load_accounts());
+    if (is_dry_run_) {
+      print_result(describe_accounts(accounts), context.cell.options.prints_json);
+      co_return {};
+    }
+    CO_TRY_ASSIGN(const CellPath path, co_await context.parse_path(home_directory_));
+    CO_TRY(
+        name_argument(co_await resolve_path(context.client, path.root, path.path, context.options,
+                                            client::MissingDirectories::kCreate),
+                      home_directory_));
+    CO_TRY_ASSIGN(const auto directory, co_await context.resolve_directory(home_directory_));
+    co_return co_await AccountImport(context, accounts).run(directory);
+  }
+
+  Path path_;
+  std::string home_directory_ = "root.cell:/users";
+  std::optional<uint64_t> default_quota_bytes_;
+  bool is_dry_run_ = false;
+};
+
+const Registration<ImportUsers> kImport("user import", "Create users with homes from a CSV file",
+                                        "cellfs user import students.csv --quota 20G");
+
+}  // namespace
+}  // namespace cellfs::cli

@@ -1,0 +1,103 @@
+#include "auth/certificate.h"
+#include "auth/token.h"
+#include "base/repeated_field.h"
+#include "location/database/operations.h"
+
+namespace cellfs::location {
+namespace {
+
+constexpr int kMaxAddedKeyCount = 16;
+
+// Retiring the key of the members' own tokens would end the majority that is needed to undo it.
+Result<> check_key_is_unused(const Transaction& transaction, uint64_t key_id) {
+  if (transaction.command.token_key_id() == key_id) {
+    return make_error(ErrorCode::kConflict, "key {:016x} signed your own token: use a new token",
+                      key_id);
+  }
+  for (const auto& [name, server] : transaction.database.servers) {
+    if (server.token_key_id() != key_id) continue;
+    return make_error(
+        ErrorCode::kConflict,
+        "key {:016x} signed the token of {}: run `cellfs server renew` there and restart it",
+        key_id, name);
+  }
+  return {};
+}
+
+}  // namespace
+
+Reply<pb::InviteServer> execute(const Transaction& transaction,
+                                const pb::InviteServer::Request& request) {
+  TRY(auth::validate_node_name(request.server()));
+  const auto is_server_role = [](int role) {
+    return role == pb::ROLE_SERVER || role == pb::ROLE_LOCATION || role == pb::ROLE_BACKUP;
+  };
+  if (request.roles().empty() ||
+      !std::all_of(request.roles().begin(), request.roles().end(), is_server_role)) {
+    return make_error(ErrorCode::kInvalidArgument, "expected the server, location or backup role");
+  }
+  pb::InviteServer::Reply reply;
+  pb::TokenClaims& claims = *reply.mutable_claims();
+  claims.set_name(request.server());
+  claims.set_epoch(transaction.database.directory.get_server_epoch(request.server()));
+  *claims.mutable_invited_roles() = request.roles();
+  return reply;
+}
+
+Reply<pb::RevokeServer> execute(const Transaction& transaction,
+                                const pb::RevokeServer::Request& request) {
+  TRY(auth::validate_node_name(request.server()));
+  const auth::Directory& directory = transaction.database.directory;
+  const uint32_t epoch = directory.get_server_epoch(request.server());
+  if (request.has_expected_epoch() && request.expected_epoch() != epoch) {
+    return make_error(ErrorCode::kStale, "the invitation of {} was already used or revoked",
+                      request.server());
+  }
+  pb::Principal user = *directory.find_by_id(std::to_underlying(auth::kServerUser));
+  erase_elements(*user.mutable_server_epochs(),
+                 [&](const auto& entry) { return entry.server() == request.server(); });
+  pb::ServerEpoch& entry = *user.add_server_epochs();
+  entry.set_server(request.server());
+  entry.set_token_epoch(epoch + 1);
+  store_principal(transaction.database, std::move(user));
+  pb::RevokeServer::Reply reply;
+  reply.set_token_epoch(epoch + 1);
+  return reply;
+}
+
+Reply<pb::IssueTokens> execute(const Transaction& transaction,
+                               const pb::IssueTokens::Request& request) {
+  TRY(check_batch_size(request.users_size()));
+  pb::IssueTokens::Reply reply;
+  for (const std::string& name : request.users()) {
+    TRY_ASSIGN(*reply.add_claims(), transaction.database.directory.make_claims(name));
+  }
+  return reply;
+}
+
+Reply<pb::UpdateTokenKeys> execute(const Transaction& transaction,
+                                   const pb::UpdateTokenKeys::Request& request) {
+  pb::UpdateTokenKeys::Reply reply;
+  pb::TokenKeys& keys = *reply.mutable_token_keys() = transaction.database.token_keys;
+  if (!request.added_public_key().empty() &&
+      !find_element(keys.added_public_keys(), request.added_public_key())) {
+    TRY(auth::get_public_key_id(request.added_public_key()));
+    keys.add_added_public_keys(request.added_public_key());
+  }
+  if (request.retired_key_id() != 0) {
+    TRY(check_key_is_unused(transaction, request.retired_key_id()));
+    keys.add_retired_key_ids(request.retired_key_id());
+  }
+  erase_elements(*keys.mutable_added_public_keys(), [&](const std::string& key) {
+    return find_element(keys.retired_key_ids(), *auth::get_public_key_id(key)) != nullptr;
+  });
+  if (keys.added_public_keys_size() > kMaxAddedKeyCount) {
+    return make_error(ErrorCode::kTooLarge, "the cell has {} added keys: retire one first",
+                      kMaxAddedKeyCount);
+  }
+  keys.set_generation(transaction.database.allocate_generation());
+  transaction.database.token_keys = keys;
+  return reply;
+}
+
+}  // namespace cellfs::location
