@@ -14,3 +14,5 @@ foreach(kind unit simulation)
     add_test(NAME ${target} COMMAND ${target})
   endforeach()
 endforeach()
+
+add_subdirectory(protocol)

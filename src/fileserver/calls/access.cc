@@ -116,6 +116,12 @@ Result<> AccessChecker::require_volume_access() {
   return {};
 }
 
+Error AccessChecker::redact_error(Error error) {
+  if (error.code == ErrorCode::kWouldBlock) return error;
+  const Result<> access = require_volume_access();
+  return access ? error : access.error();
+}
+
 Result<> AccessChecker::require_transfer(const Inode& inode, const Inode& directory) {
   TRY(require_visibility(inode));
   if (get_parent(inode) == get_id(directory) || get_role_rights(identity_) == auth::kAllRights ||

@@ -30,6 +30,8 @@ class AccessChecker {
   // Returns the caller's rights, or kAccessDenied unless the caller may see the attributes.
   Result<auth::Rights> require_visibility(const volume::Inode& inode);
   Result<> require_volume_access();
+  // Replaces `error` for a caller without any access, to whom it would reveal which inodes exist.
+  Error redact_error(Error error);
 
   // Checks that the caller may give `inode` a name in `directory`, which may widen access to it.
   Result<> require_transfer(const volume::Inode& inode, const volume::Inode& directory);

@@ -90,7 +90,7 @@ void MutationCall::request_permit() {
   if (!view) return handle_failure(view.error());
   view_ = *std::move(view);
   if (header_.requests_callback()) {
-    ReaderSource source(*view_.copy->volume, volume::ReadMode::kMemoryOnly, volume::kLiveView);
+    ReaderSource source(*view_.copy, volume::ReadMode::kMemoryOnly, volume::kLiveView);
     AccessChecker access(call_.get_identity(), source);
     grant_ = state_.begin_call(session_, header_.view(), access, Clock::now());
   }
@@ -135,7 +135,9 @@ Result<std::string> MutationCall::run_transaction(volume::Transaction& transacti
   MutationContext context{
       transaction,    access,           call_.get_identity(), header_, get_session_key(call_),
       session_.get(), state_.callbacks, state_.holds,         effects_};
-  TRY(execute_method(context));
+  if (const Result<> result = execute_method(context); !result) {
+    return std::unexpected(access.redact_error(result.error()));
+  }
   TRY(pass_truncation_gate());
 
   pb::MutationResult result;

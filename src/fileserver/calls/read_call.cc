@@ -37,9 +37,10 @@ class ReadCall {
     const uint64_t lock_change_count = kIsTestLock ? state_->lock_waiters.get_change_count() : 0;
     ReadContext context(*state_, call_, header, *view, session_, mode);
     typename Method::Reply reply;
-    const Result<> result = execute_call(context, request_, reply);
-    if (!result && result.error().code == ErrorCode::kWouldBlock) return read_from_disk(*view);
-    if (!result) return call_.send_error(result.error());
+    if (const Result<> result = execute_call(context, request_, reply); !result) {
+      const Error error = context.access.redact_error(result.error());
+      return error.code == ErrorCode::kWouldBlock ? read_from_disk(*view) : call_.send_error(error);
+    }
     if constexpr (kIsTestLock) {
       const Duration max_wait = std::min<Duration>(1ms * request_.max_wait_ms(), kMaxLockWait);
       if (reply.has_conflict() && Clock::now() < call_.get_arrival_time() + max_wait) {

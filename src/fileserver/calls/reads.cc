@@ -53,8 +53,8 @@ ReadContext::ReadContext(ServiceState& state, const rpc::Call& call, const pb::R
       header(header),
       view(view),
       mode(mode),
-      source_(*view.copy->volume, mode, view.snapshot),
-      live_source_(*view.copy->volume, mode, volume::kLiveView),
+      source_(*view.copy, mode, view.snapshot),
+      live_source_(*view.copy, mode, volume::kLiveView),
       live_access_(call.get_identity(), live_source_),
       access(call.get_identity(), source_,
              header.view().kind() == pb::VIEW_KIND_SNAPSHOT ? &live_access_ : nullptr) {

@@ -72,20 +72,16 @@ inline Result<> check_count(std::string_view field, size_t count, size_t max_cou
 // The durable inodes of a volume or snapshot. Not thread-safe.
 class ReaderSource : public InodeSource {
  public:
-  ReaderSource(const volume::Volume& volume, volume::ReadMode mode, SnapshotId snapshot)
-      : volume_(volume), reader_(volume.get_reader(mode, snapshot)) {}
+  ReaderSource(const ServedCopy& copy, volume::ReadMode mode, SnapshotId snapshot)
+      : reader_(copy.volume->get_reader(mode, snapshot)), owner_(copy.owner) {}
 
   const volume::Reader& get_reader() const { return reader_; }
   Result<volume::InodePtr> get_inode(InodeId inode) override { return reader_.get_inode(inode); }
-  PrincipalId get_volume_owner() override {
-    if (!owner_) owner_ = PrincipalId{volume_.get_info().metadata->settings().owner()};
-    return *owner_;
-  }
+  PrincipalId get_volume_owner() override { return owner_; }
 
  private:
-  const volume::Volume& volume_;
   volume::Reader reader_;
-  std::optional<PrincipalId> owner_;
+  PrincipalId owner_;
 };
 
 }  // namespace cellfs::fileserver

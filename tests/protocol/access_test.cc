@@ -1,0 +1,216 @@
+#include "protocol/fixture.h"
+
+namespace cellfs {
+namespace {
+
+constexpr ErrorCode kDenied = ErrorCode::kAccessDenied;
+
+class AccessTest : public ProtocolTest {
+ protected:
+  // `member` may write in /team and /public, and `outsider` may read /public.
+  AccessTest() {
+    set_rights("/", "system:authuser", "l");
+    set_rights("/team", "member", "write");
+    set_rights("/public", "member", "write");
+    set_rights("/public", "outsider", "read");
+  }
+
+  static std::optional<ErrorCode> move_name(RawClient& client, std::string_view name,
+                                            uint64_t source, uint64_t target) {
+    return client.get_error<pb::RenameFile>(
+        "source_directory: {0} source_name: '{1}' target_directory: {2} target_name: '{1}'", source,
+        name, target);
+  }
+
+  const uint64_t private_ = owner_.create_directory(kRoot, "private");
+  const uint64_t team_ = owner_.create_directory(kRoot, "team");
+  const uint64_t public_ = owner_.create_directory(kRoot, "public");
+};
+
+void expect_no_mutation(RawClient& client, uint64_t directory, uint64_t file) {
+  EXPECT_EQ(client.get_error<pb::CreateFile>("directory: {} name: 'new' type: 1", directory),
+            kDenied);
+  EXPECT_EQ(
+      client.get_error<pb::CreateFile>("directory: {} name: 'file' type: 1 mode: 2", directory),
+      kDenied);
+  EXPECT_EQ(client.get_error<pb::RemoveFile>("directory: {} name: 'file'", directory), kDenied);
+  EXPECT_EQ(
+      client.get_error<pb::RenameFile>(
+          "source_directory: {0} source_name: 'file' target_directory: {0} target_name: 'new'",
+          directory),
+      kDenied);
+  EXPECT_EQ(client.get_error<pb::LinkFile>("inode: {} directory: {} name: 'new'", file, directory),
+            kDenied);
+  EXPECT_EQ(client.get_error<pb::SetAcl>("directory: {}", directory), kDenied);
+  EXPECT_EQ(client.get_error<pb::WriteFile>("inode: {} data: 'x'", file), kDenied);
+  EXPECT_EQ(client.get_error<pb::SetAttributes>("inode: {} changes <size: 0>", file), kDenied);
+  EXPECT_EQ(client.get_error<pb::PunchHole>("inode: {} length: 1", file), kDenied);
+  EXPECT_EQ(client.get_error<pb::SetExtendedAttribute>("inode: {} name: 'user.a' value: ''", file),
+            kDenied);
+  EXPECT_EQ(client.get_error<pb::SetLock>("inode: {} lock <mode: LOCK_MODE_EXCLUSIVE>", file),
+            kDenied);
+}
+
+TEST_F(ProtocolTest, ANewVolumeRefusesEveryCallOfOtherUsers) {
+  const uint64_t file = owner_.create_file(kRoot, "file");
+  RawClient anonymous("", view_);
+  for (RawClient* client : {&outsider_, &anonymous}) {
+    client->is_mount = true;
+    EXPECT_EQ(client->get_error<pb::GetAttributes>("inode: 1"), kDenied);
+    EXPECT_EQ(client->get_error<pb::GetAttributes>("inode: 999"), kDenied);
+    EXPECT_EQ(client->get_error<pb::GetAttributes>("inode: {}", file), kDenied);
+    EXPECT_EQ(client->get_error<pb::Lookup>("directory: 1 name: 'missing'"), kDenied);
+    EXPECT_EQ(client->get_error<pb::ListDirectory>("directory: 1"), kDenied);
+    EXPECT_EQ(client->get_error<pb::GetAcl>("directory: 1"), kDenied);
+    EXPECT_EQ(client->get_error<pb::GetExtendedAttributes>("inode: {}", file), kDenied);
+    EXPECT_EQ(client->get_error<pb::SeekFile>("inode: {}", file), kDenied);
+    EXPECT_EQ(client->get_error<pb::TestLock>("inode: {}", file), kDenied);
+    EXPECT_EQ(client->get_error<pb::ListChanges>(""), kDenied);
+    EXPECT_EQ(client->get_error<pb::RenewHolds>(""), kDenied);
+    EXPECT_FALSE(client->can_read(file));
+    EXPECT_FALSE(
+        client->call<pb::GetManyAttributes>("inodes: {}", file).statuses(0).has_attributes());
+    EXPECT_EQ(client->call<pb::GetVolumeInfo>("").file_count(), 0);
+    expect_no_mutation(*client, kRoot, file);
+  }
+  // The refused calls left no callback that could delay the owner.
+  EXPECT_TRUE(owner_.call<pb::SetAcl>("directory: 1 header <reply_when_durable: true>")
+                  .header()
+                  .is_acknowledged());
+}
+
+TEST_F(AccessTest, TheRightToReadAllowsOnlyReadsAndSharedLocks) {
+  const uint64_t file = owner_.create_file(public_, "file");
+  EXPECT_TRUE(outsider_.can_read(file));
+  outsider_.call<pb::SetLock>("inode: {} lock <mode: LOCK_MODE_SHARED>", file);
+  expect_no_mutation(outsider_, public_, file);
+}
+
+TEST_F(AccessTest, AnInodeNumberDoesNotBypassAnAncestor) {
+  const uint64_t file = owner_.create_file(owner_.create_directory(public_, "inner"), "file");
+  EXPECT_TRUE(outsider_.can_read(file));
+  set_rights("/public", "outsider", "none");
+  EXPECT_FALSE(outsider_.can_read(file));
+}
+
+TEST_F(AccessTest, APrivateModeExcludesEveryoneButTheFilesOwner) {
+  const uint64_t file = member_.create_file(public_, "file", 0600);
+  EXPECT_TRUE(member_.can_read(file));
+  EXPECT_FALSE(owner_.can_read(file));
+  EXPECT_FALSE(owner_.call<pb::Lookup>("directory: {} name: 'file' max_data_bytes: 99", public_)
+                   .child()
+                   .has_data());
+  EXPECT_EQ(owner_.get_error<pb::SetAttributes>("inode: {} changes <mode: 0644>", file), kDenied);
+  EXPECT_EQ(member_.get_error<pb::SetAttributes>("inode: {} changes <owner: 1>", file),
+            ErrorCode::kNotPermitted);
+}
+
+TEST_F(AccessTest, ADropBoxShowsEachUserOnlyTheirOwnData) {
+  set_rights("/private", "system:authuser", "li");
+  const uint64_t file = member_.create_file(private_, "file");
+  member_.call<pb::WriteFile>("inode: {} data: 'x'", file);
+  EXPECT_TRUE(owner_.can_read(file));
+  EXPECT_FALSE(outsider_.can_read(file));
+
+  outsider_.is_mount = true;
+  ASSERT_TRUE(outsider_.call<pb::GetAttributes>("inode: {}", file).status().has_callback());
+  member_.call<pb::WriteFile>(
+      "inode: {} data: 'x' is_append: true header <reply_when_durable: true>", file);
+  EXPECT_EQ(outsider_.call<pb::RenewLease>("").invalidations(0).last_byte(), "");
+}
+
+TEST_F(AccessTest, OnlyTheOwnerMovesOrLinksToAWiderDirectory) {
+  const uint64_t file = owner_.create_file(team_, "file");
+  const uint64_t inner = owner_.create_directory(team_, "inner");
+  EXPECT_EQ(move_name(member_, "file", team_, public_), kDenied);
+  EXPECT_EQ(move_name(member_, "inner", team_, public_), kDenied);
+  EXPECT_EQ(member_.get_error<pb::LinkFile>("inode: {} directory: {} name: 'link'", file, public_),
+            kDenied);
+  member_.create_file(public_, "decoy");
+  EXPECT_EQ(member_.get_error<pb::RenameFile>(
+                "source_directory: {} source_name: 'decoy' target_directory: {} target_name: "
+                "'file' mode: RENAME_MODE_EXCHANGE",
+                public_, team_),
+            kDenied);
+
+  EXPECT_EQ(move_name(member_, "file", team_, inner), std::nullopt);
+  EXPECT_FALSE(outsider_.can_read(file));
+  EXPECT_EQ(move_name(owner_, "file", inner, public_), std::nullopt);
+  EXPECT_TRUE(outsider_.can_read(file));
+  EXPECT_EQ(move_name(member_, "file", public_, team_), std::nullopt);
+}
+
+TEST_F(AccessTest, AHardLinkTakesOverWhenTheFirstNameIsRemoved) {
+  const uint64_t file = owner_.create_file(private_, "file");
+  owner_.call<pb::LinkFile>("inode: {} directory: {} name: 'link'", file, public_);
+  EXPECT_FALSE(outsider_.can_read(file));
+  EXPECT_TRUE(owner_.call<pb::GetExtendedAttributes>("inode: {}", file).attributes().empty());
+
+  EXPECT_EQ(move_name(owner_, "link", public_, team_), std::nullopt);
+  owner_.call<pb::RemoveFile>("directory: {} name: 'file'", private_);
+  owner_.call<pb::RemoveFile>("directory: 1 name: 'private' is_directory: true");
+  EXPECT_TRUE(member_.can_read(file));
+  EXPECT_FALSE(outsider_.can_read(file));
+}
+
+TEST_F(AccessTest, RevocationsReachSnapshots) {
+  const uint64_t kept = owner_.create_file(public_, "kept");
+  const uint64_t removed = owner_.create_file(public_, "removed");
+  const uint64_t moved = owner_.create_file(public_, "moved");
+  const uint64_t restricted = owner_.create_file(public_, "restricted");
+  const uint64_t directory = owner_.create_directory(public_, "directory");
+  const uint64_t nested = owner_.create_file(directory, "nested");
+  owner_elsewhere_.view = outsider_.view = take_snapshot();
+  owner_.call<pb::RemoveFile>("directory: {} name: 'removed'", public_);
+  owner_.call<pb::SetAttributes>("inode: {} changes <mode: 0600>", restricted);
+  owner_.call<pb::RemoveFile>("directory: {} name: 'nested'", directory);
+  owner_.call<pb::RemoveFile>("directory: {} name: 'directory' is_directory: true", public_);
+  EXPECT_EQ(move_name(owner_, "moved", public_, private_), std::nullopt);
+  for (const uint64_t file : {kept, removed}) EXPECT_TRUE(outsider_.can_read(file));
+  for (const uint64_t file : {moved, restricted, nested}) EXPECT_FALSE(outsider_.can_read(file));
+
+  owner_.call<pb::SetAcl>("directory: {} replaces_all: true", public_);
+  for (const uint64_t file : {kept, removed, moved, restricted, nested}) {
+    EXPECT_FALSE(outsider_.can_read(file));
+    EXPECT_TRUE(owner_elsewhere_.can_read(file));
+  }
+  EXPECT_EQ(owner_elsewhere_.get_error<pb::WriteFile>("inode: {} data: 'x'", kept),
+            ErrorCode::kReadOnly);
+}
+
+TEST_F(AccessTest, MovingADirectoryInvalidatesRightsOnlyIfAncestorsDiffer) {
+  const uint64_t outer = owner_.create_directory(public_, "outer");
+  const uint64_t file = owner_.create_file(owner_.create_directory(public_, "inner"), "file");
+  outsider_.is_mount = true;
+  ASSERT_TRUE(outsider_.can_read(file));
+  EXPECT_EQ(move_name(owner_, "inner", public_, outer), std::nullopt);
+  EXPECT_TRUE(outsider_.call<pb::RenewLease>("").invalidations().empty());
+
+  const auto rename = owner_.start_call<pb::RenameFile>(
+      "source_directory: {} source_name: 'inner' target_directory: {} target_name: 'inner'", outer,
+      private_);
+  EXPECT_EQ(outsider_.wait_for_invalidation().inode(), 0);
+  outsider_.confirm_invalidations();
+  EXPECT_OK(rename.wait_for_reply());
+  EXPECT_FALSE(outsider_.can_read(file));
+}
+
+TEST_F(AccessTest, LeavingAGroupInvalidatesEverything) {
+  run_cellfs({"user", "create", "visitor"});
+  run_cellfs({"group", "create", "visitors"});
+  run_cellfs({"group", "add", "visitors", "visitor"});
+  set_rights("/team", "visitors", "read");
+  const uint64_t file = owner_.create_file(team_, "file");
+  RawClient visitor(issue_token("visitor"), view_);
+  visitor.is_mount = true;
+  wait_until([&] { return !visitor.get_error<pb::ReadFile>("inode: {}", file); });
+  visitor.confirm_invalidations();
+
+  run_cellfs({"group", "remove", "visitors", "visitor"});
+  wait_until([&] { return !visitor.call<pb::RenewLease>("").invalidations().empty(); });
+  EXPECT_EQ(visitor.call<pb::RenewLease>("").invalidations(0).volume_id(), 0);
+  EXPECT_FALSE(visitor.can_read(file));
+}
+
+}  // namespace
+}  // namespace cellfs
