@@ -10,9 +10,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-BIN_DIRECTORY = Path(
-    os.environ.get("CELLFS_BIN_DIRECTORY", Path(__file__).resolve().parents[1] / "build/release/bin")
-)
+REPOSITORY_ROOT = Path(__file__).resolve().parents[1]
+BIN_DIRECTORY = Path(os.environ.get("CELLFS_BIN_DIRECTORY", REPOSITORY_ROOT / "build/release/bin"))
 
 
 class BenchCell:
@@ -52,9 +51,10 @@ class BenchCell:
             [BIN_DIRECTORY / "cellfs-load", "fill", workload_path, "--config", self.config_path,
              "--directory", self.directory / run_name, "--run-name", run_name,
              "--token-key-file", self.cell_directory / "secrets/token-signing.key"],
-            check=True, stdout=subprocess.DEVNULL,
+            check=True, stdout=subprocess.DEVNULL, env={**os.environ, "SPDLOG_LEVEL": "warn"},
         )
-        return sorted({volume["name"] for volume in self.run_json("volume", "list")} - old_names)
+        names = {volume["name"] for volume in self.run_json("volume", "list")} - old_names
+        return sorted(name for name in names if "home" in name)
 
 
 @contextlib.contextmanager

@@ -8,6 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from bench_cell import BenchCell, start_cell
 
+DATA_SETS = ((1200, 40, 4096), (5000, 40, 4096), (4, 64, 8 << 20))
+
 
 def measure_nights(cell: BenchCell, names: list[str], bytes_per_volume: int) -> None:
     """A full night, then a night after writing 1% as much data into 1% of the volumes."""
@@ -43,7 +45,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--repeat-count", type=int, default=3)
     options = parser.parse_args()
-    for volume_count, file_count, file_size in ((1200, 40, 4096), (5000, 40, 4096), (4, 64, 8 << 20)):
+    for volume_count, file_count, file_size in DATA_SETS:
         print(f"{volume_count} volumes of {file_count} files of {file_size} bytes", flush=True)
         with start_cell() as cell:
             names = cell.fill_volumes(volume_count, file_count, file_size)

@@ -60,7 +60,9 @@ Result<> CellCommand::execute(const GlobalOptions& options) {
     return add_context(config.error(), "name a configuration with --config or CELLFS_CONFIG");
   }
   TRY(config);
-  TRY_ASSIGN(const rpc::Credentials credentials, load_credentials(options, *config));
+  TRY_ASSIGN(const rpc::Credentials credentials, presents_token()
+                                                     ? load_credentials(options, *config)
+                                                     : rpc::load_credentials(config->cell, {}));
   rpc::EventLoop loop;
   client::LocationClient location(loop, credentials, config->cell.location_servers);
   Context context{options, *config, credentials, loop, location};

@@ -40,6 +40,8 @@ class CellCommand : public Command {
  public:
   Result<> execute(const GlobalOptions& options) final;
   virtual Task<Result<>> run(Context& context) = 0;
+  // False for a command that obtains a token.
+  virtual bool presents_token() const { return true; }
 };
 
 }  // namespace cellfs::cli

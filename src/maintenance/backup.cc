@@ -23,6 +23,7 @@ struct PlannedDump {
   size_t chain_length = 1;
   bool has_data = true;  // False if the repository has the state.
   bool is_needed = true;
+  bool has_base_label = false;
 };
 
 // Verifies a dump on its way into the repository.
@@ -80,8 +81,14 @@ class Backup : public VolumeVisitor {
     if (!visit.clones.empty())
       report_.clone_duration = std::max(report_.clone_duration, Clock::now() - start_time);
 
-    co_await run_concurrently(visit.clones.size(), kDumpConcurrency, [&](size_t index) {
-      return back_up_clone(visit, visit.clones[index]);
+    auto plans = co_await tool_.run_on_worker([&] { return plan_dumps(visit.clones); });
+    if (!plans) {
+      for (const Clone& clone : visit.clones)
+        visit.record_result(clone.volume->id(), std::unexpected(plans.error()));
+      co_return;
+    }
+    co_await run_concurrently(plans->size(), kDumpConcurrency, [&](size_t index) {
+      return back_up_volume(visit, std::move((*plans)[index]));
     });
     co_await commit_dumps(visit);
     report_.bytes_written = batcher_.get_committed_bytes();
@@ -128,8 +135,20 @@ class Backup : public VolumeVisitor {
     }
   }
 
-  // The base is the newest state that both the repository and the server have. Blocks.
-  Result<PlannedDump> plan_dump(const Clone& clone) const {
+  Result<std::vector<PlannedDump>> plan_dumps(const std::vector<Clone>& clones) const {
+    std::vector<uint64_t> ids(clones.size());
+    std::ranges::transform(clones, ids.begin(),
+                           [](const Clone& clone) { return clone.volume->id(); });
+    TRY_ASSIGN(const std::vector<History> histories,
+               repository_.get_catalog().list_volume_dumps(ids));
+    std::vector<PlannedDump> plans(clones.size());
+    std::ranges::transform(clones, histories, plans.begin(),
+                           std::bind_front(&Backup::plan_dump, this));
+    return plans;
+  }
+
+  // The base is the newest state that both the repository and the server have.
+  PlannedDump plan_dump(const Clone& clone, const History& history) const {
     const pb::LocalVolume& volume = *clone.volume;
     const auto get_state_id = [&](const pb::Snapshot& snapshot) {
       return compute_state_id(volume.id(), clone.result.incarnation(), snapshot);
@@ -143,7 +162,10 @@ class Backup : public VolumeVisitor {
     plan.entry.set_snapshot_id(clone.result.snapshot().id());
     plan.entry.set_state_id(get_state_id(clone.result.snapshot()));
 
-    TRY_ASSIGN(const History history, repository_.get_catalog().list_volume_dumps(volume.id()));
+    const auto snapshot =
+        std::ranges::find(volume.snapshots(), plan.entry.snapshot_id(), &pb::Snapshot::id);
+    plan.has_base_label = snapshot != volume.snapshots().end() &&
+                          std::ranges::count(snapshot->labels(), get_base_label()) > 0;
     plan.entry.set_time_ns(choose_dump_time(history, plan.entry, clone.time_ns));
     if (find_chain(history, plan.entry.state_id())) {
       plan.has_data = false;
@@ -164,8 +186,7 @@ class Backup : public VolumeVisitor {
     return plan;
   }
 
-  Task<Result<PlannedDump>> write_dump(std::string server, const Clone& clone) {
-    CO_TRY_ASSIGN(PlannedDump plan, co_await tool_.run_on_worker([&] { return plan_dump(clone); }));
+  Task<Result<>> write_dump(std::string server, PlannedDump& plan) {
     if (plan.has_data) {
       DumpReceiver receiver(batcher_);
       CO_TRY(co_await tool_.read_dump(server, plan.request, [&](std::string_view chunk) {
@@ -175,13 +196,13 @@ class Backup : public VolumeVisitor {
     } else if (plan.is_needed) {
       CO_TRY(co_await tool_.run_on_worker([&] { return batcher_.add_dump(plan.entry, {}); }));
     }
-    co_return plan;
+    co_return Result<>();
   }
 
-  Task<> back_up_clone(Visit& visit, const Clone& clone) {
-    Result<PlannedDump> dump = co_await write_dump(visit.server, clone);
-    if (!dump) co_return visit.record_result(clone.volume->id(), std::unexpected(dump.error()));
-    visit.uncommitted_dumps.push_back(*std::move(dump));
+  Task<> back_up_volume(Visit& visit, PlannedDump plan) {
+    const Result<> written = co_await write_dump(visit.server, plan);
+    if (!written) co_return visit.record_result(plan.entry.volume_id(), written);
+    visit.uncommitted_dumps.push_back(std::move(plan));
     if (Clock::now() >= visit.next_commit_time) co_await commit_dumps(visit);
   }
 
@@ -224,11 +245,13 @@ class Backup : public VolumeVisitor {
   Task<> move_base_labels(std::string server, std::span<const PlannedDump> dumps) {
     pb::SetSnapshotLabels::Request request;
     for (const PlannedDump& dump : dumps) {
+      if (dump.has_base_label) continue;
       pb::SnapshotLabel& label = *request.add_labels();
       label.set_volume_id(dump.request.volume_id());
       label.set_label(get_base_label());
       label.set_snapshot_id(dump.request.snapshot_id());
     }
+    if (request.labels().empty()) co_return;
     const auto reply = co_await tool_.call<pb::SetSnapshotLabels>(server, request);
     if (!reply) log_warning("cannot record the base snapshots: {}", reply.error().message);
   }
@@ -247,13 +270,13 @@ Task<Result<BackupReport>> run_backup(Tool& tool, const Repository& repository,
   const TimePoint start_time = Clock::now();
   BackupReport report;
   Backup backup(tool, repository, options.snapshot_count, report);
-  CO_TRY_ASSIGN(report.sweep,
-                co_await sweep_volumes(tool, options.selection, backup, std::move(on_progress)));
-  if (!options.selection.names) {
-    const Result<uint64_t> written = co_await back_up_database(tool, repository);
-    if (!written) report.sweep.failures.push_back({"(location database)", written.error().message});
-    report.bytes_written += written.value_or(0);
-  }
+  std::optional<Completion<Result<uint64_t>>> database_backup;
+  if (!options.selection.names) database_backup = start_task(back_up_database(tool, repository));
+  auto sweep = co_await sweep_volumes(tool, options.selection, backup, std::move(on_progress));
+  const Result<uint64_t> written = database_backup ? co_await *database_backup : 0;
+  CO_TRY_ASSIGN(report.sweep, std::move(sweep));
+  if (!written) report.sweep.failures.push_back({"(location database)", written.error().message});
+  report.bytes_written += written.value_or(0);
   report.total_duration = Clock::now() - start_time;
   co_return report;
 }

@@ -28,12 +28,19 @@ Result<std::unique_ptr<Catalog>> Catalog::open(const Path& path) {
   return catalog;
 }
 
-Catalog::~Catalog() { sqlite3_close(database_); }
+Catalog::~Catalog() {
+  for (const auto& [sql, statement] : statements_) sqlite3_finalize(statement);
+  sqlite3_close(database_);
+}
 
 Result<> Catalog::add_pack(const pb::PackIndex& index) {
+  return run_transaction("BEGIN IMMEDIATE", [&] { return insert_dumps(index); });
+}
+
+Result<> Catalog::run_transaction(const char* begin_sql, const std::function<Result<>()>& body) {
   const std::lock_guard lock(mutex_);
-  TRY(execute("BEGIN IMMEDIATE"));
-  Result<> result = insert_dumps(index);
+  TRY(execute(begin_sql));
+  Result<> result = body();
   if (result) result = execute("COMMIT");
   if (!result) (void)execute("ROLLBACK");  // Fails if the error has ended the transaction.
   return result;
@@ -75,6 +82,18 @@ Result<std::vector<pb::DumpEntry>> Catalog::list_volume_dumps(uint64_t volume_id
                       volume_id);
 }
 
+Result<std::vector<std::vector<pb::DumpEntry>>> Catalog::list_volume_dumps(
+    std::span<const uint64_t> volume_ids) {
+  std::vector<std::vector<pb::DumpEntry>> histories;
+  TRY(run_transaction("BEGIN", [&]() -> Result<> {
+    for (const uint64_t volume_id : volume_ids) {
+      TRY_ASSIGN(histories.emplace_back(), list_volume_dumps(volume_id));
+    }
+    return {};
+  }));
+  return histories;
+}
+
 Result<std::vector<pb::DumpEntry>> Catalog::list_named_dumps(std::string_view volume_name) {
   return select_dumps("SELECT entry, checksum FROM dumps WHERE volume_name = ? ORDER BY time_ns",
                       volume_name);
@@ -108,8 +127,8 @@ Result<std::vector<pb::DumpEntry>> Catalog::select_dumps(const char* sql, Parame
 Result<> Catalog::execute(const char* sql, std::initializer_list<Parameter> parameters,
                           const std::function<void(sqlite3_stmt*)>& on_row) {
   const std::lock_guard lock(mutex_);
-  sqlite3_stmt* statement = nullptr;
-  int status = sqlite3_prepare_v2(database_, sql, -1, &statement, nullptr);
+  sqlite3_stmt*& statement = statements_[sql];
+  int status = statement ? SQLITE_OK : sqlite3_prepare_v2(database_, sql, -1, &statement, nullptr);
   if (status != SQLITE_OK) return make_sqlite_error(status);
   int index = 0;
   for (const Parameter& parameter : parameters) {
@@ -122,7 +141,7 @@ Result<> Catalog::execute(const char* sql, std::initializer_list<Parameter> para
   while ((status = sqlite3_step(statement)) == SQLITE_ROW) {
     if (on_row) on_row(statement);
   }
-  sqlite3_finalize(statement);
+  sqlite3_reset(statement);
   if (status != SQLITE_DONE) return make_sqlite_error(status);
   return {};
 }

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <variant>
 #include <vector>
 
@@ -31,6 +33,8 @@ class Catalog {
   Result<std::vector<uint64_t>> list_volume_ids();
   // These list the oldest first.
   Result<std::vector<pb::DumpEntry>> list_volume_dumps(uint64_t volume_id);
+  Result<std::vector<std::vector<pb::DumpEntry>>> list_volume_dumps(
+      std::span<const uint64_t> volume_ids);
   Result<std::vector<pb::DumpEntry>> list_named_dumps(std::string_view volume_name);
   Result<std::vector<pb::DumpEntry>> list_pack_dumps(uint64_t pack_id);
 
@@ -41,12 +45,14 @@ class Catalog {
                    const std::function<void(sqlite3_stmt*)>& on_row = {});
   Result<std::vector<uint64_t>> select_ids(const char* sql);
   Result<std::vector<pb::DumpEntry>> select_dumps(const char* sql, Parameter parameter);
+  Result<> run_transaction(const char* begin_sql, const std::function<Result<>()>& body);
   Result<> insert_dumps(const pb::PackIndex& index);
   std::unexpected<Error> make_sqlite_error(int status) const;
 
   const Path path_;
   std::recursive_mutex mutex_;
   sqlite3* database_ = nullptr;
+  std::map<const char*, sqlite3_stmt*> statements_;  // By the address of their SQL literal.
 };
 
 }  // namespace cellfs::maintenance

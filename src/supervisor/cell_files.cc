@@ -133,6 +133,7 @@ Result<> write_node_files(const Inventory& inventory, const InventoryNode& node,
       {"server.token", signer.issue_token(claims, kServerTokenLifetime) + "\n"},
       {"node.toml", format_node_config(inventory, node)}};
   if (node.sections.contains("location_server")) {
+    files["ca.key"] = secrets.authority.private_key_pem;  // For enrolment.
     files["token-signing.key"] = secrets.token_key.private_key_pem;
   }
   TRY(make_directories(directory));
