@@ -3,9 +3,11 @@
 
 #include <algorithm>
 #include <atomic>
+#include <unordered_set>
 
 #include "base/clock.h"
 #include "rpc/frame.h"
+#include "rpc/tls.h"
 
 namespace cellfs::rpc {
 
@@ -48,6 +50,41 @@ class CreditWindow {
 
  private:
   uint32_t count_ = kMaxCreditCount;
+};
+
+// Slows the new connections of tokens whose calls are being refused. More connections would get
+// their user no more service, and each one adds to the cost of refusing.
+class ConnectionThrottle {
+ public:
+  static constexpr Duration kPeriod = 1s;
+  static constexpr Duration kAdmissionInterval = 20ms;  // Over all throttled tokens.
+
+  // Throttles `token` for this period and the next.
+  void record_refusal(Digest token, TimePoint now) {
+    advance_period(now);
+    current_tokens_.insert(token);
+  }
+
+  bool try_admit_connection(Digest token, TimePoint now) {
+    advance_period(now);
+    if (!current_tokens_.contains(token) && !previous_tokens_.contains(token)) return true;
+    if (now < next_admission_time_) return false;
+    next_admission_time_ = now + kAdmissionInterval;
+    return true;
+  }
+
+ private:
+  void advance_period(TimePoint now) {
+    if (now < period_end_time_) return;
+    if (now >= period_end_time_ + kPeriod) current_tokens_.clear();
+    previous_tokens_ = std::exchange(current_tokens_, {});
+    period_end_time_ = now + kPeriod;
+  }
+
+  std::unordered_set<Digest> current_tokens_;
+  std::unordered_set<Digest> previous_tokens_;
+  TimePoint period_end_time_;
+  TimePoint next_admission_time_;
 };
 
 // An operator's limit on one user's rates, shared by all threads. A rate of 0 is unlimited.

@@ -124,8 +124,10 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
       connect_error.retry_delay = round_up(std::min(reconnect_time - now, kMaximumBackoff));
       return std::unexpected(connect_error);
     }
-    const SessionDigest digest = compute_session_digest(get_token_user(credentials.token), session);
-    connection = std::make_shared<ClientConnection>(loop, credentials.tls, endpoint, digest, *this);
+    const auto digests =
+        ClientDigests::compute(get_token_user(credentials.token), session, credentials.token);
+    connection =
+        std::make_shared<ClientConnection>(loop, credentials.tls, endpoint, digests, *this);
     connection->set_paused(is_paused);
     credit_count = kMaxCreditCount;
     send_hello();

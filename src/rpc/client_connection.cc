@@ -3,13 +3,13 @@
 namespace cellfs::rpc {
 
 ClientConnection::ClientConnection(EventLoop& loop, std::shared_ptr<ClientTlsContext> tls,
-                                   const Endpoint& endpoint, SessionDigest session,
+                                   const Endpoint& endpoint, const ClientDigests& digests,
                                    Listener& listener)
     : loop_(loop),
       listener_(&listener),
       tls_(std::move(tls)),
       server_name_(endpoint.name),
-      session_(session) {
+      digests_(digests) {
   resolver_.emplace(loop, endpoint.address, [this](Result<AddressList> addresses) {
     const auto self = shared_from_this();
     resolver_.reset();
@@ -40,7 +40,7 @@ void ClientConnection::connect_to_next_address() {
   untried_addresses_.erase(untried_addresses_.begin());
   if (!socket) return handle_error(std::move(socket).error());
   transport_.emplace(loop_, *std::move(socket), [this] { transfer_chunks(); });
-  CHECK(transport_->start_handshake(std::make_unique<TlsHandshake>(*tls_, server_name_, session_))
+  CHECK(transport_->start_handshake(std::make_unique<TlsHandshake>(*tls_, server_name_, digests_))
             .has_value());
 }
 

@@ -23,7 +23,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   };
 
   ClientConnection(EventLoop& loop, std::shared_ptr<ClientTlsContext> tls, const Endpoint& endpoint,
-                   SessionDigest session, Listener& listener);
+                   const ClientDigests& digests, Listener& listener);
 
   // Frames of one iteration of the loop share a system call.
   void send_frame(Buffer frame);
@@ -48,7 +48,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   Listener* listener_;
   std::shared_ptr<ClientTlsContext> tls_;
   std::string server_name_;
-  SessionDigest session_;
+  ClientDigests digests_;
 
   std::optional<AddressResolver> resolver_;
   AddressList untried_addresses_;

@@ -13,6 +13,8 @@ namespace {
 
 // In time for which the whole resource is held.
 constexpr Duration kBurstCost = 2ms;
+// A user may add waiters until they equal what is left of this number, and may always have one.
+constexpr size_t kMaxWaiterCount = 4096;
 
 struct Holder {
   FairQueue::Flow flow;
@@ -49,16 +51,16 @@ struct FairSemaphore::State : std::enable_shared_from_this<State> {
   bool has_shared_capacity() const {
     return held_unit_count - reserve_unit_count < capacity - capacity / 4;
   }
-  bool can_grant(const Holder& holder) const {
-    return has_shared_capacity() ||
-           (holder.held_unit_count == 0 && reserve_unit_count < capacity / 4);
+  bool can_use_reserve(const Holder& holder) const {
+    return holder.held_unit_count <= capacity / 64 && holder.flow.get_entry_count() <= 1 &&
+           reserve_unit_count < capacity / 4;
   }
-
-  bool can_grant_next() { return !queue.is_empty() && can_grant(*peek_waiter().holder); }
+  bool can_grant_next() {
+    return !queue.is_empty() && (has_shared_capacity() || can_use_reserve(*peek_waiter().holder));
+  }
   Waiter& peek_waiter() { return static_cast<Waiter&>(queue.peek_next()); }
 
-  Permit grant_permit(Holder& holder, uint64_t unit_count) {
-    const bool uses_reserve = !has_shared_capacity();
+  Permit grant_permit(Holder& holder, uint64_t unit_count, bool uses_reserve) {
     if (uses_reserve) reserve_unit_count += unit_count;
     holder.held_unit_count += unit_count;
     held_unit_count += unit_count;
@@ -68,13 +70,19 @@ struct FairSemaphore::State : std::enable_shared_from_this<State> {
 
   void run_dispatcher() {
     std::unique_lock lock(mutex);
+    bool is_granting = false;
     while (!is_stopping || !queue.is_empty()) {
-      if (auto* expired = queue.pop_expired(is_stopping ? TimePoint::max() : Clock::now())) {
-        ++refusal_count;
-        notify_waiter(lock, *expired, std::unexpected(busy_error));
-      } else if (can_grant_next()) {
+      const bool has_expired =
+          !queue.is_empty() && (is_stopping || queue.get_next_expiry_time() <= Clock::now());
+      // Grants and refusals alternate, so that neither can starve the other.
+      is_granting = can_grant_next() && !is_stopping && !(has_expired && is_granting);
+      if (is_granting) {
         auto& waiter = static_cast<Waiter&>(queue.pop_next());
-        notify_waiter(lock, waiter, grant_permit(*waiter.holder, waiter.unit_count));
+        notify_waiter(lock, waiter,
+                      grant_permit(*waiter.holder, waiter.unit_count, !has_shared_capacity()));
+      } else if (has_expired) {
+        ++refusal_count;
+        notify_waiter(lock, *queue.pop_expired(TimePoint::max()), std::unexpected(busy_error));
       } else if (queue.is_empty()) {
         wakeup.wait(lock);
       } else {
@@ -151,13 +159,18 @@ FairSemaphore::~FairSemaphore() {
 void FairSemaphore::acquire(const Demand& demand, PermitCallback on_permit) {
   std::unique_lock lock(state_->mutex);
   Holder& holder = state_->get_holder(demand);
-  // The reserve may be free while the next waiter, who already holds units, cannot use it.
-  if (state_->can_grant(holder) && !state_->can_grant_next() &&
-      holder.flow.get_entry_count() == 0) {
-    if (state_->queue.is_empty()) state_->queue.record_service(holder.flow);
-    Permit permit = state_->grant_permit(holder, demand.unit_count);
+  const bool is_uncontended = state_->queue.is_empty() && state_->has_shared_capacity();
+  const size_t backlog_size = holder.flow.get_entry_count();
+  if (is_uncontended || (backlog_size == 0 && state_->can_use_reserve(holder))) {
+    if (is_uncontended) state_->queue.record_service(holder.flow);
+    Permit permit = state_->grant_permit(holder, demand.unit_count, !is_uncontended);
     lock.unlock();
     return on_permit(std::move(permit));
+  }
+  if (backlog_size > 0 && backlog_size + state_->waiting_count > kMaxWaiterCount) {
+    lock.unlock();
+    ++state_->refusal_count;
+    return on_permit(std::unexpected(state_->busy_error));
   }
   const TimePoint expiry_time = demand.arrival_time + kResourceQueueTimeout;
   auto* waiter = new Waiter{{}, &holder, demand.unit_count, std::move(on_permit)};

@@ -24,7 +24,7 @@ struct Demand {
 };
 
 // A counting semaphore that serves users in proportion to the units that they hold and the time for
-// which they hold them. A quarter of the capacity is reserved for users who hold nothing. A waiter
+// which they hold them. A quarter of the capacity is reserved for users who hold little. A waiter
 // is refused by a timer, in time for the promised busy reply, even if no permit is ever released.
 class FairSemaphore {
   struct State;

@@ -17,14 +17,10 @@ const char* describe_refusal(pb::RefusalReason reason) {
       return "server busy: the user exceeds a fair share of buffer memory";
     case pb::REFUSAL_REASON_USER_CAP:
       return "server busy: the user exceeds the cap that an operator set";
-    case pb::REFUSAL_REASON_RESOURCE_QUEUE:
-      return "server busy: the wait for a disk or a volume timed out";
     case pb::REFUSAL_REASON_DUPLICATE_SESSION:
-      return "connection refused: the session already has a connection";
-    case pb::REFUSAL_REASON_CONNECTION_LIMIT:
-      return "connection closed: the server is at its connection limit";
-    case pb::REFUSAL_REASON_SLOW_CLIENT:
-      return "connection closed: the client does not read its replies or complete its frames";
+      return "server busy: the session already has a connection";
+    case pb::REFUSAL_REASON_CONNECTION_STORM:
+      return "server busy: other connections with this token exceed their share";
     default:
       return "server busy";
   }

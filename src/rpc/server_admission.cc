@@ -49,11 +49,12 @@ Result<> ServerConnection::handle_hello(std::string_view payload) {
 
 Result<> ServerConnection::register_session(SessionId session) {
   session_ = session;
-  session_digest_ = compute_session_digest(identity_->user, session);
-  if (!shard_->get_context().sessions.try_insert(session_digest_, *this)) {
-    record_refusal(pb::REFUSAL_REASON_DUPLICATE_SESSION);
-    return make_error(ErrorCode::kBusy, "{}",
-                      describe_refusal(pb::REFUSAL_REASON_DUPLICATE_SESSION));
+  const Digest checked_token = digests_.token;
+  digests_ = ClientDigests::compute(identity_->user, session, token_);
+  if (const auto refusal =
+          shard_->get_context().clients.add_client(digests_, checked_token, *this)) {
+    record_refusal(*refusal);
+    return make_error(ErrorCode::kBusy, "{}", describe_refusal(*refusal));
   }
   channel_binding_ = transport_->get_channel_binding();
   shard_->add_memory_usage(*account_, -std::exchange(buffer_size_, 0));
@@ -148,6 +149,7 @@ void ServerConnection::finish_call(const Call::State& call, Buffer frame) {
   if (call.is_refused) {
     credit_window_.record_wait(kResourceQueueTimeout);
     record_refusal(pb::REFUSAL_REASON_RESOURCE_QUEUE);
+    throttle_token();
   }
   if (call.added_cost > 0s) shard_->get_scheduler().charge(get_flow(), call.added_cost);
   if (account_->cap) account_->cap->consume_bytes(byte_count, Clock::now());
@@ -170,6 +172,15 @@ void ServerConnection::refuse_call(uint32_t call_id, pb::RefusalReason reason,
   refusals_->set_retry_delay_ms(
       to_milliseconds(std::clamp<Duration>(retry_delay, kBusyRetryDelay, kMaxRetryDelay)));
   record_refusal(reason);
+  throttle_token();
+}
+
+void ServerConnection::throttle_token() {
+  // Tools share their token with an administrator's commands, which must still connect.
+  if (last_call_class_ != pb::CALL_CLASS_USER || account_->user == auth::kServerUser) return;
+  if (get_receive_time() < next_throttle_time_) return;
+  next_throttle_time_ = get_receive_time() + ConnectionThrottle::kPeriod / 2;
+  shard_->get_context().clients.throttle_token(digests_.token);
 }
 
 void ServerConnection::record_refusal(pb::RefusalReason reason) {

@@ -111,10 +111,11 @@ Result<> ServerConnection::transfer_frames(const Turn& turn) {
 }
 
 Result<> ServerConnection::start_tls() {
-  const auto filter = [this](SessionDigest session) {
-    if (!shard_->get_context().sessions.has_responsive_connection(session)) return true;
-    record_refusal(pb::REFUSAL_REASON_DUPLICATE_SESSION);
-    return false;
+  const auto filter = [this](const ClientDigests& digests) {
+    digests_ = digests;
+    const auto refusal = shard_->get_context().clients.check_client(digests);
+    if (refusal) record_refusal(*refusal);
+    return !refusal;
   };
   return transport_->start_handshake(
       std::make_unique<TlsHandshake>(shard_->get_context().tls, filter));
@@ -270,7 +271,7 @@ void ServerConnection::close() {
   const Phase phase = std::exchange(phase_, Phase::kClosed);
   if (phase == Phase::kClosed) return;
   const std::shared_ptr<Peer> self = shared_from_this();
-  shard_->get_context().sessions.erase(session_digest_, *this);
+  shard_->get_context().clients.remove_client(digests_, *this);
   shard_->get_scheduler().cancel(*this);
   timer_.cancel();
   transport_.reset();

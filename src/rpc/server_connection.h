@@ -40,7 +40,7 @@ class ServerConnection : public Peer,
   void close();
   void evict(pb::RefusalReason reason);
 
-  // These two are for any thread that holds the lock of the SessionTable.
+  // These two are for any thread that holds the lock of the ClientTable.
   bool is_responsive() const;
   void post_close();
 
@@ -79,6 +79,7 @@ class ServerConnection : public Peer,
   void execute_call(const ServerContext::Method& method, const FrameHeader& header,
                     std::string_view payload);
   void refuse_call(uint32_t call_id, pb::RefusalReason reason, Duration retry_delay);
+  void throttle_token();
   void record_refusal(pb::RefusalReason reason);
   void record_usage(const Usage& usage);
   void record_volume_usage(VolumeId volume, const Usage& usage);
@@ -112,7 +113,8 @@ class ServerConnection : public Peer,
   const uint64_t id_;
   const TimePoint accept_time_ = Clock::now();
   SessionId session_{};
-  SessionDigest session_digest_{};
+  ClientDigests digests_;
+  TimePoint next_throttle_time_;
   std::string token_;
   std::string channel_binding_;
 };

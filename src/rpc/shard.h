@@ -9,9 +9,9 @@
 #include <unordered_set>
 
 #include "rpc/admission.h"
+#include "rpc/client_table.h"
 #include "rpc/load_sample.h"
 #include "rpc/server.h"
-#include "rpc/session_table.h"
 #include "rpc/turn_scheduler.h"
 
 namespace cellfs::rpc {
@@ -29,7 +29,7 @@ struct ServerContext {
   boost::unordered_flat_map<uint32_t, Method> methods;
   std::vector<std::function<void(const std::shared_ptr<Peer>&)>> disconnect_handlers;
 
-  SessionTable sessions;
+  ClientTable clients;
   std::atomic<size_t> connection_count = 0;
   std::atomic<uint64_t> accepted_count = 0;
 };

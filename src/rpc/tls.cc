@@ -24,13 +24,13 @@ struct TlsHandshake::State {
   TrafficSecret send_secret{};
   TrafficSecret receive_secret{};
   size_t secret_count = 0;
-  SessionDigest session{};
-  SessionFilter filter;
+  ClientDigests digests;
+  ClientFilter filter;
 };
 
 namespace {
 
-constexpr unsigned kSessionDigestExtension = 0xff43;  // From the range for private use.
+constexpr unsigned kClientDigestsExtension = 0xff43;  // From the range for private use.
 
 using Certificate = auth::OpenSslPointer<X509, X509_free>;
 
@@ -53,20 +53,19 @@ void capture_secret(const SSL* ssl, const char* line) {
   ++state.secret_count;
 }
 
-int add_session_digest(SSL* ssl, unsigned, unsigned, const unsigned char** data, size_t* size,
+int add_client_digests(SSL* ssl, unsigned, unsigned, const unsigned char** data, size_t* size,
                        X509*, size_t, int*, void*) {
-  const SessionDigest& session = get_state(ssl).session;
-  *data = reinterpret_cast<const unsigned char*>(&session);
-  *size = sizeof(session);
-  return session != SessionDigest{};
+  *data = reinterpret_cast<const unsigned char*>(&get_state(ssl).digests);
+  *size = sizeof(ClientDigests);
+  return 1;
 }
 
-int check_session_digest(SSL* ssl, unsigned, unsigned, const unsigned char* data, size_t size,
+int check_client_digests(SSL* ssl, unsigned, unsigned, const unsigned char* data, size_t size,
                          X509*, size_t, int* alert, void*) {
-  SessionDigest session{};
-  std::memcpy(&session, data, std::min(size, sizeof(session)));
+  ClientDigests digests;
+  if (size == sizeof(digests)) std::memcpy(&digests, data, size);
   *alert = SSL_AD_ACCESS_DENIED;
-  return get_state(ssl).filter(session);
+  return get_state(ssl).filter(digests);
 }
 
 // Sets everything that the host's OpenSSL configuration could otherwise change.
@@ -77,8 +76,8 @@ std::shared_ptr<SSL_CTX> create_context(const SSL_METHOD* method) {
   CHECK(SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) == 1);
   CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
   CHECK(SSL_CTX_set1_groups_list(context, "X25519") == 1);
-  CHECK(SSL_CTX_add_custom_ext(context, kSessionDigestExtension, SSL_EXT_CLIENT_HELLO,
-                               add_session_digest, nullptr, nullptr, check_session_digest,
+  CHECK(SSL_CTX_add_custom_ext(context, kClientDigestsExtension, SSL_EXT_CLIENT_HELLO,
+                               add_client_digests, nullptr, nullptr, check_client_digests,
                                nullptr) == 1);
   // A ticket would consume a sequence number that RecordCipher then uses again.
   CHECK(SSL_CTX_set_num_tickets(context, 0) == 1);
@@ -99,11 +98,19 @@ Result<std::vector<Certificate>> parse_certificates(std::string_view pem) {
   return certificates;
 }
 
+Digest compute_digest(std::string_view text) {
+  std::array<Digest, SHA256_DIGEST_LENGTH / sizeof(Digest)> output{};
+  SHA256(reinterpret_cast<const uint8_t*>(text.data()), text.size(),
+         reinterpret_cast<uint8_t*>(output.data()));
+  return output[0];
+}
+
 std::unexpected<Error> make_handshake_error(const SSL* ssl) {
   const auto code = ERR_get_error();
   ERR_clear_error();
   if (ERR_GET_REASON(code) == SSL_R_TLSV1_ALERT_ACCESS_DENIED) {
-    return make_error(ErrorCode::kBusy, "the session already has a connection");
+    return make_error(ErrorCode::kBusy,
+                      "server busy: it accepts no further connection of this session or token now");
   }
   const auto verification = SSL_get_verify_result(ssl);
   const char* reason = verification != X509_V_OK ? X509_verify_cert_error_string(verification)
@@ -137,13 +144,9 @@ Result<ServerTlsContext> ServerTlsContext::create(const auth::CertifiedKey& cert
   return ServerTlsContext{std::move(context)};
 }
 
-SessionDigest compute_session_digest(PrincipalId user, SessionId session) {
-  if (session == SessionId{}) return {};
-  const std::array input{static_cast<uint64_t>(user), std::to_underlying(session)};
-  std::array<SessionDigest, SHA256_DIGEST_LENGTH / sizeof(SessionDigest)> output{};
-  SHA256(reinterpret_cast<const uint8_t*>(input.data()), sizeof(input),
-         reinterpret_cast<uint8_t*>(output.data()));
-  return output[0];
+ClientDigests ClientDigests::compute(PrincipalId user, SessionId session, std::string_view token) {
+  const auto name = fmt::format("{}/{}", std::to_underlying(user), std::to_underlying(session));
+  return {session != SessionId{} ? compute_digest(name) : Digest{}, compute_digest(token)};
 }
 
 TlsHandshake::TlsHandshake(SSL_CTX* context) : state_(std::make_unique<State>()) {
@@ -154,9 +157,9 @@ TlsHandshake::TlsHandshake(SSL_CTX* context) : state_(std::make_unique<State>())
 }
 
 TlsHandshake::TlsHandshake(const ClientTlsContext& context, const std::string& server_name,
-                           SessionDigest session)
+                           const ClientDigests& digests)
     : TlsHandshake(context.handle.get()) {
-  state_->session = session;
+  state_->digests = digests;
   SSL_set_connect_state(state_->ssl.get());
   X509_VERIFY_PARAM* parameters = SSL_get0_param(state_->ssl.get());
   X509_VERIFY_PARAM_set_hostflags(
@@ -168,7 +171,7 @@ TlsHandshake::TlsHandshake(const ClientTlsContext& context, const std::string& s
   }
 }
 
-TlsHandshake::TlsHandshake(const ServerTlsContext& context, SessionFilter filter)
+TlsHandshake::TlsHandshake(const ServerTlsContext& context, ClientFilter filter)
     : TlsHandshake(context.handle.get()) {
   state_->filter = std::move(filter);
   SSL_set_accept_state(state_->ssl.get());

@@ -25,20 +25,25 @@ struct ServerTlsContext {
   std::shared_ptr<SSL_CTX> handle;
 };
 
-// A one-way digest of a user and a session. The ClientHello carries it, so that a server can refuse
-// a session's surplus connection before it pays for a key exchange.
-enum class SessionDigest : uint64_t {};
-// Zero for the session zero, which may have any number of connections.
-SessionDigest compute_session_digest(PrincipalId user, SessionId session);
+enum class Digest : uint64_t {};
+
+// One-way digests that the ClientHello carries, so that a server can refuse a surplus connection
+// before it pays for a key exchange. The server computes them again after authentication.
+struct ClientDigests {
+  static ClientDigests compute(PrincipalId user, SessionId session, std::string_view token);
+
+  Digest session{};  // Zero for the session zero, which may have any number of connections.
+  Digest token{};
+};
 
 class TlsHandshake {
  public:
   // Returns false to refuse the connection, which the client sees as kBusy.
-  using SessionFilter = std::function<bool(SessionDigest)>;
+  using ClientFilter = std::function<bool(const ClientDigests&)>;
 
   TlsHandshake(const ClientTlsContext& context, const std::string& server_name,
-               SessionDigest session);
-  TlsHandshake(const ServerTlsContext& context, SessionFilter filter);
+               const ClientDigests& digests);
+  TlsHandshake(const ServerTlsContext& context, ClientFilter filter);
   ~TlsHandshake();
 
   // Takes one record from the peer (none, to start a client) and appends the answer to `output`,
