@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "store/batch.h"
-#include "store/table_set.h"
+#include "store/tables/table_set.h"
 
 namespace cellfs::store {
 

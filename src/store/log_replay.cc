@@ -25,6 +25,7 @@ Result<ReplayResult> replay_log(const pb::StoreCheckpoint& checkpoint, SegmentSe
   for (const SegmentUsage& segment : segments.list_segments()) {
     if (get_stream(segment.id) != Stream::kLog || segment.id < checkpoint.log_segment()) continue;
     TRY_ASSIGN(const auto file, segments.open_file(segment.id));
+    TRY(file->sync_data());  // The process may have died between a write and its sync.
     const uint64_t offset = segment.id == checkpoint.log_segment() ? checkpoint.log_offset() : 0;
     FrameReader reader(file, checkpoint.frame_salt(), segment.id, offset);
     while (true) {
@@ -34,14 +35,17 @@ Result<ReplayResult> replay_log(const pb::StoreCheckpoint& checkpoint, SegmentSe
         apply_operations(last_frame->operations);
         ++position;
       }
-      if (frame->position != position + 1) return ReplayResult{position, true};
+      if (frame->position != position + 1)
+        return ReplayResult{
+            .position = position, .is_rolled_back = true, .has_rejected_frame = true};
       last_frame = std::move(frame);
     }
   }
-  if (!last_frame) return ReplayResult{position, false};
+  if (!last_frame) return ReplayResult{.position = position};
   TRY_ASSIGN(const bool is_complete, has_intact_blobs(*last_frame, blobs));
-  if (is_complete) apply_operations(last_frame->operations);
-  return ReplayResult{is_complete ? position + 1 : position, false};
+  if (!is_complete) return ReplayResult{.position = position, .has_rejected_frame = true};
+  apply_operations(last_frame->operations);
+  return ReplayResult{.position = position + 1};
 }
 
 }  // namespace cellfs::store

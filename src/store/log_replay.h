@@ -11,6 +11,8 @@ struct ReplayResult {
   uint64_t position = 0;  // Of the last frame that was applied.
   // A frame is unreadable although a later one exists, which proves that it had been synced.
   bool is_rolled_back = false;
+  // A frame with a valid header and trailer was not applied. No later replay may meet it.
+  bool has_rejected_frame = false;
 };
 
 // Passes the operations of each complete frame after `checkpoint` to `apply_operations`, up to the

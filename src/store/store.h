@@ -52,6 +52,11 @@ class Store {
   Result<> commit_and_wait(Batch batch);
   Result<> raise_incarnation(uint64_t incarnation);
   Result<> write_checkpoint();
+  // After opening, the caller marks what a salvage has damaged, and then acknowledges the report.
+  Result<std::optional<pb::SalvageReport>> read_salvage_report() const {
+    return tables_->read_salvage_report();
+  }
+  Result<> acknowledge_salvage(bool is_rollback);
 
   // Segments that get no further blob or reference, and that recovery does not need.
   std::vector<SegmentUsage> list_cleanable_segments() const;
@@ -81,7 +86,9 @@ class Store {
 
   void freeze_checkpoint();
   void run_periodic_work();
-  bool is_checkpoint_due();
+  Result<> maintain_tables();
+  bool is_checkpoint_due() const;
+  Result<> set_identity(const StoreIdentity& identity);
 
   const StoreOptions options_;
   const File lock_file_;

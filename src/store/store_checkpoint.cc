@@ -31,8 +31,8 @@ Result<> Store::load_checkpoint() {
   for (const auto& [segment, live_bytes] : checkpoint_.live_bytes()) {
     segments_.add_live_bytes(segment, live_bytes);
   }
-  TRY_ASSIGN(tables_, TableSet::open(options_.directory / "tables",
-                                     options_.get_table_cache_bytes(), !checkpoint));
+  TRY_ASSIGN(tables_, TableSet::open(options_.directory, options_.get_table_cache_bytes(),
+                                     checkpoint_.table_generation()));
   index_ = std::make_unique<KeyIndex>(*tables_);
   return {};
 }
@@ -43,6 +43,7 @@ Result<> Store::recover() {
   TRY_ASSIGN(const ReplayResult replay,
              replay_log(checkpoint_, segments_, blob_reader_, [this](std::string_view operations) {
                apply_operations(operations, /*is_replay=*/true);
+               replay_bytes_ += operations.size();
              }));
   if (replay.is_rolled_back) {
     log_error("the log of partition {} is damaged: the commits after position {} are lost",
@@ -51,13 +52,15 @@ Result<> Store::recover() {
   }
   identity_ = {checkpoint_.store_id(), checkpoint_.incarnation(), checkpoint_.is_rolled_back()};
 
-  // The log continues in a new segment, so that no later recovery meets what this one has rejected.
+  // The log continues in a new segment, since the last one may end with a torn frame.
   SegmentId last_segment = checkpoint_.log_segment();
   for (const SegmentUsage& segment : segments_.list_segments())
     last_segment = std::max(last_segment, segment.id);
   log_end_ = {.segment = last_segment / 2 * 2 + 2, .position = replay.position};
   durable_position_ = replay.position;
-  TRY(write_checkpoint());
+  first_replayed_segment_ = checkpoint_.log_segment();
+  const bool is_new = checkpoint_.log_segment() == 0;
+  if (is_new || replay.has_rejected_frame) TRY(write_checkpoint());
   return disk_space_.refresh();
 }
 
@@ -66,6 +69,7 @@ Result<> Store::write_checkpoint() {
   TRY(check_health());
   if (!std::exchange(is_checkpoint_frozen_, true)) freeze_checkpoint();
   TRY(index_->write_frozen_updates());
+  checkpoint_.set_table_generation(tables_->get_generation());
   TRY(write_checkpoint_file(options_.directory, checkpoint_));
   is_checkpoint_frozen_ = false;
   checkpoint_time_ = Clock::now();
@@ -89,24 +93,41 @@ void Store::freeze_checkpoint() {
 }
 
 Result<> Store::raise_incarnation(uint64_t incarnation) {
+  const StoreIdentity identity = get_identity();
+  if (incarnation <= identity.incarnation) {
+    return make_error(ErrorCode::kInvalidArgument, "incarnation {} is not above {}", incarnation,
+                      identity.incarnation);
+  }
+  return set_identity({.id = identity.id, .incarnation = incarnation, .is_rolled_back = false});
+}
+
+Result<> Store::acknowledge_salvage(bool is_rollback) {
+  StoreIdentity identity = get_identity();
+  identity.is_rolled_back |= is_rollback;
+  TRY(set_identity(identity));
+  return tables_->remove_salvage_report();
+}
+
+Result<> Store::set_identity(const StoreIdentity& identity) {
   {
     const std::lock_guard lock(checkpoint_mutex_);
-    if (incarnation <= get_identity().incarnation) {
-      return make_error(ErrorCode::kInvalidArgument, "incarnation {} is not above {}", incarnation,
-                        checkpoint_.incarnation());
-    }
-    checkpoint_.set_incarnation(incarnation);
-    checkpoint_.set_is_rolled_back(false);
+    checkpoint_.set_incarnation(identity.incarnation);
+    checkpoint_.set_is_rolled_back(identity.is_rolled_back);
   }
   TRY(write_checkpoint());
   const std::lock_guard lock(status_mutex_);
-  identity_.incarnation = incarnation;
-  identity_.is_rolled_back = false;
+  identity_ = identity;
   return {};
 }
 
-bool Store::is_checkpoint_due() {
-  const std::lock_guard lock(checkpoint_mutex_);
+Result<> Store::maintain_tables() {
+  std::unique_lock lock(checkpoint_mutex_);
+  if (!is_checkpoint_due()) return tables_->refresh_mirror();
+  lock.unlock();
+  return write_checkpoint();
+}
+
+bool Store::is_checkpoint_due() const {
   return is_checkpoint_frozen_ || replay_bytes_ > kMaxReplayBytes ||
          index_->get_recent_bytes() > kMaxRecentBytes ||
          (replay_bytes_ > 0 && Clock::now() - checkpoint_time_ > options_.checkpoint_interval);
@@ -114,7 +135,7 @@ bool Store::is_checkpoint_due() {
 
 void Store::run_periodic_work() {
   Result<> result = disk_space_.refresh();
-  if (result && is_checkpoint_due()) result = write_checkpoint();
+  if (result) result = maintain_tables();
   if (result) return;
   if (result.error().code == ErrorCode::kNoSpace) {
     disk_space_.release_ballast();

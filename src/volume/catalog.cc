@@ -1,6 +1,8 @@
 #include "volume/catalog.h"
 
 #include "store/cursor.h"
+#include "volume/change_set.h"
+#include "volume/mutation_group.h"
 
 namespace cellfs::volume {
 namespace {
@@ -22,15 +24,51 @@ Result<> parse_catalog_value(CatalogTable table, std::string_view value, StoredV
   return {};
 }
 
+bool has_lost_keys(const pb::SalvageReport& salvage, StorageId id) {
+  std::string prefix;
+  store::append_ordered(prefix, id);
+  const store::KeyRange range = store::make_prefix_range(prefix);
+  return std::ranges::any_of(salvage.lost_ranges(), [&](const pb::SalvageReport::Range& lost) {
+    return range.overlaps({lost.begin(), lost.end()});
+  });
+}
+
 }  // namespace
 
 Result<> Catalog::load() {
-  TRY(load_volumes());
-  return load_requests();
+  TRY_ASSIGN(const std::optional<pb::SalvageReport> salvage, context_.store->read_salvage_report());
+  TRY(load_volumes(salvage.value_or(pb::SalvageReport())));
+  TRY(load_requests());
+  return salvage ? mark_salvaged_volumes(*salvage) : Result<>();
 }
 
-Result<> Catalog::load_volumes() {
+Result<> Catalog::mark_salvaged_volumes(const pb::SalvageReport& salvage) {
+  MutationGroup commits(SIZE_MAX);
+  store::Batch removals;
+  for (const VolumePtr& volume : list_volumes()) {
+    const StorageId id = volume->get_state().get_id();
+    if (volume->get_state().is_removed) {
+      removals.put(make_catalog_key(CatalogTable::kRemoved, id), {});
+    } else if (has_lost_keys(salvage, id)) {
+      commits.submit(*volume, [](Transaction& transaction) -> Result<> {
+        transaction.get_change_set().edit_metadata().set_has_lost_metadata(true);
+        return {};
+      });
+    }
+  }
+  TRY(commits.wait_for_all());
+  TRY(context_.store->commit_and_wait(std::move(removals)));
+  // Lost volumes, versions or request IDs need an operator's decision, as lost commits do.
+  return context_.store->acknowledge_salvage(
+      /*is_rollback=*/has_lost_keys(salvage, kCatalogPrefix));
+}
+
+Result<> Catalog::load_volumes(const pb::SalvageReport& salvage) {
   std::map<StorageId, StoredVolume> stored_volumes;
+  // Keys whose volume was lost from the catalog must be purged before their prefix is reused.
+  for (const StorageId id : salvage.prefixes()) {
+    if (id != kCatalogPrefix && id != UINT64_MAX) stored_volumes.try_emplace(id);
+  }
   for (const auto table : {CatalogTable::kMetadata, CatalogTable::kUsage, CatalogTable::kRemoved}) {
     TRY(store::for_each_key(context_.store->get_index(), make_catalog_range(table),
                             [&](const store::KeyValue& entry) {
@@ -41,7 +79,8 @@ Result<> Catalog::load_volumes() {
   for (auto& [id, stored] : stored_volumes) {
     const auto metadata = std::make_shared<const pb::VolumeMetadata>(std::move(stored.metadata));
     const VolumePtr volume = add_volume(id, {metadata, stored.usage}, /*is_stored=*/true);
-    volume->get_state().is_removed = stored.is_removed || metadata->volume().is_temporary();
+    volume->get_state().is_removed =
+        stored.is_removed || !metadata->has_volume() || metadata->volume().is_temporary();
     last_id_ = id;
   }
   return {};

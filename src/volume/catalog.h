@@ -18,7 +18,8 @@ class Catalog {
   void erase_volume(StorageId id);
 
  private:
-  Result<> load_volumes();
+  Result<> load_volumes(const pb::SalvageReport& salvage);
+  Result<> mark_salvaged_volumes(const pb::SalvageReport& salvage);
   Result<> load_requests();
   VolumePtr add_volume(StorageId id, const VolumeInfo& info, bool is_stored);
 

@@ -8,7 +8,6 @@ namespace {
 using store::append_ordered;
 using store::take_ordered;
 
-constexpr StorageId kCatalog = 0;
 // Greater than every ordered integer, and short enough to keep typical keys free of allocation.
 constexpr char kLiveMarker = '\x7f';
 
@@ -31,15 +30,15 @@ NodeKey take_node(std::string_view& key) { return {InodeId{take_ordered(key)}, t
 }  // namespace
 
 std::string make_catalog_key(CatalogTable table, StorageId volume) {
-  return make_key(kCatalog, table, {volume});
+  return make_key(kCatalogPrefix, table, {volume});
 }
 
 std::string make_request_key(SessionId session, uint64_t sequence) {
-  return make_key(kCatalog, CatalogTable::kRequests, {std::to_underlying(session), sequence});
+  return make_key(kCatalogPrefix, CatalogTable::kRequests, {std::to_underlying(session), sequence});
 }
 
 store::KeyRange make_catalog_range(CatalogTable table) {
-  return store::make_prefix_range(make_key(kCatalog, table, {}));
+  return store::make_prefix_range(make_key(kCatalogPrefix, table, {}));
 }
 
 StorageId parse_catalog_key(std::string_view key) {

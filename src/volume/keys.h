@@ -9,8 +9,9 @@
 
 namespace cellfs::volume {
 
-// Names a volume within its partition, and is the prefix of its keys. 0 is the catalog.
+// Names a volume within its partition, and is the prefix of its keys.
 using StorageId = uint64_t;
+inline constexpr StorageId kCatalogPrefix = 0;
 
 // The snapshot with ID e shows the node versions with birth_epoch <= e < death_epoch.
 using Epoch = uint64_t;

@@ -115,6 +115,9 @@ std::vector<Defect> find_defects(const Survey& survey) {
   TreeChecker(survey, defects).check_tree();
   if (survey.recorded_usage && *survey.recorded_usage != compute_usage(survey))
     defects.push_back({.kind = DefectKind::kWrongUsage});
+  if (survey.recorded_usage && survey.recorded_usage->version < survey.max_version) {
+    defects.push_back({.kind = DefectKind::kLostVersion});
+  }
   if (survey.has_lost_metadata) defects.push_back({.kind = DefectKind::kLostMetadata});
   std::ranges::sort(defects, {}, [](const Defect& defect) {
     return std::tie(defect.kind, defect.inode, defect.entry.name);
@@ -125,6 +128,8 @@ std::vector<Defect> find_defects(const Survey& survey) {
 std::string describe_defect(const Defect& defect, const PathIndex& paths) {
   const std::string path = paths.get_path(defect.inode);
   switch (defect.kind) {
+    case DefectKind::kLostVersion:
+      return "the volume's version is below that of an inode";
     case DefectKind::kMalformedInode:
       return fmt::format("{}: the inode's metadata is incomplete", path);
     case DefectKind::kMissingRoot:

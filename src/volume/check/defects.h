@@ -7,6 +7,7 @@ namespace cellfs::volume {
 
 // In the order of repair: fixing one kind can cause or cure only later kinds.
 enum class DefectKind {
+  kLostVersion,
   kMalformedInode,
   kMissingRoot,
   kDanglingEntry,  // It names a missing inode, or a directory that already has a name.

@@ -56,6 +56,9 @@ Result<> repair_defect(Transaction& transaction, const Survey& survey, const Def
   changes.get_usage().next_inode = std::max(changes.get_usage().next_inode, usage.next_inode);
   changes.raise_version();
   switch (defect.kind) {
+    case DefectKind::kLostVersion:
+      changes.get_usage().version = survey.max_version + 1;
+      return {};
     case DefectKind::kMalformedInode:
     case DefectKind::kMissingRoot:
       return rebuild_inode(changes, defect.inode);

@@ -105,6 +105,7 @@ Result<Survey> survey_volume(const Volume& volume, bool scrubs_data,
     const InodeId inode = node->key.inode;
     InodeSurveyor surveyor;
     while (node && node->key.inode == inode) {
+      survey.max_version = std::max(survey.max_version, node->target->attributes().version());
       surveyor.add_node(node->key, *node->target);
       if (scrubs_data) TRY(scrub_page(nodes, node->key, *node->target, survey));
       if (yield && Clock::now() >= yield_time) {

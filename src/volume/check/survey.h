@@ -22,6 +22,7 @@ struct Survey {
   std::map<InodeId, SurveyedInode> inodes;
   std::optional<VolumeUsage> recorded_usage;  // Unknown while a stream is staged.
   uint64_t used_bytes = 0;
+  uint64_t max_version = 0;
   bool has_lost_metadata = false;
 
   // Only with a scrub.

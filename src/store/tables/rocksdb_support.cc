@@ -1,4 +1,4 @@
-#include "store/rocksdb_support.h"
+#include "store/tables/rocksdb_support.h"
 
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
@@ -31,7 +31,8 @@ rocksdb::Options make_database_options(size_t cache_bytes) {
   options.allow_fallocate = false;
   options.info_log_level = rocksdb::WARN_LEVEL;
   options.keep_log_file_num = 2;
-  options.max_manifest_file_size = 4 * kMiB;
+  // Every change writes a new manifest, so the mirror never copies one that has decayed.
+  options.max_manifest_file_size = 1;
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   return options;

@@ -1,0 +1,105 @@
+#include "store/tables/mirror.h"
+
+#include <rocksdb/sst_file_reader.h>
+#include <unistd.h>
+
+#include <set>
+#include <sstream>
+
+#include "base/limits.h"
+
+namespace cellfs::store {
+namespace {
+
+constexpr char kListName[] = "files";  // Names the mirror's files, one a line. Replaced last.
+
+Path get_copy_path(const Path& mirror, const std::string& name) {
+  return mirror / (name + ".copy");
+}
+
+// Syncs as it goes, because a burst of writeback would delay the log's syncs.
+Result<> copy_durably(const Path& source_path, const Path& target_path, uint64_t size) {
+  TRY_ASSIGN(const File source, File::open(source_path, O_RDONLY));
+  const Path temporary_path = target_path.string() + ".tmp";
+  TRY_ASSIGN(const File target, File::open(temporary_path, O_WRONLY | O_CREAT | O_TRUNC));
+  for (std::string buffer; size > 0; size -= buffer.size()) {
+    buffer.resize(std::min(size, kMiB));
+    TRY_ASSIGN(const size_t read_size, source.read(buffer));
+    if (read_size < buffer.size())
+      return make_error(ErrorCode::kCorrupt, "{} is truncated", source_path.string());
+    TRY(target.write(buffer));
+    TRY(target.sync_data());
+  }
+  posix_fadvise(target.get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+  if (rename(temporary_path.c_str(), target_path.c_str()) != 0)
+    return make_system_error(errno, "create " + target_path.string());
+  return {};
+}
+
+bool is_intact_table(const rocksdb::Options& options, const Path& path) {
+  rocksdb::SstFileReader reader(options);
+  return reader.Open(path).ok() && reader.VerifyChecksum().ok();
+}
+
+Result<> copy_live_files(rocksdb::DB& database, const Path& mirror) {
+  std::vector<rocksdb::LiveFileStorageInfo> files;
+  TRY(to_result(database.GetLiveFilesStorageInfo({.wal_size_for_flush = UINT64_MAX}, &files)));
+  std::string list;
+  std::set<Path> retained_paths{mirror / kListName};
+  for (const rocksdb::LiveFileStorageInfo& file : files) {
+    const bool is_table = file.file_type == rocksdb::kTableFile;
+    if (!is_table && file.file_type != rocksdb::kDescriptorFile) continue;
+    const Path copy_path = get_copy_path(mirror, file.relative_filename);
+    if (!is_table || access(copy_path.c_str(), F_OK) != 0) {
+      TRY(copy_durably(Path(file.directory) / file.relative_filename, copy_path, file.size));
+    }
+    list += file.relative_filename + '\n';
+    retained_paths.insert(copy_path);
+  }
+  TRY(sync_directory(mirror));
+  TRY(write_file_atomically(mirror / kListName, list));
+
+  std::error_code error;  // What remains is removed by the next update.
+  for (const auto& entry : std::filesystem::directory_iterator(mirror, error)) {
+    if (!retained_paths.contains(entry.path())) std::filesystem::remove(entry.path(), error);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> update_mirror(rocksdb::DB& database, const Path& mirror) {
+  TRY(make_directories(mirror));
+  TRY(to_result(database.DisableFileDeletions()));
+  const Result<> result = copy_live_files(database, mirror);
+  TRY(to_result(database.EnableFileDeletions()));
+  return result;
+}
+
+Result<bool> restore_from_mirror(const rocksdb::Options& options, const Path& primary,
+                                 const Path& mirror, const Path& output) {
+  TRY(make_directories(output));
+  TRY_ASSIGN(const std::string list, read_file(mirror / kListName));
+  bool is_intact = true;
+  std::istringstream names(list);
+  for (std::string name; std::getline(names, name);) {
+    Path source = get_copy_path(mirror, name);
+    if (name.starts_with("MANIFEST")) {
+      TRY_ASSIGN(const std::string manifest, read_file(source));
+      TRY(write_file_atomically(output / name, manifest));
+      TRY(write_file_atomically(output / "CURRENT", name + '\n'));
+      continue;
+    }
+    if (is_intact_table(options, primary / name)) {
+      source = primary / name;
+    } else {
+      is_intact &= is_intact_table(options, source);
+    }
+    if (link(source.c_str(), (output / name).c_str()) != 0)
+      return make_system_error(errno, "link " + source.string());
+  }
+  TRY(sync_directory(output));
+  return is_intact;
+}
+
+}  // namespace cellfs::store

@@ -1,0 +1,265 @@
+#include "store/tables/table_set.h"
+
+#include <rocksdb/experimental.h>
+#include <rocksdb/sst_file_writer.h>
+
+#include <algorithm>
+#include <mutex>
+
+#include "base/log.h"
+#include "store/encoding.h"
+#include "store/tables/mirror.h"
+#include "store/tables/salvage.h"
+
+namespace cellfs::store {
+namespace {
+
+// The greatest prefix, which callers do not use.
+constexpr std::string_view kGenerationKey = "\x08\xff\xff\xff\xff\xff\xff\xff\xff";
+constexpr uint64_t kMinErasuresForCompaction = 10'000;
+
+Result<> remove_tree(const Path& path) {
+  std::error_code error;
+  std::filesystem::remove_all(path, error);
+  if (error) return make_system_error(error.value(), "remove " + path.string());
+  return {};
+}
+
+uint64_t get_property(rocksdb::DB& database, const std::string& name) {
+  uint64_t value = 0;
+  CHECK(database.GetIntProperty(name, &value));
+  return value;
+}
+
+// 0 if the database has none.
+Result<uint64_t> read_generation(rocksdb::DB& database) {
+  std::string value;
+  const rocksdb::Status status = database.Get({}, kGenerationKey, &value);
+  if (status.IsNotFound()) return 0;
+  TRY(to_result(status));
+  std::string_view bytes = value;
+  return take_fixed<uint64_t>(bytes);
+}
+
+std::unexpected<Error> make_outdated_error(const Path& path) {
+  return make_error(ErrorCode::kCorrupt, "{} lacks the latest tables", path.string());
+}
+
+}  // namespace
+
+Result<std::unique_ptr<TableSet>> TableSet::open(const Path& directory, size_t cache_bytes,
+                                                 uint64_t generation) {
+  std::unique_ptr<TableSet> tables(new TableSet(directory, cache_bytes, generation));
+  TRY(tables->open_or_recover());
+  return tables;
+}
+
+TableSet::TableSet(const Path& directory, size_t cache_bytes, uint64_t generation)
+    : primary_path_(directory / "tables"),
+      mirror_path_(primary_path_ / "mirror"),
+      restored_path_(directory / "tables.restored"),
+      salvaged_path_(directory / "tables.salvaged"),
+      damage_marker_path_(directory / "needs-salvage"),
+      report_path_(directory / "salvage-report"),
+      cache_bytes_(cache_bytes),
+      generation_(generation) {}
+
+TableSet::~TableSet() = default;
+
+template <typename Operation>
+auto TableSet::run_with_recovery(Operation operation) -> decltype(operation()) {
+  const auto attempt = [&]() -> decltype(operation()) {
+    if (!database_)
+      return make_error(ErrorCode::kIo, "{} could not be reopened", primary_path_.string());
+    return operation();
+  };
+  std::shared_lock shared_lock(mutex_);
+  const uint64_t restore_count = restore_count_;
+  auto result = attempt();
+  if (result || result.error().code == ErrorCode::kNoSpace || !is_restorable_) return result;
+  shared_lock.unlock();
+
+  const std::unique_lock lock(mutex_);
+  if (restore_count_ == restore_count) {
+    ++restore_count_;
+    log_error("restoring {} from its mirror: {}", primary_path_.string(), result.error().message);
+    if (const Result<> restored = restore(); !restored) {
+      log_error("the next start will salvage {}: {}", primary_path_.string(),
+                restored.error().message);
+      is_restorable_ = false;
+      TRY(write_file_atomically(damage_marker_path_, {}));
+    }
+  }
+  return attempt();
+}
+
+Result<std::optional<std::string>> TableSet::get(std::string_view key) {
+  return run_with_recovery([&]() -> Result<std::optional<std::string>> {
+    std::string value;
+    const rocksdb::Status status = database_->Get({}, key, &value);
+    if (status.IsNotFound()) return std::nullopt;
+    TRY(to_result(status));
+    return value;
+  });
+}
+
+Result<std::vector<KeyValue>> TableSet::scan(const KeyRange& range, size_t max_count) {
+  return run_with_recovery([&]() -> Result<std::vector<KeyValue>> {
+    const rocksdb::Slice end(range.end);
+    rocksdb::ReadOptions options;
+    options.iterate_upper_bound = &end;
+    const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
+    std::vector<KeyValue> entries;
+    for (iterator->Seek(range.begin); iterator->Valid(); iterator->Next()) {
+      entries.push_back({iterator->key().ToString(), iterator->value().ToString()});
+      if (entries.size() == max_count) break;
+    }
+    TRY(to_result(iterator->status()));
+    return entries;
+  });
+}
+
+Result<> TableSet::ingest(std::span<const TableUpdate> updates) {
+  TRY(run_with_recovery([&]() -> Result<> {
+    TRY(write_table(updates));
+    compact_after_erasures(updates);
+    return write_mirror();
+  }));
+  ++generation_;
+  return {};
+}
+
+Result<> TableSet::refresh_mirror() {
+  if (generation_ == 0) return {};
+  return run_with_recovery([this] { return write_mirror(); });
+}
+
+Result<> TableSet::write_table(std::span<const TableUpdate> updates) {
+  const Path path = primary_path_ / "checkpoint.tmp";
+  TRY(remove_tree(path));  // After a crash, it may still be a hard link to an ingested table.
+  rocksdb::SstFileWriter writer({}, database_->GetOptions(), nullptr,
+                                /*invalidate_page_cache=*/false);
+  TRY(to_result(writer.Open(path)));
+  for (const auto& [key, value] : updates)
+    TRY(to_result(value ? writer.Put(key, *value) : writer.Delete(key)));
+  TRY(to_result(writer.Put(kGenerationKey, as_bytes(generation_ + 1))));
+  TRY(to_result(writer.Finish()));
+
+  rocksdb::IngestExternalFileOptions options;
+  options.move_files = true;
+  options.write_global_seqno = false;
+  return to_result(database_->IngestExternalFile({path}, options));
+}
+
+Result<> TableSet::write_mirror() {
+  const uint64_t version =
+      get_property(*database_, rocksdb::DB::Properties::kCurrentSuperVersionNumber);
+  if (version != mirrored_version_) TRY(update_mirror(*database_, mirror_path_));
+  mirrored_version_ = version;
+  return {};
+}
+
+// RocksDB compacts only as tables accumulate, so an idle store would keep its erased keys.
+void TableSet::compact_after_erasures(std::span<const TableUpdate> updates) {
+  erasure_count_ +=
+      std::ranges::count_if(updates, [](const TableUpdate& update) { return !update.value; });
+  const uint64_t key_count = get_property(*database_, rocksdb::DB::Properties::kEstimateNumKeys);
+  if (erasure_count_ < std::max(key_count, kMinErasuresForCompaction)) return;
+  erasure_count_ = 0;
+  rocksdb::experimental::SuggestCompactRange(database_.get(), nullptr, nullptr)
+      .PermitUncheckedError();
+}
+
+Result<> TableSet::open_or_recover() {
+  std::error_code error;
+  if (!std::filesystem::exists(damage_marker_path_, error)) {
+    auto database = open_current(primary_path_);
+    if (database || database.error().code == ErrorCode::kNoSpace) {
+      TRY_ASSIGN(database_, std::move(database));
+      return {};
+    }
+    log_error("restoring {} from its mirror: {}", primary_path_.string(), database.error().message);
+  }
+  if (Result<> restored = restore(); !restored) {
+    if (restored.error().code == ErrorCode::kNoSpace) return restored;
+    log_error("salvaging {}: {}", primary_path_.string(), restored.error().message);
+    TRY(salvage());
+  }
+  return remove_tree(damage_marker_path_);
+}
+
+Result<std::unique_ptr<rocksdb::DB>> TableSet::open_current(const Path& path) const {
+  rocksdb::Options options = make_database_options(cache_bytes_);
+  options.create_if_missing = generation_ == 0;
+  TRY_ASSIGN(auto database, open_database(options, path));
+  TRY_ASSIGN(const uint64_t generation, read_generation(*database));
+  if (generation < generation_) return make_outdated_error(path);
+  return database;
+}
+
+Result<> TableSet::restore() {
+  TRY(remove_tree(restored_path_));
+  TRY_ASSIGN(const bool is_intact, restore_from_mirror(make_database_options(0), primary_path_,
+                                                       mirror_path_, restored_path_));
+  if (!is_intact) return make_error(ErrorCode::kCorrupt, "both copies of a table are damaged");
+  TRY(open_current(restored_path_));
+  return install_database(restored_path_);
+}
+
+Result<> TableSet::salvage() {
+  rocksdb::Options options = make_database_options(cache_bytes_);
+  options.paranoid_checks = false;
+  options.disable_auto_compactions = true;
+  const auto open_damaged = [&](const Path& path) -> Result<std::unique_ptr<rocksdb::DB>> {
+    TRY_ASSIGN(auto database, open_database(options, path));
+    if (read_generation(*database).value_or(UINT64_MAX) < generation_)
+      return make_outdated_error(path);
+    return database;
+  };
+  {
+    // The failed restore has the better copy of each table, unless it stopped early.
+    auto damaged = open_damaged(restored_path_);
+    if (!damaged) damaged = open_damaged(primary_path_);
+    if (!damaged) return add_context(damaged.error(), "neither copy of the tables is usable");
+    options = make_database_options(cache_bytes_);
+    options.create_if_missing = true;
+    TRY(remove_tree(salvaged_path_));
+    TRY_ASSIGN(const auto output, open_database(options, salvaged_path_));
+    TRY_ASSIGN(pb::SalvageReport report, salvage_database(**damaged, *output));
+    TRY_ASSIGN(const auto earlier_report, read_salvage_report());
+    if (earlier_report) report.MergeFrom(*earlier_report);
+    TRY(to_result(output->Put({}, kGenerationKey, as_bytes(generation_.load()))));
+    TRY(to_result(output->Flush({})));
+    TRY(write_file_atomically(report_path_, report.SerializeAsString()));
+  }
+  TRY(remove_tree(restored_path_));
+  return install_database(salvaged_path_);
+}
+
+// The old mirror goes with its directory, since its file numbers mean other tables from now on.
+Result<> TableSet::install_database(const Path& path) {
+  TRY(make_directories(primary_path_));
+  database_.reset();
+  if (renameat2(AT_FDCWD, path.c_str(), AT_FDCWD, primary_path_.c_str(), RENAME_EXCHANGE) != 0) {
+    return make_system_error(errno, "replace " + primary_path_.string());
+  }
+  TRY(sync_directory(primary_path_.parent_path()));
+  TRY(remove_tree(path));
+  TRY_ASSIGN(database_, open_current(primary_path_));
+  mirrored_version_ = 0;
+  return {};
+}
+
+Result<std::optional<pb::SalvageReport>> TableSet::read_salvage_report() const {
+  const Result<std::string> contents = read_file(report_path_);
+  if (!contents && contents.error().code == ErrorCode::kNotFound) return std::nullopt;
+  TRY(contents);
+  pb::SalvageReport report;
+  if (!report.ParseFromString(*contents))
+    return make_error(ErrorCode::kCorrupt, "{} is damaged", report_path_.string());
+  return report;
+}
+
+Result<> TableSet::remove_salvage_report() const { return remove_tree(report_path_); }
+
+}  // namespace cellfs::store

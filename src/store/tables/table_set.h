@@ -1,0 +1,86 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <shared_mutex>
+#include <span>
+
+#include "base/file.h"
+#include "proto/store.pb.h"
+#include "store/key_range.h"
+
+namespace rocksdb {
+class DB;
+}
+
+namespace cellfs::store {
+
+struct TableUpdate {
+  std::string_view key;
+  std::optional<std::string_view> value;  // Nothing: erase.
+};
+
+// The sorted tables on disk: RocksDB, without its log and memtable. Thread-safe. Every call blocks.
+//
+// A call that meets damage restores the tables from their mirror and tries again. If the mirror has
+// damage in the same file, the call fails with kCorrupt, and the next open salvages what is
+// readable.
+class TableSet {
+ public:
+  // `generation` is what get_generation last returned, or 0 for a new store. It exposes lost
+  // tables.
+  static Result<std::unique_ptr<TableSet>> open(const Path& directory, size_t cache_bytes,
+                                                uint64_t generation);
+  ~TableSet();
+
+  Result<std::optional<std::string>> get(std::string_view key);
+  Result<std::vector<KeyValue>> scan(const KeyRange& range, size_t max_count);
+
+  // The rest are called by one thread at a time.
+
+  // Atomic and durable. The keys are ascending.
+  Result<> ingest(std::span<const TableUpdate> updates);
+  uint64_t get_generation() const { return generation_; }
+  // Copies the output of compactions to the mirror.
+  Result<> refresh_mirror();
+
+  // What a salvage has lost. The report stays until it is removed.
+  Result<std::optional<pb::SalvageReport>> read_salvage_report() const;
+  Result<> remove_salvage_report() const;
+
+ private:
+  TableSet(const Path& directory, size_t cache_bytes, uint64_t generation);
+
+  template <typename Operation>
+  auto run_with_recovery(Operation operation) -> decltype(operation());
+  Result<> write_table(std::span<const TableUpdate> updates);
+  Result<> write_mirror();
+  void compact_after_erasures(std::span<const TableUpdate> updates);
+
+  // These have exclusive access.
+  Result<> open_or_recover();
+  Result<std::unique_ptr<rocksdb::DB>> open_current(const Path& path) const;
+  Result<> restore();
+  Result<> salvage();
+  Result<> install_database(const Path& path);
+
+  const Path primary_path_;
+  const Path mirror_path_;
+  const Path restored_path_;
+  const Path salvaged_path_;
+  const Path damage_marker_path_;
+  const Path report_path_;
+  const size_t cache_bytes_;
+
+  std::shared_mutex mutex_;  // Exclusive while database_ is replaced.
+  std::unique_ptr<rocksdb::DB> database_;
+  uint64_t restore_count_ = 0;
+  bool is_restorable_ = true;
+
+  std::atomic<uint64_t> generation_;
+  uint64_t mirrored_version_ = 0;
+  uint64_t erasure_count_ = 0;  // Since compact_after_erasures last compacted.
+};
+
+}  // namespace cellfs::store

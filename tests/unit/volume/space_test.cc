@@ -1,0 +1,49 @@
+#include <thread>
+
+#include "unit/volume/volume_fixture.h"
+
+namespace cellfs::volume {
+namespace {
+
+using SpaceTest = VolumeFixture;
+
+TEST_F(SpaceTest, BackgroundCleanerReclaimsRemovedFilesAndSnapshots) {
+  const std::string data = make_random_data(100 * kKiB);
+  for (int index = 0; index < 300; ++index) create_file(std::to_string(index), data);
+  const SnapshotId snapshot = create_snapshot("nightly");
+  const InodeId removed = resolve_path("0");
+  for (int index = 0; index < 300; index += 2) remove_file(std::to_string(index));
+  ASSERT_OK(partition_->reclaim_space());
+  EXPECT_TRUE(get_value(read_whole_file(get_reader(snapshot), removed)) == data);
+
+  remove_label("nightly");
+  const uint64_t max_bytes = volume_->get_info().usage.used_bytes * 12 / 10;
+  const TimePoint deadline = Clock::now() + 60s;
+  while (partition_->get_space_usage().segment_bytes > max_bytes) {
+    ASSERT_LT(Clock::now(), deadline);
+    std::this_thread::sleep_for(20ms);
+  }
+  reopen_partition();
+  EXPECT_LE(partition_->get_space_usage().segment_bytes, max_bytes + options_.segment_bytes);
+  expect_healthy(*volume_);
+}
+
+TEST_F(SpaceTest, FullDiskRefusesDataAndAllowsRemoval) {
+  const InodeId file = create_file("file", make_random_data(4 * kMiB));
+  options_.reserved_bytes = partition_->get_space_usage().capacity_bytes;
+  reopen_partition();
+  const Result<> write = volume_->mutate_and_wait(
+      [&](Transaction& transaction) { return transaction.write_file(file, 0, "x"); });
+  EXPECT_EQ(get_error_code(write), ErrorCode::kNoSpace);
+  pb::ServerStatus status;
+  partition_->collect_status(status);
+  EXPECT_EQ(status.problems_size(), 1);
+  expect_healthy(*volume_);
+
+  remove_file("file");
+  ASSERT_OK(partition_->reclaim_space());
+  EXPECT_LT(partition_->get_space_usage().segment_bytes, kMiB);
+}
+
+}  // namespace
+}  // namespace cellfs::volume

@@ -1,0 +1,145 @@
+#include "unit/volume/volume_fixture.h"
+
+namespace cellfs::volume {
+namespace {
+
+using ::testing::ElementsAre;
+
+// A volume with one large file, and a copy of its snapshot base_.
+class StreamTest : public VolumeFixture {
+ protected:
+  StreamTest() {
+    EXPECT_OK(stage_records(replica_, read_difference(*volume_, {}, base_)));
+    publish_with_label(*replica_, "release");
+  }
+
+  Records change_one_range() {
+    write_file(file_, kMiB + 5, "changed");
+    return read_difference(*volume_, base_, create_snapshot("next"));
+  }
+
+  bool has_base_contents() {
+    return get_value(read_whole_file(replica_->get_reader(ReadMode::kBlocking), file_)) == data_;
+  }
+
+  std::string data_ = make_random_data(2 * kMiB);
+  InodeId file_ = create_file("file", data_);
+  SnapshotId base_ = create_snapshot("base");
+  VolumePtr replica_ = create_empty_volume(kVolumeId, /*is_replica=*/true);
+};
+
+TEST_F(StreamTest, DifferenceHasOnlyWhatChanged) {
+  const Records records = change_one_range();
+  ASSERT_EQ(records.size(), 3);
+  EXPECT_EQ(records[2].range().offset(), kMiB + 5);
+  EXPECT_EQ(records[2].range().data(), "changed");
+}
+
+TEST_F(StreamTest, ListsChangedInodesAcrossDeletedSnapshots) {
+  const InodeId other = create_file("other");
+  create_file("temporary");
+  create_snapshot("next");
+  remove_file("temporary");
+  write_file(other, 0, "data");
+  const SnapshotId next = create_snapshot("next");
+  ASSERT_OK(partition_->reclaim_space());
+  EXPECT_THAT(get_value(volume_->list_changed_inodes(base_, next, {}, 1)), ElementsAre(kRootInode));
+  EXPECT_THAT(get_value(volume_->list_changed_inodes(base_, next, kRootInode, 10)),
+              ElementsAre(other));
+}
+
+TEST_F(StreamTest, UnchangedVolumeReusesItsSnapshot) {
+  EXPECT_EQ(create_snapshot("again"), base_);
+  EXPECT_OK(stage_records(replica_, read_difference(*volume_, base_, base_)));
+  EXPECT_EQ(SnapshotId{get_value(publish_staged(*replica_))->id()}, base_);
+}
+
+TEST_F(StreamTest, SourcePinsItsSnapshot) {
+  auto source = get_value(volume_->open_difference({}, base_));
+  remove_label("base");
+  remove_file("file");
+  ASSERT_OK(partition_->reclaim_space());
+  std::string data;
+  while (const auto record = get_value(source->read_record())) data += record->range().data();
+  EXPECT_TRUE(data == data_);
+  source.reset();
+  ASSERT_OK(partition_->reclaim_space());
+  EXPECT_EQ(get_error_code(get_reader(base_).get_inode(kRootInode)), ErrorCode::kStale);
+}
+
+TEST_F(StreamTest, RefusesAStreamWithAnotherBase) {
+  EXPECT_EQ(get_error_code(stage_records(replica_, read_difference(*volume_, {}, base_))),
+            ErrorCode::kConflict);
+  const Records records = change_one_range();
+  EXPECT_EQ(get_error_code(stage_records(create_empty_volume(8, true), records)),
+            ErrorCode::kConflict);
+  ASSERT_OK(replica_->mutate_and_wait(
+      [&](Transaction& transaction) { return transaction.write_file(file_, 0, "x"); }));
+  EXPECT_EQ(get_error_code(stage_records(replica_, records)), ErrorCode::kConflict);
+}
+
+TEST_F(StreamTest, FencedReceiverCommitsNothing) {
+  const Records records = change_one_range();
+  bool holds_claim = true;
+  Receiver receiver(replica_, [&](Transaction&) {
+    return holds_claim ? Result<>() : make_error(ErrorCode::kFenced, "expired");
+  });
+  for (const pb::StreamRecord& record : records) ASSERT_OK(receiver.add_record(record));
+  holds_claim = false;
+  EXPECT_EQ(get_error_code(receiver.seal()), ErrorCode::kFenced);
+  EXPECT_EQ(get_error_code(publish_staged(*replica_)), ErrorCode::kConflict);
+}
+
+TEST_F(StreamTest, NewerReceiverFencesTheOlderOne) {
+  const Records records = change_one_range();
+  Receiver older(replica_);
+  ASSERT_OK(older.add_record(records[0]));
+  ASSERT_OK(stage_records(replica_, records));
+  EXPECT_EQ(get_error_code(older.seal()), ErrorCode::kFenced);
+  EXPECT_TRUE(has_base_contents());
+  EXPECT_OK(publish_staged(*replica_));
+  EXPECT_FALSE(has_base_contents());
+}
+
+TEST_F(StreamTest, RestartDiscardsAnUnsealedStream) {
+  write_file(file_, 0, make_random_data(3 * kMiB));
+  {
+    Receiver receiver(replica_);
+    for (const auto& record : read_difference(*volume_, base_, create_snapshot("next")))
+      ASSERT_OK(receiver.add_record(record));
+    const Result<> write = replica_->mutate_and_wait(
+        [&](Transaction& transaction) { return transaction.write_file(file_, 0, "x"); });
+    EXPECT_EQ(get_error_code(write), ErrorCode::kClaimed);
+  }
+  reopen_partition();
+  ASSERT_OK(partition_->reclaim_space());
+  replica_ = find_volume(kVolumeId, /*is_replica=*/true);
+  EXPECT_FALSE(replica_->get_info().metadata->has_staging());
+  EXPECT_TRUE(has_base_contents());
+  expect_healthy(*replica_);
+}
+
+TEST_F(StreamTest, RestartRemovesATemporaryVolume) {
+  mutate([](Transaction& transaction) -> Result<> {
+    transaction.edit_descriptor().set_is_temporary(true);
+    return {};
+  });
+  reopen_partition();
+  EXPECT_EQ(volume_, nullptr);
+}
+
+TEST_F(StreamTest, DamagedRangeStaysUnreadableOnTheCopy) {
+  const auto ranges = get_value(inject_damage(*volume_, 1));
+  ASSERT_EQ(ranges.size(), 1);
+  const VolumePtr copy = create_empty_volume(8, true);
+  ASSERT_OK(stage_records(copy, read_difference(*volume_, {}, base_)));
+  publish_with_label(*copy, "release");
+  EXPECT_EQ(get_error_code(read_whole_file(copy->get_reader(ReadMode::kBlocking), file_)),
+            ErrorCode::kIo);
+  const pb::CheckResult result = get_value(check_volume(*copy, /*scrubs_data=*/true));
+  ASSERT_EQ(result.damaged_ranges_size(), 1);
+  EXPECT_EQ(result.damaged_ranges(0).DebugString(), ranges[0].DebugString());
+}
+
+}  // namespace
+}  // namespace cellfs::volume
