@@ -9,9 +9,9 @@ import os
 import random
 import shutil
 import subprocess
-import tempfile
-import time
 from pathlib import Path
+
+from bench_cell import BenchCell, start_cell
 
 MIB = 1 << 20
 FILES_PER_DIRECTORY = 50
@@ -32,46 +32,33 @@ def create_tree(root: Path, file_count: int) -> None:
         path.write_bytes(os.urandom(int(3000 * generator.lognormvariate(0, 1.4))))
 
 
-def time_command(*arguments: str | Path) -> float:
-    start_time = time.monotonic()
-    subprocess.run(arguments, check=True, stdout=subprocess.DEVNULL)
-    return time.monotonic() - start_time
-
-
-def measure_transfers(cellfs: Path, source: Path, amount: int, unit: str) -> None:
+def measure_transfers(cell: BenchCell, source: Path, amount: int, unit: str) -> None:
     cell_path = f"transfer:/{source.name}"
     copy = source.with_suffix(".copy")
-    seconds = {"put": time_command(cellfs, "file", "put", source, cell_path)}
+    seconds = {"put": cell.time_command("file", "put", source, cell_path)}
     if source.is_file():
-        seconds["get to /dev/null"] = time_command(cellfs, "file", "get", cell_path, "-")
-    seconds["get"] = time_command(cellfs, "file", "get", cell_path, copy)
+        seconds["get to /dev/null"] = cell.time_command("file", "get", cell_path, os.devnull)
+    seconds["get"] = cell.time_command("file", "get", cell_path, copy)
     subprocess.run(["diff", "--recursive", "--brief", source, copy], check=True)
     (shutil.rmtree if copy.is_dir() else os.remove)(copy)
-    time_command(cellfs, "file", "rm", "--recursive", cell_path)
+    cell.run("file", "rm", "--recursive", cell_path)
     rates = [f"{step} {amount / duration:.0f} {unit}" for step, duration in seconds.items()]
     print(f"{source.name}: {', '.join(rates)}", flush=True)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--cellfs", type=Path, default=Path("build/release/bin/cellfs"))
     parser.add_argument("--size-mib", type=int, default=1024)
     parser.add_argument("--file-count", type=int, default=20000)
     parser.add_argument("--repeat-count", type=int, default=3)
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory(prefix="cellfs-transfer-") as directory_name:
-        directory = Path(directory_name)
-        create_large_file(directory / "large", options.size_mib)
-        create_tree(directory / "tree", options.file_count)
-        time_command(options.cellfs, "cluster", "up", directory / "cell", "--file-servers", "1")
-        try:
-            os.environ["CELLFS_CONFIG"] = str(directory / "cell/admin.toml")
-            time_command(options.cellfs, "volume", "create", "transfer")
-            for _ in range(options.repeat_count):
-                measure_transfers(options.cellfs, directory / "large", options.size_mib, "MiB/s")
-                measure_transfers(options.cellfs, directory / "tree", options.file_count, "files/s")
-        finally:
-            time_command(options.cellfs, "cluster", "down", directory / "cell")
+    with start_cell() as cell:
+        create_large_file(cell.directory / "large", options.size_mib)
+        create_tree(cell.directory / "tree", options.file_count)
+        cell.run("volume", "create", "transfer")
+        for _ in range(options.repeat_count):
+            measure_transfers(cell, cell.directory / "large", options.size_mib, "MiB/s")
+            measure_transfers(cell, cell.directory / "tree", options.file_count, "files/s")
 
 
 if __name__ == "__main__":

@@ -37,8 +37,7 @@ class TransferCommand : public FileCommand {
       progress->show_progress(totals.byte_count, totals.expected_byte_count);
     };
     const auto totals =
-        co_await transfer_tree(context.client, local_path_ == "-" ? "" : local_path_, path,
-                               {context.options, show_progress});
+        co_await transfer_tree(context.client, local_path_, path, {context.options, show_progress});
     progress.reset();
     CO_TRY(name_argument(totals, cell_path_));
     if (totals->skipped_mount_point_count > 0) {
@@ -85,7 +84,7 @@ class GetFile : public TransferCommand {
     return download_tree(client, path.root, path.path, std::move(local_path), std::move(options));
   }
 
-  bool writes_standard_output() const override { return local_path_ == "-"; }
+  bool writes_standard_output() const override { return local_path_ == client::kStandardStream; }
 };
 
 class ListFiles : public FileCommand {

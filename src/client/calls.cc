@@ -13,6 +13,14 @@ constexpr Duration kOfflineTimeout = 3s;
 constexpr Duration kMisroutedLookupInterval = 100ms;
 constexpr Duration kUnreachableLookupInterval = 2s;
 
+ServerState& get_primary_server(ClientState& client, VolumeState& volume) {
+  if (volume.primary_server == nullptr ||
+      volume.primary_server->endpoint != volume.location->server) {
+    volume.primary_server = &client.get_server(volume.location->server);
+  }
+  return *volume.primary_server;
+}
+
 // Whether the server gives `code` only after it has found that a mutation is no duplicate.
 bool is_execution_error(ErrorCode code) {
   switch (code) {
@@ -78,11 +86,18 @@ Result<> RetrySchedule::check_progress(TimePoint now) {
                      "volume " + volume_.location->name);
 }
 
+void RetrySchedule::extend_deadline(TimePoint now) {
+  if (options_.extends_deadline_while_busy) options_.deadline = now + client_.options.timeout;
+}
+
 TimePoint RetrySchedule::record_error(ServerState& server, Error error, TimePoint now) {
   const ErrorKind kind = classify_error(error);
   bool skips_backoff = false;
   if (kind == ErrorKind::kBusy) {
-    skips_backoff = error.retry_delay > 0ms && server.retry_budget.try_spend();
+    extend_deadline(now);
+    // A BusyQueue limits these retries.
+    skips_backoff = error.code == ErrorCode::kBusy && error.retry_delay > 0ms &&
+                    volume_.view.kind != pb::VIEW_KIND_RELEASE;
   } else if (kind == ErrorKind::kMisrouted) {
     skips_backoff = update_route(server, error) && !last_error_;
   } else if (kind == ErrorKind::kUnreachable) {
@@ -166,10 +181,13 @@ Task<Result<>> call_server(ClientState& client, ServerState& server, const Call&
 }
 
 Task<Result<Attempt>> call_primary(ClientState& client, VolumeState& volume, const Call& call,
-                                   const CallOptions& options) {
-  RetrySchedule schedule(client, volume, options);
+                                   const CallOptions& initial_options) {
+  RetrySchedule schedule(client, volume, initial_options);
+  const CallOptions& options = schedule.get_options();
   const uint32_t user_change_count = client.user_change_count;
   bool may_have_executed = false;
+  bool is_retry = false;
+  bool has_turn = false;
   Result<> result;
   while (true) {
     const TimePoint send_time = Clock::now();
@@ -178,25 +196,33 @@ Task<Result<Attempt>> call_primary(ClientState& client, VolumeState& volume, con
     if (may_have_executed && client.user_change_count != user_change_count) {
       result = make_error(ErrorCode::kUnauthenticated, "the token is now another user's");
     }
-    if (!result) break;
-    ServerState* server = volume.primary_server;
-    if (server == nullptr || server->endpoint != volume.location->server) {
-      server = volume.primary_server = &client.get_server(volume.location->server);
-    }
-    const PendingCall pending_call(server->pending_call_count);
-    result = pending_call.check_limit(client);
+    ServerState& server = get_primary_server(client, volume);
+    const PendingCall pending_call(server.pending_call_count);
+    if (result) result = pending_call.check_limit(client);
     if (!result) break;
 
-    result = co_await call_server(client, *server, call, options);
-    if (result) {
-      server->retry_budget.record_success();
-      co_return Attempt{server, send_time, may_have_executed};
+    BusyQueue& queue = call.is_mutation ? server.mutation_queue : server.read_queue;
+    if (!std::exchange(has_turn, false) && call.method.call_class() == pb::CALL_CLASS_USER &&
+        !queue.try_pass(send_time)) {
+      co_await queue.wait_for_turn(options, is_retry);
+      schedule.extend_deadline(Clock::now());
+      has_turn = true;
+      continue;
     }
+    result = co_await call_server(client, server, call, options);
+    if (!result && result.error().code == ErrorCode::kBusy) {
+      queue.record_refusal(Clock::now(), result.error().retry_delay);
+    } else {
+      queue.record_answer();
+    }
+    if (result) co_return Attempt{&server, send_time, may_have_executed};
     if (result.error().code == ErrorCode::kUnauthenticated && client.reload_token()) continue;
     if (classify_error(result.error()) == ErrorKind::kFinal) break;
     may_have_executed |= call.is_mutation && result.error().code == ErrorCode::kOutcomeUnknown;
     if (is_cancelled(options)) continue;
-    const TimePoint retry_time = schedule.record_error(*server, result.error(), Clock::now());
+    is_retry = true;
+
+    const TimePoint retry_time = schedule.record_error(server, result.error(), Clock::now());
     co_await sleep_until(client.loop, std::min(retry_time, options.deadline), options.cancellation);
   }
   if (may_have_executed && !is_execution_error(result.error().code)) {

@@ -55,6 +55,9 @@ class RetrySchedule {
 
   // Fails once the operation must end: cancelled, past its deadline, or for an old incarnation.
   Result<> check_progress(TimePoint now);
+  // The server is busy, so it is alive.
+  void extend_deadline(TimePoint now);
+  const CallOptions& get_options() const { return options_; }
   // Learns what it can from `error`, and returns when `server` may be asked again.
   TimePoint record_error(ServerState& server, Error error, TimePoint now);
 

@@ -31,9 +31,10 @@ void present_receipts(ServerState& server) {
 
 ServerState::ServerState(ClientState& client, const Endpoint& server)
     : endpoint(server),
-      channel(client.loop, client.credentials, server, client.session),
-      preference(compute_checksum(server.name, std::to_underlying(client.session))) {
-  // The channel stops calling its handlers when it is destroyed with the client.
+      preference(compute_checksum(server.name, std::to_underlying(client.session))),
+      read_queue(client.loop),
+      mutation_queue(client.loop),
+      channel(client.loop, client.credentials, server, client.session) {
   channel.set_notification_handler([&client, this](uint32_t method_id, std::string_view payload) {
     handle_notification(client, *this, method_id, payload);
   });
@@ -59,7 +60,9 @@ ServerState& ClientState::get_server(const Endpoint& endpoint) {
 }
 
 void ClientState::set_default_deadline(CallOptions& call_options) const {
-  if (call_options.deadline == TimePoint{}) call_options.deadline = Clock::now() + options.timeout;
+  if (call_options.deadline != TimePoint{}) return;
+  call_options.deadline = Clock::now() + options.timeout;
+  call_options.extends_deadline_while_busy = options.waits_for_offline_volumes;
 }
 
 bool ClientState::reload_token() {
@@ -71,6 +74,7 @@ bool ClientState::reload_token() {
   if (token == credentials.token || !(is_logout || auth::decode_token(token))) return false;
   if (get_token_user(token) != get_token_user(credentials.token)) ++user_change_count;
   credentials.token = token;
+  locations->get_location_client().set_token(token);
   // Calls that fail inside set_token can add servers.
   for (size_t index = 0; index < servers.size(); ++index) servers[index]->channel.set_token(token);
   for (VolumeState* volume : list_volumes(*this)) {

@@ -25,7 +25,8 @@ struct ClientOptions {
   // Calls in progress to one server, or to all read-only copies, those waiting to retry included.
   // More fail with kBusy.
   size_t max_pending_calls = 16384;
-  // Whether operations also wait for a volume that is offline, needs repair or cannot be located.
+  // Whether operations also wait for a volume that is offline, needs repair or cannot be located,
+  // and restart their timeout at each busy reply.
   bool waits_for_offline_volumes = false;
   // Read-ahead, and the attributes and small files of directories that are in use.
   bool prefetches = false;
@@ -48,7 +49,7 @@ using OpenFile = std::shared_ptr<struct OpenInode>;
 //
 // Operations wait out busy replies, restarts, moves and outages until their deadline. A mutation
 // executes at most once, and was not executed if it fails with any code but kOutcomeUnknown. Every
-// operation must end before the Client is destroyed.
+// operation must end before the Client is destroyed, in an earlier callback of the loop.
 class Client {
  public:
   Client(rpc::EventLoop& loop, rpc::Credentials credentials,

@@ -146,8 +146,11 @@ bool accept_lease(ClientState& client, VolumeState& volume, ServerState& server,
   server.lease.apply_grant(lease, send_time);
   if (server.lease.needs_synchronization()) start_renewal(client, server);
   const ServerState* previous_server = std::exchange(volume.callback_server, &server);
-  if (previous_server != nullptr && previous_server != &server) {
+  if (previous_server == nullptr || previous_server == &server) return true;
+  if (!volume.release_watch) {
     client.spawn_background(end_callbacks(client, volume));
+  } else if (const TimePoint now = Clock::now(); now >= previous_server->lease.get_expiry()) {
+    volume.cache.invalidate_all(now);  // A change of rights may have gone unreported.
   }
   return true;
 }

@@ -113,7 +113,7 @@ class Download {
     const OpenFile release_hold = client_.open_file(view_, InodeId{attributes.inode()});
     std::error_code error;
     Result<> result;
-    if (root.target.empty() || std::filesystem::is_other(root.target, error)) {
+    if (root.target == kStandardStream || std::filesystem::is_other(root.target, error)) {
       result = co_await download_to_stream(root);
     } else if (attributes.type() == pb::FILE_TYPE_DIRECTORY) {
       result = co_await download_directories(std::move(root));
@@ -139,9 +139,9 @@ class Download {
       co_return make_error(ErrorCode::kIsDirectory,
                            "only a regular file can be written to a stream");
     }
-    CO_TRY_ASSIGN(const File stream,
-                  entry.target.empty() ? File(FileDescriptor(dup(STDOUT_FILENO)), "standard output")
-                                       : File::open(entry.target, O_WRONLY));
+    CO_TRY_ASSIGN(const File stream, entry.target == kStandardStream
+                                         ? open_standard_output()
+                                         : File::open(entry.target, O_WRONLY));
     co_return co_await copy_latest_data(entry, stream, /*is_stream=*/true);
   }
 
@@ -245,9 +245,8 @@ class Download {
     std::deque<Completion<Result<ReadResult>>> reads;
     uint64_t next_offset = 0;
     const auto start_read = [&] {
-      spawn_task(client_.read_file(view_, InodeId{attributes.inode()}, next_offset, kMaxIoBytes,
-                                   options_.call),
-                 [read = reads.emplace_back()](auto chunk) { read.set_value(std::move(chunk)); });
+      reads.push_back(start_task(client_.read_file(view_, InodeId{attributes.inode()}, next_offset,
+                                                   kMaxIoBytes, options_.call)));
       next_offset += kMaxIoBytes;
     };
     start_read();

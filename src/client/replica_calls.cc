@@ -41,7 +41,7 @@ class ReplicaCall : public Waiter {
         weak_client_(client.weak_from_this()),
         volume_(volume),
         call_(call),
-        options_(options),
+
         schedule_(client, volume, options),
         read_(client.hedge_budget) {}
 
@@ -115,7 +115,7 @@ class ReplicaCall : public Waiter {
     if (options_.trace != nullptr) options_.trace->server = copy.server->endpoint.name;
     if (Result<> parsed = parse_reply(std::move(payload), call_.reply)) {
       client_.hedge_budget.record_success();
-      copy.server->retry_budget.record_success();
+
       result_ = copy;
     } else {
       handle_error(index, std::move(parsed).error(), now);
@@ -149,8 +149,8 @@ class ReplicaCall : public Waiter {
   std::weak_ptr<ClientState> weak_client_;
   VolumeState& volume_;
   Call call_;
-  CallOptions options_;
   RetrySchedule schedule_;
+  const CallOptions& options_ = schedule_.get_options();
   HedgedRead read_;
   boost::container::small_vector<Attempt, 5> copies_;  // The latest attempts, indexed as in read_.
   // The result if no other copy does better by copy_error_deadline_.

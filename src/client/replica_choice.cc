@@ -43,12 +43,16 @@ void HedgedRead::mark_overdue_attempts(TimePoint now) {
   }
 }
 
-TimePoint HedgedRead::get_hedge_time(bool uses_budget) const {
-  TimePoint time;
+TimePoint HedgedRead::get_start_time(const Copy& target, bool uses_budget) const {
+  if (target.send_time) return TimePoint::max();
+  const bool is_healthy = target.health->is_healthy();
+  TimePoint time = target.retry_time;
+  if (!uses_budget && !is_healthy) time = std::max(time, latest_retry_time_);
   for (const Copy& copy : copies_) {
     if (!copy.send_time) continue;
     time = std::max(time, *copy.send_time + copy.health->get_hedge_delay());
-    if (!uses_budget) time = std::max(time, *reroute_time_);
+    if (uses_budget) continue;
+    time = std::max(time, is_healthy ? *reroute_time_ : *copy.send_time + kUnhealthyRerouteDelay);
   }
   return time;
 }
@@ -56,7 +60,7 @@ TimePoint HedgedRead::get_hedge_time(bool uses_budget) const {
 std::optional<size_t> HedgedRead::start_attempt(TimePoint now) {
   if (!reroute_time_) reroute_time_ = now + kRerouteDelay;
   mark_overdue_attempts(now);
-  if (now < get_hedge_time(hedge_budget_.can_spend())) return std::nullopt;
+
   // A copy that has failed this read comes last, so that it cannot starve the untried ones.
   const auto get_rank = [](const Copy& copy) {
     return std::tuple(copy.retry_time, !copy.health->is_responsive(), copy.is_last_resort,
@@ -64,26 +68,28 @@ std::optional<size_t> HedgedRead::start_attempt(TimePoint now) {
   };
   Copy* best = nullptr;
   for (Copy& copy : copies_) {
-    if (copy.send_time || now < copy.retry_time) continue;
+    if (now < get_start_time(copy, hedge_budget_.can_spend())) continue;
     if (best == nullptr || get_rank(copy) < get_rank(*best)) best = &copy;
   }
   if (best == nullptr) return std::nullopt;
-  if (now < get_hedge_time(false)) hedge_budget_.try_spend();
+  if (now < get_start_time(*best, /*uses_budget=*/false)) hedge_budget_.try_spend();
   best->send_time = now;
   return best - copies_.data();
 }
 
 TimePoint HedgedRead::get_next_attempt_time() const {
-  TimePoint retry_time = TimePoint::max();
-  TimePoint overdue_time = TimePoint::max();
+  TimePoint time = TimePoint::max();
   for (const Copy& copy : copies_) {
-    if (!copy.send_time) {
-      retry_time = std::min(retry_time, copy.retry_time);
-    } else if (!copy.is_overdue) {
-      overdue_time = std::min(overdue_time, *copy.send_time + copy.health->get_hedge_delay());
-    }
+    const bool can_become_overdue = copy.send_time && !copy.is_overdue;
+    time = std::min(time, can_become_overdue ? *copy.send_time + copy.health->get_hedge_delay()
+                                             : get_start_time(copy, hedge_budget_.can_spend()));
   }
-  return std::min(overdue_time, std::max(retry_time, get_hedge_time(hedge_budget_.can_spend())));
+  return time;
+}
+
+void HedgedRead::delay_copy(size_t index, TimePoint retry_time) {
+  copies_[index].retry_time = retry_time;
+  if (retry_time != TimePoint::max()) latest_retry_time_ = retry_time;
 }
 
 void HedgedRead::finish_attempt(size_t index, AttemptOutcome outcome, TimePoint now) {

@@ -11,7 +11,10 @@ namespace cellfs::client {
 
 inline constexpr Duration kMinHedgeDelay = 15ms;
 inline constexpr Duration kMaxHedgeDelay = 100ms;
-inline constexpr Duration kRerouteDelay = 300ms;  // After this, another copy needs no budget.
+// Without budget, a read goes to a healthy copy this long after it began, and to an unhealthy one
+// this long after its last attempt. When all copies are slow, more attempts only add load.
+inline constexpr Duration kRerouteDelay = 300ms;
+inline constexpr Duration kUnhealthyRerouteDelay = 1500ms;
 inline constexpr Duration kSuspectDelay = 150ms;  // A slower read makes its server suspect.
 inline constexpr Duration kProbeInterval = 1s;
 
@@ -64,7 +67,7 @@ class HedgedRead {
   // Call it for every attempt, also after another one has answered the read.
   void finish_attempt(size_t index, AttemptOutcome outcome, TimePoint now);
   // The copy has failed this read, and gets no new attempt before `retry_time`.
-  void delay_copy(size_t index, TimePoint retry_time) { copies_[index].retry_time = retry_time; }
+  void delay_copy(size_t index, TimePoint retry_time);
 
   // Whether a copy that may answer soon has not failed this read yet.
   bool has_remaining_copy() const;
@@ -79,12 +82,13 @@ class HedgedRead {
   };
 
   void mark_overdue_attempts(TimePoint now);
-  // When every pending attempt is old enough for another one to start.
-  TimePoint get_hedge_time(bool uses_budget) const;
+  // When `target` may get the read.
+  TimePoint get_start_time(const Copy& target, bool uses_budget) const;
 
   AttemptBudget& hedge_budget_;
   boost::container::small_vector<Copy, 5> copies_;
   std::optional<TimePoint> reroute_time_;
+  TimePoint latest_retry_time_;
 };
 
 }  // namespace cellfs::client

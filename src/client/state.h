@@ -13,6 +13,7 @@
 #include <set>
 #include <tuple>
 
+#include "client/busy_queue.h"
 #include "client/client.h"
 #include "client/inode_cache.h"
 #include "client/lease.h"
@@ -26,12 +27,14 @@ struct ServerState {
   ServerState(ClientState& client, const Endpoint& server);
 
   Endpoint endpoint;
-  rpc::Channel channel;
+
   // Orders this client's choice among copies. It is the same for all volumes, so that a client
   // needs few connections and leases, and differs between clients, so that the load spreads.
   uint64_t preference;
   size_t pending_call_count = 0;
-  AttemptBudget retry_budget;
+  // Separate, so that a disk that refuses mutations does not delay reads.
+  BusyQueue read_queue;
+  BusyQueue mutation_queue;
 
   ServerHealth health;
   // The last read that the server left unserved. Probes repeat it.
@@ -42,6 +45,8 @@ struct ServerState {
   bool is_renewing = false;
 
   std::map<uint64_t, pb::Receipt> receipts;  // By store ID.
+
+  rpc::Channel channel;  // Last, because its handlers use the other members.
 };
 
 // What the view of a volume's current release knows about newer ones.

@@ -12,6 +12,8 @@
 
 namespace cellfs::client {
 
+inline constexpr char kStandardStream[] = "-";  // As a local path: standard input or output.
+
 struct TransferTotals {
   uint64_t file_count = 0;  // Directories and symlinks included.
   uint64_t byte_count = 0;
@@ -24,13 +26,12 @@ struct TransferOptions {
   std::function<void(const TransferTotals&)> on_progress = [](const TransferTotals&) {};
 };
 
-// Copies `source` to `target` below `root`, creating the missing parent directories. An empty
-// `source` is standard input.
+// Copies `source` to `target` below `root`, creating the missing parent directories.
 Task<Result<TransferTotals>> upload_tree(Client& client, Path source, InodeAddress root,
                                          Path target, TransferOptions options);
 
-// Copies `source` below `root` to `target`, all from one release if it is in a read-only copy. An
-// empty `target` is standard output. Mount points inside the tree are skipped.
+// Copies `source` below `root` to `target`, all from one release if it is in a read-only copy.
+// Mount points inside the tree are skipped.
 Task<Result<TransferTotals>> download_tree(Client& client, InodeAddress root, Path source,
                                            Path target, TransferOptions options);
 
@@ -38,7 +39,7 @@ Task<Result<TransferTotals>> download_tree(Client& client, InodeAddress root, Pa
 
 inline constexpr size_t kConcurrentSmallFiles = 128;
 inline constexpr size_t kConcurrentLargeFiles = 4;
-inline constexpr size_t kChunksInFlight = 16;  // For each large file, of kMaxIoBytes each.
+inline constexpr size_t kChunksInFlight = 12;  // For each large file, of kMaxIoBytes each.
 
 std::string make_temporary_name();
 bool is_all_zeros(std::string_view data);

@@ -98,6 +98,7 @@ struct CallOptions {
   TimePoint deadline;  // Default: ClientOptions::timeout from now.
   CallTrace* trace = nullptr;
   Cancellation* cancellation = nullptr;
+  bool extends_deadline_while_busy = false;
 };
 
 }  // namespace cellfs::client

@@ -9,7 +9,7 @@ namespace cellfs::client {
 namespace {
 
 struct LocalEntry {
-  Path path;                // Empty: standard input.
+  Path path = kStandardStream;
   size_t parent_index = 0;  // In the previous level.
   pb::FileType type = pb::FILE_TYPE_REGULAR;
   uint32_t mode = 0644;
@@ -59,7 +59,7 @@ Result<> scan_directory(const Path& path, size_t index, Level& children) {
 
 Result<std::vector<Level>> scan_tree(const Path& root) {
   Level level(1);
-  if (!root.empty()) {
+  if (root != kStandardStream) {
     TRY_ASSIGN(level.front(), inspect_entry(root, 0, /*is_root=*/true));
   }
   std::vector<Level> levels;
@@ -71,11 +71,6 @@ Result<std::vector<Level>> scan_tree(const Path& root) {
     }
   }
   return levels;
-}
-
-Result<File> open_source(const Path& path) {
-  if (path.empty()) return File(FileDescriptor(dup(STDIN_FILENO)), "standard input");
-  return File::open(path, O_RDONLY);
 }
 
 // Reads until `data` has `length` bytes or the file ends.
@@ -180,7 +175,7 @@ class Upload {
       request.set_target(std::filesystem::read_symlink(entry.path, error).native());
       if (error) co_return make_system_error(error.value(), "readlink");
     } else if (entry.type == pb::FILE_TYPE_REGULAR) {
-      CO_TRY_ASSIGN(const File file, open_source(entry.path));
+      CO_TRY_ASSIGN(const File file, open_input(entry.path));
       // One more byte shows whether the size was right. It is not for files in /proc.
       const uint64_t expected_size = entry.size.value_or(0);
       CO_TRY(fill_buffer(file, data, std::min(expected_size + 1, kMaxIoBytes)));
@@ -230,9 +225,7 @@ class Upload {
         chunk.clear();
       } else {
         hole_end = 0;
-        spawn_task(
-            write_chunk(address, offset, std::exchange(chunk, {})),
-            [write = writes.emplace_back()](Result<> done) { write.set_value(std::move(done)); });
+        writes.push_back(start_task(write_chunk(address, offset, std::exchange(chunk, {}))));
       }
       if (is_last) break;
       result = co_await rpc::run_on_pool(client_.get_loop(), reader_,

@@ -100,6 +100,7 @@ class Simulation {
       return advance_read(read);
     }
     if (std::exchange(read.is_done, true)) return;
+    budget_.record_success();
     const Duration latency = now_ - read.start_time;
     outcome_.max_latency = std::max(outcome_.max_latency, latency);
     outcome_.late_wait_count += read.start_time > kFaultStart + 1s && latency >= kMinHedgeDelay;
@@ -134,6 +135,11 @@ TEST_P(ReplicaChoiceTest, ReadsLeaveFaultyCopiesAndReturnAfterRecovery) {
     EXPECT_LT(outcome.attempt_count, outcome.read_count * 11 / 10);
     EXPECT_EQ(outcome.misplaced_count, 0U);
   }
+}
+
+TEST(ReplicaOverloadTest, ReadsDoNotMultiplyWhenEveryCopyIsSlow) {
+  const Outcome outcome = Simulation(Fault::kSlow, 4, 10ms, 1).run();
+  EXPECT_LT(outcome.attempt_count, outcome.read_count * 11 / 10);
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, ReplicaChoiceTest,

@@ -67,6 +67,22 @@ TEST_F(CallsTest, ObeysTheRetryDelay) {
   EXPECT_GE(Clock::now() - start_time, 100ms);
 }
 
+TEST_F(CallsTest, HoldsCallsBackAfterABusyReplyAndReleasesThemAsOthersAreAnswered) {
+  create_client({.cache_bytes = 0});
+  Cancellation cancellation;
+  start_write({.cancellation = &cancellation});
+  start_write({.cancellation = &cancellation});
+  receive_call<pb::WriteFile>().on_reply(
+      std::unexpected(Error{.code = ErrorCode::kBusy, .retry_delay = 1h}));
+  for (int count = 0; count < 100; ++count) start_write({.cancellation = &cancellation});
+  EXPECT_EQ(attempts_.size(), 1U);
+  receive_call<pb::WriteFile>().send_reply();
+  EXPECT_EQ(attempts_.size(), 2U);
+  for (int count = 0; count < 100; ++count) receive_call<pb::WriteFile>().send_reply();
+  EXPECT_TRUE(attempts_.empty());
+  cancellation.cancel();
+}
+
 TEST_F(CallsTest, RefusesCallsBeyondTheLimitAndCancelsPendingOnes) {
   Cancellation cancellation;
   const auto write = start_write({.cancellation = &cancellation});
