@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times bulk creation, cloning, dumps, releases and moves on a local cell, and verifies the results.
+"""Times bulk creation, cloning, dumps, releases and moves on a local cell.
 
 Times are those of whole commands, process start and TLS handshakes included. Client waits are
 measured through a mount, as the time of one 4 KiB write and fsync.
@@ -7,9 +7,7 @@ measured through a mount, as the time of one 4 KiB write and fsync.
 
 import argparse
 import contextlib
-import json
 import os
-import shutil
 import subprocess
 import tempfile
 import threading
@@ -17,40 +15,30 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 
+from bench_cell import BenchCell, start_cell
 from file_transfer import create_large_file, create_tree
 
 SERVERS = [f"file-{index}" for index in range(4)]
 
 
-class Benchmark:
-    def __init__(self, options: argparse.Namespace, directory: Path) -> None:
+class Benchmark(BenchCell):
+    def __init__(self, options: argparse.Namespace, cell: BenchCell) -> None:
+        super().__init__(cell.directory)
         self.options = options
-        self.directory = directory
 
-    def run(self, *arguments: str | Path, stdin: bytes = b"") -> bytes:
-        command = [self.options.cellfs, *arguments]
-        return subprocess.run(command, input=stdin, check=True, stdout=subprocess.PIPE).stdout
+    def time_ms(self, *arguments: object) -> float:
+        return 1000 * self.time_command(*arguments)
 
-    def run_json(self, *arguments: str | Path) -> Any:
-        return json.loads(self.run(*arguments, "--json"))
-
-    def time_ms(self, *arguments: str | Path) -> float:
-        start_time = time.monotonic()
-        self.run(*arguments)
-        return 1000 * (time.monotonic() - start_time)
-
-    def repeat(self, measure: Callable[[int], dict[str, float]]) -> None:
+    def print_repeated(self, measure: Callable[[int], dict[str, float]]) -> None:
         results = [measure(index) for index in range(self.options.repeat_count)]
         for key in results[0]:
             print(f"{key}: {' '.join(f'{result[key]:.1f}' for result in results)}", flush=True)
 
     def fill_volume(self, name: str) -> Path:
         tree = self.directory / "tree"
-        if not tree.exists():
-            create_tree(tree, self.options.file_count)
-            os.sync()
+        create_tree(tree, self.options.file_count)
+        os.sync()
         self.run("volume", "create", name, "--server", SERVERS[0])
         self.run("file", "put", tree, f"{name}:/tree")
         return tree
@@ -106,7 +94,7 @@ class Benchmark:
                     f"clone of {len(names)} volumes, ms": 1000 * report["clone_s"],
                     "  with their dumps, ms": 1000 * report["total_s"]}
 
-        self.repeat(create_and_clone)
+        self.print_repeated(create_and_clone)
 
     def measure_release(self) -> None:
         def release_change(_: int) -> dict[str, float]:
@@ -123,17 +111,20 @@ class Benchmark:
         self.fill_volume("software")
         self.run("volume", "add-replica", "software", *SERVERS)
         print(f"first release, ms: {self.time_ms('volume', 'release', 'software'):.0f}")
-        self.repeat(release_change)
+        self.print_repeated(release_change)
 
     def measure_move(self) -> None:
         tree = self.fill_volume("home")
         with self.record_write_waits("home") as waits:
-            self.repeat(lambda index: self.time_under_writes(
+            self.print_repeated(lambda index: self.time_under_writes(
                 waits, "move", "home", SERVERS[(index + 1) % len(SERVERS)]))
-            self.repeat(lambda _: self.time_under_writes(waits, "snapshot", "home"))
         self.run("file", "get", "home:/tree", self.directory / "copy")
         subprocess.run(["diff", "--recursive", tree, self.directory / "copy"], check=True)
-        shutil.rmtree(self.directory / "copy")
+
+    def measure_snapshot(self) -> None:
+        name, = self.fill_volumes(1, self.options.snapshot_file_count, 64)
+        with self.record_write_waits(name) as waits:
+            self.print_repeated(lambda _: self.time_under_writes(waits, "snapshot", name))
 
     def measure_dump(self) -> None:
         dump = self.directory / "dump"
@@ -149,33 +140,26 @@ class Benchmark:
                                       "--discard-current")
             return {"dump, MB/s": kilobytes / dump_ms, "restore, MB/s": kilobytes / restore_ms}
 
-        self.repeat(dump_and_restore)
+        self.print_repeated(dump_and_restore)
 
 
 PHASES = {"release": Benchmark.measure_release, "move": Benchmark.measure_move,
+          "snapshot": Benchmark.measure_snapshot,
           "create": Benchmark.measure_creation, "dump": Benchmark.measure_dump}
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--cellfs", type=Path, default=Path("build/release/bin/cellfs"))
     parser.add_argument("--phases", nargs="+", choices=PHASES, default=list(PHASES))
     parser.add_argument("--file-count", type=int, default=50000)
+    parser.add_argument("--snapshot-file-count", type=int, default=1_000_000)
     parser.add_argument("--volume-count", type=int, default=5000)
     parser.add_argument("--size-mib", type=int, default=512)
     parser.add_argument("--repeat-count", type=int, default=3)
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory(prefix="cellfs-jobs-") as directory_name:
-        benchmark = Benchmark(options, Path(directory_name))
-        cell = benchmark.directory / "cell"
-        os.environ["CELLFS_CONFIG"] = str(cell / "admin.toml")
-        for phase in options.phases:
-            benchmark.run("cluster", "up", cell)
-            try:
-                PHASES[phase](benchmark)
-            finally:
-                benchmark.run("cluster", "down", cell)
-                shutil.rmtree(cell)
+    for phase in options.phases:
+        with start_cell(len(SERVERS)) as cell:
+            PHASES[phase](Benchmark(options, cell))
 
 
 if __name__ == "__main__":
