@@ -26,40 +26,42 @@ class ControlCommand : public CellCommand {
     arguments.add_optional("--server", server_name_, "One server. Default: every file server");
   }
 
-  Task<Result<>> open_channels(Context& context) {
+  Task<Result<>> find_endpoints(Context& context) {
     if (!server_name_.empty()) {
       CO_TRY_ASSIGN(const auto server, co_await context.find_server(server_name_));
-      channels_.push_back(context.open_channel({server.name(), server.control_address()}));
+      endpoints_.push_back({server.name(), server.control_address()});
       co_return Result<>();
     }
     CO_TRY_ASSIGN(const auto reply, co_await context.location.list_servers(
                                         client::Consistency::kAnyMember, context.get_deadline()));
     for (const pb::ServerEntry& server : reply.servers()) {
       if (server.kind() != pb::SERVER_KIND_FILE) continue;
-      channels_.push_back(context.open_channel({server.name(), server.control_address()}));
+      endpoints_.push_back({server.name(), server.control_address()});
     }
     co_return Result<>();
   }
 
   template <typename Method>
-  Task<RepliesByServer<Method>> call_servers(Method::Request request, Duration timeout) {
+  Task<RepliesByServer<Method>> call_servers(Context& context, Method::Request request,
+                                             Duration timeout) {
     RepliesByServer<Method> replies;
-    co_await run_concurrently(channels_.size(), channels_.size(), [&](size_t index) {
-      return call_server<Method>(*channels_[index], request, timeout, replies);
+    co_await run_concurrently(endpoints_.size(), endpoints_.size(), [&](size_t index) {
+      return call_server<Method>(context.open_channel(endpoints_[index]), request, timeout,
+                                 replies);
     });
     co_return replies;
   }
 
  private:
   template <typename Method>
-  static Task<> call_server(rpc::Channel& channel, const Method::Request& request, Duration timeout,
-                            RepliesByServer<Method>& replies) {
-    replies.emplace(channel.get_endpoint().name,
-                    co_await channel.call<Method>(request, Clock::now() + timeout));
+  static Task<> call_server(std::unique_ptr<rpc::Channel> channel, const Method::Request& request,
+                            Duration timeout, RepliesByServer<Method>& replies) {
+    replies.emplace(channel->get_endpoint().name,
+                    co_await channel->call<Method>(request, Clock::now() + timeout));
   }
 
   std::string server_name_;
-  std::vector<std::unique_ptr<rpc::Channel>> channels_;
+  std::vector<Endpoint> endpoints_;
 };
 
 class ShowTop : public ControlCommand {
@@ -76,7 +78,7 @@ class ShowTop : public ControlCommand {
       co_return make_error(ErrorCode::kInvalidArgument,
                            "--interval must be from 10ms to 60s, and --rows at most 1000");
     }
-    CO_TRY(co_await open_channels(context));
+    CO_TRY(co_await find_endpoints(context));
     const bool is_live = isatty(STDOUT_FILENO) == 1 && !context.options.prints_json;
     for (uint64_t index = 0; index < sample_count_.value_or(is_live ? UINT64_MAX : 1); ++index) {
       CO_TRY_ASSIGN(const Json report, co_await take_sample(context));
@@ -92,7 +94,7 @@ class ShowTop : public ControlCommand {
     request.set_duration_ms(to_milliseconds(interval_));
     request.set_max_row_count(row_count_);
     const auto replies = co_await call_servers<pb::SampleLoad>(
-        request, interval_ + context.options.timeout.value_or(kControlTimeout));
+        context, request, interval_ + context.options.timeout.value_or(kControlTimeout));
     const auto has_failed = [](const auto& entry) { return !entry.second; };
     if (!replies.empty() && std::ranges::all_of(replies, has_failed))
       CO_TRY(replies.begin()->second);
@@ -186,9 +188,9 @@ class SetUserCap : public ControlCommand {
   }
 
   Task<Result<>> run(Context& context) override {
-    CO_TRY(co_await open_channels(context));
+    CO_TRY(co_await find_endpoints(context));
     const auto replies = co_await call_servers<pb::SetUserCap>(
-        request_, context.options.timeout.value_or(kControlTimeout));
+        context, request_, context.options.timeout.value_or(kControlTimeout));
     Json updated_servers = Json::array();
     Result<> result;
     for (const auto& [server, reply] : replies) {

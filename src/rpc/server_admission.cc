@@ -129,6 +129,7 @@ const ServerContext::Method* ServerConnection::admit_call(const FrameHeader& hea
   if (const Duration delay = account_->cap ? account_->cap->try_admit_call(now) : 0s; delay > 0s) {
     return refuse(pb::REFUSAL_REASON_USER_CAP, delay);
   }
+  if (account_->cap) account_->cap->consume_bytes(header.payload_size, now);
   return *method;
 }
 
@@ -152,7 +153,7 @@ void ServerConnection::finish_call(const Call::State& call, Buffer frame) {
     throttle_token();
   }
   if (call.added_cost > 0s) shard_->get_scheduler().charge(get_flow(), call.added_cost);
-  if (account_->cap) account_->cap->consume_bytes(byte_count, Clock::now());
+  if (account_->cap) account_->cap->consume_bytes(frame.get_size(), Clock::now());
 
   const Usage usage{
       .call_count = !call.is_refused, .byte_count = byte_count, .cost = call.added_cost};

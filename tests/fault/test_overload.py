@@ -1,0 +1,143 @@
+"""The promises of an overloaded server, at a load that two cores can offer."""
+
+import contextlib
+import ctypes
+import errno
+import json
+import os
+import resource
+import socket
+import subprocess
+import time
+import tomllib
+from pathlib import Path
+
+import pytest
+
+from support.cell import BIN_DIRECTORY, wait_until
+
+BUSY_REPLY_LIMIT_MS = 200
+CONTROL_REPLY_LIMIT_MS = 2000
+PTRACE_DETACH, PTRACE_SYSCALL, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 24, 0x4206, 0x4207
+WAIT_FOR_THREADS = 0x40000000  # __WALL
+FDATASYNC_NUMBERS = {"x86_64": "75", "aarch64": "83"}
+
+WORKLOAD = """
+seed = 1
+warmup_s = 0
+duration_s = 4
+
+[cell]
+file_servers = 1
+location_servers = 3
+
+[[volume_groups]]
+name = "data"
+count = 2
+files_per_volume = {{ distribution = "fixed", value = 20 }}
+files_per_directory = {{ distribution = "fixed", value = 10 }}
+file_size_bytes = {{ distribution = "fixed", value = 4096 }}
+
+[[client_groups]]
+name = "reader"
+count = 4
+volume_group = "data"
+cache = false
+rate = [[0, 100]]
+mix = {{ stat = 1, read = 1 }}
+
+[[client_groups]]
+name = "writer"
+count = 20
+users = 1
+behavior = "{behavior}"
+volume_group = "data"
+cache = false
+io_size_bytes = {{ distribution = "fixed", value = 100 }}
+rate = [[0, 400]]
+mix = {{ write = 1 }}
+"""
+
+
+@contextlib.contextmanager
+def freeze_threads(pid, name_prefix, system_call=None):
+    """Stops some threads of a server: at once, or when they next make `system_call`."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    thread_ids = [int(path.parent.name) for path in Path(f"/proc/{pid}/task").glob("*/comm")
+                  if path.read_text().startswith(name_prefix)]
+    assert thread_ids
+    with contextlib.ExitStack() as stack:
+        for thread_id in thread_ids:
+            if libc.ptrace(PTRACE_SEIZE, thread_id, None, None) != 0:
+                assert ctypes.get_errno() == errno.EPERM
+                pytest.skip("ptrace is not permitted")
+            stack.callback(libc.ptrace, PTRACE_DETACH, thread_id, None, None)
+            libc.ptrace(PTRACE_INTERRUPT, thread_id, None, None)
+            os.waitpid(thread_id, WAIT_FOR_THREADS)
+            state_path = Path(f"/proc/{pid}/task/{thread_id}/syscall")
+            while system_call and state_path.read_text().split()[0] != system_call:
+                libc.ptrace(PTRACE_SYSCALL, thread_id, None, None)
+                os.waitpid(thread_id, WAIT_FOR_THREADS)
+        yield
+
+
+def get_status(cell):
+    """Fails unless the control channel answers within the promised time."""
+    return cell.run_json("server", "status", "file-0", "--timeout", CONTROL_REPLY_LIMIT_MS / 1000)
+
+
+def sum_metrics(cell, prefix):
+    metrics = get_status(cell)["metrics"]
+    return sum(metric["value"] for metric in metrics if metric["name"].startswith(prefix))
+
+
+@pytest.mark.parametrize("behavior", ["normal", "storm"])
+def test_stuck_disk_gives_busy_replies_and_loses_nothing(start_cell, tmp_path, behavior):
+    cell = start_cell()
+    workload_path, result_path = tmp_path / "workload.toml", tmp_path / "result.json"
+    workload_path.write_text(WORKLOAD.format(behavior=behavior))
+    with subprocess.Popen(
+        [BIN_DIRECTORY / "cellfs-load", "run", workload_path, "--directory", tmp_path,
+         "--output", result_path, "--config", cell.config_path, "--run-name", "stuck",
+         "--token-key-file", cell.directory / "secrets/token-signing.key"]
+    ) as load:
+        wait_until(lambda: sum_metrics(cell, "cellfs_rpc_connections") >= 24)
+        fdatasync = FDATASYNC_NUMBERS[os.uname().machine]
+        with freeze_threads(cell.get_pid("file-0"), "store-log", fdatasync):
+            wait_until(lambda: sum_metrics(cell, "cellfs_queue_refusals_total") > 200)
+            assert get_status(cell)["stall_ms"] < 1000
+            # Storm clients try to open 400 more.
+            assert sum_metrics(cell, "cellfs_rpc_connections") < 224
+    assert load.returncode == 0
+
+    result = json.loads(result_path.read_text())
+    assert result["busy_reply_count"] > 200
+    assert result["busy_reply_max_ms"] < BUSY_REPLY_LIMIT_MS
+    assert result["control_reply_max_ms"] < CONTROL_REPLY_LIMIT_MS
+    assert [group["failed_count"] for group in result["groups"].values()] == [0, 0]
+
+
+def test_control_channel_answers_while_every_data_thread_is_stuck(start_cell):
+    cell = start_cell()
+    with freeze_threads(cell.get_pid("file-0"), "rpc-"):
+        wait_until(lambda: get_status(cell)["stall_ms"] > 500)
+        cell.run("top", "--server", "file-0", "--interval", "10ms")
+        cell.run("user", "cap", "admin", "--calls", 1000)
+    cell.write_file("root.cell:/file", b"after")
+
+
+def test_idle_connections_beyond_the_descriptor_limit_lock_nobody_out(start_cell):
+    cell = start_cell()
+    cell.stop()
+    subprocess.run(
+        [BIN_DIRECTORY / "cellfs", "cluster", "up", cell.directory], check=True,
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (600, 600)),
+    )
+    node = tomllib.loads(cell.get_node_config_path("file-0").read_text())["node"]
+    contents = os.urandom(3 << 20)
+    with contextlib.ExitStack() as sockets:
+        for address in [node["address"]] * 700 + [node["control_address"]] * 200:
+            sockets.enter_context(socket.create_connection(address.rsplit(":", 1)))
+        wait_until(lambda: sum_metrics(cell, "cellfs_rpc_refusals_total") >= 400)
+        cell.write_file("root.cell:/file", contents)
+        assert cell.read_file("root.cell:/file") == contents
