@@ -1,3 +1,4 @@
 add_subdirectory(load)
 add_subdirectory(echo)
 add_subdirectory(calls)
+add_subdirectory(storage)

@@ -1,6 +1,7 @@
 #include "volume/volume_state.h"
 
 #include "store/cursor.h"
+#include "volume/thread_node_cache.h"
 
 namespace cellfs::volume {
 namespace {
@@ -49,7 +50,15 @@ Result<> VolumeState::check_view_locked(SnapshotId snapshot) const {
 }
 
 Result<NodePtr> VolumeState::get_node(NodeKey key, SnapshotId snapshot, ReadMode mode) {
-  return resolve_node(key, snapshot, mode, Visibility::kDurable);
+  if (mode == ReadMode::kBlocking || is_removed)
+    return resolve_node(key, snapshot, mode, Visibility::kDurable);
+  thread_local ThreadNodeCache cache;
+  const ThreadNodeCache::Key cache_key{serial_, key, snapshot, get_stamp(key)};
+  if (NodePtr node = cache.find_node(cache_key)) return node;
+  TRY_ASSIGN(NodePtr node, resolve_node(key, snapshot, mode, Visibility::kDurable));
+  if (node && estimate_memory(*node) <= ThreadNodeCache::kMaxNodeBytes)
+    cache.offer_node(cache_key, node);
+  return node;
 }
 
 Result<NodePtr> VolumeState::get_latest_node(NodeKey key, ReadMode mode) {

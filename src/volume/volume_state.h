@@ -83,6 +83,11 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
     return publication_counts_[hash_value(key) % publication_counts_.size()];
   }
 
+  std::atomic<uint64_t>& get_stamp(NodeKey key) {
+    return stamps_[hash_value(key) % stamps_.size()];
+  }
+  void advance_stamps(const Publication& publication);
+
   void run_mutations(Mutation mutation, ReadMode mode, size_t max_count);
   std::optional<Mutation> take_queued_mutation();
   // Returns false, and leaves `mutation` intact, if it must run on a worker.
@@ -94,6 +99,10 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
 
   PartitionContext& context_;
   const StorageId id_;
+  // For ThreadNodeCache. Stamps are by hash of the key, and change only under mutex_.
+  static inline std::atomic<uint64_t> last_serial_ = 0;
+  alignas(64) const uint64_t serial_ = ++last_serial_;
+  alignas(64) std::array<std::atomic<uint64_t>, 32> stamps_{};
 
   mutable std::shared_mutex mutex_;
   VolumeInfo durable_info_;

@@ -126,8 +126,16 @@ void VolumeState::add_pending_nodes(const Publication& publication) {
   }
 }
 
+void VolumeState::advance_stamps(const Publication& publication) {
+  for (const Publication::NodeChange& change : publication.live_nodes) ++get_stamp(change.key);
+  for (const NodeKey key : publication.rewritten_history) ++get_stamp(key);
+  if (durable_info_.metadata == publication.info.metadata) return;
+  for (std::atomic<uint64_t>& stamp : stamps_) ++stamp;  // Snapshots or staging may have changed.
+}
+
 void VolumeState::publish(const Publication& publication) {
   const std::unique_lock lock(mutex_);
+  advance_stamps(publication);
   for (const Publication::NodeChange& change : publication.live_nodes) {
     const auto pending = pending_nodes_.find(change.key);
     if (--pending->second.commit_count > 0) {

@@ -1,0 +1,109 @@
+// Many files: write stalls while they are created, restart after SIGKILL, cloning and random reads.
+#include <sys/resource.h>
+#include <sys/wait.h>
+
+#include <thread>
+
+#include "storage/harness.h"
+
+namespace cellfs::volume::bench {
+namespace {
+
+void print_max_memory(std::string_view name) {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  print_figure(name, static_cast<double>(usage.ru_maxrss) / 1024);
+}
+
+Result<> write_first_file(const Volume& volume) {
+  return volume.mutate_and_wait(
+      [](Transaction& transaction) { return transaction.write_file(get_file_inode(0), 0, "x"); });
+}
+
+// Returns only on failure.
+Result<> fill_and_crash(const Options& options) {
+  TRY_ASSIGN(const auto partition, Partition::open(options.partition));
+  TRY_ASSIGN(const Volumes probed,
+             fill_volumes(*partition, {.volume_count = 1, .files_per_volume = 1}));
+  Latencies latencies;
+  const std::jthread prober([&](const std::stop_token& stop_token) {
+    for (; !stop_token.stop_requested(); std::this_thread::sleep_for(1ms)) {
+      const TimePoint start = Clock::now();
+      CHECK(write_first_file(*probed[0]));
+      latencies.add_since(start);
+    }
+  });
+  const TimePoint start = Clock::now();
+  TRY(fill_volumes(*partition, options));
+  print_figure(
+      "created_files_per_s",
+      static_cast<double>(options.volume_count * options.files_per_volume) / get_elapsed_s(start));
+  latencies.print("commit_during_fill");
+  print_max_memory("fill_max_rss_mib");
+  CHECK(raise(SIGKILL) == 0);
+  std::unreachable();
+}
+
+void verify_file(const Options& options, const Volumes& volumes, load::Random& random) {
+  const size_t volume_index = random.draw_index(volumes.size());
+  const size_t file_index = random.draw_index(options.files_per_volume);
+  std::string data;
+  CHECK(volumes[volume_index]
+            ->get_reader(ReadMode::kBlocking)
+            .read_file(get_file_inode(file_index), 0, kMiB, data));
+  CHECK(data == get_initial_data(options, volume_index, file_index));
+}
+
+void read_random_files(const Options& options, const Volumes& volumes) {
+  const TimePoint start = Clock::now();
+  std::atomic<size_t> read_count = 0;
+  std::vector<std::jthread> threads(options.thread_count);
+  for (size_t index = 0; index < threads.size(); ++index) {
+    threads[index] = std::jthread([&, index] {
+      for (load::Random random(index + 1); get_elapsed_s(start) < options.duration_s; ++read_count)
+        verify_file(options, volumes, random);
+    });
+  }
+  threads.clear();
+  print_figure("random_reads_per_s", static_cast<double>(read_count) / get_elapsed_s(start));
+}
+
+Result<> evict_from_page_cache(const Path& directory) {
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
+    TRY_ASSIGN(const File file, File::open(entry.path(), O_RDONLY));
+    posix_fadvise(file.get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> run_scale(const Options& options) {
+  const pid_t child = fork();
+  if (child == 0) return fill_and_crash(options);
+  int status = 0;
+  if (waitpid(child, &status, 0) != child || WTERMSIG(status) != SIGKILL)
+    return make_error(ErrorCode::kInternal, "filling the partition failed");
+  TRY(evict_from_page_cache(options.partition.directory));
+
+  TimePoint start = Clock::now();
+  TRY_ASSIGN(const auto partition, Partition::open(options.partition));
+  Volumes volumes = partition->list_volumes();
+  volumes.erase(volumes.begin());
+  load::Random random(0);
+  verify_file(options, volumes, random);
+  print_figure("restart_to_first_read_s", get_elapsed_s(start));
+  print_max_memory("restart_max_rss_mib");
+  read_random_files(options, volumes);
+
+  start = Clock::now();
+  TRY(snapshot_volumes(volumes, "backup"));
+  print_figure("clone_all_ms", get_elapsed_s(start) * 1000);
+  start = Clock::now();
+  TRY(write_first_file(*volumes[0]));
+  print_figure("first_write_after_clone_ms", get_elapsed_s(start) * 1000);
+  print_max_memory("max_rss_mib");
+  return {};
+}
+
+}  // namespace cellfs::volume::bench
