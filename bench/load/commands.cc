@@ -25,7 +25,9 @@ Result<File> prepare_directory(const Path& directory) {
   }
   TRY(make_directories(directory));
   TRY_ASSIGN(File lock, File::open(lock_path, O_RDWR | O_CREAT));
-  TRY(lock.try_lock());
+  if (!lock.try_lock()) {
+    return make_error(ErrorCode::kLocked, "another run is using {}", directory.string());
+  }
   for (const Path& path : owned_paths) fs::remove_all(path);
   TRY(make_directories(directory / "load"));
   return lock;

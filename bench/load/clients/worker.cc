@@ -15,7 +15,7 @@ namespace {
 // An arrival that the worker reaches later than this is not offered.
 constexpr Duration kMaxGeneratorLag = 1s;
 // Between two polls of the sockets.
-constexpr int kMaxArrivalsPerBatch = 2048;
+constexpr int kMaxArrivalsPerBatch = 8192;
 // Bounds on a group's outstanding operations, which keep its memory flat under overload. An
 // operation beyond them fails at once.
 constexpr size_t kMaxOutstandingPerGroup = 262'144;

@@ -14,7 +14,8 @@ namespace {
 // About a quarter of what a worker can do, so that it adds little queueing delay of its own.
 constexpr double kRatePerWorker = 12'000;
 constexpr double kDescriptorShare = 0.8;
-constexpr size_t kMaxClientsPerWorker = 1000;  // Spreads the initial handshakes.
+// Each costs the worker a handshake, which real clients would all perform in parallel.
+constexpr double kConnectionsPerWorker = 1000;
 
 double get_peak_rate(const ClientGroup& group) {
   return std::ranges::max(group.rate, {}, &RatePoint::operations_per_s).operations_per_s;
@@ -22,8 +23,11 @@ double get_peak_rate(const ClientGroup& group) {
 
 size_t get_connections_per_client(const Workload& workload, const ClientGroup& group) {
   const VolumeGroup& volumes = workload.volume_groups[group.volume_group];
-  const size_t servers_per_volume = volumes.replica_count + 2;  // With the target of a move.
-  const size_t server_count = (group.uses_own_volume ? 1 : volumes.count) * servers_per_volume;
+  const size_t move_count = std::ranges::count(workload.events, Action::kMove, &Event::action);
+  const size_t servers_per_volume = 1 + volumes.replica_count + move_count;
+  const bool has_one_server_set =
+      group.uses_own_volume || (!volumes.is_spread && servers_per_volume == 1);
+  const size_t server_count = (has_one_server_set ? 1 : volumes.count) * servers_per_volume;
   return std::min<size_t>(server_count, workload.file_server_count) +
          (group.is_storm ? kMaxStormConnections : 0);
 }
@@ -54,9 +58,10 @@ std::vector<pb::WorkerTask> plan_tasks(const RunPlan& plan) {
     const double connection_count = client_count * get_connections_per_client(plan.workload, group);
     // A fifth of the CPUs is left for tools and other servers.
     const double cpu_share = (get_cpu_count() * 0.8 - tasks.size()) / remaining_group_count--;
+    const double demand = std::max(rate / kRatePerWorker, connection_count / kConnectionsPerWorker);
     const double worker_count =
-        std::max({std::min(rate / kRatePerWorker, cpu_share), client_count / kMaxClientsPerWorker,
-                  connection_count / (raise_descriptor_limit() * kDescriptorShare)});
+        std::max(std::min(demand, cpu_share),
+                 connection_count / (raise_descriptor_limit() * kDescriptorShare));
     task.set_group_index(group_index);
     task.set_worker_count(std::min(std::ceil(worker_count), client_count));
     task.set_has_low_priority(groups.size() > 1 && remaining_group_count == 0 &&
@@ -103,6 +108,7 @@ Result<> WorkerPool::start_worker(const pb::WorkerTask& task) {
   TRY_ASSIGN(Process process,
              Process::start({.arguments = {get_program_path("cellfs-load"), "worker", directory},
                              .error_file = directory / "log",
+                             .starts_session = true,  // Its own scheduler autogroup.
                              .dies_with_parent = true}));
   workers_.push_back({directory, std::move(process)});
   return {};
