@@ -52,6 +52,30 @@ class CreditWindow {
   uint32_t count_ = kMaxCreditCount;
 };
 
+// Limits one user's calls in progress to what the queues behind the handlers accept. The surplus
+// then waits in the sockets, where refusing it is cheapest.
+class ConcurrencyLimit {
+ public:
+  void add_credits(int32_t change) { credit_count_ += change; }
+  void record_refusal() { limit_ = std::max(0.9 * limit_, 1.0); }
+  void record_success(TimePoint now) {
+    limit_ = std::min(1.01 * limit_, kMaxLimit);
+    success_time_ = now;
+  }
+
+  // Calls that are stuck on one disk must not block the user's other calls.
+  bool is_exceeded(TimePoint now) const {
+    return credit_count_ > limit_ && now - success_time_ < 200ms;
+  }
+
+ private:
+  static constexpr double kMaxLimit = kMaxCreditCount;
+
+  int32_t credit_count_ = 0;
+  double limit_ = kMaxLimit;
+  TimePoint success_time_;
+};
+
 // Slows the new connections of tokens whose calls are being refused. More connections would get
 // their user no more service, and each one adds to the cost of refusing.
 class ConnectionThrottle {

@@ -20,6 +20,7 @@ constexpr Duration kPingDelay = 1s;
 constexpr Duration kPingTimeout = 4s;
 constexpr Duration kMinimumBackoff = 20ms;
 constexpr Duration kMaximumBackoff = 1s;
+constexpr Duration kMaximumBusyBackoff = 4s;  // After the server has refused the connection.
 // Deadlines are found by a scan of the pending calls, at most this often.
 constexpr Duration kDeadlineScanInterval = 500us;
 // The queue shrinks with the credits, so an overloaded server's clients keep no long backlog.
@@ -203,7 +204,8 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
     if (!is_established) {
       error.retry_delay = round_up(add_jitter(backoff));
       reconnect_time = Clock::now() + error.retry_delay;
-      backoff = std::min(2 * backoff, kMaximumBackoff);
+      backoff = std::min(2 * backoff,
+                         error.code == ErrorCode::kBusy ? kMaximumBusyBackoff : kMaximumBackoff);
       connect_error = error;
     }
     close_connection(error);

@@ -14,12 +14,24 @@ void FairQueue::push(Flow& flow, Entry& entry, TimePoint expiry_time) {
   entry.flow_ = &flow;
   entry.expiry_time_ = expiry_time;
   entries_.insert(entries_.end(), entry);
-  if (flow.entries_.empty()) {
-    flow.virtual_time_ = std::max(flow.virtual_time_, virtual_time_ - burst_);
-    flows_.insert(flow);
-  }
   const bool is_first = flow.entries_.empty() || entry < flow.entries_.front();
   flow.entries_.insert(is_first ? flow.entries_.begin() : flow.entries_.end(), entry);
+  update_flow(flow);
+}
+
+void FairQueue::set_suspended(Flow& flow, bool is_suspended) {
+  flow.is_suspended_ = is_suspended;
+  update_flow(flow);
+}
+
+void FairQueue::update_flow(Flow& flow) {
+  const bool is_eligible = !flow.entries_.empty() && !flow.is_suspended_;
+  if (is_eligible && !flow.is_linked()) {
+    flow.virtual_time_ = std::max(flow.virtual_time_, virtual_time_ - burst_);
+    flows_.insert(flow);
+  } else if (!is_eligible && flow.is_linked()) {
+    flows_.erase(flows_.iterator_to(flow));
+  }
 }
 
 void FairQueue::remove(Entry& entry) {
@@ -27,7 +39,7 @@ void FairQueue::remove(Entry& entry) {
   if (flow == nullptr) return;
   entries_.erase(entries_.iterator_to(entry));
   flow->entries_.erase(flow->entries_.iterator_to(entry));
-  if (flow->entries_.empty()) flows_.erase(flows_.iterator_to(*flow));
+  update_flow(*flow);
 }
 
 void FairQueue::charge(Flow& flow, Duration cost) {

@@ -44,6 +44,7 @@ class FairQueue {
     boost::intrusive::list<Entry> entries_;
     Duration virtual_time_ = Duration::min();
     double share_ = 0;
+    bool is_suspended_ = false;
   };
 
   // A flow that uses less than its share saves up to `burst` of cost, for which it precedes every
@@ -61,24 +62,26 @@ class FairQueue {
     virtual_time_ = std::max(virtual_time_, flow.virtual_time_);
   }
 
+  // The entries of a suspended flow leave only by expiry.
+  void set_suspended(Flow& flow, bool is_suspended);
+
   bool is_empty() const { return entries_.empty(); }
   size_t get_entry_count() const { return entries_.size(); }
-  // These three need a queue that is not empty.
+  bool has_next() const { return !flows_.empty(); }
   Entry& peek_next() { return flows_.begin()->entries_.front(); }
   Entry& pop_next();
-  TimePoint get_next_expiry_time() const { return entries_.begin()->expiry_time_; }
+  TimePoint get_next_expiry_time() const {
+    return is_empty() ? TimePoint::max() : entries_.begin()->expiry_time_;
+  }
   // Null if no entry has expired.
   Entry* pop_expired(TimePoint now);
 
-  // Whether `flow` has spent most of its burst.
-  bool is_over_share(const Flow& flow) const {
-    return flow.virtual_time_ > virtual_time_ - burst_ / 2;
-  }
-
  private:
+  void update_flow(Flow& flow);
+
   Duration burst_;
   Duration virtual_time_{0};
-  boost::intrusive::multiset<Flow> flows_;  // Those with entries.
+  boost::intrusive::multiset<Flow> flows_;  // Those that have entries and are not suspended.
   boost::intrusive::multiset<Entry> entries_;
 };
 

@@ -176,7 +176,9 @@ void FairSemaphore::acquire(const Demand& demand, PermitCallback on_permit) {
   auto* waiter = new Waiter{{}, &holder, demand.unit_count, std::move(on_permit)};
   state_->queue.push(holder.flow, *waiter, expiry_time);
   ++state_->waiting_count;
-  if (state_->queue.get_next_expiry_time() == expiry_time) state_->wakeup.notify_one();
+  const bool needs_wakeup = state_->queue.get_next_expiry_time() == expiry_time;
+  lock.unlock();
+  if (needs_wakeup) state_->wakeup.notify_one();
 }
 
 void FairSemaphore::collect_status(pb::ServerStatus& status) const {

@@ -136,22 +136,34 @@ const ServerContext::Method* ServerConnection::admit_call(const FrameHeader& hea
 void ServerConnection::execute_call(const ServerContext::Method& method, const FrameHeader& header,
                                     std::string_view payload) {
   shard_->add_memory_usage(*account_, get_memory_size(header));
+  account_->concurrency.add_credits(get_credit_cost(method.call_class, header.payload_size));
   method.handler(Call(std::make_unique<Call::State>(shared_from_this(), identity_, header,
                                                     method.call_class, *arrival_time_,
                                                     get_receive_time() + header.timeout_ms * 1ms)),
                  payload);
 }
 
-void ServerConnection::finish_call(const Call::State& call, Buffer frame) {
-  const size_t byte_count = sizeof(FrameHeader) + call.header.payload_size + frame.get_size();
+void ServerConnection::release_credits(const Call::State& call) {
+  const int32_t credit_cost = get_credit_cost(call.call_class, call.header.payload_size);
   if (call.is_parked) {
-    parked_credit_count_ -= get_credit_cost(call.call_class, call.header.payload_size);
+    parked_credit_count_ -= credit_cost;
+    return;
   }
+  account_->concurrency.add_credits(-credit_cost);
   if (call.is_refused) {
-    credit_window_.record_wait(kResourceQueueTimeout);
+    account_->concurrency.record_refusal();
     record_refusal(pb::REFUSAL_REASON_RESOURCE_QUEUE);
     throttle_token();
   }
+  if (is_in_turn_) return;  // The call was answered from memory.
+  const TimePoint now = Clock::now();
+  if (!call.is_refused) account_->concurrency.record_success(now);
+  apply_backpressure(now);
+}
+
+void ServerConnection::finish_call(const Call::State& call, Buffer frame) {
+  const size_t byte_count = sizeof(FrameHeader) + call.header.payload_size + frame.get_size();
+  release_credits(call);
   if (call.added_cost > 0s) shard_->get_scheduler().charge(get_flow(), call.added_cost);
   if (account_->cap) account_->cap->consume_bytes(frame.get_size(), Clock::now());
 

@@ -32,13 +32,20 @@ ServerConnection::ServerConnection(std::shared_ptr<Shard> shard, std::shared_ptr
 }
 
 void ServerConnection::handle_ready() {
-  if (phase_ >= Phase::kHandshaking) return schedule_turn();
   // A client that has given up costs no key exchange.
-  if (transport_->is_closed_by_peer()) return close();
-  if (phase_ == Phase::kAccepted && transport_->can_receive()) {
-    phase_ = Phase::kAwaitingSlot;
-    shard_->request_handshake_slot(*this);
+  if (phase_ < Phase::kHandshaking && transport_->is_closed_by_peer()) return close();
+  if (phase_ != Phase::kAwaitingSlot) schedule_turn();
+}
+
+void ServerConnection::screen_client() {
+  const int socket = transport_->get_socket();
+  digests_ = ClientDigests::extract(peek_input(socket));
+  if (const auto refusal = shard_->get_context().clients.check_client(digests_)) {
+    send_last_bytes(socket, kBusyAlert);
+    return evict(*refusal);
   }
+  phase_ = Phase::kAwaitingSlot;
+  shard_->request_handshake_slot(*this);
 }
 
 bool ServerConnection::begin_handshake() {
@@ -73,12 +80,19 @@ void ServerConnection::run_turn(const Turn& turn) {
   const auto self = shared_from_this();
   // A handshake is charged to the handshake budget, although it ends in the user's account.
   FairQueue::Flow& flow = get_flow();
+  phase_ == Phase::kAccepted ? screen_client() : serve_client(turn);
+  charge_cost(flow, shard_->get_scheduler().measure_turn(turn));
+}
+
+void ServerConnection::charge_cost(FairQueue::Flow& flow, Duration cost) {
+  shard_->get_scheduler().charge(flow, cost);
+  record_usage({.cost = cost});
+}
+
+void ServerConnection::serve_client(const Turn& turn) {
   is_in_turn_ = true;
   const Result<> result = transfer_frames(turn);
   is_in_turn_ = false;
-  const Duration cost = shard_->get_scheduler().measure_turn(turn);
-  shard_->get_scheduler().charge(flow, cost);
-  record_usage({.cost = cost});
   if (!result) {
     log_debug("closing connection {}: {}", id_, result.error().message);
     if (!transport_->is_closed_by_peer()) {
@@ -89,12 +103,15 @@ void ServerConnection::run_turn(const Turn& turn) {
     return close();
   }
   if (!transport_->peek_payload()) arrival_time_.reset();
+  apply_backpressure(turn.start_time);
   update_buffer_size();
   schedule_turn();
 }
 
 Result<> ServerConnection::transfer_frames(const Turn& turn) {
-  if (!transport_->has_started_handshake()) TRY(start_tls());
+  if (!transport_->has_started_handshake()) {
+    TRY(transport_->start_handshake(std::make_unique<TlsHandshake>(shard_->get_context().tls)));
+  }
   if (arrival_time_) {
     if (transport_->can_receive() && !transport_->peek_payload()) {
       TRY_ASSIGN(const size_t received_size, transport_->receive());
@@ -108,17 +125,6 @@ Result<> ServerConnection::transfer_frames(const Turn& turn) {
   TRY_ASSIGN(const size_t sent_size, transport_->send());
   transferred_bytes_ += sent_size;
   return {};
-}
-
-Result<> ServerConnection::start_tls() {
-  const auto filter = [this](const ClientDigests& digests) {
-    digests_ = digests;
-    const auto refusal = shard_->get_context().clients.check_client(digests);
-    if (refusal) record_refusal(*refusal);
-    return !refusal;
-  };
-  return transport_->start_handshake(
-      std::make_unique<TlsHandshake>(shard_->get_context().tls, filter));
 }
 
 Result<> ServerConnection::process_frames(const Turn& turn) {
@@ -153,6 +159,7 @@ Result<> ServerConnection::process_frames(const Turn& turn) {
     transport_->discard_frame();
     const TimePoint frame_start_time = std::exchange(now, Clock::now());
     record_volume_usage(std::exchange(last_volume_, {}), {.cost = now - frame_start_time});
+    if (!turn.is_shedding && account_->concurrency.is_exceeded(now)) break;
   }
   return {};
 }
@@ -204,8 +211,7 @@ void ServerConnection::flush_output() {
     transferred_bytes_ += *sent_size;
     update_buffer_size();
     const Duration cost = std::min(Clock::now() - start_time, kTurnQuantum);
-    shard_->get_scheduler().charge(get_flow(), cost);
-    record_usage({.cost = cost});
+    charge_cost(get_flow(), cost);
   }
   schedule_turn();
 }
@@ -217,9 +223,15 @@ uint16_t ServerConnection::get_credit_count() const {
 
 void ServerConnection::park_call(uint32_t credit_cost) {
   parked_credit_count_ += credit_cost;
+  account_->concurrency.add_credits(-credit_cost);
+  apply_backpressure(Clock::now());
   if (get_credit_count() >= granted_credit_count_ + credit_window_.get_credit_count() / 2) {
     send_frame(FrameType::kCredit);
   }
+}
+
+void ServerConnection::apply_backpressure(TimePoint now) {
+  shard_->get_scheduler().set_suspended(account_->flow, account_->concurrency.is_exceeded(now));
 }
 
 bool ServerConnection::is_output_full() const {

@@ -55,8 +55,12 @@ class ServerConnection : public Peer,
   void handle_ready();
   void schedule_turn();
   void run_turn(const Turn& turn) override;
+  // Refuses a surplus connection by its ClientHello, or else requests a handshake slot.
+  void screen_client();
+  void serve_client(const Turn& turn);
+  void charge_cost(FairQueue::Flow& flow, Duration cost);
+  void apply_backpressure(TimePoint now);
   Result<> transfer_frames(const Turn& turn);
-  Result<> start_tls();
   Result<> process_frames(const Turn& turn);
   Result<> handle_connection_frame(const FrameHeader& header, std::string_view payload);
   void send_frame(FrameType type, const Message* payload = nullptr, uint32_t call_id = 0);

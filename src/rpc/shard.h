@@ -37,6 +37,7 @@ struct ServerContext {
 // One user on one thread. The user's connections keep it alive.
 struct Account {
   FairQueue::Flow flow;
+  ConcurrencyLimit concurrency;
   int64_t memory_bytes = 0;
   std::shared_ptr<RateCap> cap;
   PrincipalId user{};

@@ -15,6 +15,7 @@ namespace cellfs::rpc {
 namespace {
 
 constexpr int kListenBacklog = 65535;  // The kernel lowers it to net.core.somaxconn.
+constexpr size_t kPeekBytes = 2048;
 constexpr int kKeepaliveIdleSeconds = 300;
 
 // `flags` are those of getaddrinfo.
@@ -123,6 +124,19 @@ std::string format_peer_address(int socket) {
   }
   return address.storage.ss_family == AF_INET6 ? fmt::format("[{}]:{}", host.data(), port.data())
                                                : fmt::format("{}:{}", host.data(), port.data());
+}
+
+std::string peek_input(int socket) {
+  std::string bytes(kPeekBytes, '\0');
+  bytes.resize(std::max<ssize_t>(recv(socket, bytes.data(), bytes.size(), MSG_PEEK), 0));
+  return bytes;
+}
+
+void send_last_bytes(int socket, std::string_view bytes) {
+  // Unread input would turn the close into a reset, which can overtake `bytes`.
+  std::array<char, kPeekBytes> input;
+  recv(socket, input.data(), input.size(), 0);
+  send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_MORE);
 }
 
 bool is_closed_by_peer(int socket) {

@@ -45,5 +45,9 @@ uint16_t get_local_port(int socket);
 // The peer's HOST:PORT.
 std::string format_peer_address(int socket);
 bool is_closed_by_peer(int socket);
+// The first bytes that have arrived. They stay in the socket.
+std::string peek_input(int socket);
+// Best effort, for a socket that is about to be closed.
+void send_last_bytes(int socket, std::string_view bytes);
 
 }  // namespace cellfs::rpc

@@ -25,7 +25,6 @@ struct TlsHandshake::State {
   TrafficSecret receive_secret{};
   size_t secret_count = 0;
   ClientDigests digests;
-  ClientFilter filter;
 };
 
 namespace {
@@ -60,14 +59,6 @@ int add_client_digests(SSL* ssl, unsigned, unsigned, const unsigned char** data,
   return 1;
 }
 
-int check_client_digests(SSL* ssl, unsigned, unsigned, const unsigned char* data, size_t size,
-                         X509*, size_t, int* alert, void*) {
-  ClientDigests digests;
-  if (size == sizeof(digests)) std::memcpy(&digests, data, size);
-  *alert = SSL_AD_ACCESS_DENIED;
-  return get_state(ssl).filter(digests);
-}
-
 // Sets everything that the host's OpenSSL configuration could otherwise change.
 std::shared_ptr<SSL_CTX> create_context(const SSL_METHOD* method) {
   SSL_CTX* context = SSL_CTX_new(method);
@@ -77,8 +68,7 @@ std::shared_ptr<SSL_CTX> create_context(const SSL_METHOD* method) {
   CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
   CHECK(SSL_CTX_set1_groups_list(context, "X25519") == 1);
   CHECK(SSL_CTX_add_custom_ext(context, kClientDigestsExtension, SSL_EXT_CLIENT_HELLO,
-                               add_client_digests, nullptr, nullptr, check_client_digests,
-                               nullptr) == 1);
+                               add_client_digests, nullptr, nullptr, nullptr, nullptr) == 1);
   // A ticket would consume a sequence number that RecordCipher then uses again.
   CHECK(SSL_CTX_set_num_tickets(context, 0) == 1);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
@@ -149,6 +139,18 @@ ClientDigests ClientDigests::compute(PrincipalId user, SessionId session, std::s
   return {session != SessionId{} ? compute_digest(name) : Digest{}, compute_digest(token)};
 }
 
+// A search is enough: a false match yields digests that belong to nobody.
+ClientDigests ClientDigests::extract(std::string_view client_hello) {
+  constexpr std::array<char, 4> kHeader{static_cast<char>(kClientDigestsExtension >> 8),
+                                        kClientDigestsExtension & 0xff, 0, sizeof(ClientDigests)};
+  ClientDigests digests;
+  const size_t offset = client_hello.find(kHeader.data(), 0, kHeader.size());
+  if (offset != std::string_view::npos) {
+    client_hello.copy(reinterpret_cast<char*>(&digests), sizeof(digests), offset + kHeader.size());
+  }
+  return digests;
+}
+
 TlsHandshake::TlsHandshake(SSL_CTX* context) : state_(std::make_unique<State>()) {
   state_->ssl.reset(SSL_new(context));
   CHECK(state_->ssl != nullptr);
@@ -171,9 +173,7 @@ TlsHandshake::TlsHandshake(const ClientTlsContext& context, const std::string& s
   }
 }
 
-TlsHandshake::TlsHandshake(const ServerTlsContext& context, ClientFilter filter)
-    : TlsHandshake(context.handle.get()) {
-  state_->filter = std::move(filter);
+TlsHandshake::TlsHandshake(const ServerTlsContext& context) : TlsHandshake(context.handle.get()) {
   SSL_set_accept_state(state_->ssl.get());
 }
 

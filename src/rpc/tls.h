@@ -32,18 +32,21 @@ enum class Digest : uint64_t {};
 struct ClientDigests {
   static ClientDigests compute(PrincipalId user, SessionId session, std::string_view token);
 
+  // Zero if `client_hello` has none.
+  static ClientDigests extract(std::string_view client_hello);
+
   Digest session{};  // Zero for the session zero, which may have any number of connections.
   Digest token{};
 };
 
+// The record with the alert access_denied. As the answer to a ClientHello, it means kBusy.
+inline constexpr std::string_view kBusyAlert("\x15\3\3\0\2\2\x31", 7);
+
 class TlsHandshake {
  public:
-  // Returns false to refuse the connection, which the client sees as kBusy.
-  using ClientFilter = std::function<bool(const ClientDigests&)>;
-
   TlsHandshake(const ClientTlsContext& context, const std::string& server_name,
                const ClientDigests& digests);
-  TlsHandshake(const ServerTlsContext& context, ClientFilter filter);
+  explicit TlsHandshake(const ServerTlsContext& context);
   ~TlsHandshake();
 
   // Takes one record from the peer (none, to start a client) and appends the answer to `output`,

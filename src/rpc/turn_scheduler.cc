@@ -27,6 +27,11 @@ void TurnScheduler::schedule(FairQueue::Flow& flow, Client& client, TimePoint ex
   schedule_slice();
 }
 
+void TurnScheduler::set_suspended(FairQueue::Flow& flow, bool is_suspended) {
+  queue_.set_suspended(flow, is_suspended);
+  if (queue_.has_next()) schedule_slice();
+}
+
 void TurnScheduler::schedule_slice() {
   if (!std::exchange(is_slice_scheduled_, true)) loop_.defer([this] { run_slice(); });
 }
@@ -35,9 +40,11 @@ void TurnScheduler::run_slice() {
   slice_start_cpu_time_ = get_thread_cpu_time();
   TimePoint now = Clock::now();
   const TimePoint end_time = now + kSliceDuration;
-  while (!queue_.is_empty() && now < end_time) {
+  const auto has_work = [&] { return queue_.has_next() || queue_.get_next_expiry_time() <= now; };
+  while (has_work() && now < end_time) {
     // Shedding takes at most half of the time, so that refusals cannot displace all useful work.
-    FairQueue::Entry* expired = shedding_allowance_ >= 0s ? queue_.pop_expired(now) : nullptr;
+    const bool may_shed = shedding_allowance_ >= 0s || !queue_.has_next();
+    FairQueue::Entry* expired = may_shed ? queue_.pop_expired(now) : nullptr;
     const Turn turn{.start_time = now, .is_shedding = expired != nullptr};
     static_cast<Client&>(turn.is_shedding ? *expired : queue_.pop_next()).run_turn(turn);
     now = Clock::now();
@@ -45,7 +52,11 @@ void TurnScheduler::run_slice() {
     shedding_allowance_ = std::clamp(shedding_allowance_, -kSliceDuration, kSliceDuration);
   }
   is_slice_scheduled_ = false;
-  if (!queue_.is_empty()) schedule_slice();
+  if (has_work()) {
+    schedule_slice();
+  } else if (queue_.get_next_expiry_time() < expiry_timer_.get_expiry_time()) {
+    expiry_timer_.start_at(queue_.get_next_expiry_time(), [this] { schedule_slice(); });
+  }
 }
 
 Duration TurnScheduler::measure_turn(const Turn& turn) const {

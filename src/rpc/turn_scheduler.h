@@ -29,12 +29,13 @@ class TurnScheduler {
   // Gives `client` one turn: a fair one, or a shedding one at `expiry_time`.
   void schedule(FairQueue::Flow& flow, Client& client, TimePoint expiry_time);
   void cancel(Client& client) { queue_.remove(client); }
+  // A suspended flow gets only shedding turns.
+  void set_suspended(FairQueue::Flow& flow, bool is_suspended);
 
   void charge(FairQueue::Flow& flow, Duration cost) { queue_.charge(flow, cost); }
   // The CPU time that the current turn has used.
   Duration measure_turn(const Turn& turn) const;
 
-  bool is_over_share(const FairQueue::Flow& flow) const { return queue_.is_over_share(flow); }
   size_t get_waiting_count() const { return queue_.get_entry_count(); }
 
   // For connections that carry consensus or maintenance calls, whoever their user is.
@@ -49,6 +50,7 @@ class TurnScheduler {
   FairQueue::Flow consensus_flow_;
   FairQueue::Flow maintenance_flow_;
   FairQueue queue_;
+  Timer expiry_timer_{loop_};
   bool is_slice_scheduled_ = false;
   Duration slice_start_cpu_time_{0};
   // Fair turns add their time and shedding turns subtract theirs.

@@ -48,13 +48,13 @@ mix = {{ stat = 1, read = 1 }}
 
 [[client_groups]]
 name = "writer"
-count = 20
+count = 60
 users = 1
 behavior = "{behavior}"
 volume_group = "data"
 cache = false
 io_size_bytes = {{ distribution = "fixed", value = 100 }}
-rate = [[0, 400]]
+rate = [[0, 800]]
 mix = {{ write = 1 }}
 """
 
@@ -101,12 +101,12 @@ def test_stuck_disk_gives_busy_replies_and_loses_nothing(start_cell, tmp_path, b
          "--output", result_path, "--config", cell.config_path, "--run-name", "stuck",
          "--token-key-file", cell.directory / "secrets/token-signing.key"]
     ) as load:
-        wait_until(lambda: sum_metrics(cell, "cellfs_rpc_connections") >= 24)
+        wait_until(lambda: sum_metrics(cell, "cellfs_rpc_connections") >= 64)
         fdatasync = FDATASYNC_NUMBERS[os.uname().machine]
         with freeze_threads(cell.get_pid("file-0"), "store-log", fdatasync):
             wait_until(lambda: sum_metrics(cell, "cellfs_queue_refusals_total") > 200)
             assert get_status(cell)["stall_ms"] < 1000
-            # Storm clients try to open 400 more.
+            # Storm clients try to open 1,200 more.
             assert sum_metrics(cell, "cellfs_rpc_connections") < 224
     assert load.returncode == 0
 
