@@ -176,7 +176,7 @@ class Benchmark {
       });
     }
     threads.clear();
-    fmt::print("{:6} depth={:<2} user={:5} callback={:d} calls_per_s={:<8.0f} cpu_us={:.2f}\n",
+    fmt::print("{:6} depth={:<2} user={:5} callback={:d} {:8.0f}/s {:6.2f} us\n",
                name, directory.depth, caller.user, caller.requests_callback,
                call_count / to_seconds(Clock::now() - start),
                1e6 * to_seconds(get_server_cpu_time() - start_cpu_time) / call_count);

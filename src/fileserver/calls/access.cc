@@ -22,26 +22,32 @@ Rights get_role_rights(const auth::Identity& identity) {
 
 bool is_stale(const auto& result) { return !result && result.error().code == ErrorCode::kStale; }
 
-// Calls `visit` with `directory` and each of its ancestors, until it returns false.
+bool is_same_acl(const Inode& left, const Inode& right) {
+  return std::ranges::equal(left.acl().entries(), right.acl().entries(), [](const pb::AclEntry& first, const pb::AclEntry& second) {
+    return first.principal() == second.principal() && first.rights() == second.rights() && first.is_negative() == second.is_negative();
+  });
+}
+
+// Calls `visit` with `directory` and its ancestors, until it returns false. Skips an ancestor that
+// has the same ACL as its child, as most have.
 template <typename Visitor>
 Result<> visit_ancestors(InodeSource& source, InodeId directory, Visitor visit) {
+  InodePtr child;
   for (size_t depth = 0; depth < kMaxDirectoryDepth; ++depth) {
-    TRY_ASSIGN(const InodePtr inode, source.get_inode(directory));
-    if (!visit(inode) || directory == kRootInode) return {};
+    TRY_ASSIGN(InodePtr inode, source.get_inode(directory));
+    if (!(child && is_same_acl(*child, *inode)) && !visit(inode)) return {};
+    if (directory == kRootInode) return {};
     directory = get_parent(*inode);
+    child = std::move(inode);
   }
   return make_error(ErrorCode::kNameTooLong, "directories are nested more than {} deep",
                     kMaxDirectoryDepth);
 }
 
-// Omits a directory whose ACL equals that of the one before it, as most inherited ACLs do.
 Result<std::vector<InodePtr>> list_ancestors(InodeSource& source, InodeId directory) {
   std::vector<InodePtr> ancestors;
-  std::string last_acl;
   TRY(visit_ancestors(source, directory, [&](const InodePtr& inode) {
-    std::string acl = inode->acl().SerializeAsString();
-    if (ancestors.empty() || acl != last_acl) ancestors.push_back(inode);
-    last_acl = std::move(acl);
+    ancestors.push_back(inode);
     return true;
   }));
   return ancestors;

@@ -179,15 +179,14 @@ void CallbackTable::set_withdrawn(VolumeId volume, bool is_withdrawn) {
   shard.entries[key].is_withdrawn = is_withdrawn;
 }
 
-bool CallbackTable::is_used_by_other_mount(ObjectKey key, const Session* session) {
+bool CallbackTable::is_used_by_other_mount(ObjectKey key, const Session* session, TimePoint now) {
   Shard& shard = get_shard(key);
   const std::scoped_lock lock(shard.mutex);
   const auto entry = shard.entries.find(key);
   if (entry == shard.entries.end()) return false;
   return entry->second.has_refused_mount ||
          std::ranges::any_of(entry->second.holders, [&](const Holder& holder) {
-           return holder.session.get() != session && holder.session->tracks_names() &&
-                  !holder.session->is_ended();
+           return holder.session.get() != session && holder.session->tracks_names() && holder.session->has_valid_lease(now);
          });
 }
 

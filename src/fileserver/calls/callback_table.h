@@ -75,9 +75,9 @@ class CallbackTable {
   // While a volume is withdrawn, begin_call allows no callbacks once kWholeVolume has been broken.
   void set_withdrawn(VolumeId volume, bool is_withdrawn);
 
-  // Whether a mount other than `session` caches the object, or was recently refused a callback on
+  // Whether a mount other than `session` caches the object under a valid lease, or was recently refused a callback on
   // it.
-  bool is_used_by_other_mount(ObjectKey key, const Session* session);
+  bool is_used_by_other_mount(ObjectKey key, const Session* session, TimePoint now);
 
   // Releases barriers whose leases have run out, and makes room in the table. Call it often, from
   // one thread.

@@ -1,9 +1,8 @@
 #include "fileserver/calls/lease_horizon.h"
 
-#include <fcntl.h>
-#include <sys/mman.h>
-
 #include <algorithm>
+
+#include "base/mapped_value.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -13,19 +12,10 @@ constexpr Duration kStep = 50ms;
 
 }  // namespace
 
-Result<std::unique_ptr<LeaseHorizon>> LeaseHorizon::open(const Path& path) {
-  TRY_ASSIGN(const File file, File::open(path, O_RDWR | O_CREAT));
-  if (const int error = posix_fallocate(file.get_descriptor(), 0, sizeof(TimePoint))) {
-    return make_system_error(error, "cannot allocate " + path.string());
-  }
-  void* address = mmap(nullptr, sizeof(TimePoint), PROT_READ | PROT_WRITE, MAP_SHARED,
-                       file.get_descriptor(), 0);
-  if (address == MAP_FAILED) return make_system_error(errno, "cannot map " + path.string());
-  return std::unique_ptr<LeaseHorizon>(
-      new LeaseHorizon(static_cast<std::atomic<TimePoint>*>(address)));
+Result<LeaseHorizon> LeaseHorizon::open(const Path& path) {
+  TRY_ASSIGN(auto horizon, map_value<std::atomic<TimePoint>>(path));
+  return LeaseHorizon(std::move(horizon));
 }
-
-LeaseHorizon::~LeaseHorizon() { munmap(horizon_, sizeof(TimePoint)); }
 
 TimePoint LeaseHorizon::recover(bool has_existing_volumes, Duration lease_duration, TimePoint now) {
   TimePoint horizon = *horizon_;

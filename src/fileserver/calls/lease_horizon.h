@@ -14,8 +14,7 @@ namespace cellfs::fileserver {
 // Thread-safe. The file is mapped, so that an update is one store that survives the process.
 class LeaseHorizon {
  public:
-  static Result<std::unique_ptr<LeaseHorizon>> open(const Path& path);
-  ~LeaseHorizon();
+  static Result<LeaseHorizon> open(const Path& path);
 
   // Returns when the leases of earlier processes have certainly expired. Call it once, before
   // extend.
@@ -24,9 +23,9 @@ class LeaseHorizon {
   void extend(TimePoint lease_expiry);
 
  private:
-  explicit LeaseHorizon(std::atomic<TimePoint>* horizon) : horizon_(horizon) {}
+  explicit LeaseHorizon(std::shared_ptr<std::atomic<TimePoint>> horizon) : horizon_(std::move(horizon)) {}
 
-  std::atomic<TimePoint>* horizon_;  // Zero in a new file.
+  std::shared_ptr<std::atomic<TimePoint>> horizon_;  // Zero in a new file.
 };
 
 }  // namespace cellfs::fileserver

@@ -156,7 +156,7 @@ Result<> MutationCall::pass_truncation_gate() {
     return make_error(ErrorCode::kBusy, "a truncation is not yet acknowledged");
   }
   if (effects_.shrinks_file && !own_gate_ &&
-      state_.callbacks.is_used_by_other_mount(file, session_.get())) {
+      state_.callbacks.is_used_by_other_mount(file, session_.get(), Clock::now())) {
     own_gate_ = state_.truncations.close_gate(file);
   }
   return {};
@@ -220,7 +220,7 @@ void MutationCall::fill_reply_header(const volume::Commit& commit) {
 void MutationCall::add_last_byte(pb::Invalidation& change) const {
   const InodeId file{change.inode()};
   if (change.size() == 0 || !change.last_byte().empty() ||
-      !state_.callbacks.is_used_by_other_mount(make_key(file), session_.get())) {
+      !state_.callbacks.is_used_by_other_mount(make_key(file), session_.get(), Clock::now())) {
     return;
   }
   std::string data;

@@ -44,7 +44,7 @@ Result<bool> needs_orphan(MutationContext& context, const Name& name, bool is_op
   if (name.child->type() != pb::FILE_TYPE_REGULAR || name.child->link_count() != 1) return false;
   context.effects.keeps_orphan = is_open_in_caller;
   if (is_open_in_caller || context.callbacks.is_used_by_other_mount(
-                               context.make_key(name.get_child_id()), context.session)) {
+                               context.make_key(name.get_child_id()), context.session, Clock::now())) {
     return true;
   }
   TRY_ASSIGN(const std::string locks,

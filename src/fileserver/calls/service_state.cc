@@ -48,13 +48,13 @@ PartitionQueues::PartitionQueues(size_t index)
       commits(fmt::format("commit-{}", index), kCommitUnitCount) {}
 
 ServiceState::ServiceState(const FileServiceOptions& options, VolumeTable& volume_table,
-                           std::unique_ptr<LeaseHorizon> lease_horizon)
+                           LeaseHorizon lease_horizon)
     : lease_duration(options.lease_duration),
       volumes(volume_table),
       horizon(std::move(lease_horizon)),
       sessions(lease_duration, generate_random_id() / 2 + 1),
       callbacks({.max_callback_count = options.max_callback_count,
-                 .recovery_end = horizon->recover(options.has_existing_volumes, lease_duration,
+                 .recovery_end = horizon.recover(options.has_existing_volumes, lease_duration,
                                                   Clock::now())}) {}
 
 std::shared_ptr<Session> ServiceState::open_session(const rpc::Call& call) {
@@ -88,7 +88,7 @@ CallbackTable::Grant ServiceState::begin_call(std::shared_ptr<Session> session,
 }
 
 void ServiceState::record_lease(const Session& session, TimePoint now) {
-  if (session.is_caching_mutable_data()) horizon->extend(now + lease_duration);
+  if (session.is_caching_mutable_data()) horizon.extend(now + lease_duration);
 }
 
 void ServiceState::grant_callback(const CallbackTable::Grant& grant, VolumeId volume,

@@ -23,7 +23,7 @@ struct PartitionQueues {
 
 struct ServiceState {
   ServiceState(const FileServiceOptions& options, VolumeTable& volume_table,
-               std::unique_ptr<LeaseHorizon> lease_horizon);
+               LeaseHorizon lease_horizon);
 
   // These run on the call's loop. They bind the session to the call's connection and identity.
   std::shared_ptr<Session> open_session(const rpc::Call& call);
@@ -42,7 +42,7 @@ struct ServiceState {
 
   const Duration lease_duration;
   VolumeTable& volumes;
-  const std::unique_ptr<LeaseHorizon> horizon;
+  LeaseHorizon horizon;
   SessionTable sessions;
   HoldTable holds;
   CallbackTable callbacks;

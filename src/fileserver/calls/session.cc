@@ -63,8 +63,13 @@ pb::RenewLease::Reply Session::renew_lease(const pb::RenewLease::Request& reques
         extract_if(waiters_, [&](const Waiter& waiter) { return waiter.sequence <= sequence; });
   }
   pb::RenewLease::Reply reply;
-  *reply.mutable_lease() = make_lease_state(!has_overflowed(), now);
-  for (const Unconfirmed& entry : unconfirmed_) *reply.add_invalidations() = entry.invalidation;
+  bool is_overdue = false;
+  for (Unconfirmed& entry : unconfirmed_) {
+    *reply.add_invalidations() = entry.invalidation;
+    if (!entry.first_listing_time) entry.first_listing_time = now;
+    is_overdue |= *entry.first_listing_time + lease_duration_ <= now;
+  }
+  *reply.mutable_lease() = make_lease_state(!has_overflowed() && !is_overdue, now);
   return reply;
 }
 
@@ -125,6 +130,11 @@ bool Session::expire_barriers(TimePoint now) {
   released = extract_if(waiters_, [&](const Waiter& waiter) { return waiter.deadline <= now; });
   for (const Waiter& waiter : released) waiter.barrier->mark_expired();
   return !waiters_.empty();
+}
+
+bool Session::has_valid_lease(TimePoint now) const {
+  const std::scoped_lock lock(mutex_);
+  return !is_ended_ && now < lease_expiry_;
 }
 
 bool Session::is_congested(TimePoint now) const {

@@ -75,6 +75,8 @@ class Session {
 
   // Starts a call on `volume`, and renews the lease unless an invalidation is unconfirmed.
   Sample begin_call(VolumeId volume, TimePoint now);
+  // Grants no lease while an invalidation that it listed a lease ago is unconfirmed, so that a
+  // client whose kernel is stuck cannot delay every writer anew.
   pb::RenewLease::Reply renew_lease(const pb::RenewLease::Request& request, TimePoint now);
 
   // Mirrors the callback on a whole volume, so that calls need not lock that volume's shared entry.
@@ -94,6 +96,7 @@ class Session {
   // Releases the barriers whose lease has run out. Returns whether any remain.
   bool expire_barriers(TimePoint now);
 
+  bool has_valid_lease(TimePoint now) const;
   // Whether an optional invalidation could push a client with a valid lease into overflow.
   bool is_congested(TimePoint now) const;
 
@@ -106,6 +109,7 @@ class Session {
   struct Unconfirmed {
     pb::Invalidation invalidation;
     TimePoint deadline;  // The expiry of the last lease that is valid without this invalidation.
+    std::optional<TimePoint> first_listing_time = {};  // In a reply to RenewLease.
   };
 
   struct Waiter {

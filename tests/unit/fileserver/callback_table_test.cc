@@ -71,6 +71,10 @@ TEST_F(CallbackTableTest, RenewingWithoutConfirmingDelaysAWriterForOneLease) {
   EXPECT_EQ(acknowledged_count_, 0);
   advance_time(1ms);
   EXPECT_EQ(acknowledged_count_, 1);
+  advance_time(kLease);
+  EXPECT_EQ(reader_->renew_lease({}, now_).lease().lease_ms(), 0);
+  confirm_invalidations(*reader_);
+  EXPECT_TRUE(reader_->has_valid_lease(now_));
 }
 
 TEST_F(CallbackTableTest, ALapsedOrSurrenderedLeaseDelaysNobody) {
@@ -170,13 +174,13 @@ TEST(LeaseHorizon, HoldsAcknowledgementsOnlyWhileALeaseCanBeValid) {
     return get_value(LeaseHorizon::open(directory.get_path() / name));
   };
   const TimePoint now{1h};
-  EXPECT_EQ(open_horizon("missing")->recover(true, kLease, now), now + kLease);
-  EXPECT_EQ(open_horizon("missing")->recover(true, kLease, now + 1s), now + kLease);
+  EXPECT_EQ(open_horizon("missing").recover(true, kLease, now), now + kLease);
+  EXPECT_EQ(open_horizon("missing").recover(true, kLease, now + 1s), now + kLease);
 
-  EXPECT_LT(open_horizon("new")->recover(false, kLease, now), now);
-  EXPECT_LT(open_horizon("new")->recover(true, kLease, now), now);
-  open_horizon("new")->extend(now + 2s);
-  const TimePoint recovery_end = open_horizon("new")->recover(true, kLease, now);
+  EXPECT_LT(open_horizon("new").recover(false, kLease, now), now);
+  EXPECT_LT(open_horizon("new").recover(true, kLease, now), now);
+  open_horizon("new").extend(now + 2s);
+  const TimePoint recovery_end = open_horizon("new").recover(true, kLease, now);
   EXPECT_GE(recovery_end, now + 2s);
   EXPECT_LT(recovery_end, now + 3s);
 }
