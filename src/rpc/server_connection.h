@@ -83,6 +83,7 @@ class ServerConnection : public Peer,
   void execute_call(const ServerContext::Method& method, const FrameHeader& header,
                     std::string_view payload);
   void refuse_call(uint32_t call_id, pb::RefusalReason reason, Duration retry_delay);
+  void release_credits(const Call::State& call);
   void throttle_token();
   void record_refusal(pb::RefusalReason reason);
   void record_usage(const Usage& usage);
