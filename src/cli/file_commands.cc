@@ -1,4 +1,5 @@
 // cellfs file: access without a mount.
+#include <malloc.h>
 #include <nlohmann/json.hpp>
 #include <ranges>
 
@@ -26,12 +27,20 @@ Json describe_file(std::string_view name, const pb::Attributes& attributes) {
           {"target", attributes.target()}};
 }
 
+// By default, glibc returns freed 1 MiB buffers to the kernel, and every chunk faults them in
+// again.
+void retain_freed_buffers() {
+  mallopt(M_MMAP_THRESHOLD, 2 * kMaxFrameBytes);
+  mallopt(M_TRIM_THRESHOLD, 128 * kMiB);
+}
+
 class TransferCommand : public FileCommand {
  public:
   Task<Result<>> run_on_files(FileContext& context) override {
     if (local_path_.empty())
       co_return make_error(ErrorCode::kInvalidArgument, "LOCAL_PATH is empty");
     CO_TRY_ASSIGN(const CellPath path, co_await context.parse_path(cell_path_));
+    retain_freed_buffers();
     std::optional<ProgressBar> progress(std::in_place, "copying");
     const auto show_progress = [&](const client::TransferTotals& totals) {
       progress->show_progress(totals.byte_count, totals.expected_byte_count);

@@ -34,6 +34,7 @@ bool is_execution_error(ErrorCode code) {
     case ErrorCode::kQuotaExceeded:
     case ErrorCode::kNoAttribute:
     case ErrorCode::kLocked:
+    case ErrorCode::kLockLost:
       return true;
     default:
       return false;
@@ -216,7 +217,7 @@ Task<Result<Attempt>> call_primary(ClientState& client, VolumeState& volume, con
       queue.record_answer();
     }
     if (result) co_return Attempt{&server, send_time, may_have_executed};
-    if (result.error().code == ErrorCode::kUnauthenticated && client.reload_token()) continue;
+    if (client.reload_token_after(result.error())) continue;
     if (classify_error(result.error()) == ErrorKind::kFinal) break;
     may_have_executed |= call.is_mutation && result.error().code == ErrorCode::kOutcomeUnknown;
     if (is_cancelled(options)) continue;

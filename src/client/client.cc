@@ -83,6 +83,11 @@ bool ClientState::reload_token() {
   return true;
 }
 
+bool ClientState::reload_token_after(const Error& error) {
+  return (error.code == ErrorCode::kUnauthenticated || error.code == ErrorCode::kAccessDenied) &&
+         reload_token();
+}
+
 void ClientState::poll_token_file(TimePoint now) {
   if (now < next_token_check_time) return;
   next_token_check_time = now + kTokenCheckInterval;

@@ -128,6 +128,28 @@ Task<Result<Attempt>> send_mutation(ClientState& client, VolumeState& volume, co
   co_return attempt;
 }
 
+// The same, under the token of the session's locks on `inode`.
+Task<Result<Attempt>> send_fenced_mutation(ClientState& client, VolumeState& volume, InodeId inode,
+                                           const Call& call, pb::MutationHeader& header,
+                                           const CallOptions& options) {
+  const uint64_t incarnation = volume.view.incarnation;
+  while (true) {
+    CO_TRY_ASSIGN(const uint64_t lock_token, get_lock_token(volume, inode));
+    header.set_lock_token(lock_token);
+    Result<Attempt> attempt = co_await send_mutation(client, volume, call, header, options);
+    if (attempt || attempt.error().code != ErrorCode::kLockLost || lock_token == 0)
+      co_return attempt;
+    // The session's own last unlock also ends the token. The mutation is then sent again.
+    if (&call.method != &rpc::get_declaration<pb::SetLock>()) {
+      CO_TRY(co_await await_lock_call(client, volume, inode, options));
+    }
+    CO_TRY(check_incarnation(volume, incarnation));
+    // A closed file no longer shows whether its lock was lost.
+    if (!volume.open_files.contains(inode)) co_return attempt;
+    mark_lock_lost(volume, inode, lock_token);
+  }
+}
+
 void keep_receipt(ServerState& server, const pb::Receipt& receipt) {
   pb::Receipt& latest = server.receipts[receipt.store_id()];
   if (std::pair(receipt.store_incarnation(), receipt.position()) >=
@@ -162,19 +184,17 @@ Task<Result<typename Method::Reply>> Client::mutate(View view, Method::Request r
   }
   ClientState& client = *state_;
   CO_TRY_ASSIGN(VolumeState * volume, co_await prepare_volume(client, view, options));
-  if constexpr (kIsFencedByLocks<Method>) {
-    CO_TRY_ASSIGN(const uint64_t lock_token, get_lock_token(*volume, InodeId{request.inode()}));
-    request.mutable_header()->set_lock_token(lock_token);
-  }
   view = volume->view;
   const TimePoint start_time = Clock::now();
   typename Method::Reply reply;
   const Call call{rpc::get_declaration<Method>(), request, reply, /*is_mutation=*/true};
-  auto attempt = co_await send_mutation(client, *volume, call, *request.mutable_header(), options);
+  pb::MutationHeader& header = *request.mutable_header();
+  Result<Attempt> attempt;
   if constexpr (kIsFencedByLocks<Method>) {
-    if (!attempt && attempt.error().code == ErrorCode::kLockLost) {
-      mark_lock_lost(*volume, InodeId{request.inode()}, request.header().lock_token());
-    }
+    attempt = co_await send_fenced_mutation(client, *volume, InodeId{request.inode()}, call, header,
+                                            options);
+  } else {
+    attempt = co_await send_mutation(client, *volume, call, header, options);
   }
   if (!attempt) co_return std::unexpected(std::move(attempt).error());
   if (options.trace != nullptr) {

@@ -209,6 +209,13 @@ Task<Result<>> verify_lock(ClientState& client, VolumeState& volume, InodeId ino
   co_return {};
 }
 
+Task<Result<>> await_lock_call(ClientState& client, const VolumeState& volume, InodeId inode,
+                               CallOptions options) {
+  const OpenInode* file = find_open_file(volume, inode);
+  if (file == nullptr || !file->pending_lock_call) co_return {};
+  co_return co_await file->pending_lock_call->wait(client.loop, options);
+}
+
 void mark_lock_lost(const VolumeState& volume, InodeId inode, uint64_t lock_token) {
   OpenInode* file = find_open_file(volume, inode);
   if (file != nullptr && lock_token != 0 && file->lock_token == lock_token) {

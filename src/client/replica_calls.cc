@@ -127,7 +127,7 @@ class ReplicaCall : public Waiter {
     ServerState& server = *copies_[index].server;
     if (classify_error(error) != ErrorKind::kFinal) {
       read_.delay_copy(index, schedule_.record_error(server, std::move(error), now));
-    } else if (error.code == ErrorCode::kUnauthenticated && client_.reload_token()) {
+    } else if (client_.reload_token_after(error)) {
       read_.delay_copy(index, now);
     } else if (may_differ_between_copies(server, error.code, now)) {
       read_.delay_copy(index, TimePoint::max());

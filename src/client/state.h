@@ -95,6 +95,8 @@ struct ClientState : std::enable_shared_from_this<ClientState> {
   void set_default_deadline(CallOptions& call_options) const;
   // Adopts a new token in options.token_file, and returns whether there was one.
   bool reload_token();
+  // The same, if another token might avoid `error`.
+  bool reload_token_after(const Error& error);
   // The same, at most once a second.
   void poll_token_file(TimePoint now);
 

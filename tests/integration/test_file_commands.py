@@ -190,3 +190,17 @@ def test_acl_commands_control_access(cell, volume, tmp_path):
     assert get_acl(cell, f"{volume}:/a/b") == get_acl(cell, f"{volume}:/")
     cell.run("acl", "set", f"{volume}:/a", "reader", "none")
     assert ("reader", "allow") not in get_acl(cell, f"{volume}:/a")
+
+
+def test_commands_accept_paths_inside_a_mount(cell, volume, start_mount, monkeypatch):
+    inner_volume = cell.create_volume("--quota", "8M")
+    monkeypatch.chdir(start_mount(cell, volume).path)
+    cell.run("mountpoint", "create", "inner", inner_volume)
+    os.mkdir("inner/directory")
+    cell.run("acl", "set", "inner/directory", "system:authuser", "read")
+    assert get_acl(cell, f"{inner_volume}:/directory")["system:authuser", "allow"] == "rl"
+    assert cell.run_json("quota")["volume"] == volume
+    assert cell.run_json("quota", "inner")["quota_bytes"] == 8 * MIB
+    assert cell.run_json("mountpoint", "show", "inner/")["volume"] == inner_volume
+    cell.run("mountpoint", "remove", os.path.abspath("inner"))
+    assert "inner" not in os.listdir()

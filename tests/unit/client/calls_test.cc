@@ -58,6 +58,30 @@ TEST_F(CallsTest, RefusalMeansNotExecutedOnlyIfEveryAttemptWasAnswered) {
   }
 }
 
+TEST_F(CallsTest, WriteThatAnUnlockOvertakesIsRepeatedUnlessTheLockWasLost) {
+  const OpenFile file = client_->open_file(fetch_status(kReadWrite, kFile, 1).view, kFile);
+  for (const bool is_lost : {false, true}) {
+    pb::FileLock lock;
+    lock.set_mode(pb::LOCK_MODE_EXCLUSIVE);
+    start_operation(client_->set_lock(file, lock, /*waits=*/false));
+    auto grant = receive_call<pb::SetLock>();
+    grant.reply.set_lock_token(7);
+    grant.send_reply();
+
+    const auto write = start_write();
+    start_operation(client_->set_lock(file, {}, /*waits=*/false));
+    receive_call<pb::WriteFile>().send_error(ErrorCode::kLockLost);
+    if (is_lost) {
+      receive_call<pb::SetLock>().send_error(ErrorCode::kLockLost);
+    } else {
+      receive_call<pb::SetLock>().send_reply();
+      receive_call<pb::WriteFile>().send_reply();
+    }
+    EXPECT_EQ(wait_for_result(write).has_value(), !is_lost);
+    EXPECT_EQ(Client::is_lock_lost(file), is_lost);
+  }
+}
+
 TEST_F(CallsTest, ObeysTheRetryDelay) {
   start_write();
   const TimePoint start_time = Clock::now();
@@ -103,6 +127,22 @@ TEST_F(CallsTest, CurrentViewFollowsARestoreAndAnExactViewIsStale) {
   EXPECT_EQ(get_value(wait_for_result(status)).view.incarnation, 2U);
   EXPECT_EQ(get_error_code(run_to_completion(loop_, client_->get_status(old_view, kFile))),
             ErrorCode::kStale);
+}
+
+TEST_F(CallsTest, RestoredCellReplacesLocationsOfAnyGeneration) {
+  const auto add_location = [this](uint64_t cell_incarnation, uint64_t generation,
+                                   const char* server) {
+    pb::LookupVolume::Reply reply;
+    reply.mutable_freshness()->set_cell_incarnation(cell_incarnation);
+    reply.mutable_volume()->set_id(std::to_underlying(kReadWrite.volume));
+    reply.mutable_volume()->set_generation(generation);
+    reply.mutable_volume()->set_server(server);
+    return locations_->add_location(reply).server.name;
+  };
+  EXPECT_EQ(add_location(1, 50, "file-1"), "file-1");
+  EXPECT_EQ(add_location(1, 49, "file-2"), "file-1");
+  EXPECT_EQ(add_location(2, 1, "file-3"), "file-3");
+  EXPECT_EQ(add_location(1, 51, "file-1"), "file-3");
 }
 
 TEST_F(CallsTest, UnansweredMutationIsNotRepeatedInARestoredVolume) {

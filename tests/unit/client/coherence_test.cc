@@ -1,3 +1,4 @@
+#include "client/disk_cache.h"
 #include "unit/client/scripted_servers.h"
 
 namespace cellfs::client {
@@ -119,6 +120,21 @@ TEST_F(CoherenceTest, SwitchesReleaseAfterTheObserverAndKeepsUnchangedInodes) {
   fetch_status(kReadOnly, kFile, 4);
   EXPECT_EQ(client_->find_status(kReadOnly, kFile).value().attributes.version(), 4U);
   EXPECT_EQ(fetch_status(staged.view, kFile, 5).view.number, 1U);
+}
+
+TEST_F(CoherenceTest, RemountDoesNotReturnToTheReleaseOfALaggingCopy) {
+  const TemporaryDirectory directory;
+  for (const uint64_t copy_release : {3, 2}) {
+    create_client(
+        {.disk_cache = get_value(open_disk_cache(loop_, directory.get_path(), kGiB, "cell"))});
+    start_operation(client_->get_status(kReadOnly, kFile));
+    send_release(copy_release);
+    auto read = receive_call<pb::GetAttributes>();
+    EXPECT_EQ(read.request.header().view().number(), 3U);
+    send_status(std::move(read), 1);
+    client_.reset();
+    attempts_.clear();
+  }
 }
 
 TEST_F(CoherenceTest, ServesACachedReleaseWhileNoCopyAnswers) {
