@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/log.h"
+#include "base/units.h"
 #include "load/control/existing_cell.h"
 #include "load/control/local_run.h"
 #include "load/report/statistics.h"
@@ -49,6 +50,21 @@ Result<RunPlan> make_plan(const RunOptions& options) {
 }
 
 }  // namespace
+
+Result<> describe_workload(const Path& workload_file) {
+  TRY_ASSIGN(const Workload workload, load_workload(workload_file));
+  uint64_t file_count = 0;
+  uint64_t total_bytes = 0;
+  for (uint32_t volume = 0; volume < workload.get_volume_count(); ++volume) {
+    const InitialVolume plan = plan_volume(workload, volume);
+    file_count += plan.files.size();
+    for (const InitialFile& file : plan.files) total_bytes += file.size;
+  }
+  fmt::print("{}: {} volumes, {} files, {}, {} clients, {} events in {:g} s\n", workload.name,
+             workload.get_volume_count(), file_count, format_size(total_bytes),
+             workload.get_client_count(), workload.events.size(), workload.duration_s);
+  return {};
+}
 
 Result<Json> run_workload(const RunOptions& options) {
   TRY_ASSIGN(RunPlan plan, make_plan(options));

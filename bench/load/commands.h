@@ -6,6 +6,8 @@
 
 namespace cellfs::load {
 
+// Validates a workload file and prints its totals.
+[[nodiscard]] Result<> describe_workload(const Path& workload_file);
 Result<Json> run_workload(const RunOptions& options);
 // Fills an existing cell ahead of its run.
 [[nodiscard]] Result<> fill_existing_cell(const RunOptions& options);

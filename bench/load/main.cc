@@ -112,6 +112,8 @@ int run_command_line(int argc, char** argv) {
       ->capture_default_str();
   CLI::App* fill = app.add_subcommand("fill", "Fill an existing cell ahead of a run");
   add_cell_options(*fill, options)->required();
+  CLI::App* describe = app.add_subcommand("describe", "Validate a workload and print its size");
+  describe->add_option("FILE", options.workload_file, "The workload file")->required();
   CLI::App* worker = app.add_subcommand("worker")->group("");  // Hidden: `run` starts it.
   worker->add_option("DIRECTORY", options.directory)->required();
   try {
@@ -126,6 +128,7 @@ int run_command_line(int argc, char** argv) {
   raise_descriptor_limit();
   std::signal(SIGPIPE, SIG_IGN);
   if (*worker) return report_exit(run_worker(options.directory));
+  if (*describe) return report_exit(describe_workload(options.workload_file));
   if (*fill) return report_exit(fill_existing_cell(options));
   return report_exit(publish_result(
       *run ? run_workload(options) : find_capacity(options, precision), output_file));

@@ -186,7 +186,13 @@ def test_no_process_outlives_the_program(start_load, tmp_path, signal_number):
     wait_until(lambda: not find_processes(tmp_path), description="the exit of every process")
 
 
-def test_shards_check_each_others_results(start_load, start_cell, tmp_path):
+def test_capacity_search_ends_at_a_violation(start_load, tmp_path):
+    workload = write_workload(tmp_path, duration_s=1)
+    load = start_load("capacity", workload, tmp_path, "--inject-fault", "wrong_data")
+    assert len(load.wait_for_result(1)["capacity_trials"]) == 1
+
+
+def test_shards_get_one_merged_result(start_load, start_cell, tmp_path):
     cell = start_cell(file_servers=3)
     workload = write_workload(tmp_path, [RELEASE])
     options = ["--config", cell.config_path, "--run-name", "first"]
@@ -215,6 +221,13 @@ def test_bad_workload_is_rejected_with_its_line(start_load, tmp_path, old, new, 
     workload.write_text(workload.read_text().replace(old, new))
     output = start_load("run", workload, tmp_path).wait_for_output(1)
     assert message in output and "workload.toml:" in output
+
+
+def test_example_workloads_are_valid():
+    paths = list((REPOSITORY_ROOT / "bench/workloads").glob("*.toml"))
+    assert paths
+    for path in paths:
+        subprocess.run([BIN_DIRECTORY / "cellfs-load", "describe", path], check=True)
 
 
 def test_foreign_cell_directory_is_kept(start_load, tmp_path):

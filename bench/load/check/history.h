@@ -32,6 +32,8 @@ enum class RecordKind : uint8_t {
 
 // Results from a restored dump are checked like a release, with a number from this one up.
 inline constexpr uint32_t kFirstDumpView = 1U << 31;
+// In a kDamage record: any file of the volume may be damaged.
+inline constexpr InodeId kUnknownInode{0};
 // The access time of every initial file.
 inline constexpr int64_t kInitialAccessTimeNs = 1;
 

@@ -59,6 +59,7 @@ class VolumeChecker {
     for (const Record& record : records) {
       if (record.kind == RecordKind::kDamage) damaged_inodes.insert(record.inode);
     }
+    if (damaged_inodes.contains(kUnknownInode)) return;
     for (const Record& record : records) {
       if (record.kind == RecordKind::kIoError && !damaged_inodes.contains(record.inode)) {
         report_violation(Violation::kLostWrite, record, "in a file that was not damaged");

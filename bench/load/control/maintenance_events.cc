@@ -130,12 +130,14 @@ Task<Result<>> MaintenanceEvents::damage_volume(uint32_t volume) {
   pb::DamageVolume::Request request;
   request.set_volume_id(std::to_underlying(id));
   request.set_seed(random_());
-  CO_TRY_ASSIGN(const auto reply, co_await channel.call_until_admitted<pb::DamageVolume>(
-                                      request, Clock::now() + kFailureLatency));
-  for (const pb::DamagedRange& range : reply.ranges()) {
-    recorder_.add_record(
-        {.inode = InodeId{range.inode()}, .volume = volume, .kind = RecordKind::kDamage});
-  }
+  const auto reply = co_await channel.call_until_admitted<pb::DamageVolume>(
+      request, Clock::now() + kFailureLatency);
+  const auto record_damage = [&](InodeId inode) {
+    recorder_.add_record({.inode = inode, .volume = volume, .kind = RecordKind::kDamage});
+  };
+  if (!reply && reply.error().code == ErrorCode::kOutcomeUnknown) record_damage(kUnknownInode);
+  CO_TRY(reply);
+  for (const pb::DamagedRange& range : reply->ranges()) record_damage(InodeId{range.inode()});
   co_return Result<>{};
 }
 

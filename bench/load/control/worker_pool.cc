@@ -11,8 +11,9 @@
 namespace cellfs::load {
 namespace {
 
-// About a quarter of what a worker can do, so that it adds little queueing delay of its own.
+// Well below what a worker can do, so that it adds little queueing delay of its own.
 constexpr double kRatePerWorker = 12'000;
+constexpr double kCpuShare = 0.8;  // The rest is for tools and other servers.
 constexpr double kDescriptorShare = 0.8;
 // Each costs the worker a handshake, which real clients would all perform in parallel.
 constexpr double kConnectionsPerWorker = 1000;
@@ -50,22 +51,25 @@ std::vector<pb::WorkerTask> plan_tasks(const RunPlan& plan) {
   if (plan.injected_fault) task.set_injected_fault(std::to_underlying(*plan.injected_fault));
 
   std::vector<pb::WorkerTask> tasks;
+  const double usable_cpu_count = get_cpu_count() * kCpuShare;
+  double free_cpu_count = usable_cpu_count;
   size_t remaining_group_count = groups.size();
   for (const auto& [rate, group_index] : groups_by_rate) {
     const ClientGroup& group = groups[group_index];
     const double client_count =
         std::ceil((static_cast<double>(group.count) - plan.shard_index) / plan.shard_count);
     const double connection_count = client_count * get_connections_per_client(plan.workload, group);
-    // A fifth of the CPUs is left for tools and other servers.
-    const double cpu_share = (get_cpu_count() * 0.8 - tasks.size()) / remaining_group_count--;
-    const double demand = std::max(rate / kRatePerWorker, connection_count / kConnectionsPerWorker);
+    const double cpu_count =
+        std::min(rate / kRatePerWorker, free_cpu_count / remaining_group_count--);
+    free_cpu_count -= cpu_count;
+    // Handshakes come in bursts, so the workers for them may share CPUs with other groups.
     const double worker_count =
-        std::max(std::min(demand, cpu_share),
-                 connection_count / (raise_descriptor_limit() * kDescriptorShare));
+        std::max({cpu_count, std::min(connection_count / kConnectionsPerWorker, usable_cpu_count),
+                  connection_count / (raise_descriptor_limit() * kDescriptorShare)});
     task.set_group_index(group_index);
     task.set_worker_count(std::min(std::ceil(worker_count), client_count));
     task.set_has_low_priority(groups.size() > 1 && remaining_group_count == 0 &&
-                              rate / kRatePerWorker > cpu_share);
+                              rate / kRatePerWorker > cpu_count);
     for (uint32_t index = 0; index < task.worker_count(); ++index) {
       task.set_worker_index(index);
       tasks.push_back(task);

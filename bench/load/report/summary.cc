@@ -26,6 +26,17 @@ void print_groups(const Json& result) {
   }
 }
 
+std::string format_event_result(const Json& event) {
+  if (event["succeeded"] == false) return event.value("error", "not run");
+  std::string text = "succeeded";
+  const Json counts = event.value("last_tool_result", Json::object());
+  for (const char* key : {"failed_count", "damaged", "repaired"}) {
+    const double count = get_number(counts, key);
+    if (count > 0) text += fmt::format(", {} {:.0f}", key, count);
+  }
+  return text;
+}
+
 void print_events(const Json& events) {
   if (events.empty()) return;
   fmt::print("\n{:18}{:14}{:>8}{:>8}{:>6}  result\n", "event", "target", "start s", "end s",
@@ -34,7 +45,7 @@ void print_events(const Json& events) {
     fmt::print("{:18}{:14}{:8.1f}{:8.1f}{:6.0f}  {}\n", event.value("action", ""),
                event.value("target", ""), get_number(event, "started_s"),
                get_number(event, "finished_s"), get_number(event, "run_count"),
-               event["succeeded"] == true ? "succeeded" : event.value("error", "not run"));
+               format_event_result(event));
   }
 }
 
