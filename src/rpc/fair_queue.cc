@@ -7,8 +7,28 @@ namespace {
 
 // Bounds how long one very expensive call can starve its flow.
 constexpr int kMaxDebtInBursts = 25;
+// A flow's recent cost halves while the queue serves this much.
+constexpr Duration kRecentCostWindow = 500ms;
+
+Duration scale_duration(Duration duration, double factor) {
+  return std::chrono::duration_cast<Duration>(duration * factor);
+}
 
 }  // namespace
+
+Duration FairQueue::get_recent_cost(const Flow& flow) const {
+  const double age =
+      to_seconds(total_cost_ - flow.charge_position_) / to_seconds(kRecentCostWindow);
+  return scale_duration(flow.recent_cost_, 1 / (1 + age));
+}
+
+// One idle moment lets the virtual time overtake every flow. The burst shrinks with recent cost, so
+// that light flows still precede heavy ones afterwards.
+Duration FairQueue::get_start_time(const Flow& flow) const {
+  const double burst_count = to_seconds(get_recent_cost(flow)) / to_seconds(burst_);
+  return std::max(flow.virtual_time_,
+                  virtual_time_ - scale_duration(burst_, 1 / (1 + burst_count)));
+}
 
 void FairQueue::push(Flow& flow, Entry& entry, TimePoint expiry_time) {
   entry.flow_ = &flow;
@@ -27,7 +47,7 @@ void FairQueue::set_suspended(Flow& flow, bool is_suspended) {
 void FairQueue::update_flow(Flow& flow) {
   const bool is_eligible = !flow.entries_.empty() && !flow.is_suspended_;
   if (is_eligible && !flow.is_linked()) {
-    flow.virtual_time_ = std::max(flow.virtual_time_, virtual_time_ - burst_);
+    flow.virtual_time_ = get_start_time(flow);
     flows_.insert(flow);
   } else if (!is_eligible && flow.is_linked()) {
     flows_.erase(flows_.iterator_to(flow));
@@ -47,9 +67,12 @@ void FairQueue::charge(Flow& flow, Duration cost) {
   if (is_backlogged) flows_.erase(flows_.iterator_to(flow));
   const double other_count = std::max<size_t>(flows_.size(), 1);
   const double weight = flow.share_ > 0 ? other_count * flow.share_ / (1 - flow.share_) : 1;
-  const Duration start_time = std::max(flow.virtual_time_, virtual_time_ - burst_);
-  flow.virtual_time_ = std::min(start_time + std::chrono::duration_cast<Duration>(cost / weight),
+  const Duration start_time = get_start_time(flow);
+  flow.virtual_time_ = std::min(start_time + scale_duration(cost, 1 / weight),
                                 virtual_time_ + kMaxDebtInBursts * burst_);
+  flow.recent_cost_ = get_recent_cost(flow) + cost;
+  flow.charge_position_ = total_cost_;
+  total_cost_ += cost;
   if (is_backlogged) flows_.insert(flow);
 }
 

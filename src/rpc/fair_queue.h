@@ -43,6 +43,8 @@ class FairQueue {
 
     boost::intrusive::list<Entry> entries_;
     Duration virtual_time_ = Duration::min();
+    Duration recent_cost_{0};  // As of the queue's total cost `charge_position_`.
+    Duration charge_position_{0};
     double share_ = 0;
     bool is_suspended_ = false;
   };
@@ -78,9 +80,12 @@ class FairQueue {
 
  private:
   void update_flow(Flow& flow);
+  Duration get_recent_cost(const Flow& flow) const;
+  Duration get_start_time(const Flow& flow) const;
 
   Duration burst_;
   Duration virtual_time_{0};
+  Duration total_cost_{0};
   boost::intrusive::multiset<Flow> flows_;  // Those that have entries and are not suspended.
   boost::intrusive::multiset<Entry> entries_;
 };

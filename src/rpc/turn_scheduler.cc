@@ -6,6 +6,7 @@ namespace {
 // The loop polls for newly ready connections at least this often.
 constexpr Duration kSliceDuration = 200us;
 constexpr Duration kBurstCost = 2ms;
+constexpr size_t kYieldBacklogSize = 8;
 constexpr double kConsensusShare = 0.9;
 
 Duration get_thread_cpu_time() {
@@ -52,6 +53,9 @@ void TurnScheduler::run_slice() {
     shedding_allowance_ = std::clamp(shedding_allowance_, -kSliceDuration, kSliceDuration);
   }
   is_slice_scheduled_ = false;
+  // A saturated thread never sleeps. It yields here, where it holds no lock, so that the commit
+  // threads neither wait for a CPU nor preempt it inside a critical section.
+  if (has_work() && queue_.get_entry_count() >= kYieldBacklogSize) std::this_thread::yield();
   if (has_work()) {
     schedule_slice();
   } else if (queue_.get_next_expiry_time() < expiry_timer_.get_expiry_time()) {

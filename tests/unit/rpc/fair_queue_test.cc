@@ -70,6 +70,17 @@ TEST_F(FairQueueTest, LightFlowPrecedesEveryBackloggedFlow) {
   }
 }
 
+TEST_F(FairQueueTest, LightFlowPrecedesHeavyFlowsAfterAnIdleMoment) {
+  for (int index = 0; index < 200; ++index) add_source(100us);
+  serve_for(1s);
+  for (Source& source : sources_) queue_.set_suspended(source.flow, true);
+  add_source(1ms);
+  serve_for(10ms);
+  for (Source& source : sources_) queue_.set_suspended(source.flow, false);
+  const Source& light = add_source(30us);
+  EXPECT_EQ(&queue_.pop_next(), &light);
+}
+
 TEST_F(FairQueueTest, IdleTimeEarnsOnlyOneBurst) {
   add_source(100us);
   serve_for(1s);
@@ -107,6 +118,30 @@ TEST(AdmissionTest, CreditsShrinkWithLongWaitsAndRecover) {
   EXPECT_EQ(window.get_credit_count(), CreditWindow::kMinimumCreditCount);
   for (int index = 0; index < 40; ++index) window.record_wait(0ms);
   EXPECT_EQ(window.get_credit_count(), kMaxCreditCount);
+}
+
+TEST(AdmissionTest, ConcurrencyLimitFollowsRefusalsAndIgnoresStuckCalls) {
+  const TimePoint now(1h);
+  ConcurrencyLimit limit;
+  limit.add_credits(100);
+  limit.record_success(now);
+  EXPECT_FALSE(limit.is_exceeded(now));
+  for (int index = 0; index < 20; ++index) limit.record_refusal();
+  EXPECT_TRUE(limit.is_exceeded(now));
+  EXPECT_FALSE(limit.is_exceeded(now + 1s));
+  for (int index = 0; index < 200; ++index) limit.record_success(now);
+  EXPECT_FALSE(limit.is_exceeded(now));
+}
+
+TEST(AdmissionTest, OnlyRecentlyRefusedTokensConnectSlowly) {
+  const TimePoint now(1h);
+  ConnectionThrottle throttle;
+  throttle.record_refusal(Digest{1}, now);
+  EXPECT_TRUE(throttle.try_admit_connection(Digest{1}, now));
+  EXPECT_FALSE(throttle.try_admit_connection(Digest{1}, now));
+  EXPECT_TRUE(throttle.try_admit_connection(Digest{2}, now));
+  EXPECT_TRUE(throttle.try_admit_connection(Digest{1}, now + 2s));
+  EXPECT_TRUE(throttle.try_admit_connection(Digest{1}, now + 2s));
 }
 
 TEST(AdmissionTest, CapEnforcesTheStricterRate) {
