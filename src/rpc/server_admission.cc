@@ -10,6 +10,8 @@ namespace {
 // Bounds the effect of a step of the wall clock on a token's expiry.
 constexpr Duration kMaxAuthenticationAge = 1h;
 constexpr Duration kMaxRetryDelay = 1s;
+// Of one overdue read. Anyone may send lease calls, so a flood of them is shed like any other.
+constexpr uint32_t kMaxExemptLeaseCallCount = 8;
 
 // An estimate of what a call occupies while its handler works on it.
 int64_t get_memory_size(const FrameHeader& header) { return header.payload_size + 4 * kKiB; }
@@ -124,8 +126,9 @@ const ServerContext::Method* ServerConnection::admit_call(const FrameHeader& hea
   if (!shard_->get_memory_budget().can_admit(user_bytes, call_class)) {
     return refuse(pb::REFUSAL_REASON_MEMORY_SHARE);
   }
+  if (should_shed && !is_exempt_from_shedding(call_class))
+    return refuse(pb::REFUSAL_REASON_FAIR_SHARE);
   if (is_priority_class(call_class)) return *method;
-  if (should_shed) return refuse(pb::REFUSAL_REASON_FAIR_SHARE);
   if (const Duration delay = account_->cap ? account_->cap->try_admit_call(now) : 0s; delay > 0s) {
     return refuse(pb::REFUSAL_REASON_USER_CAP, delay);
   }
@@ -133,8 +136,14 @@ const ServerContext::Method* ServerConnection::admit_call(const FrameHeader& hea
   return *method;
 }
 
+bool ServerConnection::is_exempt_from_shedding(pb::CallClass call_class) const {
+  if (call_class != pb::CALL_CLASS_LEASE) return call_class == pb::CALL_CLASS_CONTROL;
+  return account_->user == auth::kServerUser || executed_call_count_ < kMaxExemptLeaseCallCount;
+}
+
 void ServerConnection::execute_call(const ServerContext::Method& method, const FrameHeader& header,
                                     std::string_view payload) {
+  ++executed_call_count_;
   shard_->add_memory_usage(*account_, get_memory_size(header));
   account_->concurrency.add_credits(get_credit_cost(method.call_class, header.payload_size));
   method.handler(Call(std::make_unique<Call::State>(shared_from_this(), identity_, header,

@@ -102,7 +102,10 @@ void ServerConnection::serve_client(const Turn& turn) {
     }
     return close();
   }
-  if (!transport_->peek_payload()) arrival_time_.reset();
+  if (!transport_->peek_payload()) {
+    arrival_time_.reset();
+    executed_call_count_ = 0;
+  }
   apply_backpressure(turn.start_time);
   update_buffer_size();
   schedule_turn();
@@ -132,36 +135,38 @@ Result<> ServerConnection::process_frames(const Turn& turn) {
   while (now < turn.start_time + kTurnQuantum && !is_output_full()) {
     const auto header = transport_->peek_header();
     if (!header) break;
-    const bool is_call = header->type == FrameType::kCall && phase_ == Phase::kEstablished;
-    const size_t max_size = is_call ? kMaxFrameBytes : kMaxHelloBytes;
-    if (header->payload_size > max_size) {
-      return make_error(ErrorCode::kTooLarge, "a frame has {} bytes, over the limit of {}",
-                        header->payload_size, max_size);
-    }
-    // A call is admitted by its header, so the payload of a refused call is never stored.
-    if (is_call && admitted_method_ == nullptr) {
-      admitted_method_ = admit_call(*header, turn.is_shedding, now);
-      if (admitted_method_ == nullptr) {
-        transport_->discard_frame();
-        continue;
-      }
-    }
-    const auto payload = transport_->peek_payload();
-    if (!payload) {
-      transport_->reserve_frame();
-      break;
-    }
-    if (is_call) {
-      execute_call(*std::exchange(admitted_method_, nullptr), *header, *payload);
-    } else {
-      TRY(handle_connection_frame(*header, *payload));
-    }
+    TRY_ASSIGN(const bool is_processed, process_frame(*header, turn.is_shedding, now));
+    if (!is_processed) break;
     transport_->discard_frame();
     const TimePoint frame_start_time = std::exchange(now, Clock::now());
     record_volume_usage(std::exchange(last_volume_, {}), {.cost = now - frame_start_time});
     if (!turn.is_shedding && account_->concurrency.is_exceeded(now)) break;
   }
   return {};
+}
+
+Result<bool> ServerConnection::process_frame(const FrameHeader& header, bool should_shed,
+                                             TimePoint now) {
+  const bool is_call = header.type == FrameType::kCall && phase_ == Phase::kEstablished;
+  const size_t max_size = is_call ? kMaxFrameBytes : kMaxHelloBytes;
+  if (header.payload_size > max_size) {
+    return make_error(ErrorCode::kTooLarge, "a frame has {} bytes, over the limit of {}",
+                      header.payload_size, max_size);
+  }
+  // A call is admitted by its header, so the payload of a refused call is never stored.
+  if (is_call && admitted_method_ == nullptr) {
+    admitted_method_ = admit_call(header, should_shed, now);
+    if (admitted_method_ == nullptr) return true;
+  }
+  const auto payload = transport_->peek_payload();
+  if (!payload) {
+    transport_->reserve_frame();
+  } else if (is_call) {
+    execute_call(*std::exchange(admitted_method_, nullptr), header, *payload);
+  } else {
+    TRY(handle_connection_frame(header, *payload));
+  }
+  return payload.has_value();
 }
 
 Result<> ServerConnection::handle_connection_frame(const FrameHeader& header,

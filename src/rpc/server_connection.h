@@ -62,6 +62,8 @@ class ServerConnection : public Peer,
   void apply_backpressure(TimePoint now);
   Result<> transfer_frames(const Turn& turn);
   Result<> process_frames(const Turn& turn);
+  // Returns false if the rest of the frame has yet to arrive.
+  Result<bool> process_frame(const FrameHeader& header, bool should_shed, TimePoint now);
   Result<> handle_connection_frame(const FrameHeader& header, std::string_view payload);
   void send_frame(FrameType type, const Message* payload = nullptr, uint32_t call_id = 0);
   void queue_frame(Buffer frame);
@@ -83,6 +85,7 @@ class ServerConnection : public Peer,
   void execute_call(const ServerContext::Method& method, const FrameHeader& header,
                     std::string_view payload);
   void refuse_call(uint32_t call_id, pb::RefusalReason reason, Duration retry_delay);
+  bool is_exempt_from_shedding(pb::CallClass call_class) const;
   void release_credits(const Call::State& call);
   void throttle_token();
   void record_refusal(pb::RefusalReason reason);
@@ -97,6 +100,7 @@ class ServerConnection : public Peer,
 
   Phase phase_ = Phase::kAccepted;
   bool is_in_turn_ = false;
+  uint32_t executed_call_count_ = 0;  // Since arrival_time_.
   pb::CallClass last_call_class_ = pb::CALL_CLASS_USER;
   // When the oldest unprocessed input was noticed. Empty while there is none.
   std::optional<TimePoint> arrival_time_;

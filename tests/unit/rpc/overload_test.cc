@@ -9,6 +9,11 @@ namespace {
 
 constexpr size_t kMemoryBudget = 32 * kMiB;
 
+void consume_cpu(Duration duration) {
+  for (const auto end = std::clock() + CLOCKS_PER_SEC * duration / 1s; std::clock() < end;) {
+  }
+}
+
 class OverloadTest : public RpcTest {
  protected:
   OverloadTest() {
@@ -34,8 +39,7 @@ TEST_F(OverloadTest, LightUserOvertakesAUserWithManyConnections) {
     served_users.push_back(std::to_underlying(call.get_identity().user));
     // Sent from the handler, so that the position of the call in the backlog is known.
     if (served_users.size() == 10) light_client->send_call(kCustom);
-    for (const auto end = std::clock() + CLOCKS_PER_SEC / 2000; std::clock() < end;) {
-    }
+    consume_cpu(500us);
     call.send_reply(Payload());
   });
   start_server();
@@ -56,6 +60,23 @@ TEST_F(OverloadTest, LightUserOvertakesAUserWithManyConnections) {
   EXPECT_GT(busy_count, 0);
   EXPECT_EQ(std::ranges::count(served_users, 1), replies.size() - busy_count);
   EXPECT_LE(std::ranges::find(served_users, 2) - served_users.begin(), 12);
+}
+
+TEST_F(OverloadTest, ShedsFloodsOfEveryClassButConsensus) {
+  std::vector<pb::MethodDeclaration> methods;
+  for (const auto call_class : {pb::CALL_CLASS_USER, pb::CALL_CLASS_LEASE,
+                                pb::CALL_CLASS_MAINTENANCE, pb::CALL_CLASS_CONTROL}) {
+    methods.push_back(declare_method(10 + call_class, call_class));
+    server_->add_raw_handler(methods.back(), [](Call call, auto) {
+      consume_cpu(500us);
+      call.send_reply(Payload());
+    });
+  }
+  start_server();
+  for (const pb::MethodDeclaration& method : methods) {
+    const size_t busy_count = count_busy_replies(start_calls(*open_channel(), 250, method));
+    EXPECT_EQ(busy_count == 0, method.call_class() == pb::CALL_CLASS_CONTROL) << method.id();
+  }
 }
 
 TEST_F(OverloadTest, CreditsHoldCallsInTheClientExceptParkedAndLeaseCalls) {
