@@ -11,6 +11,24 @@
 namespace cellfs::load {
 namespace {
 
+constexpr Duration kRegistrationTimeout = 30s;
+
+// The location servers of a new cell register theirs after it is ready.
+Task<Result<std::vector<pb::ServerEntry>>> wait_for_control_addresses(
+    client::LocationClient& locations) {
+  const TimePoint deadline = Clock::now() + kRegistrationTimeout;
+  while (true) {
+    CO_TRY_ASSIGN(auto servers, co_await list_servers(locations));
+    const auto missing = std::ranges::find(servers, "", &pb::ServerEntry::control_address);
+    if (missing == servers.end()) co_return servers;
+    if (Clock::now() > deadline) {
+      co_return make_error(ErrorCode::kTimeout, "{} has registered no control address",
+                           missing->name());
+    }
+    co_await locations.get_loop().sleep_for(50ms);
+  }
+}
+
 void mark_external_faults(const RunPlan& plan, const std::vector<pb::ServerEntry>& servers,
                           std::set<std::string> nodes, ServerMonitor& monitor) {
   nodes.insert(plan.lost_servers.begin(), plan.lost_servers.end());
@@ -58,7 +76,8 @@ Result<pb::RunReport> run_shard(RunPlan& plan, const ShardRunOptions& options) {
   rpc::EventLoop loop;
   client::Client client = make_administrator_client(loop, plan);
   TRY_ASSIGN(const auto servers,
-             run_to_completion(loop, list_servers(client.get_locations().get_location_client())));
+             run_to_completion(
+                 loop, wait_for_control_addresses(client.get_locations().get_location_client())));
   WorkerPool workers(loop, plan);
   TRY(run_to_completion(loop, workers.start_workers()));
   TRY_ASSIGN(plan.start_time, options.agree_on_start_time());
