@@ -1,10 +1,12 @@
 #include "base/daemon.h"
 
+#include <malloc.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <csignal>
 
+#include "base/limits.h"
 #include "base/log.h"
 
 namespace cellfs {
@@ -31,6 +33,11 @@ size_t raise_descriptor_limit() {
   limit.rlim_cur = limit.rlim_max;
   CHECK(setrlimit(RLIMIT_NOFILE, &limit) == 0);
   return limit.rlim_cur;
+}
+
+void retain_freed_buffers() {
+  mallopt(M_MMAP_THRESHOLD, 2 * kMaxFrameBytes);
+  mallopt(M_TRIM_THRESHOLD, 128 * kMiB);
 }
 
 void wait_for_stop_signal() {

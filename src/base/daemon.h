@@ -15,6 +15,10 @@ void prepare_daemon();
 size_t raise_descriptor_limit();
 
 sigset_t get_stop_signals();
+// By default, glibc returns freed 1 MiB buffers to the kernel, and every chunk faults them in
+// again.
+void retain_freed_buffers();
+
 void wait_for_stop_signal();
 
 // Logs a failure, and returns the exit status for main.

@@ -1,9 +1,9 @@
 // cellfs file: access without a mount.
-#include <malloc.h>
 #include <nlohmann/json.hpp>
 #include <ranges>
 
 #include "auth/acl.h"
+#include "base/daemon.h"
 #include "base/units.h"
 #include "cli/file_context.h"
 #include "cli/output.h"
@@ -25,13 +25,6 @@ Json describe_file(std::string_view name, const pb::Attributes& attributes) {
           {"modified", format_wall_time(attributes.modification_time_ns())},
           {"name", name},
           {"target", attributes.target()}};
-}
-
-// By default, glibc returns freed 1 MiB buffers to the kernel, and every chunk faults them in
-// again.
-void retain_freed_buffers() {
-  mallopt(M_MMAP_THRESHOLD, 2 * kMaxFrameBytes);
-  mallopt(M_TRIM_THRESHOLD, 128 * kMiB);
 }
 
 class TransferCommand : public FileCommand {

@@ -1,11 +1,12 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <csignal>
+#include <array>
 #include <thread>
 
 #include "base/checksum.h"
 #include "cli/context.h"
+#include "mount/local_user.h"
 #include "mount/mount_table.h"
 #include "mount/session.h"
 
@@ -35,20 +36,17 @@ Result<> prepare_mount_directory(const Path& directory) {
   return make_error(ErrorCode::kNotDirectory, "{} is not a directory", directory.string());
 }
 
-// Returns in a child process. The parent exits with status 0 at SIGUSR1, or with the child's.
-Result<> fork_daemon() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGUSR1);
-  sigaddset(&signals, SIGCHLD);
-  sigprocmask(SIG_BLOCK, &signals, nullptr);
-  const pid_t pid = fork();
+// Returns a pipe in a child process. The parent exits with status 0 when the child writes to the
+// pipe, and otherwise with the child's status.
+Result<FileDescriptor> fork_daemon() {
+  std::array<int, 2> ends{};
+  const pid_t pid = pipe2(ends.data(), O_CLOEXEC) == 0 ? fork() : -1;
   if (pid < 0) return make_system_error(errno, "cannot start the mount's daemon");
-  if (pid == 0) return {};
-  int signal_number = 0;
+  close(ends[pid == 0 ? 0 : 1]);
+  if (pid == 0) return FileDescriptor(ends[1]);
+  char byte = 0;
   int status = 0;
-  sigwait(&signals, &signal_number);
-  if (signal_number == SIGCHLD) waitpid(pid, &status, 0);
+  if (read(ends[0], &byte, 1) != 1) waitpid(pid, &status, 0);
   _exit(WIFEXITED(status) ? WEXITSTATUS(status) : 1);
 }
 
@@ -70,6 +68,8 @@ class Mount : public Command {
                            "For the disk cache and the log (default: below ~/.cache/cellfs)");
     arguments.add_optional("--outage-timeout", outage_timeout_,
                            "How long a call waits for a server before it fails (default: 120s)");
+    arguments.add_optional("--local-user", local_user_,
+                           "As root: mount for this account, and run as it");
     arguments.add_flag("--foreground", is_foreground_, "Serve until unmounted, and log to stderr");
     arguments.add_flag("--shared", is_shared_,
                        "Let every local user act with this token, limited only by mode bits");
@@ -77,9 +77,14 @@ class Mount : public Command {
 
   Result<> execute(const GlobalOptions& global_options) override {
     TRY_ASSIGN(const Config config, load_config(global_options.config_file));
+    TRY_ASSIGN(directory_, mount::resolve_mount_directory(directory_));
+    TRY(prepare_mount_directory(directory_));
+    if (local_user_ && is_shared_) {
+      return make_error(ErrorCode::kInvalidArgument, "--local-user excludes --shared");
+    }
+    if (local_user_) TRY(mount::assume_local_user(*local_user_));
     TRY_ASSIGN(const rpc::Credentials credentials, load_credentials(global_options, config));
     TRY_ASSIGN(const mount::MountOptions options, make_options(global_options, config));
-    TRY(prepare_mount_directory(options.directory));
     const TimePoint deadline = Clock::now() + global_options.timeout.value_or(kDefaultTimeout);
     if (is_foreground_)
       return mount::serve_mount(config.cell, credentials, options, deadline, [] {});
@@ -89,11 +94,10 @@ class Mount : public Command {
     // A full cache disk must not prevent the mount.
     const Result<File> log_file =
         File::open(options.cache_directory / "mount.log", O_WRONLY | O_CREAT | O_APPEND);
-    const pid_t parent_pid = getpid();
-    TRY(fork_daemon());
+    TRY_ASSIGN(const FileDescriptor ready_pipe, fork_daemon());
     return mount::serve_mount(config.cell, credentials, options, deadline, [&] {
       detach_daemon(null_device, log_file ? *log_file : null_device);
-      if (getppid() == parent_pid) kill(parent_pid, SIGUSR1);
+      std::ignore = write(ready_pipe.get(), "", 1);
     });
   }
 
@@ -101,7 +105,7 @@ class Mount : public Command {
   Result<mount::MountOptions> make_options(const GlobalOptions& global_options,
                                            const Config& config) const {
     TRY_ASSIGN(mount::MountOptions options, mount::read_mount_options(config));
-    TRY_ASSIGN(options.directory, mount::resolve_mount_directory(directory_));
+    options.directory = directory_;
     options.volume = volume_;
     options.cache_directory = std::filesystem::absolute(
         cache_directory_.value_or(get_default_cache_directory(options.directory)));
@@ -122,6 +126,7 @@ class Mount : public Command {
   std::string volume_;
   std::optional<Path> cache_directory_;
   std::optional<Duration> outage_timeout_;
+  std::optional<std::string> local_user_;
   bool is_foreground_ = false;
   bool is_shared_ = false;
 };

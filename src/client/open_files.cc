@@ -87,7 +87,9 @@ void restore_callbacks(ClientState& client, VolumeState& volume) {
   std::vector<InodeId> inodes;
   for (const auto& [inode, file] : volume.open_files) {
     const CachedInode* cached = volume.cache.peek_inode(inode);
-    if (!file->is_orphan && (cached == nullptr || !cached->has_callback())) inodes.push_back(inode);
+    const bool is_linked =
+        cached != nullptr && cached->has_callback() && cached->attributes.link_count() > 0;
+    if (!file->is_orphan && !is_linked) inodes.push_back(inode);
   }
   client.spawn_background(fetch_statuses(client, volume, std::move(inodes), 0));
 }
@@ -235,8 +237,7 @@ void hold_orphan(ClientState& client, VolumeState& volume, const pb::Attributes&
 
 void hold_remote_orphan(ClientState& client, VolumeState& volume, InodeId inode) {
   OpenInode* file = find_open_file(volume, inode);
-  if (file == nullptr) return;
-  file->is_orphan = true;
+  if (file == nullptr || std::exchange(file->is_orphan, true)) return;
   client.spawn_background(renew_holds_in_background(client, volume));
 }
 

@@ -192,6 +192,10 @@ CachedInode* find_valid_inode(ClientState& client, const VolumeState& volume, In
 void store_status(ClientState& client, VolumeState& volume, const ReadOrigin& origin,
                   const pb::FileStatus& status) {
   if (origin.is_cacheable) client.cache.store_status(volume.cache, status, origin.interval);
+  // A file that changes often has no callback, so no invalidation reports its removal.
+  if (status.has_attributes() && status.attributes().link_count() == 0) {
+    hold_remote_orphan(client, volume, InodeId{status.attributes().inode()});
+  }
   if (status.has_data() && client.options.disk_cache) {
     client.options.disk_cache->store_data(origin.view, status.attributes(), 0, status.data());
   }

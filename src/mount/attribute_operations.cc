@@ -1,5 +1,6 @@
 #include <sys/statvfs.h>
 
+#include "mount/attribute_changes.h"
 #include "mount/name_space.h"
 #include "mount/operations.h"
 
@@ -30,27 +31,6 @@ pb::AttributeChanges make_changes(const struct stat& values, int fields, const O
   return changes;
 }
 
-// A refusal would lose the data of the write that carries the changes.
-bool can_accompany_write(const Request& request, const pb::AttributeChanges& changes) {
-  return !changes.has_size() && !changes.has_owner() && !changes.has_group() &&
-         request.node->attributes.st_uid == request.mount.owners.local_user;
-}
-
-Task<Result<client::Status>> change_attributes(Request& request, pb::AttributeChanges changes) {
-  // tar and cp set the times between their last write and close, so this saves them a round trip.
-  const auto state = request.node->open_state.lock();
-  if (state && can_accompany_write(request, changes) && state->writes.attach_changes(changes)) {
-    CO_TRY(co_await state->flush_writes(state->failure_count, request.get_call_options()));
-    co_return co_await request.get_status();
-  }
-  CO_TRY(co_await drain_writes(request.node, request.get_call_options()));
-  pb::SetAttributes::Request message;
-  message.set_inode(std::to_underlying(request.node->inode));
-  *message.mutable_changes() = std::move(changes);
-  CO_TRY_ASSIGN(const auto reply, co_await request.mutate<pb::SetAttributes>(std::move(message)));
-  co_return client::Status{.attributes = reply.status().attributes()};
-}
-
 // The kernel asks with a handle before a read or a seek, which need only the size. stat must show
 // the final times, so it waits for the queued writes.
 Task<Result<client::Status>> get_current_status(Request& request, bool needs_only_size) {
@@ -58,12 +38,13 @@ Task<Result<client::Status>> get_current_status(Request& request, bool needs_onl
   if (state && (!needs_only_size || state->has_uncached_writes)) {
     CO_TRY(co_await state->drain_writes(request.get_call_options()));
   }
-  const uint64_t queued_end = state ? state->writes.get_end_offset() : 0;
-  CO_TRY_ASSIGN(client::Status status,
-                co_await revalidate_pages(request.mount, request.node, request.get_call_options()));
-  status.attributes.set_size(std::max(status.attributes.size(), queued_end));
-  if (queued_end > 0) status.cache_expiry = {};
-  co_return status;
+  while (true) {
+    CO_TRY_ASSIGN(client::Status status, co_await revalidate_pages(request.mount, request.node,
+                                                                   request.get_call_options()));
+    if (!needs_only_size || !has_stale_pages(*request.node, status.attributes)) co_return status;
+    if (is_cancelled(request.get_call_options()))
+      co_return make_error(ErrorCode::kCancelled, "interrupted");
+  }
 }
 
 }  // namespace
@@ -88,10 +69,8 @@ Task<Result<>> handle_getattr(Request& request, std::optional<uint64_t> handle_i
 
 Task<Result<>> handle_setattr(Request& request, struct stat values, int fields) {
   CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
-  CO_TRY_ASSIGN(
-      const client::Status status,
-      co_await change_attributes(request, make_changes(values, fields, request.mount.owners)));
-  update_attributes(request.mount, *request.node, status);
+  CO_TRY(co_await change_attributes(request, request.node,
+                                    make_changes(values, fields, request.mount.owners)));
   // The kernel applies this reply even if a notification overtook it, so it gets no timeout.
   co_return request.send_reply(fuse_reply_attr, &request.node->attributes, 0.0);
 }

@@ -46,7 +46,7 @@ fuse_entry_param make_listed_entry(Request& request, const client::View& view,
                                    std::optional<TimePoint> expiry) {
   if (const auto status = expiry ? request.client.find_status(view, entry.inode) : std::nullopt) {
     const NodePointer child = find_child_node(request.mount, *request.node, *status);
-    if (!child || !has_queued_writes(*child)) {
+    if (!child || is_settled(*child, status->attributes)) {
       return make_entry(request.mount, *request.node, entry.name, *status, *expiry);
     }
   }

@@ -1,6 +1,7 @@
 #include "mount/file_handles.h"
 
 #include "base/log.h"
+#include "mount/attribute_changes.h"
 #include "mount/locks.h"
 
 namespace cellfs::mount {
@@ -30,17 +31,6 @@ void add_handle(MountState& mount, FileHandle handle, fuse_file_info& info) {
   mount.file_handles.emplace(info.fh, std::move(handle));
 }
 
-Task<Result<pb::Attributes>> truncate_file(Request& request, OpenState& state) {
-  CO_TRY(co_await state.drain_writes(request.get_call_options()));
-  pb::SetAttributes::Request message;
-  message.set_inode(std::to_underlying(state.node->inode));
-  message.mutable_changes()->set_size(0);
-  CO_TRY_ASSIGN(const auto reply,
-                co_await request.client.mutate<pb::SetAttributes>(
-                    state.node->view, std::move(message), request.get_call_options()));
-  co_return reply.status().attributes();
-}
-
 }  // namespace
 
 bool needs_mapping_lock(int flags) {
@@ -53,7 +43,9 @@ Task<Result<>> open_existing_file(Request& request, NodePointer node, fuse_file_
                                            node->view, node->inode, request.get_call_options()));
   CO_TRY(request.check_access(status, get_required_access(info.flags)));
   if ((info.flags & O_TRUNC) != 0) {
-    CO_TRY_ASSIGN(status.attributes, co_await truncate_file(request, *handle.state));
+    pb::AttributeChanges changes;
+    changes.set_size(0);
+    CO_TRY_ASSIGN(status.attributes, co_await change_attributes(request, node, std::move(changes)));
   }
   const uint64_t data_version = status.attributes.data_version();
   if (needs_mapping_lock(info.flags)) {

@@ -1,3 +1,4 @@
+#include "mount/attribute_changes.h"
 #include "mount/file_handles.h"
 #include "mount/locks.h"
 #include "mount/operations.h"
@@ -24,13 +25,22 @@ Task<Result<>> check_quota(Request& request, uint64_t length) {
 }
 
 Task<Result<>> extend_file(Request& request, uint64_t size) {
-  pb::SetAttributes::Request message;
-  message.set_inode(std::to_underlying(request.node->inode));
+  request.node->raise_size_bound(size);
   CO_TRY_ASSIGN(const client::Status status, co_await request.get_status());
   if (status.attributes.size() >= size) co_return {};
-  message.mutable_changes()->set_size(size);
-  CO_TRY(co_await request.mutate<pb::SetAttributes>(std::move(message)));
+  pb::AttributeChanges changes;
+  changes.set_size(size);
+  CO_TRY(co_await change_attributes(request, request.node, std::move(changes)));
   co_return {};
+}
+
+// The kernel fills the rest of a short READ with zeros, so its file size must not reach past them.
+Task<> prepare_short_read(OpenState& state, const pb::Attributes& attributes, uint64_t queued_end) {
+  const uint64_t end = std::max(attributes.size(), queued_end);
+  std::map<uint64_t, uint64_t>& read_ends = state.read_ends_by_version;
+  read_ends.erase(read_ends.begin(), read_ends.upper_bound(state.node->page_version));
+  read_ends[attributes.data_version()] = end;
+  if (end < state.node->size_bound) co_await state.mount.size_probes.lower_size(state, end);
 }
 
 }  // namespace
@@ -41,14 +51,19 @@ Task<Result<>> handle_open(Request& request, fuse_file_info info) {
 }
 
 Task<Result<>> handle_read(Request& request, uint64_t handle_id, uint64_t offset, size_t length) {
-  OpenState& state = *get_file_handle(request.mount, handle_id).state;
+  const FileHandle& handle = get_file_handle(request.mount, handle_id);
+  OpenState& state = *handle.state;
   const client::CallOptions options = request.get_call_options();
   if (state.writes.has_appends()) CO_TRY(co_await state.drain_writes(options));
+  const uint64_t queued_end = state.writes.get_end_offset();
   const WriteOverlay overlay = state.writes.make_overlay(offset, length);
   CO_TRY_ASSIGN(client::ReadResult result,
                 co_await request.client.read_file(request.node->view, request.node->inode, offset,
                                                   length, options));
   overlay.apply_to(result.data);
+  if (result.data.size() < length && !handle.is_direct && request.node->is_read_write()) {
+    co_await prepare_short_read(state, result.status.attributes, queued_end);
+  }
   co_return request.send_reply(fuse_reply_buf, result.data.data(), result.data.size());
 }
 
@@ -63,6 +78,10 @@ Task<Result<>> handle_write(Request& request, fuse_file_info info, uint64_t offs
     co_return make_error(ErrorCode::kLockLost, "the server has freed the locks on the file");
   }
   CO_TRY(handle.state->check_failures(handle.known_failure_count));
+  if (pb::AttributeChanges changes;
+      request.get_caller().uid != 0 && clear_set_id_bits(*request.node, changes)) {
+    CO_TRY(co_await change_attributes(request, request.node, std::move(changes)));
+  }
   // The kernel's idea of the end of the file may be out of date.
   const bool is_append = (info.flags & O_APPEND) != 0 && info.writepage == 0;
   CO_TRY(co_await handle.state->write_data(is_append ? std::nullopt : std::optional(offset),
@@ -71,6 +90,7 @@ Task<Result<>> handle_write(Request& request, fuse_file_info info, uint64_t offs
   // The kernel follows only a cached synchronous write with FSYNC.
   if (handle.is_direct && (info.flags & O_DSYNC) != 0)
     CO_TRY(co_await handle_fsync(request, info.fh));
+  request.node->raise_size_bound(offset + length);
   co_return request.send_reply(fuse_reply_write, length);
 }
 

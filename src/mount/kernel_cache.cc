@@ -12,31 +12,13 @@ constexpr Duration kReplyDelayMargin = 100ms;
 // Bounds the wait for an entry whose notification is blocked, or whose directory has no callback.
 constexpr Duration kMaxEntryTimeout = 1s;
 constexpr Duration kContentionDuration = 2s;
-constexpr Duration kCallbackRenewalTimeout = 1s;
+constexpr Duration kRevalidationTimeout = 1s;
 constexpr Duration kNotificationRetryDelay = 200us;
 // If all are blocked, confirmations are late and the lease lapses, which is slow but correct.
 constexpr size_t kNotificationThreadCount = 8;
 
 Duration compute_timeout(TimePoint cache_expiry, TimePoint now) {
   return std::max(cache_expiry - now - kReplyDelayMargin, 0ns);
-}
-
-// A GETATTR reply that a notification overtakes is discarded, and a read then uses the old size.
-// Storing a byte is the only notification that raises the size.
-int notify_data_change(fuse_session* session, NodeId id, uint64_t size, std::string last_byte) {
-  const int result = fuse_lowlevel_notify_inval_inode(session, id, 0, 0);
-  if (result != 0 || last_byte.empty()) return result;
-  fuse_bufvec buffer{.count = 1, .buf = {{.size = 1, .mem = last_byte.data()}}};
-  fuse_lowlevel_notify_store(session, id, size - 1, &buffer, FUSE_BUF_NO_SPLICE);
-  // The byte may already be out of date.
-  return fuse_lowlevel_notify_inval_inode(session, id, size - 1, 1);
-}
-
-// After a remote unlink, the server keeps a file only for the clients that have a callback on it.
-Task<> renew_callback(MountState& mount, NodePointer node) {
-  std::ignore = co_await mount.client->get_status(
-      node->view, node->inode,
-      {.deadline = Clock::now() + kCallbackRenewalTimeout, .cancellation = &mount.shutdown});
 }
 
 }  // namespace
@@ -98,8 +80,8 @@ Task<> KernelCache::invalidate_entry(NodePointer directory, std::string name) {
   co_await done;
 }
 
-Task<> KernelCache::purge_pages(NodePointer node, uint64_t size, std::string last_byte) {
-  const auto notify = [&] { return notify_data_change(session_, node->id, size, last_byte); };
+Task<> KernelCache::purge_pages(NodePointer node) {
+  const auto notify = [&] { return fuse_lowlevel_notify_inval_inode(session_, node->id, 0, 0); };
   while (co_await rpc::run_on_pool(mount_.loop, page_threads_, notify) == -ENOENT &&
          has_cached_handles(*node)) {
     co_await mount_.loop.sleep_for(kNotificationRetryDelay);
@@ -107,8 +89,13 @@ Task<> KernelCache::purge_pages(NodePointer node, uint64_t size, std::string las
 }
 
 Task<> KernelCache::invalidate_node(NodePointer node, pb::Invalidation invalidation) {
-  if (has_cached_handles(*node)) {
-    co_return co_await purge_pages(node, invalidation.size(), invalidation.last_byte());
+  // This also renews an open file's callback, without which a remote unlink would delete it.
+  if (!node->open_state.expired()) {
+    const client::CallOptions options{.deadline = Clock::now() + kRevalidationTimeout,
+                                      .cancellation = &mount_.shutdown};
+    co_await invalidate_attributes(node);
+    if (!co_await revalidate_pages(mount_, node, options)) co_await purge_pages(node);
+    co_return;
   }
   // A closed file's pages are checked at the next OPEN. Unchanged entries are left to expire,
   // because a notification would break getcwd in those that are directories.
@@ -136,11 +123,11 @@ Task<> KernelCache::invalidate_all() {
 Task<> KernelCache::invalidate(pb::Invalidation invalidation) {
   std::vector<Task<>> tasks;
   if (fuse_session_exited(session_) != 0) return wait_for_all({});
+  if (invalidation.inode() == 0) mount_.update_owners();
   for (const NodePointer& node :
        mount_.nodes.list_nodes(VolumeId{invalidation.volume_id()}, pb::VIEW_KIND_READ_WRITE,
                                InodeId{invalidation.inode()})) {
     if (invalidation.inode() != 0) mark_contended(*node);
-    if (!node->open_state.expired()) tasks.push_back(renew_callback(mount_, node));
     tasks.push_back(invalidate_node(node, invalidation));
   }
   return wait_for_all(std::move(tasks));

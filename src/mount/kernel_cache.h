@@ -31,9 +31,8 @@ class KernelCache : public client::CacheObserver {
 
   // Ends when the kernel no longer uses what `invalidation` covers.
   Task<> invalidate_node(NodePointer node, pb::Invalidation invalidation);
-  // Drops the attributes and pages, and raises the kernel's file size to `size`. `last_byte` is
-  // empty if the size is 0 or unknown.
-  Task<> purge_pages(NodePointer node, uint64_t size = 0, std::string last_byte = {});
+  // Drops the attributes and pages.
+  Task<> purge_pages(NodePointer node);
   // After a suspend, during which the leases ran out but the kernel's timeouts did not.
   Task<> invalidate_all();
 

@@ -51,6 +51,8 @@ void watch_daemon(const Path& directory, pid_t daemon_pid, int daemon_handle) {
   close_range(STDIN_FILENO, STDERR_FILENO, 0);
   setsid();
   std::ignore = chdir("/");
+  // A daemon that gives up root could not signal a watchdog that kept it.
+  CHECK(setresuid(geteuid(), geteuid(), geteuid()) == 0);
   prctl(PR_SET_NAME, "cellfs-watchdog");
   prctl(PR_SET_PDEATHSIG, SIGUSR1);
   if (getppid() == daemon_pid) sigwaitinfo(&signals, nullptr);

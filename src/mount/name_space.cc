@@ -83,6 +83,7 @@ Task<Result<fuse_entry_param>> look_up_missing_name(Request& request, const std:
 
 Task<Result<fuse_entry_param>> look_up_entry(Request& request, const std::string& name) {
   Node& directory = *request.node;
+  if (const auto entry = request.mount.size_probes.look_up_probe(directory, name)) co_return *entry;
   const client::CallOptions options = request.get_call_options();
   CO_TRY(co_await resolve_mount_point(request.mount, request.node, options));
   CO_TRY_ASSIGN(client::LookupResult result, co_await request.client.lookup_name(
@@ -93,12 +94,11 @@ Task<Result<fuse_entry_param>> look_up_entry(Request& request, const std::string
   }
   if (!result.child) co_return co_await look_up_missing_name(request, name, result.cache_expiry);
 
-  // The kernel adopts the size in the reply, so it must include the queued writes.
+  // The kernel adopts the size in the reply, so it must match the queued writes and the pages.
   const NodePointer child = find_child_node(request.mount, directory, *result.child);
-  if (child && has_queued_writes(*child)) {
+  if (child && !is_settled(*child, result.child->attributes)) {
     CO_TRY(co_await drain_writes(child, options));
-    CO_TRY_ASSIGN(result.child,
-                  co_await request.client.get_status(child->view, child->inode, options));
+    CO_TRY_ASSIGN(result.child, co_await revalidate_pages(request.mount, child, options));
     result.cache_expiry = {};
   }
   co_return make_entry(request.mount, directory, name, *result.child, result.cache_expiry);
@@ -141,8 +141,9 @@ Task<Result<std::map<std::string, uint64_t>>> list_snapshots(MountState& mount, 
 
 double update_attributes(MountState& mount, Node& node, const client::Status& status) {
   node.attributes = make_stat(status.attributes, compute_inode_number(node.key), mount.owners);
+  node.raise_size_bound(status.attributes.size());
   // Without valid attributes, each read asks GETATTR, which purges stale pages.
-  const bool is_cacheable = !has_stale_pages(node, status.attributes) && !has_queued_writes(node);
+  const bool is_cacheable = is_settled(node, status.attributes);
   return KernelCache::grant_attributes(node, is_cacheable ? status.cache_expiry : TimePoint{});
 }
 

@@ -18,9 +18,10 @@ inline constexpr NodeId kRootNodeId = 1;
 
 enum class NodeKind {
   kInode,
-  kMountPoint,    // Stands for the root of its target, once that is resolved.
-  kSnapshotList,  // OldFiles.
-  kPlatformLink,  // @sys.
+  kMountPoint,      // Stands for the root of its target, once that is resolved.
+  kSnapshotList,    // OldFiles.
+  kPlatformLink,    // @sys.
+  kProbeDirectory,  // See size_probes.h.
 };
 
 // Lookups with equal keys give the same node.
@@ -51,6 +52,7 @@ struct Node : std::enable_shared_from_this<Node> {
   // False for a synthetic node and for an unresolved mount point.
   bool has_inode() const { return inode != InodeId{}; }
   bool is_read_write() const { return view.kind == pb::VIEW_KIND_READ_WRITE; }
+  void raise_size_bound(uint64_t size) { size_bound = std::max(size_bound, size); }
 
   NodeId id = 0;
   NodeKey key;
@@ -65,6 +67,7 @@ struct Node : std::enable_shared_from_this<Node> {
 
   // The state of the kernel's caches.
   struct stat attributes = {};
+  uint64_t size_bound = 0;  // The kernel's file size is at most this.
   KernelTime attribute_expiry;
   KernelTime name_expiry;  // Of the entries that lead to this node.
   EntryExpiries entries;

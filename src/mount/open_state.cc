@@ -142,6 +142,14 @@ Result<> OpenState::check_failures(uint64_t known_failure_count) const {
   return {};
 }
 
+uint64_t OpenState::get_visible_size() const {
+  uint64_t size = purged_size;
+  for (const auto& [version, end] : read_ends_by_version) {
+    if (version > purged_version) size = std::min(size, end);
+  }
+  return size;
+}
+
 std::shared_ptr<OpenState> get_open_state(MountState& mount, const NodePointer& node) {
   std::shared_ptr<OpenState> state = node->open_state.lock();
   if (!state) node->open_state = state = std::make_shared<OpenState>(mount, node);
@@ -170,6 +178,10 @@ bool has_stale_pages(const Node& node, const pb::Attributes& attributes) {
          has_cached_handles(node);
 }
 
+bool is_settled(const Node& node, const pb::Attributes& attributes) {
+  return !has_queued_writes(node) && !has_stale_pages(node, attributes);
+}
+
 Task<Result<>> drain_writes(NodePointer node, client::CallOptions options) {
   if (const auto state = node->open_state.lock()) co_return co_await state->drain_writes(options);
   co_return {};
@@ -177,18 +189,24 @@ Task<Result<>> drain_writes(NodePointer node, client::CallOptions options) {
 
 Task<Result<client::Status>> revalidate_pages(MountState& mount, NodePointer node,
                                               client::CallOptions options) {
+  auto state = node->open_state.lock();
+  const uint64_t queued_end = state ? state->writes.get_end_offset() : 0;
   CO_TRY_ASSIGN(client::Status status,
                 co_await mount.client->get_status(node->view, node->inode, options));
+  status.attributes.set_size(std::max(status.attributes.size(), queued_end));
+  if (queued_end > 0) status.cache_expiry = {};
   if (!has_stale_pages(*node, status.attributes)) co_return status;
-  const uint64_t size = status.attributes.size();
-  std::string last_byte;
-  if (size > 0) {
-    CO_TRY_ASSIGN(const client::ReadResult result,
-                  co_await mount.client->read_file(node->view, node->inode, size - 1, 1, options));
-    last_byte = result.data;
+
+  state = node->open_state.lock();
+  const uint64_t version = status.attributes.data_version();
+  co_await mount.kernel_cache.purge_pages(node);
+  if (version >= state->purged_version) {
+    state->purged_version = version;
+    state->purged_size = status.attributes.size();
   }
-  co_await mount.kernel_cache.purge_pages(node, size, last_byte);
-  node->page_version = std::max(node->page_version, status.attributes.data_version());
+  if (co_await mount.size_probes.raise_size(*state)) {
+    node->page_version = std::max(node->page_version, version);
+  }
   status.cache_expiry = {};  // An invalidation may have arrived meanwhile.
   co_return status;
 }

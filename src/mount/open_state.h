@@ -39,11 +39,18 @@ struct OpenState : std::enable_shared_from_this<OpenState> {
   // Also waits for their acknowledgement. Fails if failure_count exceeds `known_failure_count`.
   Task<Result<>> flush_writes(uint64_t known_failure_count, client::CallOptions options);
   Result<> check_failures(uint64_t known_failure_count) const;
+  // purged_size, unless pages of a later and shorter version may be cached.
+  uint64_t get_visible_size() const;
 
   MountState& mount;
   const NodePointer node;
   client::OpenFile file;
   size_t cached_handle_count = 0;
+  // The newest state for which the pages have been purged.
+  uint64_t purged_version = 0;
+  uint64_t purged_size = 0;
+  // The file sizes at which READ replies ended. Cached pages hold zeros beyond them.
+  std::map<uint64_t, uint64_t> read_ends_by_version;
 
   WriteQueue writes;
   bool has_uncached_writes = false;  // `writes` has data that bypassed the kernel's pages.
@@ -92,6 +99,8 @@ bool has_cached_handles(const Node& node);
 bool has_queued_writes(const Node& node);
 // Whether open descriptors could read pages that are older than `attributes`.
 bool has_stale_pages(const Node& node, const pb::Attributes& attributes);
+// Whether the node has neither queued writes nor stale pages.
+bool is_settled(const Node& node, const pb::Attributes& attributes);
 
 // Does nothing unless the node is open.
 Task<Result<>> drain_writes(NodePointer node, client::CallOptions options);

@@ -2,10 +2,10 @@
 // the handlers get copies.
 #include "mount/operations.h"
 
+#include "mount/capabilities.h"
+
 namespace cellfs::mount {
 namespace {
-
-constexpr unsigned kMaxBackgroundRequests = 256;
 
 template <typename... Parameters>
 Task<> run_handler(fuse_req_t raw_request, NodeId node_id,
@@ -27,17 +27,6 @@ void serve(fuse_req_t request, NodeId node_id, Task<Result<>> (*handler)(Request
   } else {
     mount.spawn(run_handler(request, node_id, handler, std::move(arguments)...));
   }
-}
-
-// journal/mount-coherence.md says why the other capabilities are off.
-void negotiate_capabilities(void* /*user_data*/, fuse_conn_info* connection) {
-  connection->want = connection->capable &
-                     (FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
-                      FUSE_CAP_READDIRPLUS | FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_POSIX_LOCKS |
-                      FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_ASYNC_DIO);
-  connection->max_write = kMaxIoBytes;
-  connection->max_background = kMaxBackgroundRequests;
-  connection->time_gran = 1;
 }
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {

@@ -3,14 +3,15 @@
 #include <sys/signalfd.h>
 #include <unistd.h>
 
-#include <boost/algorithm/string/trim.hpp>
 #include <csignal>
 
-#include "auth/token.h"
 #include "base/daemon.h"
 #include "base/log.h"
 #include "client/disk_cache.h"
+#include "client/token_renewal.h"
+#include "mount/capabilities.h"
 #include "mount/file_handles.h"
+#include "mount/local_user.h"
 #include "mount/mount_table.h"
 #include "mount/name_space.h"
 #include "mount/operations.h"
@@ -19,14 +20,19 @@ namespace cellfs::mount {
 namespace {
 
 constexpr Duration kUpkeepInterval = 1s;
+constexpr Duration kTokenCheckInterval = 60s;
+constexpr Duration kTokenRenewalTimeout = 5s;
 constexpr Duration kMinSuspendDuration = 100ms;
 constexpr Duration kShutdownPollInterval = 1ms;
 
 using FuseSession = std::unique_ptr<fuse_session, void (*)(fuse_session*)>;
 
+std::string make_source(const MountOptions& options) {
+  return make_mount_source(options.volume.empty() ? kRootVolumeName : options.volume);
+}
+
 Result<FuseSession> create_fuse_session(const MountOptions& options, MountState** state) {
-  const std::string source =
-      make_mount_source(options.volume.empty() ? kRootVolumeName : options.volume);
+  const std::string source = make_source(options);
   if (source.find_first_of(",\\") != std::string::npos) {
     return make_error(ErrorCode::kInvalidArgument, "'{}' is not a volume name", options.volume);
   }
@@ -43,6 +49,17 @@ Result<FuseSession> create_fuse_session(const MountOptions& options, MountState*
   fuse_opt_free_args(&arguments);
   if (!session) return make_error(ErrorCode::kIo, "cannot create a FUSE session");
   return session;
+}
+
+Result<> attach_session(fuse_session* session, const MountOptions& options) {
+  std::string target = options.directory;
+  if (has_assumed_local_user()) {
+    TRY_ASSIGN(FileDescriptor device,
+               mount_for_assumed_user(options.directory, make_source(options)));
+    target = fmt::format("/dev/fd/{}", device.release());  // libfuse adopts the descriptor.
+  }
+  if (fuse_session_mount(session, target.c_str()) == 0) return request_extra_capabilities(session);
+  return make_error(ErrorCode::kIo, "cannot mount on {}", options.directory.string());
 }
 
 Result<> create_client(MountState& mount, const CellConfig& cell,
@@ -64,21 +81,12 @@ Result<> create_client(MountState& mount, const CellConfig& cell,
   return {};
 }
 
-// The user can log in after mounting.
-void update_owner_map(MountState& mount) {
-  const auto claims =
-      auth::decode_token(boost::trim_copy(read_file(mount.options.token_file).value_or("")));
-  if (claims) mount.owners = {static_cast<uint32_t>(claims->user()), getuid()};
-}
-
-// An open file needs a callback even while nobody reads it: its pages may be mapped, and the server
-// keeps it after a remote unlink only for clients that have one.
+// No read asks for the attributes of a mapped file, so one without a callback must be polled.
 Task<> revalidate_open_files(MountState& mount) {
   std::vector<NodePointer> nodes;
   for (const OpenState* state : mount.open_states) {
     const NodePointer& node = state->node;
-    if (node->is_read_write() &&
-        mount.client->get_cache_expiry(node->view, node->inode) <= Clock::now()) {
+    if (node->is_read_write() && state->cached_handle_count > 0 && state->writes.is_empty()) {
       nodes.push_back(node);
     }
   }
@@ -95,12 +103,22 @@ Duration get_total_suspend_time() {
 Task<> run_upkeep(MountState& mount) {
   while (!mount.shutdown.is_cancelled()) {
     const Duration suspend_time = get_total_suspend_time();
-    update_owner_map(mount);
+    mount.update_owners();
     mount.spawn(revalidate_open_files(mount));
     co_await client::sleep_until(mount.loop, Clock::now() + kUpkeepInterval, &mount.shutdown);
     if (get_total_suspend_time() - suspend_time >= kMinSuspendDuration) {
       mount.spawn(mount.kernel_cache.invalidate_all());
     }
+  }
+}
+
+// A failed renewal is repeated, and an expired token is logged with the request that it fails.
+Task<> run_token_renewal(MountState& mount) {
+  while (!mount.shutdown.is_cancelled()) {
+    std::ignore = co_await client::renew_token_file_if_due(
+        mount.client->get_locations().get_location_client(), mount.options.token_file,
+        Clock::now() + kTokenRenewalTimeout);
+    co_await client::sleep_until(mount.loop, Clock::now() + kTokenCheckInterval, &mount.shutdown);
   }
 }
 
@@ -148,7 +166,9 @@ void serve_requests(MountState& mount, fuse_session* session) {
   const FileDescriptor signals = open_stop_signals();
   loop.watch_descriptor(signals.get(), [&] { loop.stop(); });
   loop.set_busy_poll(mount.options.busy_poll_duration);
+  mount.size_probes.cache_directory();
   mount.spawn(run_upkeep(mount));
+  mount.spawn(run_token_renewal(mount));
   loop.run();
 
   loop.unwatch_descriptor(signals.get());
@@ -169,6 +189,7 @@ Result<> serve_mount(const CellConfig& cell, const rpc::Credentials& credentials
                      const MountOptions& options, TimePoint mount_deadline,
                      const std::function<void()>& on_mounted) {
   prepare_daemon();
+  retain_freed_buffers();
   TRY(start_watchdog(options.directory));
   rpc::EventLoop loop;
   MountState* user_data = nullptr;
@@ -178,9 +199,7 @@ Result<> serve_mount(const CellConfig& cell, const rpc::Credentials& credentials
   TRY(create_client(mount, cell, credentials));
   TRY(run_to_completion(loop, resolve_mount_point(mount, mount.nodes.find_node(kRootNodeId),
                                                   {.deadline = mount_deadline})));
-  if (fuse_session_mount(session.get(), options.directory.c_str()) != 0) {
-    return make_error(ErrorCode::kIo, "cannot mount on {}", options.directory.string());
-  }
+  TRY(attach_session(session.get(), options));
   on_mounted();
   serve_requests(mount, session.get());
   mount.client.reset();  // Before its observer.

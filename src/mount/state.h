@@ -10,6 +10,7 @@
 #include "mount/node_table.h"
 #include "mount/open_state.h"
 #include "mount/options.h"
+#include "mount/size_probes.h"
 
 namespace cellfs::mount {
 
@@ -19,18 +20,12 @@ struct DirectoryHandle {
 };
 
 struct MountState {
-  MountState(rpc::EventLoop& loop, fuse_session* session, MountOptions options)
-      : loop(loop),
-        options(std::move(options)),
-        nodes(this->options.volume.empty() ? std::string("#") + kRootVolumeName
-                                           : "%" + this->options.volume),
-        kernel_cache(*this, session) {}
+  MountState(rpc::EventLoop& loop, fuse_session* session, MountOptions options);
 
   // Runs `task`. Shutdown waits for it.
-  void spawn(Task<> task) {
-    ++task_count;
-    spawn_task(std::move(task), [this] { --task_count; });
-  }
+  void spawn(Task<> task);
+  // Reads the cell user from the token file, because the user can log in after mounting.
+  void update_owners();
 
   rpc::EventLoop& loop;
   const MountOptions options;
@@ -45,6 +40,7 @@ struct MountState {
   std::unordered_set<OpenState*> open_states;
   NodeTable nodes;
   KernelCache kernel_cache;
+  SizeProbes size_probes{*this};
 
   uint64_t last_handle_id = 0;
   std::unordered_map<uint64_t, FileHandle> file_handles;

@@ -1,6 +1,8 @@
 """Mounts of a local cell."""
 
 import contextlib
+import ctypes
+import fcntl
 import os
 import shutil
 import signal
@@ -11,6 +13,28 @@ from pathlib import Path
 import pytest
 
 from support.cell import wait_until
+
+RENAME_NOREPLACE = 1
+RENAME_EXCHANGE = 2
+LIBC = ctypes.CDLL(None, use_errno=True)
+
+
+def call_libc(function_name, *arguments):
+    if getattr(LIBC, function_name)(*arguments) != 0:
+        raise OSError(ctypes.get_errno(), function_name)
+
+
+def rename_with_flags(source, target, flags):
+    """Both paths are absolute."""
+    call_libc("renameat2", -1, bytes(source), -1, bytes(target), flags)
+
+
+def try_lock(file, lock=fcntl.flock, operation=fcntl.LOCK_EX):
+    try:
+        lock(file, operation | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True
 
 
 def is_mounted(path):

@@ -1,0 +1,61 @@
+#include "mount/attribute_changes.h"
+
+#include "mount/name_space.h"
+
+namespace cellfs::mount {
+namespace {
+
+bool changes_ownership(const pb::AttributeChanges& changes) {
+  return changes.has_owner() || changes.has_group();
+}
+
+// A refusal would lose the data of the write that carries the changes.
+bool can_accompany_write(const MountState& mount, const Node& node,
+                         const pb::AttributeChanges& changes) {
+  return !changes.has_size() && !changes_ownership(changes) &&
+         node.attributes.st_uid == mount.owners.local_user;
+}
+
+Task<Result<client::Status>> send_changes(Request& request, NodePointer node,
+                                          pb::AttributeChanges changes) {
+  const client::CallOptions options = request.get_call_options();
+  // tar and cp set the times between their last write and close, so this saves them a round trip.
+  const auto state = node->open_state.lock();
+  if (state && can_accompany_write(request.mount, *node, changes) &&
+      state->writes.attach_changes(changes)) {
+    CO_TRY(co_await state->flush_writes(state->failure_count, options));
+    co_return co_await request.client.get_status(node->view, node->inode, options);
+  }
+  CO_TRY(co_await drain_writes(node, options));
+  pb::SetAttributes::Request message;
+  message.set_inode(std::to_underlying(node->inode));
+  *message.mutable_changes() = std::move(changes);
+  CO_TRY_ASSIGN(const auto reply, co_await request.client.mutate<pb::SetAttributes>(
+                                      node->view, std::move(message), options));
+  co_return client::Status{.attributes = reply.status().attributes()};
+}
+
+}  // namespace
+
+bool clear_set_id_bits(const Node& node, pb::AttributeChanges& changes) {
+  const mode_t mode = node.attributes.st_mode;
+  const mode_t cleared_bits = S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0);
+  if (S_ISDIR(mode) || (mode & cleared_bits) == 0 || changes.has_mode()) return false;
+  changes.set_mode(mode & ALLPERMS & ~cleared_bits);
+  return true;
+}
+
+Task<Result<pb::Attributes>> change_attributes(Request& request, NodePointer node,
+                                               pb::AttributeChanges changes) {
+  const bool is_truncation = changes.has_size();
+  if (changes_ownership(changes) || (is_truncation && request.get_caller().uid != 0)) {
+    clear_set_id_bits(*node, changes);
+  }
+  CO_TRY_ASSIGN(const client::Status status,
+                co_await send_changes(request, node, std::move(changes)));
+  if (is_truncation) node->size_bound = 0;  // The kernel always adopts the result.
+  update_attributes(request.mount, *node, status);
+  co_return status.attributes;
+}
+
+}  // namespace cellfs::mount

@@ -1,0 +1,51 @@
+#include "mount/capabilities.h"
+
+#include <linux/fuse.h>
+#include <unistd.h>
+
+#include "base/limits.h"
+
+namespace cellfs::mount {
+namespace {
+
+constexpr unsigned kMaxBackgroundRequests = 256;
+
+// Without the first, one waiting lookup blocks its directory uninterruptibly. Without the second,
+// the kernel asks for security.capability before every cached write.
+constexpr uint32_t kExtraCapabilities = FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV_V2;
+
+// Whether this thread's next message is the reply to INIT.
+thread_local bool is_init_reply_next = false;
+
+ssize_t write_message(int device, iovec* parts, int part_count, void* /*user_data*/) {
+  if (std::exchange(is_init_reply_next, false) && part_count == 2) {
+    static_cast<fuse_init_out*>(parts[1].iov_base)->flags |= kExtraCapabilities;
+  }
+  return writev(device, parts, part_count);
+}
+
+ssize_t read_message(int device, void* buffer, size_t size, void* /*user_data*/) {
+  return read(device, buffer, size);
+}
+
+}  // namespace
+
+void negotiate_capabilities(void* /*user_data*/, fuse_conn_info* connection) {
+  connection->want = connection->capable &
+                     (FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
+                      FUSE_CAP_READDIRPLUS | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
+                      FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_ASYNC_DIO);
+  connection->max_write = kMaxIoBytes;
+  connection->max_background = kMaxBackgroundRequests;
+  connection->time_gran = 1;
+  is_init_reply_next = true;
+}
+
+Result<> request_extra_capabilities(fuse_session* session) {
+  const fuse_custom_io functions{.writev = write_message, .read = read_message};
+  const int result = fuse_session_custom_io(session, &functions, fuse_session_fd(session));
+  if (result != 0) return make_system_error(-result, "cannot configure the FUSE session");
+  return {};
+}
+
+}  // namespace cellfs::mount

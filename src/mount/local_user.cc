@@ -1,0 +1,44 @@
+#include "mount/local_user.h"
+
+#include <grp.h>
+#include <pwd.h>
+#include <sys/mount.h>
+#include <unistd.h>
+
+#include "mount/mount_table.h"
+
+namespace cellfs::mount {
+
+Result<> assume_local_user(const std::string& name) {
+  const passwd* account = getpwnam(name.c_str());
+  if (account == nullptr) return make_error(ErrorCode::kNotFound, "no local user '{}'", name);
+  if (initgroups(name.c_str(), account->pw_gid) != 0 || setgid(account->pw_gid) != 0 ||
+      seteuid(account->pw_uid) != 0) {
+    return make_system_error(errno, fmt::format("cannot act as the local user '{}'", name));
+  }
+  // The default token file and cache directory are the user's.
+  setenv("HOME", account->pw_dir, 1);
+  unsetenv("XDG_CACHE_HOME");
+  unsetenv("XDG_STATE_HOME");
+  return {};
+}
+
+bool has_assumed_local_user() { return getuid() != geteuid(); }
+
+Result<FileDescriptor> mount_for_assumed_user(const Path& directory, const std::string& source) {
+  const uid_t user = geteuid();
+  const std::string type = std::string("fuse.") + kFileSystemSubtype;
+  CHECK(seteuid(0) == 0);
+  FileDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
+  const std::string options = fmt::format("fd={},rootmode={:o},user_id={},group_id={}",
+                                          device.get(), S_IFDIR, user, getgid());
+  const bool is_mounted =
+      device.is_open() && ::mount(source.c_str(), directory.c_str(), type.c_str(),
+                                  MS_NOSUID | MS_NODEV | MS_NOATIME, options.c_str()) == 0;
+  const int error_number = errno;
+  CHECK(setuid(user) == 0);
+  if (is_mounted) return device;
+  return make_system_error(error_number, fmt::format("cannot mount on {}", directory.string()));
+}
+
+}  // namespace cellfs::mount

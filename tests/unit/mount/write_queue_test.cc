@@ -1,0 +1,76 @@
+#include "mount/write_queue.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "base/limits.h"
+
+namespace cellfs::mount {
+namespace {
+
+void apply_write(std::string& file, const pb::WriteFile::Request& write) {
+  const size_t offset = write.is_append() ? file.size() : write.offset();
+  file.resize(std::max(file.size(), offset + write.data().size()));
+  file.replace(offset, write.data().size(), write.data());
+}
+
+TEST(WriteQueue, MergesConsecutiveWritesAndAttributeChanges) {
+  WriteQueue queue;
+  queue.add_write(10, "ab");
+  queue.add_write(12, "cd");
+  EXPECT_FALSE(queue.take_next_call());
+  pb::AttributeChanges changes;
+  changes.set_mode(0600);
+  EXPECT_TRUE(queue.attach_changes(changes));
+  queue.seal_writes();
+  const pb::WriteFile::Request request = queue.take_next_call().value().request;
+  EXPECT_EQ(request.offset(), 10);
+  EXPECT_EQ(request.data(), "abcd");
+  EXPECT_EQ(request.attributes().mode(), 0600);
+  EXPECT_FALSE(queue.attach_changes(changes));
+}
+
+TEST(WriteQueue, NeverSplitsAnAppend) {
+  WriteQueue queue;
+  queue.add_write(std::nullopt, std::string(kMaxIoBytes - 1, 'a'));
+  queue.add_write(std::nullopt, "bb");
+  queue.seal_writes();
+  const uint64_t first_sequence = queue.take_next_call().value().sequence;
+  EXPECT_FALSE(queue.take_next_call());
+  queue.finish_call(first_sequence);
+  EXPECT_EQ(queue.take_next_call().value().request.data(), "bb");
+}
+
+TEST(WriteQueue, AnyExecutionOrderGivesTheSameFile) {
+  std::mt19937 random(1);
+  WriteQueue queue;
+  std::vector<WriteQueue::Call> calls;
+  std::string expected;
+  std::string stored;
+  for (int step = 0; step < 20000 || !queue.is_empty(); ++step) {
+    if (step < 20000 && random() % 3 == 0) {
+      const auto offset = random() % 10 == 0 ? std::nullopt : std::optional(random() % 200);
+      const std::string data(1 + random() % 30, static_cast<char>('a' + step % 26));
+      apply_write(expected, make_write_request(offset, data));
+      queue.add_write(offset, data);
+    } else if (!calls.empty() && random() % 4 != 0) {
+      const auto call = calls.begin() + random() % calls.size();
+      apply_write(stored, call->request);
+      queue.finish_call(call->sequence);
+      calls.erase(call);
+    } else {
+      queue.seal_writes();
+    }
+    while (auto call = queue.take_next_call()) calls.push_back(*std::move(call));
+    if (queue.has_appends() || stored.size() < 50) continue;
+    std::string range = stored.substr(50, 170);
+    queue.make_overlay(50, 170).apply_to(range);
+    ASSERT_EQ(range, expected.substr(50, 170)) << "step " << step;
+  }
+  EXPECT_EQ(stored, expected);
+  EXPECT_EQ(queue.get_byte_count(), 0);
+}
+
+}  // namespace
+}  // namespace cellfs::mount
