@@ -23,8 +23,10 @@ constexpr Duration kMaximumBackoff = 1s;
 constexpr Duration kMaximumBusyBackoff = 4s;  // After the server has refused the connection.
 // Deadlines are found by a scan of the pending calls, at most this often.
 constexpr Duration kDeadlineScanInterval = 500us;
-// The queue shrinks with the credits, so an overloaded server's clients keep no long backlog.
-constexpr size_t kQueuedCallsPerCredit = 4;
+// Calls that wait for a connection or for credits. The time limit keeps the clients of an
+// overloaded server from building a backlog that would outlast the overload.
+constexpr size_t kMaxQueuedCallCount = 1024;
+constexpr Duration kMaxQueueWait = 100ms;
 
 // Between half of `duration` and all of it.
 Duration add_jitter(Duration duration) {
@@ -56,6 +58,7 @@ struct PendingCall {
 struct QueuedCall {
   PendingCall call;
   Buffer frame;
+  TimePoint queue_time;
 };
 
 }  // namespace
@@ -86,11 +89,18 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
       send_call(std::move(queued), now);
       return {};
     }
-    if (queue.size() >= kQueuedCallsPerCredit * (has_priority ? kMaxCreditCount : credit_count)) {
+    if (is_queue_full(now)) {
       return std::unexpected(make_busy_error(pb::REFUSAL_REASON_FAIR_SHARE, kBusyRetryDelay));
     }
+    queued.queue_time = now;
     queue.push_back(std::move(queued));
     return {};
+  }
+
+  bool is_queue_full(TimePoint now) const {
+    const bool awaits_credits = is_established && !is_paused && !queue.empty();
+    return queue.size() >= kMaxQueuedCallCount ||
+           (awaits_credits && now - queue.front().queue_time > kMaxQueueWait);
   }
 
   bool can_send(const PendingCall& call) const {

@@ -15,6 +15,10 @@ namespace {
 constexpr Duration kBurstCost = 2ms;
 // A user may add waiters until they equal what is left of this number, and may always have one.
 constexpr size_t kMaxWaiterCount = 4096;
+// Work that was admitted cannot be overtaken, so while others are active, one user is admitted only
+// up to this fraction of the capacity.
+constexpr double kContendedUserShare = 1.0 / 6;
+constexpr Duration kContentionDuration = 100ms;
 
 struct Holder {
   FairQueue::Flow flow;
@@ -55,6 +59,20 @@ struct FairSemaphore::State : std::enable_shared_from_this<State> {
     return holder.held_unit_count <= capacity / 64 && holder.flow.get_entry_count() <= 1 &&
            reserve_unit_count < capacity / 4;
   }
+  bool is_at_user_limit(const Holder& holder) const {
+    return holder.held_unit_count >= kContendedUserShare * capacity &&
+           Clock::now() < contention_end_time;
+  }
+  void update_suspension(Holder& holder) {
+    queue.set_suspended(holder.flow, is_at_user_limit(holder));
+  }
+
+  void record_demand(const Holder& holder, TimePoint time) {
+    const Holder* previous = std::exchange(last_holder, &holder);
+    if (previous != nullptr && previous != &holder)
+      contention_end_time = time + kContentionDuration;
+  }
+
   bool can_grant_next() {
     return !queue.is_empty() && (has_shared_capacity() || can_use_reserve(*peek_waiter().holder));
   }
@@ -64,6 +82,7 @@ struct FairSemaphore::State : std::enable_shared_from_this<State> {
     if (uses_reserve) reserve_unit_count += unit_count;
     holder.held_unit_count += unit_count;
     held_unit_count += unit_count;
+    update_suspension(holder);
     return Permit(
         std::make_unique<Permit::Grant>(shared_from_this(), holder, unit_count, uses_reserve));
   }
@@ -110,6 +129,8 @@ struct FairSemaphore::State : std::enable_shared_from_this<State> {
   Holder maintenance{FairQueue::Flow(kMaintenanceShare)};
   FairQueue queue{kBurstCost};
   uint64_t reserve_unit_count = 0;  // The held units that come from the reserve.
+  const Holder* last_holder = nullptr;
+  TimePoint contention_end_time;
   bool is_stopping = false;
 
   // The control thread reads these without the mutex.
@@ -125,6 +146,7 @@ FairSemaphore::Permit::Grant::~Grant() {
   semaphore->held_unit_count -= unit_count;
   if (uses_reserve) semaphore->reserve_unit_count -= unit_count;
   semaphore->queue.charge(holder.flow, cost);
+  semaphore->update_suspension(holder);
   const bool has_work = semaphore->can_grant_next();
   lock.unlock();
   if (has_work) semaphore->wakeup.notify_one();
@@ -159,11 +181,13 @@ FairSemaphore::~FairSemaphore() {
 void FairSemaphore::acquire(const Demand& demand, PermitCallback on_permit) {
   std::unique_lock lock(state_->mutex);
   Holder& holder = state_->get_holder(demand);
-  const bool is_uncontended = state_->queue.is_empty() && state_->has_shared_capacity();
+  state_->record_demand(holder, demand.arrival_time);
+  const bool is_next = !state_->queue.has_next() && state_->has_shared_capacity() &&
+                       !state_->is_at_user_limit(holder);
   const size_t backlog_size = holder.flow.get_entry_count();
-  if (is_uncontended || (backlog_size == 0 && state_->can_use_reserve(holder))) {
-    if (is_uncontended) state_->queue.record_service(holder.flow);
-    Permit permit = state_->grant_permit(holder, demand.unit_count, !is_uncontended);
+  if (backlog_size == 0 && (is_next || state_->can_use_reserve(holder))) {
+    if (is_next) state_->queue.record_service(holder.flow);
+    Permit permit = state_->grant_permit(holder, demand.unit_count, !is_next);
     lock.unlock();
     return on_permit(std::move(permit));
   }

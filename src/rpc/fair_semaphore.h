@@ -24,8 +24,9 @@ struct Demand {
 };
 
 // A counting semaphore that serves users in proportion to the units that they hold and the time for
-// which they hold them. A quarter of the capacity is reserved for users who hold little. A waiter
-// is refused by a timer, in time for the promised busy reply, even if no permit is ever released.
+// which they hold them. A quarter of the capacity is reserved for users who hold little, and while
+// several users are active each may hold a sixth. A waiter is refused by a timer, in time for the
+// promised busy reply, even if no permit is ever released.
 class FairSemaphore {
   struct State;
 

@@ -31,6 +31,7 @@ struct Server::State {
   }
 
   void pause_accepting() {
+    over_limit_count = 0;
     get_accept_loop().unwatch_descriptor(listener.get());
     accept_timer->start_at(Clock::now() + kAcceptRetryDelay, [this] { watch_listener(); });
   }
@@ -39,7 +40,9 @@ struct Server::State {
     const size_t limit = context->options.max_connection_count;
     for (size_t index = 0; index < kAcceptBatchSize; ++index) {
       // Each connection over the limit evicts one, but only when its thread gets to it.
-      if (context->connection_count >= limit + kAcceptBatchSize) return pause_accepting();
+      if (context->connection_count >= limit + kAcceptBatchSize ||
+          over_limit_count == kAcceptBatchSize)
+        return pause_accepting();
       FileDescriptor socket(
           accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (!socket.is_open()) {
@@ -47,6 +50,7 @@ struct Server::State {
         return;
       }
       const bool is_over_limit = ++context->connection_count > limit;
+      if (is_over_limit) ++over_limit_count;
       Shard& shard = *shards[next_shard_index++ % shards.size()];
       shard.post([&shard, socket = std::move(socket), is_over_limit]() mutable {
         shard.add_connection(std::move(socket), is_over_limit);
@@ -68,6 +72,8 @@ struct Server::State {
   uint16_t port = 0;
   std::optional<Timer> accept_timer;
   size_t next_shard_index = 0;
+  // Since the last pause. Evictions are slow, so pauses limit their rate.
+  size_t over_limit_count = 0;
 };
 
 Result<ServerOptions> load_server_options(const Config& config, const std::string& address) {

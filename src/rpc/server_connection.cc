@@ -60,17 +60,19 @@ void ServerConnection::schedule_turn() {
   const bool has_input =
       !is_output_full() && (transport_->can_receive() || transport_->peek_payload());
   if (!has_input) arrival_time_.reset();
+  if (transport_->can_receive() && !readable_time_) readable_time_ = Clock::now();
   if (!has_input && !transport_->can_send()) return;
   const TimePoint ready_time = arrival_time_ ? *arrival_time_ : Clock::now();
   if (has_input) arrival_time_ = ready_time;
   if (is_queued()) return;
-  const bool can_shed = phase_ == Phase::kEstablished;
+  const bool can_shed = phase_ == Phase::kEstablished && !is_closing();
   shard_->get_scheduler().schedule(get_flow(), *this,
                                    can_shed ? ready_time + kSocketQueueTimeout : TimePoint::max());
 }
 
 FairQueue::Flow& ServerConnection::get_flow() const {
   TurnScheduler& scheduler = shard_->get_scheduler();
+  if (is_closing()) return shard_->get_handshake_flow();
   if (last_call_class_ == pb::CALL_CLASS_MAINTENANCE) return scheduler.get_maintenance_flow();
   if (last_call_class_ == pb::CALL_CLASS_CONTROL) return scheduler.get_consensus_flow();
   return account_->flow;
@@ -120,7 +122,8 @@ Result<> ServerConnection::transfer_frames(const Turn& turn) {
       TRY_ASSIGN(const size_t received_size, transport_->receive());
       transferred_bytes_ += received_size;
       receive_time_.store(turn.start_time, std::memory_order_relaxed);
-      if (identity_) credit_window_.record_wait(turn.start_time - *arrival_time_);
+      const auto readable_time = std::exchange(readable_time_, std::nullopt);
+      if (identity_ && readable_time) credit_window_.record_wait(turn.start_time - *readable_time);
     }
     TRY(process_frames(turn));
   }

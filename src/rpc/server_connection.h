@@ -71,6 +71,7 @@ class ServerConnection : public Peer,
   void update_buffer_size();
   void check_progress();
   bool is_output_full() const;
+  bool is_closing() const { return transport_ && transport_->is_closed_by_peer(); }
   uint16_t get_credit_count() const;
   FairQueue::Flow& get_flow() const;
 
@@ -104,6 +105,8 @@ class ServerConnection : public Peer,
   pb::CallClass last_call_class_ = pb::CALL_CLASS_USER;
   // When the oldest unprocessed input was noticed. Empty while there is none.
   std::optional<TimePoint> arrival_time_;
+  // When unread input was noticed. Unlike arrival_time_, it includes waits for the client to read.
+  std::optional<TimePoint> readable_time_;
   std::atomic<TimePoint> receive_time_ = Clock::now();
   // Set from the admission of the first input frame until its payload is complete.
   const ServerContext::Method* admitted_method_ = nullptr;

@@ -81,6 +81,8 @@ class Shard : public std::enable_shared_from_this<Shard> {
   // Bounds the memory of concurrent handshakes. Calls begin_handshake when a slot is free.
   void request_handshake_slot(ServerConnection& connection);
   void release_handshake_slot();
+  // Also pays for closing connections, which can be as sudden and numerous.
+  FairQueue::Flow& get_handshake_flow() { return handshake_account_->flow; }
   bool has_waiting_handshakes() const { return !waiting_handshakes_.empty(); }
 
   void add_memory_usage(Account& account, int64_t change_bytes);

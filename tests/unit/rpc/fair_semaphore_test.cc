@@ -33,6 +33,15 @@ TEST(FairSemaphoreTest, ReservesCapacityForUsersWhoHoldNothing) {
   EXPECT_OK(same_user_permit.get());
 }
 
+TEST(FairSemaphoreTest, LimitsAUserOnlyWhileOthersAreActive) {
+  FairSemaphore semaphore("test", 60);
+  const auto held_permit = request_permit(semaphore, 1, 30).get();
+  EXPECT_TRUE(is_ready(request_permit(semaphore, 1)));
+  EXPECT_TRUE(is_ready(request_permit(semaphore, 2)));
+  EXPECT_FALSE(is_ready(request_permit(semaphore, 1)));
+  EXPECT_TRUE(is_ready(request_permit(semaphore, 2)));
+}
+
 TEST(FairSemaphoreTest, LightUserOvertakesABacklog) {
   FairSemaphore semaphore("test", 1);
   auto held_permit = request_permit(semaphore, 1).get();
