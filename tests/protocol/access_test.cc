@@ -111,12 +111,6 @@ TEST_F(AccessTest, ADropBoxShowsEachUserOnlyTheirOwnData) {
   member_.call<pb::WriteFile>("inode: {} data: 'x'", file);
   EXPECT_TRUE(owner_.can_read(file));
   EXPECT_FALSE(outsider_.can_read(file));
-
-  outsider_.is_mount = true;
-  ASSERT_TRUE(outsider_.call<pb::GetAttributes>("inode: {}", file).status().has_callback());
-  member_.call<pb::WriteFile>(
-      "inode: {} data: 'x' is_append: true header <reply_when_durable: true>", file);
-  EXPECT_EQ(outsider_.call<pb::RenewLease>("").invalidations(0).last_byte(), "");
 }
 
 TEST_F(AccessTest, OnlyTheOwnerMovesOrLinksToAWiderDirectory) {

@@ -36,9 +36,7 @@ TEST_F(CoherenceTest, AWriteAndItsDuplicateWaitForTheConfirmation) {
       owner_.start_call<pb::WriteFile>("inode: {} data: '!' is_append: true", file_);
   const auto acknowledgement = owner_.start_call<pb::AwaitAcknowledgement>("inodes: {}", file_);
 
-  const pb::Invalidation invalidation = reader_.wait_for_invalidation();
-  EXPECT_EQ(invalidation.size(), 9);
-  EXPECT_EQ(invalidation.last_byte(), "!");
+  EXPECT_EQ(reader_.wait_for_invalidation().inode(), file_);
   run_loop_for(200ms);
   EXPECT_FALSE((duplicate.is_answered() || acknowledgement.is_answered()) &&
                Clock::now() < lease_end);
@@ -87,17 +85,19 @@ TEST_F(CoherenceTest, ADuplicateIsRecognizedAfterARestartAndAMove) {
   EXPECT_EQ(read_file(), "contents!");
 }
 
-TEST_F(CoherenceTest, AWriteWaitsForAnUnconfirmedTruncation) {
-  const TimePoint lease_end = cache_file();
-  owner_.call<pb::SetAttributes>("inode: {} changes <size: 3> header <reply_when_durable: true>",
-                                 file_);
-  const auto write = owner_.start_call<pb::WriteFile>("inode: {} offset: 3 data: 'e'", file_);
-  EXPECT_EQ(reader_.wait_for_invalidation().last_byte(), "n");
-  run_loop_for(200ms);
-  EXPECT_TRUE(read_file() == "con" || Clock::now() >= lease_end);
-  reader_.confirm_invalidations();
-  EXPECT_OK(write.wait_for_reply());
-  EXPECT_EQ(read_file(), "cone");
+TEST_F(CoherenceTest, AFileThatAMountFindsDuringItsRemovalStaysReadable) {
+  for (int round = 0; round < 300; ++round) {
+    const uint64_t file =
+        owner_.create_file(owner_.create_directory(kRoot, std::to_string(round)), "file");
+    const uint64_t directory =
+        owner_.call<pb::GetAttributes>("inode: {}", file).status().attributes().parent();
+    const auto removal = owner_.start_call<pb::RemoveFile>(
+        "directory: {} name: 'file' header <reply_when_durable: true>", directory);
+    run_loop_for(1us * round);
+    const bool is_found = !reader_.get_error<pb::GetAttributes>("inode: {}", file);
+    ASSERT_OK(removal.wait_for_reply());
+    if (is_found) ASSERT_TRUE(reader_.can_read(file));
+  }
 }
 
 TEST_F(CoherenceTest, AnOrphanLastsUntilItIsClosed) {

@@ -23,9 +23,12 @@ Rights get_role_rights(const auth::Identity& identity) {
 bool is_stale(const auto& result) { return !result && result.error().code == ErrorCode::kStale; }
 
 bool is_same_acl(const Inode& left, const Inode& right) {
-  return std::ranges::equal(left.acl().entries(), right.acl().entries(), [](const pb::AclEntry& first, const pb::AclEntry& second) {
-    return first.principal() == second.principal() && first.rights() == second.rights() && first.is_negative() == second.is_negative();
-  });
+  return std::ranges::equal(left.acl().entries(), right.acl().entries(),
+                            [](const pb::AclEntry& first, const pb::AclEntry& second) {
+                              return first.principal() == second.principal() &&
+                                     first.rights() == second.rights() &&
+                                     first.is_negative() == second.is_negative();
+                            });
 }
 
 // Calls `visit` with `directory` and its ancestors, until it returns false. Skips an ancestor that

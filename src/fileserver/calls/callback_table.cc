@@ -13,6 +13,28 @@ constexpr Duration kChangeWeight = 250ms;
 constexpr Duration kVolatileLevel = (CallbackTable::kVolatileChangeCount - 1) * kChangeWeight;
 constexpr Duration kMaxLevel = 2 * kVolatileLevel;
 
+// A mount asks for the callbacks of its open files at least once in this time.
+constexpr Duration kMountUseDuration = 10s;
+
+// Mounts that may have a file open without its callback.
+class UnnotifiedMounts {
+ public:
+  void add_session(const Session& session, TimePoint now) {
+    if (!session.tracks_names()) return;
+    const SessionId id = session.get_key().session;
+    sole_session_ = now >= expiry_ || sole_session_ == id ? std::optional(id) : std::nullopt;
+    expiry_ = now + kMountUseDuration;
+  }
+
+  bool has_other_than(const Session* session, TimePoint now) const {
+    return now < expiry_ && (session == nullptr || sole_session_ != session->get_key().session);
+  }
+
+ private:
+  TimePoint expiry_;
+  std::optional<SessionId> sole_session_;
+};
+
 struct ObjectKeyHash {
   size_t operator()(ObjectKey key) const {
     return boost::hash_value(std::pair(key.volume, key.inode));
@@ -41,10 +63,7 @@ struct CallbackTable::Holder {
   bool may_read = false;
 
   void invalidate(pb::Invalidation invalidation, TimePoint now) {
-    if (!may_read) {
-      invalidation.clear_names();
-      invalidation.clear_last_byte();
-    }
+    if (!may_read) invalidation.clear_names();
     tracking_end = std::min(tracking_end, now + kNameTrackingDuration);
     has_callback = !invalidation.names().empty() && session->tracks_names() && now < tracking_end;
     invalidation.set_keeps_callback(has_callback);
@@ -59,11 +78,13 @@ struct CallbackTable::Entry {
   SessionId last_writer{};
   uint8_t last_writer_change_count = 0;
   bool is_withdrawn = false;
-  bool has_refused_mount = false;
+  uint16_t deletion_count = 0;
+  UnnotifiedMounts unnotified_mounts;
 
   bool is_volatile(TimePoint now) const { return drain_time > now + kVolatileLevel; }
   bool is_unused(TimePoint now) const {
-    return holders.empty() && drain_time <= now && !is_withdrawn;
+    return holders.empty() && drain_time <= now && !is_withdrawn && deletion_count == 0 &&
+           !unnotified_mounts.has_other_than(nullptr, now);
   }
 
   // A session's own changes do not break its callback, so a sole writer may always have one.
@@ -109,21 +130,27 @@ CallbackTable::Grant CallbackTable::begin_call(std::shared_ptr<Session> session,
 }
 
 bool CallbackTable::add_callback(const Grant& grant, ObjectKey key, bool may_read, TimePoint now) {
-  if (!grant.allows_callbacks) return false;
   const std::shared_ptr<Session>& session = grant.session;
+  if (!grant.allows_callbacks) {
+    if (session) record_refusal(*session, key.volume, now);
+    return false;
+  }
   Shard& shard = get_shard(key);
-  const std::scoped_lock lock(shard.mutex);
-  const bool is_full = shard.holder_count >= shard_capacity_;
-  if (is_full && !shard.entries.contains(key)) return false;
+  std::unique_lock lock(shard.mutex);
   Entry& entry = shard.entries[key];
   if (!entry.accepts_callback(*session, now)) {
-    entry.has_refused_mount |= session->tracks_names();
+    entry.unnotified_mounts.add_session(*session, now);
     return false;
   }
 
   auto holder = std::ranges::lower_bound(entry.holders, session, {}, &Holder::session);
   if (holder == entry.holders.end() || holder->session != session) {
-    if (is_full) return false;
+    if (shard.holder_count >= shard_capacity_) {
+      if (entry.is_unused(now)) shard.entries.erase(key);
+      lock.unlock();
+      record_refusal(*session, key.volume, now);
+      return false;
+    }
     holder = entry.holders.insert(holder, Holder{.session = session});
     ++shard.holder_count;
   }
@@ -151,6 +178,9 @@ CallbackTable::BreakResult CallbackTable::break_callbacks(ObjectKey key,
     if (!holder.has_callback || holder.session.get() == writer || holder.session->is_ended())
       continue;
     holder.invalidate(make_invalidation(key, details), now);
+    if (key.inode != kWholeVolume && !details.is_orphan() && holder.session->has_valid_lease(now)) {
+      entry.unnotified_mounts.add_session(*holder.session, now);
+    }
     ++result.invalidation_count;
   }
   if (result.invalidation_count > 0) invalidation_count_ += result.invalidation_count;
@@ -179,15 +209,57 @@ void CallbackTable::set_withdrawn(VolumeId volume, bool is_withdrawn) {
   shard.entries[key].is_withdrawn = is_withdrawn;
 }
 
-bool CallbackTable::is_used_by_other_mount(ObjectKey key, const Session* session, TimePoint now) {
+bool CallbackTable::begin_deletion(ObjectKey file, const Session* writer, TimePoint now) {
+  Shard& shard = get_shard(file);
+  std::unique_lock lock(shard.mutex);
+  Entry& entry = shard.entries[file];
+  // A mount with a lapsed lease could renew it before the commit, and open the file from its cache.
+  for (Holder& holder : entry.holders) {
+    if (holder.session.get() == writer || !holder.session->tracks_names()) continue;
+    if (holder.has_callback && !holder.session->has_valid_lease(now))
+      holder.invalidate(make_invalidation(file, {}), now);
+    if (holder.session->has_valid_lease(now)) return false;
+  }
+  ++entry.deletion_count;
+  lock.unlock();
+  if (!has_unnotified_mount(file, writer, now)) return true;
+  end_deletion(file, now);
+  return false;
+}
+
+void CallbackTable::end_deletion(ObjectKey file, TimePoint now) {
+  Shard& shard = get_shard(file);
+  const std::scoped_lock lock(shard.mutex);
+  Entry& entry = shard.entries.at(file);
+  --entry.deletion_count;
+  if (entry.is_unused(now)) shard.entries.erase(file);
+}
+
+bool CallbackTable::is_being_deleted(ObjectKey file) {
+  Shard& shard = get_shard(file);
+  const std::scoped_lock lock(shard.mutex);
+  const auto entry = shard.entries.find(file);
+  return entry != shard.entries.end() && entry->second.deletion_count > 0;
+}
+
+bool CallbackTable::has_unnotified_mount(ObjectKey file, const Session* writer, TimePoint now) {
+  return std::ranges::any_of(std::array{file, ObjectKey{file.volume, kWholeVolume}},
+                             [&](ObjectKey key) {
+                               Shard& shard = get_shard(key);
+                               const std::scoped_lock lock(shard.mutex);
+                               const auto entry = shard.entries.find(key);
+                               return entry != shard.entries.end() &&
+                                      entry->second.unnotified_mounts.has_other_than(writer, now);
+                             });
+}
+
+// Records it for the whole volume, because a refusal must not grow the table by an entry.
+void CallbackTable::record_refusal(const Session& session, VolumeId volume, TimePoint now) {
+  if (!session.tracks_names()) return;
+  const ObjectKey key{volume, kWholeVolume};
   Shard& shard = get_shard(key);
   const std::scoped_lock lock(shard.mutex);
-  const auto entry = shard.entries.find(key);
-  if (entry == shard.entries.end()) return false;
-  return entry->second.has_refused_mount ||
-         std::ranges::any_of(entry->second.holders, [&](const Holder& holder) {
-           return holder.session.get() != session && holder.session->tracks_names() && holder.session->has_valid_lease(now);
-         });
+  shard.entries[key].unnotified_mounts.add_session(session, now);
 }
 
 void CallbackTable::advance_time(TimePoint now) {

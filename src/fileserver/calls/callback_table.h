@@ -62,7 +62,7 @@ class CallbackTable {
       std::shared_ptr<Session> session, VolumeId volume, TimePoint now,
       const std::function<bool()>& is_authorized = [] { return true; });
   // Returns false if the table is full, or the object changes often. Only a holder that `may_read`
-  // is told names and data in the invalidation.
+  // is told names in the invalidation.
   bool add_callback(const Grant& grant, ObjectKey key, bool may_read, TimePoint now);
 
   // Sends `details`, completed with `key`, to every holder but `writer`. `barrier` is held until no
@@ -75,9 +75,14 @@ class CallbackTable {
   // While a volume is withdrawn, begin_call allows no callbacks once kWholeVolume has been broken.
   void set_withdrawn(VolumeId volume, bool is_withdrawn);
 
-  // Whether a mount other than `session` caches the object under a valid lease, or was recently refused a callback on
-  // it.
-  bool is_used_by_other_mount(ObjectKey key, const Session* session, TimePoint now);
+  // Opening a file is no call, so any mount that has seen the file may have it open. Returns false
+  // if that is true of a mount other than `writer`. Otherwise is_being_deleted holds until
+  // end_deletion, and a mount that checks it after add_callback cannot open the file unnoticed.
+  bool begin_deletion(ObjectKey file, const Session* writer, TimePoint now);
+  void end_deletion(ObjectKey file, TimePoint now);
+  bool is_being_deleted(ObjectKey file);
+  // Whether a mount other than `writer` recently lost, or was refused, the file's callback.
+  bool has_unnotified_mount(ObjectKey file, const Session* writer, TimePoint now);
 
   // Releases barriers whose leases have run out, and makes room in the table. Call it often, from
   // one thread.
@@ -94,6 +99,7 @@ class CallbackTable {
   struct Shard;
 
   Shard& get_shard(ObjectKey key);
+  void record_refusal(const Session& session, VolumeId volume, TimePoint now);
   bool await_holders(Shard& shard, Entry& entry, const std::shared_ptr<Barrier>& barrier,
                      TimePoint now);
   bool await_recovery(const std::shared_ptr<Barrier>& barrier, TimePoint now);

@@ -39,8 +39,7 @@ FileService::FileService(std::unique_ptr<ServiceState> service_state)
   }));
   state.timer_threads.push_back(start_periodic_thread("holds", kHoldCheckInterval, [&state] {
     state.holds.remove_expired_holds(Clock::now());
-    state.lock_waiters.resume_all_waiters();
-    state.truncations.remove_open_gates();
+    state.file_waiters.resume_all_waiters();
   }));
   // This one waits for disks.
   state.timer_threads.push_back(start_periodic_thread(

@@ -38,24 +38,6 @@ Result<pb::Attributes> authorize_change(MutationContext& context, uint64_t inode
   return inode->attributes();
 }
 
-// Reports a change that may have affected the data. `data` was written at `offset`.
-Result<> report_file_change(MutationContext& context, const pb::Attributes& previous,
-                            pb::FileStatus& status, uint64_t offset = 0,
-                            std::string_view data = {}) {
-  TRY_ASSIGN(pb::Invalidation * change, context.report_change(previous, status));
-  if (status.attributes().data_version() == previous.data_version()) return {};
-  const uint64_t size = status.attributes().size();
-  change->set_size(size);
-  if (size > offset && size - offset <= data.size()) {
-    change->set_last_byte(std::string(1, data[size - offset - 1]));
-  } else if (size > previous.size()) {
-    change->set_last_byte(std::string(1, '\0'));
-  }
-  context.effects.written_file = InodeId{previous.inode()};
-  context.effects.shrinks_file = size < previous.size();
-  return {};
-}
-
 Result<pb::Acl> merge_acl(const pb::Acl& base, const pb::Acl& changes) {
   std::map<std::pair<bool, int32_t>, const pb::AclEntry*> entries;
   for (const pb::Acl* acl : {&base, &changes}) {
@@ -117,22 +99,21 @@ Result<> execute_call(MutationContext& context, const pb::WriteFile::Request& re
   reply.set_offset(request.is_append() ? previous.size() : request.offset());
   TRY(context.transaction.write_file(InodeId{request.inode()}, reply.offset(), request.data()));
   if (request.has_attributes()) TRY(change_attributes(context, previous, request.attributes()));
-  return report_file_change(context, previous, *reply.mutable_status(), reply.offset(),
-                            request.data());
+  return context.report_change(previous, *reply.mutable_status());
 }
 
 Result<> execute_call(MutationContext& context, const pb::SetAttributes::Request& request,
                       pb::SetAttributes::Reply& reply) {
   TRY_ASSIGN(const pb::Attributes previous, authorize_change(context, request.inode()));
   TRY(change_attributes(context, previous, request.changes()));
-  return report_file_change(context, previous, *reply.mutable_status());
+  return context.report_change(previous, *reply.mutable_status());
 }
 
 Result<> execute_call(MutationContext& context, const pb::PunchHole::Request& request,
                       pb::PunchHole::Reply& reply) {
   TRY_ASSIGN(const pb::Attributes previous, authorize_change(context, request.inode()));
   TRY(context.transaction.punch_hole(InodeId{request.inode()}, request.offset(), request.length()));
-  return report_file_change(context, previous, *reply.mutable_status());
+  return context.report_change(previous, *reply.mutable_status());
 }
 
 Result<> execute_call(MutationContext& context, const pb::SetAcl::Request& request,
@@ -169,7 +150,7 @@ Result<> execute_call(MutationContext& context, const pb::SetExtendedAttribute::
   TRY(context.transaction.set_extended_attribute(
       id, request.name(),
       request.has_value() ? std::optional<std::string_view>(request.value()) : std::nullopt));
-  return report_file_change(context, previous, *reply.mutable_status());
+  return context.report_change(previous, *reply.mutable_status());
 }
 
 Result<> execute_call(MutationContext& context, const pb::SetLock::Request& request,

@@ -23,7 +23,8 @@ class LeaseHorizon {
   void extend(TimePoint lease_expiry);
 
  private:
-  explicit LeaseHorizon(std::shared_ptr<std::atomic<TimePoint>> horizon) : horizon_(std::move(horizon)) {}
+  explicit LeaseHorizon(std::shared_ptr<std::atomic<TimePoint>> horizon)
+      : horizon_(std::move(horizon)) {}
 
   std::shared_ptr<std::atomic<TimePoint>> horizon_;  // Zero in a new file.
 };

@@ -48,12 +48,11 @@ class MutationCall : public std::enable_shared_from_this<MutationCall> {
   void request_permit();
   void submit_transaction(rpc::FairSemaphore::Permit permit);
   Result<std::string> run_transaction(volume::Transaction& transaction);
-  Result<> pass_truncation_gate();
+  void end_deletion();
   void handle_failure(const Error& error);
   void finish_commit(const volume::Commit& commit);
   Result<> restore_result(const std::string& stored_result);
   void fill_reply_header(const volume::Commit& commit);
-  void add_last_byte(pb::Invalidation& change) const;
   void hold_orphans(const SessionKey& session, Duration duration);
   void break_callbacks();
   void handle_acknowledgement(bool waited_for_expiry);
@@ -67,8 +66,6 @@ class MutationCall : public std::enable_shared_from_this<MutationCall> {
   CallbackTable::Grant grant_;
   ResolvedView view_;
   MutationEffects effects_;
-  std::shared_ptr<TruncationGates::Gate> own_gate_;
-  std::shared_ptr<TruncationGates::Gate> awaited_gate_;
   bool has_replied_ = false;
 };
 
@@ -128,17 +125,17 @@ void MutationCall::submit_transaction(rpc::FairSemaphore::Permit permit) {
 }
 
 Result<std::string> MutationCall::run_transaction(volume::Transaction& transaction) {
+  end_deletion();  // Of a run that missed the cache.
   TRY(view_.check_writable());
   effects_ = {};
   TransactionSource source(transaction);
   AccessChecker access(call_.get_identity(), source);
   MutationContext context{
-      transaction,    access,           call_.get_identity(), header_, get_session_key(call_),
-      session_.get(), state_.callbacks, state_.holds,         effects_};
+      transaction,    access, call_.get_identity(), header_,      get_session_key(call_),
+      session_.get(), grant_, state_.callbacks,     state_.holds, effects_};
   if (const Result<> result = execute_method(context); !result) {
     return std::unexpected(access.redact_error(result.error()));
   }
-  TRY(pass_truncation_gate());
 
   pb::MutationResult result;
   get_reply().SerializeToString(result.mutable_reply());
@@ -148,27 +145,16 @@ Result<std::string> MutationCall::run_transaction(volume::Transaction& transacti
   return stored_result;
 }
 
-Result<> MutationCall::pass_truncation_gate() {
-  if (!effects_.written_file) return {};
-  const ObjectKey file = make_key(*effects_.written_file);
-  if (auto gate = state_.truncations.find_closed_gate(file); gate != own_gate_) {
-    awaited_gate_ = std::move(gate);
-    return make_error(ErrorCode::kBusy, "a truncation is not yet acknowledged");
+void MutationCall::end_deletion() {
+  if (const auto file = std::exchange(effects_.deleted_file, std::nullopt)) {
+    state_.callbacks.end_deletion(make_key(*file), Clock::now());
+    state_.file_waiters.resume_waiters(make_key(*file));
   }
-  if (effects_.shrinks_file && !own_gate_ &&
-      state_.callbacks.is_used_by_other_mount(file, session_.get(), Clock::now())) {
-    own_gate_ = state_.truncations.close_gate(file);
-  }
-  return {};
 }
 
 void MutationCall::handle_failure(const Error& error) {
-  own_gate_.reset();
-  if (const auto gate = std::exchange(awaited_gate_, nullptr)) {
-    state_.truncations.add_waiter(*gate, [self = shared_from_this()] {
-      self->loop_.post([self] { self->request_permit(); });
-    });
-  } else if (error.code == ErrorCode::kClaimed) {
+  end_deletion();
+  if (error.code == ErrorCode::kClaimed) {
     state_.volumes.wait_for_claim(get_volume(), [self = shared_from_this()](Result<> result) {
       result ? self->request_permit() : self->call_.send_error(result.error());
     });
@@ -178,6 +164,7 @@ void MutationCall::handle_failure(const Error& error) {
 }
 
 void MutationCall::finish_commit(const volume::Commit& commit) {
+  end_deletion();
   release_request();
   if (commit.is_duplicate) {
     if (const Result<> result = restore_result(commit.result); !result)
@@ -192,7 +179,7 @@ void MutationCall::finish_commit(const volume::Commit& commit) {
   }
   if (effects_.keeps_orphan) hold_orphans(get_session_key(call_), HoldTable::kHoldDuration);
   hold_orphans(HoldTable::kUnknownSession, HoldTable::kHoldDuration);
-  if (effects_.relocked_file) state_.lock_waiters.resume_waiters(make_key(*effects_.relocked_file));
+  if (effects_.relocked_file) state_.file_waiters.resume_waiters(make_key(*effects_.relocked_file));
   break_callbacks();
 }
 
@@ -216,19 +203,6 @@ void MutationCall::fill_reply_header(const volume::Commit& commit) {
   view_.copy->partition->make_receipt(commit.position, *header.mutable_receipt());
 }
 
-// Omits the byte if it is not in memory, or the file has changed size again.
-void MutationCall::add_last_byte(pb::Invalidation& change) const {
-  const InodeId file{change.inode()};
-  if (change.size() == 0 || !change.last_byte().empty() ||
-      !state_.callbacks.is_used_by_other_mount(make_key(file), session_.get(), Clock::now())) {
-    return;
-  }
-  std::string data;
-  const auto inode =
-      view_.get_reader(volume::ReadMode::kMemoryOnly).read_file(file, change.size() - 1, 1, data);
-  if (inode && (*inode)->attributes().size() == change.size()) change.set_last_byte(data);
-}
-
 void MutationCall::hold_orphans(const SessionKey& session, Duration duration) {
   for (const pb::Invalidation& change : effects_.changes) {
     if (change.is_orphan())
@@ -246,7 +220,6 @@ void MutationCall::break_callbacks() {
   const TimePoint now = Clock::now();
   bool is_outstanding = false;
   for (pb::Invalidation& change : effects_.changes) {
-    add_last_byte(change);
     const auto result = state_.callbacks.break_callbacks(make_key(InodeId{change.inode()}), change,
                                                          writer, barrier, now);
     call_.add_cost(result.invalidation_count * kInvalidationCost);
@@ -258,8 +231,14 @@ void MutationCall::break_callbacks() {
 }
 
 void MutationCall::handle_acknowledgement(bool waited_for_expiry) {
-  own_gate_.reset();
-  if (!waited_for_expiry) hold_orphans(HoldTable::kUnknownSession, kOrphanNoticeDuration);
+  for (const pb::Invalidation& change : effects_.changes) {
+    const ObjectKey key = make_key(InodeId{change.inode()});
+    if (change.is_orphan() && !waited_for_expiry &&
+        !state_.callbacks.has_unnotified_mount(key, session_.get(), Clock::now())) {
+      state_.holds.renew_orphan(key, HoldTable::kUnknownSession,
+                                Clock::now() + kOrphanNoticeDuration);
+    }
+  }
   if (has_replied_) return;
   get_reply_header().set_is_acknowledged(true);
   get_reply_header().set_waited_for_lease_expiry(waited_for_expiry);

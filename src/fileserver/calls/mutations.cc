@@ -26,12 +26,11 @@ Result<> MutationContext::report_status(const pb::Attributes& previous, pb::File
   return {};
 }
 
-Result<pb::Invalidation*> MutationContext::report_change(const pb::Attributes& previous,
-                                                         pb::FileStatus& status) {
-  TRY(report_status(previous, status));
-  pb::Invalidation* change = effects.changes.Add();
-  change->set_inode(previous.inode());
-  return change;
+Result<> MutationContext::report_change(const pb::Attributes& previous, pb::FileStatus& status,
+                                        pb::Invalidation details) {
+  details.set_inode(previous.inode());
+  effects.changes.Add(std::move(details));
+  return report_status(previous, status);
 }
 
 }  // namespace cellfs::fileserver

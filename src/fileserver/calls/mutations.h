@@ -17,10 +17,10 @@ inline constexpr int kMaxAclEntryCount = 256;
 struct MutationEffects {
   google::protobuf::RepeatedPtrField<pb::Invalidation> changes;
   std::vector<pb::FileStatus*> statuses;  // Within the reply. Each may get a callback.
-  std::optional<InodeId> written_file;    // Its data or size changes.
-  bool shrinks_file = false;
-  bool keeps_orphan = false;  // The caller holds the orphan that is among `changes`.
+  bool keeps_orphan = false;              // The caller holds the orphan that is among `changes`.
   std::optional<InodeId> relocked_file;
+  std::optional<InodeId>
+      deleted_file;  // From CallbackTable::begin_deletion. Also set after a failure.
 };
 
 struct MutationContext {
@@ -30,6 +30,7 @@ struct MutationContext {
   const pb::MutationHeader& header;
   SessionKey session_key;
   const Session* session;  // Null for a client without callbacks.
+  const CallbackTable::Grant& grant;
   CallbackTable& callbacks;
   HoldTable& holds;
   MutationEffects& effects;
@@ -40,7 +41,8 @@ struct MutationContext {
   // Fills `status` with the inode after the mutation. `previous` describes it before.
   Result<> report_status(const pb::Attributes& previous, pb::FileStatus& status);
   // Does the same, and invalidates the inode in other clients.
-  Result<pb::Invalidation*> report_change(const pb::Attributes& previous, pb::FileStatus& status);
+  Result<> report_change(const pb::Attributes& previous, pb::FileStatus& status,
+                         pb::Invalidation details = {});
 };
 
 // name_mutations.cc

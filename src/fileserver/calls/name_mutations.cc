@@ -43,20 +43,23 @@ Result<> require_transfer(MutationContext& context, InodeId inode, InodeId direc
 Result<bool> needs_orphan(MutationContext& context, const Name& name, bool is_open_in_caller) {
   if (name.child->type() != pb::FILE_TYPE_REGULAR || name.child->link_count() != 1) return false;
   context.effects.keeps_orphan = is_open_in_caller;
-  if (is_open_in_caller || context.callbacks.is_used_by_other_mount(
-                               context.make_key(name.get_child_id()), context.session, Clock::now())) {
-    return true;
-  }
   TRY_ASSIGN(const std::string locks,
              context.transaction.get_record(volume::RecordTable::kLocks, name.child->inode()));
-  return !locks.empty();
+  if (is_open_in_caller || !locks.empty() ||
+      !context.callbacks.begin_deletion(context.make_key(name.get_child_id()), context.session,
+                                        Clock::now())) {
+    return true;
+  }
+  context.effects.deleted_file = name.get_child_id();
+  return false;
 }
 
-Result<pb::Invalidation*> report_directory(MutationContext& context, const Name& name,
-                                           pb::FileStatus& status) {
-  TRY_ASSIGN(pb::Invalidation * change, context.report_change(name.directory, status));
-  change->add_names(std::string(name.text));
-  return change;
+// Reports a change of `names`, which are in one directory.
+Result<> report_directory(MutationContext& context, std::initializer_list<const Name*> names,
+                          pb::FileStatus& status) {
+  pb::Invalidation details;
+  for (const Name* name : names) details.add_names(std::string(name->text));
+  return context.report_change((*names.begin())->directory, status, std::move(details));
 }
 
 // Reports the child of a name that was removed, or moved to `new_directory`.
@@ -65,8 +68,19 @@ Result<> report_former_child(MutationContext& context, const Name& name,
                              pb::FileStatus& status) {
   TRY(record_link_change(context.transaction, name.get_child_id(), name.get_directory_id(),
                          new_directory));
-  TRY_ASSIGN(pb::Invalidation * change, context.report_change(*name.child, status));
-  change->set_is_orphan(is_orphan);
+  pb::Invalidation details;
+  details.set_is_orphan(is_orphan);
+  return context.report_change(*name.child, status, std::move(details));
+}
+
+// The caller is about to have the file open, so a removal in the next transaction must keep it.
+Result<> report_opened_child(MutationContext& context, const pb::Attributes& previous,
+                             pb::FileStatus& status) {
+  TRY(context.report_status(previous, status));
+  if (status.attributes().type() == pb::FILE_TYPE_REGULAR) {
+    context.callbacks.add_callback(context.grant, context.make_key(InodeId{previous.inode()}),
+                                   false, Clock::now());
+  }
   return {};
 }
 
@@ -108,7 +122,7 @@ Result<> create_child(MutationContext& context, const Name& name,
     TRY_ASSIGN(const uint64_t lock_token, change_lock(context, child, request.lock()));
     reply.set_lock_token(lock_token);
   }
-  return context.report_status(initial, *reply.mutable_child());
+  return report_opened_child(context, initial, *reply.mutable_child());
 }
 
 // Rights depend on every ancestor, so moving a directory can change them throughout its tree.
@@ -138,7 +152,7 @@ Result<> execute_call(MutationContext& context, const pb::CreateFile::Request& r
              find_name(context, request.directory(), request.name(), auth::kLookupRight));
   if (name.child && request.mode() == pb::CREATE_MODE_OPEN) {
     reply.set_is_existing(true);
-    TRY(context.report_status(*name.child, *reply.mutable_child()));
+    TRY(report_opened_child(context, *name.child, *reply.mutable_child()));
     return context.report_status(name.directory, *reply.mutable_directory());
   }
   if (name.child && request.mode() != pb::CREATE_MODE_REPLACE) {
@@ -150,8 +164,7 @@ Result<> execute_call(MutationContext& context, const pb::CreateFile::Request& r
     TRY(remove_name(context, name, false, false, *reply.mutable_replaced()));
   }
   TRY(create_child(context, name, request, reply));
-  TRY(report_directory(context, name, *reply.mutable_directory()));
-  return {};
+  return report_directory(context, {&name}, *reply.mutable_directory());
 }
 
 Result<> execute_call(MutationContext& context, const pb::RemoveFile::Request& request,
@@ -159,8 +172,7 @@ Result<> execute_call(MutationContext& context, const pb::RemoveFile::Request& r
   TRY_ASSIGN(const Name name, find_removable_name(context, request.directory(), request.name()));
   TRY(remove_name(context, name, request.is_directory(), request.keeps_orphan(),
                   *reply.mutable_child()));
-  TRY(report_directory(context, name, *reply.mutable_directory()));
-  return {};
+  return report_directory(context, {&name}, *reply.mutable_directory());
 }
 
 Result<> execute_call(MutationContext& context, const pb::RenameFile::Request& request,
@@ -193,13 +205,12 @@ Result<> execute_call(MutationContext& context, const pb::RenameFile::Request& r
                               is_orphan, *reply.mutable_replaced()));
     }
   }
-  TRY_ASSIGN(pb::Invalidation * source_change,
-             report_directory(context, source, *reply.mutable_source_directory()));
   if (source_directory == target_directory) {
-    source_change->add_names(request.target_name());
+    TRY(report_directory(context, {&source, &target}, *reply.mutable_source_directory()));
     return context.report_status(target.directory, *reply.mutable_target_directory());
   }
-  TRY(report_directory(context, target, *reply.mutable_target_directory()));
+  TRY(report_directory(context, {&source}, *reply.mutable_source_directory()));
+  TRY(report_directory(context, {&target}, *reply.mutable_target_directory()));
   const bool moves_directory = source.child->type() == pb::FILE_TYPE_DIRECTORY ||
                                (is_exchange && target.child->type() == pb::FILE_TYPE_DIRECTORY);
   return moves_directory ? invalidate_inherited_rights(context, source_directory, target_directory)
@@ -217,8 +228,7 @@ Result<> execute_call(MutationContext& context, const pb::LinkFile::Request& req
   TRY(context.transaction.link_inode(file, name.get_directory_id(), name.text));
   TRY(record_link_change(context.transaction, file, std::nullopt, name.get_directory_id()));
   TRY(context.report_change(previous, *reply.mutable_child()));
-  TRY(report_directory(context, name, *reply.mutable_directory()));
-  return {};
+  return report_directory(context, {&name}, *reply.mutable_directory());
 }
 
 }  // namespace cellfs::fileserver

@@ -7,7 +7,6 @@ namespace cellfs::fileserver {
 namespace {
 
 constexpr Duration kDiskReadCost = 40us;  // The CPU time of two thread switches and a read.
-constexpr Duration kMaxLockWait = 30s;
 
 // Lives on the stack, and moves to the heap only when it has to wait.
 template <typename Method>
@@ -34,26 +33,20 @@ class ReadCall {
     }
     if (!view) return call_.send_error(view.error());
 
-    const uint64_t lock_change_count = kIsTestLock ? state_->lock_waiters.get_change_count() : 0;
+    const uint64_t change_count = state_->file_waiters.get_change_count();
     ReadContext context(*state_, call_, header, *view, session_, mode);
     typename Method::Reply reply;
     if (const Result<> result = execute_call(context, request_, reply); !result) {
       const Error error = context.access.redact_error(result.error());
       return error.code == ErrorCode::kWouldBlock ? read_from_disk(*view) : call_.send_error(error);
     }
-    if constexpr (kIsTestLock) {
-      const Duration max_wait = std::min<Duration>(1ms * request_.max_wait_ms(), kMaxLockWait);
-      if (reply.has_conflict() && Clock::now() < call_.get_arrival_time() + max_wait) {
-        return wait_for_unlock({get_volume(), InodeId{request_.inode()}}, lock_change_count);
-      }
-    }
+    if (context.awaited_file)
+      return wait_for_change(context.make_key(*context.awaited_file), change_count);
     if (session_ || view->release != 0) context.fill_header(*reply.mutable_header());
     call_.send_reply(reply);
   }
 
  private:
-  static constexpr bool kIsTestLock = std::is_same_v<Method, pb::TestLock>;
-
   VolumeId get_volume() const { return VolumeId{request_.header().view().volume_id()}; }
 
   // Moves this call into a callback that runs it again, or refuses it.
@@ -70,11 +63,16 @@ class ReadCall {
     executor.submit(demand, suspend_call(volume::ReadMode::kBlocking));
   }
 
-  void wait_for_unlock(ObjectKey file, uint64_t lock_change_count) {
+  void wait_for_change(ObjectKey file, uint64_t change_count) {
+    if (Clock::now() >= call_.get_deadline()) {
+      return call_.send_error(make_error(ErrorCode::kTimeout, "timed out waiting for inode {}",
+                                         std::to_underlying(file.inode))
+                                  .error());
+    }
     call_.mark_parked();
     rpc::EventLoop& loop = call_.get_loop();
-    LockWaiters& waiters = state_->lock_waiters;
-    waiters.add_waiter(file, lock_change_count, [&loop, self = std::move(*this)]() mutable {
+    FileWaiters& waiters = state_->file_waiters;
+    waiters.add_waiter(file, change_count, [&loop, self = std::move(*this)]() mutable {
       loop.post([self = std::move(self)]() mutable { std::move(self).run(); });
     });
   }

@@ -14,6 +14,7 @@ constexpr size_t kMaxEntryCount = 1024;
 constexpr size_t kMaxStatusCount = 256;
 constexpr size_t kMaxChangeCount = 16'384;
 
+constexpr Duration kMaxLockWait = 30s;
 constexpr size_t kMaxRequestedStatusCount = 1024;
 constexpr size_t kMaxHoldCount = 16'384;
 
@@ -71,8 +72,20 @@ void ReadContext::fill_header(pb::ReadReplyHeader& reply_header) const {
 void ReadContext::fill_status(const volume::Inode& inode, Rights rights, pb::FileStatus& status) {
   *status.mutable_attributes() = inode.attributes();
   status.set_rights(rights);
+  if (header.view().kind() != pb::VIEW_KIND_READ_WRITE) return;
   state.grant_callback(grant_, VolumeId{header.view().volume_id()}, get_reader(), status,
                        grant_time_);
+}
+
+void ReadContext::await_deletion(const pb::FileStatus& status) {
+  if (!grant_.session || !grant_.session->tracks_names() || view.snapshot != volume::kLiveView ||
+      status.attributes().type() != pb::FILE_TYPE_REGULAR) {
+    return;
+  }
+  const InodeId file{status.attributes().inode()};
+  const bool is_being_deleted = state.callbacks.is_being_deleted(make_key(file));
+  const Result<InodePtr> inode = get_reader().get_inode(file);
+  if (is_being_deleted || (!inode && inode.error().code == ErrorCode::kStale)) awaited_file = file;
 }
 
 Result<> ReadContext::inline_data(uint32_t max_data_bytes, pb::FileStatus& status) {
@@ -105,7 +118,9 @@ bool ReadContext::add_release_callback() {
 
 Result<> execute_call(ReadContext& context, const pb::GetAttributes::Request& request,
                       pb::GetAttributes::Reply& reply) {
-  return describe_inode(context, InodeId{request.inode()}, 0, *reply.mutable_status());
+  TRY(describe_inode(context, InodeId{request.inode()}, 0, *reply.mutable_status()));
+  context.await_deletion(reply.status());
+  return {};
 }
 
 Result<> execute_call(ReadContext& context, const pb::GetManyAttributes::Request& request,
@@ -129,6 +144,7 @@ Result<> execute_call(ReadContext& context, const pb::Lookup::Request& request,
   if (!found.child) return {};
   TRY_ASSIGN(const Rights child_rights, context.access.get_rights(*found.child));
   context.fill_status(*found.child, child_rights, *reply.mutable_child());
+  context.await_deletion(reply.child());
   return context.inline_data(request.max_data_bytes(), *reply.mutable_child());
 }
 
@@ -270,6 +286,9 @@ Result<> execute_call(ReadContext& context, const pb::TestLock::Request& request
   if (auto conflict =
           find_lock_conflict(record, get_session_key(context.call), request.lock(), is_alive)) {
     *reply.mutable_conflict() = *std::move(conflict);
+    const Duration max_wait = std::min<Duration>(1ms * request.max_wait_ms(), kMaxLockWait);
+    if (Clock::now() < context.call.get_arrival_time() + max_wait)
+      context.awaited_file = file.inode;
   }
   return {};
 }

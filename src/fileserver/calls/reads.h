@@ -19,6 +19,9 @@ class ReadContext {
   void fill_header(pb::ReadReplyHeader& reply_header) const;
   // Adds a callback if the call requested one.
   void fill_status(const volume::Inode& inode, auth::Rights rights, pb::FileStatus& status);
+  // Makes a mount's call run again after a concurrent deletion of the file in a filled status, so
+  // that the mount does not open a file that the deletion will not keep for it.
+  void await_deletion(const pb::FileStatus& status);
   // Adds the contents of a small file to a filled status.
   Result<> inline_data(uint32_t max_data_bytes, pb::FileStatus& status);
   // Returns whether the session has a callback on the release that `view` resolved to.
@@ -29,6 +32,7 @@ class ReadContext {
   const pb::ReadHeader& header;
   const ResolvedView& view;
   const volume::ReadMode mode;
+  std::optional<InodeId> awaited_file;  // If set, the call runs again when the file changes.
 
  private:
   ReaderSource source_;

@@ -54,8 +54,9 @@ ServiceState::ServiceState(const FileServiceOptions& options, VolumeTable& volum
       horizon(std::move(lease_horizon)),
       sessions(lease_duration, generate_random_id() / 2 + 1),
       callbacks({.max_callback_count = options.max_callback_count,
-                 .recovery_end = horizon.recover(options.has_existing_volumes, lease_duration,
-                                                  Clock::now())}) {}
+                 .recovery_end =
+                     horizon.recover(options.has_existing_volumes, lease_duration, Clock::now())}) {
+}
 
 std::shared_ptr<Session> ServiceState::open_session(const rpc::Call& call) {
   ConnectionState& connection = get_connection_state(call);

@@ -5,10 +5,10 @@
 
 #include "fileserver/calls/access.h"
 #include "fileserver/calls/file_service.h"
+#include "fileserver/calls/file_waiters.h"
 #include "fileserver/calls/lease_horizon.h"
 #include "fileserver/calls/orphan_collector.h"
 #include "fileserver/calls/session_table.h"
-#include "fileserver/calls/wait_lists.h"
 #include "rpc/fair_semaphore.h"
 
 namespace cellfs::fileserver {
@@ -47,8 +47,8 @@ struct ServiceState {
   HoldTable holds;
   CallbackTable callbacks;
   OrphanCollector orphans{volumes, holds};
-  TruncationGates truncations;
-  LockWaiters lock_waiters;
+
+  FileWaiters file_waiters;
 
   struct QueueSlot {
     std::once_flag once;
