@@ -170,14 +170,15 @@ class Benchmark {
     while (threads.size() < kClientThreadCount) {
       threads.emplace_back([&] {
         rpc::EventLoop loop;
-        run_to_completion(loop, run_concurrently(kConnectionCount, kConnectionCount, [&](size_t) {
-                            return run_connection<Method>(loop, caller, fill_request, call_count);
-                          }));
+        const auto connect = [&](size_t) {
+          return run_connection<Method>(loop, caller, fill_request, call_count);
+        };
+        run_to_completion(loop, run_concurrently(kConnectionCount, kConnectionCount, connect));
       });
     }
     threads.clear();
-    fmt::print("{:6} depth={:<2} user={:5} callback={:d} {:8.0f}/s {:6.2f} us\n",
-               name, directory.depth, caller.user, caller.requests_callback,
+    fmt::print("{:6} depth={:<2} user={:5} callback={:d} {:8.0f}/s {:6.2f} us\n", name,
+               directory.depth, caller.user, caller.requests_callback,
                call_count / to_seconds(Clock::now() - start),
                1e6 * to_seconds(get_server_cpu_time() - start_cpu_time) / call_count);
   }
