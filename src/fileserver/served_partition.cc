@@ -7,7 +7,7 @@
 
 #include "base/checksum.h"
 #include "base/log.h"
-#include "fileserver/position_file.h"
+#include "base/mapped_value.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -18,6 +18,12 @@ constexpr size_t kChecksumDigitCount = 16;
 constexpr int kMaxGapCount = 64;
 constexpr uint64_t kFallbackPositionJump = uint64_t{1} << 32;  // If the clock went back.
 constexpr size_t kAuthenticatorBytes = 16;
+
+void raise_atomic(std::atomic<uint64_t>& target, uint64_t value) {
+  uint64_t current = target.load(std::memory_order_relaxed);
+  while (current < value && !target.compare_exchange_weak(current, value)) {
+  }
+}
 
 std::string format_checksum(std::string_view bytes) {
   return fmt::format("{:016x}", compute_checksum(bytes));
@@ -53,10 +59,10 @@ Result<std::unique_ptr<ServedPartition>> ServedPartition::open(
   TRY(partition->load_state());
   if (identity.is_rolled_back) raise_atomic(partition->lost_incarnation_, identity.incarnation);
 
-  TRY_ASSIGN(
-      partition->position_file_,
-      PositionFile::open(runtime_directory / fmt::format("position-v1-{:016x}", identity.id)));
-  PositionFile::Contents& recorded = partition->position_file_->contents;
+  TRY_ASSIGN(partition->acknowledged_,
+             map_value<AcknowledgedPosition>(runtime_directory /
+                                             fmt::format("position-v1-{:016x}", identity.id)));
+  AcknowledgedPosition& recorded = *partition->acknowledged_;
   partition->is_proven_current_ =
       recorded.incarnation != 0 &&
       !partition->observe_position(recorded.incarnation, recorded.position);
@@ -115,14 +121,14 @@ pb::StoreEntry ServedPartition::make_store_entry() const {
   entry.set_store_id(store_id_);
   entry.set_incarnation(incarnation_);
   entry.set_path(directory_);
-  entry.set_durable_position(position_file_->contents.position);
+  entry.set_durable_position(acknowledged_->position);
   entry.set_capacity_bytes(space.capacity_bytes);
   entry.set_used_bytes(space.capacity_bytes - (check_usable() ? space.available_bytes : 0));
   return entry;
 }
 
 void ServedPartition::record_position(uint64_t position) const {
-  raise_atomic(position_file_->contents.position, position_offset_ + position);
+  raise_atomic(acknowledged_->position, position_offset_ + position);
 }
 
 void ServedPartition::make_receipt(uint64_t position, pb::Receipt& receipt) const {
@@ -169,8 +175,8 @@ Result<> ServedPartition::handle_rollback(const std::function<Result<>()>& mark_
   const uint64_t incarnation = std::max<uint64_t>(lost_incarnation_, incarnation_) + 1;
   TRY(storage_->raise_incarnation(incarnation));
   incarnation_ = incarnation;
-  position_file_->contents.position = get_position();
-  position_file_->contents.incarnation = incarnation;
+  acknowledged_->position = get_position();
+  acknowledged_->incarnation = incarnation;
   lost_incarnation_ = 0;
   return save_state();
 }

@@ -12,8 +12,6 @@
 
 namespace cellfs::fileserver {
 
-class PositionFile;
-
 // Thread-safe. Calls do not block unless they say so.
 class ServedPartition {
  public:
@@ -55,6 +53,12 @@ class ServedPartition {
   Result<> save_state(const Path& added_directory = {});
 
  private:
+  // Kept outside the data directory.
+  struct AcknowledgedPosition {
+    std::atomic<uint64_t> incarnation;  // 0 in a new file.
+    std::atomic<uint64_t> position;
+  };
+
   ServedPartition() = default;
 
   Result<> load_state();
@@ -62,7 +66,7 @@ class ServedPartition {
   std::string compute_authenticator(const pb::Receipt& receipt) const;
 
   std::unique_ptr<volume::Partition> storage_;
-  std::unique_ptr<PositionFile> position_file_;
+  std::shared_ptr<AcknowledgedPosition> acknowledged_;
   Path directory_;
   size_t index_ = 0;
   uint64_t store_id_ = 0;

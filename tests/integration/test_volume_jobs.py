@@ -131,3 +131,15 @@ def test_balance_spreads_volumes_and_drain_empties_a_server(start_cell):
     cell.kill_node("file-0")
     assert {name: cell.read_file(f"{name}:/file") for name in contents} == contents
     assert [replica["release"] for replica in show_volume(cell, name)["replicas"]] == [1]
+
+
+def test_damaged_data_is_not_released_until_its_loss_is_accepted(cell):
+    name = cell.create_volume("--server", "file-0")
+    cell.write_file(f"{name}:/file", random.randbytes(1000))
+    cell.run("volume", "add-replica", name, "file-1")
+    cell.run("volume", "damage", name)
+    assert b"unreadable" in cell.run("volume", "release", name, status=1).stderr
+    ranges = cell.run_json("volume", "accept-loss", name)["zeroed_ranges"]
+    assert ranges == [{"path": "/file", "offset": 0, "length": 1000}]
+    cell.run("volume", "release", name)
+    assert cell.read_file(f"{name}.readonly:/file") == bytes(1000)

@@ -120,7 +120,10 @@ Step plan_replica_step(const std::string& server, const pb::VolumeEntry* entry,
   if (entry == nullptr || !has_replica_on(*entry, server)) {
     return copy || facts.staged_replica ? Step::kDropReplica : Step::kNone;
   }
-  const uint64_t release = copy && is_intact(*copy) ? get_current_release(*copy->metadata) : 0;
+  // Release numbers start again in a restored cell.
+  const bool is_usable =
+      copy && is_intact(*copy) && copy->get_incarnation() >= entry->release_incarnation();
+  const uint64_t release = is_usable ? get_current_release(*copy->metadata) : 0;
   if (release > entry->release()) return Step::kNone;  // The entry is from a lagging member.
   if (release < entry->release() && entry->purge_time_ns() == 0 &&
       !has_sealed_later_release(*entry, facts)) {

@@ -44,6 +44,7 @@ class ReleaseQuorum {
     return needs_second_holder_ ? Decision::kFail : Decision::kCommit;
   }
 
+  bool needs_second_holder() const { return needs_second_holder_; }
   const std::vector<std::string>& get_sealed_copies() const { return sealed_copies_; }
   std::string describe_failure() const {
     return "no second server could store the release" + failures_;

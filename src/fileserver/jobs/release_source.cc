@@ -6,6 +6,7 @@ namespace cellfs::fileserver {
 namespace {
 
 constexpr Duration kProgressCheckInterval = 100ms;
+constexpr Duration kRetryInterval = 20ms;
 
 // Shared with the calls to the copies, which can outlast the release.
 struct StagingRound {
@@ -37,21 +38,24 @@ Task<Result<SnapshotId>> take_snapshot(Context& context, StoredCopy copy,
   co_return get_labelled_snapshot(*copy.get_metadata(), label);
 }
 
+// Retries only while the release needs this copy. Otherwise the copy catches up by itself.
 Task<Result<>> stage_on_copy(Context& context, std::string server,
-                             pb::StageRelease::Request request) {
-  // A copy that has just restarted is in the channel's reconnect backoff.
-  const TimePoint retry_deadline = Clock::now() + ReleaseQuorum::kFailureTimeout / 2;
+                             pb::StageRelease::Request request, const ReleaseQuorum& quorum) {
+  const LocalVolume& local = context.volumes.get_volume(VolumeId{request.entry().id()});
+
   CO_TRY_ASSIGN(rpc::Channel* const channel, context.peers.get_channel(server));
   while (true) {
     auto reply = co_await channel->call_until_admitted<pb::StageRelease>(
         request, Clock::now() + kTransferTimeout);
     if (reply) co_return {};
-    if (!is_transient(reply.error()) || Clock::now() >= retry_deadline) {
+    co_await context.loop.sleep_for(kRetryInterval);
+    // Stopping just before the quorum does puts the cause in the job's error.
+    const bool is_last_attempt =
+        quorum.get_decision(Clock::now() + 1s) != ReleaseQuorum::Decision::kWait;
+    if (!is_transient(reply.error()) || !quorum.needs_second_holder() || is_last_attempt ||
+        !local.is_job_active(request.entry().job().id())) {
       co_return std::unexpected(reply.error());
     }
-    co_await context.loop.sleep_for(kProgressCheckInterval);
-    const LocalVolume& local = context.volumes.get_volume(VolumeId{request.entry().id()});
-    if (!local.is_job_active(request.entry().job().id())) co_return std::unexpected(reply.error());
   }
 }
 
@@ -65,10 +69,11 @@ std::shared_ptr<StagingRound> start_staging(Context& context, const pb::VolumeEn
   *request.mutable_source() = source;
   *request.mutable_entry() = entry;
   for (const std::string& server : servers) {
-    spawn_task(stage_on_copy(context, server, request), [round, server](const Result<>& result) {
-      round->quorum.record_reply(server, result, Clock::now());
-      round->changed.notify();
-    });
+    spawn_task(stage_on_copy(context, server, request, round->quorum),
+               [round, server](const Result<>& result) {
+                 round->quorum.record_reply(server, result, Clock::now());
+                 round->changed.notify();
+               });
   }
   return round;
 }

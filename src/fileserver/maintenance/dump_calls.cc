@@ -83,6 +83,7 @@ Task<Result<Reply>> read_chunk(Dumps& dumps, Context& context, uint64_t dump_id,
   }
   if (!chunk) co_return std::unexpected(chunk.error());
   if (dump->job_id != 0) dump->local->sent_bytes += chunk->bytes.size();
+  context.workers.charge_transport(chunk->bytes.size());
   reply.set_chunk(std::move(chunk->bytes));
   reply.set_is_complete(chunk->is_last);
   co_return reply;

@@ -145,6 +145,7 @@ ReplyTask<pb::WriteRestore> write_restore(std::shared_ptr<Restores> restores, Co
     co_return make_busy_error(5ms, fmt::format("chunk {} must come first", restore->next_index));
   }
   ++restore->next_index;
+  context.workers.charge_transport(request.chunk().size());
   spawn_task(store_chunk(context, *restore, std::move(*request.mutable_chunk())),
              [held = std::pair(restore, lock)](Result<> status) { held.first->status = status; });
   co_return {};

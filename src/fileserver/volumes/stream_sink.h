@@ -13,6 +13,9 @@ struct StreamSink {
     while (true) {
       TRY_ASSIGN(auto record, decoder.read_record());
       if (!record) return {};
+      if (!accepts_damage && record->range().has_damaged_length()) {
+        return make_error(ErrorCode::kIo, "the source has unreadable data: run `cellfs check run`");
+      }
       TRY(receiver->add_record(*std::move(record)));
     }
   }
@@ -22,6 +25,7 @@ struct StreamSink {
     return receiver->seal();
   }
 
+  bool accepts_damage = true;
   stream::Decoder decoder;
   std::optional<pb::StreamRecord> header;    // If the owner read it to choose the receiver.
   std::optional<volume::Receiver> receiver;  // Set before the calls above.

@@ -5,6 +5,9 @@ namespace {
 
 constexpr size_t kThreadsPerPool = 4;
 constexpr Duration kSampleInterval = 100ms;
+// Estimates of TLS, socket and thread wake-up costs.
+constexpr Duration kCallCost = 50us;
+constexpr Duration kByteCost = 1ns;
 
 Duration read_cpu_time(clockid_t clock) {
   timespec time{};
@@ -22,6 +25,11 @@ void Workers::yield_to_users() {
   lock.unlock();
   charged_time = cpu_time;
   std::this_thread::sleep_for(delay);
+}
+
+void Workers::charge_transport(size_t byte_count) {
+  const std::scoped_lock lock(mutex_);
+  pacer_.charge_work(kCallCost + byte_count * kByteCost, Clock::now());
 }
 
 void Workers::sample_load(uint64_t call_count) {

@@ -35,6 +35,8 @@ class Workers {
 
   // On a worker thread: sleeps in proportion to the CPU time that it used since the last call.
   void yield_to_users();
+  // Charges maintenance for a chunk that an event loop sends or receives. Thread-safe.
+  void charge_transport(size_t byte_count);
   // Call periodically with the number of file calls so far.
   void sample_load(uint64_t call_count);
 
