@@ -38,8 +38,15 @@ ServerState::ServerState(ClientState& client, const Endpoint& server)
   channel.set_notification_handler([&client, this](uint32_t method_id, std::string_view payload) {
     handle_notification(client, *this, method_id, payload);
   });
-  channel.set_connect_handler([this] { present_receipts(*this); });
-  channel.set_disconnect_handler([this] { lease.record_disconnect(); });
+  health.record_disconnect();
+  channel.set_connect_handler([this] {
+    health.record_connect(Clock::now());
+    present_receipts(*this);
+  });
+  channel.set_disconnect_handler([this] {
+    health.record_disconnect();
+    lease.record_disconnect();
+  });
 }
 
 ClientState::ClientState(rpc::EventLoop& loop, rpc::Credentials credentials,

@@ -7,10 +7,12 @@
 namespace cellfs::client {
 
 Duration ServerHealth::get_hedge_delay() const {
+  if (connect_time_ == TimePoint::max()) return kRerouteDelay;
   return std::clamp(4 * mean_latency_, kMinHedgeDelay, kMaxHedgeDelay);
 }
 
 void ServerHealth::record_attempt(TimePoint now, AttemptOutcome outcome, Duration latency) {
+  if (now >= connect_time_) latency = std::min(latency, now - connect_time_);
   is_unreachable_ = outcome == AttemptOutcome::kUnreachable;
   if (is_unreachable_ || outcome == AttemptOutcome::kBusy || latency >= kSuspectDelay) {
     if (!std::exchange(is_suspect_, true)) next_probe_time_ = now + kProbeInterval;

@@ -36,6 +36,9 @@ class ServerHealth {
   Duration get_hedge_delay() const;
 
   void record_attempt(TimePoint now, AttemptOutcome outcome, Duration latency);
+  // A handshake is no sign of a slow server, and a hedge would only start another one.
+  void record_disconnect() { connect_time_ = TimePoint::max(); }
+  void record_connect(TimePoint now) { connect_time_ = now; }
   void add_overdue_read() { ++overdue_count_; }
   void remove_overdue_read() { --overdue_count_; }
 
@@ -45,6 +48,7 @@ class ServerHealth {
 
  private:
   Duration mean_latency_ = kMaxHedgeDelay / 4;
+  TimePoint connect_time_;
   TimePoint next_probe_time_;
   int overdue_count_ = 0;
   bool is_suspect_ = false;
