@@ -13,13 +13,26 @@ namespace {
 
 // Well below what a worker can do, so that it adds little queueing delay of its own.
 constexpr double kRatePerWorker = 12'000;
+constexpr double kBytesPerCostUnit = 16'384;
+constexpr double kEntriesPerCostUnit = 50;
 constexpr double kCpuShare = 0.8;  // The rest is for tools and other servers.
 constexpr double kDescriptorShare = 0.8;
 // Each costs the worker a handshake, which real clients would all perform in parallel.
 constexpr double kConnectionsPerWorker = 1000;
 
-double get_peak_rate(const ClientGroup& group) {
-  return std::ranges::max(group.rate, {}, &RatePoint::operations_per_s).operations_per_s;
+// The group's peak rate, in operations that cost a worker as much as a stat.
+double get_weighted_rate(const Workload& workload, const ClientGroup& group) {
+  const auto get_share = [&](Operation first, Operation last) {
+    const std::vector<double>& mix = group.cumulative_mix;
+    return (mix[std::to_underlying(last)] - mix[std::to_underlying(first) - 1]) / mix.back();
+  };
+  const VolumeGroup& volumes = workload.volume_groups[group.volume_group];
+  const double weight = 1 +
+                        get_share(Operation::kRead, Operation::kAppend) *
+                            group.io_size_bytes.estimate_mean() / kBytesPerCostUnit +
+                        get_share(Operation::kList, Operation::kList) *
+                            volumes.files_per_directory.estimate_mean() / kEntriesPerCostUnit;
+  return weight * std::ranges::max(group.rate, {}, &RatePoint::operations_per_s).operations_per_s;
 }
 
 size_t get_connections_per_client(const Workload& workload, const ClientGroup& group) {
@@ -38,8 +51,9 @@ std::vector<pb::WorkerTask> plan_tasks(const RunPlan& plan) {
   const std::vector<ClientGroup>& groups = plan.workload.client_groups;
   std::multimap<double, uint32_t> groups_by_rate;
   for (uint32_t index = 0; index < groups.size(); ++index) {
-    groups_by_rate.emplace(get_peak_rate(groups[index]) * plan.rate_scale / plan.shard_count,
-                           index);
+    groups_by_rate.emplace(
+        get_weighted_rate(plan.workload, groups[index]) * plan.rate_scale / plan.shard_count,
+        index);
   }
   pb::WorkerTask task;
   task.set_workload_file(plan.workload.path);

@@ -26,6 +26,11 @@ uint64_t Distribution::draw_value(Random& random) const {
   return std::llround(std::clamp<double>(value, minimum, maximum));
 }
 
+double Distribution::estimate_mean() const {
+  if (median == 0) return (minimum + maximum) / 2.0;
+  return std::min<double>(maximum, median * std::exp(sigma * sigma / 2));
+}
+
 RankSampler::RankSampler(double exponent, size_t max_count) {
   if (exponent == 0) return;
   double total = 0;

@@ -54,6 +54,7 @@ struct Distribution {
   double sigma = 0;
 
   uint64_t draw_value(Random& random) const;
+  double estimate_mean() const;
 };
 
 // Draws ranks with probability proportional to 1 / (rank + 1)^exponent. Exponent 0 is uniform.
