@@ -7,7 +7,6 @@ Starts a cell with one file server in a temporary directory, and verifies every 
 import argparse
 import os
 import random
-import shutil
 import subprocess
 from pathlib import Path
 
@@ -40,7 +39,7 @@ def measure_transfers(cell: BenchCell, source: Path, amount: int, unit: str) -> 
         seconds["get to /dev/null"] = cell.time_command("file", "get", cell_path, os.devnull)
     seconds["get"] = cell.time_command("file", "get", cell_path, copy)
     subprocess.run(["diff", "--recursive", "--brief", source, copy], check=True)
-    (shutil.rmtree if copy.is_dir() else os.remove)(copy)
+    subprocess.run(["rm", "--recursive", copy], check=True)
     cell.run("file", "rm", "--recursive", cell_path)
     rates = [f"{step} {amount / duration:.0f} {unit}" for step, duration in seconds.items()]
     print(f"{source.name}: {', '.join(rates)}", flush=True)
