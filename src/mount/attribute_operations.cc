@@ -47,6 +47,12 @@ Task<Result<client::Status>> get_current_status(Request& request, bool needs_onl
   }
 }
 
+// It keeps its last attributes, so that its directory can still be listed.
+bool is_forbidden_mount_point(const Node& node, const Error& error) {
+  return node.key.kind == NodeKind::kMountPoint && node.id != kRootNodeId &&
+         error.code == ErrorCode::kAccessDenied;
+}
+
 }  // namespace
 
 Task<Result<>> handle_getattr(Request& request, std::optional<uint64_t> handle_id) {
@@ -59,7 +65,7 @@ Task<Result<>> handle_getattr(Request& request, std::optional<uint64_t> handle_i
     // The kernel opens FIFOs and working directories without a request, so nothing holds them.
     if (!status && status.error().code == ErrorCode::kStale && node.open_state.expired()) {
       node.attributes.st_nlink = 0;
-    } else {
+    } else if (status || !is_forbidden_mount_point(node, status.error())) {
       CO_TRY(status);
       timeout = update_attributes(request.mount, node, *status);
     }

@@ -71,9 +71,13 @@ Task<Result<>> open_existing_file(Request& request, NodePointer node, fuse_file_
 void open_new_file(MountState& mount, const NodePointer& node, const pb::CreateFile::Reply& reply,
                    fuse_file_info& info) {
   node->page_version = reply.child().attributes().data_version();
-  add_handle(mount,
-             {.state = get_open_state(mount, node), .uses_mapping_lock = reply.lock_token() != 0},
-             info);
+  FileHandle handle{.state = get_open_state(mount, node),
+                    .uses_mapping_lock = reply.lock_token() != 0};
+  if (handle.uses_mapping_lock) {
+    handle.state->has_mapping_lock = true;
+    ++handle.state->mapping_handle_count;
+  }
+  add_handle(mount, std::move(handle), info);
 }
 
 Task<> close_file_handle(MountState& mount, uint64_t handle_id) {

@@ -108,7 +108,9 @@ Task<Result<>> release_handle_locks(const FileHandle& handle, uint64_t handle_id
   }
   if (is_last_mapping && state.mapping_handle_count == 0) {
     state.has_mapping_lock = false;
-    CO_TRY(co_await change_lock(state, make_mapping_lock(pb::LOCK_MODE_UNLOCKED), false, {}));
+    // Nothing suspends before this call is queued, so it precedes the next open's lock.
+    CO_TRY(co_await state.mount.client->set_lock(state.file,
+                                                 make_mapping_lock(pb::LOCK_MODE_UNLOCKED), false));
   }
   co_return {};
 }

@@ -64,6 +64,7 @@ struct Node : std::enable_shared_from_this<Node> {
   std::string target;  // Of a symlink or mount point.
   TimePoint resolution_time;
   uint64_t parent_inode_number = 0;
+  std::optional<uint64_t> version_without_xattrs;
 
   // The state of the kernel's caches.
   struct stat attributes = {};

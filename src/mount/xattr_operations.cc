@@ -21,11 +21,20 @@ Result<> send_value(Request& request, const std::string& value, size_t max_bytes
   return request.send_reply(fuse_reply_buf, value.data(), value.size());
 }
 
+// ls, cp and rsync ask for every file, and nearly all have none.
 Task<Result<pb::GetExtendedAttributes::Reply>> fetch_attributes(Request& request) {
-  if (!request.node->has_inode()) co_return pb::GetExtendedAttributes::Reply{};
+  Node& node = *request.node;
+  const auto status = request.client.find_status(node.view, node.inode);
+  if (!node.has_inode() ||
+      (status && status->attributes.version() == node.version_without_xattrs)) {
+    co_return pb::GetExtendedAttributes::Reply{};
+  }
   pb::GetExtendedAttributes::Request message;
-  message.set_inode(std::to_underlying(request.node->inode));
-  co_return co_await request.read<pb::GetExtendedAttributes>(std::move(message));
+  message.set_inode(std::to_underlying(node.inode));
+  CO_TRY_ASSIGN(auto reply, co_await request.read<pb::GetExtendedAttributes>(std::move(message)));
+  if (reply.attributes().empty())
+    node.version_without_xattrs = reply.status().attributes().version();
+  co_return reply;
 }
 
 Task<Result<>> send_address(Request& request, size_t max_bytes) {

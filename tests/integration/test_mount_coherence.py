@@ -119,6 +119,21 @@ def test_open_during_replacement_by_rename(mount_pair):
     check_versions_during_changes(publish_version, lambda: int((second / "file").read_text()))
 
 
+def test_concurrent_renames_into_one_directory(mount_pair):
+    def deliver_files(index):
+        own, other = mount_pair[index], mount_pair[1 - index]
+        for name in (f"{index}-{sequence}" for sequence in range(30)):
+            (own / f"outbox{index}" / name).touch()
+            (own / f"outbox{index}" / name).rename(own / "inbox" / name)
+            (other / "inbox" / name).unlink()
+            assert not (own / "inbox" / name).exists()
+
+    for name in ("inbox", "outbox0", "outbox1"):
+        (mount_pair[0] / name).mkdir()
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(deliver_files, range(2)))
+
+
 def test_working_directory_survives_changes_to_its_parent(mount_pair, monkeypatch):
     first, second = mount_pair
     (first / "directory").mkdir()

@@ -5,12 +5,15 @@ import mmap
 import os
 import socket
 import stat
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support.cell import wait_until
-from support.mount import RENAME_EXCHANGE, RENAME_NOREPLACE, expect_errno, rename_with_flags
+from support.mount import (
+    RENAME_EXCHANGE, RENAME_NOREPLACE, expect_errno, rename_with_flags, run_program,
+)
 
 MIB = 1 << 20
 
@@ -106,6 +109,25 @@ def test_shared_mapping_is_coherent_after_msync(mount_pair):
         assert input_mapping[5000:5003] == b"new"
         with open(second, "r+b") as second_writer, expect_errno(errno.ENODEV):
             mmap.mmap(second_writer.fileno(), 0)
+
+
+def test_writable_mapping_passes_between_mounts_at_close(mount_pair):
+    for index in range(6):
+        with open(mount_pair[index % 2] / "file", "r+b" if index else "x+b") as file:
+            file.truncate(1)
+            with mmap.mmap(file.fileno(), 0) as mapping:
+                assert mapping[0] == index
+                mapping[0] += 1
+
+
+def test_shared_mount_applies_mode_bits_to_other_local_users(cell, start_mount):
+    if os.geteuid() != 0:
+        pytest.skip("requires root")
+    root = start_mount(cell, cell.create_volume(), "--shared").path
+    root.chmod(0o1777)
+    run_program("touch", root / "file", user=60001)
+    assert (root / "file").stat().st_uid == 60001
+    assert subprocess.run(["rm", "-f", root / "file"], user=60002).returncode == 1
 
 
 def test_sparse_file_over_4_gib(mount_pair):
