@@ -16,3 +16,4 @@ foreach(kind unit simulation)
 endforeach()
 
 add_subdirectory(protocol)
+add_subdirectory(tools)

@@ -1,0 +1,1 @@
+cellfs_add_program(cellfs-call-methods cellfs_rpc)
