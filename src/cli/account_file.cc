@@ -14,7 +14,6 @@ namespace cellfs::cli {
 namespace {
 
 constexpr size_t kMaxAccountFileBytes = 64 * kMiB;
-constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 constexpr std::string_view kNoBreakSpace = "\xc2\xa0";
 
 enum class Column { kUser, kId, kQuota, kServer, kVolume, kGroups };
@@ -159,7 +158,6 @@ Result<AccountFile> parse_account_file(std::string_view text) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the file is UTF-16 or binary: save it as CSV UTF-8");
   }
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   for (const char delimiter : {',', ';', '\t', '|'}) {
     const Table table = parse_table(text, delimiter);
     const auto header = std::ranges::find_if(table.rows, is_header);

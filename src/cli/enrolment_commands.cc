@@ -73,6 +73,8 @@ Result<> write_node_credentials(const Config& config, const auth::KeyPair& key,
 
 template <auth::TokenKind kind>
 class EnrolServer : public CellCommand {
+  bool presents_token() const override { return false; }
+
   void add_arguments(Arguments& arguments) override {
     if (kind == auth::TokenKind::kAccess) return;
     arguments.add_required("INVITATION", invitation_path_, "The file from `cellfs server invite`");
@@ -92,7 +94,6 @@ class EnrolServer : public CellCommand {
     pb::EnrolServer::Request request;
     *(is_invited ? request.mutable_invitation() : request.mutable_token()) = proof;
     request.set_public_key(key.public_key_pem);
-    context.location.set_token("");
     CO_TRY_ASSIGN(const auto reply, co_await context.location.write<pb::EnrolServer>(
                                         request, context.get_deadline()));
     co_return write_node_credentials(config, key, reply);

@@ -27,6 +27,8 @@ Json describe_expiry(const pb::TokenClaims& claims) {
 }
 
 class LogIn : public CellCommand {
+  bool presents_token() const override { return false; }
+
   void add_arguments(Arguments& arguments) override {
     arguments.add_optional("--keytab", kerberos_.keytab_file, "Use a keytab, not the ticket cache");
     arguments.add_optional("--principal", kerberos_.principal, "The Kerberos principal to use");
@@ -70,9 +72,7 @@ class LogIn : public CellCommand {
                            "{} holds the token of {}: name another file with --token-file",
                            token_path_.string(), current->name());
     }
-    // The current token may have expired, so these calls do not present it.
-    client::LocationClient location(context.loop, {.tls = context.credentials.tls},
-                                    context.location.get_members());
+    client::LocationClient& location = context.location;
     std::string token;
     if (source_path_.empty()) {
       CO_TRY(co_await location.read<pb::GetIdentity>({}, deadline));
@@ -89,15 +89,15 @@ class LogIn : public CellCommand {
 
   Task<Result<std::string>> exchange_ticket(Context& context, Endpoint member,
                                             TimePoint deadline) const {
-    rpc::Channel channel(context.loop, {.tls = context.credentials.tls}, member, SessionId{0});
-    CO_TRY(co_await channel.call_until_admitted<pb::GetIdentity>({}, deadline));  // Connects.
+    const auto channel = context.open_channel(std::move(member));
+    CO_TRY(co_await channel->call_until_admitted<pb::GetIdentity>({}, deadline));  // Connects.
     const std::string service =
         auth::get_service_name(context.config.cell.name) + (realm_.empty() ? "" : "@" + realm_);
     pb::LogIn::Request request;
     CO_TRY_ASSIGN(*request.mutable_context_token(),
-                  auth::start_kerberos_context(kerberos_, service, channel.get_channel_binding()));
+                  auth::start_kerberos_context(kerberos_, service, channel->get_channel_binding()));
     CO_TRY_ASSIGN(const auto reply,
-                  co_await channel.call_until_admitted<pb::LogIn>(request, deadline));
+                  co_await channel->call_until_admitted<pb::LogIn>(request, deadline));
     co_return reply.token();
   }
 

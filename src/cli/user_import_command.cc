@@ -193,7 +193,7 @@ class ImportUsers : public FileCommand {
   }
 
   Result<std::vector<Account>> load_accounts() const {
-    TRY_ASSIGN(const std::string text, read_file(path_));
+    TRY_ASSIGN(const std::string text, read_text_file(path_));
     TRY_ASSIGN(AccountFile file, name_argument(parse_account_file(text), path_.string()));
     for (const std::string& heading : file.ignored_columns) {
       fmt::print(stderr, "warning: ignoring the column '{}'\n", escape_text(heading));

@@ -11,7 +11,6 @@ constexpr uint32_t kFormatVersion = 1;
 constexpr Duration kPollDuration = 1s;
 constexpr Duration kPollTimeout = 30s;
 constexpr Duration kRetryDelay = 100ms;
-constexpr Duration kMinSaveInterval = 500ms;
 constexpr Duration kMaxDirectoryAge = 10s;
 
 }  // namespace
@@ -38,7 +37,6 @@ DirectoryFollower::~DirectoryFollower() {
   const std::future<void> stopped = stopped_.get_future();
   thread_.get_loop().post([this] { location_.reset(); });
   stopped.wait();
-  if (has_unsaved_changes_) start_saving();
 }
 
 Result<> DirectoryFollower::load_state() {
@@ -58,28 +56,26 @@ Result<> DirectoryFollower::load_state() {
 }
 
 void DirectoryFollower::apply_changes(const pb::FollowPrincipals::Reply& changes) {
+  const std::lock_guard lock(state_mutex_);
   authenticator_->apply_changes(changes);
   position_ = changes.freshness();
 }
 
-// A stuck disk must not delay a revocation, so nothing waits for the write.
-void DirectoryFollower::start_saving() {
-  has_unsaved_changes_ = false;
-  is_saving_ = true;
-  next_save_time_ = Clock::now() + kMinSaveInterval;
+// Runs on its own thread, because a stuck disk must not delay a revocation.
+void DirectoryFollower::save_state() {
+  std::unique_lock lock(state_mutex_);
+  is_save_queued_ = false;
   pb::FollowPrincipals::Reply state = authenticator_->export_state();
   *state.mutable_freshness() = position_;
+  lock.unlock();
   pb::StoredDirectory stored;
   stored.set_format_version(kFormatVersion);
   stored.set_state(state.SerializeAsString());
   stored.set_checksum(compute_checksum(stored.state()));
-  writer_.post([this, data = stored.SerializeAsString()] {
-    if (const Result<> saved = write_file_atomically(state_file_, data); !saved) {
-      log_warning("cannot save the user directory: {}", saved.error().message);
-      has_unsaved_changes_ = true;
-    }
-    is_saving_ = false;
-  });
+  const Result<> saved = write_file_atomically(state_file_, stored.SerializeAsString());
+  if (!has_save_failed_.exchange(!saved) && !saved) {
+    log_warning("cannot save the user directory: {}", saved.error().message);
+  }
 }
 
 Task<> DirectoryFollower::follow_changes() {
@@ -89,13 +85,14 @@ Task<> DirectoryFollower::follow_changes() {
     if (changes) {
       apply_changes(*changes);
       up_to_date_time_ = Clock::now() - position_.leader_contact_age_ms() * 1ms;
-      if (!changes->principals().empty() || changes->has_token_keys()) has_unsaved_changes_ = true;
+      const bool needs_save =
+          !changes->principals().empty() || changes->has_token_keys() || has_save_failed_;
+      if (needs_save && !is_save_queued_.exchange(true)) writer_.post([this] { save_state(); });
     } else if (changes.error().code == ErrorCode::kCancelled) {
       break;
     } else {
       co_await thread_.get_loop().sleep_for(kRetryDelay);
     }
-    if (has_unsaved_changes_ && !is_saving_ && Clock::now() >= next_save_time_) start_saving();
   }
 }
 

@@ -25,15 +25,15 @@ class DirectoryFollower {
 
   Result<> load_state();
   void apply_changes(const pb::FollowPrincipals::Reply& changes);
-  void start_saving();
+  void save_state();
   Task<> follow_changes();
 
   const std::shared_ptr<auth::DirectoryAuthenticator> authenticator_;
   const Path state_file_;
+  std::mutex state_mutex_;  // Keeps position_ and the authenticator's state in step.
   pb::Freshness position_;
-  std::atomic<bool> has_unsaved_changes_ = false;
-  TimePoint next_save_time_;
-  std::atomic<bool> is_saving_ = false;
+  std::atomic<bool> is_save_queued_ = false;
+  std::atomic<bool> has_save_failed_ = false;
   std::atomic<TimePoint> up_to_date_time_ = Clock::now();
   std::optional<LocationClient> location_;  // Reset to stop.
   std::promise<void> stopped_;

@@ -28,9 +28,9 @@ class LocationClient {
   LocationClient& operator=(const LocationClient&) = delete;
   ~LocationClient();
 
-  // Asks one member, and further ones when it fails or is slow. A long poll (a request with
-  // max_wait_ms) goes to two members and waits at most 1 s. Fails with kUnavailable or kNoMajority
-  // within 2 s if no member can answer, and with kTimeout at `deadline`.
+  // Asks one member, and further ones when it fails, is slow or has lost the sync site. A long poll
+  // (a request with max_wait_ms) goes to two members and waits at most 1 s. Fails with kUnavailable
+  // or kNoMajority within 2 s if no member can answer, and with kTimeout at `deadline`.
   template <typename Method>
   Task<Result<typename Method::Reply>> read(Method::Request request, TimePoint deadline) {
     Duration expected_wait{};
@@ -38,12 +38,22 @@ class LocationClient {
       request.set_max_wait_ms(std::min(request.max_wait_ms(), kMaxPollMilliseconds));
       expected_wait = request.max_wait_ms() * 1ms;
     }
-    CO_TRY_ASSIGN(const std::string payload,
-                  co_await members_->send_read(rpc::get_declaration<Method>(), request,
-                                               expected_wait, deadline));
-    auto reply = rpc::Channel::parse_payload<typename Method::Reply>(payload);
+    const auto members = members_;  // Outlives a destruction of the client.
+    const auto& method = rpc::get_declaration<Method>();
+    auto reply =
+        parse_reply<Method>(co_await members->send_read(method, request, expected_wait, deadline));
     if constexpr (requires { reply->freshness(); }) {
-      if (reply) members_->observe_freshness(reply->freshness());
+      if (!reply || members->observe_freshness(reply->freshness())) co_return reply;
+      deadline = std::min(deadline, Clock::now() + kFresherReplyTimeout);
+      for (size_t attempt = 0; attempt < members->get_count() / 2; ++attempt) {
+        auto other =
+            parse_reply<Method>(co_await members->send_read(method, request, 0s, deadline));
+        if (!other) break;
+        if (members->observe_freshness(other->freshness())) co_return other;
+        if (other->freshness().applied_index() > reply->freshness().applied_index())
+          reply = std::move(other);
+      }
+      CO_TRY(members->check_is_open());
     }
     co_return reply;
   }
@@ -53,10 +63,8 @@ class LocationClient {
   // error means that it was not. Without a majority it fails with kNoMajority within 2 s.
   template <typename Method>
   Task<Result<typename Method::Reply>> write(Method::Request request, TimePoint deadline) {
-    CO_TRY_ASSIGN(const std::string payload,
-                  co_await members_->send_write(rpc::get_declaration<Method>(), request,
-                                                *request.mutable_request_id(), deadline));
-    co_return rpc::Channel::parse_payload<typename Method::Reply>(payload);
+    co_return parse_reply<Method>(co_await members_->send_write(
+        rpc::get_declaration<Method>(), request, *request.mutable_request_id(), deadline));
   }
 
   // A successful reply has `volume`. kNoSuchVolume is final: a miss is confirmed by a linearizable
@@ -102,6 +110,13 @@ class LocationClient {
 
  private:
   static constexpr uint32_t kMaxPollMilliseconds = 1000;
+  static constexpr Duration kFresherReplyTimeout = 200ms;
+
+  template <typename Method>
+  static Result<typename Method::Reply> parse_reply(const Result<std::string>& payload) {
+    if (!payload) return std::unexpected(payload.error());
+    return rpc::Channel::parse_payload<typename Method::Reply>(*payload);
+  }
 
   Task<Result<pb::LookupVolume::Reply>> send_lookup(pb::LookupVolume::Request request,
                                                     TimePoint deadline);

@@ -111,7 +111,8 @@ Task<Result<std::string>> LocationMembers::send_read(const pb::MethodDeclaration
   const auto read = std::make_shared<Read>(
       Read{.start_time = Clock::now(), .deadline = deadline, .expected_wait = expected_wait});
   rpc::Timer timer(loop_);
-  while (!is_closed_) {
+  while (true) {
+    CO_TRY(check_is_open());
     if (read->result) co_return *std::move(read->result);
     const TimePoint now = Clock::now();
     if (auto error = read->find_failure(members_.size(), now)) co_return std::unexpected(*error);
@@ -122,7 +123,6 @@ Task<Result<std::string>> LocationMembers::send_read(const pb::MethodDeclaration
                    [wakeup] { wakeup.set_value(); });
     co_await wakeup;
   }
-  co_return make_error(ErrorCode::kCancelled, "the location client was closed");
 }
 
 void LocationMembers::start_due_attempts(const std::shared_ptr<Read>& read,
@@ -250,12 +250,15 @@ void LocationMembers::start_call(const MemberPointer& member, const pb::MethodDe
                               });
 }
 
-void LocationMembers::observe_freshness(const pb::Freshness& freshness) {
+bool LocationMembers::observe_freshness(const pb::Freshness& freshness) {
   if (freshness.leader_contact_age_ms() * 1ms > kMaxLeaderContactAge) {
     move_to_back(members_.front());
-  } else if (freshness.member_set_checksum() != member_set_checksum_ && !is_fetching_member_set_) {
+    return false;
+  }
+  if (freshness.member_set_checksum() != member_set_checksum_ && !is_fetching_member_set_) {
     spawn_task(fetch_member_set());
   }
+  return true;
 }
 
 Task<> LocationMembers::fetch_member_set() {
@@ -328,6 +331,11 @@ void LocationMembers::close() {
   is_closed_ = true;
   idle_timer_.cancel();
   for (const MemberPointer& member : std::exchange(members_, {})) member->channel.reset();
+}
+
+Result<> LocationMembers::check_is_open() const {
+  if (is_closed_) return make_error(ErrorCode::kCancelled, "the location client was closed");
+  return {};
 }
 
 uint64_t compute_member_set_checksum(const std::vector<Endpoint>& endpoints) {

@@ -25,12 +25,15 @@ class LocationMembers : public std::enable_shared_from_this<LocationMembers> {
                                        const rpc::Message& request, pb::RequestId& request_id,
                                        TimePoint deadline);
   // Takes the freshness of the latest reply: avoids a stale member, and fetches a changed set.
-  void observe_freshness(const pb::Freshness& freshness);
+  // Returns whether the member is in contact with the sync site.
+  bool observe_freshness(const pb::Freshness& freshness);
   void set_token(std::string token);
   void close();
+  Result<> check_is_open() const;
 
   rpc::EventLoop& get_loop() const { return loop_; }
   std::vector<Endpoint> get_endpoints() const;
+  size_t get_count() const { return members_.size(); }
 
  private:
   struct Member {

@@ -34,7 +34,7 @@ Task<Result<>> renew_token_file_if_due(LocationClient& location, Path token_file
 }
 
 Result<std::string> read_token_file(const Path& path) {
-  TRY_ASSIGN(const std::string text, read_file(path));
+  TRY_ASSIGN(const std::string text, read_text_file(path));
   return boost::trim_copy(text);
 }
 

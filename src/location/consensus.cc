@@ -99,6 +99,7 @@ Task<Result<uint64_t>> Consensus::commit_request(pb::ForwardCommand::Request req
   if (node_.get_confirmed_round() < round) co_return make_refusal();
   if (!request.has_command()) co_return node_.get_commit_index();
 
+  stamp_command(*request.mutable_command());
   CO_TRY_ASSIGN(const raft::Position position, propose(request.command()));
   schedule_flush();
   const auto is_committed = [&] {
@@ -108,6 +109,13 @@ Task<Result<uint64_t>> Consensus::commit_request(pb::ForwardCommand::Request req
                                   Clock::now() + kCommitTimeout);
   if (is_committed()) co_return position.index;
   co_return make_error(ErrorCode::kOutcomeUnknown, "{} lost its majority during the change", name_);
+}
+
+void Consensus::stamp_command(pb::Command& command) {
+  const TimePoint now = Clock::now();
+  if (std::exchange(stamp_term_, node_.get_term()) != node_.get_term()) stamp_time_ = now;
+  command.set_elapsed_ns((now - std::exchange(stamp_time_, now)).count());
+  command.set_time_ns(get_wall_time_ns());
 }
 
 Result<raft::Position> Consensus::propose(const pb::Command& command) {

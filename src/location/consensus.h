@@ -67,6 +67,7 @@ class Consensus {
   Task<Result<uint64_t>> commit_request(pb::ForwardCommand::Request request);
   Task<Result<uint64_t>> forward_request(pb::ForwardCommand::Request request);
   Result<raft::Position> propose(const pb::Command& command);
+  void stamp_command(pb::Command& command);
   std::unexpected<Error> make_refusal() const;
 
   const std::string name_;
@@ -85,6 +86,8 @@ class Consensus {
   uint64_t configuration_index_ = 0;  // Whose addresses the transport has.
   bool is_flush_scheduled_ = false;
   TimePoint activity_time_;
+  TimePoint stamp_time_;
+  uint64_t stamp_term_ = 0;
 
   std::atomic<TimePoint> leader_contact_time_;
   std::atomic<uint64_t> serving_index_ = UINT64_MAX;

@@ -147,7 +147,6 @@ void DatabaseService::release_call(PrincipalId user, size_t request_bytes) {
 Task<Result<std::string>> DatabaseService::execute_command(const auth::Identity& caller,
                                                            pb::Command command,
                                                            TimePoint deadline) {
-  command.set_time_ns(get_wall_time_ns());
   command.set_user(std::to_underlying(caller.user));
   command.set_user_name(caller.name);
   command.set_role_mask(caller.role_mask);
@@ -179,13 +178,12 @@ Task<> DatabaseService::run_periodic_work(NodeConfig node, auth::Identity identi
     co_await publish_addresses(node, identity);
     const Database& database = replica_.get_database();
     const int64_t time_ns = get_wall_time_ns();
-    const bool has_expiring_requests = !database.requests.get_records().empty() &&
-                                       Duration(time_ns - database.counters.last_time_ns()) > 1min;
+    const bool has_expiring_requests =
+        !database.requests.get_records().empty() &&
+        Duration(std::abs(time_ns - database.counters.last_time_ns())) > 1min;
     if (consensus_.get_status().role == raft::Role::kLeader &&
         (has_expiring_requests || database.volumes.find_purgeable(time_ns))) {
-      pb::Command clock_update;
-      clock_update.set_time_ns(time_ns);
-      co_await replica_.execute(std::move(clock_update), Clock::now());
+      co_await replica_.execute({}, Clock::now());  // Advances the database's time.
     }
     co_await replica_.get_loop().sleep_for(kPeriodicWorkInterval);
   }

@@ -1,6 +1,5 @@
 #include "location/database/database.h"
 
-#include "base/clock.h"
 #include "location/database/operations.h"
 #include "rpc/method.h"
 
@@ -8,8 +7,6 @@ namespace cellfs::location {
 namespace {
 
 constexpr int32_t kFirstAutomaticPrincipalId = 1000;
-// Limits how much a jump of the wall clock shortens the retention of request IDs.
-constexpr Duration kMaxTimeStep = 1min;
 constexpr size_t kMaxPurgeCount = 1000;
 
 constexpr std::pair<PrincipalId, const char*> kSystemPrincipals[] = {
@@ -27,6 +24,7 @@ struct Handler {
   std::string method_name;
   Result<std::string> (*execute)(const Transaction&);
   bool is_audited;
+  bool is_batch;  // It succeeds even if every item fails.
 };
 
 template <typename Method>
@@ -45,8 +43,9 @@ const std::map<uint32_t, Handler>& get_handlers() {
     const auto add_handler = [&]<typename Method> {
       const bool is_routine =
           std::is_same_v<Method, pb::ReportProgress> || std::is_same_v<Method, pb::RegisterServer>;
-      handlers[rpc::get_declaration<Method>().id()] = {Method::descriptor()->name(),
-                                                       execute_serialized<Method>, !is_routine};
+      const bool is_batch = requires(Method::Reply reply) { reply.results(); };
+      handlers[rpc::get_declaration<Method>().id()] = {
+          Method::descriptor()->name(), execute_serialized<Method>, !is_routine, is_batch};
     };
     WriteMethods::visit_each(add_handler);
     SigningWriteMethods::visit_each(add_handler);
@@ -59,9 +58,7 @@ void advance_time(const Transaction& transaction) {
   Database& database = transaction.database;
   pb::DatabaseCounters& counters = database.counters;
   const int64_t time_ns = transaction.command.time_ns();
-  counters.set_elapsed_ns(
-      counters.elapsed_ns() +
-      std::clamp<int64_t>(time_ns - counters.last_time_ns(), 0, kMaxTimeStep.count()));
+  counters.set_elapsed_ns(counters.elapsed_ns() + transaction.command.elapsed_ns());
   counters.set_last_time_ns(time_ns);
   database.requests.drop_expired(counters.elapsed_ns());
   for (size_t count = 0; count < kMaxPurgeCount; ++count) {
@@ -81,12 +78,15 @@ void execute_once(const Transaction& transaction, const Handler& handler) {
   record.set_user(command.user());
   *record.mutable_id() = command.request_id();
   record.set_elapsed_ns(database.counters.elapsed_ns());
+  const uint64_t previous_generation = database.counters.generation();
   if (Result<std::string> reply = handler.execute(transaction)) {
     record.set_reply(*std::move(reply));
   } else {
     *record.mutable_error() = to_proto(reply.error());
   }
-  if (handler.is_audited && !record.has_error()) {
+  const bool had_effect = handler.is_batch ? database.counters.generation() != previous_generation
+                                           : !record.has_error();
+  if (handler.is_audited && had_effect) {
     pb::AuditRecord audit_record;
     audit_record.set_sequence(database.audit_log.get_last_sequence() + 1);
     audit_record.set_method(handler.method_name);

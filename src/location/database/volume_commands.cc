@@ -52,9 +52,9 @@ Result<pb::VolumeEntry> create_volume(const Transaction& transaction, const pb::
   Database& database = transaction.database;
   TRY(check_name_is_free(database, volume.name()));
   const uint64_t last_id = database.counters.last_volume_id();
-  if (volume.id() > last_id || database.volumes.find_by_id(volume.id())) {
-    return make_error(ErrorCode::kInvalidArgument, "volume ID {} is in use or was not allocated",
-                      volume.id());
+  if (volume.id() > last_id || (volume.id() != 0 && database.volumes.has_ever_held(volume.id()))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "volume ID {} was used before or was not allocated", volume.id());
   }
   pb::VolumeEntry entry;
   entry.set_id(volume.id() != 0 ? volume.id() : last_id + 1);

@@ -70,6 +70,12 @@ const pb::VolumeEntry* VolumeTable::find_by_name(std::string_view name) const {
   return position == entries_by_name_.end() ? nullptr : position->second;
 }
 
+bool VolumeTable::has_ever_held(uint64_t id) const {
+  return entries_.contains(id) || std::ranges::any_of(feeds_, [&](const auto& feed) {
+           return feed.second.drop_generations_by_id.contains(id);
+         });
+}
+
 const VolumeTable::ServerFeed& VolumeTable::get_feed(std::string_view server) const {
   static const ServerFeed kEmptyFeed;
   const auto position = feeds_.find(server);

@@ -38,6 +38,7 @@ class VolumeTable {
 
   const pb::VolumeEntry* find_by_id(uint64_t id) const;  // Also a removed one.
   const pb::VolumeEntry* find_by_name(std::string_view name) const;
+  bool has_ever_held(uint64_t id) const;
   const ServerFeed& get_feed(std::string_view server) const;
 
   const auto& get_entries() const { return entries_; }

@@ -1,0 +1,48 @@
+// cellfs-call-methods CONFIG TOKEN_FILE NODE ADDRESS METHOD_ID...
+//
+// Prints the error code of a call to each method. No method can parse the request, so a call that
+// passes the role check gets kInvalidArgument and has no effect.
+#include <google/protobuf/empty.pb.h>
+#include <google/protobuf/unknown_field_set.h>
+
+#include "base/daemon.h"
+#include "rpc/channel.h"
+
+namespace cellfs {
+namespace {
+
+Task<ErrorCode> call_method(rpc::Channel& channel, uint32_t method_id) {
+  google::protobuf::Empty request;
+  request.GetReflection()->MutableUnknownFields(&request)->AddVarint(0, 0);  // An invalid tag.
+  pb::MethodDeclaration method;
+  method.set_id(method_id);
+  while (true) {
+    const Completion<Error> completion;
+    channel.start_call(method, request, Clock::now() + 60s,
+                       [completion](const Result<std::string_view>& reply) {
+                         completion.set_value(reply ? Error{.code = ErrorCode{}} : reply.error());
+                       });
+    const Error error = co_await completion;
+    if (error.code != ErrorCode::kBusy) co_return error.code;
+    co_await channel.get_loop().sleep_for(error.retry_delay);
+  }
+}
+
+Result<> call_methods(const std::vector<std::string>& arguments) {
+  TRY_ASSIGN(const Config config, load_config(arguments.at(0)));
+  TRY_ASSIGN(const auto credentials, rpc::load_credentials(config.cell, arguments.at(1)));
+  rpc::EventLoop loop;
+  rpc::Channel channel(loop, credentials, {arguments.at(2), arguments.at(3)}, SessionId{0});
+  for (const std::string& method_id : std::span(arguments).subspan(4)) {
+    const ErrorCode code = run_to_completion(loop, call_method(channel, std::stoul(method_id)));
+    fmt::print("{}\n", std::to_underlying(code));
+  }
+  return {};
+}
+
+}  // namespace
+}  // namespace cellfs
+
+int main(int argc, char** argv) {
+  return cellfs::report_exit(cellfs::call_methods({argv + 1, argv + argc}));
+}

@@ -1,0 +1,45 @@
+#include "cli/account_file.h"
+
+#include "base/limits.h"
+#include "support/testing.h"
+
+namespace cellfs::cli {
+namespace {
+
+TEST(AccountFile, SpreadsheetFormsGiveTheSameAccount) {
+  for (const char* text : {
+           "user,quota,groups\nana,2G,a b",
+           "User Name;QUOTA;Groups\r\n\r\n;;\r\n ana ;2 GB;\"a;b\"\r\n",
+           "sep=;\nNew students, autumn;;\nlogin;quota;group;\nana;2g;a,b;\n",
+           "Full name\tuser\tquota\tgroups\r\"A \"\"B\"\"\nC\"\tana\xc2\xa0\t2048M\ta|b\r",
+       }) {
+    SCOPED_TRACE(text);
+    const AccountFile file = get_value(parse_account_file(text));
+    ASSERT_EQ(file.accounts.size(), 1U);
+    EXPECT_EQ(file.accounts[0].volume, "user.ana");
+    EXPECT_EQ(file.accounts[0].quota_bytes, 2 * kGiB);
+    EXPECT_THAT(file.accounts[0].groups, testing::ElementsAre("a", "b"));
+  }
+}
+
+TEST(AccountFile, ErrorNamesTheRowAndTheCause) {
+  const std::pair<const char*, const char*> cases[] = {
+      {"", "no header row"},
+      {"ana,2G\n", "no header row"},
+      {"user,login\n", "row 1: column 'login'"},
+      {"user,quota\r\n\r\nana,5000\r\n", "row 3: quota '5000' needs a unit"},
+      {"user,quota\nana,1,5G\n", "row 2"},
+      {"user,uid\nana,1.2E+05\n", "row 2: uid '1.2E+05'"},
+      {"user,quota\n,2G\n", "row 2: invalid user name"},
+      {"user\nana\nben\nana\n", "row 4: user ana is also in row 2"},
+      {"user\nana\n\"ben\n", "row 3: misplaced or unclosed"},
+  };
+  for (const auto& [text, message] : cases) {
+    const Result<AccountFile> file = parse_account_file(text);
+    ASSERT_FALSE(file) << text;
+    EXPECT_THAT(file.error().message, testing::HasSubstr(message));
+  }
+}
+
+}  // namespace
+}  // namespace cellfs::cli
