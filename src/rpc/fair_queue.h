@@ -70,6 +70,7 @@ class FairQueue {
   bool is_empty() const { return entries_.empty(); }
   size_t get_entry_count() const { return entries_.size(); }
   bool has_next() const { return !flows_.empty(); }
+  // These two need has_next.
   Entry& peek_next() { return flows_.begin()->entries_.front(); }
   Entry& pop_next();
   TimePoint get_next_expiry_time() const {

@@ -74,7 +74,7 @@ struct FairSemaphore::State : std::enable_shared_from_this<State> {
   }
 
   bool can_grant_next() {
-    return !queue.is_empty() && (has_shared_capacity() || can_use_reserve(*peek_waiter().holder));
+    return queue.has_next() && (has_shared_capacity() || can_use_reserve(*peek_waiter().holder));
   }
   Waiter& peek_waiter() { return static_cast<Waiter&>(queue.peek_next()); }
 
@@ -198,6 +198,7 @@ void FairSemaphore::acquire(const Demand& demand, PermitCallback on_permit) {
   }
   const TimePoint expiry_time = demand.arrival_time + kResourceQueueTimeout;
   auto* waiter = new Waiter{{}, &holder, demand.unit_count, std::move(on_permit)};
+  state_->update_suspension(holder);
   state_->queue.push(holder.flow, *waiter, expiry_time);
   ++state_->waiting_count;
   const bool needs_wakeup = state_->queue.get_next_expiry_time() == expiry_time;

@@ -38,7 +38,7 @@ TEST(FairSemaphoreTest, LimitsAUserOnlyWhileOthersAreActive) {
   const auto held_permit = request_permit(semaphore, 1, 30).get();
   EXPECT_TRUE(is_ready(request_permit(semaphore, 1)));
   EXPECT_TRUE(is_ready(request_permit(semaphore, 2)));
-  EXPECT_FALSE(is_ready(request_permit(semaphore, 1)));
+  EXPECT_EQ(request_permit(semaphore, 1).wait_for(100ms), std::future_status::timeout);
   EXPECT_TRUE(is_ready(request_permit(semaphore, 2)));
 }
 
