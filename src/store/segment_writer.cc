@@ -9,6 +9,9 @@ namespace {
 
 constexpr size_t kTargetFrameBytes = 4 * kMiB;
 constexpr size_t kMaxFreeFrameCount = 8;
+// A sync costs as much CPU as several commits, so a busy log syncs less often than it could.
+constexpr size_t kBusyCommitCount = 8;
+constexpr Duration kBusyFrameInterval = 1ms;
 constexpr Duration kConfirmationDelay = 100ms;
 constexpr Duration kFullDiskRetryDelay = 50ms;
 
@@ -95,6 +98,8 @@ void SegmentWriter::run() {
   Result<> status;
   bool needs_confirmation = false;
   while (std::unique_ptr<PendingFrame> frame = wait_for_frame(needs_confirmation)) {
+    const TimePoint start_time = Clock::now();
+    const bool is_busy = frame->commits.size() >= kBusyCommitCount;
     if (status) status = write_frame(frame->builder);
     options_.on_frame_done(frame->builder, status);
     Result<uint64_t> position = frame->builder.get_address().position;
@@ -103,6 +108,7 @@ void SegmentWriter::run() {
     needs_confirmation = !frame->builder.get_operations().empty();
     frame->commits.clear();
     frame->pin.reset();
+    if (is_busy) std::this_thread::sleep_for(start_time + kBusyFrameInterval - Clock::now());
 
     const std::lock_guard lock(mutex_);
     if (free_frames_.size() < kMaxFreeFrameCount) free_frames_.push_back(std::move(frame));

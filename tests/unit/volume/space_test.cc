@@ -1,3 +1,5 @@
+#include <sys/mount.h>
+
 #include <thread>
 
 #include "unit/volume/volume_fixture.h"
@@ -43,6 +45,64 @@ TEST_F(SpaceTest, FullDiskRefusesDataAndAllowsRemoval) {
   remove_file("file");
   ASSERT_OK(partition_->reclaim_space());
   EXPECT_LT(partition_->get_space_usage().segment_bytes, kMiB);
+}
+
+// A partition on a file system of 128 MiB.
+class SmallDiskTest : public VolumeFixture {
+ protected:
+  void SetUp() override {
+    close_partition();
+    if (mount("cellfs-test", directory_.get_path().c_str(), "tmpfs", 0, "size=128m") != 0 ||
+        !File::open(directory_.get_path() / "other", O_WRONLY | O_CREAT | O_DIRECT)) {
+      GTEST_SKIP() << "needs the right to mount a tmpfs, and Linux 6.6";
+    }
+    open_partition();
+    volume_ = create_volume(kVolumeId);
+    file_ = create_file("file");
+  }
+
+  void TearDown() override {
+    close_partition();
+    umount(directory_.get_path().c_str());
+  }
+
+  Result<> append_block() {
+    return volume_->mutate_and_wait([this](Transaction& transaction) {
+      return transaction.write_file(file_, transaction.get_usage().used_bytes, block_);
+    });
+  }
+
+  void append_until_full() {
+    Result<> result;
+    while (result) result = append_block();
+    EXPECT_EQ(result.error().code, ErrorCode::kNoSpace);
+  }
+
+  void expect_removal_frees_space() {
+    expect_healthy(*volume_);
+    reopen_partition();
+    remove_file("file");
+    ASSERT_OK(partition_->reclaim_space());
+    file_ = create_file("file");
+    EXPECT_OK(append_block());
+  }
+
+  std::string block_ = make_random_data(kMiB);
+  InodeId file_{};
+};
+
+TEST_F(SmallDiskTest, FilledByUsers) {
+  append_until_full();
+  EXPECT_GT(volume_->get_info().usage.used_bytes, 90 * kMiB);
+  expect_removal_frees_space();
+}
+
+TEST_F(SmallDiskTest, FilledByAnotherProgram) {
+  for (int count = 0; count < 60; ++count) ASSERT_OK(append_block());
+  const File other = get_value(File::open(directory_.get_path() / "other", O_WRONLY));
+  while (other.write(block_)) continue;
+  append_until_full();
+  expect_removal_frees_space();
 }
 
 }  // namespace
