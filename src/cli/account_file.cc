@@ -69,7 +69,7 @@ bool is_header(const Row& row) { return std::ranges::count(row, Column::kUser, f
 
 Result<int32_t> parse_id(const std::string& cell) {
   int32_t id = 0;
-  const char* end = cell.data() + cell.size();
+  const char* end = cell.data() + cell.size() - (cell.ends_with(".0") ? 2 : 0);
   if (std::from_chars(cell.data(), end, id).ptr == end && id > 0) return id;
   return make_error(ErrorCode::kInvalidArgument, "uid '{}' is not a number from 1 to {}", cell,
                     INT32_MAX);
@@ -109,6 +109,10 @@ Result<Account> read_account(const std::vector<std::optional<Column>>& columns, 
     }
     if (const std::optional<Column> column = columns[index])
       TRY(read_cell(*column, row[index], account));
+  }
+  if (boost::iequals(account.user, "total")) {
+    return make_error(ErrorCode::kInvalidArgument, "'{}' looks like a row of sums: delete it",
+                      account.user);
   }
   if (account.volume.empty()) account.volume = "user." + account.user;
   TRY(validate_user_name(account.user));

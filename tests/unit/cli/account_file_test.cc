@@ -26,6 +26,7 @@ TEST(AccountFile, ErrorNamesTheRowAndTheCause) {
   const std::pair<const char*, const char*> cases[] = {
       {"", "no header row"},
       {"ana,2G\n", "no header row"},
+      {"user,uid\nana,5001.0\nTotal,5001\n", "row 3: 'Total'"},
       {"user,login\n", "row 1: column 'login'"},
       {"user,quota\r\n\r\nana,5000\r\n", "row 3: quota '5000' needs a unit"},
       {"user,quota\nana,1,5G\n", "row 2"},

@@ -1,0 +1,62 @@
+# The location server and its client
+
+Only the chosen designs were built. The alternatives were reasoned about, so there are no gains by change.
+Figures are from `bench/location_targets.py` on a shared machine (18 CPUs, load average 30 to 75).
+
+## Failover and definite refusals
+
+A write must resume within 1.5 s of losing the sync site, a frozen member may cost a command 0.3 s, and
+without a majority a change must be plainly refused within 2 s. The last is the hard one: a write that was
+sent to a frozen member has an unknown outcome.
+
+| Option | Why not |
+|---|---|
+| Redirect clients to the sync site | A client that is cut off from only that member cannot write, and most commands pay a second handshake |
+| Hedge writes, since request IDs make that safe | Every frozen member turns a refusal into an unknown outcome |
+| **A hedged, empty linearizable read first; then write to the member that answered it, which forwards** | Chosen. Costs one round trip, which back-to-back writes skip. |
+
+A frozen member looks exactly like a long poll without events, so no hedge delay can detect it. Long polls
+go to two members at once.
+
+| | Measured |
+|---|---|
+| Longest write, sync site killed; frozen (3 runs each) | 0.57 to 0.64 s; 0.54 to 0.58 s |
+| Slowest of six commands, each follower frozen in turn | 0.09 to 0.10 s |
+| Refusal with three members frozen | 1.44 s |
+
+## Load must not cause elections
+
+Consensus, the log writer, applying and the RPC loops are separate threads. Consensus takes no database lock.
+A follower answers a heartbeat at once with what is durable so far, so a slow disk delays none. With 2,000
+connections saturating the sync site there was no election, and the slowest concurrent write took 16 to
+339 ms.
+
+## State in memory
+
+RocksDB would give a fast start and bounded memory, but a stuck disk would then stall lookups, and the state
+machine would do I/O. The tables are ordered maps, because a hash table stalls all readers when it grows.
+
+| | 300,000 volumes | 3,000,000 |
+|---|---|---|
+| Creations per second, simulated file servers | 33,000 | 29,000 |
+| Lookups per second on one member; pipelined; linearizable | 117,000; 213,000; 37,000 | not run |
+| Idle sync site with 64 file servers polling | 3.4% of a core | not run |
+| Memory | 224 MB | 1,755 MB |
+| Changes wait while a snapshot is encoded | 185 ms | not recorded |
+| Restart; with an empty disk | 2.6 s; 2.8 s | 20 s; 22 s |
+
+With four real file servers, `volume create` made 30,000 to 32,000 volumes a second. The next limits are the
+restart time and the pause for a snapshot, which both grow with the volume count. Neither was profiled.
+
+## A wrong guess about time
+
+Request IDs first expired by the wall clock of whichever member received each command, with each step limited
+to one minute as a guard against jumps. Two members whose clocks differ by a minute would have expired every ID
+within about twenty commands, so that a retry could run twice. The sync site now stamps each command with the time
+since its last one, on its monotonic clock.
+
+## Placement and dead servers
+
+The server with the fewest volumes is likely to be one that is down. Replicated heartbeats would make an idle
+cell write, so members instead tell each other once a second which file servers poll them. The receiving member
+puts the silent ones into the command, which keeps the state machine deterministic.
