@@ -13,7 +13,7 @@ std::string_view get_block(size_t index) {
   return draw_data(random, kMiB);
 }
 
-void commit_small_writes(const std::stop_token& stop_token, const Volume& volume) {
+void commit_small_writes(const std::stop_token& stop_token, const Volume& volume, std::string_view name) {
   Latencies latencies;
   load::Random random(1);
   while (!stop_token.stop_requested()) {
@@ -23,7 +23,7 @@ void commit_small_writes(const std::stop_token& stop_token, const Volume& volume
     }));
     latencies.add_since(start);
   }
-  latencies.print("small_commit");
+  latencies.print(name);
 }
 
 void print_throughput(std::string_view name, const Options& options, TimePoint start,
@@ -34,7 +34,9 @@ void print_throughput(std::string_view name, const Options& options, TimePoint s
 }
 
 Result<> write_stream(const Options& options, const Volumes& volumes) {
-  const std::jthread small_writer(commit_small_writes, std::cref(*volumes[1]));
+  std::jthread small_writer(commit_small_writes, std::cref(*volumes[1]), "lone_commit");
+  std::this_thread::sleep_for(1s);
+  small_writer = std::jthread(commit_small_writes, std::cref(*volumes[1]), "small_commit");
   const TimePoint start = Clock::now();
   const double start_cpu_s = get_cpu_s();
   MutationGroup commits(kWindowMib);
@@ -75,6 +77,9 @@ Result<> run_stream(const Options& options) {
   TRY(write_stream(options, volumes));
   read_stream("first_read", options, *volumes[0]);
   read_stream("second_read", options, *volumes[0]);
+  const TimePoint start = Clock::now();
+  TRY(volumes[0]->mutate_and_wait([](Transaction& transaction) { return transaction.remove_entry(kRootInode, "0", /*is_directory=*/false); }));
+  print_figure("remove_ms", get_elapsed_s(start) * 1000);
   return {};
 }
 

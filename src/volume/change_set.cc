@@ -3,6 +3,9 @@
 namespace cellfs::volume {
 namespace {
 
+// A transaction that changes more, such as the removal of a large file, would stall an event loop.
+constexpr size_t kMaxMemoryOnlyChangeCount = 32;
+
 std::shared_ptr<pb::Node> copy_node(const NodePtr& node) {
   return node ? std::make_shared<pb::Node>(*node) : nullptr;
 }
@@ -38,6 +41,9 @@ ChangeSet::Change& ChangeSet::add_change(NodeKey key, NodePtr before) {
 }
 
 Result<ChangeSet::Change*> ChangeSet::get_change(NodeKey key) {
+  if (mode_ == ReadMode::kMemoryOnly && changes_.size() > kMaxMemoryOnlyChangeCount) {
+ return store::make_would_block_error();
+}
   TRY_ASSIGN(NodePtr node, get_node(key));
   return &add_change(key, std::move(node));
 }
