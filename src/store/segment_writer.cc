@@ -12,6 +12,8 @@ constexpr size_t kMaxFreeFrameCount = 8;
 // A sync costs as much CPU as several commits, so a busy log syncs less often than it could.
 constexpr size_t kBusyCommitCount = 8;
 constexpr Duration kBusyFrameInterval = 1ms;
+constexpr size_t kMaxSmallFrameBytes = 32 * kKiB;
+constexpr size_t kZeroFillBytes = 512 * kKiB;
 constexpr Duration kConfirmationDelay = 100ms;
 constexpr Duration kFullDiskRetryDelay = 50ms;
 
@@ -145,14 +147,27 @@ Result<> SegmentWriter::write_frame(FrameBuilder& builder) {
     result = write_bytes(builder.get_address(), bytes);
   }
   TRY(result);
-  segments_.add_size(file_segment_, bytes.size());
+  if (uint64_t end = builder.get_address().offset + bytes.size(); end > file_size_) {
+    const bool is_small_commit = bytes.size() <= kMaxSmallFrameBytes && !builder.get_operations().empty();
+    if (is_small_commit) end += write_zeros(end);
+    segments_.add_size(file_segment_, end - std::exchange(file_size_, end));
+  }
   return file_->sync_data();
+}
+
+// The sync of a frame that extends its file also writes the file system's metadata, which doubles its
+// time. So a small frame extends the file for its successors too.
+size_t SegmentWriter::write_zeros(uint64_t offset) {
+  static const AlignedBuffer zeros(kZeroFillBytes, '\0');
+  const bool fits = offset + zeros.size() <= options_.segment_bytes && disk_space_.get_available_bytes() > 0;
+  return fits && file_->write_at(offset, zeros) ? zeros.size() : 0;
 }
 
 Result<> SegmentWriter::write_bytes(const FrameAddress& address, std::string_view bytes) {
   if (file_segment_ != address.segment) {
     TRY_ASSIGN(file_, segments_.create_file(address.segment));
     file_segment_ = address.segment;
+    file_size_ = 0;
   }
   return file_->write_at(address.offset, bytes);
 }

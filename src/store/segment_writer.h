@@ -67,6 +67,7 @@ class SegmentWriter {
   std::unique_ptr<PendingFrame> wait_for_frame(bool needs_confirmation);
   Result<> write_frame(FrameBuilder& builder);
   Result<> write_bytes(const FrameAddress& address, std::string_view bytes);
+  size_t write_zeros(uint64_t offset);  // Returns how many it wrote.
 
   SegmentSet& segments_;
   DiskSpace& disk_space_;
@@ -85,6 +86,7 @@ class SegmentWriter {
   // Used only by thread_.
   std::optional<File> file_;
   SegmentId file_segment_ = 0;
+  uint64_t file_size_ = 0;
 
   std::thread thread_;
 };
