@@ -90,8 +90,7 @@ Result<> Reclaimer::run_background_pass() {
   const TimePoint deadline = Clock::now() + kMaxCleaningTime;
   while (has_excess_garbage() && Clock::now() < deadline) {
     TRY_ASSIGN(const bool has_cleaned, clean_best_segment());
-    if (!has_cleaned)
-      return damaged_segments_.empty() ? context_.store->close_segments() : Result<>();
+    if (!has_cleaned) return close_wasteful_segments();
   }
   return {};
 }
@@ -190,10 +189,20 @@ bool Reclaimer::has_excess_garbage() const {
   return space.segment_bytes > space.live_bytes + std::max(space.live_bytes / 6, kMinGarbageBytes);
 }
 
+Result<> Reclaimer::close_wasteful_segments() const {
+  const store::SpaceUsage space = context_.store->get_space_usage();
+  uint64_t open_garbage_bytes = space.segment_bytes - space.live_bytes;  // Modulo 2^64.
+  for (const store::SegmentUsage& segment : context_.store->list_cleanable_segments()) {
+    open_garbage_bytes -= segment.size - segment.live_bytes;
+  }
+  if (std::cmp_less(static_cast<int64_t>(open_garbage_bytes), kMinGarbageBytes / 2)) return {};
+  return context_.store->close_segments();
+}
+
 Result<bool> Reclaimer::clean_best_segment() {
-  store::Store& store = *context_.store;
-  std::vector<store::SegmentUsage> segments = store.list_cleanable_segments();
+  std::vector<store::SegmentUsage> segments = context_.store->list_cleanable_segments();
   std::erase_if(segments, [this](const store::SegmentUsage& segment) {
+    if (unreadable_segments_.contains(segment.id)) return true;
     const int64_t size_after_cleaning =
         segment.live_bytes + segment.live_bytes / 10 + 16 * store::kBlockBytes;
     return segment.live_bytes > 0 && (damaged_segments_.contains(segment.id) ||
@@ -205,6 +214,18 @@ Result<bool> Reclaimer::clean_best_segment() {
         return static_cast<double>(usage.live_bytes) / static_cast<double>(usage.size + 1);
       });
 
+  const Result<> result = clean_segment(segment);
+  if (result) return true;
+  // A bad sector in one segment must not keep all others from being cleaned.
+  if (const ErrorCode code = result.error().code;
+      code == ErrorCode::kIo || code == ErrorCode::kCorrupt || code == ErrorCode::kNotFound) {
+    unreadable_segments_.insert(segment.id);
+  }
+  return std::unexpected(result.error());
+}
+
+Result<> Reclaimer::clean_segment(const store::SegmentUsage& segment) {
+  store::Store& store = *context_.store;
   TRY_ASSIGN(const store::SegmentContents contents, store.list_blobs(segment.id));
   SegmentCleaner cleaner(context_, catalog_, contents.blobs);
   while (!cleaner.is_done()) {
@@ -217,7 +238,7 @@ Result<bool> Reclaimer::clean_best_segment() {
   } else {
     damaged_segments_.insert(segment.id);
   }
-  return true;
+  return {};
 }
 
 }  // namespace cellfs::volume

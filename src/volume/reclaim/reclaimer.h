@@ -31,6 +31,9 @@ class Reclaimer {
   bool has_excess_garbage() const;
   // Returns false if no segment is worth cleaning.
   Result<bool> clean_best_segment();
+  Result<> clean_segment(const store::SegmentUsage& segment);
+  // Makes the open segments cleanable if they hold enough garbage.
+  Result<> close_wasteful_segments() const;
 
   PartitionContext& context_;
   Catalog& catalog_;
@@ -43,6 +46,7 @@ class Reclaimer {
   TimePoint next_expiry_time_;
   // Their frames are damaged, so not all of their live blobs can be found.
   std::set<store::SegmentId> damaged_segments_;
+  std::set<store::SegmentId> unreadable_segments_;  // Skipped until the next start.
 
   std::jthread thread_;
 };

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "support/file_damage.h"
 #include "unit/volume/volume_fixture.h"
 
 namespace cellfs::volume {
@@ -28,6 +29,14 @@ TEST_F(SpaceTest, BackgroundCleanerReclaimsRemovedFilesAndSnapshots) {
   reopen_partition();
   EXPECT_LE(partition_->get_space_usage().segment_bytes, max_bytes + options_.segment_bytes);
   expect_healthy(*volume_);
+}
+
+TEST_F(SpaceTest, UnreadableSegmentDoesNotStopTheCleaner) {
+  create_file("file", make_random_data(8 * kMiB));
+  std::filesystem::remove(find_files(options_.directory, ".bulk").front());
+  remove_file("file");
+  if (!partition_->reclaim_space()) ASSERT_OK(partition_->reclaim_space());
+  EXPECT_LT(partition_->get_space_usage().segment_bytes, 2 * kMiB);
 }
 
 TEST_F(SpaceTest, FullDiskRefusesDataAndAllowsRemoval) {
