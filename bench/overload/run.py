@@ -27,10 +27,13 @@ def summarize_result(result: dict[str, Any]) -> dict[str, float]:
         "batch_replies_per_s": sum(
             second["operation_count"] - second["failed_count"] for second in overload
         ) // len(overload),
-        "batch_sent_per_s": sum(second["server_call_count"] for second in overload) // len(overload),
+        "batch_sent_per_s": sum(
+            second["server_call_count"] for second in overload
+        ) // len(overload),
         "batch_recovered_p99_ms": max(
             batch["by_second"][RECOVERY_SECOND][kind]["p99_ms"] for kind in ("read", "mutation")
         ),
+        "batch_max_ms": batch["read"]["max_ms"],
         "busy_max_ms": result["busy_reply_max_ms"],
         "control_max_ms": result["control_reply_max_ms"],
         "rss_mib": server["max_rss_bytes"] >> 20,

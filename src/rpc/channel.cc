@@ -20,7 +20,9 @@ constexpr Duration kPingDelay = 1s;
 constexpr Duration kPingTimeout = 4s;
 constexpr Duration kMinimumBackoff = 20ms;
 constexpr Duration kMaximumBackoff = 1s;
-constexpr Duration kMaximumBusyBackoff = 4s;  // After the server has refused the connection.
+// After the server has refused the connection.
+constexpr Duration kMinimumBusyBackoff = 500ms;
+constexpr Duration kMaximumBusyBackoff = 8s;
 // Deadlines are found by a scan of the pending calls, at most this often.
 constexpr Duration kDeadlineScanInterval = 500us;
 // Calls that wait for a connection or for credits. The time limit keeps the clients of an
@@ -212,10 +214,12 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
   void handle_failure(Error error) override {
     error.message = fmt::format("{} ({}): {}", endpoint.name, endpoint.address, error.message);
     if (!is_established) {
+      backoff = error.code == ErrorCode::kBusy
+                    ? std::clamp(backoff, kMinimumBusyBackoff, kMaximumBusyBackoff)
+                    : std::min(backoff, kMaximumBackoff);
       error.retry_delay = round_up(add_jitter(backoff));
       reconnect_time = Clock::now() + error.retry_delay;
-      backoff = std::min(2 * backoff,
-                         error.code == ErrorCode::kBusy ? kMaximumBusyBackoff : kMaximumBackoff);
+      backoff *= 2;
       connect_error = error;
     }
     close_connection(error);

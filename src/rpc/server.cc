@@ -21,6 +21,13 @@ size_t get_default_connection_limit() {
   return descriptor_limit - std::min(descriptor_limit / 2, 512 + descriptor_limit / 50);
 }
 
+// The kernel waits for an RCU grace period whenever the descriptor table doubles, which would stall
+// the accepting loop just when many clients arrive.
+void grow_descriptor_table(const FileDescriptor& descriptor, size_t size) {
+  const FileDescriptor duplicate(
+      fcntl(descriptor.get(), F_DUPFD_CLOEXEC, static_cast<int>(std::min<size_t>(size, 65535))));
+}
+
 }  // namespace
 
 struct Server::State {
@@ -125,6 +132,7 @@ Result<> Server::start() {
   const ServerOptions& options = state_->context->options;
   TRY_ASSIGN(state_->context->tls, ServerTlsContext::create(options.certificate));
   TRY_ASSIGN(state_->listener, open_listener(options.listen_address));
+  grow_descriptor_table(state_->listener, options.max_connection_count);
   state_->port = get_local_port(state_->listener.get());
   state_->accept_timer.emplace(state_->get_accept_loop());
   state_->watch_listener();
