@@ -53,14 +53,21 @@ void TurnScheduler::run_slice() {
     shedding_allowance_ = std::clamp(shedding_allowance_, -kSliceDuration, kSliceDuration);
   }
   is_slice_scheduled_ = false;
-  // A saturated thread never sleeps. It yields here, where it holds no lock, so that the commit
-  // threads neither wait for a CPU nor preempt it inside a critical section.
-  if (has_work() && queue_.get_entry_count() >= kYieldBacklogSize) std::this_thread::yield();
+  if (has_work() && queue_.get_entry_count() >= kYieldBacklogSize) yield_cpu(now);
   if (has_work()) {
     schedule_slice();
   } else if (queue_.get_next_expiry_time() < expiry_timer_.get_expiry_time()) {
     expiry_timer_.start_at(queue_.get_next_expiry_time(), [this] { schedule_slice(); });
   }
+}
+
+// A saturated thread never sleeps. It yields where it holds no lock, so that the commit threads
+// neither wait for a CPU nor preempt it inside a critical section.
+void TurnScheduler::yield_cpu(TimePoint now) {
+  if (now < next_yield_time_) return;
+  std::this_thread::yield();
+  // Bounds what a CPU-bound neighbor can take this way to a quarter of the time.
+  next_yield_time_ = now + 4 * (Clock::now() - now);
 }
 
 Duration TurnScheduler::measure_turn(const Turn& turn) const {

@@ -45,6 +45,7 @@ class TurnScheduler {
  private:
   void schedule_slice();
   void run_slice();
+  void yield_cpu(TimePoint now);
 
   EventLoop& loop_;
   FairQueue::Flow consensus_flow_;
@@ -53,6 +54,7 @@ class TurnScheduler {
   Timer expiry_timer_{loop_};
   bool is_slice_scheduled_ = false;
   Duration slice_start_cpu_time_{0};
+  TimePoint next_yield_time_;
   // Fair turns add their time and shedding turns subtract theirs.
   Duration shedding_allowance_{0};
 };
