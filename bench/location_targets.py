@@ -10,7 +10,6 @@ import signal
 import subprocess
 import time
 from collections.abc import Iterator
-from pathlib import Path
 from typing import Any
 
 from bench_cell import BIN_DIRECTORY, BenchCell, start_cell

@@ -1,6 +1,6 @@
 # The location server and its client
 
-Only the chosen designs were built. The alternatives were reasoned about, so there are no gains by change.
+Only the chosen designs were built. The alternatives were reasoned about.
 Figures are from `bench/location_targets.py` on a shared machine (18 CPUs, load average 30 to 75).
 
 ## Failover and definite refusals
@@ -29,12 +29,14 @@ go to two members at once.
 Consensus, the log writer, applying and the RPC loops are separate threads. Consensus takes no database lock.
 A follower answers a heartbeat at once with what is durable so far, so a slow disk delays none. With 2,000
 connections saturating the sync site there was no election, and the slowest concurrent write took 16 to
-339 ms.
+339 ms. With 18,000 connections of one user opened at once there was none either, and the slowest write took
+36 ms; that load ended early, when one of its connections got no response for 5 s.
 
 ## State in memory
 
 RocksDB would give a fast start and bounded memory, but a stuck disk would then stall lookups, and the state
-machine would do I/O. The tables are ordered maps, because a hash table stalls all readers when it grows.
+machine would do I/O. The first version used only ordered maps, because a hash table stalls all readers when it
+grows. Its figures:
 
 | | 300,000 volumes | 3,000,000 |
 |---|---|---|
@@ -46,7 +48,11 @@ machine would do I/O. The tables are ordered maps, because a hash table stalls a
 | Restart; with an empty disk | 2.6 s; 2.8 s | 20 s; 22 s |
 
 With four real file servers, `volume create` made 30,000 to 32,000 volumes a second. The next limits are the
-restart time and the pause for a snapshot, which both grow with the volume count. Neither was profiled.
+restart time and the pause for a snapshot, which both grow with the volume count.
+
+A profile of a restart put half of the CPU time in the ordered index of names, where each comparison misses the
+cache. It is now 256 hash tables, so that one growth step moves 1/256 of the names. CPU time of a restart with
+300,000 volumes, alternating: 2.44, 2.33 and 2.24 s before; 1.27, 0.92 and 1.18 s after.
 
 ## A wrong guess about time
 

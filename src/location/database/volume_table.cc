@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
+
 namespace cellfs::location {
 
 std::vector<std::string_view> list_named_servers(const pb::VolumeEntry& entry) {
@@ -34,9 +36,13 @@ void VolumeTable::put_dropped(const std::string& server, uint64_t id, uint64_t g
   feed.drop_generations_by_id[id] = generation;
 }
 
+size_t VolumeTable::get_name_shard(std::string_view name) {
+  return compute_checksum(name) % kNameShardCount;
+}
+
 void VolumeTable::add_to_indexes(const pb::VolumeEntry& entry) {
   if (entry.purge_time_ns() == 0) {
-    entries_by_name_[entry.name()] = &entry;
+    entries_by_name_[get_name_shard(entry.name())][entry.name()] = &entry;
   } else if (!entry.has_job()) {
     purge_times_and_ids_.emplace(entry.purge_time_ns(), entry.id());
   }
@@ -51,7 +57,8 @@ void VolumeTable::add_to_indexes(const pb::VolumeEntry& entry) {
 }
 
 void VolumeTable::remove_from_indexes(const pb::VolumeEntry& entry, uint64_t generation) {
-  if (entry.purge_time_ns() == 0) entries_by_name_.erase(entry.name());
+  if (entry.purge_time_ns() == 0)
+    entries_by_name_[get_name_shard(entry.name())].erase(entry.name());
   purge_times_and_ids_.erase({entry.purge_time_ns(), entry.id()});
   entries_by_job_id_.erase(entry.job().id());
   for (const std::string_view server : list_named_servers(entry)) {
@@ -66,8 +73,9 @@ const pb::VolumeEntry* VolumeTable::find_by_id(uint64_t id) const {
 }
 
 const pb::VolumeEntry* VolumeTable::find_by_name(std::string_view name) const {
-  const auto position = entries_by_name_.find(name);
-  return position == entries_by_name_.end() ? nullptr : position->second;
+  const NameIndex& entries = entries_by_name_[get_name_shard(name)];
+  const auto position = entries.find(name);
+  return position == entries.end() ? nullptr : position->second;
 }
 
 bool VolumeTable::has_ever_held(uint64_t id) const {

@@ -1,6 +1,7 @@
 // The volume entries and their indexes.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <set>
 #include <string>
@@ -48,12 +49,17 @@ class VolumeTable {
   const pb::VolumeEntry* find_purgeable(int64_t time_ns) const;
 
  private:
+  using NameIndex = boost::unordered_flat_map<std::string_view, const pb::VolumeEntry*>;
+  static constexpr size_t kNameShardCount = 256;
+
+  static size_t get_name_shard(std::string_view name);
   void add_to_indexes(const pb::VolumeEntry& entry);
   // Marks the volume as dropped at `generation` on all its servers.
   void remove_from_indexes(const pb::VolumeEntry& entry, uint64_t generation);
 
   std::map<uint64_t, pb::VolumeEntry> entries_;
-  std::map<std::string_view, const pb::VolumeEntry*> entries_by_name_;
+  // Sharded, because readers wait while a table grows.
+  std::vector<NameIndex> entries_by_name_{kNameShardCount};
   std::map<uint64_t, const pb::VolumeEntry*> entries_by_job_id_;
   std::set<std::pair<int64_t, uint64_t>> purge_times_and_ids_;
   std::map<std::string, ServerFeed, std::less<>> feeds_;
