@@ -2,10 +2,11 @@
 """Adds a round-trip time to all TCP traffic in a benchmark's private network namespace.
 
 It routes the packets through a TUN device, so it needs no netem. It prints "ready" and then runs
-until it is terminated. Requires root.
+until the namespace is deleted. Requires root.
 """
 
 import argparse
+import errno
 import fcntl
 import os
 import select
@@ -30,7 +31,9 @@ def create_device(namespace: str) -> int:
         sysctl -q net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.{device}.rp_filter=0 \
             net.ipv4.conf.all.accept_local=1 net.ipv4.conf.all.route_localnet=1
         ip link set {device} up mtu {MAX_PACKET_BYTES} txqueuelen 10000
-        ip route add default dev {device} table 100
+        for address in $(ip -4 -brief address show lo | grep -oP '[0-9.]+(?=/)'); do
+            ip route add $address dev {device} src $address table 100
+        done
         ip rule add priority 10 iif lo ipproto tcp table 100
         ip rule add priority 20 table local
         ip rule delete priority 0
@@ -56,7 +59,11 @@ def main() -> None:
     options = parser.parse_args()
     descriptor = create_device(options.namespace)
     print("ready", flush=True)
-    forward_packets(descriptor, options.round_trip_ms / 2000)
+    try:
+        forward_packets(descriptor, options.round_trip_ms / 2000)
+    except OSError as error:
+        if error.errno != errno.EBADFD:
+            raise
 
 
 if __name__ == "__main__":

@@ -26,11 +26,11 @@ Task<Result<>> check_quota(Request& request, uint64_t length) {
 
 Task<Result<>> extend_file(Request& request, uint64_t size) {
   request.node->raise_size_bound(size);
-  CO_TRY_ASSIGN(const client::Status status, co_await request.get_status());
-  if (status.attributes.size() >= size) co_return {};
-  pb::AttributeChanges changes;
-  changes.set_size(size);
-  CO_TRY(co_await change_attributes(request, request.node, std::move(changes)));
+  pb::SetAttributes::Request message;
+  message.set_inode(std::to_underlying(request.node->inode));
+  message.mutable_changes()->set_size(size);
+  message.set_only_extends(true);
+  CO_TRY(co_await request.mutate<pb::SetAttributes>(std::move(message)));
   co_return {};
 }
 

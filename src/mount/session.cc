@@ -202,6 +202,8 @@ Result<> serve_mount(const CellConfig& cell, const rpc::Credentials& credentials
   TRY(attach_session(session.get(), options));
   on_mounted();
   serve_requests(mount, session.get());
+  // The connection has ended, so this only frees memory.
+  if (fuse_session_exited(session.get()) != 0) fuse_session_unmount(session.get());
   mount.client.reset();  // Before its observer.
   return {};
 }

@@ -105,7 +105,9 @@ Result<> execute_call(MutationContext& context, const pb::WriteFile::Request& re
 Result<> execute_call(MutationContext& context, const pb::SetAttributes::Request& request,
                       pb::SetAttributes::Reply& reply) {
   TRY_ASSIGN(const pb::Attributes previous, authorize_change(context, request.inode()));
-  TRY(change_attributes(context, previous, request.changes()));
+  pb::AttributeChanges changes = request.changes();
+  if (request.only_extends()) changes.set_size(std::max(changes.size(), previous.size()));
+  TRY(change_attributes(context, previous, changes));
   return context.report_change(previous, *reply.mutable_status());
 }
 
