@@ -39,6 +39,7 @@ Result<RunPlan> make_plan(const RunOptions& options) {
                .rate_scale = options.rate_scale,
                .shard_index = options.shard_index,
                .shard_count = options.shard_count,
+               .tool_shard_count = options.tool_shard_count,
                .injected_fault = options.injected_fault};
   TRY_ASSIGN(plan.workload, load_workload(options.workload_file));
   if (!options.config_file.empty()) plan.workload.volume_prefix = options.run_name + ".";

@@ -39,6 +39,8 @@ void add_shard_options(CLI::App& command, RunOptions& options, CLI::Option* conf
        {command.add_option("--shard-index", options.shard_index, "This machine's shard, from 0"),
         command.add_option("--shard-count", options.shard_count, "The number of shards")
             ->check(CLI::Range(1, 1000)),
+        command.add_option("--tool-shard-count", options.tool_shard_count,
+                           "The number of shards, from 0, that are backup hosts without clients"),
         command.add_option("--start-time", options.start_time_s,
                            "The Unix time of the warm-up's start (default: when all are ready)"),
         command
@@ -118,8 +120,9 @@ int run_command_line(int argc, char** argv) {
   worker->add_option("DIRECTORY", options.directory)->required();
   try {
     app.parse(argc, argv);
-    if (options.shard_index >= options.shard_count) {
-      throw CLI::ValidationError("--shard-index must be less than --shard-count");
+    if (std::max(options.shard_index, options.tool_shard_count) >= options.shard_count) {
+      throw CLI::ValidationError(
+          "--shard-index and --tool-shard-count must be less than --shard-count");
     }
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kUsageExitStatus;

@@ -27,6 +27,7 @@ struct RunOptions {
   std::string run_name;
   uint32_t shard_index = 0;
   uint32_t shard_count = 1;
+  uint32_t tool_shard_count = 0;
   std::optional<double> start_time_s;  // Since the Unix epoch.
   double clock_skew_s = 0.2;
   std::set<std::string> faulted_nodes;

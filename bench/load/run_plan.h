@@ -32,6 +32,8 @@ struct RunPlan {
   double rate_scale = 1;
   uint32_t shard_index = 0;
   uint32_t shard_count = 1;
+  // The first shards, which have no clients and divide the backups and checks among them.
+  uint32_t tool_shard_count = 0;
   std::optional<Violation> injected_fault;
   // Servers that lose their disk. Their read-write volumes end up offline or restored.
   std::set<std::string> lost_servers;
@@ -46,6 +48,11 @@ struct RunPlan {
     TRY_ASSIGN(credentials, rpc::load_credentials(cell, token_file));
     return {};
   }
+
+  bool has_clients() const { return shard_index >= tool_shard_count; }
+  bool has_tools() const { return shard_index == 0 || !has_clients(); }
+  uint32_t get_client_shard_index() const { return shard_index - tool_shard_count; }
+  uint32_t get_client_shard_count() const { return shard_count - tool_shard_count; }
 
   // Conversions to and from the workload's time, whose 0 is the end of the warm-up.
   TimePoint to_time_point(double time_s) const {

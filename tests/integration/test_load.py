@@ -209,6 +209,23 @@ def test_shards_get_one_merged_result(start_load, start_cell, tmp_path):
     assert "was used before" in start_load("run", workload, tmp_path, *options).wait_for_output(1)
 
 
+def test_shards_divide_the_fill_and_the_backup(start_load, start_cell, tmp_path):
+    cell = start_cell(file_servers=3)
+    workload = write_workload(tmp_path, [{"at_s": 0, "action": "backup", "volume_group": "data"}])
+    shards = [
+        start_load("run", workload, tmp_path / str(index), "--config", cell.config_path,
+                   "--token-key-file", cell.directory / "secrets/token-signing.key",
+                   "--run-name", "first", "--shard-index", index, "--shard-count", 4,
+                   "--tool-shard-count", 2)
+        for index in range(4)
+    ]
+    result, *_ = [shard.wait_for_result() for shard in shards]
+    assert result["groups"]["writer"]["operation_count"] == pytest.approx(600, rel=0.2)
+    names = [(tmp_path / f"{index}/load/volumes-0").read_text().split() for index in range(2)]
+    assert all(names) and set(names[0]).isdisjoint(names[1])
+    assert result["events"][0]["last_tool_result"]["volume_count"] == 2
+
+
 @pytest.mark.parametrize(("old", "new", "message"), [
     ("stat = 4\n", "status = 4\n", "mix.status"),
     ("replicas = 2", "replicas = 0", "read_only requires"),

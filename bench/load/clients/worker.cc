@@ -38,7 +38,8 @@ class Worker {
   Worker(const RunPlan& plan, const pb::WorkerTask& task)
       : plan_(plan),
         group_(plan.workload.client_groups[task.group_index()]),
-        first_index_(plan.shard_index + plan.shard_count * task.worker_index()),
+        first_index_(plan.get_client_shard_index() +
+                     plan.get_client_shard_count() * task.worker_index()),
         random_(derive_seed(~plan.workload.seed, group_.first_client + first_index_)),
         history_(plan.get_history_directory(), plan.shard_index, plan.shard_count),
         recorder_{plan, report_, [this](const Record& record) { history_.add_record(record); },
@@ -52,7 +53,7 @@ class Worker {
     const auto locations = std::make_shared<client::LocationCache>(
         loop_, get_credentials(first_index_), plan.cell.location_servers);
     for (uint32_t index = first_index_; index < group_.count;
-         index += plan.shard_count * task.worker_count()) {
+         index += plan.get_client_shard_count() * task.worker_count()) {
       clients_.emplace_back(group_, index, get_credentials(index), locations,
                             *report_.mutable_busy_replies());
     }
@@ -193,7 +194,8 @@ Result<RunPlan> load_plan(const pb::WorkerTask& task) {
   RunPlan plan{.directory = task.directory(),
                .rate_scale = task.rate_scale(),
                .shard_index = task.shard_index(),
-               .shard_count = task.shard_count()};
+               .shard_count = task.shard_count(),
+               .tool_shard_count = task.tool_shard_count()};
   if (task.has_injected_fault()) plan.injected_fault = Violation(task.injected_fault());
   TRY(plan.load_cell_config(task.config_file()));
   TRY_ASSIGN(plan.workload, load_workload(task.workload_file()));

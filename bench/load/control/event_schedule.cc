@@ -26,7 +26,8 @@ Task<Result<>> EventSchedule::run_events(Completion<> clients_finished) {
   const std::vector<Event>& events = plan_.workload.events;
   for (uint32_t index = 0; index < events.size(); ++index) {
     co_await loop_.sleep_for(plan_.to_time_point(events[index].at_s) - Clock::now());
-    if (is_client_action(events[index].action)) continue;
+    const Action action = events[index].action;
+    if (is_client_action(action) || (plan_.shard_index > 0 && !is_batch_action(action))) continue;
     ++running_count_;
     spawn_task(run_event(index), [this] { --running_count_; });
   }

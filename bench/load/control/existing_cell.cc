@@ -42,17 +42,59 @@ Result<int64_t> fetch_start_time(const RunPlan& plan, ShardExchange& exchange) {
   return std::stoll(text);
 }
 
-}  // namespace
+Result<> publish_dataset(const RunPlan& plan, ShardExchange& exchange, const std::string& name) {
+  TRY(save_manifest(plan.workload, plan.dataset, plan.directory / name));
+  return exchange.publish_path(name, plan.directory / name);
+}
 
-Result<> fill_and_publish(RunPlan& plan, const RunOptions& options) {
+Result<Dataset> fetch_dataset(const RunPlan& plan, ShardExchange& exchange,
+                              const std::string& name) {
+  TRY_ASSIGN(const Path path, exchange.fetch_path(name));
+  return load_manifest(plan.workload, path);
+}
+
+// With the shard count, so that no shard joins the fill of a `cellfs-load fill` command.
+std::string get_created_name(const RunPlan& plan) {
+  return fmt::format("created-for-{}", plan.shard_count);
+}
+
+std::string get_filled_name(uint32_t shard) { return fmt::format("filled-{}", shard); }
+
+Result<> lead_fill(RunPlan& plan, const RunOptions& options, ShardExchange& exchange) {
   if (options.token_key_file.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "filling the cell requires --token-key-file");
   }
-  TRY_ASSIGN(ShardExchange exchange, open_exchange(plan, options));
   TRY_ASSIGN(const std::string key, read_file(options.token_key_file));
   TRY_ASSIGN(const auto signer, auth::TokenSigner::create(plan.cell.name, key));
-  TRY(fill_cell(plan, signer));
+  TRY(create_dataset(plan, signer));
+  TRY(publish_dataset(plan, exchange, get_created_name(plan)));
+  TRY(fill_shard_volumes(plan));
+  for (uint32_t shard = 1; shard < plan.shard_count; ++shard) {
+    TRY_ASSIGN(Dataset part, fetch_dataset(plan, exchange, get_filled_name(shard)));
+    for (uint32_t volume = shard; volume < part.volumes.size(); volume += plan.shard_count) {
+      plan.dataset.volumes[volume] = std::move(part.volumes[volume]);
+    }
+  }
+  TRY(release_dataset(plan));
   return exchange.publish_path(kManifestName, plan.get_manifest_path());
+}
+
+Result<> join_fill(RunPlan& plan, ShardExchange& exchange) {
+  TRY_ASSIGN(plan.dataset, fetch_dataset(plan, exchange, get_created_name(plan)));
+  TRY(fill_shard_volumes(plan));
+  // Shard 0 has all the rest.
+  std::ranges::fill(plan.dataset.tokens, "");
+  for (uint32_t volume = 0; volume < plan.dataset.volumes.size(); ++volume) {
+    if (volume % plan.shard_count != plan.shard_index) plan.dataset.volumes[volume] = {};
+  }
+  return publish_dataset(plan, exchange, get_filled_name(plan.shard_index));
+}
+
+}  // namespace
+
+Result<> fill_and_publish(RunPlan& plan, const RunOptions& options) {
+  TRY_ASSIGN(ShardExchange exchange, open_exchange(plan, options));
+  return lead_fill(plan, options, exchange);
 }
 
 Result<pb::RunReport> run_on_existing_cell(RunPlan& plan, const RunOptions& options) {
@@ -61,11 +103,14 @@ Result<pb::RunReport> run_on_existing_cell(RunPlan& plan, const RunOptions& opti
     return make_error(ErrorCode::kExists, "--run-name {} was used before: a run needs new volumes",
                       options.run_name);
   }
-  if (plan.shard_index == 0 && !exchange.is_published(kManifestName)) {
-    TRY(fill_and_publish(plan, options));
+  const TimePoint begin_time = Clock::now();
+  const bool needs_fill = !exchange.is_published(kManifestName);
+  if (needs_fill && plan.shard_index == 0) {
+    TRY(lead_fill(plan, options, exchange));
+    log_info("the fill took {:.1f} s", to_seconds(Clock::now() - begin_time));
   } else {
-    TRY_ASSIGN(const Path manifest, exchange.fetch_path(kManifestName));
-    TRY_ASSIGN(plan.dataset, load_manifest(plan.workload, manifest));
+    if (needs_fill) TRY(join_fill(plan, exchange));
+    TRY_ASSIGN(plan.dataset, fetch_dataset(plan, exchange, kManifestName));
   }
   // The wall clock is read only here, so a later jump does not affect the run.
   const auto agree_on_start_time = [&]() -> Result<TimePoint> {

@@ -105,7 +105,9 @@ Task<Result<>> fill_volumes(client::Client& client, RunPlan& plan,
   entry.set_principal(std::to_underlying(auth::kAuthenticatedUsersGroup));
   entry.set_rights(auth::kAllRights & ~auth::kAdministerRight);
 
-  for (uint32_t index = next_volume++; index < plan.dataset.volumes.size(); index = next_volume++) {
+  while (true) {
+    const uint32_t index = next_volume.fetch_add(plan.shard_count);
+    if (index >= plan.dataset.volumes.size()) break;
     InitialVolume& volume = plan.dataset.volumes[index];
     CO_TRY(co_await client.mutate<pb::SetAcl>({volume.id}, acl_request));
     CO_TRY(co_await run_until_failure(
@@ -151,26 +153,34 @@ std::vector<std::string> issue_tokens(const Workload& workload, const auth::Toke
 
 }  // namespace
 
-Result<Duration> fill_cell(RunPlan& plan, const auth::TokenSigner& signer) {
-  const TimePoint begin_time = Clock::now();
+Result<> create_dataset(RunPlan& plan, const auth::TokenSigner& signer) {
   log_info("creating {} volumes", plan.workload.get_volume_count());
   rpc::EventLoop loop;
   client::LocationClient locations(loop, plan.credentials, plan.cell.location_servers);
   auto tokens = std::async(std::launch::async, [&] { return issue_tokens(plan.workload, signer); });
   TRY(run_to_completion(loop, create_volumes(locations, plan)));
+  plan.dataset.tokens = tokens.get();
+  return {};
+}
+
+Result<> fill_shard_volumes(RunPlan& plan) {
   log_info("filling the volumes");
-  std::atomic<uint32_t> next_volume = 0;
-  TRY(run_on_parallel_clients(plan, [&](client::Client& client) {
+  std::atomic<uint32_t> next_volume = plan.shard_index;
+  return run_on_parallel_clients(plan, [&](client::Client& client) {
     return run_until_failure(kVolumesPerThread, kVolumesPerThread,
                              [&](size_t) { return fill_volumes(client, plan, next_volume); });
-  }));
+  });
+}
+
+Result<> release_dataset(const RunPlan& plan) {
+  log_info("releasing the replicated volumes");
+  rpc::EventLoop loop;
+  client::LocationClient locations(loop, plan.credentials, plan.cell.location_servers);
   TRY(run_to_completion(
       loop, run_until_failure(plan.dataset.volumes.size(), kConcurrentReleases, [&](size_t volume) {
         return release_volume(locations, plan, volume);
       })));
-  plan.dataset.tokens = tokens.get();
-  TRY(save_manifest(plan.workload, plan.dataset, plan.get_manifest_path()));
-  return Clock::now() - begin_time;
+  return save_manifest(plan.workload, plan.dataset, plan.get_manifest_path());
 }
 
 Task<Result<std::vector<pb::ServerEntry>>> list_servers(client::LocationClient& locations) {

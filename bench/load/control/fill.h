@@ -7,9 +7,13 @@
 
 namespace cellfs::load {
 
-// Sets plan.dataset and saves the manifest. Volumes with replicas are at release 1 afterwards.
-// Returns how long it took.
-Result<Duration> fill_cell(RunPlan& plan, const auth::TokenSigner& signer);
+// The three steps of a fill, which all block. The first creates empty volumes and sets
+// plan.dataset, without inodes.
+[[nodiscard]] Result<> create_dataset(RunPlan& plan, const auth::TokenSigner& signer);
+// Writes the files, and sets the inodes, of the volumes that equal shard_index modulo shard_count.
+[[nodiscard]] Result<> fill_shard_volumes(RunPlan& plan);
+// Brings volumes with replicas to release 1, and saves the manifest.
+[[nodiscard]] Result<> release_dataset(const RunPlan& plan);
 
 // Requires a majority.
 Task<Result<std::vector<pb::ServerEntry>>> list_servers(client::LocationClient& locations);

@@ -57,7 +57,11 @@ Result<pb::RunReport> fill_and_run(RunPlan& plan, const supervisor::LocalCell& c
   TRY(cell.start_all(kCellStartTimeout));
   TRY(plan.load_cell_config(cell.get_admin_config_path()));
   TRY_ASSIGN(const auth::TokenSigner signer, cell.load_token_signer());
-  TRY_ASSIGN(const Duration fill_duration, fill_cell(plan, signer));
+  const TimePoint begin_time = Clock::now();
+  TRY(create_dataset(plan, signer));
+  TRY(fill_shard_volumes(plan));
+  TRY(release_dataset(plan));
+  const Duration fill_duration = Clock::now() - begin_time;
   TRY_ASSIGN(pb::RunReport report, run_shard(plan, {.local_cell = &cell, .agree_on_start_time = [] {
                                                       return Clock::now() + kStartDelay;
                                                     }}));

@@ -47,8 +47,8 @@ Task<Result<>> MaintenanceEvents::run_event(const Event& event, pb::RunReport::E
     if (runners_[std::to_underlying(event.tool)].kill_tools() > 0) co_return Result<>{};
     co_return make_error(ErrorCode::kNotFound, "the tool was not running");
   }
-  const bool is_batch = event.action == Action::kBackup || event.action == Action::kCheck;
-  co_return co_await (is_batch ? run_batch_tool(event, outcome) : run_for_each_volume(event));
+  co_return co_await (is_batch_action(event.action) ? run_batch_tool(event, outcome)
+                                                    : run_for_each_volume(event));
 }
 
 Task<Result<>> MaintenanceEvents::run_batch_tool(const Event& event,
@@ -159,7 +159,10 @@ Task<> MaintenanceEvents::read_back_dumps() {
       ranks.insert(std::lround(std::pow(event->count, step / (kRestoredSampleSize - 1.0))) - 1);
     }
     const uint32_t first_volume = workload_.volume_groups[event->group].first_volume;
-    for (const uint32_t rank : ranks) tasks.push_back(read_back_dump(*event, first_volume + rank));
+    for (const uint32_t rank : ranks) {
+      const uint32_t volume = first_volume + rank;
+      if (is_in_tool_shard(volume)) tasks.push_back(read_back_dump(*event, volume));
+    }
   }
   co_await wait_for_all(std::move(tasks));
 }
@@ -198,12 +201,18 @@ Result<Path> MaintenanceEvents::write_volume_list(const Event& event) const {
   if (std::filesystem::exists(path)) return path;
   std::string names;
   for (uint32_t rank = 0; rank < event.count; ++rank) {
-    names += workload_.get_volume_name(workload_.volume_groups[event.group].first_volume + rank);
-    names += '\n';
+    const uint32_t volume = workload_.volume_groups[event.group].first_volume + rank;
+    if (is_in_tool_shard(volume)) names += workload_.get_volume_name(volume) + '\n';
   }
   TRY_ASSIGN(const File file, File::open(path, O_WRONLY | O_CREAT));
   TRY(file.write(names));
   return path;
+}
+
+// By ID, like the shards of the nightly run.
+bool MaintenanceEvents::is_in_tool_shard(uint32_t volume) const {
+  const uint64_t id = std::to_underlying(plan_.dataset.volumes[volume].id);
+  return id % std::max(plan_.tool_shard_count, 1U) == plan_.shard_index;
 }
 
 uint32_t MaintenanceEvents::get_event_index(const Event& event) const {

@@ -26,6 +26,7 @@ class MaintenanceEvents {
   Task<Result<ToolResult>> run_tool(Action action, std::vector<std::string> arguments);
   Task<> read_back_dump(const Event& event, uint32_t volume);
   Task<Result<>> restore_and_read(const Event& event, uint32_t volume);
+  bool is_in_tool_shard(uint32_t volume) const;
   uint32_t get_event_index(const Event& event) const;
   Result<Path> write_volume_list(const Event& event) const;
   Path get_event_path(const Event& event, std::string_view name) const;

@@ -75,9 +75,11 @@ Result<> verify_run(const RunPlan& plan, ShardExchange* exchange, VerificationOp
 Result<pb::RunReport> run_shard(RunPlan& plan, const ShardRunOptions& options) {
   rpc::EventLoop loop;
   client::Client client = make_administrator_client(loop, plan);
-  TRY_ASSIGN(const auto servers,
-             run_to_completion(
-                 loop, wait_for_control_addresses(client.get_locations().get_location_client())));
+  std::vector<pb::ServerEntry> servers;  // Only shard 0 watches them.
+  if (plan.shard_index == 0) {
+    client::LocationClient& locations = client.get_locations().get_location_client();
+    TRY_ASSIGN(servers, run_to_completion(loop, wait_for_control_addresses(locations)));
+  }
   WorkerPool workers(loop, plan);
   TRY(run_to_completion(loop, workers.start_workers()));
   TRY_ASSIGN(plan.start_time, options.agree_on_start_time());
@@ -86,7 +88,7 @@ Result<pb::RunReport> run_shard(RunPlan& plan, const ShardRunOptions& options) {
 
   pb::RunReport report;
   std::optional<ServerMonitor> monitor;
-  if (plan.shard_index == 0) {
+  if (plan.has_tools()) {
     monitor.emplace(plan, servers);
     if (!options.local_cell) {
       mark_external_faults(plan, servers, options.faulted_nodes, *monitor);

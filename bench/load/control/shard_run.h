@@ -18,7 +18,7 @@ struct ShardRunOptions {
 };
 
 // Sets plan.start_time, runs, verifies and returns the report of all shards. Shard 0 also runs the
-// events and watches the servers.
+// events, with the other tool shards, and watches the servers.
 Result<pb::RunReport> run_shard(RunPlan& plan, const ShardRunOptions& options);
 
 }  // namespace cellfs::load

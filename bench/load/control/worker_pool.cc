@@ -48,12 +48,13 @@ size_t get_connections_per_client(const Workload& workload, const ClientGroup& g
 
 // Groups get CPUs in ascending order of rate, so an overloading group gets what the others leave.
 std::vector<pb::WorkerTask> plan_tasks(const RunPlan& plan) {
+  if (!plan.has_clients()) return {};
   const std::vector<ClientGroup>& groups = plan.workload.client_groups;
   std::multimap<double, uint32_t> groups_by_rate;
   for (uint32_t index = 0; index < groups.size(); ++index) {
-    groups_by_rate.emplace(
-        get_weighted_rate(plan.workload, groups[index]) * plan.rate_scale / plan.shard_count,
-        index);
+    groups_by_rate.emplace(get_weighted_rate(plan.workload, groups[index]) * plan.rate_scale /
+                               plan.get_client_shard_count(),
+                           index);
   }
   pb::WorkerTask task;
   task.set_workload_file(plan.workload.path);
@@ -62,6 +63,7 @@ std::vector<pb::WorkerTask> plan_tasks(const RunPlan& plan) {
   task.set_rate_scale(plan.rate_scale);
   task.set_shard_index(plan.shard_index);
   task.set_shard_count(plan.shard_count);
+  task.set_tool_shard_count(plan.tool_shard_count);
   if (plan.injected_fault) task.set_injected_fault(std::to_underlying(*plan.injected_fault));
 
   std::vector<pb::WorkerTask> tasks;
@@ -71,7 +73,8 @@ std::vector<pb::WorkerTask> plan_tasks(const RunPlan& plan) {
   for (const auto& [rate, group_index] : groups_by_rate) {
     const ClientGroup& group = groups[group_index];
     const double client_count =
-        std::ceil((static_cast<double>(group.count) - plan.shard_index) / plan.shard_count);
+        std::ceil((static_cast<double>(group.count) - plan.get_client_shard_index()) /
+                  plan.get_client_shard_count());
     const double connection_count = client_count * get_connections_per_client(plan.workload, group);
     const double cpu_count =
         std::min(rate / kRatePerWorker, free_cpu_count / remaining_group_count--);

@@ -57,6 +57,27 @@ void merge_group(pb::RunReport::Group& total, const pb::RunReport::Group& part) 
   merge_histogram(*total.mutable_generator_lag(), part.generator_lag());
 }
 
+// The tool shards work in parallel: their counts add, and the longest duration is the total's.
+void merge_tool_result(google::protobuf::Map<std::string, double>& total,
+                       const google::protobuf::Map<std::string, double>& part) {
+  for (const auto& [key, value] : part) {
+    double& merged = total[key];
+    merged = key.ends_with("_s") ? std::max(merged, value) : merged + value;
+  }
+}
+
+void merge_event(pb::RunReport::Event& total, const pb::RunReport::Event& part) {
+  if (total.run_count() == 0 || part.started_s() < total.started_s()) {
+    total.set_started_s(part.started_s());
+  }
+  total.set_finished_s(std::max(total.finished_s(), part.finished_s()));
+  total.set_run_count(std::max(total.run_count(), part.run_count()));
+  if (total.error().empty()) total.set_error(part.error());
+  if (total.node().empty()) total.set_node(part.node());
+  merge_tool_result(*total.mutable_first_tool_result(), part.first_tool_result());
+  merge_tool_result(*total.mutable_last_tool_result(), part.last_tool_result());
+}
+
 void merge_violation(pb::RunReport::Violation& total, const pb::RunReport::Violation& part) {
   total.set_count(total.count() + part.count());
   for (const std::string& example : part.examples()) {
@@ -107,7 +128,7 @@ void merge_report(pb::RunReport& total, const pb::RunReport& part) {
   merge_map(total.mutable_verification_counts(), part.verification_counts(), merge_sum);
   merge_map(total.mutable_phase_durations_s(), part.phase_durations_s(),
             [](double& longest_s, double part_s) { longest_s = std::max(longest_s, part_s); });
-  total.mutable_events()->insert(part.events().begin(), part.events().end());
+  merge_map(total.mutable_events(), part.events(), merge_event);
   total.mutable_servers()->insert(part.servers().begin(), part.servers().end());
   merge_histogram(*total.mutable_busy_replies(), part.busy_replies());
   total.mutable_problems()->MergeFrom(part.problems());

@@ -53,6 +53,9 @@ constexpr bool is_node_action(Action action) {
   return action >= Action::kKill && action <= Action::kWipe;
 }
 constexpr bool is_client_action(Action action) { return action >= Action::kPauseClients; }
+constexpr bool is_batch_action(Action action) {
+  return action == Action::kBackup || action == Action::kCheck;
+}
 
 inline constexpr size_t kMaxStormConnections = 20;  // Besides a client's own.
 inline constexpr std::string_view kSyncSiteNode = "sync-site";
