@@ -17,3 +17,4 @@ endforeach()
 
 add_subdirectory(protocol)
 add_subdirectory(tools)
+add_subdirectory(campaign/native)

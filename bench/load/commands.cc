@@ -43,6 +43,7 @@ Result<RunPlan> make_plan(const RunOptions& options) {
                .injected_fault = options.injected_fault};
   TRY_ASSIGN(plan.workload, load_workload(options.workload_file));
   if (!options.config_file.empty()) plan.workload.volume_prefix = options.run_name + ".";
+  plan.allows_io_errors = options.allows_io_errors;
   plan.lost_servers = options.lost_servers;
   for (const Event& event : plan.workload.events) {
     if (event.action == Action::kWipe) plan.lost_servers.insert(event.node);

@@ -32,6 +32,7 @@ struct RunOptions {
   double clock_skew_s = 0.2;
   std::set<std::string> faulted_nodes;
   std::set<std::string> lost_servers;
+  bool allows_io_errors = false;
 };
 
 }  // namespace cellfs::load

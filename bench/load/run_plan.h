@@ -37,6 +37,7 @@ struct RunPlan {
   std::optional<Violation> injected_fault;
   // Servers that lose their disk. Their read-write volumes end up offline or restored.
   std::set<std::string> lost_servers;
+  bool allows_io_errors = false;
   TimePoint start_time;  // Of the warm-up.
 
   // Sets config_file, cell and credentials.

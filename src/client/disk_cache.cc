@@ -32,11 +32,6 @@ struct IndexRecord {
   uint32_t length;
 };
 
-struct ReleaseRecord {
-  uint64_t release;
-  uint64_t checksum;
-};
-
 struct BlockLocation {
   uint64_t segment;
   IndexRecord record;
@@ -113,15 +108,21 @@ class SegmentCache : public DiskCache {
     return release == minimum_releases_.end() ? 0 : release->second;
   }
 
-  Task<> save_minimum_release(View view) override {
-    if (view.number <= get_minimum_release(view)) co_return;
+  // The release is part of an empty file's name, so that saving it needs no free disk space.
+  Task<Result<>> save_minimum_release(View view) override {
+    const uint64_t previous = get_minimum_release(view);
+    if (view.number <= previous) co_return {};
     const uint64_t key = make_volume_key(view);
-    const ReleaseRecord record{view.number, compute_checksum(view_bytes(view.number), key)};
-    const Result<> result = co_await rpc::run_on_pool(loop_, readers_, [&] {
-      return write_file_atomically(get_path(key, ".release"), view_bytes(record));
-    });
-    if (!result) log_warning("cannot save the minimum release: {}", result.error().message);
+    CO_TRY(co_await rpc::run_on_pool(loop_, readers_, [&]() -> Result<> {
+      TRY(make_directories(directory_));
+      TRY(File::open(get_release_path(key, view.number), O_WRONLY | O_CREAT));
+      TRY(sync_directory(directory_));
+      std::error_code ignored_error;
+      std::filesystem::remove(get_release_path(key, previous), ignored_error);
+      return {};
+    }));
     minimum_releases_[key] = view.number;
+    co_return {};
   }
 
  private:
@@ -132,6 +133,10 @@ class SegmentCache : public DiskCache {
 
   Path get_path(uint64_t number, std::string_view extension) const {
     return directory_ / fmt::format("{:016x}{}", number, extension);
+  }
+
+  Path get_release_path(uint64_t volume_key, uint64_t release) const {
+    return get_path(volume_key, fmt::format("-{:016x}.release", release));
   }
 
   uint64_t make_volume_key(const View& view) const {
@@ -150,11 +155,9 @@ class SegmentCache : public DiskCache {
     uint64_t number = 0;
     if (std::from_chars(stem.data(), stem.data() + stem.size(), number, 16).ec != std::errc{})
       return;
-    if (path.extension() == ".release") {
-      for (const ReleaseRecord& record : read_records<ReleaseRecord>(path)) {
-        if (record.checksum != compute_checksum(view_bytes(record.release), number)) continue;
-        minimum_releases_[number] = record.release;
-      }
+    if (path.extension() == ".release" && stem.contains('-')) {
+      const uint64_t release = std::strtoull(&stem[stem.find('-') + 1], nullptr, 16);
+      minimum_releases_[number] = std::max(minimum_releases_[number], release);
     } else if (path.extension() == ".data") {
       for (const IndexRecord& record : read_records<IndexRecord>(get_path(number, ".index"))) {
         if (record.length <= kBlockBytes) add_block({number, record});

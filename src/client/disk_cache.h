@@ -30,7 +30,7 @@ class DiskCache {
   // The highest saved release of the view's volume and incarnation, or 0.
   virtual uint64_t get_minimum_release(const View& view) const = 0;
   // Ends when view.number is durable. A failure is logged.
-  virtual Task<> save_minimum_release(View view) = 0;
+  virtual Task<Result<>> save_minimum_release(View view) = 0;
 };
 
 // Creates `directory` with mode 0700 if it is missing. `cell_identity` tells cells apart, also

@@ -1,5 +1,6 @@
 #include "client/views.h"
 
+#include "base/log.h"
 #include "client/calls.h"
 #include "client/coherence.h"
 #include "client/disk_cache.h"
@@ -34,8 +35,8 @@ Task<std::optional<std::vector<InodeId>>> list_changes(ClientState& client, Volu
 }
 
 // Reads wait for `check`. It ends before the observer is asked, which may itself wait for reads.
-Task<> switch_release(ClientState& client, VolumeState& volume, uint64_t release,
-                      SharedResult check) {
+Task<Result<>> switch_release(ClientState& client, VolumeState& volume, uint64_t release,
+                              SharedResult check) {
   ReleaseWatch& watch = *volume.release_watch;
   ReleaseSwitch change{.old_view = volume.view, .new_view = volume.view};
   change.new_view.number = release;
@@ -44,7 +45,9 @@ Task<> switch_release(ClientState& client, VolumeState& volume, uint64_t release
     change.changed_inodes = co_await list_changes(client, volume, change.old_view, change.new_view);
   }
   if (const auto disk_cache = client.options.disk_cache) {
-    co_await disk_cache->save_minimum_release(change.new_view);
+    const Result<> saved = co_await disk_cache->save_minimum_release(change.new_view);
+    if (!saved) log_warning("cannot switch to release {}: {}", release, saved.error().message);
+    CO_TRY(saved);
   }
   if (!is_first && client.options.observer != nullptr) {
     watch.pending_switch = change;
@@ -54,7 +57,7 @@ Task<> switch_release(ClientState& client, VolumeState& volume, uint64_t release
     }
     watch.pending_switch.reset();
   }
-  if (volume.view != change.old_view) co_return;  // The volume was restored meanwhile.
+  if (volume.view != change.old_view) co_return {};  // The volume was restored meanwhile.
 
   const TimePoint now = Clock::now();
   volume.view = change.new_view;
@@ -74,6 +77,7 @@ Task<> switch_release(ClientState& client, VolumeState& volume, uint64_t release
   if (!is_first && client.options.observer != nullptr) {
     client.options.observer->commit_release_switch(change);
   }
+  co_return {};
 }
 
 Task<Result<>> update_release(ClientState& client, VolumeState& volume, SharedResult check) {
@@ -98,7 +102,7 @@ Task<Result<>> update_release(ClientState& client, VolumeState& volume, SharedRe
     if (const auto& disk_cache = client.options.disk_cache) {
       release = std::max(release, disk_cache->get_minimum_release(view));
     }
-    if (release > view.number) co_await switch_release(client, volume, release, check);
+    if (release > view.number) CO_TRY(co_await switch_release(client, volume, release, check));
     reply.set_has_callback(reply.has_callback() && has_lease);
   }
   watch.has_callback = reply.has_callback();

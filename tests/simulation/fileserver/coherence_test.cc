@@ -5,6 +5,7 @@
 
 #include "fileserver/calls/callback_table.h"
 #include "fileserver/calls/session_table.h"
+#include "support/simulation.h"
 #include "support/testing.h"
 
 namespace cellfs::fileserver {
@@ -267,17 +268,12 @@ class Simulation {
   std::unique_ptr<Server> server_;
 };
 
-Counters run_seeds(uint64_t seed_count, Defect defect) {
-  Counters counters;
-  for (uint64_t seed = 1; seed <= seed_count && counters.stale_read_count == 0; ++seed) {
-    Simulation(seed, defect, counters).run();
-    if (defect == Defect::kNone) EXPECT_EQ(counters.stale_read_count, 0) << "seed " << seed;
-  }
-  return counters;
-}
-
 TEST(CoherenceSimulation, CachedReadsSeeEveryAcknowledgedWrite) {
-  const Counters counters = run_seeds(200, Defect::kNone);
+  Counters counters;
+  run_seeds(200, [&](uint64_t seed) {
+    Simulation(seed, Defect::kNone, counters).run();
+    EXPECT_EQ(counters.stale_read_count, 0);
+  });
   EXPECT_EQ(counters.late_acknowledgement_count, 0);
   EXPECT_GT(counters.cache_hit_count, 100'000);
   EXPECT_GT(counters.expiry_wait_count, 0);
@@ -288,7 +284,11 @@ TEST(CoherenceSimulation, CachedReadsSeeEveryAcknowledgedWrite) {
 TEST(CoherenceSimulation, DetectsEachMissingWait) {
   for (const Defect defect :
        {Defect::kNoWaitForConfirmation, Defect::kNoRecoveryHold, Defect::kNoWaitBeforeHandoff}) {
-    EXPECT_GT(run_seeds(200, defect).stale_read_count, 0) << std::to_underlying(defect);
+    Counters counters;
+    for (uint64_t seed = 1; seed <= 200 && counters.stale_read_count == 0; ++seed) {
+      Simulation(seed, defect, counters).run();
+    }
+    EXPECT_GT(counters.stale_read_count, 0) << std::to_underlying(defect);
   }
 }
 

@@ -92,11 +92,20 @@ TEST_F(DiskCacheTest, EvictsTheOldestDataToStayWithinItsSize) {
 }
 
 TEST_F(DiskCacheTest, MinimumReleaseSurvivesARestartAndNeverFalls) {
-  run_to_completion(loop_, cache_->save_minimum_release(kView));
-  run_to_completion(loop_, cache_->save_minimum_release({kView.volume, kView.kind, 2, 1}));
+  ASSERT_TRUE(run_to_completion(loop_, cache_->save_minimum_release(kView)));
+  ASSERT_TRUE(
+      run_to_completion(loop_, cache_->save_minimum_release({kView.volume, kView.kind, 2, 1})));
   reopen_cache();
   EXPECT_EQ(cache_->get_minimum_release(kView), 3U);
   EXPECT_EQ(cache_->get_minimum_release({kView.volume, kView.kind, 0, 2}), 0U);
+}
+
+TEST_F(DiskCacheTest, ReportsAMinimumReleaseThatItCannotSave) {
+  const Path format_directory = directory_.get_path() / "cellfs-cache-v1";
+  std::filesystem::remove_all(format_directory);
+  ASSERT_TRUE(write_file_atomically(format_directory, "not a directory"));
+  EXPECT_FALSE(run_to_completion(loop_, cache_->save_minimum_release(kView)));
+  EXPECT_EQ(cache_->get_minimum_release(kView), 0U);
 }
 
 TEST_F(DiskCacheTest, RefusesASecondUser) {

@@ -1,0 +1,33 @@
+#!/usr/bin/env bash
+# Shows that the fault campaign can fail: builds a copy of the sources with each patch of
+# tests/campaign/mutations, and requires the matching violation. Requires root.
+# Usage: scripts/check_mutations.sh
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+copy=$PWD/build/mutation
+mkdir -p "$copy"
+
+# Usage: check_mutation PATCH_NAME SCENARIO VIOLATION
+check_mutation() {
+  rsync --recursive --links --checksum --delete --exclude=/build --exclude=/.git ./ "$copy"
+  patch --quiet --strip=1 --directory="$copy" <"tests/campaign/mutations/$1.patch"
+  "$copy/scripts/build.sh" release fault_campaign | tail -1
+  for seed in 1 2 3; do
+    CELLFS_BIN_DIRECTORY=$copy/build/release/bin scripts/fault_campaign.sh 0 --jobs 1 \
+      --scenario "$2" --seed "$seed" --round-duration 20 --output "$copy/build/$1" >/dev/null &&
+      continue
+    grep --max-count=1 "\"$3:" "$copy/build/$1/$2-$seed/findings.json" || continue
+    echo "$1: caught by $2 with seed $seed"
+    return
+  done
+  echo "$1: NOT CAUGHT" >&2
+  return 1
+}
+
+check_mutation no_sync power_loss lost_write
+check_mutation no_invalidation_wait partitions stale_read
+check_mutation no_fencing_check racing_tools double_claim
+check_mutation no_minimum_release partitions release_regression
+check_mutation no_majority_check no_majority change_without_majority
+check_mutation no_majority_check partitions not_linearizable

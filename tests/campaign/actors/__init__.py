@@ -1,0 +1,1 @@
+"""Clients that use the cell during a round's faults and check what they get back."""

@@ -1,0 +1,66 @@
+"""P1, P2 and P5: runs cellfs-load, which records and checks the history of file calls."""
+
+import json
+import time
+from pathlib import Path
+
+from campaign.findings import Findings
+from campaign.testbed import CLIENTS
+from support.cell import wait_until
+
+WORKLOAD_DIRECTORY = Path(__file__).with_name("workloads")
+SHARD_HOSTS = CLIENTS[:2]
+RELEASE_EVENT = '[[events]]\nat_s = {}\naction = "release"\nvolume_group = "software"\n'
+START_DELAY_S = 3  # From the message that announces the run.
+
+
+class Load:
+    """The constructor fills the cell."""
+
+    def __init__(self, testbed, scenario, options):
+        self.testbed = testbed
+        self.scenario = scenario
+        self.rate_scale = options.rate_scale
+        self.directory = options.directory
+        self.workload_path = self.directory / "workload.toml"
+        self.workload_path.write_text("\n".join([
+            f"seed = {options.seed}\nduration_s = {options.duration}",
+            *((WORKLOAD_DIRECTORY / f"{name}.toml").read_text() for name in scenario.workloads),
+            *map(RELEASE_EVENT.format, range(options.duration))]))
+        key_path = testbed.directory / "secrets/token-signing.key"
+        fill = self.start_program(CLIENTS[0], "fill", "--token-key-file", key_path)
+        assert fill.wait() == 0, self.get_log_path(CLIENTS[0]).read_text()
+
+    def get_log_path(self, host):
+        return self.directory / f"load-{host}.log"
+
+    def start_program(self, host, verb, *options):
+        with self.get_log_path(host).open("ab") as log_file:
+            return self.testbed.start_program(
+                host, "cellfs-load", verb, self.workload_path, "--run-name", "load",
+                "--directory", self.directory / host, "--config", self.testbed.config_path,
+                *options, stdout=log_file, stderr=log_file)
+
+    def start_shards(self, allows_io_errors):
+        """Returns when the clients begin."""
+        self.shards = [
+            self.start_program(
+                host, "run", "--shard-index", index, "--shard-count", len(SHARD_HOSTS),
+                "--clock-skew", 0.02, "--rate-scale", self.rate_scale,
+                "--output", self.directory / f"{host}.json", *self.scenario.load_options,
+                *["--allow-io-errors"] * allows_io_errors)
+            for index, host in enumerate(SHARD_HOSTS)]
+        for host in SHARD_HOSTS:
+            wait_until(lambda: "running for" in self.get_log_path(host).read_text())
+        time.sleep(START_DELAY_S)
+
+    def collect_findings(self):
+        for shard in self.shards:
+            shard.wait()
+            assert (self.directory / f"{SHARD_HOSTS[0]}.json").exists(), (
+                self.get_log_path(SHARD_HOSTS[0]).read_text())
+        result = json.loads((self.directory / f"{SHARD_HOSTS[0]}.json").read_text())
+        findings = Findings(violations=result["violation_examples"])
+        findings.operation_counts["file"] = result["verification"]["checked_result_count"]
+        self.scenario.check_load_result(result, findings)
+        return findings

@@ -1,0 +1,100 @@
+"""One scenario with one seed on a new cell. It is process 1 of namespaces that runner.py creates."""
+
+import argparse
+import json
+import multiprocessing
+import signal
+import subprocess
+import time
+import traceback
+from pathlib import Path
+
+from campaign import recovery
+from campaign.faults import fail_disk
+from campaign.findings import Findings
+from campaign.load import Load
+from campaign.scenarios import SCENARIOS
+from campaign.schedule import Scheduler, draw_schedule
+from campaign.testbed import Testbed
+
+COMPLETION_TIMEOUT_S = 300
+
+
+def run_actor(actor, connection):
+    for step in (actor.run_operations, actor.check_outcome):
+        connection.recv()
+        try:
+            step()
+        except Exception:
+            actor.add_violation("no_recovery", traceback.format_exc())
+        connection.send(actor.findings)
+        actor.findings = Findings()
+
+
+def fork_actor(actor, end_time):
+    """Each message on the returned connection starts a step, which answers with its findings."""
+    actor.end_time = end_time
+    connection, child_connection = multiprocessing.Pipe()
+    multiprocessing.Process(target=run_actor, args=(actor, child_connection), daemon=True).start()
+    return connection
+
+
+def run_scenario(options, findings):
+    scenario = SCENARIOS[options.scenario]
+    testbed = Testbed(options.directory / "cell")
+    load = Load(testbed, scenario, options)
+    actors = [make_actor(testbed, options.seed) for make_actor in scenario.actors]
+    scheduler = Scheduler(testbed)
+    schedule = draw_schedule(scenario.sequences, options.seed, options.duration)
+
+    load.start_shards(any(injection.fault is fail_disk for injection in schedule))
+    connections = [fork_actor(actor, time.monotonic() + options.duration) for actor in actors]
+    for connection in connections:
+        connection.send("run_operations")
+    scheduler.run_schedule(schedule)
+    findings.fault_counts.update(injection.fault.__name__ for injection in schedule)
+    for connection in connections:
+        findings.merge(connection.recv())
+    findings.merge(load.collect_findings())
+
+    try:
+        recovery.wait_for_recovery(testbed)
+        if "--lost-server" not in scenario.load_options:
+            recovery.check_volumes(testbed)
+    finally:
+        for connection in connections:
+            connection.send("check_outcome")
+            findings.merge(connection.recv())
+
+
+def raise_timeout(*_):
+    raise TimeoutError(f"the round lasted {COMPLETION_TIMEOUT_S} s longer than its faults")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    for name, value_type in [("scenario", str), ("seed", int), ("duration", int),
+                             ("rate_scale", float), ("directory", Path)]:
+        parser.add_argument(name, type=value_type)
+    options = parser.parse_args()
+    output_directory, options.directory = options.directory, options.directory / "work"
+    options.directory.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "work", options.directory], check=True)
+    signal.signal(signal.SIGALRM, raise_timeout)
+    signal.alarm(options.duration + COMPLETION_TIMEOUT_S)
+
+    findings = Findings()
+    try:
+        run_scenario(options, findings)
+    except Exception:
+        findings.violations.append(f"no_recovery: {traceback.format_exc()}")
+    findings.violations += recovery.find_crashes(options.directory)
+    (output_directory / "findings.json").write_text(json.dumps(vars(findings), indent=1))
+    if findings.violations:
+        subprocess.run(["rsync", "-a", "--exclude=journal-*", "--exclude=mount/", "--max-size=8M",
+                        "--exclude=data/", "--exclude=repository-*", "--exclude=history/",
+                        f"{options.directory}/", output_directory])
+
+
+if __name__ == "__main__":
+    main()

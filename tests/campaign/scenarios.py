@@ -1,0 +1,84 @@
+"""Which faults meet which clients, and what must hold besides correct answers."""
+
+import dataclasses
+from collections.abc import Callable
+
+from campaign import faults
+from campaign.actors.claims import ClaimActor
+from campaign.actors.locations import LocationActor
+from campaign.actors.mounts import MountActor, ReleaseMountActor
+from campaign.actors.progress import MajorityActor, ProgressActor
+from campaign.actors.rewrites import RepairActor, RestoreActor
+from campaign.actors.tools import StrictToolActor, ToolActor
+from campaign.schedule import FOLLOWERS, SYNC_SITE, FaultSequence
+from campaign.testbed import CLIENTS, FILE_SERVERS, LOCATION_SERVERS, SERVERS
+
+LOST_SERVER = FILE_SERVERS[-1]
+WHOLE_ROUND_S = (1e6, 1e6)
+OUTAGES = [faults.kill_node, faults.stop_server, faults.isolate_host, faults.cut_power]
+
+
+@dataclasses.dataclass
+class Scenario:
+    sequences: list
+    actors: tuple = (LocationActor, ClaimActor, MountActor, ReleaseMountActor, ToolActor)
+    workloads: tuple = ("shared",)
+    load_options: tuple = ("--faulted-node", "all")
+    check_load_result: Callable = lambda result, findings: None
+
+
+def check_failover(result, findings):
+    for name in ("cached_lab", "uncached_lab"):
+        findings.check_limit("replicated_read_ms", result["groups"][name]["read"]["max_ms"], 10_000)
+
+
+def check_overload_limits(result, findings):
+    check_failover(result, findings)
+    findings.maxima["busy_reply_count"] = result["busy_reply_count"]
+    findings.check_limit("busy_reply_ms", result["busy_reply_max_ms"], 200)
+    findings.check_limit("control_reply_ms", result["control_reply_max_ms"], 2000)
+
+
+SCENARIOS = {
+    "mixed": Scenario([
+        *[FaultSequence(faults.SERVER_FAULTS, FILE_SERVERS)] * 2,
+        FaultSequence(faults.SERVER_FAULTS, LOCATION_SERVERS),
+        FaultSequence(faults.SERVER_FAULTS, [SYNC_SITE], gap_range_s=(1, 5)),
+        FaultSequence(faults.DATA_LOSS_FAULTS, LOCATION_SERVERS[:2], gap_range_s=(2, 10)),
+        FaultSequence(faults.CLIENT_FAULTS, CLIENTS, (1, 12), (1, 5)),
+    ]),
+    "power_loss": Scenario([
+        FaultSequence(faults.CRASH_FAULTS, FILE_SERVERS, (0.05, 0.5), (0.2, 2.5)),
+        FaultSequence(faults.CRASH_FAULTS, [SYNC_SITE, *FOLLOWERS], (0.05, 1)),
+        FaultSequence([faults.cut_power], SERVERS, (0.3, 1), (8, 20), len(SERVERS)),
+    ]),
+    "partitions": Scenario([
+        *[FaultSequence([*faults.NETWORK_FAULTS, faults.drop_replies], FILE_SERVERS, (1, 8))] * 2,
+        FaultSequence([faults.split_network, faults.stop_server], [SYNC_SITE], (1, 6), (1, 5)),
+        FaultSequence(faults.CLIENT_FAULTS, CLIENTS, (2, 8), (1, 5)),
+    ]),
+    "lost_disks": Scenario([
+        FaultSequence(faults.DATA_LOSS_FAULTS, [LOST_SERVER], (0.1, 3), (1, 4)),
+        *[FaultSequence(faults.DATA_LOSS_FAULTS, [node], (0.1, 3), (1, 4))
+          for node in LOCATION_SERVERS[:2]],
+        FaultSequence(faults.SERVER_FAULTS, [SYNC_SITE], gap_range_s=(1, 4)),
+        FaultSequence(faults.SERVER_FAULTS, FILE_SERVERS),
+    ], actors=(LocationActor, ClaimActor, ReleaseMountActor),
+        load_options=("--faulted-node", "all", "--lost-server", LOST_SERVER)),
+    "repairs": Scenario([
+        FaultSequence(faults.CRASH_FAULTS, FILE_SERVERS, (0.05, 0.5), (0.5, 3)),
+        FaultSequence(faults.SERVER_FAULTS, SERVERS, (0.1, 3)),
+    ], actors=(RepairActor, RestoreActor)),
+    "racing_tools": Scenario([], actors=(ClaimActor, MountActor, StrictToolActor), load_options=()),
+    "broken_minority": Scenario([
+        FaultSequence([*OUTAGES, faults.stall_disk], [target], WHOLE_ROUND_S, (1, 1))
+        for target in (SYNC_SITE, FOLLOWERS[0], LOST_SERVER)
+    ], actors=(LocationActor, ProgressActor), check_load_result=check_failover),
+    "no_majority": Scenario([], actors=(MajorityActor, MountActor),
+                            load_options=("--faulted-node", "sync-site")),
+    "hardest_case": Scenario([
+        FaultSequence(OUTAGES, [SYNC_SITE], (1, 6), (1, 3)),
+        FaultSequence(faults.SERVER_FAULTS, FOLLOWERS, (1, 6), (1, 6), target_count=2),
+    ], workloads=("shared", "overload"), load_options=("--faulted-node", "sync-site"),
+        check_load_result=check_overload_limits),
+}

@@ -1,0 +1,109 @@
+"""A cell in which every server and client has its own network namespace, disk and clock."""
+
+import contextlib
+import glob
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+from campaign.disk import Disk
+from campaign.network import Network
+from support.cell import BIN_DIRECTORY, Cell, run_cellfs, wait_until
+
+FILE_SERVERS = [f"file-{index}" for index in range(4)]
+LOCATION_SERVERS = [f"location-{index}" for index in range(5)]
+SERVERS = FILE_SERVERS + LOCATION_SERVERS
+CLIENTS = [f"client-{index}" for index in range(3)]
+HOSTS = SERVERS + CLIENTS
+FILE_SERVER_SECTION = """file_server = { data_directories = ["data"], thread_count = 2, \
+cache_size = "16M", allow_damage_injection = true }"""
+LOCATION_SERVER_SECTION = 'location_server = { data_directory = "data" }'
+
+
+def list_thread_states(pid):
+    """A signal has taken effect only when it has reached every thread."""
+    states = set()
+    for path in glob.glob(f"/proc/{pid}/task/*/stat"):
+        with contextlib.suppress(ProcessLookupError, FileNotFoundError):
+            state, _, group_id = Path(path).read_text().rpartition(")")[2].split()[:3]
+            states.add((int(group_id), state))
+    return states
+
+
+class Testbed(Cell):
+    """Needs private network, mount and PID namespaces, whose end cleans up everything."""
+
+    def __init__(self, directory):
+        super().__init__(directory)
+        self.network = Network()
+        self.supervisors = {}
+        for host in HOSTS:
+            self.network.add_host(host)
+        inventory_path = directory.with_name("inventory.toml")
+        inventory_path.write_text('name = "campaign"\n' + "".join(map(self.format_node, SERVERS)))
+        run_cellfs("cell", "init", inventory_path, "--output", directory)
+        self.disks = {host: Disk(self.get_data_directory(host), directory / f"nodes/{host}/faults")
+                      for host in HOSTS}
+        for node in LOCATION_SERVERS:
+            self.power_on(node, "--new-cell")
+        for node in FILE_SERVERS:
+            self.power_on(node)
+        for node in FILE_SERVERS:
+            wait_until(lambda: self.run("volume", "create", f"ready.{node}", "--server", node,
+                                        status=None).returncode != 1)
+
+    def format_node(self, node):
+        return f"""
+            [[nodes]]
+            name = "{node}"
+            host = "{self.network.addresses[node]}"
+            runtime_directory = "run"
+            supervisor = {{ log_directory = "log" }}
+            {FILE_SERVER_SECTION if node in FILE_SERVERS else LOCATION_SERVER_SECTION}
+        """
+
+    def start_program(self, host, program, *arguments, **options):
+        settings = [f"{key}={value}" for key, value in self.disks[host].get_environment().items()]
+        return subprocess.Popen(
+            ["nsenter", f"--net=/run/netns/{host}", "env", *settings, BIN_DIRECTORY / program,
+             *map(str, arguments)], env=self.get_environment(), **options)
+
+    def start_on_host(self, host, *arguments):
+        return self.start_program(host, "cellfs", *arguments, text=True, errors="replace",
+                                  stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                                  stderr=subprocess.PIPE)
+
+    def run_on_host(self, host, *arguments, stdin=""):
+        process = self.start_on_host(host, *arguments)
+        outputs = process.communicate(stdin)
+        return subprocess.CompletedProcess(arguments, process.returncode, *outputs)
+
+    def power_on(self, node, *options):
+        log_path = self.directory / f"nodes/{node}/log/supervisor.log"
+        log_path.parent.mkdir(exist_ok=True)
+        with log_path.open("ab") as log_file:
+            self.supervisors[node] = self.start_program(
+                node, "cellfs-supervisor", "--config", self.get_node_config_path(node), *options,
+                stdout=log_file, stderr=log_file, process_group=0)
+
+    def kill_processes(self, node):
+        """Kills the supervisor and the server."""
+        supervisor = self.supervisors.pop(node)
+        os.killpg(supervisor.pid, signal.SIGKILL)
+        supervisor.wait()
+        wait_until(lambda: all(group_id != supervisor.pid or state == "Z"
+                               for group_id, state in list_thread_states("[0-9]*")))
+
+    def clear_runtime_directory(self, node):
+        shutil.rmtree(self.directory / f"nodes/{node}/run", ignore_errors=True)
+
+    def stop_server(self, node):
+        self.pause_node(node)
+        wait_until(lambda: all(state == "T" for _, state in list_thread_states(self.get_pid(node))))
+
+    def signal_server(self, node, signal_number):
+        """Does nothing while the server is not running."""
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            os.kill(self.get_pid(node), signal_number)

@@ -1,0 +1,15 @@
+"""The fixed part of the fault campaign: one seed of each scenario."""
+
+import pytest
+
+from campaign.runner import can_create_namespaces, run_round
+from campaign.scenarios import SCENARIOS
+
+pytestmark = pytest.mark.skipif(not can_create_namespaces(), reason="requires root")
+
+
+@pytest.mark.parametrize("scenario", SCENARIOS)
+def test_scenario_has_no_violation(scenario, tmp_path):
+    findings = run_round(scenario, seed=1, duration_s=20, rate_scale=0.3, output_directory=tmp_path)
+    assert not findings.violations, "\n".join([f"logs: {tmp_path}", *findings.violations[:10]])
+    assert findings.fault_counts and findings.operation_counts["file"] > 0
