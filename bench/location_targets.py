@@ -94,11 +94,11 @@ def measure_lookups(cell: BenchCell, volume_count: int) -> None:
     print("database alone:", wait_for_result(start_load(cell, "create", *size)))
     sync_site = wait_for_members(cell)[0]
     term = get_metric(cell, sync_site, "cellfs_location_term")
-    for options in ([], ["--pipeline-depth", "16"], ["--linearizable"]):
+    for option in ("--pipeline-depth=1", "--pipeline-depth=16", "--linearizable"):
         writer = start_load(cell, "write")
         readers = start_load(
-            cell, "lookup", *size, "--member-index", sync_site["name"][-1], *options)
-        print(f"sync site saturated {options}:", wait_for_result(readers), wait_for_result(writer))
+            cell, "lookup", *size, "--member-index", sync_site["name"][-1], option)
+        print(f"sync site saturated, {option}:", wait_for_result(readers), wait_for_result(writer))
     print("elections under load:", get_metric(cell, sync_site, "cellfs_location_term") - term)
     followers = start_load(cell, "follow", "--duration", IDLE_DURATION_S + 3)
     time.sleep(3)
