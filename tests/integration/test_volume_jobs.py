@@ -143,3 +143,16 @@ def test_damaged_data_is_not_released_until_its_loss_is_accepted(cell):
     assert ranges == [{"path": "/file", "offset": 0, "length": 1000}]
     cell.run("volume", "release", name)
     assert cell.read_file(f"{name}.readonly:/file") == bytes(1000)
+
+
+def test_damaged_volume_moves_only_after_its_repair(cell):
+    name = cell.create_volume("--server", "file-0")
+    contents = random.randbytes(1000)
+    cell.write_file(f"{name}:/file", contents)
+    cell.run("volume", "add-replica", name, "file-1")
+    cell.run("volume", "release", name)
+    cell.run("volume", "damage", name)
+    assert b"unreadable" in cell.run("volume", "move", name, "file-2", status=1).stderr
+    assert cell.run_json("check", "run", "--volume", name)["repaired"] == [name]
+    cell.run("volume", "move", name, "file-2")
+    assert cell.read_file(f"{name}:/file") == contents

@@ -39,8 +39,8 @@ Task<Result<>> pull_difference(Context& context, StoredCopy copy, pb::SnapshotSo
                                  open, Clock::now() + kChunkTimeout));
 
   StreamSink sink;
-  // Damage must not spread to the read-only copies, from which it can be repaired.
-  sink.accepts_damage = !copy.get_metadata()->volume().is_replica();
+  // A damaged range arrives without its checksum, so the receiver could never repair it.
+  sink.accepts_damage = false;
   sink.receiver.emplace(copy.volume);
   pb::ReadDump::Request read;
   read.set_dump_id(opened.dump_id());

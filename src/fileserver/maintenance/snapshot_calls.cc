@@ -7,7 +7,7 @@ namespace {
 // Commits in flight for one call. They share a sync, which users' mutations also wait for.
 constexpr size_t kCommitConcurrency = 128;
 constexpr size_t kMaxLabelCount = 2048;  // Of one volume.
-constexpr Duration kLabelClaimWait = 200ms;
+constexpr Duration kMaxClaimWait = 200ms;
 
 Result<> validate_label(std::string_view label) {
   if (label.empty() || label.size() > kMaxNameBytes || is_reserved_label(label)) {
@@ -35,6 +35,8 @@ Task<Result<>> commit_under_claim(Context& context, ClaimRequest request,
                                   volume::TransactionHook body) {
   const uint64_t volume_id = std::to_underlying(request.volume);
   CO_TRY(context.volumes.find_volume(volume_id));
+  // A caller that only retried would starve behind holders that queue.
+  request.wait_deadline = Clock::now() + kMaxClaimWait;
   CO_TRY_ASSIGN(const ScopedClaim claim,
                 co_await context.claims.acquire_scoped_claim(std::move(request)));
   CO_TRY_ASSIGN(const StoredCopy copy, find_online_copy(context, volume_id));
@@ -93,11 +95,7 @@ ReplyTask<pb::CloneVolumes> clone_volumes(Context& context, rpc::Call& call,
 Task<> set_label(Context& context, const std::string& holder, const pb::SnapshotLabel& label,
                  pb::Error& error) {
   const Result<> result = co_await commit_under_claim(
-      context,
-      {.volume = VolumeId{label.volume_id()},
-       .holder = holder,
-       .purpose = "label",
-       .wait_deadline = Clock::now() + kLabelClaimWait},
+      context, {VolumeId{label.volume_id()}, holder, "label"},
       [&](volume::Transaction& transaction) -> Result<> {
         if (label.must_exist() &&
             !volume::find_snapshot(transaction.get_metadata(), label.label())) {

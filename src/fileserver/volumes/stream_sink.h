@@ -14,7 +14,10 @@ struct StreamSink {
       TRY_ASSIGN(auto record, decoder.read_record());
       if (!record) return {};
       if (!accepts_damage && record->range().has_damaged_length()) {
-        return make_error(ErrorCode::kIo, "the source has unreadable data: run `cellfs check run`");
+        return make_error(
+            ErrorCode::kIo,
+            "the source has unreadable data: run `cellfs check run`; if that cannot repair it, run "
+            "`cellfs volume accept-loss` and delete the snapshots that hold it");
       }
       TRY(receiver->add_record(*std::move(record)));
     }
