@@ -31,7 +31,8 @@ def create_device(namespace: str) -> int:
         sysctl -q net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.{device}.rp_filter=0 \
             net.ipv4.conf.all.accept_local=1 net.ipv4.conf.all.route_localnet=1
         ip link set {device} up mtu {MAX_PACKET_BYTES} txqueuelen 10000
-        for address in $(ip -4 -brief address show lo | grep -oP '[0-9.]+(?=/)'); do
+        ip route add 127.0.0.0/8 dev {device} src 127.0.0.1 table 100
+        for address in $(ip -4 -brief address show lo | grep -oP '[0-9.]+(?=/32)'); do
             ip route add $address dev {device} src $address table 100
         done
         ip rule add priority 10 iif lo ipproto tcp table 100

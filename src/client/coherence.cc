@@ -76,6 +76,9 @@ void apply_invalidations(ClientState& client, ServerState& server, uint64_t epoc
 }
 
 Task<> renew_lease(ClientState& client, ServerState& server) {
+  // The notifications of one mutation arrive together. Confirming the first alone would make the
+  // others wait a round trip.
+  co_await sleep_until(client.loop, Clock::now(), &client.shutdown);
   // After kRenewalTimeout without an answer, no writer waits for a confirmation any more.
   CallOptions options = client.make_background_options(kRenewalTimeout);
   do {

@@ -14,11 +14,17 @@ constexpr Duration kMaxEntryTimeout = 1s;
 constexpr Duration kContentionDuration = 2s;
 constexpr Duration kRevalidationTimeout = 1s;
 constexpr Duration kNotificationRetryDelay = 200us;
+constexpr size_t kMaxIdleInvalidationCount = 64;
 // If all are blocked, confirmations are late and the lease lapses, which is slow but correct.
 constexpr size_t kNotificationThreadCount = 8;
 
 Duration compute_timeout(TimePoint cache_expiry, TimePoint now) {
   return std::max(cache_expiry - now - kReplyDelayMargin, 0ns);
+}
+
+Task<> surrender_leases_later(MountState& mount) {
+  co_await mount.loop.sleep_for(0ns);
+  co_await mount.client->surrender_leases();
 }
 
 }  // namespace
@@ -50,6 +56,24 @@ double KernelCache::grant_entry(Node& directory, const std::string& name, Node* 
 
 void KernelCache::mark_contended(Node& node) {
   node.contention_end = Clock::now() + kContentionDuration;
+}
+
+void KernelCache::record_request() {
+  last_request_time_ = Clock::now();
+  idle_invalidation_count_ = 0;
+}
+
+// Each invalidation costs its writer a round trip. A mount that nobody uses gives up its callbacks
+// instead, and revalidates in bulk later. Its entries have expired by then, so that takes no time.
+void KernelCache::surrender_if_idle() {
+  const auto needs_callback = [](const OpenState* state) { return state->node->is_read_write(); };
+  if (++idle_invalidation_count_ < kMaxIdleInvalidationCount ||
+      Clock::now() < last_request_time_ + kMaxEntryTimeout + kReplyDelayMargin ||
+      std::ranges::any_of(mount_.open_states, needs_callback)) {
+    return;
+  }
+  idle_invalidation_count_ = 0;
+  mount_.spawn(surrender_leases_later(mount_));
 }
 
 Task<> KernelCache::wait_until(KernelTime time) {
@@ -123,7 +147,11 @@ Task<> KernelCache::invalidate_all() {
 Task<> KernelCache::invalidate(pb::Invalidation invalidation) {
   std::vector<Task<>> tasks;
   if (fuse_session_exited(session_) != 0) return wait_for_all({});
-  if (invalidation.inode() == 0) mount_.update_owners();
+  if (invalidation.inode() == 0) {
+    mount_.update_owners();  // The token may have changed.
+  } else {
+    surrender_if_idle();
+  }
   for (const NodePointer& node :
        mount_.nodes.list_nodes(VolumeId{invalidation.volume_id()}, pb::VIEW_KIND_READ_WRITE,
                                InodeId{invalidation.inode()})) {

@@ -29,6 +29,8 @@ class KernelCache : public client::CacheObserver {
   // Stops caching the node's entries for a while.
   static void mark_contended(Node& node);
 
+  void record_request();
+
   // Ends when the kernel no longer uses what `invalidation` covers.
   Task<> invalidate_node(NodePointer node, pb::Invalidation invalidation);
   // Drops the attributes and pages.
@@ -45,9 +47,12 @@ class KernelCache : public client::CacheObserver {
   Task<> invalidate_attributes(NodePointer node);
   Task<> invalidate_entry(NodePointer directory, std::string name);
   Task<> wait_until(KernelTime time);
+  void surrender_if_idle();
 
   MountState& mount_;
   fuse_session* session_;
+  TimePoint last_request_time_;
+  size_t idle_invalidation_count_ = 0;
   ThreadPool entry_threads_;
   ThreadPool page_threads_;
 };

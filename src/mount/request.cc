@@ -45,6 +45,7 @@ Request::Request(fuse_req_t request, NodeId node_id)
       request_(request),
       caller_(*fuse_req_ctx(request)),
       interrupt_timer_(mount.loop) {
+  mount.kernel_cache.record_request();
   mount.request_cancellations.insert(&cancellation_);
   // libfuse holds the request's mutex during the callback, so the reply must come later.
   const auto schedule_interrupt = [](fuse_req_t, void* data) {

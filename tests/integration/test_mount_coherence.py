@@ -143,6 +143,16 @@ def test_working_directory_survives_changes_to_its_parent(mount_pair, monkeypatc
         assert os.getcwd() == str(second / "directory")
 
 
+def test_idle_mount_sees_bulk_changes(mount_pair):
+    first, second = mount_pair
+    names = [str(index) for index in range(100)]
+    for text in ("old", "new"):
+        for name in names:
+            (first / name).write_text(text)
+        assert {(second / name).read_text() for name in names} == {text}
+        time.sleep(1.2)  # After this, the second mount surrenders its lease during the changes.
+
+
 def test_idle_mount_sees_changes_made_after_its_lease_lapsed(mount_pair):
     first, second = mount_pair
     (first / "file").write_text("old")
