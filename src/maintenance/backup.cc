@@ -147,7 +147,8 @@ class Backup : public VolumeVisitor {
     return plans;
   }
 
-  // The base is the newest state that both the repository and the server have.
+  // The base is the newest state that both the repository and the server have. A dump that met
+  // damage is never a base: a repair is not a change, so no difference would bring the lost range.
   PlannedDump plan_dump(const Clone& clone, const History& history) const {
     const pb::LocalVolume& volume = *clone.volume;
     const auto get_state_id = [&](const pb::Snapshot& snapshot) {
@@ -167,7 +168,7 @@ class Backup : public VolumeVisitor {
     plan.has_base_label = snapshot != volume.snapshots().end() &&
                           std::ranges::count(snapshot->labels(), get_base_label()) > 0;
     plan.entry.set_time_ns(choose_dump_time(history, plan.entry, clone.time_ns));
-    if (find_chain(history, plan.entry.state_id())) {
+    if (find_intact_chain(history, plan.entry.state_id())) {
       plan.has_data = false;
       plan.is_needed = history.back().state_id() == plan.entry.state_id() &&
                        history.back().volume_name() != volume.name();
@@ -176,7 +177,7 @@ class Backup : public VolumeVisitor {
     for (const pb::DumpEntry& dump : history | std::views::reverse) {
       const auto base = std::ranges::find(volume.snapshots(), dump.state_id(), get_state_id);
       if (base == volume.snapshots().end()) continue;
-      const Result<Chain> chain = find_chain(history, dump.state_id());
+      const Result<Chain> chain = find_intact_chain(history, dump.state_id());
       if (!chain) continue;
       plan.request.set_base_snapshot_id(base->id());
       plan.entry.set_base_state_id(dump.state_id());
@@ -245,7 +246,7 @@ class Backup : public VolumeVisitor {
   Task<> move_base_labels(std::string server, std::span<const PlannedDump> dumps) {
     pb::SetSnapshotLabels::Request request;
     for (const PlannedDump& dump : dumps) {
-      if (dump.has_base_label) continue;
+      if (dump.has_base_label || dump.entry.has_damage()) continue;
       pb::SnapshotLabel& label = *request.add_labels();
       label.set_volume_id(dump.request.volume_id());
       label.set_label(get_base_label());

@@ -10,6 +10,31 @@
 #include "base/checksum.h"
 
 namespace cellfs::maintenance {
+namespace {
+
+Result<Chain> find_shortest_chain(const History& history, uint64_t state_id, bool allows_damage) {
+  // Breadth-first search from `state_id` back to the empty state 0.
+  std::map<uint64_t, const pb::DumpEntry*> next_dump_by_state = {{state_id, nullptr}};
+  for (std::deque queue = {state_id}; !queue.empty() && queue.front() != 0; queue.pop_front()) {
+    for (const pb::DumpEntry& dump : history) {
+      if (dump.state_id() == queue.front() && dump.length() > 0 && !dump.is_unreadable() &&
+          (allows_damage || !dump.has_damage()) &&
+          next_dump_by_state.emplace(dump.base_state_id(), &dump).second) {
+        queue.push_back(dump.base_state_id());
+      }
+    }
+  }
+  Chain chain;
+  for (const auto* dump = next_dump_by_state[0]; dump;
+       dump = next_dump_by_state[dump->state_id()]) {
+    chain.push_back(*dump);
+  }
+  if (chain.empty())
+    return make_error(ErrorCode::kNotFound, "a dump of the chain is missing or damaged");
+  return chain;
+}
+
+}  // namespace
 
 uint64_t compute_state_id(uint64_t volume_id, uint64_t incarnation, const pb::Snapshot& snapshot) {
   return compute_checksum(fmt::format("{} {} {} {}", volume_id, incarnation, snapshot.id(),
@@ -27,25 +52,13 @@ int64_t choose_dump_time(const History& history, const pb::DumpEntry& dump, int6
   return time_ns;
 }
 
+Result<Chain> find_intact_chain(const History& history, uint64_t state_id) {
+  return find_shortest_chain(history, state_id, /*allows_damage=*/false);
+}
+
 Result<Chain> find_chain(const History& history, uint64_t state_id) {
-  // Breadth-first search from `state_id` back to the empty state 0.
-  std::map<uint64_t, const pb::DumpEntry*> next_dump_by_state = {{state_id, nullptr}};
-  for (std::deque queue = {state_id}; !queue.empty() && queue.front() != 0; queue.pop_front()) {
-    for (const pb::DumpEntry& dump : history) {
-      if (dump.state_id() == queue.front() && dump.length() > 0 && !dump.is_unreadable() &&
-          next_dump_by_state.emplace(dump.base_state_id(), &dump).second) {
-        queue.push_back(dump.base_state_id());
-      }
-    }
-  }
-  Chain chain;
-  for (const auto* dump = next_dump_by_state[0]; dump;
-       dump = next_dump_by_state[dump->state_id()]) {
-    chain.push_back(*dump);
-  }
-  if (chain.empty())
-    return make_error(ErrorCode::kNotFound, "a dump of the chain is missing or damaged");
-  return chain;
+  if (Result<Chain> chain = find_intact_chain(history, state_id)) return chain;
+  return find_shortest_chain(history, state_id, /*allows_damage=*/true);
 }
 
 History list_restore_points(const History& history) {

@@ -25,7 +25,9 @@ uint64_t compute_state_id(uint64_t volume_id, uint64_t incarnation, const pb::Sn
 // was set back would put `dump` before an older snapshot.
 int64_t choose_dump_time(const History& history, const pb::DumpEntry& dump, int64_t clone_time_ns);
 
-// The shortest chain that leads to `state_id`. kNotFound if a dump is missing.
+// The shortest chain to `state_id` in which no dump met damage. kNotFound if there is none.
+Result<Chain> find_intact_chain(const History& history, uint64_t state_id);
+// That chain, or else the shortest with damage. kNotFound if a dump is missing.
 Result<Chain> find_chain(const History& history, uint64_t state_id);
 
 // One entry for each backup run that found the volume changed, oldest first.

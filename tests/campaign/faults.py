@@ -7,6 +7,7 @@ import signal
 import tempfile
 
 from campaign.testbed import CLIENTS, HOSTS
+from support.cell import wait_until
 
 
 @contextlib.contextmanager
@@ -139,6 +140,20 @@ def roll_back_disk(testbed, host, generator):
             testbed.disks[host].replace_contents(image)
 
 
+@contextlib.contextmanager
+def replace_member(testbed, host, generator):
+    """Removes a location server from the member set, and adds it again with an empty disk."""
+    def run_until_done(*arguments):
+        wait_until(lambda: testbed.run("location", *arguments, status=None).returncode == 0,
+                   timeout_s=120, description=arguments)
+
+    run_until_done("remove", host)
+    with empty_disk(testbed, host, generator):
+        yield
+    run_until_done("add", host, "{}:{}".format(*testbed.get_address(host)))
+
+
+ERRNOS_BY_FAULT = {fail_disk: errno.EIO, fill_disk: errno.ENOSPC}
 NETWORK_FAULTS = [isolate_host, split_network, cut_one_way, lose_packets]
 CLIENT_FAULTS = [*NETWORK_FAULTS, jump_clock]
 CRASH_FAULTS = [crash_server, kill_node, cut_power, cut_power_during_sync]

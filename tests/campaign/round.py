@@ -1,6 +1,7 @@
 """One scenario with one seed on a new cell. It is process 1 of namespaces that runner.py creates."""
 
 import argparse
+import errno
 import json
 import multiprocessing
 import signal
@@ -10,12 +11,12 @@ import traceback
 from pathlib import Path
 
 from campaign import recovery
-from campaign.faults import fail_disk
+from campaign.faults import ERRNOS_BY_FAULT
 from campaign.findings import Findings
 from campaign.load import Load
 from campaign.scenarios import SCENARIOS
 from campaign.schedule import Scheduler, draw_schedule
-from campaign.testbed import Testbed
+from campaign.testbed import FILE_SERVERS, Testbed
 
 COMPLETION_TIMEOUT_S = 300
 
@@ -31,9 +32,8 @@ def run_actor(actor, connection):
         actor.findings = Findings()
 
 
-def fork_actor(actor, end_time):
+def fork_actor(actor):
     """Each message on the returned connection starts a step, which answers with its findings."""
-    actor.end_time = end_time
     connection, child_connection = multiprocessing.Pipe()
     multiprocessing.Process(target=run_actor, args=(actor, child_connection), daemon=True).start()
     return connection
@@ -46,9 +46,13 @@ def run_scenario(options, findings):
     actors = [make_actor(testbed, options.seed) for make_actor in scenario.actors]
     scheduler = Scheduler(testbed)
     schedule = draw_schedule(scenario.sequences, options.seed, options.duration)
+    disk_errnos = {ERRNOS_BY_FAULT[injection.fault] for injection in schedule
+                   if injection.fault in ERRNOS_BY_FAULT and injection.target in FILE_SERVERS}
 
-    load.start_shards(any(injection.fault is fail_disk for injection in schedule))
-    connections = [fork_actor(actor, time.monotonic() + options.duration) for actor in actors]
+    load.start_shards(allows_io_errors=errno.EIO in disk_errnos)
+    for actor in actors:
+        actor.end_time, actor.disk_errnos = time.monotonic() + options.duration, disk_errnos
+    connections = list(map(fork_actor, actors))
     for connection in connections:
         connection.send("run_operations")
     scheduler.run_schedule(schedule)

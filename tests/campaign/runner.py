@@ -22,7 +22,8 @@ def run_round(scenario, seed, duration_s, rate_scale, output_directory):
         subprocess.run(
             ["setpriv", "--pdeathsig", "KILL", *UNSHARE_COMMAND, sys.executable, "-m",
              "campaign.round", *map(str, [scenario, seed, duration_s, rate_scale, directory])],
-            cwd=REPOSITORY_ROOT / "tests", stdout=log_file, stderr=log_file, check=True)
+            cwd=REPOSITORY_ROOT / "tests", stdout=log_file, stderr=log_file, check=True,
+            start_new_session=True)
     findings = Findings(**json.loads((directory / "findings.json").read_text()))
     if not findings.violations:
         shutil.rmtree(directory)

@@ -65,6 +65,15 @@ SCENARIOS = {
         FaultSequence(faults.SERVER_FAULTS, FILE_SERVERS),
     ], actors=(LocationActor, ClaimActor, ReleaseMountActor),
         load_options=("--faulted-node", "all", "--lost-server", LOST_SERVER)),
+    "membership": Scenario([
+        FaultSequence([faults.replace_member], LOCATION_SERVERS[:1], (0.1, 2)),
+        FaultSequence(faults.SERVER_FAULTS, [SYNC_SITE], (0.1, 3)),
+        FaultSequence(faults.SERVER_FAULTS, LOCATION_SERVERS, (0.1, 3)),
+    ], actors=(LocationActor, ReleaseMountActor)),
+    "disk_errors": Scenario([
+        FaultSequence([faults.fail_disk, faults.fill_disk, faults.slow_disk], targets, (0.1, 3))
+        for targets in (FILE_SERVERS, FILE_SERVERS, LOCATION_SERVERS)
+    ]),
     "repairs": Scenario([
         FaultSequence(faults.CRASH_FAULTS, FILE_SERVERS, (0.05, 0.5), (0.5, 3)),
         FaultSequence(faults.SERVER_FAULTS, SERVERS, (0.1, 3)),

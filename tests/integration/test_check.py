@@ -58,3 +58,19 @@ def test_older_data_never_replaces_damage_and_its_dump_is_kept(volume):
     assert volume.back_up()["damaged"] == [volume.name]
     volume.run_backup("prune")
     assert [dump["state"] for dump in volume.run_backup("list", volume.name)] == ["ok", "damaged"]
+
+
+@pytest.mark.parametrize("changes_after_repair", [False, True])
+def test_backup_after_a_repair_is_complete(volume, changes_after_repair):
+    volume.cell.run("volume", "add-replica", volume.name, "file-1")
+    volume.cell.run("volume", "release", volume.name)
+    damage_file(volume)
+    for _ in range(2):
+        assert volume.back_up()["damaged"] == [volume.name]
+    assert run_check(volume)["repaired"] == [volume.name]
+    if changes_after_repair:
+        volume.write_file("new", b"new file")
+    assert volume.back_up()["damaged"] == []
+    assert volume.read_backup() == volume.files
+    volume.run_backup("prune")
+    assert volume.read_backup() == volume.files

@@ -1,8 +1,8 @@
 """P1 and P2 through the kernel's caches."""
 
 import collections
-import contextlib
 import errno
+import fcntl
 import functools
 import itertools
 import os
@@ -52,9 +52,8 @@ class Register:
     def write_next_number(self, directory):
         path = directory / self.name
         written_path = path.with_suffix(".new") if self.is_replaced else path
-        descriptor = os.open(written_path, os.O_WRONLY | os.O_CREAT)
-        os.write(descriptor, encode_number(self.acknowledged_number + 1) * (PAGE_BYTES // 8))
-        os.close(descriptor)
+        with open(os.open(written_path, os.O_WRONLY | os.O_CREAT), "wb") as file:
+            file.write(encode_number(self.acknowledged_number + 1) * (PAGE_BYTES // NUMBER_BYTES))
         written_path.rename(path)
         self.acknowledged_number += 1
 
@@ -68,11 +67,13 @@ class MountActor(Actor):
         self.daemons = [start_mount(testbed, host, MOUNTED_VOLUME) for host in MOUNT_HOSTS]
         self.paths = [get_mount_path(testbed, host) for host in MOUNT_HOSTS]
         self.appended_numbers = []
+        self.counter_values = set()
         self.number_source = itertools.count()
 
     def run_operations(self):
         functions = [self.freeze_daemons]
-        functions += [functools.partial(self.append_numbers, path) for path in self.paths]
+        functions += [functools.partial(function, path) for path in self.paths
+                      for function in (self.append_numbers, self.increment_counter)]
         for index in range(4):
             register = Register(f"register{index}", is_replaced=index >= 2)
             functions += [functools.partial(self.write_register, register, self.paths[index % 2]),
@@ -90,29 +91,22 @@ class MountActor(Actor):
 
     def write_register(self, register, directory, generator):
         while self.is_running():
-            register.write_next_number(directory)
+            with self.tolerate_disk_errors():
+                register.write_next_number(directory)
             time.sleep(generator.uniform(0, 1))  # A file that changes faster is not cached.
 
     def read_register(self, register, directory, generator):
         wait_until(lambda: register.acknowledged_number >= 0, timeout_s=200)
         while self.is_running():
             minimum = register.acknowledged_number
-            with (self.tolerate_replacement(register),
+            # A mount that is cut off cannot keep a file that another has unlinked.
+            with (self.tolerate_disk_errors(*[errno.ESTALE] * register.is_replaced),
                   open(directory / register.name, "rb", buffering=0) as file):
                 for _ in range(generator.randint(1, 50)):
                     if not register.is_replaced:
                         minimum = register.acknowledged_number
                     self.check_page(register, os.pread(file.fileno(), PAGE_BYTES, 0), minimum)
                     time.sleep(0.002)
-
-    @contextlib.contextmanager
-    def tolerate_replacement(self, register):
-        """A mount that is cut off cannot keep a file that another has unlinked."""
-        try:
-            yield
-        except OSError as error:
-            if not (register.is_replaced and error.errno == errno.ESTALE):
-                raise
 
     def check_page(self, register, page, minimum):
         self.findings.operation_counts["mount"] += 1
@@ -125,10 +119,25 @@ class MountActor(Actor):
     def append_numbers(self, directory, generator):
         while self.is_running():
             number = next(self.number_source)
-            with open(directory / "log", "ab") as file:
-                file.write(encode_number(number))
-            self.appended_numbers.append(number)
-            self.check_log(directory)
+            with self.tolerate_disk_errors():
+                with open(directory / "log", "ab") as file:
+                    file.write(encode_number(number))
+                self.appended_numbers.append(number)
+                self.check_log(directory)
+            time.sleep(generator.uniform(0, 0.3))
+
+    def increment_counter(self, directory, generator):
+        while self.is_running():
+            with self.tolerate_disk_errors():
+                with open(os.open(directory / "counter", os.O_RDWR | os.O_CREAT), "r+b") as file:
+                    fcntl.flock(file, fcntl.LOCK_EX)
+                    number = int(file.read() or 0) + 1
+                    os.pwrite(file.fileno(), encode_number(number), 0)
+                self.findings.operation_counts["mount"] += 1
+                if number in self.counter_values:
+                    self.add_violation("lost_write", f"two lock holders wrote counter {number} "
+                                       f"at {time.strftime('%T')}")
+                self.counter_values.add(number)
             time.sleep(generator.uniform(0, 0.3))
 
     def check_log(self, directory):
@@ -177,7 +186,8 @@ class ReleaseMountActor(Actor):
             daemon = start_mount(self.testbed, CLIENTS[0], "published.readonly")
             kill_time = min(self.end_time, time.monotonic() + generator.uniform(0.5, 6))
             while time.monotonic() < kill_time:
-                shown_count = self.check_release(path, shown_count)
+                with self.tolerate_disk_errors():
+                    shown_count = self.check_release(path, shown_count)
                 time.sleep(0.01)
             self.findings.fault_counts["kill_mount"] += 1
             daemon.kill()

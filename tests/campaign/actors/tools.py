@@ -24,6 +24,7 @@ class ToolActor(ToolRunner):
         command_lists = [
             *([["backup", "run", "--repository", repository]]
               for repository in [*self.repositories, self.repositories[0]]),
+            [["backup", "prune", "--repository", repository] for repository in self.repositories],
             *[[["check", "run"]]] * 2,
             [["volume", "release", name] for name in HOT_VOLUMES],
             *[[["volume", "move", name, server]

@@ -8,3 +8,6 @@ target_link_options(cellfs_fault_layer PRIVATE -fno-sanitize=all)
 cellfs_enable_warnings(cellfs_fault_layer)
 
 cellfs_add_program(cellfs-rpc-bridge cellfs_rpc)
+
+add_custom_target(fault_campaign DEPENDS cellfs_fault_layer cellfs-rpc-bridge cellfs cellfs-load
+                                         cellfs-fileserver cellfs-locationd cellfs-supervisor)
