@@ -40,6 +40,27 @@ Reading large ranges with `O_DIRECT` (`alternatives/direct-blob-reads.patch`) ga
 MiB/s on a first read against 1,390 to 2,690 through the page cache. It used less CPU (0.3 to 0.4
 against 0.5 to 1.4 s per GiB), but a repeated read fell from 13,000 to about 2,000 MiB/s. Not kept.
 
+A lone commit is bound by its sync, and a sync that extends the file writes file system metadata too.
+A small frame now extends its segment by 512 KiB of zeros; a large one does not, so a busy log writes
+nothing twice. `lone_commit_p50_ms` of the `stream` scenario, alternating on a shared machine: 0.34,
+0.39 and 0.32 before; 0.23, 0.23 and 0.18 after.
+
+## All calls on one volume
+
+`mix --volumes 1 --files-per-volume 100000 --seconds 2`, alternating on a shared machine. One volume's
+transactions are serial, so each has 44 µs, and at first they fell behind.
+
+| Change, cumulative | Mutation p50, ms | p99, ms |
+|---|---|---|
+| `std::shared_mutex`: the transaction and the log's thread sleep whenever a reader holds it | 274-393 | 590-868 |
+| Spin for 20 µs before sleeping (kept) | 7-25 | 41-103 |
+| And glibc's fast bins off (not kept) | 5-86 | 40-147 |
+| And jemalloc instead | 1.5-3.8 | 6-79 |
+
+With spinning it is still at the edge: a run under the profiler had a p50 of 238 ms, with a third of
+the serial thread's samples in glibc's `unlink_chunk`. jemalloc avoids that, but it slowed bulk
+transfers in `rpc-transport.md`, so the choice needs a measurement of the whole server.
+
 ## Wrong guesses
 
 - I expected about 3 µs per operation, from counting instructions. The profile is flat, and its top

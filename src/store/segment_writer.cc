@@ -148,18 +148,20 @@ Result<> SegmentWriter::write_frame(FrameBuilder& builder) {
   }
   TRY(result);
   if (uint64_t end = builder.get_address().offset + bytes.size(); end > file_size_) {
-    const bool is_small_commit = bytes.size() <= kMaxSmallFrameBytes && !builder.get_operations().empty();
+    const bool is_small_commit =
+        bytes.size() <= kMaxSmallFrameBytes && !builder.get_operations().empty();
     if (is_small_commit) end += write_zeros(end);
     segments_.add_size(file_segment_, end - std::exchange(file_size_, end));
   }
   return file_->sync_data();
 }
 
-// The sync of a frame that extends its file also writes the file system's metadata, which doubles its
-// time. So a small frame extends the file for its successors too.
+// The sync of a frame that extends its file also writes the file system's metadata, which adds to
+// its time. So a small frame extends the file for its successors too.
 size_t SegmentWriter::write_zeros(uint64_t offset) {
   static const AlignedBuffer zeros(kZeroFillBytes, '\0');
-  const bool fits = offset + zeros.size() <= options_.segment_bytes && disk_space_.get_available_bytes() > 0;
+  const bool fits =
+      offset + zeros.size() <= options_.segment_bytes && disk_space_.get_available_bytes() > 0;
   return fits && file_->write_at(offset, zeros) ? zeros.size() : 0;
 }
 

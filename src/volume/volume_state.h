@@ -2,10 +2,10 @@
 
 #include <boost/container/small_vector.hpp>
 #include <list>
-#include <shared_mutex>
 
 #include "volume/node_source.h"
 #include "volume/partition_context.h"
+#include "volume/spinning_shared_mutex.h"
 
 namespace cellfs::volume {
 
@@ -104,7 +104,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   alignas(64) const uint64_t serial_ = ++last_serial_;
   alignas(64) std::array<std::atomic<uint64_t>, 32> stamps_{};
 
-  mutable std::shared_mutex mutex_;
+  mutable SpinningSharedMutex mutex_;
   VolumeInfo durable_info_;
   boost::unordered_flat_map<NodeKey, PendingNode> pending_nodes_;
   // By hash of the key. A node that was read from the store is current if its count is unchanged.

@@ -59,7 +59,8 @@ void Reclaimer::start() {
         stop_token_ = stop_token;
         if (!context_.store->check_health()) return;
         const Result<> result = run_background_pass();
-        if (!result && result.error().code != ErrorCode::kCancelled) {
+        if (!result && result.error().code != ErrorCode::kCancelled &&
+            result.error().code != ErrorCode::kNoSuchVolume) {
           log_warning("reclaiming space will be retried: {}", result.error().message);
         }
       });
