@@ -3,6 +3,7 @@
 #include "base/clock.h"
 #include "base/limits.h"
 #include "base/thread_pool.h"
+#include "base/time_slice.h"
 
 namespace cellfs::store {
 namespace {
@@ -97,6 +98,7 @@ void SegmentWriter::advance_segment() {
 
 void SegmentWriter::run() {
   set_thread_name(options_.thread_name);
+  set_time_slice(100us);  // Preempts the network threads when a sync completes.
   Result<> status;
   bool needs_confirmation = false;
   while (std::unique_ptr<PendingFrame> frame = wait_for_frame(needs_confirmation)) {
