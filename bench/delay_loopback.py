@@ -14,7 +14,6 @@ import struct
 import subprocess
 import time
 from collections import deque
-from pathlib import Path
 
 TUNSETIFF = 0x400454CA
 IFF_TUN_NO_PI = 0x1001

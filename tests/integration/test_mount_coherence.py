@@ -105,7 +105,8 @@ def test_cached_descriptor_reads_no_zeros_while_the_file_is_rewritten(mount_pair
     first.touch()
     with open(second, "rb") as reader:
         check_versions_during_changes(
-            lambda version: first.write_bytes(b"%08d" % version * (version * 37 % 1500)), read_version
+            lambda version: first.write_bytes(b"%08d" % version * (version * 37 % 1500)),
+            read_version,
         )
 
 

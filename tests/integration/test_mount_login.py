@@ -112,7 +112,7 @@ def test_each_user_has_a_private_view_at_the_same_path(cell, machine, tmp_path):
     assert not is_mounted(machine.get_mount_path(first))
 
 
-def test_mode_bits_bind_an_ordinary_user_and_setuid_is_ignored(cell, machine, start_mount, tmp_path):
+def test_mode_bits_apply_and_setuid_is_ignored(cell, machine, start_mount, tmp_path):
     user = machine.add_user()
     store_token = create_home(cell, user, tmp_path / user)
     program = Path(shutil.copy("/usr/bin/id", start_mount(cell).path / user))

@@ -95,6 +95,19 @@ def test_snapshots_appear_in_old_files(cell, start_mount):
     assert [path.read_text() for path in paths] == ["second"] * 2
 
 
+def test_mount_follows_a_restore(cell, start_mount, tmp_path):
+    volume = cell.create_volume()
+    root = start_mount(cell, volume).path
+    (root / "file").write_text("dumped")
+    cell.run("volume", "dump", volume, "--output", tmp_path / "dump")
+    (root / "file").write_text("later")
+    with open(root / "file") as file:
+        cell.run("volume", "restore", volume, "--input", tmp_path / "dump")
+        assert (root / "file").read_text() == "dumped"
+        with expect_errno(errno.ESTALE):
+            file.read()
+
+
 def test_open_files_listings_and_programs_keep_their_release(cell, start_mount, software_volume):
     source = start_mount(cell, software_volume).path
     shutil.copy("/usr/bin/cat", source / "program")
