@@ -74,13 +74,7 @@ class RestoreDump : public RestoreCommand {
 
   Task<Result<>> run_tool(Context& context, Tool& tool) override {
     CO_TRY_ASSIGN(const File file, open_input(input_path_));
-    const auto source = stream::decode_chunks([&]() -> Result<std::optional<std::string>> {
-      std::string chunk(kMiB, '\0');
-      TRY_ASSIGN(const size_t size, file.read(chunk));
-      if (size == 0) return std::nullopt;
-      chunk.resize(size);
-      return chunk;
-    });
+    const auto source = stream::decode_chunks(stream::make_file_reader(file));
     CO_TRY_ASSIGN(const RestoreReport report, co_await restore_volume(tool, target_, *source));
     print_restore(target_, report, context.options.prints_json);
     co_return Result<>();

@@ -112,12 +112,7 @@ class ServerRecovery {
     CO_TRY(co_await restore_chain(tool_, repository_, std::move(chain),
                                   {entry.name(), options_.target_server}));
     if (!options_.releases_volumes || entry.replicas().empty()) co_return Result<>();
-    client::LocationClient& location = tool_.get_location();
-    CO_TRY_ASSIGN(const auto releasing,
-                  co_await location.start_job(VolumeId{entry.id()}, pb::JOB_KIND_RELEASE, "",
-                                              tool_.get_deadline()));
-    CO_TRY(co_await location.wait_for_job(releasing.job().id(), tool_.get_deadline(24h)));
-    co_return Result<>();
+    co_return co_await tool_.release_volume(VolumeId{entry.id()});
   }
 
   Tool& tool_;

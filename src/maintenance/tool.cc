@@ -61,6 +61,13 @@ Task<Result<std::vector<pb::LocalVolume>>> Tool::list_volumes(std::string server
   }
 }
 
+Task<Result<>> Tool::release_volume(VolumeId id) {
+  CO_TRY_ASSIGN(const auto entry,
+                co_await location_.start_job(id, pb::JOB_KIND_RELEASE, "", get_deadline()));
+  CO_TRY(co_await location_.wait_for_job(entry.job().id(), get_deadline(24h)));
+  co_return Result<>();
+}
+
 Task<Result<>> Tool::fetch_dump(std::string server, pb::OpenDump::Request request,
                                 std::function<Task<Result<>>(std::string)> on_chunk) {
   CO_TRY_ASSIGN(auto opened, co_await call<pb::OpenDump>(server, std::move(request)));

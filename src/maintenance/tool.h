@@ -34,6 +34,8 @@ class Tool {
   Task<Result<std::vector<pb::LocalVolume>>> list_volumes(std::string server,
                                                           std::vector<uint64_t> ids);
 
+  Task<Result<>> release_volume(VolumeId id);
+
   // Passes each chunk of a dump to `on_chunk`, while the next one is in transit.
   Task<Result<>> fetch_dump(std::string server, pb::OpenDump::Request request,
                             std::function<Task<Result<>>(std::string)> on_chunk);

@@ -66,6 +66,16 @@ std::unique_ptr<RecordSource> decode_chunks(ChunkReader read_chunk) {
   return std::make_unique<DecodingSource>(std::move(read_chunk));
 }
 
+ChunkReader make_file_reader(const File& file) {
+  return [&]() -> Result<std::optional<std::string>> {
+    std::string chunk(kMiB, '\0');
+    TRY_ASSIGN(const size_t size, file.read(chunk));
+    if (size == 0) return std::nullopt;
+    chunk.resize(size);
+    return chunk;
+  };
+}
+
 Encoder::Encoder() : buffer_(kMagic) {
   buffer_.resize(kPreambleBytes);
   store_integer(&buffer_[kMagic.size()], kFormatVersion);
@@ -172,6 +182,7 @@ Result<> Decoder::validate_record(const pb::StreamRecord& record) {
   }
   switch (record.record_case()) {
     case pb::StreamRecord::kHeader:
+      is_unordered_ = record.header().is_unordered();
       return {};
     case pb::StreamRecord::kInode:
       return validate_inode(record.inode().attributes().inode(), record.inode().attributes());
@@ -190,7 +201,8 @@ Result<> Decoder::validate_record(const pb::StreamRecord& record) {
 }
 
 Result<> Decoder::validate_inode(uint64_t inode, const pb::Attributes& attributes) {
-  if (inode <= inode_) return make_format_error("inodes are not in ascending order");
+  if (inode <= (is_unordered_ ? 0 : inode_))
+    return make_format_error("inodes are not in ascending order");
   if (attributes.size() > kMaxFileBytes || attributes.target().size() > kMaxSymlinkBytes) {
     return make_format_error("the file size or the symlink target exceeds its limit");
   }

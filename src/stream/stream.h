@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/result.h"
+#include "base/file.h"
 #include "proto/stream.pb.h"
 
 namespace cellfs::stream {
@@ -55,6 +55,8 @@ Result<Chunk> encode_next_chunk(RecordSource& source, Encoder& encoder);
 // Decodes the chunks that `read_chunk` returns, until it returns nothing.
 using ChunkReader = std::move_only_function<Result<std::optional<std::string>>()>;
 std::unique_ptr<RecordSource> decode_chunks(ChunkReader read_chunk);
+// `file` must outlive the result.
+ChunkReader make_file_reader(const File& file);
 
 // Verifies the version, the checksums, the order of the records and their limits. Errors name the
 // byte offset, and are kUnsupportedVersion or kCorrupt.
@@ -85,6 +87,7 @@ class Decoder {
   uint64_t stream_offset_ = 0;  // Of the first byte that is not consumed.
   uint64_t record_count_ = 0;
   bool is_complete_ = false;
+  bool is_unordered_ = false;
 
   uint64_t inode_ = 0;
   pb::FileType inode_type_ = pb::FILE_TYPE_UNSPECIFIED;

@@ -12,7 +12,6 @@ using volume::InodePtr;
 
 constexpr Rights kReadRights = auth::kReadRight | auth::kLookupRight;
 constexpr Rights kDataRights = auth::kReadRight | auth::kWriteRight | auth::kLockRight;
-constexpr uint32_t kSharedModeBits = 0066;
 
 // Backup hosts and servers can dump every volume, so denying them reads would protect nothing.
 Rights get_role_rights(const auth::Identity& identity) {
@@ -223,9 +222,7 @@ Rights AccessChecker::derive_file_rights(const pb::Attributes& file,
     return (directory_rights & auth::kInsertRight) != 0 ? directory_rights | kDataRights
                                                         : directory_rights;
   }
-  const bool is_private =
-      file.type() == pb::FILE_TYPE_REGULAR && (file.mode() & kSharedModeBits) == 0;
-  return is_private ? directory_rights & ~kDataRights : directory_rights;
+  return auth::is_private_file(file) ? directory_rights & ~kDataRights : directory_rights;
 }
 
 bool AccessChecker::is_volume_owner() { return source_.get_volume_owner() == identity_.user; }

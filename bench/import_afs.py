@@ -1,0 +1,33 @@
+#!/usr/bin/env python3
+"""Times `cellfs volume import-afs` from a pipe, on a real dump that is extended with files."""
+
+import os
+import struct
+import time
+
+from bench_cell import REPOSITORY_ROOT, start_cell
+
+END_MARKER_BYTES = 5
+
+
+def make_dump(file_count: int, file_size: int) -> bytes:
+    dump = (REPOSITORY_ROOT / "tests/data/openafs/full.dump").read_bytes()
+    vnodes = [
+        struct.pack(">BIIcBcI", 3, 1000 + 2 * index, 1, b"t", 1, b"f", file_size)
+        + os.urandom(file_size) for index in range(file_count)
+    ]
+    return b"".join([dump[:-END_MARKER_BYTES], *vnodes, dump[-END_MARKER_BYTES:]])
+
+
+def main() -> None:
+    for file_count, file_size in ((64, 16 << 20), (10000, 100_000)):
+        dump = make_dump(file_count, file_size)
+        with start_cell() as cell:
+            start_time = time.monotonic()
+            cell.run("volume", "import-afs", "imported", "-", stdin=dump)
+            rate = len(dump) / (time.monotonic() - start_time) / 1e6
+        print(f"import of {file_count} files of {file_size} bytes: {rate:.0f} MB/s")
+
+
+if __name__ == "__main__":
+    main()

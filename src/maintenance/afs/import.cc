@@ -1,0 +1,183 @@
+#include "maintenance/afs/import.h"
+
+#include <fmt/chrono.h>
+
+#include "maintenance/restore.h"
+#include "proto/file.pb.h"
+
+namespace cellfs::maintenance::afs {
+namespace {
+
+constexpr size_t kListingConcurrency = 16;
+
+// What a volume holds now. Everything is 0 if it does not exist.
+struct CurrentVolume {
+  pb::VolumeEntry entry;
+  pb::LocalVolume local;
+  uint32_t afs_volume_id = 0;
+  uint32_t dump_time_s = 0;
+};
+
+template <typename Method>
+Method::Request make_read_request(const CurrentVolume& volume) {
+  typename Method::Request request;
+  request.mutable_header()->mutable_view()->set_volume_id(volume.local.id());
+  request.mutable_header()->mutable_view()->set_incarnation(volume.local.incarnation());
+  return request;
+}
+
+Task<Result<CurrentVolume>> read_current_volume(Tool& tool, std::string name) {
+  const auto lookup = co_await tool.get_location().lookup_volume(
+      name, client::Consistency::kLinearizable, tool.get_deadline());
+  if (!lookup && lookup.error().code == ErrorCode::kNoSuchVolume) co_return CurrentVolume();
+  CO_TRY(lookup);
+  CurrentVolume volume{.entry = lookup->volume()};
+  CO_TRY_ASSIGN(auto locals,
+                co_await list_read_write_volumes(tool, volume.entry.server(), {volume.entry.id()}));
+  volume.local = locals[volume.entry.id()];
+
+  auto request = make_read_request<pb::GetExtendedAttributes>(volume);
+  request.set_inode(std::to_underlying(kRootInode));
+  CO_TRY_ASSIGN(const auto reply,
+                co_await tool.call<pb::GetExtendedAttributes>(volume.entry.server(), request));
+  for (const pb::ExtendedAttribute& attribute : reply.attributes()) {
+    const uint32_t value = std::strtoul(attribute.value().c_str(), nullptr, 10);
+    if (attribute.name() == kVolumeIdAttribute) volume.afs_volume_id = value;
+    if (attribute.name() == kDumpTimeAttribute) volume.dump_time_s = value;
+  }
+  co_return volume;
+}
+
+// The snapshot of the last import, if the volume has not changed since.
+const pb::Snapshot* find_import_snapshot(const pb::LocalVolume& volume) {
+  for (const pb::Snapshot& snapshot : volume.snapshots()) {
+    if (std::ranges::count(snapshot.labels(), "received") > 0 &&
+        snapshot.volume_version() == volume.volume_version())
+      return &snapshot;
+  }
+  return nullptr;
+}
+
+std::string format_dump_time(uint32_t time_s) {
+  return time_s == 0 ? "0" : fmt::format("{:%m/%d/%Y %H:%M}", fmt::localtime(time_s));
+}
+
+Result<> check_applicable(const CurrentVolume& volume, const VolumeHeader& header,
+                          const std::string& name) {
+  if (volume.afs_volume_id != header.read_write_id &&
+      (volume.afs_volume_id != 0 || volume.local.file_count() > 1)) {
+    return make_error(ErrorCode::kExists,
+                      "volume {} exists, and was not imported from OpenAFS volume {}", name,
+                      header.read_write_id);
+  }
+  if (volume.afs_volume_id != 0 && !find_import_snapshot(volume.local)) {
+    return make_error(ErrorCode::kConflict, "volume {} has changed since its last import", name);
+  }
+  if (header.from_time_s > volume.dump_time_s) {
+    return make_error(
+        ErrorCode::kConflict, "the dump starts at {}, but volume {} needs one made with -time '{}'",
+        format_dump_time(header.from_time_s), name, format_dump_time(volume.dump_time_s));
+  }
+  return {};
+}
+
+// Reads the names and attributes of a volume, and none of its data.
+class BaseReader {
+ public:
+  BaseReader(Tool& tool, const CurrentVolume& volume) : tool_(tool), volume_(volume) {}
+
+  Task<Result<BaseVolume>> read_volume() {
+    base_.snapshot = *find_import_snapshot(volume_.local);
+    while (!next_level_.empty() && status_) {
+      const std::vector<uint64_t> level = std::exchange(next_level_, {});
+      co_await run_concurrently(level.size(), kListingConcurrency,
+                                [&](size_t index) { return read_directory(level[index]); });
+    }
+    CO_TRY(status_);
+    co_return std::move(base_);
+  }
+
+ private:
+  Task<> read_directory(uint64_t inode) {
+    auto request = make_read_request<pb::ListDirectory>(volume_);
+    request.set_directory(inode);
+    request.set_max_entries(UINT32_MAX);
+    request.set_includes_status(true);
+    while (status_) {
+      const auto reply = co_await tool_.call<pb::ListDirectory>(volume_.entry.server(), request);
+      if (!reply) {
+        status_ = std::unexpected(reply.error());
+        break;
+      }
+      for (const pb::DirectoryEntry& entry : reply->entries()) {
+        base_.directories[inode][entry.name()] = entry.inode();
+        base_.inodes[entry.inode()] = entry.status().attributes();
+        if (entry.type() == pb::FILE_TYPE_DIRECTORY) next_level_.push_back(entry.inode());
+        request.set_after_name(entry.name());
+      }
+      if (reply->is_complete()) break;
+    }
+  }
+
+  Tool& tool_;
+  const CurrentVolume& volume_;
+  BaseVolume base_;
+  std::vector<uint64_t> next_level_ = {std::to_underlying(kRootInode)};
+  Result<> status_;
+};
+
+Task<Result<>> import_section(Tool& tool, const ImportTarget& target, DumpReader& reader,
+                              const VolumeHeader& header, ImportReport& report) {
+  CO_TRY_ASSIGN(const CurrentVolume volume, co_await read_current_volume(tool, target.name));
+  const bool is_full = header.from_time_s == 0;
+  // Times have whole seconds, so an incremental dump with an equal end may still hold changes.
+  const bool may_hold_changes =
+      header.to_time_s > volume.dump_time_s ||
+      (header.to_time_s == volume.dump_time_s && !is_full && find_import_snapshot(volume.local));
+  if (volume.afs_volume_id == header.read_write_id && volume.afs_volume_id != 0 &&
+      !may_hold_changes) {
+    ++report.skipped_count;
+    co_return Result<>();
+  }
+  CO_TRY(check_applicable(volume, header, target.name));
+
+  BaseVolume base;
+  if (!is_full) {
+    CO_TRY_ASSIGN(base, co_await BaseReader(tool, volume).read_volume());
+  }
+  Converter converter(reader, header, std::move(base), target.afs_cell_name);
+  const bool is_new = volume.entry.id() == 0;
+  CO_TRY(co_await restore_volume(
+      tool, {target.name, is_new ? target.server : "", /*discards_current=*/true}, converter));
+  ++report.applied_count;
+  report.access_changes = converter.get_access_changes();
+  if (is_new ||
+      volume.entry.settings().SerializeAsString() == get_settings(header).SerializeAsString())
+    co_return Result<>();
+
+  pb::UpdateVolume::Request request;
+  request.set_volume_id(volume.entry.id());
+  *request.mutable_settings() = get_settings(header);
+  CO_TRY(co_await tool.get_location().write<pb::UpdateVolume>(request, tool.get_deadline()));
+  co_return Result<>();
+}
+
+}  // namespace
+
+Task<Result<>> import_dump(Tool& tool, ImportTarget target, const File& dump,
+                           ImportReport& report) {
+  DumpReader reader(stream::make_file_reader(dump));
+  while (true) {
+    CO_TRY_ASSIGN(const auto header,
+                  co_await tool.run_on_worker([&] { return reader.read_volume_header(); }));
+    if (!header) co_return Result<>();
+    CO_TRY(co_await import_section(tool, target, reader, *header, report));
+  }
+}
+
+Task<Result<std::string>> get_next_dump_time(Tool& tool, std::string name) {
+  CO_TRY_ASSIGN(const CurrentVolume volume, co_await read_current_volume(tool, std::move(name)));
+  co_return format_dump_time(volume.dump_time_s);
+}
+
+}  // namespace cellfs::maintenance::afs

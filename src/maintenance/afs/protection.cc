@@ -1,0 +1,125 @@
+#include "maintenance/afs/protection.h"
+
+#include <sstream>
+
+#include "auth/identity.h"
+#include "client/identity_calls.h"
+
+namespace cellfs::maintenance::afs {
+namespace {
+
+constexpr size_t kGroupConcurrency = 32;
+
+bool is_built_in(int32_t id) {
+  constexpr PrincipalId kIds[] = {auth::kAnyUserGroup, auth::kAuthenticatedUsersGroup,
+                                  auth::kAdministratorsGroup, auth::kBackupGroup,
+                                  auth::kAnonymousUser};
+  return std::ranges::count(kIds, PrincipalId{id}) > 0;
+}
+
+Task<Result<>> fill_group(Tool& tool, const ProtectionDatabase& database, int32_t id) {
+  const ProtectionEntry& group = database.at(id);
+  for (size_t index = 0; index < group.members.size();) {
+    pb::ChangeGroupMembers::Request request;
+    request.set_group(group.name);
+    for (const size_t end = std::min(index + client::kLocationBatchSize, group.members.size());
+         index < end; ++index) {
+      const auto member = database.find(group.members[index]);
+      if (member != database.end()) request.add_added_members(member->second.name);
+    }
+    CO_TRY(
+        co_await tool.get_location().write<pb::ChangeGroupMembers>(request, tool.get_deadline()));
+  }
+  if (is_built_in(id) || !database.contains(group.owner)) co_return Result<>();
+  pb::UpdatePrincipal::Request request;
+  request.set_name(group.name);
+  request.set_owner(database.at(group.owner).name);
+  CO_TRY(co_await tool.get_location().write<pb::UpdatePrincipal>(request, tool.get_deadline()));
+  co_return Result<>();
+}
+
+Task<> fill_group_or_report(Tool& tool, const ProtectionDatabase& database, int32_t id,
+                            ProtectionReport& report) {
+  const Result<> filled = co_await fill_group(tool, database, id);
+  if (!filled) report.problems.push_back(database.at(id).name + ": " + filled.error().message);
+}
+
+}  // namespace
+
+Result<ProtectionDatabase> parse_protection_database(const std::string& text) {
+  ProtectionDatabase database;
+  std::istringstream lines(text);
+  int32_t id = 0;
+  size_t line_number = 0;
+  for (std::string line; std::getline(lines, line);) {
+    ++line_number;
+    std::istringstream fields(line);
+    std::string name;
+    if (!(fields >> name)) continue;
+    if (!line.starts_with(name)) {
+      if (id >= 0 || !(fields >> database[id].members.emplace_back())) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "line {}: expected a member's NAME ID below a group", line_number);
+      }
+      continue;
+    }
+    std::string flags;
+    int32_t owner = 0;
+    if (!(fields >> flags >> id >> owner) || !flags.contains('/') || id == 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "line {}: expected NAME FLAGS/QUOTA ID OWNER CREATOR", line_number);
+    }
+    if (database.try_emplace(id, name, owner).first->second.name != name) {
+      return make_error(ErrorCode::kInvalidArgument, "line {}: ID {} has two names", line_number,
+                        id);
+    }
+  }
+  return database;
+}
+
+Task<Result<ProtectionReport>> import_protection_database(Tool& tool, ProtectionDatabase database) {
+  // cellfs has no such role, which matters only if somebody had it.
+  std::erase_if(database, [](const auto& item) {
+    return item.second.name == "system:ptsviewers" && item.second.members.empty();
+  });
+  // The first user of most OpenAFS cells is their administrator too, under whatever name.
+  const int32_t first_user = std::to_underlying(auth::kInitialAdministrator);
+  const auto administrators = database.find(std::to_underlying(auth::kAdministratorsGroup));
+  if (administrators != database.end() &&
+      std::erase(administrators->second.members, first_user) > 0) {
+    database[first_user].name = "admin";
+  }
+  std::vector<pb::NewPrincipal> principals;
+  for (const auto& [id, entry] : database) {
+    if (is_built_in(id)) continue;
+    pb::NewPrincipal& principal = principals.emplace_back();
+    principal.set_name(entry.name);
+    principal.set_id(id);
+    principal.set_is_group(id < 0);
+  }
+  CO_TRY_ASSIGN(const auto results, co_await client::create_principals(
+                                        tool.get_location(), principals, tool.get_deadline()));
+
+  ProtectionReport report;
+  for (size_t index = 0; index < results.size(); ++index) {
+    const pb::NewPrincipal& principal = principals[index];
+    if (results[index].error().code() == 0) {
+      ++report.created_count;
+    } else if (results[index].principal().id() != principal.id() ||
+               results[index].principal().name() != principal.name()) {
+      report.problems.push_back(fmt::format("{} (ID {}): {}", principal.name(), principal.id(),
+                                            results[index].error().message()));
+      database.erase(principal.id());
+    }
+  }
+  std::vector<int32_t> group_ids;
+  for (const auto& [id, entry] : database) {
+    if (id < 0) group_ids.push_back(id);
+  }
+  co_await run_concurrently(group_ids.size(), kGroupConcurrency, [&](size_t index) {
+    return fill_group_or_report(tool, database, group_ids[index], report);
+  });
+  co_return report;
+}
+
+}  // namespace cellfs::maintenance::afs

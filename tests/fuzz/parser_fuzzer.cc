@@ -1,0 +1,159 @@
+// libFuzzer targets for the project's parsers. CELLFS_FUZZ_TARGET selects one. A target fails by
+// crashing, by a sanitizer's report or by a failed CHECK.
+#include <sys/mman.h>
+
+#include <map>
+
+#include "auth/acl.h"
+#include "auth/token.h"
+#include "base/units.h"
+#include "cli/account_file.h"
+#include "location/storage/record_format.h"
+#include "maintenance/afs/converter.h"
+#include "maintenance/afs/protection.h"
+#include "maintenance/pack.h"
+#include "rpc/record_cipher.h"
+#include "store/frame.h"
+#include "unit/rpc/raw_client.h"
+
+namespace cellfs {
+namespace {
+
+// A file in memory, whose path can be opened.
+File make_memory_file(std::string_view contents) {
+  FileDescriptor descriptor(memfd_create("input", 0));
+  const Path path = fmt::format("/proc/self/fd/{}", descriptor.get());
+  File file(std::move(descriptor), path);
+  CHECK(file.write(contents));
+  return file;
+}
+
+stream::ChunkReader make_chunk_reader(std::string_view bytes) {
+  return
+      [chunk = std::optional<std::string>(bytes)]() mutable -> Result<std::optional<std::string>> {
+        return std::exchange(chunk, std::nullopt);
+      };
+}
+
+Result<> decode_stream(std::string_view bytes) {
+  return stream::visit_records(*stream::decode_chunks(make_chunk_reader(bytes)),
+                               [](pb::StreamRecord&) { return Result<>(); });
+}
+
+void fuzz_text(const std::string& input) {
+  (void)parse_size(input);
+  (void)parse_duration(input);
+  (void)parse_time_limit(input);
+  (void)parse_address(input);
+  (void)auth::decode_token("cellfs1." + input);
+  if (const auto rights = auth::parse_rights(input))
+    CHECK(*auth::parse_rights(auth::format_rights(*rights)) == *rights);
+}
+
+// Also frames the input's lines with valid checksums, so that they reach the records' validation.
+void fuzz_stream(const std::string& input) {
+  (void)decode_stream(stream::Encoder().take_bytes() + input);
+  stream::Encoder encoder;
+  pb::StreamRecord record;
+  record.mutable_header();
+  encoder.add_record(record);
+  std::istringstream lines(input);
+  for (std::string line; std::getline(lines, line, '\xff');) {
+    if (record.ParseFromString(line)) encoder.add_record(record);
+  }
+  encoder.add_trailer();
+  (void)decode_stream(encoder.take_bytes());
+}
+
+// A dump that converts must give a valid change stream.
+void fuzz_afs_dump(const std::string& input) {
+  maintenance::afs::DumpReader reader(make_chunk_reader(input));
+  const auto header = reader.read_volume_header();
+  if (!header || !*header) return;
+  maintenance::afs::Converter converter(reader, **header, {}, "bench.test");
+  std::string bytes;
+  const Result<> converted = stream::encode_stream(converter, [&](std::string_view chunk) {
+    bytes += chunk;
+    return Result<>();
+  });
+  if (converted) CHECK(decode_stream(bytes));
+}
+
+void fuzz_afs_users(const std::string& input) {
+  (void)maintenance::afs::parse_protection_database(input);
+}
+
+void fuzz_accounts(const std::string& input) { (void)cli::parse_account_file(input); }
+
+void fuzz_pack(const std::string& input) {
+  (void)maintenance::read_pack_index(make_memory_file(input).get_path());
+}
+
+void fuzz_location_log(const std::string& input) {
+  std::string_view data = input;
+  (void)location::take_file_header(data, "log");
+  pb::StreamRecord message;
+  while (location::take_record(data, message)) {
+  }
+  (void)location::contains_record(data);
+}
+
+// The input is XORed onto a valid frame, because random bytes never pass the header's checks.
+void fuzz_segment(const std::string& input) {
+  store::FrameBuilder builder;
+  builder.reset({.segment = 1, .position = 1});
+  builder.add_operations("operations");
+  std::string bytes(builder.finish(/*salt=*/1));
+  for (size_t index = 0; index < std::min(input.size(), bytes.size()); ++index)
+    bytes[index] ^= input[index];
+  store::FrameReader reader(std::make_shared<File>(make_memory_file(bytes)), 1, 1, 0);
+  const auto frame = reader.read_frame();
+  if (frame && *frame) CHECK((*frame)->operations == "operations");
+}
+
+void fuzz_tls_record(const std::string& input) {
+  const auto record = rpc::find_first_record(input);
+  rpc::Buffer plaintext;
+  if (record && !record->empty()) CHECK(!rpc::RecordCipher({}, {}).open_record(*record, plaintext));
+}
+
+// Sends the input to a real server on loopback, after a valid login.
+class FrameTarget : public rpc::RpcTest {
+ public:
+  FrameTarget() { start_server(); }
+  void TestBody() override {}
+
+  void send_input(const std::string& input) {
+    rpc::RawClient client(*server_);
+    client.log_in();
+    client.write_bytes(input);
+    take_held_calls(0);
+  }
+};
+
+void fuzz_rpc_frames(const std::string& input) {
+  static auto* const target = new FrameTarget();
+  target->send_input(input);
+}
+
+}  // namespace
+}  // namespace cellfs
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using namespace cellfs;
+  static const auto run_target = std::map<std::string, void (*)(const std::string&)>{
+      {"text", fuzz_text},
+      {"stream", fuzz_stream},
+      {"afs_dump", fuzz_afs_dump},
+      {"afs_users", fuzz_afs_users},
+      {"accounts", fuzz_accounts},
+      {"pack", fuzz_pack},
+      {"location_log", fuzz_location_log},
+      {"segment", fuzz_segment},
+      {"tls_record", fuzz_tls_record},
+      {"rpc_frames",
+       fuzz_rpc_frames}}.at(std::getenv("CELLFS_FUZZ_TARGET"));
+  const google::protobuf::LogSilencer silencer;
+  run_target(std::string(data, data + size));
+  return 0;
+}
