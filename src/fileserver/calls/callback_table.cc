@@ -111,7 +111,7 @@ struct alignas(64) CallbackTable::Shard {
 };
 
 CallbackTable::CallbackTable(const CallbackTableOptions& options)
-    : shard_capacity_(std::max<size_t>(options.max_callback_count / options.shard_count, 1)),
+    : shard_share_(std::max<size_t>(options.max_callback_count / options.shard_count, 1)),
       recovery_end_(options.recovery_end),
       shards_(options.shard_count) {}
 
@@ -145,7 +145,7 @@ bool CallbackTable::add_callback(const Grant& grant, ObjectKey key, bool may_rea
 
   auto holder = std::ranges::lower_bound(entry.holders, session, {}, &Holder::session);
   if (holder == entry.holders.end() || holder->session != session) {
-    if (shard.holder_count >= shard_capacity_) {
+    if (holder_count_ >= shard_share_ * shards_.size()) {
       if (entry.is_unused(now)) shard.entries.erase(key);
       lock.unlock();
       record_refusal(*session, key.volume, now);
@@ -153,6 +153,7 @@ bool CallbackTable::add_callback(const Grant& grant, ObjectKey key, bool may_rea
     }
     holder = entry.holders.insert(holder, Holder{.session = session});
     ++shard.holder_count;
+    ++holder_count_;
   }
   holder->has_callback = true;
   holder->may_read = may_read;
@@ -264,21 +265,20 @@ void CallbackTable::record_refusal(const Session& session, VolumeId volume, Time
 
 void CallbackTable::advance_time(TimePoint now) {
   expire_barriers(now);
-  const size_t high_watermark = shard_capacity_ - shard_capacity_ / 16;
+  const size_t high_watermark = shard_share_ - shard_share_ / 16;
+  const auto is_over_share = [&](const Shard& shard) {
+    return shard.holder_count >= high_watermark && holder_count_ >= high_watermark * shards_.size();
+  };
   const Shard* swept_shard = &shards_[next_swept_index_++ % shards_.size()];
   for (Shard& shard : shards_) {
-    if (&shard != swept_shard && shard.holder_count < high_watermark) continue;
+    if (&shard != swept_shard && !is_over_share(shard)) continue;
     const std::scoped_lock lock(shard.mutex);
     remove_unused_entries(shard, now);
-    if (shard.holder_count >= high_watermark) evict_callbacks(shard, now);
+    if (is_over_share(shard)) evict_callbacks(shard, now);
   }
 }
 
-size_t CallbackTable::get_callback_count() const {
-  size_t count = 0;
-  for (const Shard& shard : shards_) count += shard.holder_count;
-  return count;
-}
+size_t CallbackTable::get_callback_count() const { return holder_count_; }
 
 CallbackTable::Shard& CallbackTable::get_shard(ObjectKey key) {
   return shards_[ObjectKeyHash()(key) % shards_.size()];
@@ -306,7 +306,9 @@ bool CallbackTable::await_holders(Shard& shard, Entry& entry,
     return holder.invalidation_sequence == 0 &&
            (!holder.has_callback || holder.session->is_ended());
   });
+  if (removed.empty()) return is_any_outstanding;
   shard.holder_count -= removed.size();
+  holder_count_ -= removed.size();
   entry.holders.erase(removed.begin(), removed.end());
   return is_any_outstanding;
 }
@@ -352,7 +354,7 @@ void CallbackTable::evict_callbacks(Shard& shard, TimePoint now) {
       ++callback_count;
     }
   }
-  const size_t low_watermark = shard_capacity_ * 7 / 8;
+  const size_t low_watermark = shard_share_ * 7 / 8;
   for (auto& [key, entry] : shard.entries) {
     for (Holder& holder : entry.holders) {
       if (callback_count <= low_watermark) return;

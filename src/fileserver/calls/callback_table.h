@@ -107,10 +107,12 @@ class CallbackTable {
   void remove_unused_entries(Shard& shard, TimePoint now);
   void evict_callbacks(Shard& shard, TimePoint now);
 
-  const size_t shard_capacity_;
+  // A shard may exceed its share while the table has room: one object's holders are in one shard.
+  const size_t shard_share_;
   const TimePoint recovery_end_;
   std::vector<Shard> shards_;
   size_t next_swept_index_ = 0;
+  alignas(64) std::atomic<size_t> holder_count_ = 0;
   std::atomic<uint64_t> invalidation_count_ = 0;
   std::atomic<uint64_t> eviction_count_ = 0;
 

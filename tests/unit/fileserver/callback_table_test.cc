@@ -62,6 +62,19 @@ TEST_F(CallbackTableTest, LaterMutationsWaitForAnEarlierInvalidation) {
   EXPECT_EQ(acknowledged_count_, 2);
 }
 
+TEST_F(CallbackTableTest, OneObjectMayHaveMoreHoldersThanItsShardsShare) {
+  constexpr int32_t kSessionCount = kCapacity / 4;
+  CallbackTable table({.max_callback_count = kCapacity, .shard_count = 64});
+  for (int32_t user = 1; user <= kSessionCount; ++user) {
+    const auto grant = table.begin_call(open_session(user), kVolume, now_);
+    ASSERT_TRUE(table.add_callback(grant, kObject, true, now_)) << user;
+  }
+  table.advance_time(now_);
+  const auto barrier = std::make_shared<Barrier>([](bool) {});
+  EXPECT_EQ(table.break_callbacks(kObject, {}, nullptr, barrier, now_).invalidation_count,
+            kSessionCount);
+}
+
 TEST_F(CallbackTableTest, RenewingWithoutConfirmingDelaysAWriterForOneLease) {
   ASSERT_TRUE(cache_object(reader_));
   change_object();
