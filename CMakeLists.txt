@@ -18,3 +18,4 @@ foreach(library base auth rpc stream raft store volume client location fileserve
 endforeach()
 add_subdirectory(bench)
 add_subdirectory(tests)
+add_subdirectory(packaging)

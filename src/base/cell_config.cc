@@ -53,6 +53,9 @@ Result<Config> load_config(const Path& path) {
     root.ignore_key(section);
   }
   TRY(root.check_keys());
+  const ConfigTable client = root.get_table("client");
+  client.ignore_key("token_file");
+  TRY(client.check_keys());
   Config config{.root = root};
   TRY_ASSIGN(config.cell, read_cell(root.get_table("cell")));
   if (root.has_key("node")) {
@@ -85,6 +88,15 @@ Result<HostAndPort> parse_address(std::string_view address) {
   }
   return make_error(ErrorCode::kInvalidArgument, "invalid address '{}': expected HOST:PORT",
                     address);
+}
+
+std::string format_address(const std::string& host, uint16_t port) {
+  return fmt::format("{}:{}", host.contains(':') ? "[" + host + "]" : host, port);
+}
+
+std::string get_listen_address(const NodeConfig& node, const std::string& address) {
+  if (node.listen_host.empty()) return address;
+  return format_address(node.listen_host, parse_address(address).value().port);
 }
 
 }  // namespace cellfs

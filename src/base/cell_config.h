@@ -67,5 +67,8 @@ struct HostAndPort {
 
 // Splits "HOST:PORT" or "[IPV6]:PORT".
 Result<HostAndPort> parse_address(std::string_view address);
+std::string format_address(const std::string& host, uint16_t port);
+// What `node` binds for `address`, which is one of its own.
+std::string get_listen_address(const NodeConfig& node, const std::string& address);
 
 }  // namespace cellfs

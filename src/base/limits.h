@@ -15,5 +15,6 @@ inline constexpr size_t kMaxIoBytes = kMiB;  // One atomic read or write.
 inline constexpr size_t kMaxNameBytes = 255;
 inline constexpr size_t kMaxSymlinkBytes = 4095;
 inline constexpr uint64_t kMaxFileBytes = uint64_t{1} << 50;
+inline constexpr size_t kMaxPartitionCount = 64;  // Of one file server.
 
 }  // namespace cellfs

@@ -24,6 +24,15 @@ inline void add_metric(pb::ServerStatus& status, std::string name, double value,
   for (const auto& [key, text] : labels) (*metric.mutable_labels())[key] = text;
 }
 
+// The sum over all label values. 0 if `status` has no such metric.
+inline double sum_metric(const pb::ServerStatus& status, std::string_view name) {
+  double sum = 0;
+  for (const pb::Metric& metric : status.metrics()) {
+    if (metric.name() == name) sum += metric.value();
+  }
+  return sum;
+}
+
 inline void add_problem(pb::ServerStatus& status, std::string description, std::string remedy) {
   pb::Problem& problem = *status.add_problems();
   problem.set_description(std::move(description));

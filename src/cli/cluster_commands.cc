@@ -1,9 +1,8 @@
-// `cellfs cluster`: a whole cell on this machine. `cellfs cell init`: the files of a real one.
+// `cellfs cluster`: a whole cell on this machine.
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
 #include "cli/output.h"
-#include "supervisor/cell_files.h"
 #include "supervisor/local_cell.h"
 
 namespace cellfs::cli {
@@ -87,35 +86,6 @@ class ControlNode : public ClusterCommand {
   std::string node_;
 };
 
-class InitializeCell : public Command {
-  void add_arguments(Arguments& arguments) override {
-    arguments.add_required("INVENTORY", inventory_file_, "The cell's name and nodes, in TOML");
-    arguments.add_required("--output", output_directory_, "Directory for the keys and files");
-  }
-
-  Result<> execute(const GlobalOptions& options) override {
-    TRY_ASSIGN(const auto inventory, supervisor::load_inventory(inventory_file_));
-    TRY(supervisor::write_cell_files(inventory, output_directory_));
-    Json nodes = Json::array();
-    for (const auto& node : inventory.nodes) {
-      nodes.push_back({{"node", node.name},
-                       {"host", node.host},
-                       {"directory", (output_directory_ / "nodes" / node.name).string()}});
-    }
-    print_result(nodes, options.prints_json);
-    if (options.prints_json) return {};
-    fmt::print(
-        "\nCopy each directory to its host, and for the cell's first start run there:\n"
-        "  cellfs-supervisor --config DIRECTORY/node.toml --new-cell\n"
-        "Keep a copy of {} offline: a restore of the whole cell needs it.\n",
-        (output_directory_ / "secrets").string());
-    return {};
-  }
-
-  Path inventory_file_;
-  Path output_directory_;
-};
-
 const Registration<StartCluster> kUp("cluster up", "Create or restart a cell on this machine",
                                      "cellfs cluster up /tmp/cell --file-servers 2");
 const Registration<StopCluster> kDown("cluster down", "Stop a local cell and keep its data",
@@ -126,9 +96,6 @@ const Registration<ControlNode<false>> kKill("cluster kill", "Kill a node's serv
                                              "cellfs cluster kill /tmp/cell file-0");
 const Registration<ControlNode<true>> kStart("cluster start", "Start a node that is down",
                                              "cellfs cluster start /tmp/cell file-0");
-const Registration<InitializeCell> kInit("cell init",
-                                         "Write every machine's configuration and keys",
-                                         "cellfs cell init inventory.toml --output palisade");
 
 }  // namespace
 }  // namespace cellfs::cli

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <list>
 #include <map>
 
 #include "base/units.h"
@@ -41,7 +42,9 @@ CLI::Option* add_value(CLI::App& parser, const std::string& name, T& value,
   }
 }
 
-void add_global_options(CLI::App& parser, GlobalOptions& options) {
+void declare_arguments(CLI::App& parser, Command& command, GlobalOptions& options) {
+  Arguments arguments(parser);
+  command.add_arguments(arguments);
   parser.option_defaults()->group("Common options");
   add_value(parser, "--config", options.config_file, "Configuration file")
       ->envname("CELLFS_CONFIG");
@@ -114,24 +117,45 @@ std::vector<CommandDescription>& get_registered_commands() {
   return descriptions;
 }
 
+std::vector<ArgumentDescription> describe_arguments(const CommandDescription& description) {
+  const auto command = description.make_command();
+  GlobalOptions options;
+  CLI::App parser;
+  declare_arguments(parser, *command, options);
+  std::vector<ArgumentDescription> arguments;
+  for (const CLI::Option* option : parser.get_options()) {
+    std::string usage = option->get_name();
+    if (option->nonpositional() && option->get_expected_min() > 0) {
+      usage += " " + option->get_type_name();
+    }
+    if (option->get_expected_max() > 1) usage += "...";
+    arguments.push_back(
+        {option->get_name(), usage, option->get_description(), option->get_required()});
+  }
+  return arguments;
+}
+
 int run_command_line(int argc, char** argv) {
   CLI::App root("The cellfs command for users and operators", "cellfs");
   root.set_version_flag("--version", CELLFS_VERSION);
   root.require_subcommand(1);
 
-  GlobalOptions options;
+  // CLI11 also applies environment variables to the commands that were not selected. With shared
+  // options, that would override the command line.
+  struct Invocation {
+    std::unique_ptr<Command> command;
+    GlobalOptions options;
+  };
   std::map<std::string, CLI::App*> noun_parsers;
-  std::vector<std::unique_ptr<Command>> commands;
-  Command* selected_command = nullptr;
+  std::list<Invocation> invocations;
+  const Invocation* selected = nullptr;
   std::ranges::sort(get_registered_commands(), {}, &CommandDescription::name);
   for (const CommandDescription& description : get_registered_commands()) {
-    Command* command = commands.emplace_back(description.make_command()).get();
+    Invocation& invocation = invocations.emplace_back(description.make_command());
     CLI::App& parser = add_parser(root, noun_parsers, description);
     parser.footer("Example:\n  " + description.example);
-    parser.callback([&selected_command, command] { selected_command = command; });
-    Arguments arguments(parser);
-    command->add_arguments(arguments);
-    add_global_options(parser, options);
+    parser.callback([&selected, &invocation] { selected = &invocation; });
+    declare_arguments(parser, *invocation.command, invocation.options);
   }
 
   try {
@@ -140,7 +164,7 @@ int run_command_line(int argc, char** argv) {
     return root.exit(error) == 0 ? kDone : kWrongUsage;
   }
   try {
-    return report_result(selected_command->execute(options));
+    return report_result(selected->command->execute(selected->options));
   } catch (const std::system_error& error) {  // From std::filesystem and fmt::print.
     return report_result(make_error(ErrorCode::kIo, "{}", error.what()));
   }

@@ -64,6 +64,16 @@ struct CommandDescription {
 
 std::vector<CommandDescription>& get_registered_commands();
 
+struct ArgumentDescription {
+  std::string name;   // "--quota" or "NAME".
+  std::string usage;  // "--quota SIZE" or "NAME...".
+  std::string help;
+  bool is_required = false;
+};
+
+// Includes the options that every command takes.
+std::vector<ArgumentDescription> describe_arguments(const CommandDescription& description);
+
 template <typename T>
 struct Registration {
   Registration(const char* name, const char* summary, const char* example) {

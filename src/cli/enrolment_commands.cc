@@ -4,6 +4,7 @@
 #include "auth/certificate.h"
 #include "auth/token.h"
 #include "base/repeated_field.h"
+#include "base/server_config.h"
 #include "cli/context.h"
 #include "cli/output.h"
 #include "client/identity_calls.h"
@@ -63,7 +64,8 @@ Result<> write_node_credentials(const Config& config, const auth::KeyPair& key,
                                                      {node.private_key_file, key.private_key_pem},
                                                      {node.certificate_file, reply.certificate()}};
   if (!reply.token_signing_key().empty() && config.root.has_key("location_server")) {
-    const Path path = config.root.get_table("location_server").get_path("token_signing_key_file");
+    TRY_ASSIGN(const auto settings, read_location_server_config(config.root));
+    const Path& path = settings.signing_key_file;
     files.emplace_back(path, reply.token_signing_key());
     files.emplace_back(auth::get_authority_key_path(path), reply.authority_key());
   }
@@ -213,10 +215,10 @@ const Registration<InviteServer> kInvite(
     "cellfs server invite file-60 --output file-60.invitation");
 const Registration<EnrolServer<auth::TokenKind::kInvitation>> kEnrol(
     "server enrol", "On a new node: exchange an invitation for credentials",
-    "cellfs server enrol file-60.invitation --config /etc/cellfs/node.toml");
+    "cellfs server enrol file-60.invitation --config node.toml");
 const Registration<EnrolServer<auth::TokenKind::kAccess>> kRenew(
     "server renew", "On a node: fetch a new certificate and token for its next start",
-    "cellfs server renew --config /etc/cellfs/node.toml");
+    "cellfs server renew --config node.toml");
 const Registration<RevokeServer> kRevoke("server revoke", "Revoke a node's tokens and invitations",
                                          "cellfs server revoke file-7");
 const Registration<AddKey> kAddKey("key add", "Create a token signing key that every server trusts",

@@ -1,11 +1,9 @@
 // `cellfs server`: one server's control channel and supervisor.
-#include <boost/algorithm/string/case_conv.hpp>
 #include <nlohmann/json.hpp>
 
 #include "cli/context.h"
 #include "cli/output.h"
-#include "proto/control.pb.h"
-#include "proto/supervisor.pb.h"
+#include "supervisor/node_status.h"
 
 namespace cellfs::cli {
 namespace {
@@ -69,10 +67,9 @@ class ShowServer : public ServerCommand {
     const auto reply =
         co_await call_supervisor<pb::GetSupervisorStatus>(context, {}, Clock::now() + 500ms);
     if (!reply) co_return make_error(ErrorCode::kUnavailable, "{}", error.message);
-    const std::string state = pb::ProcessState_Name(reply->status().state());
     co_return make_error(ErrorCode::kUnavailable,
                          "{} does not answer; its supervisor reports the state '{}'", node_,
-                         boost::to_lower_copy(state.substr(state.rfind('_') + 1)));
+                         supervisor::get_state_label(reply->status().state()));
   }
 };
 

@@ -21,8 +21,9 @@ constexpr Duration kLocationSilenceLimit = 10s;
 // it: they see only what it publishes in the VolumeTable.
 class VolumeManager {
  public:
-  VolumeManager(const Config& config, const Settings& settings, const rpc::Credentials& credentials,
-                PartitionSet& partitions, VolumeTable& table, FileService& files)
+  VolumeManager(const Config& config, const FileServerConfig& settings,
+                const rpc::Credentials& credentials, PartitionSet& partitions, VolumeTable& table,
+                FileService& files)
       : partitions_(partitions),
         claims_(partitions.get_start_position()),
         volumes_(config.node.name, loop_, table, claims_),
@@ -41,7 +42,7 @@ class VolumeManager {
     peers_.set_address(config.node.name, config.node.address);
   }
 
-  void add_handlers(rpc::Server& server, const Settings& settings) {
+  void add_handlers(rpc::Server& server, const FileServerConfig& settings) {
     for (const auto add_group :
          {add_claim_handlers, add_listing_handlers, add_snapshot_handlers, add_diff_handlers,
           add_dump_handlers, add_restore_handlers, add_replica_handlers, add_move_handlers}) {
@@ -123,7 +124,7 @@ struct FileServer {
 
 Result<> start_file_server(const Config& config) {
   static FileServer& server = *new FileServer;
-  TRY_ASSIGN(const Settings settings, read_settings(config));
+  TRY_ASSIGN(const FileServerConfig settings, read_file_server_config(config.root));
   TRY_ASSIGN(const auto credentials, rpc::load_credentials(config.cell, config.node.token_file));
   TRY_ASSIGN(rpc::ServerOptions options, rpc::load_server_options(config, config.node.address));
   options.thread_count = settings.thread_count;

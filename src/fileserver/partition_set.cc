@@ -73,7 +73,7 @@ Result<> check_new_directory(const Path& directory) {
 
 }  // namespace
 
-PartitionSet::PartitionSet(const Settings& settings, Path runtime_directory,
+PartitionSet::PartitionSet(const FileServerConfig& settings, Path runtime_directory,
                            std::string receipt_key)
     : settings_(settings),
       runtime_directory_(std::move(runtime_directory)),

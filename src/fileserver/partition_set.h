@@ -1,7 +1,7 @@
 // Opens the partitions of a server, and reacts when one fails, is retired or proves rolled back.
 #pragma once
 
-#include "fileserver/settings.h"
+#include "base/server_config.h"
 #include "fileserver/volumes/context.h"
 #include "proto/maintenance.pb.h"
 
@@ -10,7 +10,7 @@ namespace cellfs::fileserver {
 // After start, it is used only on the manager's loop.
 class PartitionSet {
  public:
-  PartitionSet(const Settings& settings, Path runtime_directory, std::string receipt_key);
+  PartitionSet(const FileServerConfig& settings, Path runtime_directory, std::string receipt_key);
 
   // Blocks. A directory that cannot be opened is reported, and is an error only if all are.
   Result<> open_partitions();
@@ -40,7 +40,7 @@ class PartitionSet {
   ReplyTask<pb::ListPartitions> list_partitions(Context& context, rpc::Call& call,
                                                 pb::ListPartitions::Request request);
 
-  Settings settings_;
+  FileServerConfig settings_;
   Path runtime_directory_;
   std::string receipt_key_;
   std::vector<Member> members_;

@@ -82,6 +82,4 @@ class ServedPartition {
   pb::PartitionState state_;
 };
 
-inline constexpr size_t kMaxPartitionCount = 64;
-
 }  // namespace cellfs::fileserver

@@ -14,32 +14,21 @@ constexpr Duration kServerTokenLifetime = std::chrono::years(10);
 using CredentialMethods = MethodList<pb::IssueTokens, pb::LogIn, pb::RenewToken, pb::InviteServer,
                                      pb::EnrolServer, pb::ListTokenKeys>;
 
-Result<std::string> get_user_name(const CredentialOptions& options,
+Result<std::string> get_user_name(const CellConfig& cell, const LocationServerConfig& options,
                                   const auth::KerberosContext& context) {
   const auto& [client, service] = context;
-  if (service.name != auth::get_service_name(options.cell.name)) {
+  if (service.name != auth::get_service_name(cell.name)) {
     return make_error(ErrorCode::kUnauthenticated, "the ticket is for {}, not for {}", service.name,
-                      auth::get_service_name(options.cell.name));
+                      auth::get_service_name(cell.name));
   }
   if (client.realm != service.realm && std::ranges::count(options.realms, client.realm) == 0) {
     return make_error(ErrorCode::kUnauthenticated, "cell {} does not accept users of realm {}",
-                      options.cell.name, client.realm);
+                      cell.name, client.realm);
   }
   return client.name;
 }
 
 }  // namespace
-
-CredentialOptions read_credential_options(const CellConfig& cell, const ConfigTable& section) {
-  const Path signing_key_file = section.get_path("token_signing_key_file");
-  return {.cell = cell,
-          .signing_key_file = signing_key_file,
-          .authority_key_file = auth::get_authority_key_path(signing_key_file),
-          .keytab_file = section.get_path("kerberos_keytab_file", Path()),
-          .realms = section.get_strings("kerberos_realms"),
-          .login_lifetime = section.get_duration("login_lifetime", 24h),
-          .renewal_limit = section.get_duration("login_renewal_limit", std::chrono::days(30))};
-}
 
 Result<> CredentialService::add_handlers(rpc::Server& server) {
   TRY(load_signer());
@@ -56,7 +45,7 @@ Result<> CredentialService::add_handlers(rpc::Server& server) {
 
 Result<auth::TokenSigner> CredentialService::load_signer() const {
   TRY_ASSIGN(const std::string pem, read_file(options_.signing_key_file));
-  return auth::TokenSigner::create(options_.cell.name, pem);
+  return auth::TokenSigner::create(cell_.name, pem);
 }
 
 Task<Result<std::string>> CredentialService::sign_token(const pb::TokenClaims& claims,
@@ -97,14 +86,14 @@ Task<Reply<pb::LogIn>> CredentialService::serve(rpc::Call& call, pb::LogIn::Requ
   if (options_.keytab_file.empty()) {
     co_return make_error(ErrorCode::kNotPermitted,
                          "cell {} has no Kerberos login: ask an administrator for a token",
-                         options_.cell.name);
+                         cell_.name);
   }
   CO_TRY_ASSIGN(const auth::KerberosContext context, co_await run_on_pool([&] {
                   return auth::accept_kerberos_context(options_.keytab_file,
                                                        request.context_token(),
                                                        call.get_peer()->get_channel_binding());
                 }));
-  CO_TRY_ASSIGN(const std::string name, get_user_name(options_, context));
+  CO_TRY_ASSIGN(const std::string name, get_user_name(cell_, options_, context));
   std::ignore = co_await replica_.synchronize(call.get_deadline());
   CO_TRY_ASSIGN(pb::TokenClaims claims, replica_.get_database().directory.make_claims(name));
   claims.set_renewal_limit_ns(get_wall_time_ns() + options_.renewal_limit.count());
@@ -175,8 +164,9 @@ Task<Result<pb::TokenClaims>> CredentialService::redeem_invitation(
 Reply<pb::EnrolServer> CredentialService::issue_server_credentials(
     const pb::TokenClaims& claims, const pb::EnrolServer::Request& request) const {
   auth::CertifiedKey authority;
-  TRY_ASSIGN(authority.certificate_pem, read_file(options_.cell.certificate_authority_file));
-  TRY_ASSIGN(authority.private_key_pem, read_file(options_.authority_key_file));
+  TRY_ASSIGN(authority.certificate_pem, read_file(cell_.certificate_authority_file));
+  TRY_ASSIGN(authority.private_key_pem,
+             read_file(auth::get_authority_key_path(options_.signing_key_file)));
   TRY_ASSIGN(const auth::TokenSigner signer, load_signer());
   pb::EnrolServer::Reply reply;
   TRY_ASSIGN(*reply.mutable_certificate(),

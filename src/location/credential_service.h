@@ -1,30 +1,20 @@
 // The calls that hand out tokens and certificates.
 #pragma once
 
+#include "base/server_config.h"
 #include "location/database_service.h"
 
 namespace cellfs::location {
 
 // Key files are read for each call, so that a new key needs no restart.
-struct CredentialOptions {
-  CellConfig cell;
-  Path signing_key_file;
-  Path authority_key_file;
-  Path keytab_file;                 // Empty: no Kerberos login.
-  std::vector<std::string> realms;  // Accepted in addition to the service's own.
-  Duration login_lifetime;
-  Duration renewal_limit;
-};
-
-// Reads its keys of the [location_server] section.
-CredentialOptions read_credential_options(const CellConfig& cell, const ConfigTable& section);
-
 // Its coroutines run on the replica's loop, and leave files and cryptography to a pool.
 class CredentialService {
  public:
-  CredentialService(CredentialOptions options, const auth::DirectoryAuthenticator& authenticator,
-                    Replica& replica, DatabaseService& database_service)
-      : options_(std::move(options)),
+  CredentialService(CellConfig cell, LocationServerConfig options,
+                    const auth::DirectoryAuthenticator& authenticator, Replica& replica,
+                    DatabaseService& database_service)
+      : cell_(std::move(cell)),
+        options_(std::move(options)),
         authenticator_(authenticator),
         replica_(replica),
         database_service_(database_service) {}
@@ -52,7 +42,8 @@ class CredentialService {
   Reply<pb::EnrolServer> issue_server_credentials(const pb::TokenClaims& claims,
                                                   const pb::EnrolServer::Request& request) const;
 
-  const CredentialOptions options_;
+  const CellConfig cell_;
+  const LocationServerConfig options_;
   const auth::DirectoryAuthenticator& authenticator_;
   Replica& replica_;
   DatabaseService& database_service_;

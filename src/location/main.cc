@@ -4,30 +4,11 @@
 #include "location/credential_service.h"
 #include "location/fatal_error.h"
 #include "location/member_service.h"
+#include "location/root_volume.h"
 #include "rpc/control_server.h"
 
 namespace cellfs::location {
 namespace {
-
-constexpr size_t kDefaultThreadCount = 4;
-
-struct Settings {
-  Path data_directory;
-  size_t thread_count = 0;
-  CredentialOptions credentials;
-};
-
-Result<Settings> read_settings(const Config& config) {
-  const ConfigTable section = config.root.get_table("location_server");
-  const Settings settings{
-      .data_directory = section.get_path("data_directory"),
-      .thread_count = static_cast<size_t>(section.get_integer(
-          "thread_count", 1, 256, std::min(kDefaultThreadCount, get_cpu_count()))),
-      .credentials = read_credential_options(config.cell, section),
-  };
-  TRY(section.check_keys());
-  return settings;
-}
 
 Result<> initialize_database(const Config& config, DataDirectory& directory) {
   pb::RaftConfiguration members;
@@ -48,7 +29,8 @@ Result<> initialize_database(const Config& config, DataDirectory& directory) {
 }
 
 // Returns only with an error that precedes the start of any thread.
-Result<> serve(const Config& config, const Settings& settings, DataDirectory& directory) {
+Result<> serve(const Config& config, const LocationServerConfig& settings,
+               DataDirectory& directory) {
   TRY_ASSIGN(const auto credentials, rpc::load_credentials(config.cell, config.node.token_file));
   TRY_ASSIGN(rpc::ServerOptions options, rpc::load_server_options(config, config.node.address));
   TRY_ASSIGN(const auto authenticator, auth::load_directory_authenticator(config));
@@ -63,7 +45,7 @@ Result<> serve(const Config& config, const Settings& settings, DataDirectory& di
   Replica replica(consensus, directory, credentials, *authenticator, std::move(state.database),
                   state.snapshot_bytes);
   DatabaseService database_service(consensus, replica, activity);
-  CredentialService credential_service(settings.credentials, *authenticator, replica,
+  CredentialService credential_service(config.cell, settings, *authenticator, replica,
                                        database_service);
   MemberService member_service(config.node.name, consensus, replica, directory);
   rpc::Server server(std::move(options));
@@ -72,8 +54,10 @@ Result<> serve(const Config& config, const Settings& settings, DataDirectory& di
   exit_on_error(credential_service.add_handlers(server));
 
   replica.start();
-  replica.get_loop().post(
-      [&] { spawn_task(database_service.run_periodic_work(config.node, *identity)); });
+  replica.get_loop().post([&] {
+    spawn_task(database_service.run_periodic_work(config.node, *identity));
+    spawn_task(create_root_volume(consensus, replica, database_service, settings.root_server));
+  });
   exit_on_error(server.start());
   const auto control_server = rpc::start_control_server(
       config, server, [&](pb::ServerStatus& status) { member_service.collect_status(status); });
@@ -84,7 +68,7 @@ Result<> serve(const Config& config, const Settings& settings, DataDirectory& di
 
 Result<> run(const Path& config_path, bool initializes) {
   TRY_ASSIGN(const Config config, load_server_config(config_path));
-  TRY_ASSIGN(const Settings settings, read_settings(config));
+  TRY_ASSIGN(const auto settings, read_location_server_config(config.root));
   DataDirectory directory(settings.data_directory, config.node.runtime_directory);
   return initializes ? initialize_database(config, directory) : serve(config, settings, directory);
 }

@@ -84,12 +84,7 @@ struct Server::State {
 };
 
 Result<ServerOptions> load_server_options(const Config& config, const std::string& address) {
-  ServerOptions options{.listen_address = address};
-  if (const std::string& host = config.node.listen_host; !host.empty()) {
-    TRY_ASSIGN(const HostAndPort parts, parse_address(address));
-    options.listen_address =
-        fmt::format("{}:{}", host.contains(':') ? "[" + host + "]" : host, parts.port);
-  }
+  ServerOptions options{.listen_address = get_listen_address(config.node, address)};
   TRY_ASSIGN(options.certificate.certificate_pem, read_file(config.node.certificate_file));
   TRY_ASSIGN(options.certificate.private_key_pem, read_file(config.node.private_key_file));
   TRY_ASSIGN(const std::string public_keys, read_file(config.node.token_keys_file));
@@ -175,7 +170,10 @@ void Server::collect_status(pb::ServerStatus& status) const {
     add_metric(status, "cellfs_rpc_refusals_total", count,
                {{"reason", get_refusal_label(static_cast<pb::RefusalReason>(reason))}});
   }
+  pb::Metric& waits = *status.add_metrics();
+  waits.set_name("cellfs_rpc_wait_seconds");
   for (const auto& shard : state_->shards) {
+    shard->get_metrics().user_waits.add_to_metric(waits);
     const Duration stall = Clock::now() - shard->get_metrics().next_heartbeat_time.load();
     status.set_stall_ms(std::max<int64_t>(status.stall_ms(), to_milliseconds(stall)));
   }

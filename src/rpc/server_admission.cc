@@ -173,6 +173,9 @@ void ServerConnection::release_credits(const Call::State& call) {
 void ServerConnection::finish_call(const Call::State& call, Buffer frame) {
   const size_t byte_count = sizeof(FrameHeader) + call.header.payload_size + frame.get_size();
   release_credits(call);
+  if (call.call_class == pb::CALL_CLASS_USER && !call.is_parked && !call.is_refused) {
+    shard_->get_metrics().user_waits.record_duration(Clock::now() - call.arrival_time);
+  }
   if (call.added_cost > 0s) shard_->get_scheduler().charge(get_flow(), call.added_cost);
   if (account_->cap) account_->cap->consume_bytes(frame.get_size(), Clock::now());
 

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <unordered_set>
 
+#include "base/histogram.h"
 #include "rpc/admission.h"
 #include "rpc/client_table.h"
 #include "rpc/load_sample.h"
@@ -52,6 +53,7 @@ struct ShardMetrics {
   std::atomic<uint64_t> received_call_count = 0;
   std::atomic<uint64_t> handshake_count = 0;
   std::array<std::atomic<uint64_t>, pb::RefusalReason_ARRAYSIZE> refusal_counts{};
+  DurationHistogram user_waits;  // From arrival to reply, of users' calls that were not parked.
   // These are updated at each heartbeat.
   std::atomic<int64_t> memory_bytes = 0;
   std::atomic<size_t> waiting_connection_count = 0;

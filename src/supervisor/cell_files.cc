@@ -3,9 +3,11 @@
 #include <toml++/toml.h>
 
 #include <future>
+#include <nlohmann/json.hpp>
 #include <sstream>
 
 #include "auth/certificate.h"
+#include "base/cell_config.h"
 
 namespace cellfs::supervisor {
 namespace {
@@ -50,9 +52,8 @@ Result<> create_secrets(const Path& directory, const std::string& cell_name) {
   return {};
 }
 
-std::string format_address(const InventoryNode& node, int port_offset) {
-  return fmt::format("{}:{}", node.host.contains(':') ? "[" + node.host + "]" : node.host,
-                     node.port + port_offset);
+std::string get_address(const InventoryNode& node, int port_offset) {
+  return format_address(node.host, node.port + port_offset);
 }
 
 std::string format_table(const toml::table& table) {
@@ -63,16 +64,16 @@ std::string format_table(const toml::table& table) {
 
 toml::table make_address_table(const InventoryNode& node) {
   return toml::table{{"name", node.name},
-                     {"address", format_address(node, 0)},
-                     {"control_address", format_address(node, 1)},
-                     {"supervisor_address", format_address(node, 2)}};
+                     {"address", get_address(node, 0)},
+                     {"control_address", get_address(node, 1)},
+                     {"supervisor_address", get_address(node, 2)}};
 }
 
 toml::table make_client_config(const Inventory& inventory) {
   toml::array members;
   for (const InventoryNode& node : inventory.nodes) {
     if (!node.sections.contains("location_server")) continue;
-    members.push_back(toml::table{{"name", node.name}, {"address", format_address(node, 0)}});
+    members.push_back(toml::table{{"name", node.name}, {"address", get_address(node, 0)}});
   }
   return toml::table{{"cell", toml::table{{"name", inventory.cell_name},
                                           {"certificate_authority_file", "ca.pem"},
@@ -88,9 +89,29 @@ std::string format_admin_config(const Inventory& inventory) {
   return format_table(config);
 }
 
+// For Prometheus's file-based service discovery.
+std::string format_prometheus_targets(const Inventory& inventory) {
+  nlohmann::json groups;
+  for (const InventoryNode& node : inventory.nodes) {
+    groups.push_back({{"targets", {get_address(node, 3)}},
+                      {"labels", {{"cell", inventory.cell_name}, {"node", node.name}}}});
+  }
+  return groups.dump(2) + "\n";
+}
+
+// The root volume goes to the first file server.
+std::string format_root_server(const Inventory& inventory) {
+  for (const InventoryNode& node : inventory.nodes) {
+    if (node.sections.contains("file_server")) {
+      return format_table(toml::table{{"root_server", node.name}});
+    }
+  }
+  return "";
+}
+
 std::string format_node_config(const Inventory& inventory, const InventoryNode& node) {
   toml::table table = make_address_table(node);
-  table.insert("metrics_address", format_address(node, 3));
+  table.insert("metrics_address", get_address(node, 3));
   table.insert("listen_host", node.listen_host);
   table.insert("zone", node.zone);
   table.insert("runtime_directory", node.runtime_directory);
@@ -104,7 +125,7 @@ std::string format_node_config(const Inventory& inventory, const InventoryNode& 
   std::string text = format_table(config);
   for (const auto& [name, contents] : node.sections) {
     text += fmt::format("\n[{}]\n", name);
-    if (name == "location_server") text += "token_signing_key_file = \"token-signing.key\"\n";
+    if (name == "location_server") text += format_root_server(inventory);
     text += contents + "\n";
   }
   return text;
@@ -166,6 +187,8 @@ Result<> write_cell_files(const Inventory& inventory, const Path& directory) {
   TRY(write_file_atomically(directory / "ca.pem", secrets.authority.certificate_pem, 0644));
   TRY(write_file_atomically(directory / "client.toml", format_table(make_client_config(inventory)),
                             0644));
+  TRY(write_file_atomically(directory / "prometheus-targets.json",
+                            format_prometheus_targets(inventory), 0644));
   TRY(write_file_atomically(directory / "admin.token", token + "\n"));
   return write_file_atomically(directory / "admin.toml", format_admin_config(inventory), 0644);
 }

@@ -3,6 +3,7 @@
 //   secrets/         the certificate authority and the token signing key
 //   ca.pem, client.toml         for every client machine; not secret
 //   admin.toml, admin.token     a client configuration with the administrator's token
+//   prometheus-targets.json     every node's metrics address
 //   nodes/NAME/node.toml        with that node's keys beside it
 #pragma once
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "auth/certificate.h"
-#include "base/config.h"
+#include "base/server_config.h"
 
 namespace cellfs::supervisor {
 namespace {
@@ -28,10 +28,9 @@ InventoryNode read_node(const ConfigTable& table) {
 
   const bool is_file_server = table.has_key("file_server");
   const bool is_location_server = table.has_key("location_server");
-  if (is_file_server && is_location_server) {
-    table.reject_value("location_server", "a node has one server; list the host in a second node");
-  } else if (!is_file_server && !is_location_server && !table.has_key("nightly")) {
-    table.reject_value("name", "the node needs a file_server, location_server or nightly table");
+  if (const ConfigTable section = table.get_table("location_server");
+      section.has_key("root_server")) {
+    section.reject_value("root_server", "the first file server gets the root volume");
   }
   const int default_port = is_file_server ? 7100 : is_location_server ? 7110 : 7120;
   node.port = table.get_integer("port", 1, 65536 - kPortsPerNode, default_port);
@@ -44,6 +43,7 @@ Result<Inventory> load_inventory(const Path& path) {
   TRY_ASSIGN(const ConfigTable root, ConfigTable::load_file(path));
   Inventory inventory{.cell_name = read_name(root)};
   for (const ConfigTable& table : root.get_tables("nodes")) {
+    TRY(check_node_sections(table));
     InventoryNode node = read_node(table);
     for (const InventoryNode& other : inventory.nodes) {
       if (other.name == node.name) table.reject_value("name", "an earlier node has this name");

@@ -152,10 +152,11 @@ class NodeCaller {
     co_return Result<>();
   }
 
-  // Retries until a sync site is elected and `node_count` servers have registered.
-  Task<Result<>> create_root_volume(const CellConfig& cell, size_t node_count) {
+  // Retries until `node_count` servers have registered and the sync site has created the root
+  // volume.
+  Task<Result<>> wait_for_new_cell(const CellConfig& cell, size_t node_count) {
     while (true) {
-      Result<> result = co_await try_create_root_volume(cell, node_count);
+      Result<> result = co_await check_new_cell(cell, node_count);
       if (result || Clock::now() + kPollInterval > deadline_) co_return result;
       co_await loop_.sleep_for(kPollInterval);
     }
@@ -166,21 +167,19 @@ class NodeCaller {
     return fmt::format("{} (logs in {})", node.name, (get_node_directory(node) / "log").string());
   }
 
-  Task<Result<>> try_create_root_volume(const CellConfig& cell, size_t node_count) {
+  Task<Result<>> check_new_cell(const CellConfig& cell, size_t node_count) {
     constexpr auto kLinearizable = client::Consistency::kLinearizable;
     client::LocationClient location(loop_, credentials_, cell.location_servers);
-    const auto root = co_await location.lookup_volume(kRootVolumeName, kLinearizable, deadline_);
-    if (root) co_return Result<>();
     CO_TRY_ASSIGN(const auto listing, co_await location.list_servers(kLinearizable, deadline_));
     if (std::cmp_less(listing.servers_size(), node_count)) {
       co_return make_error(ErrorCode::kUnavailable, "only {} of {} servers have registered",
                            listing.servers_size(), node_count);
     }
-    pb::NewVolume volume;
-    volume.set_name(kRootVolumeName);
-    volume.set_server("file-0");
-    volume.mutable_settings()->set_owner(std::to_underlying(auth::kInitialAdministrator));
-    CO_TRY((co_await location.create_volumes({volume}, deadline_)).front());
+    CO_TRY_ASSIGN(const auto root,
+                  co_await location.lookup_volume(kRootVolumeName, kLinearizable, deadline_));
+    if (const pb::Job& job = root.volume().job(); job.kind() == pb::JOB_KIND_CREATE) {
+      CO_TRY(co_await location.wait_for_job(job.id(), deadline_));
+    }
     co_return Result<>();
   }
 
@@ -204,6 +203,7 @@ Result<LocalCell> LocalCell::create(const Path& directory, const LocalCellOption
   TRY_ASSIGN(const Inventory inventory, make_inventory(options));
   TRY(write_cell_files(inventory, directory));
   TRY_ASSIGN(LocalCell cell, open(directory));
+  cell.is_new_ = true;
   cell.stops_with_creator_ = options.stops_with_creator;
   for (const NodeConfig& node : cell.nodes_) {
     TRY(make_directories(get_node_directory(node) / "data"));
@@ -237,7 +237,8 @@ Result<> LocalCell::start_all(Duration timeout) const {
     TRY(caller.run_task(caller.control_server(node, pb::SERVER_ACTION_START)));
   }
   for (const NodeConfig& node : nodes_) TRY(caller.run_task(caller.wait_until_ready(node)));
-  return caller.run_task(caller.create_root_volume(cell_, nodes_.size()));
+  if (!is_new_) return {};
+  return caller.run_task(caller.wait_for_new_cell(cell_, nodes_.size()));
 }
 
 Result<> LocalCell::stop_all() const {

@@ -41,7 +41,7 @@ class LocalCell {
   // kNotFound if `directory` holds no cell.
   static Result<LocalCell> open(const Path& directory);
 
-  // Starts the nodes that are down, and returns when all are ready and the root volume exists.
+  // Starts the nodes that are down, and returns when all are ready and a new cell's root exists.
   [[nodiscard]] Result<> start_all(Duration timeout) const;
   // Stops every server and supervisor, paused ones too.
   [[nodiscard]] Result<> stop_all() const;
@@ -75,6 +75,7 @@ class LocalCell {
   Path directory_;
   CellConfig cell_;
   std::vector<NodeConfig> nodes_;
+  bool is_new_ = false;
   bool stops_with_creator_ = false;
 };
 

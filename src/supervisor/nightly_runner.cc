@@ -1,5 +1,8 @@
 #include "supervisor/nightly_runner.h"
 
+#include <nlohmann/json.hpp>
+#include <set>
+
 #include "base/log.h"
 #include "supervisor/log_file.h"
 
@@ -9,6 +12,29 @@ namespace {
 // The delay doubles from 2 s, so the attempts span about two hours. A repeated run skips the
 // volumes that are done.
 constexpr int kMaxAttemptCount = 13;
+constexpr int kMaxListedVolumeCount = 5;
+
+std::optional<pb::NightlyReport> read_report(const Path& path) try {
+  const auto json = nlohmann::json::parse(read_file(path).value_or(""));
+  const auto& backup = json.at("backup");
+  const auto& check = json.at("check");
+  pb::NightlyReport report;
+  report.set_end_time_s(json.at("end_time_s"));
+  report.set_duration_s(json.at("total_s"));
+  report.set_volume_count(backup.at("volume_count"));
+  report.set_bytes_written(backup.at("bytes_written"));
+  report.set_failed_count(backup.at("failures").size() + check.at("failures").size());
+  report.set_repository_problem_count(json.at("repository_problems").size());
+  const std::set<std::string> repaired_names = check.at("repaired");
+  for (const std::string& name : check.at("damaged").get<std::vector<std::string>>()) {
+    if (repaired_names.contains(name)) continue;
+    report.set_damaged_count(report.damaged_count() + 1);
+    if (report.damaged_volumes_size() < kMaxListedVolumeCount) report.add_damaged_volumes(name);
+  }
+  return report;
+} catch (const nlohmann::json::exception&) {
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -26,11 +52,20 @@ NightlyRunner::NightlyRunner(rpc::EventLoop& loop, const Config& config, Nightly
   timer_.start_at(Clock::now(), [this] { advance_state(); });
 }
 
-pb::NightlyStatus NightlyRunner::get_status() const {
+pb::NightlyStatus NightlyRunner::get_status() {
+  // An operator's own `cellfs nightly run` also replaces the report.
+  const Path report_path = nightly_.repository / kNightlyReportFile;
+  std::error_code error;
+  const auto write_time = std::filesystem::last_write_time(report_path, error);
+  if (std::exchange(report_write_time_, write_time) != write_time)
+    report_ = read_report(report_path);
+
   pb::NightlyStatus status;
-  status.set_last_night(last_night_);
+  if (report_) *status.mutable_report() = *report_;
   status.set_is_running(process_.has_value());
-  status.set_report_json(read_file(nightly_.repository / kNightlyReportFile).value_or(""));
+  status.set_has_aborted(!process_ && status.report().end_time_s() < start_time_s_);
+  status.set_report_path(report_path);
+  status.set_log_path(process_options_.error_file);
   return status;
 }
 
@@ -52,6 +87,7 @@ void NightlyRunner::advance_state() {
 Result<> NightlyRunner::start_run(const std::string& night) {
   if (std::exchange(running_night_, night) != night) failure_count_ = 0;
   log_info("starting the nightly run of {}", night);
+  start_time_s_ = Duration(get_wall_time_ns()) / 1s;
   TRY_ASSIGN(process_, Process::start(process_options_));
   return rotate_log(process_options_.error_file);
 }

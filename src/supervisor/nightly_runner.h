@@ -14,7 +14,7 @@ class NightlyRunner {
  public:
   NightlyRunner(rpc::EventLoop& loop, const Config& config, NightlyConfig nightly, Path log_path);
 
-  pb::NightlyStatus get_status() const;
+  pb::NightlyStatus get_status();
 
  private:
   void advance_state();
@@ -26,6 +26,9 @@ class NightlyRunner {
   std::string last_night_;
   std::string running_night_;
   int failure_count_ = 0;
+  int64_t start_time_s_ = 0;  // Of the last attempt.
+  std::optional<pb::NightlyReport> report_;
+  std::filesystem::file_time_type report_write_time_;
   TimePoint next_attempt_time_;
   std::optional<Process> process_;
   rpc::Timer timer_;

@@ -3,15 +3,10 @@
 
 #include <optional>
 
-#include "base/clock.h"
+#include "base/server_config.h"
 #include "proto/supervisor.pb.h"
 
 namespace cellfs::supervisor {
-
-struct RestartLimits {
-  Duration frozen_timeout = 120s;  // A server that is frozen for this long is killed.
-  Duration stop_timeout = 10s;     // A graceful stop becomes a kill after this long.
-};
 
 class RestartPolicy {
  public:

@@ -56,6 +56,7 @@ pb::SupervisorStatus SupervisedServer::get_status() const {
   pb::SupervisorStatus status = status_;
   status.set_state(policy_.get_state(Clock::now()));
   status.set_pid(process_ ? process_->get_pid() : 0);
+  *status.mutable_load() = load_window_.get_load();
   return status;
 }
 
@@ -109,6 +110,8 @@ Result<> SupervisedServer::start_process() {
 void SupervisedServer::handle_exit(int exit_status) {
   if (process_) loop_.unwatch_descriptor(process_->get_descriptor());
   process_.reset();
+  server_status_.Clear();
+  load_window_ = {};
   ::unlink((node_.runtime_directory / kServerPidFile).c_str());
   status_.set_last_exit_status(exit_status);
   const bool was_starting = policy_.get_state(Clock::now()) == pb::PROCESS_STATE_STARTING;
@@ -136,13 +139,18 @@ void SupervisedServer::send_probe() {
       rpc::get_declaration<pb::GetServerStatus>(), pb::GetServerStatus::Request(),
       Clock::now() + kProbeTimeout, [this, pid = process_->get_pid()](auto payload) {
         is_probing_ = false;
-        const auto reply = rpc::Channel::parse_payload<pb::GetServerStatus::Reply>(payload);
-        // A refused token is an answer too: restarting the server would not help.
-        const bool has_answered = reply || reply.error().code == ErrorCode::kUnauthenticated;
-        if (has_answered && process_ && process_->get_pid() == pid) {
-          policy_.record_answer((reply ? reply->status().stall_ms() : 0) * 1ms, Clock::now());
-        }
+        if (!process_ || process_->get_pid() != pid) return;
+        handle_probe_reply(rpc::Channel::parse_payload<pb::GetServerStatus::Reply>(payload));
       });
+}
+
+void SupervisedServer::handle_probe_reply(const Result<pb::GetServerStatus::Reply>& reply) {
+  server_status_ = reply ? reply->status() : pb::ServerStatus();
+  if (reply) load_window_.add_sample(server_status_, Clock::now());
+  // A refused token is an answer too: restarting the server would not help.
+  if (reply || reply.error().code == ErrorCode::kUnauthenticated) {
+    policy_.record_answer(server_status_.stall_ms() * 1ms, Clock::now());
+  }
 }
 
 void SupervisedServer::answer_waiters(pb::ProcessState state) {

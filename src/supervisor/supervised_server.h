@@ -5,6 +5,7 @@
 #include "base/process.h"
 #include "rpc/channel.h"
 #include "rpc/server.h"
+#include "supervisor/load_window.h"
 #include "supervisor/restart_policy.h"
 
 namespace cellfs::supervisor {
@@ -24,6 +25,8 @@ class SupervisedServer {
   void shut_down(bool is_forced, rpc::Callback on_stopped);
 
   pb::SupervisorStatus get_status() const;
+  // The server's answer to the last probe. Empty if it gave none.
+  const pb::ServerStatus& get_server_status() const { return server_status_; }
   const Path& get_log_path() const { return process_options_.error_file; }
 
  private:
@@ -36,6 +39,7 @@ class SupervisedServer {
   Result<> start_process();
   void handle_exit(int exit_status);
   void send_probe();
+  void handle_probe_reply(const Result<pb::GetServerStatus::Reply>& reply);
   void answer_waiters(pb::ProcessState state);
 
   rpc::EventLoop& loop_;
@@ -45,6 +49,8 @@ class SupervisedServer {
   Path down_mark_path_;
   RestartPolicy policy_;
   pb::SupervisorStatus status_;
+  pb::ServerStatus server_status_;
+  LoadWindow load_window_;
   std::optional<Process> process_;
   std::vector<Waiter> waiters_;
   rpc::Callback on_stopped_;

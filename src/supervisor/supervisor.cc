@@ -7,34 +7,15 @@
 #include "base/daemon.h"
 #include "client/directory_follower.h"
 #include "supervisor/log_file.h"
+#include "supervisor/monitoring.h"
 #include "supervisor/nightly_runner.h"
+#include "supervisor/node_status.h"
 #include "supervisor/supervised_server.h"
 
 namespace cellfs::supervisor {
 namespace {
 
-struct SupervisorConfig {
-  Path log_directory;
-  std::vector<int> server_cpus;
-  RestartLimits limits;
-};
-
-Result<SupervisorConfig> read_supervisor_config(const Config& config) {
-  const ConfigTable table = config.root.get_table("supervisor");
-  SupervisorConfig result{.log_directory = table.get_path("log_directory", "/var/log/cellfs")};
-  for (const int64_t cpu : table.get_integers("server_cpus", 0, CPU_SETSIZE - 1)) {
-    result.server_cpus.push_back(cpu);
-  }
-  RestartLimits& limits = result.limits;
-  limits.frozen_timeout = table.get_duration("frozen_timeout", limits.frozen_timeout);
-  limits.stop_timeout = table.get_duration("stop_timeout", limits.stop_timeout);
-  if (limits.frozen_timeout < 3s) table.reject_value("frozen_timeout", "expected at least 3s");
-  if (config.root.has_key("file_server") && config.root.has_key("location_server")) {
-    config.root.reject_value("location_server", "a node has one server; configure a second node");
-  }
-  TRY(table.check_keys());
-  return result;
-}
+constexpr Duration kStatusTimeout = 5s;
 
 Result<File> lock_pid_file(const NodeConfig& node) {
   TRY(make_directories(node.runtime_directory));
@@ -46,7 +27,7 @@ Result<File> lock_pid_file(const NodeConfig& node) {
   return file;
 }
 
-// The restart channel has its own thread, which hands every call to `loop_`.
+// The restart channel and the HTTP server have their own threads, which hand requests to `loop_`.
 class Supervisor {
  public:
   Result<> start(const Config& config, const SupervisorConfig& settings) {
@@ -79,6 +60,9 @@ class Supervisor {
     add_handler<pb::GetSupervisorStatus>(&Supervisor::send_status);
     add_handler<pb::ControlServer>(&Supervisor::control_server);
     add_handler<pb::ReadServerLog>(&Supervisor::send_log);
+    TRY_ASSIGN(http_server_,
+               HttpServer::start(get_listen_address(config.node, config.node.metrics_address),
+                                 std::bind_front(&Supervisor::handle_http_request, this)));
     return channel_->start();
   }
 
@@ -102,10 +86,29 @@ class Supervisor {
     });
   }
 
+  pb::SupervisorStatus get_status() {
+    pb::SupervisorStatus status;
+    status.set_state(pb::PROCESS_STATE_NONE);
+    if (server_) status = server_->get_status();
+    if (nightly_) *status.mutable_nightly() = nightly_->get_status();
+    return status;
+  }
+
+  HttpReply handle_http_request(std::string_view path) {
+    std::packaged_task<HttpReply()> task([this, path = std::string(path)] {
+      pb::ServerStatus node = server_ ? server_->get_server_status() : pb::ServerStatus();
+      add_supervisor_status(node, get_status());
+      return answer_monitoring_request(path, node);
+    });
+    std::future<HttpReply> reply = task.get_future();
+    loop_.post(std::move(task));
+    if (reply.wait_for(kStatusTimeout) == std::future_status::ready) return reply.get();
+    return {503, "the supervisor is blocked\n"};
+  }
+
   void send_status(rpc::Call call, const pb::GetSupervisorStatus::Request& /*request*/) {
     pb::GetSupervisorStatus::Reply reply;
-    if (server_) *reply.mutable_status() = server_->get_status();
-    if (nightly_) *reply.mutable_status()->mutable_nightly() = nightly_->get_status();
+    *reply.mutable_status() = get_status();
     call.send_reply(reply);
   }
 
@@ -128,12 +131,14 @@ class Supervisor {
   std::optional<NightlyRunner> nightly_;
   std::unique_ptr<client::DirectoryFollower> directory_;
   std::optional<rpc::Server> channel_;
+  std::unique_ptr<HttpServer> http_server_;
 };
 
 }  // namespace
 
 Result<> run_supervisor(const Config& config, pid_t owner_pid) {
-  TRY_ASSIGN(const SupervisorConfig settings, read_supervisor_config(config));
+  TRY(check_node_sections(config.root));
+  TRY_ASSIGN(const SupervisorConfig settings, read_supervisor_config(config.root));
   TRY_ASSIGN(const File pid_file, lock_pid_file(config.node));
   TRY(make_directories(settings.log_directory));
 

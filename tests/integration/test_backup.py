@@ -242,7 +242,7 @@ def test_supervisor_runs_the_missed_night(start_cell, tmp_path):
 name = "location-0"
 host = "{host}"
 port = {port}
-location_server = {{}}
+location_server = {{ data_directory = "data" }}
 [[nodes]]
 name = "backup-0"
 host = "{host}"

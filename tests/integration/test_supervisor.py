@@ -94,6 +94,11 @@ def test_cell_init_keeps_its_secrets_private_and_unchanged(tmp_path):
     ('name = "fs"', 'name = "db"', b"inventory.toml:7: nodes.name: an earlier node"),
     ('name = "fs"', 'name = "../fs"', b"inventory.toml:7: nodes.name: invalid name"),
     ('name = "fs"', 'name = "fs"\nprot = 1', b"inventory.toml:8: nodes.prot: unknown key"),
+    ('"/srv/a"]', '"/srv/a"], cache_size = "much"', b"toml:9: nodes.file_server.cache_size"),
+    ("data_directories", "data_directory", b"toml:9: nodes.file_server.data_directory: unknown"),
+    ('data_directory = "/srv/db"', "", b"toml:5: nodes.location_server.data_directory: missing"),
+    ('name = "fs"', 'name = "fs"\nnightly = { repository = "/r", time = "3am" }',
+     b"toml:8: nodes.nightly.time"),
 ])
 def test_cell_init_names_the_wrong_line(tmp_path, old, new, message):
     inventory, output = tmp_path / "inventory.toml", tmp_path / "cell"

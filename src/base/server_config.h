@@ -1,0 +1,52 @@
+// The sections that configure a node's programs. They are here so that `cellfs cell init` and the
+// supervisor can check them without linking a server. Each reader takes the table that contains its
+// section: a file's root, or a node of an inventory.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/config.h"
+
+namespace cellfs {
+
+// [file_server]
+struct FileServerConfig {
+  std::vector<Path> data_directories;
+  size_t thread_count = 1;
+  uint64_t cache_bytes = 0;  // Of all partitions together.
+  bool allows_damage_injection = false;
+};
+
+// [location_server]
+struct LocationServerConfig {
+  Path data_directory;
+  size_t thread_count = 1;
+  std::string root_server;  // Gets the root volume of a new cell.
+  Path signing_key_file;
+  Path keytab_file;                 // Empty: no Kerberos login.
+  std::vector<std::string> realms;  // Accepted in addition to the service's own.
+  Duration login_lifetime;
+  Duration renewal_limit;
+};
+
+struct RestartLimits {
+  Duration frozen_timeout = 120s;  // A server that is frozen for this long is killed.
+  Duration stop_timeout = 10s;     // A graceful stop becomes a kill after this long.
+};
+
+// [supervisor]
+struct SupervisorConfig {
+  Path log_directory;
+  std::vector<int> server_cpus;
+  RestartLimits limits;
+};
+
+Result<FileServerConfig> read_file_server_config(const ConfigTable& parent);
+Result<LocationServerConfig> read_location_server_config(const ConfigTable& parent);
+Result<SupervisorConfig> read_supervisor_config(const ConfigTable& parent);
+
+// Checks those sections and [nightly], and that they describe one server, a backup host or both.
+Result<> check_node_sections(const ConfigTable& parent);
+
+}  // namespace cellfs

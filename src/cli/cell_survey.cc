@@ -1,0 +1,132 @@
+#include "cli/cell_survey.h"
+
+#include "base/metrics.h"
+#include "supervisor/node_status.h"
+
+namespace cellfs::cli {
+namespace {
+
+using ServerReply = Result<pb::GetServerStatus::Reply>;
+using SupervisorReply = Result<pb::GetSupervisorStatus::Reply>;
+
+SurveyedNode combine_replies(const std::string& name, const ServerReply& server,
+                             const SupervisorReply& supervisor) {
+  SurveyedNode node{.state = server ? "running" : "unreachable",
+                    .has_server_answered = server.has_value()};
+  if (server) node.status = server->status();
+  node.status.set_name(name);
+  if (!supervisor) {
+    add_problem(
+        node.status, "the supervisor does not answer: " + supervisor.error().message,
+        fmt::format("check the machine, and `systemctl status cellfs-node@{}` on it", name));
+    return node;
+  }
+  node.supervisor = supervisor->status();
+  supervisor::add_supervisor_status(node.status, node.supervisor);
+  const pb::ProcessState state = node.supervisor.state();
+  if (state == pb::PROCESS_STATE_NONE) {
+    node.state = "running";
+  } else if (state != pb::PROCESS_STATE_RUNNING) {
+    node.state = supervisor::get_state_label(state);
+  } else if (!server) {
+    add_problem(node.status, "the server does not answer: " + server.error().message,
+                fmt::format("if that lasts, run `cellfs server restart {}`", name));
+  }
+  return node;
+}
+
+bool is_retired(const pb::ServerEntry& server) {
+  return !server.stores().empty() && std::all_of(server.stores().begin(), server.stores().end(),
+                                                 std::mem_fn(&pb::StoreEntry::is_retired));
+}
+
+class Surveyor {
+ public:
+  Surveyor(Context& context, TimePoint deadline) : context_(context), deadline_(deadline) {}
+
+  Task<Result<CellSurvey>> run() {
+    std::vector<Task<>> tasks;
+    for (const ServerAddresses& server : context_.config.servers) add_node_task(tasks, server);
+    tasks.push_back(query_registered_nodes());
+    tasks.push_back(query_majority());
+    tasks.push_back(query_jobs());
+    co_await wait_for_all(std::move(tasks));
+    if (token_error_ && !is_token_accepted_) co_return std::unexpected(*token_error_);
+    if (survey_.location_members.empty()) {
+      for (const Endpoint& member : context_.location.get_members()) {
+        survey_.location_members.push_back(member.name);
+      }
+    }
+    co_return std::move(survey_);
+  }
+
+ private:
+  void add_node_task(std::vector<Task<>>& tasks, const ServerAddresses& node) {
+    if (survey_.nodes.try_emplace(node.name).second) tasks.push_back(query_node(node));
+  }
+
+  template <typename Method>
+  Task<Result<typename Method::Reply>> call_node(Endpoint endpoint) {
+    auto reply = co_await context_.open_channel(std::move(endpoint))
+                     ->template call_until_admitted<Method>({}, deadline_);
+    if (reply) {
+      is_token_accepted_ = true;
+    } else if (reply.error().code == ErrorCode::kAccessDenied ||
+               reply.error().code == ErrorCode::kUnauthenticated) {
+      token_error_ = reply.error();
+    }
+    co_return reply;
+  }
+
+  Task<> query_node(ServerAddresses node) {
+    const auto supervisor =
+        start_task(call_node<pb::GetSupervisorStatus>({node.name, node.supervisor_address}));
+    const auto server = co_await call_node<pb::GetServerStatus>({node.name, node.control_address});
+    survey_.nodes[node.name] = combine_replies(node.name, server, co_await supervisor);
+  }
+
+  Task<> query_registered_nodes() {
+    const auto listing =
+        co_await context_.location.list_servers(client::Consistency::kAnyMember, deadline_);
+    if (!listing) co_return;
+    std::vector<Task<>> tasks;
+    for (const pb::ServerEntry& server : listing->servers()) {
+      if (server.kind() == pb::SERVER_KIND_LOCATION)
+        survey_.location_members.push_back(server.name());
+      if (is_retired(server)) continue;
+      add_node_task(tasks, {server.name(), server.address(), server.control_address(),
+                            server.supervisor_address()});
+    }
+    co_await wait_for_all(std::move(tasks));
+  }
+
+  Task<> query_majority() {
+    const auto reply = co_await context_.location.read<pb::ConfirmMajority>({}, deadline_);
+    if (!reply) survey_.majority = std::unexpected(reply.error());
+  }
+
+  Task<> query_jobs() {
+    if (auto page = co_await context_.location.read<pb::ListJobs>({}, deadline_)) {
+      survey_.jobs = *std::move(page);
+    }
+  }
+
+  Context& context_;
+  TimePoint deadline_;
+  CellSurvey survey_;
+  std::optional<Error> token_error_;
+  bool is_token_accepted_ = false;
+};
+
+}  // namespace
+
+bool CellSurvey::is_ready() const {
+  return majority && !nodes.empty() &&
+         std::ranges::all_of(nodes, [](const auto& item) { return item.second.status.is_ready(); });
+}
+
+Task<Result<CellSurvey>> survey_cell(Context& context, TimePoint deadline) {
+  co_return co_await Surveyor(context, deadline).run();
+}
+
+}  // namespace cellfs::cli

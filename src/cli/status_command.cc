@@ -1,0 +1,230 @@
+// `cellfs status`: the cell's health on one screen.
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/metrics.h"
+#include "base/units.h"
+#include "cli/cell_survey.h"
+#include "cli/output.h"
+#include "cli/volume_calls.h"
+
+namespace cellfs::cli {
+namespace {
+
+// Leaves time to start and print within 2 s.
+constexpr Duration kSurveyTimeout = 1500ms;
+constexpr Duration kDefaultWaitTimeout = 2min;
+constexpr Duration kWaitInterval = 200ms;
+constexpr size_t kMaxRowCount = 15;
+
+uint64_t count_volumes(const pb::ServerStatus& status, std::string_view state) {
+  for (const pb::Metric& metric : status.metrics()) {
+    if (metric.name() == "cellfs_volumes" && metric.labels().at("state") == state) {
+      return metric.value();
+    }
+  }
+  return 0;
+}
+
+Json describe_node(const SurveyedNode& node) {
+  const pb::ServerStatus& status = node.status;
+  const pb::RecentLoad& load = node.supervisor.load();
+  const auto get_count = [&](const char* name) {
+    return node.has_server_answered ? Json(std::lround(sum_metric(status, name))) : Json();
+  };
+  const auto get_rate = [&](Json value) {
+    return node.has_server_answered && node.supervisor.has_load() ? std::move(value) : Json();
+  };
+  return {{"name", status.name()},
+          {"state", node.state},
+          {"is_ready", status.is_ready()},
+          {"calls_per_s", get_rate(std::lround(load.calls_per_s()))},
+          {"refused_per_s", get_rate(std::lround(load.refusals_per_s()))},
+          {"p99_ms", get_rate(1000 * load.wait_p99_s())},
+          {"cpu", get_rate(load.cpu_cores())},
+          {"clients", get_count("cellfs_rpc_connections")},
+          {"volumes", get_count("cellfs_volumes")},
+          {"claims", get_count("cellfs_claims")},
+          {"version", node.has_server_answered ? Json(status.version()) : Json()}};
+}
+
+Json describe_quorum(const CellSurvey& survey) {
+  Json sync_site;
+  size_t ready_count = 0;
+  for (const auto& [name, node] : survey.nodes) {
+    if (node.status.is_sync_site() && survey.majority) sync_site = name;
+    if (node.status.is_ready()) ready_count += std::ranges::count(survey.location_members, name);
+  }
+  return {{"has_majority", survey.majority.has_value()},
+          {"sync_site", sync_site},
+          {"ready_count", ready_count},
+          {"member_count", survey.location_members.size()}};
+}
+
+Json describe_volumes(const CellSurvey& survey) {
+  Json counts;
+  for (const char* state : {"online", "offline", "needs_repair"}) {
+    uint64_t count = 0;
+    for (const auto& [name, node] : survey.nodes) count += count_volumes(node.status, state);
+    counts[state] = count;
+  }
+  return counts;
+}
+
+// The number of running jobs of each kind. Null if no location server answers.
+Json describe_jobs(const CellSurvey& survey) {
+  if (!survey.jobs) return {};
+  std::map<std::string, size_t> counts;
+  for (const pb::VolumeEntry& volume : survey.jobs->volumes()) {
+    ++counts[shorten_enum_name(pb::JobKind_Name(volume.job().kind()))];
+  }
+  return {{"counts", counts}, {"is_complete", survey.jobs->is_complete()}};
+}
+
+Json describe_nightly_run(const std::string& name, const pb::NightlyStatus& nightly) {
+  const pb::NightlyReport& report = nightly.report();
+  const Duration end_time = report.end_time_s() * 1s;
+  return {{"backup_host", name},
+          {"is_running", nightly.is_running()},
+          {"last_end", nightly.has_report() ? Json(format_wall_time(end_time.count())) : Json()},
+          {"total_s", std::lround(report.duration_s())},
+          {"volumes", report.volume_count()},
+          {"failed", report.failed_count()},
+          {"damaged", report.damaged_count()},
+          {"bytes_written", report.bytes_written()}};
+}
+
+// A problem that several nodes report appears once.
+Json describe_problems(const CellSurvey& survey) {
+  Json problems = Json::array();
+  const auto find_or_add = [&](const std::string& description, const std::string& remedy) -> Json& {
+    for (Json& problem : problems) {
+      if (problem["description"] == description && problem["remedy"] == remedy) return problem;
+    }
+    return problems.emplace_back(
+        Json{{"nodes", Json::array()}, {"description", description}, {"remedy", remedy}});
+  };
+  if (!survey.majority) {
+    find_or_add("the location database accepts no changes: " + survey.majority.error().message,
+                "start or reconnect a majority of the location servers");
+  }
+  for (const auto& [name, node] : survey.nodes) {
+    for (const pb::Problem& problem : node.status.problems()) {
+      find_or_add(problem.description(), problem.remedy())["nodes"].push_back(name);
+    }
+  }
+  return problems;
+}
+
+Json describe_cell(const std::string& cell_name, const CellSurvey& survey) {
+  const Json problems = describe_problems(survey);
+  Json cell = {{"cell", cell_name},
+               {"is_healthy", survey.is_ready() && problems.empty()},
+               {"quorum", describe_quorum(survey)},
+               {"volumes", describe_volumes(survey)},
+               {"jobs", describe_jobs(survey)},
+               {"nodes", Json::array()},
+               {"nightly", Json::array()},
+               {"problems", problems}};
+  for (const auto& [name, node] : survey.nodes) {
+    cell["nodes"].push_back(describe_node(node));
+    if (node.supervisor.has_nightly()) {
+      cell["nightly"].push_back(describe_nightly_run(name, node.supervisor.nightly()));
+    }
+  }
+  return cell;
+}
+
+// "3 move, 1 release"
+std::string format_counts(const Json& counts) {
+  std::vector<std::string> parts;
+  for (const auto& [name, count] : counts.items()) parts.push_back(count.dump() + " " + name);
+  return parts.empty() ? "none" : fmt::format("{}", fmt::join(parts, ", "));
+}
+
+void print_summary(const Json& cell) {
+  const Json& quorum = cell["quorum"];
+  const Json& jobs = cell["jobs"];
+  std::string job_text = jobs.is_null() ? "unknown" : format_counts(jobs["counts"]);
+  if (!jobs.is_null() && !jobs["is_complete"]) job_text += " and more";
+  std::vector<Row> rows = {
+      {"Cell:", fmt::format("{} is {}", cell["cell"].get<std::string>(),
+                            cell["is_healthy"] ? "healthy" : "NOT healthy")},
+      {"Quorum:",
+       fmt::format(
+           "{}; {} of {} members ready; sync site: {}", quorum["has_majority"] ? "yes" : "NO",
+           quorum["ready_count"].dump(), quorum["member_count"].dump(),
+           quorum["sync_site"].is_null() ? "none" : quorum["sync_site"].get<std::string>())},
+      {"Volumes:", format_counts(cell["volumes"]) + " (on the servers that answer)"},
+      {"Jobs:", job_text}};
+  if (cell["nightly"].empty()) rows.push_back({"Backup:", "no backup host in [[servers]] answers"});
+  print_table({}, rows);
+}
+
+// A large cell's table keeps the nodes that are not ready, then those with the longest waits.
+void print_nodes(Json nodes, bool shows_all) {
+  const size_t hidden_count = shows_all ? 0 : nodes.size() - std::min(nodes.size(), kMaxRowCount);
+  auto& rows = nodes.get_ref<Json::array_t&>();
+  if (hidden_count > 0) {
+    std::ranges::sort(rows, [](const Json& left, const Json& right) {
+      if (left["is_ready"] != right["is_ready"]) return right["is_ready"].get<bool>();
+      return left["p99_ms"] > right["p99_ms"];
+    });
+    rows.resize(kMaxRowCount);
+  }
+  for (Json& row : rows) row.erase("is_ready");
+  if (!rows.empty()) fmt::print("\n");
+  print_result(nodes, /*prints_json=*/false);
+  if (hidden_count > 0) fmt::print("and {} more nodes (--all shows them)\n", hidden_count);
+}
+
+void print_problem(const Json& problem) {
+  const std::vector<std::string> names = problem["nodes"];
+  std::string subject = names.empty() ? "cell" : names.front();
+  if (names.size() > 1) subject += fmt::format(" and {} more", names.size() - 1);
+  fmt::print("{}: {}\n    Remedy: {}\n", escape_text(subject),
+             escape_text(problem["description"].get<std::string>()),
+             escape_text(problem["remedy"].get<std::string>()));
+}
+
+void print_cell(const Json& cell, bool shows_all) {
+  print_summary(cell);
+  print_nodes(cell["nodes"], shows_all);
+  if (!cell["nightly"].empty()) fmt::print("\n");
+  print_result(cell["nightly"], /*prints_json=*/false);
+  if (!cell["problems"].empty()) fmt::print("\n");
+  for (const Json& problem : cell["problems"]) print_problem(problem);
+}
+
+class ShowStatus : public CellCommand {
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_flag("--all", shows_all_, "List every node of a large cell");
+    arguments.add_flag("--wait", waits_,
+                       "First wait until there is a majority and every node is ready, or fail");
+  }
+
+  Task<Result<>> run(Context& context) override {
+    const TimePoint deadline = context.get_deadline(waits_ ? kDefaultWaitTimeout : kSurveyTimeout);
+    CellSurvey survey;
+    while (true) {
+      CO_TRY_ASSIGN(
+          survey, co_await survey_cell(context, waits_ ? Clock::now() + kSurveyTimeout : deadline));
+      if (!waits_ || survey.is_ready() || Clock::now() >= deadline) break;
+      co_await context.loop.sleep_for(kWaitInterval);
+    }
+    const Json cell = describe_cell(context.config.cell.name, survey);
+    context.options.prints_json ? print_json(cell) : print_cell(cell, shows_all_);
+    if (!waits_ || survey.is_ready()) co_return {};
+    co_return make_error(ErrorCode::kTimeout, "the cell did not become ready in time");
+  }
+
+  bool shows_all_ = false;
+  bool waits_ = false;
+};
+
+const Registration<ShowStatus> kStatus("status", "Show the cell's health, problems and remedies",
+                                       "cellfs status");
+
+}  // namespace
+}  // namespace cellfs::cli

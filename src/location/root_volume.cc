@@ -1,0 +1,42 @@
+#include "location/root_volume.h"
+
+#include "base/log.h"
+#include "base/random.h"
+
+namespace cellfs::location {
+namespace {
+
+constexpr Duration kAttemptTimeout = 2s;
+constexpr Duration kRetryDelay = 100ms;
+
+pb::CreateVolumes::Request make_request(const std::string& server) {
+  pb::CreateVolumes::Request request;
+  request.mutable_request_id()->set_client_id(generate_random_id());
+  pb::NewVolume& volume = *request.add_volumes();
+  volume.set_name(kRootVolumeName);
+  volume.set_server(server);
+  return request;
+}
+
+}  // namespace
+
+Task<> create_root_volume(Consensus& consensus, Replica& replica, DatabaseService& service,
+                          std::string server) {
+  const auth::Identity owner{
+      .user = auth::kInitialAdministrator, .name = "admin", .role_mask = 1U << pb::ROLE_OPERATOR};
+  const auto is_new_cell = [&] { return replica.get_database().counters.last_volume_id() == 0; };
+  const auto can_create = [&] {
+    return replica.get_database().servers.contains(server) &&
+           consensus.get_status().role == raft::Role::kLeader;
+  };
+  while (true) {
+    co_await replica.wait_until([&] { return !is_new_cell() || can_create(); }, TimePoint::max());
+    if (!is_new_cell()) co_return;
+    const auto reply = co_await service.write<pb::CreateVolumes>(owner, make_request(server),
+                                                                 Clock::now() + kAttemptTimeout);
+    if (!reply) log_warning("cannot create {} yet: {}", kRootVolumeName, reply.error().message);
+    co_await replica.get_loop().sleep_for(kRetryDelay);
+  }
+}
+
+}  // namespace cellfs::location

@@ -1,0 +1,105 @@
+#!/usr/bin/env bash
+# Runs as root in the virtual machine of from_packages.sh, and nowhere else: it installs the packages
+# and follows the manual, with this machine as every host.
+set -euxo pipefail
+cd /packages
+trap 'journalctl --no-pager --lines 40; tail /var/log/cellfs/* /var/log/samba/log.*' ERR
+set -o errtrace
+
+# Usage: print_blocks PAGE LANGUAGE
+print_blocks() {
+  awk -v start="\`\`\`$2" '/^```/ { is_inside = $0 == start; next } is_inside' \
+    "/usr/share/doc/cellfs/docs/$1"
+}
+
+run_page() { bash -eux -c "$(print_blocks "$1" sh)"; }
+
+# Usage: expect_output PATTERN COMMAND...
+expect_output() { "${@:2}" | grep -e "$1"; }
+
+test_installation() {
+  apt-get install -qq --no-install-recommends ./*.deb
+  expect_output --quota man cellfs volume create
+  expect_output --new-cell man cellfs-supervisor
+  test -s /usr/share/bash-completion/completions/cellfs
+  systemd-analyze verify cellfs-node@fs1.service cellfs-mount@srv-cell.service
+}
+
+test_deployment() {
+  echo "127.0.0.1 localhost $(hostname)" {db1,fs1,backup1}.example.edu >/etc/hosts
+  print_blocks deployment.md toml >inventory.toml
+  run_page deployment.md
+  export CELLFS_CONFIG=$PWD/cell/admin.toml
+  expect_output '^cellfs$' ps -o user= -p "$(cat /run/cellfs/fs1/server.pid)"
+  until [[ -e /srv/cellfs/backup/last-night ]]; do sleep 1; done
+  expect_output '^cellfs_nightly_failures 0' curl --silent backup1.example.edu:7123/metrics
+  expect_output 'is healthy' cellfs status --timeout 30
+}
+
+test_user_without_root() {
+  useradd --create-home --shell /bin/bash ada
+  install --owner ada --mode 600 ada.token /home/ada
+  runuser --login ada --command 'set -ex
+    cellfs login --from-file ada.token
+    mkdir cell && cellfs mount cell
+    echo first > cell/users/ada/notes'
+  expect_output first cellfs file get user.ada:/notes -
+}
+
+test_login_mount() {
+  run_page lab-machines.md
+  # shellcheck disable=SC2016 # The login sets the variable.
+  expect_output first su --login ada --command \
+    'cellfs login --from-file ada.token && sleep 3 && echo $CELLFS_TOKEN_FILE && cat /cell/users/ada/notes'
+}
+
+test_samba() {
+  print_blocks samba.md ini >>/etc/samba/smb.conf
+  run_page samba.md
+  printf 'secret\nsecret\n' | smbpasswd -s -a ada
+  local client=(smbclient //127.0.0.1/physics --user ada%secret --command)
+  head --bytes 3M /dev/urandom >upload
+  "${client[@]}" 'mkdir data; put upload data/old; rename data/old data/new'
+  cellfs file get project.physics:/data/new - | cmp - upload
+  echo changed | cellfs file put - project.physics:/data/new
+  expect_output '^changed' "${client[@]}" 'get data/new -'
+  "${client[@]}" 'rm data/new; rmdir data'
+  [[ $(cellfs file ls project.physics:/ --json) == '[]' ]]
+  runuser --user nobody -- test ! -e /srv/shares/physics/files
+}
+
+test_upgrade() {
+  local package node server_pid
+  server_pid=$(cat /run/cellfs/fs1/server.pid)
+  for package in client server; do
+    dpkg-deb --raw-extract cellfs-"$package"_*.deb "$package"
+    sed -i -E 's/^Version: .*/&+next/; s/cellfs-client \(= [^)]*/&+next/' "$package/DEBIAN/control"
+    dpkg-deb -Znone --build "$package" "/tmp/$package.deb"
+  done
+  dpkg --install /tmp/{client,server}.deb
+  expect_output deleted readlink "/proc/$server_pid/exe"
+  for node in db1 fs1 backup1; do
+    systemctl restart "cellfs-node@$node"
+    cellfs status --wait
+  done
+  runuser --login ada --command 'echo second >> cell/users/ada/notes && cellfs unmount cell'
+  expect_output second cellfs file get user.ada:/notes -
+  runuser --user physics -- touch /srv/shares/physics/files/after-upgrade
+  cellfs file stat project.physics:/after-upgrade
+}
+
+test_removal() {
+  apt-get purge -qq cellfs-server cellfs-client
+  [[ -z $(systemctl list-units --no-legend --state running 'cellfs-*') ]]
+  test -s /etc/cellfs/nodes/db1/token-signing.key
+  su --login ada --command true
+}
+
+test_installation
+test_deployment
+test_user_without_root
+test_login_mount
+test_samba
+test_upgrade
+test_removal
+echo "Installation from packages passed."

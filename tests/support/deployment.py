@@ -1,0 +1,43 @@
+"""Cells that come from `cellfs cell init`, with one node of each kind."""
+
+import contextlib
+import random
+
+from support.cell import Cell, run_cellfs, run_supervisor
+
+SECTIONS = {
+    "location-0": 'location_server = { data_directory = "data" }',
+    "file-0": 'file_server = { data_directories = ["data"], allow_damage_injection = true }',
+    "backup-0": 'nightly = { repository = "data", scrub_period_days = 1 }',
+}
+
+
+def initialize_cell(directory, nodes=tuple(SECTIONS), host=None):
+    """Writes the cell's files into `directory`. `host` defaults to a random loopback address."""
+    host = host or "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
+    inventory = 'name = "example.edu"\n' + "".join(f"""
+        [[nodes]]
+        name = "{node}"
+        host = "{host}"
+        listen_host = "{host}"
+        runtime_directory = "run"
+        supervisor = {{ log_directory = "log" }}
+        {SECTIONS[node]}
+        """ for node in nodes)
+    directory.mkdir()
+    (directory / "inventory.toml").write_text(inventory)
+    run_cellfs("cell", "init", directory / "inventory.toml", "--output", directory)
+    cell = Cell(directory)
+    for node in nodes:
+        cell.get_data_directory(node).mkdir()
+    return cell
+
+
+@contextlib.contextmanager
+def run_nodes(cell, *supervisor_options):
+    with contextlib.ExitStack() as stack:
+        for path in cell.directory.glob("nodes/*/node.toml"):
+            stack.enter_context(run_supervisor(path, *supervisor_options))
+        stack.callback(lambda: print("\n".join(cell.read_log_lines()[-200:])))
+        cell.run("status", "--wait")
+        yield cell
