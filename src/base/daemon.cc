@@ -1,5 +1,6 @@
 #include "base/daemon.h"
 
+#include <google/protobuf/stubs/logging.h>
 #include <malloc.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -8,6 +9,7 @@
 
 #include "base/limits.h"
 #include "base/log.h"
+#include "base/time_slice.h"
 
 namespace cellfs {
 
@@ -24,6 +26,9 @@ void prepare_daemon() {
   CHECK(pthread_sigmask(SIG_BLOCK, &signals, nullptr) == 0);
   CHECK(std::signal(SIGPIPE, SIG_IGN) != SIG_ERR);
   umask(0077);
+  set_time_slice(300us);  // A call passes through several threads that compete for the CPUs.
+  // Otherwise any caller could fill the log, by sending invalid UTF-8.
+  google::protobuf::SetLogHandler(nullptr);
   raise_descriptor_limit();
 }
 
