@@ -19,3 +19,6 @@ endforeach()
 add_subdirectory(bench)
 add_subdirectory(tests)
 add_subdirectory(packaging)
+
+add_custom_target(programs)
+add_dependencies(programs cellfs cellfs-fileserver cellfs-locationd cellfs-supervisor cellfs-load)
