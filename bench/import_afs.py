@@ -3,9 +3,10 @@
 
 import os
 import struct
+import subprocess
 import time
 
-from bench_cell import REPOSITORY_ROOT, start_cell
+from bench_cell import BIN_DIRECTORY, REPOSITORY_ROOT, start_cell
 
 END_MARKER_BYTES = 5
 
@@ -24,7 +25,11 @@ def main() -> None:
         dump = make_dump(file_count, file_size)
         with start_cell() as cell:
             start_time = time.monotonic()
-            cell.run("volume", "import-afs", "imported", "-", stdin=dump)
+            with subprocess.Popen([BIN_DIRECTORY / "cellfs", "volume", "import-afs", "afs", "-",
+                                   "--config", cell.config_path], stdin=subprocess.PIPE) as process:
+                assert process.stdin is not None
+                process.stdin.write(dump)  # communicate() would write 4 KiB at a time.
+            assert process.returncode == 0
             rate = len(dump) / (time.monotonic() - start_time) / 1e6
         print(f"import of {file_count} files of {file_size} bytes: {rate:.0f} MB/s")
 
