@@ -4,7 +4,7 @@
 a call. Earlier measurements put TLS transport alone at 22 to 27 µs. One stream must reach 1 GiB/s, and one
 process must hold 19,000 mostly idle connections.
 
-All figures here come from a shared 32-vCPU virtual machine with other builds running, so differences
+Except for the result at the end, the figures come from a shared 32-vCPU virtual machine with other builds running, so differences
 under about 15% are unproven. `cellfs-echo-bench`: 4 server cores, 2,000 closed-loop connections, 64-byte
 requests, replies of 150 bytes or (one in four) 4 KiB. Three alternating runs each.
 
@@ -52,7 +52,7 @@ intel-ipsec-mb is in Debian, for x86-64 only. It is used there, and other archit
 | First version (one run) | 1,127 | 583 |
 | `memcpy` in place of `std::ranges::copy`, which libstdc++ 12 compiled to a byte loop | 982 to 1,211 | 698 to 768 |
 | The same with jemalloc (rejected) | 1,043 to 1,235 | 343 to 444 |
-| intel-ipsec-mb, and large frames queued without a copy (measured together) | STREAM |
+| intel-ipsec-mb, and large frames queued without a copy (measured together) | 1,621 to 2,135 | 1,170 to 1,399 |
 
 ## Wrong guess: the server was the bottleneck of the benchmark
 
@@ -60,6 +60,12 @@ The top of the first profile, at 21%, was the server waking client threads: on l
 receiver's wake-up, and in a virtual machine that is an expensive interrupt. With clients that poll for 1 ms
 before sleeping, the same server went from 165 to 173 thousand calls/s to 205 to 252 thousand. Remote clients
 cost a server none of this, so comparisons must use the same client setting on both sides (`--busy-poll-us`).
+
+## Result
+
+On an otherwise idle 32-core machine, three alternating runs: the RPC layer 318, 325 and 343 thousand calls/s,
+the reference 243, 281 and 268; one stream 1,328 to 1,661 MiB/s reading and 1,235 to 1,413 writing. On the shared
+machine under heavy foreign load the two servers were level (110 to 122 against 114 to 135).
 
 ## Reasoned, not measured
 

@@ -8,7 +8,6 @@ import os
 import resource
 import socket
 import subprocess
-import time
 import tomllib
 from pathlib import Path
 
