@@ -26,7 +26,8 @@ def main() -> None:
         with start_cell() as cell:
             start_time = time.monotonic()
             with subprocess.Popen([BIN_DIRECTORY / "cellfs", "volume", "import-afs", "afs", "-",
-                                   "--config", cell.config_path], stdin=subprocess.PIPE) as process:
+                                   "--config", cell.config_path],
+                                  stdin=subprocess.PIPE, stdout=subprocess.DEVNULL) as process:
                 assert process.stdin is not None
                 process.stdin.write(dump)  # communicate() would write 4 KiB at a time.
             assert process.returncode == 0
