@@ -29,7 +29,7 @@ constexpr Duration kHoldRenewalInterval = 5s;
 constexpr Duration kInitialHoldDuration = 20s;
 constexpr size_t kMaxClosedOrphansPerCall = 16384;
 // SetLock is not interrupted for this long, so that a signal rarely leaves its outcome unknown.
-constexpr Duration kLockAttemptTimeout = 2s;
+constexpr Duration kLockInterruptDelay = 2s;
 constexpr Duration kLockPollDuration = 20s;
 
 OpenInode* find_open_file(const VolumeState& volume, InodeId inode) {
@@ -137,33 +137,35 @@ void hold_volume(ClientState& client, VolumeState& volume) {
   }
 }
 
-// SetLock is idempotent, so it can be repeated under a new request ID.
+void forward_cancellation_later(rpc::Timer& timer, const CallOptions& options,
+                                Cancellation& target) {
+  timer.start_at(Clock::now() + kLockInterruptDelay, [&] {
+    is_cancelled(options) ? target.cancel() : forward_cancellation_later(timer, options, target);
+  });
+}
+
+// All attempts share one request ID. Under a new one, a repeated unlock would find that its first
+// execution has ended the token, and report the lock as lost.
 Task<Result<>> send_lock(Client& client, OpenInode& file, const pb::FileLock& lock,
                          const CallOptions& options) {
   pb::SetLock::Request request;
   request.set_inode(std::to_underlying(file.inode));
   *request.mutable_lock() = lock;
   request.mutable_header()->set_reply_when_durable(true);
-  bool may_have_executed = false;
-  while (true) {
-    const TimePoint start_time = Clock::now();
-    const TimePoint deadline = std::min(options.deadline, start_time + kLockAttemptTimeout);
-    auto reply = co_await client.mutate<pb::SetLock>(file.view, request, {deadline, options.trace});
-    if (reply) {
-      file.lock_token = reply->lock_token();
-      if (lock.mode() != pb::LOCK_MODE_UNLOCKED)
-        file.lock_expiry = start_time + kInitialHoldDuration;
-      co_return {};
-    }
-    if (reply.error().code == ErrorCode::kLocked) co_return std::unexpected(reply.error());
-    may_have_executed |= reply.error().code == ErrorCode::kOutcomeUnknown;
-    if (classify_error(reply.error()) == ErrorKind::kFinal || is_cancelled(options) ||
-        Clock::now() >= options.deadline) {
-      // The client no longer knows its locks on this file. Without renewals, they lapse.
-      file.is_lock_lost |= may_have_executed && file.lock_token != 0;
-      co_return std::unexpected(std::move(reply).error());
-    }
+  Cancellation cancellation;
+  rpc::Timer timer(client.get_loop());
+  forward_cancellation_later(timer, options, cancellation);
+  const TimePoint start_time = Clock::now();
+  const auto reply = co_await client.mutate<pb::SetLock>(
+      file.view, request, {options.deadline, options.trace, &cancellation});
+  if (!reply) {
+    // The client no longer knows its locks on this file. Without renewals, they lapse.
+    file.is_lock_lost |= reply.error().code == ErrorCode::kOutcomeUnknown && file.lock_token != 0;
+    co_return std::unexpected(reply.error());
   }
+  file.lock_token = reply->lock_token();
+  if (lock.mode() != pb::LOCK_MODE_UNLOCKED) file.lock_expiry = start_time + kInitialHoldDuration;
+  co_return {};
 }
 
 Task<Result<>> change_lock(Client& client, OpenInode& file, const pb::FileLock& lock,

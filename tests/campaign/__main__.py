@@ -63,7 +63,7 @@ def main():
         totals.merge(future.result())
     for title, values in [("Faults", totals.fault_counts), ("Maxima", totals.maxima),
                           ("Checked operations", totals.operation_counts)]:
-        print(f"\n{title}", *(f"{values[name]:>15,} {name}" for name in sorted(values)), sep="\n")
+        print(f"\n{title}", *(f"{values[name]:>15,.0f} {name}" for name in sorted(values)), sep="\n")
     print(f"\nTotal: {next(round_indexes)} rounds, {format_totals(totals)}")
     sys.exit(bool(totals.violations))
 

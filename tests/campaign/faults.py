@@ -131,13 +131,18 @@ def empty_disk(testbed, host, generator):
 
 
 @contextlib.contextmanager
-def roll_back_disk(testbed, host, generator):
+def roll_back_disk(testbed, host, generator, outage=kill_node):
     with tempfile.TemporaryDirectory(dir=testbed.directory) as image:
         with kill_node(testbed, host, generator):
             shutil.copytree(testbed.disks[host].path, image, dirs_exist_ok=True)
         yield
-        with kill_node(testbed, host, generator):
+        with outage(testbed, host, generator):
             testbed.disks[host].replace_contents(image)
+
+
+def roll_back_machine(testbed, host, generator):
+    """Also loses the runtime directory, so the machine holds no evidence of the rollback."""
+    return roll_back_disk(testbed, host, generator, cut_power)
 
 
 @contextlib.contextmanager

@@ -35,6 +35,8 @@ def check_failover(result, findings):
 def check_overload_limits(result, findings):
     check_failover(result, findings)
     findings.maxima["busy_reply_count"] = result["busy_reply_count"]
+    if result["busy_reply_count"] == 0:
+        findings.violations.append("invalid_round: no server was overloaded")
     findings.check_limit("busy_reply_ms", result["busy_reply_max_ms"], 200)
     findings.check_limit("control_reply_ms", result["control_reply_max_ms"], 2000)
 
@@ -55,6 +57,7 @@ SCENARIOS = {
     "partitions": Scenario([
         *[FaultSequence([*faults.NETWORK_FAULTS, faults.drop_replies], FILE_SERVERS, (1, 8))] * 2,
         FaultSequence([faults.split_network, faults.stop_server], [SYNC_SITE], (1, 6), (1, 5)),
+        FaultSequence([faults.roll_back_machine], LOCATION_SERVERS[:1], (0.5, 3), (2, 6)),
         FaultSequence(faults.CLIENT_FAULTS, CLIENTS, (2, 8), (1, 5)),
     ]),
     "lost_disks": Scenario([
@@ -88,6 +91,7 @@ SCENARIOS = {
     "hardest_case": Scenario([
         FaultSequence(OUTAGES, [SYNC_SITE], (1, 6), (1, 3)),
         FaultSequence(faults.SERVER_FAULTS, FOLLOWERS, (1, 6), (1, 6), target_count=2),
+        FaultSequence([faults.slow_disk, faults.stall_disk], FILE_SERVERS, (1, 3), (0.5, 1)),
     ], workloads=("shared", "overload"), load_options=("--faulted-node", "sync-site"),
         check_load_result=check_overload_limits),
 }

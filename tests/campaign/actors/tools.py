@@ -17,6 +17,7 @@ class ToolActor(ToolRunner):
     def __init__(self, testbed, seed):
         super().__init__(testbed, seed)
         self.repositories = [self.directory / f"repository-{index}" for index in range(3)]
+        testbed.run("backup", "run", "--repository", self.repositories[-1])  # It gets pruned.
         for name in HOT_VOLUMES:
             testbed.run("volume", "add-replica", name, "--count", 2)
 
@@ -24,7 +25,7 @@ class ToolActor(ToolRunner):
         command_lists = [
             *([["backup", "run", "--repository", repository]]
               for repository in [*self.repositories, self.repositories[0]]),
-            [["backup", "prune", "--repository", repository] for repository in self.repositories],
+            [["backup", "prune", "--repository", self.repositories[-1]]],
             *[[["check", "run"]]] * 2,
             [["volume", "release", name] for name in HOT_VOLUMES],
             *[[["volume", "move", name, server]

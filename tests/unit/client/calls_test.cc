@@ -34,6 +34,21 @@ TEST_F(CallsTest, RetryKeepsItsRequestIdAcrossALostReplyAndAMove) {
   EXPECT_EQ(locations_->find_location(kReadWrite.volume)->server.name, "file-3");
 }
 
+TEST_F(CallsTest, LockKeepsItsRequestIdThroughALongOutage) {
+  pb::FileLock lock;
+  lock.set_mode(pb::LOCK_MODE_EXCLUSIVE);
+  const TimePoint deadline = Clock::now() + 1h;
+  const auto result = start_operation(
+      client_->set_lock(client_->open_file(kReadWrite, kFile), lock, false, {deadline}));
+  auto first = receive_call<pb::SetLock>();
+  EXPECT_EQ(last_deadline_, deadline);
+  first.send_error(ErrorCode::kOutcomeUnknown);
+  auto second = receive_call<pb::SetLock>();
+  EXPECT_EQ(second.request.header().sequence(), first.request.header().sequence());
+  second.send_reply();
+  EXPECT_OK(wait_for_result(result));
+}
+
 TEST_F(CallsTest, WatermarkStaysAtTheOldestPendingMutation) {
   start_write();
   auto oldest = receive_call<pb::WriteFile>();

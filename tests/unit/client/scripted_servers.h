@@ -46,7 +46,9 @@ class ScriptedServersTest : public testing::Test {
 
   void create_client(ClientOptions options = {}) {
     options.call_interceptor = [this](rpc::Channel& channel, const pb::MethodDeclaration& method,
-                                      const rpc::Message& request, TimePoint, auto on_reply) {
+                                      const rpc::Message& request, TimePoint deadline,
+                                      auto on_reply) {
+      last_deadline_ = deadline;
       attempts_.push_back({channel.get_endpoint().name, method.id(), request.SerializeAsString(),
                            std::move(on_reply)});
     };
@@ -129,6 +131,7 @@ class ScriptedServersTest : public testing::Test {
       std::make_shared<LocationCache>(loop_, rpc::Credentials{}, std::vector<Endpoint>{});
   pb::LeaseState lease_;
   std::list<Attempt> attempts_;
+  TimePoint last_deadline_;
   std::optional<Client> client_;
 };
 

@@ -1,0 +1,33 @@
+#!/usr/bin/env bash
+# Runs the integration tests and a round of mixed faults on programs built with a sanitizer.
+# The asan preset includes UBSan, and also runs the fuzz targets.
+# Usage: scripts/test_sanitized.sh asan|tsan [PYTEST_ARGUMENT...]
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+preset=${1:?expected asan or tsan}
+shift
+(($#)) || set -- 'tests/fault/test_campaign.py::test_scenario_has_no_violation[mixed]' \
+  tests/integration
+scripts/install_packages.sh build test
+scripts/build.sh "$preset" fault_campaign cellfs-call-methods
+if [[ $preset == asan ]]; then
+  scripts/build.sh asan parser_fuzzer
+  ctest --test-dir build/asan --parallel "$(nproc)" --output-on-failure -R '^fuzz_'
+fi
+
+# Reports go to files, because tests kill some programs and expect others to fail.
+report_directory=$(mktemp --directory)
+trap 'rm -r "$report_directory"' EXIT
+chmod 1777 "$report_directory" # Some mounts run as other users.
+export ASAN_OPTIONS=log_path=$report_directory/report
+export UBSAN_OPTIONS=$ASAN_OPTIONS:print_stacktrace=1
+export TSAN_OPTIONS=$ASAN_OPTIONS:suppressions=$PWD/tests/tsan_suppressions.txt
+
+status=0
+CELLFS_BIN_DIRECTORY=$PWD/build/$preset/bin \
+  /usr/bin/python3 -m pytest --numprocesses "$((($(nproc) + 3) / 4))" "$@" || status=$?
+if grep -rlZE 'SUMMARY: |runtime error:' "$report_directory" | xargs -0r cat; then
+  status=1
+fi
+exit "$status"
