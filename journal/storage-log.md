@@ -61,6 +61,14 @@ With spinning it is still at the edge: a run under the profiler had a p50 of 238
 the serial thread's samples in glibc's `unlink_chunk`. jemalloc avoids that, but it slowed bulk
 transfers in `rpc-transport.md`, so the choice needs a measurement of the whole server.
 
+## In the whole server
+
+In one profile each at rate scale 0.4 on a shared machine, storage had 31% of the file server's
+samples in `peer_mix.toml` and about 40% in `night_capacity.toml`: 14 to 18 points on the event loops,
+12 on the log's thread, 3 in reclamation and up to 8 in dumps and checks. The profile also showed disk
+reads of data that fits in the cache, starting when the cleaner did: a relocated blob has a new
+address, so it left the cache. It now stays; the gain was not measured.
+
 ## Wrong guesses
 
 - I expected about 3 µs per operation, from counting instructions. The profile is flat, and its top

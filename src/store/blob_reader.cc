@@ -49,6 +49,10 @@ void BlobReader::add_to_cache(const BlobPointer& blob, std::string_view data) {
   cache_.insert(blob, std::move(copy), data.size());
 }
 
+void BlobReader::share_cached_data(const BlobPointer& blob, const BlobPointer& copy) {
+  if (auto data = cache_.find(blob)) cache_.insert(copy, *std::move(data), copy.size);
+}
+
 bool BlobReader::read_from_cache(const BlobRead& read) {
   const auto data = cache_.find(read.pointer);
   if (data)

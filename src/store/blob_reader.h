@@ -16,6 +16,7 @@ class BlobReader {
   Result<std::string> read_unverified(const BlobPointer& blob);
 
   void add_to_cache(const BlobPointer& blob, std::string_view data);
+  void share_cached_data(const BlobPointer& blob, const BlobPointer& copy);  // If `blob` is cached.
   void remove_from_cache(const BlobPointer& blob) { cache_.erase(blob); }
 
   size_t get_cached_bytes() const { return cache_.get_charge(); }

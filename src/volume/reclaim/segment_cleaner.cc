@@ -82,6 +82,8 @@ Result<Relocation> SegmentCleaner::copy_blobs_of(const VolumeState& volume,
                  context_.store->get_blob_reader().read_unverified(extent.blob));
       relocation.moves[extent.blob] = context_.store->append_blob(
           batch, store::Stream::kBulk, owner, data, extent.blob.checksum);
+      context_.store->get_blob_reader().share_cached_data(extent.blob,
+                                                          relocation.moves[extent.blob]);
     }
   }
   return relocation;

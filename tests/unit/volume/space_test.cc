@@ -31,6 +31,14 @@ TEST_F(SpaceTest, BackgroundCleanerReclaimsRemovedFilesAndSnapshots) {
   expect_healthy(*volume_);
 }
 
+TEST_F(SpaceTest, RelocatedDataStaysCached) {
+  const InodeId file = create_file("file", "data");
+  const InodePtr before = get_value(get_reader().get_inode(file));
+  ASSERT_OK(partition_->reclaim_space());
+  ASSERT_NE(get_value(get_reader().get_inode(file))->extents(), before->extents());
+  EXPECT_EQ(get_value(read_whole_file(volume_->get_reader(ReadMode::kMemoryOnly), file)), "data");
+}
+
 TEST_F(SpaceTest, UnreadableSegmentDoesNotStopTheCleaner) {
   create_file("file", make_random_data(8 * kMiB));
   std::filesystem::remove(find_files(options_.directory, ".bulk").front());
