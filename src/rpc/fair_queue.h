@@ -70,6 +70,12 @@ class FairQueue {
   bool is_empty() const { return entries_.empty(); }
   size_t get_entry_count() const { return entries_.size(); }
   bool has_next() const { return !flows_.empty(); }
+  // Whether the next entry's flow still has most of its burst, and so uses less than its share.
+  bool is_next_under_share() const {
+    return has_next() && flows_.begin()->virtual_time_ < virtual_time_ - burst_ / 2;
+  }
+  // Whether `flow` has recently used a negligible part of the resource.
+  bool is_light(const Flow& flow) const { return get_recent_cost(flow) < burst_ / 2; }
   // These two need has_next.
   Entry& peek_next() { return flows_.begin()->entries_.front(); }
   Entry& pop_next();

@@ -12,6 +12,7 @@ constexpr Duration kMaxAuthenticationAge = 1h;
 constexpr Duration kMaxRetryDelay = 1s;
 // Of one overdue read. Anyone may send lease calls, so a flood of them is shed like any other.
 constexpr uint32_t kMaxExemptLeaseCallCount = 8;
+constexpr uint32_t kMaxExemptLightCallCount = 4;
 
 // An estimate of what a call occupies while its handler works on it.
 int64_t get_memory_size(const FrameHeader& header) { return header.payload_size + 4 * kKiB; }
@@ -137,6 +138,10 @@ const ServerContext::Method* ServerConnection::admit_call(const FrameHeader& hea
 }
 
 bool ServerConnection::is_exempt_from_shedding(pb::CallClass call_class) const {
+  // Refusing a light user's few calls would save little, and their retries would double the load.
+  if (executed_call_count_ < kMaxExemptLightCallCount &&
+      shard_->get_scheduler().is_light(get_flow()))
+    return true;
   if (call_class != pb::CALL_CLASS_LEASE) return call_class == pb::CALL_CLASS_CONTROL;
   return account_->user == auth::kServerUser || executed_call_count_ < kMaxExemptLeaseCallCount;
 }

@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kSliceDuration = 200us;
 constexpr Duration kBurstCost = 2ms;
 constexpr size_t kYieldBacklogSize = 8;
+// How long refusals wait for the calls of users who are under their share.
+constexpr Duration kMaxSheddingDelay = 80ms;
 constexpr double kConsensusShare = 0.9;
 
 Duration get_thread_cpu_time() {
@@ -37,15 +39,20 @@ void TurnScheduler::schedule_slice() {
   if (!std::exchange(is_slice_scheduled_, true)) loop_.defer([this] { run_slice(); });
 }
 
+// Shedding takes at most half of the time, so that refusals cannot displace all useful work.
+bool TurnScheduler::may_shed(TimePoint now) const {
+  if (!queue_.has_next()) return true;
+  const bool is_urgent = queue_.get_next_expiry_time() <= now - kMaxSheddingDelay;
+  return shedding_allowance_ >= 0s && (is_urgent || !queue_.is_next_under_share());
+}
+
 void TurnScheduler::run_slice() {
   slice_start_cpu_time_ = get_thread_cpu_time();
   TimePoint now = Clock::now();
   const TimePoint end_time = now + kSliceDuration;
   const auto has_work = [&] { return queue_.has_next() || queue_.get_next_expiry_time() <= now; };
   while (has_work() && now < end_time) {
-    // Shedding takes at most half of the time, so that refusals cannot displace all useful work.
-    const bool may_shed = shedding_allowance_ >= 0s || !queue_.has_next();
-    FairQueue::Entry* expired = may_shed ? queue_.pop_expired(now) : nullptr;
+    FairQueue::Entry* expired = may_shed(now) ? queue_.pop_expired(now) : nullptr;
     const Turn turn{.start_time = now, .is_shedding = expired != nullptr};
     static_cast<Client&>(turn.is_shedding ? *expired : queue_.pop_next()).run_turn(turn);
     now = Clock::now();

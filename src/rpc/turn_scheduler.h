@@ -36,6 +36,7 @@ class TurnScheduler {
   // The CPU time that the current turn has used.
   Duration measure_turn(const Turn& turn) const;
 
+  bool is_light(const FairQueue::Flow& flow) const { return queue_.is_light(flow); }
   size_t get_waiting_count() const { return queue_.get_entry_count(); }
 
   // For connections that carry consensus or maintenance calls, whoever their user is.
@@ -45,6 +46,7 @@ class TurnScheduler {
  private:
   void schedule_slice();
   void run_slice();
+  bool may_shed(TimePoint now) const;
   void yield_cpu(TimePoint now);
 
   EventLoop& loop_;

@@ -79,6 +79,19 @@ TEST_F(OverloadTest, ShedsFloodsOfEveryClassButConsensus) {
   }
 }
 
+TEST_F(OverloadTest, StallDoesNotShedLightUsers) {
+  server_->add_raw_handler(kCustom, [](Call call, auto) {
+    std::this_thread::sleep_for(10ms);
+    call.send_reply(Payload());
+  });
+  start_server();
+  std::list<RawClient> clients;
+  for (int user = 100; user < 130; ++user)
+    clients.emplace_back(*server_).log_in(std::to_string(user));
+  for (RawClient& client : clients) client.send_call(kCustom);
+  for (RawClient& client : clients) EXPECT_EQ(client.read_frame().header.type, FrameType::kReply);
+}
+
 TEST_F(OverloadTest, CreditsHoldCallsInTheClientExceptParkedAndLeaseCalls) {
   start_server();
   const auto channel = open_channel();
