@@ -17,9 +17,13 @@ struct NodeCacheKey {
   }
 };
 
+// The volume, then the arguments of Volume::list_changed_inodes.
+using ChangeListKey = std::tuple<StorageId, SnapshotId, SnapshotId, InodeId, size_t>;
+
 // What the volumes of a partition share. Members are destroyed before those that they use.
 struct PartitionContext {
   static constexpr size_t kNodeOverheadBytes = 96;
+  static constexpr size_t kChangeListBytes = 16 * kMiB;
   static constexpr size_t kWorkerCount = 16;  // They wait for disk reads.
 
   PartitionContext(const store::StoreOptions& options, std::unique_ptr<store::Store> opened_store)
@@ -27,6 +31,9 @@ struct PartitionContext {
         store(std::move(opened_store)) {}
 
   store::Cache<NodeCacheKey, NodePtr> node_cache;  // Null: the node does not exist.
+  // After a release, every client of the volume asks for the same list.
+  store::Cache<ChangeListKey, std::vector<InodeId>, 16> change_lists{kChangeListBytes,
+                                                                     kNodeOverheadBytes};
   RequestTable requests;
   // Held from reading old versions of nodes until the changes to them are durable. Users' mutations
   // only add old versions, so they never take it.

@@ -95,7 +95,13 @@ Result<std::unique_ptr<stream::RecordSource>> Volume::open_difference(SnapshotId
 }
 
 Result<std::vector<InodeId>> Volume::list_changed_inodes(SnapshotId base, SnapshotId snapshot,
-                                                         InodeId after, size_t max_count) const {
+                                                         InodeId after, size_t max_count,
+                                                         ReadMode mode) const {
+  auto& cache = state_->get_context().change_lists;
+  const ChangeListKey key{state_->get_id(), base, snapshot, after, max_count};
+  if (auto inodes = cache.find(key)) return *std::move(inodes);
+  if (mode == ReadMode::kMemoryOnly) return store::make_would_block_error();
+
   TRY_ASSIGN(NodeDifferences differences, compare_snapshots(*this, base, snapshot, after));
   std::vector<InodeId> inodes;
   while (inodes.size() < max_count) {
@@ -105,6 +111,7 @@ Result<std::vector<InodeId>> Volume::list_changed_inodes(SnapshotId base, Snapsh
     after = difference->key.inode;
     inodes.push_back(after);
   }
+  cache.insert(key, inodes, inodes.size() * sizeof(InodeId));
   return inodes;
 }
 

@@ -65,9 +65,10 @@ class Volume {
   Result<std::unique_ptr<stream::RecordSource>> open_difference(SnapshotId base,
                                                                 SnapshotId snapshot) const;
   // The inodes above `after` that differ between two snapshots, ascending. The list is complete if
-  // it is shorter than `max_count`.
+  // it is shorter than `max_count`. Recent results are cached.
   Result<std::vector<InodeId>> list_changed_inodes(SnapshotId base, SnapshotId snapshot,
-                                                   InodeId after, size_t max_count) const;
+                                                   InodeId after, size_t max_count,
+                                                   ReadMode mode = ReadMode::kBlocking) const;
 
   VolumeState& get_state() const { return *state_; }  // For src/volume only.
 

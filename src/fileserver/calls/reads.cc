@@ -263,9 +263,9 @@ Result<> execute_call(ReadContext& context, const pb::ListChanges::Request& requ
   const auto [older, newer] = std::minmax(base, context.view.snapshot);
   if (older == volume::kLiveView)
     return make_error(ErrorCode::kInvalidArgument, "ListChanges needs two releases or snapshots");
-  if (context.mode == volume::ReadMode::kMemoryOnly) return store::make_would_block_error();
-  TRY_ASSIGN(const auto inodes, copy.volume->list_changed_inodes(
-                                    older, newer, InodeId{request.after_inode()}, kMaxChangeCount));
+  TRY_ASSIGN(const auto inodes,
+             copy.volume->list_changed_inodes(older, newer, InodeId{request.after_inode()},
+                                              kMaxChangeCount, context.mode));
   for (const InodeId inode : inodes) reply.add_inodes(std::to_underlying(inode));
   reply.set_is_complete(inodes.size() < kMaxChangeCount);
   return {};

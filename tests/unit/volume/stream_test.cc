@@ -48,6 +48,18 @@ TEST_F(StreamTest, ListsChangedInodesAcrossDeletedSnapshots) {
               ElementsAre(other));
 }
 
+TEST_F(StreamTest, RepeatedChangeListComesFromMemory) {
+  const InodeId other = create_file("other");
+  const SnapshotId next = create_snapshot("next");
+  const auto list_changes = [&](InodeId after, ReadMode mode) {
+    return volume_->list_changed_inodes(base_, next, after, 10, mode);
+  };
+  EXPECT_FALSE(list_changes({}, ReadMode::kMemoryOnly));
+  ASSERT_OK(list_changes({}, ReadMode::kBlocking));
+  EXPECT_THAT(get_value(list_changes({}, ReadMode::kMemoryOnly)), ElementsAre(kRootInode, other));
+  EXPECT_FALSE(list_changes(kRootInode, ReadMode::kMemoryOnly));
+}
+
 TEST_F(StreamTest, UnchangedVolumeReusesItsSnapshot) {
   EXPECT_EQ(create_snapshot("again"), base_);
   EXPECT_OK(stage_records(replica_, read_difference(*volume_, base_, base_)));
