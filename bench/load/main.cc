@@ -105,6 +105,7 @@ int run_command_line(int argc, char** argv) {
   Path output_file;
   double precision = 0.05;
   CLI::App app("Runs simulated clients against a cell and checks every result.", "cellfs-load");
+  app.set_version_flag("--version", CELLFS_VERSION);
   app.require_subcommand(1)->footer(kExamples);
   CLI::App* run = app.add_subcommand("run", "Run a workload");
   add_run_options(*run, options, output_file);

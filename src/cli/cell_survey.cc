@@ -9,6 +9,13 @@ namespace {
 using ServerReply = Result<pb::GetServerStatus::Reply>;
 using SupervisorReply = Result<pb::GetSupervisorStatus::Reply>;
 
+// Drops the channel's prefix "NAME (ADDRESS): ", so that nodes with one cause can be grouped.
+std::string get_cause(const Error& error) {
+  constexpr std::string_view kPrefixEnd = "): ";
+  const size_t position = error.message.find(kPrefixEnd);
+  return error.message.substr(position == std::string::npos ? 0 : position + kPrefixEnd.size());
+}
+
 SurveyedNode combine_replies(const std::string& name, const ServerReply& server,
                              const SupervisorReply& supervisor) {
   SurveyedNode node{.state = server ? "running" : "unreachable",
@@ -16,9 +23,8 @@ SurveyedNode combine_replies(const std::string& name, const ServerReply& server,
   if (server) node.status = server->status();
   node.status.set_name(name);
   if (!supervisor) {
-    add_problem(
-        node.status, "the supervisor does not answer: " + supervisor.error().message,
-        fmt::format("check the machine, and `systemctl status cellfs-node@{}` on it", name));
+    add_problem(node.status, "the supervisor does not answer: " + get_cause(supervisor.error()),
+                "check the machine, and `systemctl status cellfs-node@NODE` on it");
     return node;
   }
   node.supervisor = supervisor->status();
@@ -29,8 +35,10 @@ SurveyedNode combine_replies(const std::string& name, const ServerReply& server,
   } else if (state != pb::PROCESS_STATE_RUNNING) {
     node.state = supervisor::get_state_label(state);
   } else if (!server) {
-    add_problem(node.status, "the server does not answer: " + server.error().message,
-                fmt::format("if that lasts, run `cellfs server restart {}`", name));
+    add_problem(node.status, "the server does not answer: " + get_cause(server.error()),
+                "if that lasts, run `cellfs server restart NODE`");
+  } else if (!node.status.is_ready()) {
+    node.state = "not_ready";
   }
   return node;
 }

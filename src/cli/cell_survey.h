@@ -10,7 +10,7 @@
 namespace cellfs::cli {
 
 struct SurveyedNode {
-  std::string state;  // A process state, or "unreachable".
+  std::string state;  // A process state, "not_ready" or "unreachable".
   bool has_server_answered = false;
   pb::ServerStatus status;  // With the supervisor's metrics and problems.
   pb::SupervisorStatus supervisor;

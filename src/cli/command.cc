@@ -70,6 +70,17 @@ CLI::App& add_parser(CLI::App& root, std::map<std::string, CLI::App*>& noun_pars
   return *parent->add_subcommand(verb, description.summary);
 }
 
+// CLI11 says only "A subcommand is required" for a missing or misspelled one.
+std::string format_usage_error(const CLI::App* root, const CLI::Error& error) {
+  const CLI::App* parser = root;
+  while (!parser->get_subcommands().empty()) parser = parser->get_subcommands().front();
+  if (parser->get_require_subcommand_min() == 0) return CLI::FailureMessage::simple(root, error);
+  const std::vector<std::string> words = parser->remaining();
+  if (words.empty()) return root->help();
+  return fmt::format("{}Unknown subcommand '{}'{}\n", root->help(), escape_text(words.front()),
+                     words.front().starts_with('-') ? ": options follow the subcommand" : "");
+}
+
 int report_result(Result<> result) {
   if (std::fflush(stdout) != 0 && result) result = make_system_error(errno, "cannot write output");
   if (result) return kDone;
@@ -139,6 +150,7 @@ int run_command_line(int argc, char** argv) {
   CLI::App root("The cellfs command for users and operators", "cellfs");
   root.set_version_flag("--version", CELLFS_VERSION);
   root.require_subcommand(1);
+  root.failure_message(format_usage_error);
 
   // CLI11 also applies environment variables to the commands that were not selected. With shared
   // options, that would override the command line.

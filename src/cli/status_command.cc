@@ -1,6 +1,7 @@
 // `cellfs status`: the cell's health on one screen.
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
 
 #include "base/metrics.h"
@@ -17,6 +18,7 @@ constexpr Duration kSurveyTimeout = 1500ms;
 constexpr Duration kDefaultWaitTimeout = 2min;
 constexpr Duration kWaitInterval = 200ms;
 constexpr size_t kMaxRowCount = 15;
+constexpr size_t kMaxNameCount = 4;
 
 uint64_t count_volumes(const pb::ServerStatus& status, std::string_view state) {
   for (const pb::Metric& metric : status.metrics()) {
@@ -114,6 +116,11 @@ Json describe_problems(const CellSurvey& survey) {
       find_or_add(problem.description(), problem.remedy())["nodes"].push_back(name);
     }
   }
+  for (Json& problem : problems) {
+    if (problem["nodes"].size() != 1) continue;
+    boost::replace_all(problem["remedy"].get_ref<std::string&>(), "NODE",
+                       problem["nodes"][0].get<std::string>());
+  }
   return problems;
 }
 
@@ -172,6 +179,7 @@ void print_nodes(Json nodes, bool shows_all) {
       return left["p99_ms"] > right["p99_ms"];
     });
     rows.resize(kMaxRowCount);
+    std::ranges::sort(rows, {}, [](const Json& row) { return row["name"].get<std::string>(); });
   }
   for (Json& row : rows) row.erase("is_ready");
   if (!rows.empty()) fmt::print("\n");
@@ -180,9 +188,12 @@ void print_nodes(Json nodes, bool shows_all) {
 }
 
 void print_problem(const Json& problem) {
-  const std::vector<std::string> names = problem["nodes"];
-  std::string subject = names.empty() ? "cell" : names.front();
-  if (names.size() > 1) subject += fmt::format(" and {} more", names.size() - 1);
+  std::vector<std::string> names = problem["nodes"];
+  if (names.size() > kMaxNameCount) {
+    names[kMaxNameCount] = fmt::format("{} more", names.size() - kMaxNameCount);
+    names.resize(kMaxNameCount + 1);
+  }
+  const std::string subject = names.empty() ? "cell" : fmt::to_string(fmt::join(names, ", "));
   fmt::print("{}: {}\n    Remedy: {}\n", escape_text(subject),
              escape_text(problem["description"].get<std::string>()),
              escape_text(problem["remedy"].get<std::string>()));

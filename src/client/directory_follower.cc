@@ -84,7 +84,9 @@ Task<> DirectoryFollower::follow_changes() {
                                                     Clock::now() + kPollTimeout);
     if (changes) {
       apply_changes(*changes);
-      up_to_date_time_ = Clock::now() - position_.leader_contact_age_ms() * 1ms;
+      // A reply from a member that lags does not make the copy older.
+      up_to_date_time_ = std::max<TimePoint>(
+          up_to_date_time_, Clock::now() - position_.leader_contact_age_ms() * 1ms);
       const bool needs_save =
           !changes->principals().empty() || changes->has_token_keys() || has_save_failed_;
       if (needs_save && !is_save_queued_.exchange(true)) writer_.post([this] { save_state(); });

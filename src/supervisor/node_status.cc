@@ -14,8 +14,8 @@ namespace {
 constexpr Duration kMaxReportAge = 30h;
 
 void add_process_problem(pb::ServerStatus& node, const pb::SupervisorStatus& supervisor) {
-  const auto format_remedy = [&](std::string_view verb) {
-    return fmt::format("run `cellfs server {} {}`", verb, node.name());
+  const auto format_remedy = [](std::string_view verb) {
+    return fmt::format("run `cellfs server {} NODE`", verb);
   };
   switch (supervisor.state()) {
     case pb::PROCESS_STATE_RUNNING:

@@ -9,8 +9,8 @@ namespace cellfs::supervisor {
 // "running", "frozen" and so on.
 std::string get_state_label(pb::ProcessState state);
 
-// Completes `node`, the status that the server gave or else only its name, with readiness, metrics
-// and problems that follow from `supervisor`.
+// Completes `node`, which is empty if the server gave no status, with readiness, metrics
+// and problems that follow from `supervisor`. In a remedy, NODE stands for the node's name.
 void add_supervisor_status(pb::ServerStatus& node, const pb::SupervisorStatus& supervisor);
 
 }  // namespace cellfs::supervisor

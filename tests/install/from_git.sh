@@ -2,6 +2,7 @@
 # Acts as a new user with sudo on a clean Debian 12 root: clones HEAD from a local git URL, runs the
 # demo, installs below the home directory and builds the packages. Needs root. It installs only into
 # OUTPUT_DIRECTORY/build-root, and leaves the packages in OUTPUT_DIRECTORY/packages.
+# A second run reuses that root and its build.
 # Usage: tests/install/from_git.sh OUTPUT_DIRECTORY
 set -euo pipefail
 # In its own namespaces, so that its mounts and processes end with it.
@@ -28,8 +29,11 @@ chroot "$root" runuser --login ada <<'SCRIPT'
 set -eux
 export CCACHE_DIR=/srv/ccache CCACHE_READONLY=1 CCACHE_NOSTATS=1 CCACHE_TEMPDIR=/tmp
 export CCACHE_BASEDIR=$HOME CCACHE_NOHASHDIR=1
-rm -rf cellfs moved-checkout .local load-cell
-git clone --quiet file:///srv/cellfs.git
+rm -rf .local load-cell
+[[ ! -d moved-checkout ]] || mv moved-checkout cellfs
+[[ -d cellfs ]] || git clone --quiet file:///srv/cellfs.git
+git -C cellfs fetch --quiet
+git -C cellfs reset --hard origin/main
 cellfs/scripts/demo.sh </dev/null
 cellfs/scripts/install.sh </dev/null
 cellfs/scripts/package.sh </dev/null

@@ -220,7 +220,8 @@ def test_export_keeps_links_holes_and_attributes(volume, start_mount, tmp_path):
     archive = run_cellfs("backup", "export", *common, "-").stdout
     assert len(archive) < 6 << 20
     (tmp_path / "untarred").mkdir()
-    subprocess.run(["tar", "-x", "--xattrs", "-C", tmp_path / "untarred"], input=archive, check=True)
+    subprocess.run(["tar", "-x", "--xattrs", "-C", tmp_path / "untarred"], input=archive,
+                   check=True)
     for copy in (tmp_path / "extracted", tmp_path / "untarred"):
         assert (copy / "hard").samefile(copy / "small")
         assert os.readlink(copy / "soft") == "small"

@@ -25,3 +25,8 @@ def test_config_check_names_the_file_line_and_key(tmp_path, name, addition, key)
     path.write_text(path.read_text() + addition)
     message = run_cellfs("config", "check", "--config", path, status=1).stderr.decode()
     assert f"{path}:{len(path.read_text().splitlines())}: {key}" in message
+
+
+def test_misspelled_verb_is_named_beside_the_valid_ones():
+    message = run_cellfs("volume", "craete", "name", status=2).stderr
+    assert b"Unknown subcommand 'craete'" in message and b" create " in message

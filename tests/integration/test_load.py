@@ -1,6 +1,5 @@
 """cellfs-load on real cells."""
 
-import json
 import os
 import signal
 import subprocess

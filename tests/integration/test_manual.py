@@ -21,12 +21,15 @@ def read_script(page):
 
 @pytest.fixture
 def run_page(tmp_path, start_mount):
-    """run_page(name, config_path) runs a page's commands with `tmp_path` as the home directory."""
-    def run(name, config_path=""):
+    """run_page(name, ...) runs a page's commands with `tmp_path` as the home directory."""
+    def run(name, config_path="", setup="", replacements=()):
         environment = {"HOME": tmp_path, "PATH": f"{BIN_DIRECTORY}:{os.defpath}",
                        "CELLFS_CONFIG": config_path}
         # `set -e` ignores a failure to the left of &&.
         script = read_script(REPOSITORY_ROOT / name).replace(" && ", "; ")
+        for old, new in replacements:
+            script = script.replace(old, new)
+        script = f"{setup}\n{script}".replace("/srv/", f"{tmp_path}/")
         return run_program("bash", "-euxo", "pipefail", "-c", script, cwd=tmp_path, env=environment)
 
     yield run
@@ -60,6 +63,29 @@ def test_operations(run_page, start_cell, tmp_path):
     cell = start_cell(file_servers=2)
     (tmp_path / "cell").symlink_to(cell.directory)
     assert run_page("docs/operations.md", cell.config_path).endswith("saved\n")
+
+
+# For each reference page: what its examples assume, and their stand-ins on a local cell.
+EXAMPLES = {
+    "file-commands.md": ("""
+        cellfs user create ben; cellfs volume create user.ana software; mkdir thesis data
+        for path in work/thesis public slides; do cellfs file mkdir --parents user.ana:/$path; done
+        cellfs volume snapshot user.ana""", []),
+    "release-and-move.md": ("""
+        cellfs volume create user.ada software.gcc --server file-0
+        cellfs volume add-replica software.gcc file-3; cellfs volume release software.gcc""", []),
+    "volume-entries.md": ("cellfs user create alice; cellfs group create compilers", [
+        ("purge user.alice", "remove sw.python; cellfs volume purge sw.python"),
+        ("show 17", "show 1"), ("cellfs job cancel 17", "")]),
+    "backup.md": ("", [("file-7", "file-0")]),
+    "overload.md": ("cellfs user create alice", [
+        ("top  ", "top --count 1"), ("5s", "1s"), ("[", ""), ("]", "")]),
+}
+
+
+@pytest.mark.parametrize("name", EXAMPLES)
+def test_examples_succeed(name, start_cell, run_page):
+    run_page(f"docs/{name}", start_cell(file_servers=4).config_path, *EXAMPLES[name])
 
 
 @functools.cache

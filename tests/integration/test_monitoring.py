@@ -107,6 +107,7 @@ def test_frozen_and_stopped_servers_are_reported_with_remedies(start_cell):
     cell.run("status", "--wait", "--timeout", 1, status=1)
     cell.stop()
     assert {node["state"] for node in cell.run_json("status")["nodes"]} == {"unreachable"}
+    wait_for_status(cell, lambda status: len(status["problems"][-1]["nodes"]) == 5)
     assert b"NOT healthy" in cell.run("status").stdout
 
 
