@@ -87,4 +87,19 @@ With ordinary clients the server received 117 to 144 thousand calls/s at both 45
 the rest back. Storm clients sent it 1.8 to 2.7 million a second, of which it served 31 to 46 thousand in the two scenarios.
 
 **Missed.** The mutation p99 is 10 ms before any overload. Busy replies exceed 200 ms in storms, and for bulk calls, which
-wait behind the same connection's data. `campus_night.toml` misses its limit.
+wait behind the same connection's data. `campus_night.toml` is the subject of the next section.
+
+## Shedding light users was a second collapse
+
+The table above predates this change. The scenarios have 500 light users, and `campus_night.toml` has 5,000, who need over a
+core. After one stall their calls all expired. Refusing a lone call costs as much as serving it, so their retries doubled the
+load and kept the queue expired for seconds. `interactive`, shared, at load averages of 85 to 130, one run each:
+
+| Version | Read p99, ms | Mutation p99 | Retries a second | Server CPU s |
+|---|---|---|---|---|
+| Before | 21,758 | 15,991 | 10,000 to 35,000 throughout | 85 |
+| Users under their share precede shedding, for up to 80 ms | 1,606 | 1,589 | up to 28,000, after stalls | 125 |
+| and a light user's first four overdue calls are served | 14.7 | 38.9 | none visible | 136 |
+
+The runs got unequal CPU time, so the retry counts are the evidence rather than the waits. Nothing has been measured on the quiet
+machine since, and the 20 ms limit for mutations in this workload is not yet shown.
