@@ -8,15 +8,15 @@ cd "$(dirname "$0")/.."
 copy=$PWD/build/mutation
 mkdir -p "$copy"
 
-# Usage: check_mutation PATCH_NAME SCENARIO VIOLATION
+# Usage: check_mutation PATCH_NAME SCENARIO VIOLATION [ACTOR...]
 check_mutation() {
   rsync --recursive --links --checksum --delete --exclude=/build --exclude=/.git ./ "$copy"
   patch --quiet --strip=1 --directory="$copy" <"tests/campaign/mutations/$1.patch"
   "$copy/scripts/build.sh" release fault_campaign | tail -1
   for seed in 1 2 3; do
     CELLFS_BIN_DIRECTORY=$copy/build/release/bin scripts/fault_campaign.sh 0 --jobs 1 \
-      --scenario "$2" --seed "$seed" --round-duration 20 --output "$copy/build/$1" >/dev/null &&
-      continue
+      --scenario "$2" --seed "$seed" --round-duration 20 --rate-scale 0.3 \
+      --output "$copy/build/$1" --only-actors "${@:4}" >/dev/null && continue
     grep --max-count=1 "\"$3:" "$copy/build/$1/$2-$seed/findings.json" || continue
     echo "$1: caught by $2 with seed $seed"
     return
@@ -27,7 +27,7 @@ check_mutation() {
 
 check_mutation no_sync power_loss lost_write
 check_mutation no_invalidation_wait partitions stale_read
-check_mutation no_fencing_check racing_tools double_claim
+check_mutation no_fencing_check racing_tools double_claim ClaimActor
 check_mutation no_minimum_release partitions release_regression
-check_mutation no_majority_check no_majority change_without_majority
-check_mutation no_majority_check partitions not_linearizable
+check_mutation no_majority_check no_majority change_without_majority MajorityActor
+check_mutation no_majority_check partitions not_linearizable LocationActor

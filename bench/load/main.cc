@@ -31,6 +31,10 @@ CLI::Option* add_cell_options(CLI::App& command, RunOptions& options) {
       .add_option("--token-key-file", options.token_key_file,
                   "The cell's token signing key, with which the fill makes users")
       ->needs(config);
+  command
+      .add_option("--exchange-directory", options.exchange_directory,
+                  "A directory that all shards share, to use in place of the cell")
+      ->needs(config);
   return config;
 }
 

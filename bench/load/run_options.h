@@ -33,6 +33,7 @@ struct RunOptions {
   std::set<std::string> faulted_nodes;
   std::set<std::string> lost_servers;
   bool allows_io_errors = false;
+  Path exchange_directory;
 };
 
 }  // namespace cellfs::load

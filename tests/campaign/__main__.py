@@ -12,7 +12,7 @@ from pathlib import Path
 from campaign.findings import Findings
 from campaign.runner import can_create_namespaces, run_round
 from campaign.scenarios import SCENARIOS
-from support.cell import REPOSITORY_ROOT
+from support.cell import BIN_DIRECTORY, REPOSITORY_ROOT
 
 
 def parse_options():
@@ -26,6 +26,7 @@ def parse_options():
     add("--seed", type=int, default=random.randrange(10**6), help="of the first round")
     add("--round-duration", type=int, default=30, help="seconds of faults")
     add("--rate-scale", type=float, default=1, help="multiplies the rates of file calls")
+    add("--only-actors", nargs="*", metavar="CLASS", help="omits a scenario's other actors")
     add("--output", type=Path, default=REPOSITORY_ROOT / "build/campaign",
         help="receives the logs of failed rounds")
     return parser.parse_args()
@@ -54,6 +55,8 @@ def main():
     options = parse_options()
     if not can_create_namespaces():
         sys.exit("cannot create network and PID namespaces: run as root")
+    if not (BIN_DIRECTORY / "cellfs-rpc-bridge").exists():
+        sys.exit(f"{BIN_DIRECTORY} lacks the test programs: run `scripts/build.sh release all`")
     round_indexes, end_time = itertools.count(), time.monotonic() + options.duration
     with ThreadPoolExecutor(options.jobs) as executor:
         futures = [executor.submit(run_rounds, options, round_indexes, end_time)
@@ -63,7 +66,8 @@ def main():
         totals.merge(future.result())
     for title, values in [("Faults", totals.fault_counts), ("Maxima", totals.maxima),
                           ("Checked operations", totals.operation_counts)]:
-        print(f"\n{title}", *(f"{values[name]:>15,.0f} {name}" for name in sorted(values)), sep="\n")
+        print(f"\n{title}", *(f"{values[name]:>15,.0f} {name}" for name in sorted(values)),
+              sep="\n")
     print(f"\nTotal: {next(round_indexes)} rounds, {format_totals(totals)}")
     sys.exit(bool(totals.violations))
 

@@ -1,4 +1,4 @@
-"""The faults. Each is a context manager of (testbed, host, generator) that holds while it is open."""
+"""Each fault is a context manager of (testbed, host, generator), and lasts while it is open."""
 
 import contextlib
 import errno
@@ -158,7 +158,9 @@ def replace_member(testbed, host, generator):
     run_until_done("add", host, "{}:{}".format(*testbed.get_address(host)))
 
 
-ERRNOS_BY_FAULT = {fail_disk: errno.EIO, fill_disk: errno.ENOSPC}
+# A mount reports ETIMEDOUT if the error follows an attempt whose outcome is unknown.
+ERRNOS_BY_FAULT = {fail_disk: [errno.EIO, errno.ETIMEDOUT],
+                   fill_disk: [errno.ENOSPC, errno.ETIMEDOUT]}
 NETWORK_FAULTS = [isolate_host, split_network, cut_one_way, lose_packets]
 CLIENT_FAULTS = [*NETWORK_FAULTS, jump_clock]
 CRASH_FAULTS = [crash_server, kill_node, cut_power, cut_power_during_sync]

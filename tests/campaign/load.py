@@ -39,6 +39,7 @@ class Load:
             return self.testbed.start_program(
                 host, "cellfs-load", verb, self.workload_path, "--run-name", "load",
                 "--directory", self.directory / host, "--config", self.testbed.config_path,
+                "--exchange-directory", self.directory / "exchange",
                 *options, stdout=log_file, stderr=log_file)
 
     def start_shards(self, allows_io_errors):

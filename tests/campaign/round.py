@@ -1,4 +1,4 @@
-"""One scenario with one seed on a new cell. It is process 1 of namespaces that runner.py creates."""
+"""One scenario with one seed on a new cell. It is process 1 of its own namespaces."""
 
 import argparse
 import errno
@@ -43,11 +43,12 @@ def run_scenario(options, findings):
     scenario = SCENARIOS[options.scenario]
     testbed = Testbed(options.directory / "cell")
     load = Load(testbed, scenario, options)
-    actors = [make_actor(testbed, options.seed) for make_actor in scenario.actors]
+    actors = [make_actor(testbed, options.seed) for make_actor in scenario.actors
+              if options.only_actors is None or make_actor.__name__ in options.only_actors]
     scheduler = Scheduler(testbed)
     schedule = draw_schedule(scenario.sequences, options.seed, options.duration)
-    disk_errnos = {ERRNOS_BY_FAULT[injection.fault] for injection in schedule
-                   if injection.fault in ERRNOS_BY_FAULT and injection.target in FILE_SERVERS}
+    disk_errnos = {number for injection in schedule if injection.target in FILE_SERVERS
+                   for number in ERRNOS_BY_FAULT.get(injection.fault, [])}
 
     load.start_shards(allows_io_errors=errno.EIO in disk_errnos)
     for actor in actors:
@@ -80,6 +81,7 @@ def main():
     for name, value_type in [("scenario", str), ("seed", int), ("duration", int),
                              ("rate_scale", float), ("directory", Path)]:
         parser.add_argument(name, type=value_type)
+    parser.add_argument("--only-actors", nargs="*")
     options = parser.parse_args()
     output_directory, options.directory = options.directory, options.directory / "work"
     options.directory.mkdir()
@@ -92,11 +94,12 @@ def main():
         run_scenario(options, findings)
     except Exception:
         findings.violations.append(f"no_recovery: {traceback.format_exc()}")
+    signal.alarm(0)
     findings.violations += recovery.find_crashes(options.directory)
     (output_directory / "findings.json").write_text(json.dumps(vars(findings), indent=1))
     if findings.violations:
         subprocess.run(["rsync", "-a", "--exclude=journal-*", "--exclude=mount/", "--max-size=8M",
-                        "--exclude=data/", "--exclude=repository-*", "--exclude=history/",
+                        "--exclude=data/", "--exclude=repository-*", "--exclude=history*",
                         f"{options.directory}/", output_directory])
 
 

@@ -13,7 +13,7 @@ def can_create_namespaces():
     return subprocess.run([*UNSHARE_COMMAND, "true"], capture_output=True).returncode == 0
 
 
-def run_round(scenario, seed, duration_s, rate_scale, output_directory):
+def run_round(scenario, seed, duration_s, rate_scale, output_directory, only_actors=None):
     """Keeps the round's logs in a subdirectory of `output_directory` if it has a violation."""
     directory = output_directory.resolve() / f"{scenario}-{seed}"
     shutil.rmtree(directory, ignore_errors=True)
@@ -21,7 +21,8 @@ def run_round(scenario, seed, duration_s, rate_scale, output_directory):
     with (directory / "faults.log").open("wb") as log_file:
         subprocess.run(
             ["setpriv", "--pdeathsig", "KILL", *UNSHARE_COMMAND, sys.executable, "-m",
-             "campaign.round", *map(str, [scenario, seed, duration_s, rate_scale, directory])],
+             "campaign.round", *map(str, [scenario, seed, duration_s, rate_scale, directory]),
+             *([] if only_actors is None else ["--only-actors", *only_actors])],
             cwd=REPOSITORY_ROOT / "tests", stdout=log_file, stderr=log_file, check=True,
             start_new_session=True)
     findings = Findings(**json.loads((directory / "findings.json").read_text()))

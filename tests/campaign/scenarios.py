@@ -95,3 +95,5 @@ SCENARIOS = {
     ], workloads=("shared", "overload"), load_options=("--faulted-node", "sync-site"),
         check_load_result=check_overload_limits),
 }
+SCENARIOS["retry_storm"] = dataclasses.replace(SCENARIOS["hardest_case"],
+                                               workloads=("shared", "retry_storm"))

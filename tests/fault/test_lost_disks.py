@@ -1,10 +1,11 @@
 """File servers whose disks are emptied, rolled back or failed."""
 
 import shutil
+import subprocess
 
 import pytest
 
-from support.cell import wait_until
+from support.cell import BIN_DIRECTORY, wait_until
 from support.volumes import replace_disk, save_disk, show_volume, wait_for_state
 
 
@@ -103,3 +104,16 @@ def test_one_failed_disk_of_two_leaves_the_other_serving(start_cell, tmp_path):
     assert set(states.values()) == {"online", "offline"}
     for name in names:
         assert states[name] == "offline" or cell.read_file(f"{name}:/file") == name.encode()
+
+
+def test_disk_that_refuses_every_write_gives_an_error_and_loses_nothing(start_cell):
+    cell = start_cell(location_servers=1)
+    name = cell.create_volume()
+    cell.write_file(f"{name}:/file", b"kept")
+    cell.kill_node("file-0")
+    result = subprocess.run(
+        ["env", "--ignore-signal=XFSZ", "prlimit", "--fsize=0", BIN_DIRECTORY / "cellfs-fileserver",
+         "--config", cell.get_node_config_path("file-0")], capture_output=True, timeout=60)
+    assert result.returncode == 1 and b"cannot open partition" in result.stderr, result
+    cell.start_node("file-0")
+    assert cell.read_file(f"{name}:/file") == b"kept"

@@ -16,7 +16,7 @@ Result<ShardExchange> open_exchange(RunPlan& plan, const RunOptions& options) {
   client::LocationClient locations(loop, plan.credentials, plan.cell.location_servers);
   TRY_ASSIGN(std::vector<std::string> servers,
              run_to_completion(loop, list_file_servers(locations, plan.workload)));
-  return ShardExchange(plan, std::move(servers));
+  return ShardExchange(plan, std::move(servers), options.exchange_directory);
 }
 
 Result<int64_t> publish_start_time(const RunPlan& plan, const RunOptions& options,

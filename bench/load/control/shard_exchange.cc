@@ -13,10 +13,20 @@ constexpr char kMarkerSuffix[] = ".complete";  // A tree does not appear atomica
 }  // namespace
 
 bool ShardExchange::is_published(const std::string& name) {
-  return run_file_command("get", get_remote_path(name) + kMarkerSuffix, "-").has_value();
+  const std::string marker = get_remote_path(name) + kMarkerSuffix;
+  if (!shared_directory_.empty()) return std::filesystem::exists(marker);
+  return run_file_command("get", marker, "-").has_value();
 }
 
 Result<> ShardExchange::publish_path(const std::string& name, const Path& path) {
+  if (!shared_directory_.empty()) {
+    TRY(make_directories(shared_directory_));
+    std::error_code error;
+    std::filesystem::copy(path, get_remote_path(name), std::filesystem::copy_options::recursive,
+                          error);
+    if (error) return make_system_error(error.value(), "cannot copy " + path.string());
+    return write_file_atomically(get_remote_path(name) + kMarkerSuffix, "");
+  }
   TRY(run_file_command("put", path, get_remote_path(name)));
   return run_file_command("put", "-", get_remote_path(name) + kMarkerSuffix);
 }
@@ -30,6 +40,7 @@ Result<Path> ShardExchange::fetch_path(const std::string& name) {
     }
     std::this_thread::sleep_for(kPollInterval);
   }
+  if (!shared_directory_.empty()) return get_remote_path(name);
   Path path = plan_.directory / name;
   TRY(run_file_command("get", get_remote_path(name), path));
   return path;
@@ -87,6 +98,7 @@ Result<pb::RunReport> ShardExchange::exchange_reports(pb::RunReport report) {
 }
 
 std::string ShardExchange::get_remote_path(const std::string& name) const {
+  if (!shared_directory_.empty()) return shared_directory_ / name;
   const std::string& server = servers_[compute_checksum(name) % servers_.size()];
   return fmt::format("{}:/{}", get_service_volume_name(plan_.workload, server), name);
 }

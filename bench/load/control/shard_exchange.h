@@ -10,8 +10,8 @@ namespace cellfs::load {
 class ShardExchange {
  public:
   // The files are spread over the service volumes of `servers`.
-  ShardExchange(const RunPlan& plan, std::vector<std::string> servers)
-      : plan_(plan), servers_(std::move(servers)) {}
+  ShardExchange(const RunPlan& plan, std::vector<std::string> servers, Path shared_directory)
+      : plan_(plan), servers_(std::move(servers)), shared_directory_(std::move(shared_directory)) {}
 
   bool is_published(const std::string& name);
   [[nodiscard]] Result<> publish_path(const std::string& name, const Path& path);
@@ -34,6 +34,7 @@ class ShardExchange {
 
   const RunPlan& plan_;
   std::vector<std::string> servers_;
+  Path shared_directory_;  // If it is not empty, it replaces the servers.
 };
 
 }  // namespace cellfs::load

@@ -4,9 +4,28 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
 
+#include <array>
+
 #include "base/limits.h"
+#include "base/log.h"
 
 namespace cellfs::store {
+namespace {
+
+// Replaces RocksDB's own log file, which aborts the process after a write to it has failed.
+class ErrorLogger : public rocksdb::Logger {
+ public:
+  void Logv(rocksdb::InfoLogLevel level, const char* format, va_list arguments) override {
+    if (level != rocksdb::ERROR_LEVEL && level != rocksdb::FATAL_LEVEL) return;
+    std::array<char, 1024> text{};
+    if (vsnprintf(text.data(), text.size(), format, arguments) > 0)
+      log_warning("RocksDB: {}", text.data());
+  }
+
+  void Logv(const char* /*format*/, va_list /*arguments*/) override {}
+};
+
+}  // namespace
 
 rocksdb::Options make_database_options(size_t cache_bytes) {
   rocksdb::BlockBasedTableOptions table;
@@ -29,8 +48,7 @@ rocksdb::Options make_database_options(size_t cache_bytes) {
   options.avoid_unnecessary_blocking_io = true;
   options.skip_stats_update_on_db_open = true;
   options.allow_fallocate = false;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.keep_log_file_num = 2;
+  options.info_log = std::make_shared<ErrorLogger>();
   // Every change writes a new manifest, so the mirror never copies one that has decayed.
   options.max_manifest_file_size = 1;
   options.stats_dump_period_sec = 0;
