@@ -14,6 +14,8 @@ class DamageVolume : public ToolCommand {
   void add_arguments(Arguments& arguments) override {
     arguments.add_required("NAME", name_, "The volume");
     arguments.add_optional("--seed", seed_, "Selects the file");
+    arguments.add_optional("--replica", replica_server_,
+                           "Damage the read-only copy on this server");
   }
 
   Task<Result<>> run_tool(Context& context, maintenance::Tool& tool) override {
@@ -23,8 +25,9 @@ class DamageVolume : public ToolCommand {
     pb::DamageVolume::Request request;
     request.set_volume_id(lookup.volume().id());
     request.set_seed(seed_);
-    CO_TRY_ASSIGN(const auto reply,
-                  co_await tool.call<pb::DamageVolume>(lookup.volume().server(), request));
+    request.set_is_replica(!replica_server_.empty());
+    const std::string& server = request.is_replica() ? replica_server_ : lookup.volume().server();
+    CO_TRY_ASSIGN(const auto reply, co_await tool.call<pb::DamageVolume>(server, request));
     Json ranges = Json::array();
     for (const pb::DamagedRange& range : reply.ranges()) {
       ranges.push_back(
@@ -35,6 +38,7 @@ class DamageVolume : public ToolCommand {
   }
 
   std::string name_;
+  std::string replica_server_;
   uint64_t seed_ = 1;
 };
 

@@ -38,10 +38,15 @@ class PromoteVolume : public ToolCommand {
     pb::OpenDump::Request request;
     request.set_volume_id(entry.id());
     request.set_is_replica(true);
-    CO_TRY(co_await maintenance::run_restore_job(tool, started, [&](maintenance::ChunkSink sink) {
+    const auto fetch_release = [&](maintenance::ChunkSink sink) {
       return tool.fetch_dump(source_, request, std::move(sink));
-    }));
-    print_result({{"name", name_}, {"server", server_}, {"source_release", release_}},
+    };
+    CO_TRY_ASSIGN(const auto report, co_await maintenance::run_restore_job(
+                                         tool, started, /*discards_current=*/false, fetch_release));
+    print_result({{"name", name_},
+                  {"server", server_},
+                  {"source_release", release_},
+                  {"replaced_volume", report.replaced_volume_name}},
                  context.options.prints_json);
     co_return {};
   }

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/limits.h"
+#include "base/retention.h"
 #include "base/units.h"
 #include "cli/tool_command.h"
 #include "maintenance/recovery.h"
@@ -14,7 +15,7 @@ namespace {
 using namespace maintenance;
 
 constexpr char kServerHelp[] = "The file server for the volume";
-constexpr char kDiscardHelp[] = "Do not keep the contents that the restore replaces";
+constexpr char kDiscardHelp[] = "Do not keep the contents and snapshots that the restore replaces";
 
 void print_restore(const RestoreTarget& target, const RestoreReport& report, bool prints_json) {
   if (prints_json) {
@@ -25,7 +26,7 @@ void print_restore(const RestoreTarget& target, const RestoreReport& report, boo
   fmt::print("Restored {} on {}.\n", target.name, report.server);
   if (report.replaced_volume_name.empty()) return;
   fmt::print("For {} days, `cellfs volume undelete {}` brings back the replaced contents.\n",
-             kReplacedVolumeRetention.count(), report.replaced_volume_name);
+             kRemovedVolumeRetention.count(), report.replaced_volume_name);
 }
 
 class RestoreCommand : public ToolCommand {

@@ -1,6 +1,7 @@
 // The commands that change a volume's entry or start its jobs.
 #include <nlohmann/json.hpp>
 
+#include "base/retention.h"
 #include "base/units.h"
 #include "cli/bulk_outcome.h"
 #include "cli/volume_calls.h"
@@ -234,7 +235,7 @@ class RemoveVolume : public VolumeCommand {
     co_return Json{{"retained_until", format_wall_time(reply.volume().purge_time_ns())}};
   }
 
-  Duration retention_ = std::chrono::days(7);
+  Duration retention_ = kRemovedVolumeRetention;
   bool purges_ = false;
 };
 

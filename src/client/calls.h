@@ -92,4 +92,9 @@ Task<Result<Attempt>> call_primary(ClientState& client, VolumeState& volume, con
 Task<Result<Attempt>> call_replicas(ClientState& client, VolumeState& volume, const Call& call,
                                     const CallOptions& options);
 
+// Makes one attempt on every server that can hold the volume's releases, and ignores the answers.
+void send_to_all_copies(ClientState& client, const VolumeState& volume,
+                        const pb::MethodDeclaration& method, const rpc::Message& request,
+                        TimePoint deadline);
+
 }  // namespace cellfs::client

@@ -126,6 +126,8 @@ std::vector<rpc::Channel*> Client::list_channels() const {
   return channels;
 }
 
+size_t Client::get_view_count() const { return state_->volumes.size(); }
+
 LocationCache& Client::get_locations() const { return *state_->locations; }
 
 rpc::EventLoop& Client::get_loop() const { return state_->loop; }

@@ -110,6 +110,7 @@ class Client {
 
   // The channels to the file servers used so far.
   std::vector<rpc::Channel*> list_channels() const;
+  size_t get_view_count() const;  // Of the views for which it keeps state.
   LocationCache& get_locations() const;
   rpc::EventLoop& get_loop() const;
 

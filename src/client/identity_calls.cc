@@ -119,6 +119,7 @@ Task<Result<>> import_database(LocationClient& location, pb::DatabaseExport data
   for (size_t offset = 0; offset <= record_count; offset += kLocationBatchSize) {
     move_batch(*database.mutable_volumes(), offset, part.mutable_volumes());
     move_batch(*database.mutable_principals(), offset, part.mutable_principals());
+    request.set_has_more(offset + kLocationBatchSize <= record_count);
     CO_TRY(co_await location.write<pb::ImportDatabase>(request, deadline));
     part.Clear();
   }

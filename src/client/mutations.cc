@@ -16,7 +16,8 @@ class CacheUpdate {
 
   void apply(const pb::CreateFile::Request& request, const pb::CreateFile::Reply& reply) {
     const pb::Attributes& child = reply.child().attributes();
-    change_entry(reply.directory(), request.name(), child);
+    change_entry(reply.directory(), request.name(),
+                 request.mode() == pb::CREATE_MODE_UNNAMED ? pb::Attributes() : child);
     replace_status(reply.child());
     replace_status(reply.replaced());
     if (reply.is_existing()) return;
@@ -183,7 +184,7 @@ Task<Result<typename Method::Reply>> Client::mutate(View view, Method::Request r
     co_return make_error(ErrorCode::kReadOnly, "releases and snapshots are read-only");
   }
   ClientState& client = *state_;
-  CO_TRY_ASSIGN(VolumeState * volume, co_await prepare_volume(client, view, options));
+  CO_TRY_ASSIGN(const auto volume, co_await prepare_volume(client, view, options));
   view = volume->view;
   const TimePoint start_time = Clock::now();
   typename Method::Reply reply;
@@ -233,7 +234,7 @@ INSTANTIATE_MUTATION(WriteFile);
 
 Task<Result<>> Client::await_acknowledgement(View view, std::vector<InodeId> inodes,
                                              CallOptions options) {
-  CO_TRY_ASSIGN(VolumeState * volume, co_await prepare_volume(*state_, view, options));
+  CO_TRY_ASSIGN(const auto volume, co_await prepare_volume(*state_, view, options));
   pb::AwaitAcknowledgement::Request request;
   fill_view(volume->view, *request.mutable_view());
   for (const InodeId inode : inodes) request.add_inodes(std::to_underlying(inode));

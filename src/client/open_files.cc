@@ -60,7 +60,15 @@ Task<Result<>> renew_holds(ClientState& client, VolumeState& volume, CallOptions
   if (volume.view.kind == pb::VIEW_KIND_READ_WRITE && request.ByteSizeLong() == 0) co_return {};
   volume.hold_renewal_time = start_time;
   pb::RenewHolds::Reply reply;
-  CO_TRY(co_await send_read<pb::RenewHolds>(client, volume, volume.view, request, reply, options));
+  const auto origin =
+      co_await send_read<pb::RenewHolds>(client, volume, volume.view, request, reply, options);
+  // A read can fail over to any copy, so all must retain the release.
+  if (volume.view.kind == pb::VIEW_KIND_RELEASE && (!origin || reply.is_release_superseded()) &&
+      !client.is_closed()) {
+    send_to_all_copies(client, volume, rpc::get_declaration<pb::RenewHolds>(), request,
+                       Clock::now() + kHoldRenewalInterval);
+  }
+  CO_TRY(origin);
   for (const auto& [inode, lock_token] : request.lock_tokens()) {
     OpenInode* file = find_open_file(volume, InodeId{inode});
     if (file == nullptr || file->lock_token != lock_token) continue;

@@ -138,6 +138,7 @@ Task<Result<ReadResult>> fetch_data(ClientState& client, VolumeState& volume, Vi
 
 Task<Result<ReadOrigin>> send_read(ClientState& client, VolumeState& volume, View view,
                                    ReadCall read, const CallOptions& options) {
+  const auto pin = volume.shared_from_this();  // For background reads.
   const bool follows_releases = view.kind == pb::VIEW_KIND_RELEASE && view.number == 0;
   const bool requests_callback = client.has_cache() && view.kind == pb::VIEW_KIND_READ_WRITE;
   // Without a cache there is nothing to switch, so any reply can bring a new release.
@@ -265,7 +266,7 @@ TimePoint Client::get_cache_expiry(const View& view, InodeId inode) {
 }
 
 Task<Result<Status>> Client::get_status(View view, InodeId inode, CallOptions options) {
-  CO_TRY_ASSIGN(VolumeState * volume, co_await prepare_volume(*state_, view, options));
+  CO_TRY_ASSIGN(const auto volume, co_await prepare_volume(*state_, view, options));
   if (const CachedInode* cached = find_valid_inode(*state_, *volume, inode)) {
     co_return make_cached_status(*volume, *cached);
   }
@@ -285,7 +286,7 @@ Task<Result<LookupResult>> Client::lookup_name(View view, InodeId directory, std
     co_return make_error(ErrorCode::kNameTooLong, "a name has {} bytes; the limit is {}",
                          name.size(), kMaxNameBytes);
   }
-  CO_TRY_ASSIGN(VolumeState * volume, co_await prepare_volume(*state_, view, options));
+  CO_TRY_ASSIGN(const auto volume, co_await prepare_volume(*state_, view, options));
   auto cached = find_cached_name(*state_, *volume, view, directory, name);
   if (!cached && state_->options.prefetches) {
     co_await prefetch_directory(*state_, *volume, directory, options);
@@ -317,7 +318,7 @@ Task<Result<LookupResult>> Client::lookup_name(View view, InodeId directory, std
 }
 
 Task<Result<Listing>> Client::list_directory(View view, InodeId directory, CallOptions options) {
-  CO_TRY_ASSIGN(VolumeState * volume, co_await prepare_volume(*state_, view, options));
+  CO_TRY_ASSIGN(const auto volume, co_await prepare_volume(*state_, view, options));
   auto cached = find_cached_listing(*state_, *volume, view, directory);
   if (const CachedInode* known = volume->cache.peek_inode(directory);
       !cached && known != nullptr && known->entries.is_complete() && known->is_probably_current()) {
@@ -335,7 +336,7 @@ Task<Result<ReadResult>> Client::read_file(View view, InodeId inode, uint64_t of
   }
   offset = std::min(offset, kMaxFileBytes);
   ClientState& client = *state_;
-  CO_TRY_ASSIGN(VolumeState * volume, co_await prepare_volume(client, view, options));
+  CO_TRY_ASSIGN(const auto volume, co_await prepare_volume(client, view, options));
   if (has_lock(*volume, inode)) CO_TRY(co_await verify_lock(client, *volume, inode, options));
   if (client.has_cache()) {
     start_read_ahead(client, *volume, inode, offset, length);
@@ -357,7 +358,7 @@ Task<Result<ReadResult>> Client::read_file(View view, InodeId inode, uint64_t of
 template <typename Method>
 Task<Result<typename Method::Reply>> Client::read(View view, Method::Request request,
                                                   CallOptions options) {
-  CO_TRY_ASSIGN(VolumeState * volume, co_await prepare_volume(*state_, view, options));
+  CO_TRY_ASSIGN(const auto volume, co_await prepare_volume(*state_, view, options));
   typename Method::Reply reply;
   CO_TRY_ASSIGN([[maybe_unused]] const ReadOrigin origin,
                 co_await send_read<Method>(*state_, *volume, view, request, reply, options));
@@ -382,6 +383,7 @@ INSTANTIATE_READ(ListChanges);
 INSTANTIATE_READ(ListDirectory);
 INSTANTIATE_READ(Lookup);
 INSTANTIATE_READ(ReadFile);
+INSTANTIATE_READ(RenewHolds);
 INSTANTIATE_READ(SeekFile);
 INSTANTIATE_READ(TestLock);
 

@@ -131,8 +131,11 @@ class ReplicaCall : public Waiter {
       read_.delay_copy(index, now);
     } else if (may_differ_between_copies(server, error.code, now)) {
       read_.delay_copy(index, TimePoint::max());
+      // The only copy that retains an open file's release may be slow or restarting.
+      if (error.code != ErrorCode::kStale || !volume_.is_fixed() || volume_.open_files.empty()) {
+        copy_error_deadline_ = std::min(copy_error_deadline_, now + kSuspectDelay);
+      }
       copy_error_ = std::move(error);
-      copy_error_deadline_ = std::min(copy_error_deadline_, now + kSuspectDelay);
     } else {
       result_ = std::unexpected(std::move(error));
     }
@@ -167,6 +170,19 @@ Task<Result<Attempt>> call_replicas(ClientState& client, VolumeState& volume, co
   CO_TRY(pending_call.check_limit(client));
   const auto replica_call = std::make_shared<ReplicaCall>(client, volume, call, options);
   co_return co_await replica_call->run();
+}
+
+void send_to_all_copies(ClientState& client, const VolumeState& volume,
+                        const pb::MethodDeclaration& method, const rpc::Message& request,
+                        TimePoint deadline) {
+  std::vector<Endpoint> endpoints(volume.location->replicas.begin(),
+                                  volume.location->replicas.end());
+  if (std::ranges::count(endpoints, volume.location->server) == 0)
+    endpoints.push_back(volume.location->server);
+  for (const Endpoint& endpoint : endpoints) {
+    start_attempt(client, client.get_server(endpoint), method, request, {deadline},
+                  [](Result<std::string_view>) {});
+  }
 }
 
 }  // namespace cellfs::client

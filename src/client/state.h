@@ -61,7 +61,7 @@ struct ReleaseWatch {
 };
 
 // One view of a volume.
-struct VolumeState {
+struct VolumeState : std::enable_shared_from_this<VolumeState> {
   // A snapshot, or a release that is no longer the current one.
   bool is_fixed() const { return view.kind != pb::VIEW_KIND_READ_WRITE && !release_watch; }
 
@@ -84,7 +84,8 @@ struct VolumeState {
   bool has_reported_lease_expiry = false;
 };
 
-// Servers and volumes are never removed, so pointers to them stay valid.
+// Servers are never removed, so pointers to them stay valid. A fixed view is erased, in a separate
+// turn of the loop, once it has no cached inode, prefetch, open file or other owner.
 struct ClientState : std::enable_shared_from_this<ClientState> {
   ClientState(rpc::EventLoop& loop, rpc::Credentials credentials,
               std::shared_ptr<LocationCache> locations, ClientOptions options);
@@ -121,8 +122,10 @@ struct ClientState : std::enable_shared_from_this<ClientState> {
   InodeCache cache;
   // By volume, kind and number. The current release has number 0.
   boost::unordered_flat_map<std::tuple<VolumeId, pb::ViewKind, uint64_t>,
-                            std::unique_ptr<VolumeState>>
+                            std::shared_ptr<VolumeState>>
       volumes;
+  static constexpr size_t kMinSweepSize = 64;
+  size_t next_sweep_size = kMinSweepSize;  // Of `volumes`.
 
   uint64_t last_sequence = 0;
   uint64_t abandoned_sequence = 0;

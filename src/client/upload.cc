@@ -194,22 +194,42 @@ class Upload {
 
   Task<Result<>> upload_large_file(const LocalEntry& entry, const File& file,
                                    std::string first_chunk, const EntryAddress& target) {
-    const EntryAddress temporary{target.directory, make_temporary_name()};
+    // The server deletes an unnamed file that nobody holds, so a killed upload leaves nothing.
     const View view = target.directory.view;
+    pb::CreateFile::Request create =
+        make_create_request({target.directory, make_temporary_name()}, entry.type, 0600);
+    create.set_mode(pb::CREATE_MODE_UNNAMED);
     CO_TRY_ASSIGN(const auto reply,
-                  co_await client_.mutate<pb::CreateFile>(
-                      view, make_create_request(temporary, entry.type, 0600), options_.call));
+                  co_await client_.mutate<pb::CreateFile>(view, create, options_.call));
     const InodeAddress address{view, InodeId{reply.child().attributes().inode()}};
+    OpenFile hold = client_.open_created_file(view, reply);
     Result<> result = co_await write_chunks(entry, file, std::move(first_chunk), address);
     if (result) result = co_await set_attributes(address, entry);
-    if (result) result = co_await rename_entry(client_, temporary, target, options_.call);
+    if (result) result = co_await publish_file(address, target);
+    hold.reset();
     if (result) {
       ++totals_.file_count;
-    } else if (!co_await remove_entry(client_, temporary, entry.type, {Clock::now() + 2s})) {
-      co_return make_error(ErrorCode::kOutcomeUnknown, "{}; the temporary file {} may remain",
-                           result.error().message, temporary.name);
+    } else {
+      co_await release_unnamed_file(address);
     }
     co_return result;
+  }
+
+  Task<Result<>> publish_file(InodeAddress address, const EntryAddress& target) {
+    pb::LinkFile::Request request;
+    request.set_inode(std::to_underlying(address.inode));
+    request.set_directory(std::to_underlying(target.directory.inode));
+    request.set_name(target.name);
+    request.set_publishes_unnamed(true);
+    CO_TRY(co_await client_.mutate<pb::LinkFile>(address.view, request, options_.call));
+    co_return {};
+  }
+
+  // Frees its quota without waiting for the hold to lapse, which is what happens if this fails.
+  Task<> release_unnamed_file(InodeAddress address) {
+    pb::RenewHolds::Request request;
+    request.add_closed_orphans(std::to_underlying(address.inode));
+    std::ignore = co_await client_.read<pb::RenewHolds>(address.view, request, {Clock::now() + 2s});
   }
 
   Task<Result<>> write_chunks(const LocalEntry& entry, const File& file, std::string chunk,

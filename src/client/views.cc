@@ -16,6 +16,18 @@ constexpr Duration kChangeListTimeout = 2s;
 // A longer list costs more than revalidating the cache.
 constexpr size_t kMaxChangedInodes = 256 * 1024;
 
+// Every release and snapshot is a new view. The others are bounded by the number of volumes, and
+// remember what the observer caches and which release was seen.
+Task<> erase_unused_views(ClientState& client) {
+  co_await client.loop.sleep_for(1ms);  // The caller's callers may hold pointers.
+  boost::unordered::erase_if(client.volumes, [&](const auto& item) {
+    const std::shared_ptr<VolumeState>& volume = item.second;
+    return volume->is_fixed() && volume.use_count() == 1 && volume->cache.inodes.empty() &&
+           volume->prefetches.empty() && !client.held_volumes.contains(volume.get());
+  });
+  client.next_sweep_size = 2 * client.volumes.size() + ClientState::kMinSweepSize;
+}
+
 Task<std::optional<std::vector<InodeId>>> list_changes(ClientState& client, VolumeState& volume,
                                                        View old_view, View new_view) {
   const CallOptions options = client.make_background_options(kChangeListTimeout);
@@ -177,9 +189,9 @@ VolumeState* find_volume(const ClientState& client, const View& view) {
 }
 
 VolumeState& get_volume(ClientState& client, const View& view) {
-  std::unique_ptr<VolumeState>& volume = client.volumes[{view.volume, view.kind, view.number}];
+  std::shared_ptr<VolumeState>& volume = client.volumes[{view.volume, view.kind, view.number}];
   if (volume) return *volume;
-  volume = std::make_unique<VolumeState>();
+  volume = std::make_shared<VolumeState>();
   volume->location = client.locations->find_location(view.volume);
   CHECK(volume->location != nullptr);
   volume->view = view;
@@ -190,10 +202,15 @@ VolumeState& get_volume(ClientState& client, const View& view) {
   if (view.kind == pb::VIEW_KIND_RELEASE && view.number == 0) {
     volume->release_watch = std::make_unique<ReleaseWatch>();
   }
+  if (client.volumes.size() >= client.next_sweep_size) {
+    client.next_sweep_size = SIZE_MAX;
+    client.spawn_background(erase_unused_views(client));
+  }
   return *volume;
 }
 
-Task<Result<VolumeState*>> prepare_volume(ClientState& client, View view, CallOptions& options) {
+Task<Result<std::shared_ptr<VolumeState>>> prepare_volume(ClientState& client, View view,
+                                                          CallOptions& options) {
   client.set_default_deadline(options);
   VolumeState* volume = find_volume(client, view);
   if (volume == nullptr) {
@@ -208,7 +225,7 @@ Task<Result<VolumeState*>> prepare_volume(ClientState& client, View view, CallOp
     CO_TRY(co_await await_release_check(client, *volume, options));
   }
   CO_TRY(check_incarnation(*volume, view.incarnation));
-  co_return volume;
+  co_return volume->shared_from_this();
 }
 
 Result<> check_incarnation(const VolumeState& volume, uint64_t incarnation) {

@@ -14,7 +14,8 @@ VolumeState* find_volume(const ClientState& client, const View& view);
 // The state with exactly this volume, kind and number. The volume's location must be known.
 VolumeState& get_volume(ClientState& client, const View& view);
 // The state that serves `view`, after any due check for a new release. Sets the default deadline.
-Task<Result<VolumeState*>> prepare_volume(ClientState& client, View view, CallOptions& options);
+Task<Result<std::shared_ptr<VolumeState>>> prepare_volume(ClientState& client, View view,
+                                                          CallOptions& options);
 
 // kStale unless `incarnation` is 0 or the volume's.
 Result<> check_incarnation(const VolumeState& volume, uint64_t incarnation);

@@ -9,6 +9,7 @@ namespace cellfs::fileserver {
 namespace {
 
 constexpr Duration kHealthCheckInterval = 100ms;
+constexpr Duration kMaxOpenWait = 5s;
 
 Result<> mark_volumes_rolled_back(const ServedPartition& partition) {
   for (const volume::VolumePtr& volume : partition.get_storage().list_volumes()) {
@@ -58,6 +59,11 @@ std::string describe_problem(const Result<std::unique_ptr<ServedPartition>>& par
   return health ? "" : health.error().message;
 }
 
+void resize_caches(const std::vector<ServedPartition*>& partitions, uint64_t share_bytes) {
+  for (ServedPartition* partition : partitions)
+    partition->get_storage().set_cache_bytes(share_bytes);
+}
+
 // A missing directory is usually a disk that is not mounted, and a full one somebody's data.
 Result<> check_new_directory(const Path& directory) {
   std::error_code error;
@@ -89,19 +95,30 @@ Result<std::unique_ptr<ServedPartition>> PartitionSet::open_partition(const Path
   return add_context(partition.error(), "cannot open partition " + directory.string());
 }
 
+bool PartitionSet::Member::try_finish_opening(Duration timeout) {
+  if (opening.valid() && opening.wait_for(timeout) == std::future_status::ready)
+    partition = opening.get();
+  return !opening.valid();
+}
+
 void PartitionSet::open_in_parallel(const std::vector<Path>& directories) {
-  const size_t first_index = members_.size();
+  std::vector<size_t> pending_indexes;
   for (const Path& directory : directories) {
-    if (members_.size() < kMaxPartitionCount &&
-        std::ranges::count(members_, directory, &Member::directory) == 0) {
-      members_.push_back({.directory = directory});
+    const size_t index = members_.size();
+    if (index == kMaxPartitionCount ||
+        std::ranges::count(members_, directory, &Member::directory) > 0) {
+      continue;
     }
+    pending_indexes.push_back(index);
+    members_.push_back(
+        {directory,
+         make_error(ErrorCode::kTimeout, "partition {} is still opening", directory.string()),
+         std::async(std::launch::async, &PartitionSet::open_partition, this, directory, index)});
   }
-  std::vector<std::jthread> threads;
-  for (size_t index = first_index; index < members_.size(); ++index) {
-    threads.emplace_back([this, index] {
-      members_[index].partition = open_partition(members_[index].directory, index);
-    });
+  const TimePoint deadline = Clock::now() + kMaxOpenWait;
+  while (!pending_indexes.empty() && (Clock::now() < deadline || list_open_partitions().empty())) {
+    std::erase_if(pending_indexes,
+                  [this](size_t index) { return members_[index].try_finish_opening(10ms); });
   }
 }
 
@@ -119,6 +136,7 @@ Result<> PartitionSet::open_partitions() {
     }
     log_error("{}", error.message);
   }
+  resize_caches(list_open_partitions(), settings_.cache_bytes / members_.size());
   return {};
 }
 
@@ -153,6 +171,22 @@ bool PartitionSet::needs_verification() const {
 
 void PartitionSet::start(Context& context) {
   for (ServedPartition* partition : list_open_partitions()) serve_partition(context, *partition);
+  for (size_t index = 0; index < members_.size(); ++index) {
+    if (members_[index].opening.valid()) spawn_task(serve_when_open(context, index));
+  }
+}
+
+Task<> PartitionSet::serve_when_open(Context& context, size_t index) {
+  ++context.opening_partition_count;
+  while (!members_[index].try_finish_opening(0s))
+    co_await context.loop.sleep_for(kHealthCheckInterval);
+  --context.opening_partition_count;
+  if (const auto& partition = members_[index].partition) {
+    resize_caches({partition->get()}, settings_.cache_bytes / members_.size());
+    serve_partition(context, **partition);
+  } else {
+    log_error("{}", partition.error().message);
+  }
 }
 
 void PartitionSet::serve_partition(Context& context, ServedPartition& partition) {
@@ -179,7 +213,10 @@ ReplyTask<pb::AddPartition> PartitionSet::add_partition(Context& context, rpc::C
       const bool is_configured = other->get_index() < settings_.data_directories.size();
       is_recorded |= is_configured && other->check_usable() && other->save_state(directory);
     }
-    if (is_recorded) return partition;
+    if (is_recorded) {
+      resize_caches(others, settings_.cache_bytes / (index + 1));
+      return partition;
+    }
     return make_error(ErrorCode::kIo,
                       "no configured partition can record {}; add it to data_directories instead",
                       directory.string());
@@ -189,14 +226,14 @@ ReplyTask<pb::AddPartition> PartitionSet::add_partition(Context& context, rpc::C
   pb::AddPartition::Reply reply;
   reply.set_store_id(partition->get_store_id());
   serve_partition(context, *partition);
-  members_.push_back({directory, std::move(partition)});
+  members_.push_back({.directory = directory, .partition = std::move(partition)});
   co_return reply;
 }
 
 ReplyTask<pb::ListPartitions> PartitionSet::list_partitions(
     Context& /*context*/, rpc::Call& /*call*/, pb::ListPartitions::Request /*request*/) {
   pb::ListPartitions::Reply reply;
-  for (const auto& [directory, partition] : members_) {
+  for (const auto& [directory, partition, opening] : members_) {
     pb::LocalPartition& row = *reply.add_partitions();
     row.set_directory(directory);
     row.set_problem(describe_problem(partition));
@@ -218,7 +255,7 @@ void PartitionSet::add_handlers(rpc::Server& server, Context& context) {
 }
 
 void PartitionSet::collect_status(pb::ServerStatus& status) const {
-  for (const auto& [directory, partition] : members_) {
+  for (const auto& [directory, partition, opening] : members_) {
     if (partition && (*partition)->is_retired()) continue;
     if (partition) (*partition)->get_storage().collect_status(status);
     if (const std::string problem = describe_problem(partition); !problem.empty()) {

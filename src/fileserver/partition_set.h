@@ -1,6 +1,8 @@
 // Opens the partitions of a server, and reacts when one fails, is retired or proves rolled back.
 #pragma once
 
+#include <future>
+
 #include "base/server_config.h"
 #include "fileserver/volumes/context.h"
 #include "proto/maintenance.pb.h"
@@ -12,7 +14,8 @@ class PartitionSet {
  public:
   PartitionSet(const FileServerConfig& settings, Path runtime_directory, std::string receipt_key);
 
-  // Blocks. A directory that cannot be opened is reported, and is an error only if all are.
+  // Blocks. A directory that cannot be opened is reported, and is an error only if all are. One
+  // that takes long to open does not delay the others, and serves when it is ready.
   Result<> open_partitions();
   uint64_t get_start_position() const;
   Path get_state_directory() const;  // For files that belong to no partition.
@@ -28,6 +31,10 @@ class PartitionSet {
   struct Member {
     Path directory;
     Result<std::unique_ptr<ServedPartition>> partition;
+    std::future<Result<std::unique_ptr<ServedPartition>>> opening;
+
+    // Moves the result of `opening` to `partition`. False if there is none within `timeout`.
+    bool try_finish_opening(Duration timeout);
   };
 
   Result<std::unique_ptr<ServedPartition>> open_partition(const Path& directory,
@@ -35,6 +42,7 @@ class PartitionSet {
   void open_in_parallel(const std::vector<Path>& directories);
   std::vector<ServedPartition*> list_open_partitions() const;
   void serve_partition(Context& context, ServedPartition& partition);
+  Task<> serve_when_open(Context& context, size_t index);
   ReplyTask<pb::AddPartition> add_partition(Context& context, rpc::Call& call,
                                             pb::AddPartition::Request request);
   ReplyTask<pb::ListPartitions> list_partitions(Context& context, rpc::Call& call,

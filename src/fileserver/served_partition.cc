@@ -145,7 +145,7 @@ void ServedPartition::make_receipt(uint64_t position, pb::Receipt& receipt) cons
 }
 
 bool ServedPartition::is_authentic(const pb::Receipt& receipt) const {
-  return receipt.store_id() == store_id_ && receipt.authenticator().size() == kAuthenticatorBytes &&
+  return receipt.authenticator().size() == kAuthenticatorBytes &&
          CRYPTO_memcmp(compute_authenticator(receipt).data(), receipt.authenticator().data(),
                        kAuthenticatorBytes) == 0;
 }

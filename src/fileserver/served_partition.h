@@ -30,7 +30,7 @@ class ServedPartition {
   // Call one of these before acknowledging the commit at `position`.
   void record_position(uint64_t position) const;
   void make_receipt(uint64_t position, pb::Receipt& receipt) const;
-  bool is_authentic(const pb::Receipt& receipt) const;
+  bool is_authentic(const pb::Receipt& receipt) const;  // From any store of this server.
 
   // True if the runtime directory proved at start that the disk is current.
   bool is_proven_current() const { return is_proven_current_; }

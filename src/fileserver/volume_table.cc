@@ -143,6 +143,9 @@ struct VolumeTable::State {
   std::unordered_map<VolumeId, RouteSlot> slots;
   std::list<Waiter> waiters;
   std::vector<ServedPartition*> partitions;
+  std::mutex receipt_mutex;  // Guards early_receipts while `mutex` is shared.
+  // The latest incarnation and position of each store that is not open.
+  std::map<uint64_t, std::pair<uint64_t, uint64_t>> early_receipts;
 };
 
 Result<> ResolvedView::check_writable() const {
@@ -188,16 +191,24 @@ void VolumeTable::wait_for_claim(VolumeId volume, Callback on_done) {
 
 void VolumeTable::check_receipt(const pb::Receipt& receipt) {
   const std::shared_lock lock(state_->mutex);
-  for (ServedPartition* partition : state_->partitions) {
-    if (partition->is_authentic(receipt)) {
-      partition->observe_position(receipt.store_incarnation(), receipt.position());
-    }
+  if (state_->partitions.empty() || !state_->partitions.front()->is_authentic(receipt)) return;
+  const auto partition =
+      std::ranges::find(state_->partitions, receipt.store_id(), &ServedPartition::get_store_id);
+  if (partition != state_->partitions.end()) {
+    (*partition)->observe_position(receipt.store_incarnation(), receipt.position());
+    return;
   }
+  const std::scoped_lock receipt_lock(state_->receipt_mutex);
+  auto& latest = state_->early_receipts[receipt.store_id()];
+  latest = std::max(latest, {receipt.store_incarnation(), receipt.position()});
 }
 
 void VolumeTable::add_partition(ServedPartition& partition) {
   const std::scoped_lock lock(state_->mutex);
   state_->partitions.push_back(&partition);
+  if (const auto receipt = state_->early_receipts.extract(partition.get_store_id())) {
+    partition.observe_position(receipt.mapped().first, receipt.mapped().second);
+  }
 }
 
 void VolumeTable::publish_route(VolumeId volume, VolumeRoute route, bool is_writable) {

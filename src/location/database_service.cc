@@ -177,12 +177,13 @@ Task<> DatabaseService::run_periodic_work(NodeConfig node, auth::Identity identi
     list_unresponsive_servers();  // Starts the timeouts of servers that have never polled.
     co_await publish_addresses(node, identity);
     const Database& database = replica_.get_database();
-    const int64_t time_ns = get_wall_time_ns();
-    const bool has_expiring_requests =
-        !database.requests.get_records().empty() &&
-        Duration(std::abs(time_ns - database.counters.last_time_ns())) > 1min;
+    // An estimate, because the wall clock can jump. The command carries the exact value.
+    const Duration idle_time(std::abs(get_wall_time_ns() - database.counters.last_time_ns()));
+    const bool has_expiring_records = !database.requests.get_records().empty() ||
+                                      !database.volumes.get_retained_entries().empty();
     if (consensus_.get_status().role == raft::Role::kLeader &&
-        (has_expiring_requests || database.volumes.find_purgeable(time_ns))) {
+        ((has_expiring_records && idle_time > 1min) ||
+         database.volumes.find_purgeable(database.counters.elapsed_ns() + idle_time.count()))) {
       co_await replica_.execute({}, Clock::now());  // Advances the database's time.
     }
     co_await replica_.get_loop().sleep_for(kPeriodicWorkInterval);

@@ -1,6 +1,7 @@
 #include "maintenance/recovery.h"
 
 #include <list>
+#include <set>
 
 #include "base/checksum.h"
 #include "client/identity_calls.h"
@@ -39,6 +40,26 @@ Result<pb::DatabaseExport> read_database(const Repository& repository, int64_t t
   if (!database.ParseFromString(*bytes))
     return make_error(ErrorCode::kCorrupt, "malformed dump of the location database");
   return database;
+}
+
+// The read-write volumes that some server still serves. A server that does not answer has none.
+Task<std::set<uint64_t>> list_surviving_volumes(Tool& tool) {
+  std::set<uint64_t> ids;
+  const auto add_server = [&](std::string server) -> Task<> {
+    const auto volumes = co_await list_read_write_volumes(tool, std::move(server), {});
+    if (!volumes) co_return;
+    for (const auto& [id, volume] : *volumes) {
+      if (volume.state() != pb::VOLUME_STATE_OFFLINE &&
+          volume.state() != pb::VOLUME_STATE_HANDED_OFF)
+        ids.insert(id);
+    }
+  };
+  std::vector<Task<>> tasks;
+  for (const auto& [name, server] : tool.get_servers()) {
+    if (server.kind() == pb::SERVER_KIND_FILE) tasks.push_back(add_server(name));
+  }
+  co_await wait_for_all(std::move(tasks));
+  co_return ids;
 }
 
 // The recovery of one server's volumes.
@@ -153,8 +174,14 @@ Task<Result<RecoveryReport>> restore_lost_volumes(Tool& tool, const Repository& 
   CO_TRY_ASSIGN(auto entries,
                 co_await tool.get_location().list_volumes(
                     options.server, client::Consistency::kLinearizable, tool.get_deadline()));
+  // Until its server reports it, a volume that moved after the export has an obsolete entry.
+  std::set<uint64_t> surviving_ids;
+  if (std::ranges::any_of(entries, &pb::VolumeEntry::exported_incarnation)) {
+    surviving_ids = co_await list_surviving_volumes(tool);
+  }
   std::erase_if(entries, [&](const pb::VolumeEntry& entry) {
-    return (!options.server.empty() && entry.server() != options.server) ||
+    return (entry.exported_incarnation() != 0 && surviving_ids.contains(entry.id())) ||
+           (!options.server.empty() && entry.server() != options.server) ||
            !options.shard.contains(entry.id());
   });
   std::map<std::string, std::vector<pb::VolumeEntry>> entries_by_server;

@@ -38,31 +38,6 @@ Task<Result<pb::VolumeEntry>> create_empty_volume(Tool& tool, std::string name, 
   co_return (co_await tool.get_location().create_volumes({volume}, tool.get_deadline())).front();
 }
 
-// Copies the volume to a removed one, which can be undeleted for kReplacedVolumeRetention. Returns
-// that volume's name, or nothing if the volume's server cannot serve it.
-Task<Result<std::string>> save_current_contents(Tool& tool, pb::VolumeEntry entry) {
-  CO_TRY_ASSIGN(const auto volumes,
-                co_await list_read_write_volumes(tool, entry.server(), {entry.id()}));
-  const auto volume = volumes.find(entry.id());
-  if (volume == volumes.end() || volume->second.state() == pb::VOLUME_STATE_OFFLINE ||
-      volume->second.state() == pb::VOLUME_STATE_NEEDS_REPAIR) {
-    co_return std::string();
-  }
-  const std::string name = fmt::format("replaced.{}.{}", entry.id(), entry.generation());
-  CO_TRY_ASSIGN(const auto copy,
-                co_await create_empty_volume(tool, name, entry.server(), entry.settings()));
-  pb::OpenDump::Request dump_request;
-  dump_request.set_volume_id(entry.id());
-  CO_TRY(co_await run_restore_job(tool, copy, [&](ChunkSink sink) {
-    return tool.fetch_dump(entry.server(), dump_request, std::move(sink));
-  }));
-  pb::RemoveVolume::Request request;
-  request.set_volume_id(copy.id());
-  request.set_retention_s(kReplacedVolumeRetention / 1s);
-  CO_TRY(co_await tool.get_location().write<pb::RemoveVolume>(request, tool.get_deadline()));
-  co_return name;
-}
-
 // Encodes the next chunk while the previous one is in transit.
 Task<Result<>> encode_records(Tool& tool, stream::RecordSource& source, stream::Encoder& encoder,
                               ChunkSink sink) {
@@ -79,12 +54,14 @@ Task<Result<>> encode_records(Tool& tool, stream::RecordSource& source, stream::
 
 }  // namespace
 
-Task<Result<>> run_restore_job(Tool& tool, pb::VolumeEntry entry, ChunkProducer produce_chunks) {
+Task<Result<RestoreReport>> run_restore_job(Tool& tool, pb::VolumeEntry entry,
+                                            bool discards_current, ChunkProducer produce_chunks) {
   const pb::Job& job = entry.job();
   pb::BeginRestore::Request request;
   request.set_volume_id(entry.id());
   request.set_job_id(job.id());
   request.set_holder(tool.get_holder_name());
+  request.set_discards_replaced(discards_current);
   const auto begun = co_await tool.call<pb::BeginRestore>(job.server(), request);
   Result<> result = begun ? Result<>() : std::unexpected(begun.error());
   if (begun) {
@@ -99,8 +76,8 @@ Task<Result<>> run_restore_job(Tool& tool, pb::VolumeEntry entry, ChunkProducer 
   // After a failure too, so that the volume is free when the command returns.
   const auto completion =
       co_await tool.get_location().wait_for_job(job.id(), tool.get_deadline(result ? 2min : 5s));
-  if (completion) co_return Result<>();
-  co_return result ? std::unexpected(completion.error()) : result;
+  if (completion) co_return RestoreReport{job.server(), completion->replaced_volume_name()};
+  co_return std::unexpected(result ? completion.error() : result.error());
 }
 
 Task<Result<RestoreReport>> restore_volume(Tool& tool, RestoreTarget target,
@@ -110,15 +87,8 @@ Task<Result<RestoreReport>> restore_volume(Tool& tool, RestoreTarget target,
   client::LocationClient& location = tool.get_location();
   const auto existing = co_await location.lookup_volume(
       target.name, client::Consistency::kLinearizable, tool.get_deadline());
-  RestoreReport report;
   pb::VolumeEntry entry;
   if (existing) {
-    const bool changes_server =
-        !target.server.empty() && target.server != existing->volume().server();
-    if (!target.discards_current && !changes_server) {
-      CO_TRY_ASSIGN(report.replaced_volume_name,
-                    co_await save_current_contents(tool, existing->volume()));
-    }
     CO_TRY_ASSIGN(
         entry, co_await location.start_job(VolumeId{existing->volume().id()}, pb::JOB_KIND_RESTORE,
                                            target.server, tool.get_deadline()));
@@ -131,11 +101,9 @@ Task<Result<RestoreReport>> restore_volume(Tool& tool, RestoreTarget target,
 
   stream::Encoder encoder;
   encoder.add_record(*header);
-  CO_TRY(co_await run_restore_job(tool, entry, [&](ChunkSink sink) {
+  co_return co_await run_restore_job(tool, entry, target.discards_current, [&](ChunkSink sink) {
     return encode_records(tool, source, encoder, std::move(sink));
-  }));
-  report.server = entry.job().server();
-  co_return report;
+  });
 }
 
 Task<Result<std::map<uint64_t, pb::LocalVolume>>> list_read_write_volumes(

@@ -14,11 +14,9 @@ struct RestoreTarget {
 
 struct RestoreReport {
   std::string server;
-  // The removed volume that holds the replaced contents, if they were readable.
+  // The removed volume that holds the replaced contents and snapshots, if there were any.
   std::string replaced_volume_name;
 };
-
-inline constexpr std::chrono::days kReplacedVolumeRetention{7};
 
 // `source` is a full stream, or a difference from the stream that was last restored into the
 // volume. It is read on worker threads. A failure leaves the volume as it was, and creates none.
@@ -30,7 +28,8 @@ using ChunkSink = std::function<Task<Result<>>(std::string)>;
 using ChunkProducer = std::function<Task<Result<>>(ChunkSink)>;
 
 // Supplies the contents for the restore job of `entry`, and waits for the job's end.
-Task<Result<>> run_restore_job(Tool& tool, pb::VolumeEntry entry, ChunkProducer produce_chunks);
+Task<Result<RestoreReport>> run_restore_job(Tool& tool, pb::VolumeEntry entry,
+                                            bool discards_current, ChunkProducer produce_chunks);
 
 // The read-write volumes that `server` has, by ID. `ids` may be empty for all.
 Task<Result<std::map<uint64_t, pb::LocalVolume>>> list_read_write_volumes(

@@ -11,6 +11,7 @@
 #include "base/cell_config.h"
 #include "base/limits.h"
 #include "base/metrics.h"
+#include "rpc/audit.h"
 #include "rpc/event_loop.h"
 #include "rpc/method.h"
 
@@ -96,6 +97,8 @@ class Server {
     add_raw_handler(get_declaration<Method>(), [handler](Call call, std::string_view payload) {
       typename Method::Request request;
       if (request.ParseFromArray(payload.data(), payload.size())) {
+        if (get_declaration<Method>().is_audited())
+          log_audited_call(call.get_identity().name, request);
         handler(std::move(call), std::move(request));
       } else {
         call.send_error(

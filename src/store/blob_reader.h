@@ -20,6 +20,7 @@ class BlobReader {
   void remove_from_cache(const BlobPointer& blob) { cache_.erase(blob); }
 
   size_t get_cached_bytes() const { return cache_.get_charge(); }
+  void set_cache_bytes(size_t cache_bytes) { cache_.set_capacity(cache_bytes); }
   uint64_t get_checksum_failure_count() const { return checksum_failure_count_; }
 
  private:

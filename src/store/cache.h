@@ -50,6 +50,14 @@ class Cache {
     shard.set_charge(entry->second, entry_charge_);  // The entry stays until the queue reaches it.
   }
 
+  void set_capacity(size_t capacity) {
+    shard_capacity_ = capacity / kShardCount;
+    for (Shard& shard : shards_) {
+      const std::lock_guard lock(shard.mutex);
+      while (shard.charge > shard_capacity_) shard.evict_oldest();
+    }
+  }
+
   // Takes no lock.
   size_t get_charge() const {
     size_t charge = 0;
@@ -90,7 +98,7 @@ class Cache {
 
   Shard& get_shard(const Key& key) { return shards_[boost::hash<Key>()(key) % kShardCount]; }
 
-  size_t shard_capacity_;
+  std::atomic<size_t> shard_capacity_;
   size_t entry_charge_;
   std::array<Shard, kShardCount> shards_;
 };

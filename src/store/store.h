@@ -43,6 +43,11 @@ class Store {
   StoreIdentity get_identity() const;
   uint64_t get_durable_position() const { return durable_position_; }
   SpaceUsage get_space_usage() const;
+  // Adopts options.cache_bytes.
+  void resize_caches(const StoreOptions& options) {
+    blob_reader_.set_cache_bytes(options.get_blob_cache_bytes());
+    tables_->set_cache_bytes(options.get_table_cache_bytes());
+  }
   void collect_status(pb::ServerStatus& status) const;
 
   // The rest block.

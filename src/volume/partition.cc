@@ -56,6 +56,12 @@ SpaceUsage Partition::get_space_usage() const {
   return implementation_->context.store->get_space_usage();
 }
 
+void Partition::set_cache_bytes(size_t cache_bytes) {
+  const PartitionOptions options{.cache_bytes = cache_bytes};
+  implementation_->context.node_cache.set_capacity(options.get_node_cache_bytes());
+  implementation_->context.store->resize_caches(options);
+}
+
 void Partition::collect_status(pb::ServerStatus& status) const {
   implementation_->context.store->collect_status(status);
 }

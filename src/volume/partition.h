@@ -32,6 +32,7 @@ class Partition {
   // The error that stopped the partition, after which every mutation fails.
   Result<> check_health() const;
   SpaceUsage get_space_usage() const;
+  void set_cache_bytes(size_t cache_bytes);             // Blocks while it evicts.
   void collect_status(pb::ServerStatus& status) const;  // A StatusCollector.
 
   // Blocks until deleted snapshots, removed volumes and dead segment space are reclaimed. The same

@@ -44,7 +44,8 @@ class Transaction {
   // A directory inherits the ACL of `directory`.
   Result<InodeId> create_inode(InodeId directory, std::string_view name, const NewInode& inode);
   // Linking and unlinking leave a file's `parent` unchanged.
-  Result<> link_inode(InodeId inode, InodeId directory, std::string_view name);
+  Result<> link_inode(InodeId inode, InodeId directory, std::string_view name,
+                      bool accepts_orphan = false);
   // With `keeps_orphan`, a regular file that loses its last name stays, with a link count of 0.
   Result<> remove_entry(InodeId directory, std::string_view name, bool is_directory,
                         bool keeps_orphan = false);

@@ -124,14 +124,16 @@ Result<InodeId> Transaction::create_inode(InodeId directory, std::string_view na
   return id;
 }
 
-Result<> Transaction::link_inode(InodeId inode, InodeId directory, std::string_view name) {
+Result<> Transaction::link_inode(InodeId inode, InodeId directory, std::string_view name,
+                                 bool accepts_orphan) {
   TRY(check_new_name(*this, directory, name));
   TRY_ASSIGN(pb::Node* const child, touch_inode(changes_, inode));
   const uint32_t link_count = child->attributes().link_count();
   if (is_directory(*child))
     return make_error(ErrorCode::kNotPermitted, "a directory cannot have a hard link");
-  if (link_count == 0)
+  if (link_count == 0 && !accepts_orphan)
     return make_error(ErrorCode::kNotFound, "inode {} was removed", std::to_underlying(inode));
+  if (link_count == 0) TRY(set_is_orphan(changes_, inode, false));
   if (link_count >= kMaxLinkCount) {
     return make_error(ErrorCode::kTooManyLinks, "the file has the maximum of {} links",
                       kMaxLinkCount);

@@ -116,12 +116,12 @@ def test_job_that_waits_for_a_dead_server_is_cancelled(start_cell, command):
     wait_until(lambda: list_snapshot_names(cell, name) == [])
 
 
-def start_stalled_restore(cell, name):
+def start_stalled_restore(cell, name, options=("--discard-current",)):
     """Returns a restore that holds its claim, and the input that it waits for."""
     cell.write_file(f"{name}:/file", random.randbytes(3 << 20))
     dump = cell.run("volume", "dump", name, "--output", "-").stdout
     cell.write_file(f"{name}:/file", b"current")
-    tool = cell.start_command("volume", "restore", name, "--input", "-", "--discard-current",
+    tool = cell.start_command("volume", "restore", name, "--input", "-", *options,
                               stdin=subprocess.PIPE)
     tool.stdin.write(dump[:-100])
     tool.stdin.flush()
@@ -176,3 +176,55 @@ def test_server_restarts_and_clones_without_a_majority(start_cell):
     cell.write_file(f"{name}:/file", b"no majority")
     cell.run("volume", "snapshot", name)
     assert cell.read_file(f"{name}.backup:/file") == b"no majority"
+
+
+def test_job_shows_its_progress(start_cell):
+    cell = start_cell(file_servers=2, location_servers=1)
+    name = cell.create_volume("--server", "file-0")
+    cell.write_file(f"{name}:/file", random.randbytes(1 << 20))
+    cell.run("volume", "add-replica", name, "file-0", "file-1")
+    cell.kill_node("file-1")
+    with cell.start_command("volume", "release", name):
+        [job] = wait_until(lambda: [job for job in cell.run_json("job", "list")
+                                    if job["done_bytes"] >= 1 << 20])
+        cell.start_node("file-1")
+    assert job["step"] == "copying"
+    assert job["done_bytes"] / job["total_bytes"] == pytest.approx(0.5, abs=0.05)
+
+
+def test_damaged_copy_is_refilled(start_cell):
+    cell = start_cell(file_servers=2, location_servers=1)
+    name = cell.create_volume("--server", "file-0")
+    contents = random.randbytes(100_000)
+    cell.write_file(f"{name}:/file", contents)
+    cell.run("volume", "add-replica", name, "file-1")
+    cell.run("volume", "release", name)
+    wait_for_replicas(cell, name)
+    cell.run("volume", "damage", name, "--replica", "file-1")
+    assert cell.run_json("check", "run", status=None)["damaged"]
+    wait_until(lambda: cell.run("check", "run", status=None).returncode == 0)
+    cell.kill_node("file-0")
+    assert cell.read_file(f"{name}.readonly:/file") == contents
+
+
+def test_replaced_volume_survives_a_crash_before_it_has_an_entry(start_cell):
+    cell = start_cell(location_servers=1)
+    name = cell.create_volume()
+    copy_count = count_stored_copies(cell, "file-0")
+    cell.run("volume", "snapshot", name, "draft")
+    tool, rest = start_stalled_restore(cell, name, options=())
+    with tool:
+        cell.kill_node("location-0")
+        tool.stdin.write(rest)
+        tool.stdin.close()
+        wait_until(lambda: any(f"restored volume {name}" in line for line in cell.read_log_lines()))
+        cell.kill_node("file-0")
+        cell.start_node("location-0")
+        cell.start_node("file-0")
+    wait_for_jobs(cell)
+    [replaced] = cell.run_json("volume", "list", "--removed")
+    cell.run("volume", "undelete", replaced["name"])
+    wait_for_state(cell, replaced["name"], "online")
+    assert list_snapshot_names(cell, replaced["name"]) == ["draft"]
+    cell.run("volume", "remove", replaced["name"], "--purge")
+    assert count_stored_copies(cell, "file-0") == copy_count

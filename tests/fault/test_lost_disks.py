@@ -1,12 +1,15 @@
 """File servers whose disks are emptied, rolled back or failed."""
 
+import os
+import re
 import shutil
 import subprocess
 
 import pytest
 
 from support.cell import BIN_DIRECTORY, wait_until
-from support.volumes import replace_disk, save_disk, show_volume, wait_for_state
+from support.monitoring import fetch_metrics
+from support.volumes import put_random_tree, replace_disk, save_disk, show_volume, wait_for_state
 
 
 def find_store(cell, server, state):
@@ -117,3 +120,85 @@ def test_disk_that_refuses_every_write_gives_an_error_and_loses_nothing(start_ce
     assert result.returncode == 1 and b"cannot open partition" in result.stderr, result
     cell.start_node("file-0")
     assert cell.read_file(f"{name}:/file") == b"kept"
+
+
+def add_partition_with_volume(cell, directory):
+    """Returns a volume on the first partition of file-0, and one on the new partition."""
+    def count_volumes():
+        return sum(row["volume_count"] for row in cell.run_json("partition", "list")
+                   if row["directory"] == str(directory))
+
+    names = [cell.create_volume()]
+    directory.mkdir()
+    cell.run("partition", "add", "file-0", directory)
+    while count_volumes() == 0:
+        names.append(cell.create_volume())
+    for name in (names[0], names[-1]):
+        cell.write_file(f"{name}:/file", name.encode())
+    return names[0], names[-1]
+
+
+def test_disk_that_hangs_while_opening_delays_only_its_own_volumes(start_cell, tmp_path):
+    cell = start_cell(location_servers=1)
+    healthy, delayed = add_partition_with_volume(cell, tmp_path / "second")
+    cell.kill_node("file-0")
+    state_path = tmp_path / "second/server-state"
+    state = state_path.read_bytes()
+    state_path.unlink()
+    os.mkfifo(state_path)
+    cell.start_node("file-0")
+    assert cell.read_file(f"{healthy}:/file") == healthy.encode()
+    assert any("still opening" in row["problem"] for row in cell.run_json("partition", "list"))
+    with state_path.open("wb") as fifo:
+        state_path.unlink()
+        fifo.write(state)
+    wait_for_state(cell, delayed, "online")
+    assert cell.read_file(f"{delayed}:/file") == delayed.encode()
+
+
+def test_disk_that_fails_while_serving_leaves_the_other_serving(start_cell, tmp_path):
+    cell = start_cell(location_servers=1)
+    healthy, failed = add_partition_with_volume(cell, tmp_path / "second")
+    (tmp_path / "second").rename(tmp_path / "detached")
+    wait_until(lambda: cell.write_file(f"{failed}:/new", b"new", status=None).returncode != 0)
+    find_store(cell, "file-0", "failed")
+    assert show_volume(cell, failed)["state"] == "offline"
+    cell.write_file(f"{healthy}:/new", b"new")
+    cell.write_file(f"{cell.create_volume()}:/new", b"new")
+    cell.kill_node("file-0")
+    (tmp_path / "detached").rename(tmp_path / "second")
+    cell.start_node("file-0")
+    assert cell.read_file(f"{failed}:/file") == failed.encode()
+
+
+def test_move_to_a_store_that_is_retired_meanwhile_leaves_the_volume_serving(start_cell):
+    cell = start_cell(file_servers=2, location_servers=1)
+    name = cell.create_volume("--server", "file-0")
+    cell.write_file(f"{name}:/file", b"contents")
+    store = find_store(cell, "file-1", "online")
+    cell.kill_node("file-1")
+    with cell.start_command("volume", "move", name, "file-1") as move:
+        wait_until(lambda: cell.run_json("job", "list"))
+        cell.run("partition", "retire", "file-1", store)
+        cell.start_node("file-1")
+    assert move.returncode == 1
+    assert show_volume(cell, name)["server"] == "file-0"
+    assert cell.read_file(f"{name}:/file") == b"contents"
+
+
+def test_added_partition_shares_the_cache_size(start_cell, tmp_path):
+    cell = start_cell(location_servers=1)
+    config_path = cell.get_node_config_path("file-0")
+    config_text = re.sub(r"(?m)^cache_size.*", "", config_path.read_text())
+    config_path.write_text(config_text.replace("[file_server]", '[file_server]\ncache_size = "8M"'))
+    cell.run("server", "restart", "file-0")
+    put_random_tree(cell, tmp_path / "tree", f"{cell.create_volume()}:/tree", 2000, 8000)
+
+    def get_cached_bytes():
+        return sum(value for series, value in fetch_metrics(cell, "file-0").items()
+                   if series.startswith("cellfs_partition_data_cache_bytes"))
+
+    share_bytes = 0.6 * (4 << 20)  # The data cache's part of half the cache_size.
+    wait_until(lambda: get_cached_bytes() > share_bytes)
+    cell.run("partition", "add", "file-0", tmp_path)
+    wait_until(lambda: get_cached_bytes() <= share_bytes)

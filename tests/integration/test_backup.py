@@ -16,6 +16,7 @@ import pytest
 
 from support.backup import BackedUpVolume, read_tree
 from support.cell import BIN_DIRECTORY, run_cellfs, run_supervisor, wait_until
+from support.volumes import list_snapshot_names
 
 
 @pytest.fixture
@@ -114,14 +115,19 @@ def test_extract_and_export_need_no_cell(volume, tmp_path):
     assert read_tree(tmp_path / "untarred") == volume.files
 
 
-def test_restore_in_place_keeps_the_replaced_contents(volume, tmp_path):
-    volume.cell.run("volume", "dump", volume.name, "--output", tmp_path / "dump")
+def test_restore_in_place_keeps_the_replaced_contents_and_snapshots(volume, tmp_path):
+    cell = volume.cell
+    cell.run("volume", "dump", volume.name, "--output", tmp_path / "dump")
     dumped_files = dict(volume.files)
+    cell.run("volume", "snapshot", volume.name, "draft")
     volume.write_file("later", b"written after the dump")
-    report = volume.cell.run_json("volume", "restore", volume.name, "--input", tmp_path / "dump")
+    restore = ("volume", "restore", volume.name, "--input", tmp_path / "dump")
+    replaced_name = cell.run_json(*restore)["replaced_volume"]
     assert volume.read_volume(volume.name) == dumped_files
-    volume.cell.run("volume", "undelete", report["replaced_volume"])
-    assert volume.read_volume(report["replaced_volume"]) == volume.files
+    cell.run("volume", "undelete", replaced_name)
+    assert volume.read_volume(replaced_name) == volume.files
+    assert list_snapshot_names(cell, replaced_name) == ["draft"]
+    assert cell.run_json(*restore, "--discard-current")["replaced_volume"] == ""
 
 
 def test_truncated_dump_leaves_no_volume(volume):

@@ -64,6 +64,22 @@ def test_users_manage_only_their_own_groups(cell):
     assert cell.run_json("audit", "list", "--user", "other") == []
 
 
+def test_file_servers_and_supervisors_log_administrative_calls(start_cell, tmp_path):
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    cell.write_file(f"{volume}:/file", b"private contents")
+    cell.run("backup", "run", "--repository", cell.directory / "repository")
+    cell.run("volume", "damage", volume)
+    cell.run("check", "run", "--repository", cell.directory / "repository")
+    cell.run("partition", "add", "file-0", tmp_path)
+    cell.run("user", "uncap", "admin")
+    cell.run("server", "restart", "file-0")
+    log_text = "\n".join(cell.read_log_lines())
+    for method in ("DamageVolume", "RepairVolume", "AddPartition", "SetUserCap", "ControlServer"):
+        assert f"audit: admin called {method}" in log_text
+    assert "private contents" not in log_text
+
+
 def test_maintainer_releases_one_volume_and_nothing_else(cell):
     token = create_user(cell, "maintainer")
     volume, other_volume = cell.create_volume("--replicas", 2), cell.create_volume("--replicas", 2)

@@ -84,6 +84,7 @@ void FileService::withdraw_callbacks(VolumeId volume, Callback on_done) {
 
 void FileService::resume_callbacks(VolumeId volume) {
   state_->holds.forget_volume(volume);
+  state_->holds.start_grace_period(volume, Clock::now());
   state_->orphans.forget_volume(volume);
   state_->callbacks.set_withdrawn(volume, false);
 }

@@ -53,10 +53,17 @@ void HoldTable::renew_orphan(ObjectKey orphan, const SessionKey& session, TimePo
   if (entry != orphan_expiries_.end()) entry->second[session] = expiry;
 }
 
-std::vector<ObjectKey> HoldTable::take_unheld_orphans(size_t max_count, TimePoint now) {
+void HoldTable::forget_orphan(ObjectKey orphan) {
+  const std::scoped_lock lock(mutex_);
+  orphan_expiries_.erase(orphan);
+}
+
+std::vector<ObjectKey> HoldTable::take_unheld_orphans(size_t max_count, TimePoint now,
+                                                      VolumeId first_volume) {
   const std::scoped_lock lock(mutex_);
   std::vector<ObjectKey> orphans;
-  for (auto& [orphan, expiries] : orphan_expiries_) {
+  for (auto& [orphan, expiries] : std::ranges::subrange(
+           orphan_expiries_.lower_bound({first_volume}), orphan_expiries_.end())) {
     if (orphans.size() == max_count ||
         (!orphans.empty() && orphans.front().volume != orphan.volume))
       break;
@@ -65,6 +72,22 @@ std::vector<ObjectKey> HoldTable::take_unheld_orphans(size_t max_count, TimePoin
   }
   for (const ObjectKey orphan : orphans) orphan_expiries_.erase(orphan);
   return orphans;
+}
+
+void HoldTable::start_grace_period(VolumeId volume, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  last_volume_grace_end_ = volume_grace_ends_[volume] = now + kGraceDuration;
+}
+
+Duration HoldTable::get_remaining_grace(VolumeId volume, TimePoint now) const {
+  TimePoint end = std::max(now, grace_end_.load());
+  if (end < last_volume_grace_end_.load()) {
+    const std::scoped_lock lock(mutex_);
+    if (const auto found = volume_grace_ends_.find(volume); found != volume_grace_ends_.end()) {
+      end = std::max(end, found->second);
+    }
+  }
+  return end - now;
 }
 
 void HoldTable::hold_release(VolumeId volume, uint64_t release, TimePoint now) {
@@ -91,6 +114,7 @@ void HoldTable::forget_volume(VolumeId volume) {
 void HoldTable::remove_expired_holds(TimePoint now) {
   const std::scoped_lock lock(mutex_);
   erase_expired(release_expiries_, now);
+  erase_expired(volume_grace_ends_, now);
   std::erase_if(lock_holds_, [&](const auto& entry) {
     return entry.second.expiry <= now - kDeadHolderRetention;
   });

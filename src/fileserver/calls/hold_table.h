@@ -3,6 +3,7 @@
 // is an argument. Thread-safe.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <vector>
@@ -14,6 +15,7 @@ namespace cellfs::fileserver {
 class HoldTable {
  public:
   static constexpr Duration kHoldDuration = 20s;
+  static constexpr Duration kGraceDuration = 10s;
   // Stands for the clients that may have an orphan open, but have not said so yet.
   static constexpr SessionKey kUnknownSession{};
 
@@ -30,8 +32,17 @@ class HoldTable {
   void adopt_orphan(ObjectKey orphan, TimePoint now);
   // Ignores an orphan that was not added. An `expiry` in the past ends the session's hold.
   void renew_orphan(ObjectKey orphan, const SessionKey& session, TimePoint expiry);
-  // Removes and returns at most `max_count` orphans of one volume that nobody holds.
-  std::vector<ObjectKey> take_unheld_orphans(size_t max_count, TimePoint now);
+  void forget_orphan(ObjectKey orphan);  // It has a name again.
+  // Removes and returns at most `max_count` orphans that nobody holds, of one volume that is at
+  // least `first_volume`.
+  std::vector<ObjectKey> take_unheld_orphans(size_t max_count, TimePoint now,
+                                             VolumeId first_volume = {});
+
+  // After a restart or a move, a mount can have a file open without its callback. Until the grace
+  // period ends, a removed file becomes an orphan, so that the mount can come back and hold it.
+  void start_grace_period(TimePoint now) { grace_end_ = now + kGraceDuration; }
+  void start_grace_period(VolumeId volume, TimePoint now);
+  Duration get_remaining_grace(VolumeId volume, TimePoint now) const;
 
   void hold_release(VolumeId volume, uint64_t release, TimePoint now);
   std::vector<uint64_t> list_held_releases(VolumeId volume, TimePoint now) const;
@@ -50,6 +61,9 @@ class HoldTable {
   std::map<std::pair<ObjectKey, SessionKey>, LockHold> lock_holds_;
   std::map<ObjectKey, std::map<SessionKey, TimePoint>> orphan_expiries_;
   std::map<std::pair<VolumeId, uint64_t>, TimePoint> release_expiries_;
+  std::map<VolumeId, TimePoint> volume_grace_ends_;
+  std::atomic<TimePoint> last_volume_grace_end_;  // Spares most removals the mutex.
+  std::atomic<TimePoint> grace_end_;              // Of all volumes.
 };
 
 }  // namespace cellfs::fileserver

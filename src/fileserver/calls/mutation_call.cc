@@ -235,8 +235,10 @@ void MutationCall::handle_acknowledgement(bool waited_for_expiry) {
     const ObjectKey key = make_key(InodeId{change.inode()});
     if (change.is_orphan() && !waited_for_expiry &&
         !state_.callbacks.has_unnotified_mount(key, session_.get(), Clock::now())) {
-      state_.holds.renew_orphan(key, HoldTable::kUnknownSession,
-                                Clock::now() + kOrphanNoticeDuration);
+      const TimePoint now = Clock::now();
+      state_.holds.renew_orphan(
+          key, HoldTable::kUnknownSession,
+          now + state_.holds.get_remaining_grace(key.volume, now) + kOrphanNoticeDuration);
     }
   }
   if (has_replied_) return;

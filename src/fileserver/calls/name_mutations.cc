@@ -45,9 +45,11 @@ Result<bool> needs_orphan(MutationContext& context, const Name& name, bool is_op
   context.effects.keeps_orphan = is_open_in_caller;
   TRY_ASSIGN(const std::string locks,
              context.transaction.get_record(volume::RecordTable::kLocks, name.child->inode()));
+  const ObjectKey key = context.make_key(name.get_child_id());
+  const TimePoint now = Clock::now();
   if (is_open_in_caller || !locks.empty() ||
-      !context.callbacks.begin_deletion(context.make_key(name.get_child_id()), context.session,
-                                        Clock::now())) {
+      context.holds.get_remaining_grace(key.volume, now) > 0s ||
+      !context.callbacks.begin_deletion(key, context.session, now)) {
     return true;
   }
   context.effects.deleted_file = name.get_child_id();
@@ -144,6 +146,23 @@ Result<> authorize_rename(MutationContext& context, const Name& source, const Na
   return {};
 }
 
+Result<> remove_replaced_name(MutationContext& context, const Name& name,
+                              pb::FileStatus& child_status) {
+  TRY(context.get_authorized_inode(name.get_directory_id(), auth::kDeleteRight));
+  return remove_name(context, name, false, false, child_status);
+}
+
+Result<> require_unnamed_file(const MutationContext& context, const pb::Attributes& file,
+                              const Name& name) {
+  if (file.link_count() == 0 && file.parent() == name.directory.inode() &&
+      PrincipalId{file.owner()} == context.identity.user) {
+    return {};
+  }
+  return make_error(ErrorCode::kAccessDenied,
+                    "inode {} is not the caller's unnamed file in directory {}", file.inode(),
+                    name.directory.inode());
+}
+
 }  // namespace
 
 Result<> execute_call(MutationContext& context, const pb::CreateFile::Request& request,
@@ -159,11 +178,12 @@ Result<> execute_call(MutationContext& context, const pb::CreateFile::Request& r
     return make_error(ErrorCode::kExists, "'{}' already exists", name.text);
   }
   TRY(context.get_authorized_inode(name.get_directory_id(), auth::kInsertRight));
-  if (name.child) {
-    TRY(context.get_authorized_inode(name.get_directory_id(), auth::kDeleteRight));
-    TRY(remove_name(context, name, false, false, *reply.mutable_replaced()));
-  }
+  if (name.child) TRY(remove_replaced_name(context, name, *reply.mutable_replaced()));
   TRY(create_child(context, name, request, reply));
+  if (request.mode() == pb::CREATE_MODE_UNNAMED) {
+    const Name created{name.text, name.directory, reply.child().attributes()};
+    TRY(remove_name(context, created, false, true, *reply.mutable_child()));
+  }
   return report_directory(context, {&name}, *reply.mutable_directory());
 }
 
@@ -222,13 +242,21 @@ Result<> execute_call(MutationContext& context, const pb::LinkFile::Request& req
   const InodeId file{request.inode()};
   TRY_ASSIGN(const Name name,
              find_name(context, request.directory(), request.name(), auth::kInsertRight));
-  TRY(require_transfer(context, file, name.get_directory_id()));
+  if (!request.publishes_unnamed()) TRY(require_transfer(context, file, name.get_directory_id()));
   TRY_ASSIGN(const volume::InodePtr inode, context.transaction.get_inode(file));
   const pb::Attributes previous = inode->attributes();
-  TRY(context.transaction.link_inode(file, name.get_directory_id(), name.text));
+  if (request.publishes_unnamed()) {
+    TRY(require_unnamed_file(context, previous, name));
+    if (name.child) TRY(remove_replaced_name(context, name, *reply.mutable_replaced()));
+  }
+  TRY(context.transaction.link_inode(file, name.get_directory_id(), name.text,
+                                     request.publishes_unnamed()));
   TRY(record_link_change(context.transaction, file, std::nullopt, name.get_directory_id()));
   TRY(context.report_change(previous, *reply.mutable_child()));
-  return report_directory(context, {&name}, *reply.mutable_directory());
+  TRY(report_directory(context, {&name}, *reply.mutable_directory()));
+  // Last, because the body cannot fail after it. After the commit, it could overtake a removal.
+  if (request.publishes_unnamed()) context.holds.forget_orphan(context.make_key(file));
+  return {};
 }
 
 }  // namespace cellfs::fileserver

@@ -27,11 +27,13 @@ void OrphanCollector::collect_orphans() {
   for (const VolumeId volume : volumes) {
     if (!find_stored_orphans(volume)) forget_volume(volume);
   }
+  VolumeId volume{};
   while (true) {
     const std::vector<ObjectKey> orphans =
-        holds_.take_unheld_orphans(kOrphanBatchSize, Clock::now());
+        holds_.take_unheld_orphans(kOrphanBatchSize, Clock::now(), volume);
     if (orphans.empty()) return;
-    if (!delete_orphans(orphans)) forget_volume(orphans.front().volume);
+    volume = orphans.front().volume;
+    if (!delete_orphans(orphans)) forget_volume(volume);
   }
 }
 

@@ -304,7 +304,11 @@ Result<> execute_call(ReadContext& context, const pb::RenewHolds::Request& reque
   const SessionKey session = get_session_key(context.call);
   const TimePoint now = Clock::now();
   reply.set_hold_ms(to_milliseconds(HoldTable::kHoldDuration));
-  if (context.view.release != 0) holds.hold_release(volume, context.view.release, now);
+  if (context.view.release != 0) {
+    holds.hold_release(volume, context.view.release, now);
+    reply.set_is_release_superseded(context.view.release <
+                                    context.view.copy->releases.rbegin()->first);
+  }
   if (context.view.snapshot != volume::kLiveView) return {};
 
   for (const auto& [inode, token] : request.lock_tokens()) {

@@ -5,13 +5,16 @@
 // attempt that ends without that commit is aborted, because its fencing number is never used again.
 #pragma once
 
+#include "base/checksum.h"
 #include "base/clock.h"
+#include "base/limits.h"
 #include "fileserver/volumes/volume_facts.h"
 #include "proto/transfer.pb.h"
 
 namespace cellfs::fileserver {
 
 inline constexpr Duration kMaxHandoffDuration = 1s;
+inline constexpr size_t kMaxRecordsPartBytes = 256 * kKiB;
 
 inline bool is_published_by(const pb::CopyState& state, uint64_t job_id) {
   return state.phase() == pb::COPY_PHASE_ACTIVE && state.job_id() == job_id;
@@ -58,6 +61,27 @@ inline void mark_rolled_back(pb::CopyState& state) {
 inline void mark_sealed(pb::CopyState& target, const pb::StageMove::Request& request) {
   target.set_fencing_number(request.fencing_number());
   target.set_is_rolled_back(request.is_rolled_back());
+}
+
+// Puts the part of `records` that follows the request's current part into it.
+inline void set_next_records_part(pb::StageMove::Request& request, const std::string& records) {
+  const size_t offset = request.records_offset() + request.records().size();
+  request.set_records_offset(offset);
+  request.set_records(records.substr(offset, kMaxRecordsPartBytes));
+  request.set_has_more_records(offset + request.records().size() < records.size());
+  if (!request.has_more_records()) request.set_records_checksum(compute_checksum(records));
+}
+
+// Fails at the last part if a delayed part of another attempt, or a restart, came in between.
+inline Result<> add_records_part(std::string& records, const pb::StageMove::Request& request) {
+  records.resize(std::min<uint64_t>(records.size(), request.records_offset()));
+  records += request.records();
+  if (request.has_more_records() || request.records_offset() == 0 ||
+      compute_checksum(records) == request.records_checksum()) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable, "the records of job {} are incomplete",
+                    request.job_id());
 }
 
 enum class TargetAction { kConfirm, kPublish, kDiscard, kRefuse };

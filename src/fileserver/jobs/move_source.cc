@@ -61,7 +61,14 @@ class MoveSender {
                     }));
       last_request.set_fencing_number(fencing_number);
       last_request.set_is_rolled_back(copy_.get_state().phase() == pb::COPY_PHASE_HANDED_OFF);
-      last_request.set_records(records.SerializeAsString());
+      const std::string bytes = records.SerializeAsString();
+      set_next_records_part(last_request, bytes);
+      while (last_request.has_more_records()) {
+        CO_TRY(co_await send_snapshot(last_request, newest, deadline));
+        // Unlike a difference, the records would be no smaller in another attempt.
+        deadline = std::max(deadline, Clock::now() + kMaxHandoffDuration);
+        set_next_records_part(last_request, bytes);
+      }
     }
     co_return co_await send_snapshot(std::move(last_request), newest, deadline);
   }
@@ -89,6 +96,11 @@ class MoveSender {
     if (reply || local_.sent_bytes != sent_bytes) reply_time_ = Clock::now();
     CO_TRY(reply);
     target_store_id_ = reply->store_id();
+    // The target may not have heard of it yet.
+    if (context_.peers.is_retired(target_store_id_)) {
+      co_return make_error(ErrorCode::kOffline, "the target's store {:016x} is retired",
+                           target_store_id_);
+    }
     sent_snapshot_ = SnapshotId{pin->id()};
     if (!base_ || base_->id() < pin->id()) base_ = std::move(pin);
     co_return {};

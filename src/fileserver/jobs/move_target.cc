@@ -27,7 +27,8 @@ Task<Result<>> receive_snapshot(Context& context, LocalVolume& local,
 }
 
 // kStale if the copy lacks one of the source's snapshots, or is past them.
-Result<> seal_copy(volume::Transaction& transaction, const pb::StageMove::Request& request) {
+Result<> seal_copy(volume::Transaction& transaction, const pb::StageMove::Request& request,
+                   const std::string& records) {
   const pb::VolumeMetadata& metadata = transaction.get_metadata();
   bool is_complete =
       get_labelled_snapshot(metadata, kReceivedLabel) == SnapshotId{request.source().snapshot_id()};
@@ -43,7 +44,7 @@ Result<> seal_copy(volume::Transaction& transaction, const pb::StageMove::Reques
   if (!is_complete) return make_error(ErrorCode::kStale, "the target has other snapshots");
   TRY(apply_label_changes(transaction, labels));
   edit_state(transaction, [&](pb::CopyState& state) { mark_sealed(state, request); });
-  return transaction.set_record(volume::RecordTable::kServer, kSealedRecordsId, request.records());
+  return transaction.set_record(volume::RecordTable::kServer, kSealedRecordsId, records);
 }
 
 ReplyTask<pb::StageMove> stage_move(Context& context, rpc::Call& call,
@@ -54,9 +55,11 @@ ReplyTask<pb::StageMove> stage_move(Context& context, rpc::Call& call,
   const ScopeGuard lock = co_await local.incoming_lock.acquire_permit(context.loop);
   CO_TRY(check_stage_order(local.get_facts(), request));
   Result<> result = co_await receive_snapshot(context, local, request);
-  if (result && request.fencing_number() != 0) {
+  if (result) result = add_records_part(local.incoming_records, request);
+  if (result && request.fencing_number() != 0 && !request.has_more_records()) {
+    const std::string records = std::exchange(local.incoming_records, {});
     result = co_await context.volumes.commit(local.incoming, [&](volume::Transaction& transaction) {
-      return seal_copy(transaction, request);
+      return seal_copy(transaction, request, records);
     });
     context.volumes.publish_volume(local);
   }

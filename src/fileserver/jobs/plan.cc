@@ -34,9 +34,15 @@ bool has_sealed_later_release(const pb::VolumeEntry& entry, const VolumeFacts& f
                                           SnapshotId{staging.snapshot().id()}) > released;
 }
 
+bool has_all_acknowledged_changes(const CopyFacts& copy) {
+  return copy.partition_health && copy.state.phase() == pb::COPY_PHASE_ACTIVE &&
+         !copy.state.is_rolled_back();
+}
+
 // The entry names another server, or there is none.
-Step plan_foreign_step(const pb::Job& job, const CopyFacts& copy) {
-  if (!copy.partition_health || copy.state.phase() == pb::COPY_PHASE_DISOWNED) return Step::kNone;
+Step plan_foreign_step(const pb::Job& job, const CopyFacts& copy, bool is_unlisted) {
+  if (!copy.partition_health) return Step::kNone;
+  if (is_unlisted) return has_all_acknowledged_changes(copy) ? Step::kOfferCopy : Step::kDisown;
   if (job.id() != 0 && is_published_by(copy.state, job.id())) return Step::kCompleteJob;
   const bool is_obsolete =
       copy.state.phase() == pb::COPY_PHASE_HANDED_OFF || copy.state.is_rolled_back();
@@ -51,6 +57,11 @@ Step plan_upkeep_step(const pb::VolumeEntry& entry, const CopyFacts& copy, bool 
     const bool is_moving =
         copy.state.phase() == pb::COPY_PHASE_HANDED_OFF && copy.state.job_id() == entry.job().id();
     return is_moving ? Step::kNone : Step::kMarkRolledBack;
+  }
+  if (entry.job().adopts_copy()) return Step::kNone;
+  if (entry.exported_incarnation() != 0 && copy.get_incarnation() >= entry.exported_incarnation() &&
+      has_all_acknowledged_changes(copy)) {
+    return Step::kOfferCopy;
   }
   const bool is_superseded = copy.get_incarnation() < entry.incarnation() ||
                              (!entry.has_job() && entry.store_id() != copy.store_id);
@@ -80,6 +91,9 @@ Step plan_job_step(const pb::Job& job, const VolumeFacts& facts) {
     case pb::JOB_KIND_RESTORE:
       if (facts.is_claimed) return Step::kNone;
       if (is_done) return Step::kCompleteJob;
+      if (job.adopts_copy()) {
+        return copy && has_all_acknowledged_changes(*copy) ? Step::kAdoptCopy : Step::kFailJob;
+      }
       return facts.is_restore_abandoned || job.is_cancel_requested() ? Step::kFailJob : Step::kNone;
     default:
       return Step::kNone;
@@ -89,14 +103,15 @@ Step plan_job_step(const pb::Job& job, const VolumeFacts& facts) {
 }  // namespace
 
 bool requires_current_entry(Step step) {
-  return step == Step::kDisown || step == Step::kDropVolume || step == Step::kDropIncoming ||
-         step == Step::kDiscardRelease || step == Step::kDropReplica;
+  return step == Step::kDisown || step == Step::kOfferCopy || step == Step::kDropVolume ||
+         step == Step::kDropIncoming || step == Step::kDiscardRelease || step == Step::kDropReplica;
 }
 
 Step plan_volume_step(const std::string& server, const pb::VolumeEntry* entry,
                       const VolumeFacts& facts) {
   const pb::Job& job = entry != nullptr ? entry->job() : pb::Job::default_instance();
   const bool is_owner = entry != nullptr && entry->server() == server;
+  if (facts.has_displaced_copy) return Step::kRetainCopy;
   // The volume can move back here before this server has seen the end of the move that took it.
   if (job.id() != 0 && facts.read_write && facts.read_write->state.job_id() > job.id())
     return Step::kNone;
@@ -106,7 +121,9 @@ Step plan_volume_step(const std::string& server, const pb::VolumeEntry* entry,
         is_owner && !facts.read_write && facts.incoming->state.fencing_number() != 0;
     if (!is_last_copy) return Step::kDropIncoming;
   }
-  if (!is_owner) return facts.read_write ? plan_foreign_step(job, *facts.read_write) : Step::kNone;
+  if (!is_owner)
+    return facts.read_write ? plan_foreign_step(job, *facts.read_write, facts.is_unlisted)
+                            : Step::kNone;
   if (facts.read_write) {
     const Step step = plan_upkeep_step(*entry, *facts.read_write, facts.is_claimed);
     if (step != Step::kNone) return step;

@@ -25,6 +25,9 @@ enum class Step {
   kDiscardRestore,
   kMarkRolledBack,
   kDisown,
+  kRetainCopy,  // Gets a displaced copy an entry as a removed volume.
+  kOfferCopy,   // Tells an imported database that the volume has survived here.
+  kAdoptCopy,   // Gives that copy the entry's incarnation.
   kDropVolume,
   kDropIncoming,
   // The read-only copy.

@@ -85,6 +85,7 @@ Task<Result<>> drop_copies(Context& context, LocalVolume& local, Step step) {
   if (lock.is_exhausted()) co_return {};
   const ScopeGuard permit = co_await lock.acquire_permit(context.loop);
   if (step == Step::kDropIncoming) {
+    std::string().swap(local.incoming_records);
     co_return co_await context.volumes.remove_copy(local, local.incoming);
   }
   CO_TRY(co_await context.volumes.remove_copy(local, local.staged_replica));
@@ -99,11 +100,31 @@ Task<Result<>> take_offline(Context& context, LocalVolume& local, bool is_disown
   log_error("volume {} is offline: {}", local.get_name(),
             is_disowned ? "the location database no longer names this server"
                         : "this copy may lack acknowledged changes");
-  CO_TRY(co_await context.volumes.commit_state(local, local.read_write, [&](pb::CopyState& state) {
+  const StoredCopy copy = local.read_write;
+  CO_TRY(co_await context.volumes.commit_state(local, copy, [&](pb::CopyState& state) {
     state.set_phase(is_disowned ? pb::COPY_PHASE_DISOWNED : pb::COPY_PHASE_ACTIVE);
     state.set_is_rolled_back(true);
     state.clear_handed_off_to();
   }));
+  if (is_disowned && local.read_write.volume == copy.volume) {
+    local.displaced.push_back(std::exchange(local.read_write, {}));
+    context.volumes.publish_volume(local);
+  }
+  context.files.break_volume_callbacks(local.id, [] {});
+  co_return {};
+}
+
+Task<Result<>> adopt_copy(Context& context, LocalVolume& local, const pb::VolumeEntry& entry) {
+  CO_TRY_ASSIGN(const ScopedClaim claim,
+                co_await context.claims.acquire_scoped_claim(make_job_claim(entry, "adopt")));
+  const ScopeGuard write_block = context.volumes.block_writes(local);
+  CO_TRY(co_await context.volumes.commit(
+      local.read_write, context.claims.make_guard(*claim, [&](volume::Transaction& transaction) {
+        transaction.edit_descriptor().set_incarnation(entry.incarnation());
+        edit_state(transaction, [&](pb::CopyState& state) { state.set_job_id(entry.job().id()); });
+        remove_release_labels(transaction);
+        return Result<>{};
+      })));
   context.files.break_volume_callbacks(local.id, [] {});
   co_return {};
 }
@@ -113,7 +134,7 @@ Result<> explain_failure(const Context& context, const LocalVolume& local) {
   if (job.is_cancel_requested()) {
     return make_error(ErrorCode::kCancelled, "job {} was cancelled", job.id());
   }
-  if (job.kind() == pb::JOB_KIND_RESTORE) {
+  if (job.kind() == pb::JOB_KIND_RESTORE && !job.adopts_copy()) {
     return make_error(ErrorCode::kCancelled, "the tool of restore job {} has stopped", job.id());
   }
   TRY(context.volumes.get_online_copy(local));
@@ -138,6 +159,8 @@ Task<Result<>> run_local_step(Context& context, LocalVolume& local, Step step,
     case Step::kRemove:
     case Step::kDropVolume:
       return remove_volume(context, local);
+    case Step::kAdoptCopy:
+      return adopt_copy(context, local, *local.entry);
     case Step::kCatchUp:
       return catch_up_replica(context, local);
     default:

@@ -10,7 +10,8 @@ namespace cellfs::fileserver {
 // A completion ends the volume's job. After an error, the caller plans again later.
 using StepResult = Result<std::optional<pb::JobCompletion>>;
 
-// Call it in the same turn of the loop as the plan, which used `facts` and local.entry.
+// Call it in the same turn of the loop as the plan, which used `facts` and local.entry. The
+// reconciler runs kRetainCopy and kOfferCopy itself, because they wait for the location database.
 Task<StepResult> run_step(Context& context, LocalVolume& local, Step step, VolumeFacts facts);
 
 pb::JobCompletion make_completion(const pb::VolumeEntry& entry, const Result<>& outcome = {});

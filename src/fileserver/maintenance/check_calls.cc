@@ -116,7 +116,8 @@ ReplyTask<pb::DamageVolume> damage_volume(bool is_allowed, Context& context, rpc
     co_return make_error(ErrorCode::kNotPermitted, "{} does not set allow_damage_injection",
                          context.self.name);
   }
-  CO_TRY_ASSIGN(const StoredCopy copy, find_online_copy(context, request.volume_id()));
+  CO_TRY_ASSIGN(const StoredCopy copy,
+                find_online_copy(context, request.volume_id(), request.is_replica()));
   CO_TRY_ASSIGN(const auto ranges,
                 co_await context.workers.run_work(*copy.partition, WorkKind::kUrgent, [&] {
                   return volume::inject_damage(*copy.volume, request.seed());

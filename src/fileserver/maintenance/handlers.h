@@ -33,9 +33,10 @@ inline Result<> check_batch_size(int size) {
                     kMaxBatchSize);
 }
 
-inline Result<StoredCopy> find_online_copy(Context& context, uint64_t volume_id) {
+inline Result<StoredCopy> find_online_copy(Context& context, uint64_t volume_id,
+                                           bool is_replica = false) {
   TRY_ASSIGN(const LocalVolume* const local, context.volumes.find_volume(volume_id));
-  return context.volumes.get_online_copy(*local);
+  return context.volumes.get_online_copy(*local, is_replica);
 }
 
 }  // namespace cellfs::fileserver

@@ -17,6 +17,7 @@ struct Restore {
   // A temporary volume for a full stream, and the volume itself for a difference.
   StoredCopy target;
   bool is_full = false;
+  bool keeps_replaced = true;
   StreamSink sink;
   uint64_t next_index = 0;
   Result<> status;  // The first failure.
@@ -67,9 +68,7 @@ Result<volume::TransactionHook> make_publish_hook(Context& context, const LocalV
     descriptor.set_incarnation(incarnation);
     descriptor.set_is_temporary(false);
     descriptor.set_server_state(state.SerializeAsString());
-    for (const auto& [release, snapshot] : list_releases(transaction.get_metadata())) {
-      transaction.remove_label(make_release_label(release));  // They name the old incarnation.
-    }
+    remove_release_labels(transaction);
     return Result<>{};
   });
 }
@@ -78,6 +77,7 @@ ReplyTask<pb::BeginRestore> begin_restore(std::shared_ptr<Restores> restores, Co
                                           rpc::Call& call, pb::BeginRestore::Request request) {
   const auto restore = std::make_shared<Restore>();
   restore->job_id = request.job_id();
+  restore->keeps_replaced = !request.discards_replaced();
   CO_TRY_ASSIGN(restore->local,
                 co_await wait_for_job(context, request.volume_id(), request.job_id()));
   pb::AcquireClaim::Request claim;
@@ -161,7 +161,8 @@ Task<Result<>> publish_restore(Context& context, Restore& restore) {
   const ScopeGuard write_block = context.volumes.block_writes(local);
   if (!restore.is_full) co_return co_await publish_received(context, restore.target, {}, hook);
   CO_TRY(co_await publish_received(context, restore.target, {}));
-  co_return co_await context.volumes.activate_copy(local, restore.target, local.read_write, hook);
+  co_return co_await context.volumes.activate_copy(local, restore.target, local.read_write, hook,
+                                                   restore.keeps_replaced);
 }
 
 ReplyTask<pb::CommitRestore> commit_restore(std::shared_ptr<Restores> restores, Context& context,

@@ -24,6 +24,26 @@ std::string summarize_stores(const pb::ServerEntry& server) {
   return summary;
 }
 
+uint64_t find_last_volume_id(LocalVolumes& volumes) {
+  const auto& by_id = volumes.get_volumes();
+  const auto last = std::find_if(by_id.rbegin(), by_id.rend(), [](const auto& item) {
+    return item.second.read_write || item.second.replica || item.second.entry;
+  });
+  return last == by_id.rend() ? 0 : std::to_underlying(last->first);
+}
+
+void copy_batch(const auto& pending, auto& field) {
+  for (size_t index = 0; index < std::min(pending.size(), client::kLocationBatchSize); ++index) {
+    *field.Add() = pending[index].report;
+  }
+}
+
+void finish_oldest(auto& pending, pb::VolumeResult result) {
+  const Completion<pb::VolumeResult> waiter = pending.front().result;
+  pending.pop_front();
+  waiter.set_value(std::move(result));
+}
+
 }  // namespace
 
 LocationLink::LocationLink(Context& context, const Config& config, rpc::Credentials credentials)
@@ -57,6 +77,13 @@ void LocationLink::request_current_entries() {
 Task<pb::VolumeResult> LocationLink::report_completion(pb::JobCompletion completion) {
   const Completion<pb::VolumeResult> result;
   completions_.push_back({std::move(completion), result});
+  report_added_.notify();
+  co_return co_await result;
+}
+
+Task<pb::VolumeResult> LocationLink::report_copy(pb::CopyReport report) {
+  const Completion<pb::VolumeResult> result;
+  copies_.push_back({std::move(report), result});
   report_added_.notify();
   co_return co_await result;
 }
@@ -122,10 +149,14 @@ Task<> LocationLink::register_server() {
   while (true) {
     pb::RegisterServer::Request request;
     const pb::ServerEntry& entry = *request.mutable_server() = make_server_entry();
+    // A database that was initialized again answers no poll, and does not know this server.
+    if (Clock::now() >= std::max(next_time, contact_time_ + kRegistrationInterval))
+      registered.reset();
     const bool is_due =
         !registered || summarize_stores(entry) != summarize_stores(*registered) ||
         (Clock::now() >= next_time && entry.SerializeAsString() != registered->SerializeAsString());
     if (is_due) {
+      request.set_last_volume_id(find_last_volume_id(context_.volumes));
       const auto reply =
           co_await client_.write<pb::RegisterServer>(request, Clock::now() + kCallTimeout);
       if (reply) {
@@ -143,10 +174,8 @@ Task<> LocationLink::register_server() {
 pb::ReportProgress::Request LocationLink::make_report() {
   pb::ReportProgress::Request request;
   request.set_server(node_.name);
-  for (size_t index = 0; index < std::min(completions_.size(), client::kLocationBatchSize);
-       ++index) {
-    *request.add_completions() = completions_[index].completion;
-  }
+  copy_batch(completions_, *request.mutable_completions());
+  copy_batch(copies_, *request.mutable_copies());
   while (!releases_.empty() && std::cmp_less(request.replicas_size(), client::kLocationBatchSize)) {
     const auto release = releases_.extract(releases_.begin());
     pb::ReplicaReport& report = *request.add_replicas();
@@ -160,24 +189,23 @@ pb::ReportProgress::Request LocationLink::make_report() {
 
 Task<> LocationLink::send_reports() {
   while (true) {
-    if (completions_.empty() && releases_.empty() && progress_.empty()) {
+    if (completions_.empty() && copies_.empty() && releases_.empty() && progress_.empty()) {
       co_await report_added_.wait_for(context_.loop, kIdleWait);
       continue;
     }
     const pb::ReportProgress::Request request = make_report();
     auto reply = co_await client_.write<pb::ReportProgress>(request, Clock::now() + kCallTimeout);
-    if (!reply || reply->results_size() != request.completions_size()) {
+    if (!reply || reply->results_size() != request.completions_size() + request.copies_size()) {
       for (const pb::ReplicaReport& report : request.replicas()) {
         releases_.try_emplace(VolumeId{report.volume_id()}, report.release());
       }
       co_await context_.loop.sleep_for(kRetryInterval);
       continue;
     }
-    for (pb::VolumeResult& result : *reply->mutable_results()) {
-      const Completion<pb::VolumeResult> waiter = completions_.front().result;
-      completions_.pop_front();
-      waiter.set_value(std::move(result));
-    }
+    auto result = reply->results().begin();
+    for (int index = 0; index < request.completions_size(); ++index)
+      finish_oldest(completions_, *result++);
+    while (result != reply->results().end()) finish_oldest(copies_, *result++);
   }
 }
 
@@ -198,11 +226,7 @@ void LocationLink::observe_server(const pb::ServerEntry& server) {
   if (server.name() != node_.name) context_.peers.set_address(server.name(), server.address());
   for (const pb::StoreEntry& store : server.stores()) {
     if (store.is_retired()) context_.peers.mark_retired(store.store_id());
-    for (ServedPartition* partition : context_.volumes.get_partitions()) {
-      if (partition->get_store_id() != store.store_id()) continue;
-      partition->observe_position(store.incarnation(), store.durable_position());
-      if (store.is_retired()) partition->mark_retired();
-    }
+    context_.volumes.observe_registration(store);
   }
 }
 

@@ -31,14 +31,16 @@ class LocationLink {
 
   // Reports are sent in batches.
   Task<pb::VolumeResult> report_completion(pb::JobCompletion completion);
+  Task<pb::VolumeResult> report_copy(pb::CopyReport report);
   void report_release(VolumeId volume, uint64_t release);
   void report_progress(std::vector<pb::JobProgress> progress);
 
   TimePoint get_contact_time() const { return contact_time_; }
 
  private:
-  struct PendingCompletion {
-    pb::JobCompletion completion;
+  template <typename Report>
+  struct Pending {
+    Report report;
     Completion<pb::VolumeResult> result;
   };
 
@@ -62,7 +64,8 @@ class LocationLink {
   TimePoint requested_time_ = Clock::now();
   Signal confirmation_requested_;
 
-  std::deque<PendingCompletion> completions_;
+  std::deque<Pending<pb::JobCompletion>> completions_;
+  std::deque<Pending<pb::CopyReport>> copies_;
   std::map<VolumeId, uint64_t> releases_;
   std::vector<pb::JobProgress> progress_;
   Signal report_added_;

@@ -18,6 +18,24 @@ bool names_server(const pb::VolumeEntry& entry, const std::string& server) {
          has_replica_on(entry, server);
 }
 
+pb::CopyReport make_copy_report(const CopyFacts& copy, bool is_displaced) {
+  const pb::VolumeMetadata& metadata = *copy.metadata;
+  pb::CopyReport report;
+  report.set_job_id(copy.state.job_id());
+  report.set_is_removed(copy.state.is_removed());
+  report.set_is_displaced(is_displaced);
+  pb::VolumeEntry& volume = *report.mutable_volume();
+  volume.set_id(metadata.volume().id());
+  volume.set_name(metadata.volume().name());
+  volume.set_incarnation(copy.get_incarnation());
+  volume.set_store_id(copy.store_id);
+  *volume.mutable_settings() = metadata.settings();
+  volume.set_release(get_current_release(metadata));
+  volume.set_release_snapshot_id(
+      std::to_underlying(get_labelled_snapshot(metadata, make_release_label(volume.release()))));
+  return report;
+}
+
 }  // namespace
 
 void Reconciler::start() {
@@ -43,14 +61,33 @@ void Reconciler::apply_entries(const pb::FollowVolumes::Reply& reply) {
   }
   for (const uint64_t id : reply.dropped_volume_ids()) apply_entry(VolumeId{id}, nullptr);
   for (const pb::VolumeEntry& entry : reply.volumes()) apply_entry(VolumeId{entry.id()}, &entry);
+  if (reply.is_import_complete() && !reply.has_more() &&
+      std::exchange(imported_incarnation_, cell_incarnation_) != cell_incarnation_) {
+    track_unlisted_volumes();
+  }
+}
+
+// They were created or moved here after the export, or were removed volumes, which it omits.
+void Reconciler::track_unlisted_volumes() {
+  for (const auto& [id, local] : context_.volumes.get_volumes()) {
+    TrackedVolume& tracked = tracked_[id];
+    if (tracked.cell_incarnation == cell_incarnation_) continue;
+    apply_entry(id, nullptr);
+    tracked.min_generation = 0;
+    tracked.is_unlisted = true;
+  }
 }
 
 // The reply to a report can overtake the poll, so an entry can be obsolete.
 void Reconciler::apply_entry(VolumeId id, const pb::VolumeEntry* entry) {
-  if (entry == nullptr && !context_.volumes.get_volumes().contains(id)) return;
+  const bool may_be_stored =
+      context_.volumes.get_volumes().contains(id) || context_.opening_partition_count > 0;
+  if (entry == nullptr && !may_be_stored) return;
   TrackedVolume& tracked = tracked_[id];
   LocalVolume& local = context_.volumes.get_volume(id);
   tracked.local = &local;
+  tracked.cell_incarnation = cell_incarnation_;
+  tracked.is_unlisted = false;
   if (entry != nullptr) {
     if (entry->generation() < tracked.min_generation) return;
     tracked.min_generation = entry->generation();
@@ -117,6 +154,8 @@ Task<bool> Reconciler::confirm_step(const LocalVolume& local, StepRunner& runner
 }
 
 Task<Result<>> Reconciler::execute_step(LocalVolume& local, Step step) {
+  if (step == Step::kRetainCopy) co_return co_await retain_displaced_copy(local);
+  if (step == Step::kOfferCopy) co_return co_await offer_copy(local);
   const bool is_transfer = step == Step::kRelease || step == Step::kCopyToTarget;
   if (is_transfer) transferring_.insert(&local);
   StepResult outcome = co_await run_step(context_, local, step, collect_facts(local));
@@ -135,6 +174,22 @@ Task<Result<>> Reconciler::execute_step(LocalVolume& local, Step step) {
   co_return {};
 }
 
+Task<Result<>> Reconciler::retain_displaced_copy(LocalVolume& local) {
+  const StoredCopy copy = local.find_displaced_copy();
+  const pb::VolumeResult result =
+      co_await link_.report_copy(make_copy_report(copy.get_facts(), /*is_displaced=*/true));
+  CO_TRY(co_await context_.volumes.reassign_copy(local, copy, result.volume()));
+  apply_entry(VolumeId{result.volume().id()}, &result.volume());
+  co_return {};
+}
+
+Task<Result<>> Reconciler::offer_copy(LocalVolume& local) {
+  const pb::VolumeResult result = co_await link_.report_copy(
+      make_copy_report(local.read_write.get_facts(), /*is_displaced=*/false));
+  apply_entry(local.id, result.has_volume() ? &result.volume() : nullptr);
+  co_return {};
+}
+
 Step Reconciler::plan_step(const LocalVolume& local, bool is_replica) const {
   const std::string& server = context_.self.name;
   if (is_replica) return plan_replica_step(server, local.entry.get(), collect_facts(local));
@@ -148,6 +203,8 @@ VolumeFacts Reconciler::collect_facts(const LocalVolume& local) const {
   VolumeFacts facts = local.get_facts();
   facts.is_claimed = context_.claims.is_claimed(local.id) || local.write_block_count > 0;
   facts.is_restore_abandoned = now >= local.restore_deadline;
+  facts.has_displaced_copy = static_cast<bool>(local.find_displaced_copy());
+  facts.is_unlisted = tracked_.at(local.id).is_unlisted;
   if (local.supersession_times.empty()) return facts;
   const std::vector<uint64_t> held = context_.files.list_releases_in_use(local.id);
   for (const auto& [key, time] : local.supersession_times) {

@@ -23,7 +23,9 @@ class Reconciler {
 
   struct TrackedVolume {
     LocalVolume* local = nullptr;
-    uint64_t min_generation = 0;  // Of an entry that is not obsolete.
+    uint64_t min_generation = 0;    // Of an entry that is not obsolete.
+    uint64_t cell_incarnation = 0;  // In which the database last mentioned the volume.
+    bool is_unlisted = false;
     std::optional<uint64_t> reported_release;
     StepRunner read_write;
     StepRunner replica{.is_replica = true};
@@ -32,10 +34,13 @@ class Reconciler {
   void apply_entries(const pb::FollowVolumes::Reply& reply);
   // `entry` is null if the volume was removed or has left this server.
   void apply_entry(VolumeId id, const pb::VolumeEntry* entry);
+  void track_unlisted_volumes();
   void schedule_volume(TrackedVolume& tracked);
   Task<> run_steps(TrackedVolume& tracked, StepRunner& runner);
   Task<bool> confirm_step(const LocalVolume& local, StepRunner& runner, Step step);
   Task<Result<>> execute_step(LocalVolume& local, Step step);
+  Task<Result<>> retain_displaced_copy(LocalVolume& local);
+  Task<Result<>> offer_copy(LocalVolume& local);
   Step plan_step(const LocalVolume& local, bool is_replica) const;
   VolumeFacts collect_facts(const LocalVolume& local) const;
   void report_release(TrackedVolume& tracked);
@@ -45,7 +50,9 @@ class Reconciler {
   Context& context_;
   LocationLink& link_;
   uint64_t cell_incarnation_ = 0;
-  // A local volume that the database has never mentioned is not here, so nothing changes it.
+  uint64_t imported_incarnation_ = 0;  // The last one whose unlisted volumes were tracked.
+  // A local volume that the database has never mentioned is not here, so nothing changes it,
+  // unless the database was imported.
   std::map<VolumeId, TrackedVolume> tracked_;
   std::set<const LocalVolume*> transferring_;
 };

@@ -53,6 +53,7 @@ struct Context {
   TaskSemaphore release_permits{16};
   TaskSemaphore move_permits{8};
   TaskSemaphore catch_up_permits{16};
+  size_t opening_partition_count = 0;  // Their volumes are not known yet.
 };
 
 // Registers a coroutine, handler(context, call, request), that runs on the manager's loop.

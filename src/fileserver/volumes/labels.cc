@@ -62,4 +62,10 @@ Result<> apply_label_changes(volume::Transaction& transaction, const LabelChange
   return {};
 }
 
+void remove_release_labels(volume::Transaction& transaction) {
+  for (const auto& [release, snapshot] : list_releases(transaction.get_metadata())) {
+    transaction.remove_label(make_release_label(release));
+  }
+}
+
 }  // namespace cellfs::fileserver

@@ -31,5 +31,7 @@ SnapshotId get_labelled_snapshot(const pb::VolumeMetadata& metadata, std::string
 bool has_labelled_snapshot(const pb::VolumeMetadata& metadata, SnapshotId snapshot);
 
 Result<> apply_label_changes(volume::Transaction& transaction, const LabelChanges& changes);
+// For a volume that gets another ID or incarnation, which its releases do not have.
+void remove_release_labels(volume::Transaction& transaction);
 
 }  // namespace cellfs::fileserver

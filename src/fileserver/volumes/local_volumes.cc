@@ -58,6 +58,11 @@ VolumeFacts LocalVolume::get_facts() const {
           describe_copy(staged_replica)};
 }
 
+StoredCopy LocalVolume::find_displaced_copy() const {
+  const auto found = std::ranges::find_if(displaced, &StoredCopy::is_usable);
+  return found == displaced.end() ? StoredCopy() : *found;
+}
+
 LocalVolumes::LocalVolumes(std::string server_name, rpc::EventLoop& loop, VolumeTable& table,
                            ClaimService& claims)
     : server_name_(std::move(server_name)), loop_(loop), table_(table), claims_(claims) {
@@ -69,15 +74,34 @@ LocalVolumes::LocalVolumes(std::string server_name, rpc::EventLoop& loop, Volume
 void LocalVolumes::add_partition(ServedPartition& partition) {
   partitions_.push_back(&partition);
   table_.add_partition(partition);
+  if (const auto store = registrations_.extract(partition.get_store_id()))
+    observe_registration(store.mapped());
   for (const volume::VolumePtr& volume : partition.get_storage().list_volumes()) {
     const StoredCopy copy{volume, &partition};
     const CopyFacts facts = copy.get_facts();
     LocalVolume& local = get_volume(VolumeId{facts.metadata->volume().id()});
     StoredCopy& slot = select_slot(local, facts);
-    // A disk that returns after a failure can hold a copy that was replaced on another one.
-    if (slot) log_warning("volume {} is on two partitions; using the newer", local.get_name());
-    if (!slot || get_recency(slot.get_facts()) < get_recency(facts)) slot = copy;
+    if (facts.state.phase() == pb::COPY_PHASE_DISOWNED) {
+      local.displaced.push_back(copy);
+    } else if (!slot) {
+      slot = copy;
+    } else {
+      // A crash followed a restore, or a disk has returned with a copy that was replaced.
+      log_warning("volume {} is stored twice; using the newer copy", local.get_name());
+      const StoredCopy older =
+          get_recency(slot.get_facts()) < get_recency(facts) ? std::exchange(slot, copy) : copy;
+      if (&slot == &local.read_write) local.displaced.push_back(older);
+    }
     publish_volume(local);
+  }
+}
+
+void LocalVolumes::observe_registration(const pb::StoreEntry& store) {
+  registrations_[store.store_id()] = store;
+  for (ServedPartition* partition : partitions_) {
+    if (partition->get_store_id() != store.store_id()) continue;
+    partition->observe_position(store.incarnation(), store.durable_position());
+    if (store.is_retired()) partition->mark_retired();
   }
 }
 
@@ -225,18 +249,47 @@ Task<Result<>> LocalVolumes::remove_copy(LocalVolume& local, StoredCopy& slot) {
 }
 
 Task<Result<>> LocalVolumes::activate_copy(LocalVolume& local, StoredCopy& staged,
-                                           StoredCopy& active, volume::TransactionHook body) {
+                                           StoredCopy& active, volume::TransactionHook body,
+                                           bool keeps_replaced) {
   const StoredCopy copy = staged;
-  StoredCopy replaced = active;
+  StoredCopy replaced = keeps_replaced ? StoredCopy() : active;
   const bool shares_partition = replaced.partition == copy.partition;
   CO_TRY(co_await commit(copy, [&](volume::Transaction& transaction) {
     if (shares_partition) transaction.remove_volume(*replaced.volume);
     return body(transaction);
   }));
   staged = {};
+  if (keeps_replaced && active) local.displaced.push_back(active);
   active = copy;
   publish_volume(local);
   co_return shares_partition ? Result<>{} : co_await remove_copy(local, replaced);
+}
+
+Task<Result<>> LocalVolumes::reassign_copy(LocalVolume& local, StoredCopy copy,
+                                           pb::VolumeEntry entry) {
+  LocalVolume& retained = get_volume(VolumeId{entry.id()});
+  if (retained.read_write) {
+    co_return make_error(ErrorCode::kExists, "volume {} already has a copy", entry.name());
+  }
+  CO_TRY(co_await commit(copy, [&](volume::Transaction& transaction) {
+    transaction.edit_descriptor().set_id(entry.id());
+    transaction.edit_descriptor().set_name(entry.name());
+    edit_state(transaction, [](pb::CopyState& state) {
+      state.set_phase(pb::COPY_PHASE_ACTIVE);
+      state.set_is_removed(true);
+      state.set_is_rolled_back(false);  // Nothing was acknowledged under the new ID.
+      state.clear_handed_off_to();
+    });
+    remove_release_labels(transaction);
+    return Result<>{};
+  }));
+  std::erase_if(local.displaced,
+                [&](const StoredCopy& other) { return other.volume == copy.volume; });
+  retained.read_write = copy;
+  publish_volume(retained);
+  log_info("a former copy of volume {} is now the removed volume {}", local.get_name(),
+           entry.name());
+  co_return {};
 }
 
 }  // namespace cellfs::fileserver

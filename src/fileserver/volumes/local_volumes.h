@@ -30,9 +30,12 @@ void edit_state(volume::Transaction& transaction, const std::function<void(pb::C
 struct LocalVolume {
   VolumeId id{};
   StoredCopy read_write;
-  StoredCopy incoming;  // The hidden target of a move.
+  StoredCopy incoming;           // The hidden target of a move.
+  std::string incoming_records;  // What has arrived of the VolumeRecords that will seal it.
   StoredCopy replica;
   StoredCopy staged_replica;  // Receives a full stream, and then replaces `replica`.
+  // Former read-write copies, until each has become a removed volume with its own ID.
+  std::vector<StoredCopy> displaced;
   TaskSemaphore incoming_lock{1};
   TaskSemaphore replica_lock{1};
 
@@ -50,7 +53,8 @@ struct LocalVolume {
   std::map<std::pair<bool, uint64_t>, TimePoint> supersession_times;
 
   std::string get_name() const;
-  VolumeFacts get_facts() const;  // Of the copies alone.
+  VolumeFacts get_facts() const;           // Of the copies alone.
+  StoredCopy find_displaced_copy() const;  // On a usable partition.
   uint64_t get_replica_release() const {
     return replica ? get_current_release(*replica.get_metadata()) : 0;
   }
@@ -65,6 +69,8 @@ class LocalVolumes {
                ClaimService& claims);
 
   void add_partition(ServedPartition& partition);
+  // Detects that a partition is rolled back or retired, also one that is added later.
+  void observe_registration(const pb::StoreEntry& store);
   const std::vector<ServedPartition*>& get_partitions() const { return partitions_; }
   // Creates a volume without contents. `store_id` 0 selects a usable partition by free space.
   Result<StoredCopy> create_copy(pb::VolumeDescriptor descriptor, const pb::CopyState& state,
@@ -90,9 +96,12 @@ class LocalVolumes {
   Task<Result<volume::SnapshotPin>> take_snapshot(StoredCopy copy, LabelChanges labels = {});
   // Removes the volume in `slot`, a member of `local`. On an unusable partition it is forgotten.
   Task<Result<>> remove_copy(LocalVolume& local, StoredCopy& slot);
-  // Commits `body` on the copy in `staged`, and lets it replace the one in `active`.
+  // Commits `body` on the copy in `staged`, and lets it replace the one in `active`, which is
+  // deleted, or with `keeps_replaced` added to local.displaced.
   Task<Result<>> activate_copy(LocalVolume& local, StoredCopy& staged, StoredCopy& active,
-                               volume::TransactionHook body);
+                               volume::TransactionHook body, bool keeps_replaced = false);
+  // Makes `copy`, one of local.displaced, the read-write copy of the removed volume `entry`.
+  Task<Result<>> reassign_copy(LocalVolume& local, StoredCopy copy, pb::VolumeEntry entry);
 
  private:
   Result<ServedPartition*> choose_partition(uint64_t store_id) const;
@@ -104,6 +113,7 @@ class LocalVolumes {
   VolumeTable& table_;
   ClaimService& claims_;
   std::vector<ServedPartition*> partitions_;
+  std::map<uint64_t, pb::StoreEntry> registrations_;  // By store ID.
   std::map<VolumeId, LocalVolume> volumes_;
 };
 

@@ -27,6 +27,8 @@ struct VolumeFacts {
   std::optional<CopyFacts> staged_replica;
   bool is_claimed = false;
   bool is_restore_abandoned = false;
+  bool has_displaced_copy = false;  // On a usable partition.
+  bool is_unlisted = false;  // The database was imported from an export that lacks the volume.
 };
 
 bool has_replica_on(const pb::VolumeEntry& entry, const std::string& server);

@@ -57,12 +57,11 @@ const std::map<uint32_t, Handler>& get_handlers() {
 void advance_time(const Transaction& transaction) {
   Database& database = transaction.database;
   pb::DatabaseCounters& counters = database.counters;
-  const int64_t time_ns = transaction.command.time_ns();
   counters.set_elapsed_ns(counters.elapsed_ns() + transaction.command.elapsed_ns());
-  counters.set_last_time_ns(time_ns);
+  counters.set_last_time_ns(transaction.command.time_ns());
   database.requests.drop_expired(counters.elapsed_ns());
   for (size_t count = 0; count < kMaxPurgeCount; ++count) {
-    const pb::VolumeEntry* entry = database.volumes.find_purgeable(time_ns);
+    const pb::VolumeEntry* entry = database.volumes.find_purgeable(counters.elapsed_ns());
     if (!entry) break;
     start_removal(transaction, *entry);
   }

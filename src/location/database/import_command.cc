@@ -41,6 +41,11 @@ Result<> import_volume(const Transaction& transaction, pb::VolumeEntry entry) {
   Database& database = transaction.database;
   const pb::VolumeEntry* existing = database.volumes.find_by_id(entry.id());
   if (existing && existing->incarnation() > entry.incarnation()) return {};
+  if (existing) {
+    entry.clear_exported_incarnation();
+  } else if (entry.exported_incarnation() == 0) {
+    entry.set_exported_incarnation(entry.incarnation());
+  }
   entry.set_incarnation(std::max(entry.incarnation() + 1, database.counters.cell_incarnation()));
   entry.set_store_id(existing ? existing->store_id() : 0);
   entry.clear_job();
@@ -82,6 +87,11 @@ Result<> check_import(const Transaction& transaction, const pb::DatabaseExport& 
   };
   for (const pb::VolumeEntry& entry : part.volumes()) {
     const pb::VolumeEntry* existing = database.volumes.find_by_id(entry.id());
+    // A surviving copy can have renamed the volume since an earlier import.
+    if (existing && database.counters.cell_incarnation() > 1 &&
+        existing->incarnation() > entry.incarnation()) {
+      continue;
+    }
     if (existing != database.volumes.find_by_name(entry.name())) return make_conflict_error(entry);
     if (existing && existing->incarnation() <= entry.incarnation()) TRY(check_no_job(*existing));
   }
@@ -106,6 +116,8 @@ Reply<pb::ImportDatabase> execute(const Transaction& transaction,
     import_principal(transaction.database, principal);
   }
   for (const pb::VolumeEntry& entry : part.volumes()) TRY(import_volume(transaction, entry));
+  transaction.database.counters.set_is_import_complete(!request.has_more());
+  transaction.database.allocate_generation();  // File servers ignore a reply without a new index.
   return {};
 }
 

@@ -144,10 +144,14 @@ Reply<pb::CancelJob> execute(const Transaction& transaction,
 
 Reply<pb::ReportProgress> execute(const Transaction& transaction,
                                   const pb::ReportProgress::Request& request) {
-  TRY(check_batch_size(request.completions_size()));
+  TRY(check_batch_size(std::max(request.completions_size(), request.copies_size())));
   pb::ReportProgress::Reply reply;
   for (const pb::JobCompletion& completion : request.completions()) {
     *reply.add_results() = complete_job(transaction, completion);
+  }
+  for (const pb::CopyReport& report : request.copies()) {
+    pb::VolumeResult& result = *reply.add_results();
+    if (const auto* entry = register_copy(transaction, report)) *result.mutable_volume() = *entry;
   }
   for (const pb::ReplicaReport& report : request.replicas()) record_replica(transaction, report);
   for (const pb::JobProgress& progress : request.progress()) {

@@ -100,6 +100,7 @@ pb::Job& attach_job(const Transaction& transaction, pb::VolumeEntry& entry, pb::
   job.set_kind(kind);
   job.set_server(entry.server());
   job.set_start_time_ns(transaction.command.time_ns());
+  entry.clear_exported_incarnation();
   return job;
 }
 
@@ -107,15 +108,14 @@ void end_job(Database& database, pb::VolumeEntry entry, pb::JobCompletion comple
   const pb::Job& job = entry.job();
   completion.set_job_id(job.id());
   completion.set_volume_id(entry.id());
+  completion.set_replaced_volume_name(job.replaced_volume_name());
   database.job_progress.erase(job.id());
   const bool is_removal = job.kind() == pb::JOB_KIND_REMOVE;
   if (completion.has_error() ? job.creates_volume() : is_removal) {
     database.volumes.erase(entry.id(), database.allocate_generation());
   } else {
     if (!completion.has_error()) record_job_result(entry, completion);
-    if (is_removal) {
-      entry.set_purge_time_ns(database.counters.last_time_ns() + kRemovalRetryDelay.count());
-    }
+    if (is_removal) schedule_purge(database, entry, kRemovalRetryDelay);
     entry.clear_job();
     store_volume(database, std::move(entry));
   }
@@ -128,10 +128,15 @@ void fail_job(Database& database, pb::VolumeEntry entry, const std::unexpected<E
   end_job(database, std::move(entry), std::move(completion));
 }
 
+void schedule_purge(const Database& database, pb::VolumeEntry& entry, Duration retention) {
+  entry.set_purge_time_ns(database.counters.last_time_ns() + retention.count());
+  entry.set_purge_elapsed_ns(database.counters.elapsed_ns() + retention.count());
+}
+
 pb::VolumeEntry start_removal(const Transaction& transaction, pb::VolumeEntry entry) {
   Database& database = transaction.database;
   const bool has_contents = !has_lost_store(database, entry);
-  entry.set_purge_time_ns(transaction.command.time_ns());
+  schedule_purge(database, entry, 0s);
   attach_job(transaction, entry, pb::JOB_KIND_REMOVE);
   pb::VolumeEntry stored = store_volume(database, std::move(entry));
   if (!has_contents) end_job(database, stored, {});

@@ -1,6 +1,7 @@
 // Steps that several commands share.
 #pragma once
 
+#include "base/clock.h"
 #include "location/database/commands.h"
 
 namespace cellfs::location {
@@ -26,6 +27,10 @@ pb::Job& attach_job(const Transaction& transaction, pb::VolumeEntry& entry, pb::
 // Ends the job of `entry` as JobCompletion describes, and stores or erases the entry.
 void end_job(Database& database, pb::VolumeEntry entry, pb::JobCompletion completion);
 void fail_job(Database& database, pb::VolumeEntry entry, const std::unexpected<Error>& error);
+// Marks `entry` as removed, and makes its remove job due after `retention`.
+void schedule_purge(const Database& database, pb::VolumeEntry& entry, Duration retention);
+// Gives the calling server's copy an entry, as CopyReport describes. Null if it has none.
+const pb::VolumeEntry* register_copy(const Transaction& transaction, const pb::CopyReport& report);
 // Stores `entry` with a remove job, and returns it.
 pb::VolumeEntry start_removal(const Transaction& transaction, pb::VolumeEntry entry);
 

@@ -66,6 +66,8 @@ Reply<pb::RegisterServer> execute(const Transaction& transaction,
   }
   for (const pb::StoreEntry& store : reported.stores()) merge_store(server, store);
   store_server(transaction.database, std::move(server));
+  pb::DatabaseCounters& counters = transaction.database.counters;
+  counters.set_last_volume_id(std::max(counters.last_volume_id(), request.last_volume_id()));
   return reply;
 }
 

@@ -142,8 +142,7 @@ Reply<pb::RemoveVolume> execute(const Transaction& transaction,
                                 const pb::RemoveVolume::Request& request) {
   TRY_ASSIGN(pb::VolumeEntry entry, copy_volume(transaction.database, request.volume_id()));
   TRY(check_no_job(entry));
-  entry.set_purge_time_ns(transaction.command.time_ns() +
-                          Duration(request.retention_s() * 1s).count());
+  schedule_purge(transaction.database, entry, request.retention_s() * 1s);
   return make_volume_reply<pb::RemoveVolume>(
       request.retention_s() == 0 ? start_removal(transaction, std::move(entry))
                                  : store_volume(transaction.database, std::move(entry)));
@@ -160,6 +159,7 @@ Reply<pb::UndeleteVolume> execute(const Transaction& transaction,
   if (!request.name().empty()) entry.set_name(request.name());
   TRY(check_name_is_free(transaction.database, entry.name()));
   entry.clear_purge_time_ns();
+  entry.clear_purge_elapsed_ns();
   return make_volume_reply<pb::UndeleteVolume>(
       store_volume(transaction.database, std::move(entry)));
 }

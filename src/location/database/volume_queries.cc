@@ -146,6 +146,7 @@ Reply<pb::FollowVolumes> answer(const Query& query, const pb::FollowVolumes::Req
              get_follow_start(database, request.cell_incarnation(), request.after_index()));
   pb::FollowVolumes::Reply reply;
   reply.set_is_full(start == 0);
+  reply.set_is_import_complete(database.counters.is_import_complete());
   if (start == 0 || database.counters.servers_generation() > start) {
     list_servers(database, *reply.mutable_servers());
   }

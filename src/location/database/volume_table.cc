@@ -44,7 +44,7 @@ void VolumeTable::add_to_indexes(const pb::VolumeEntry& entry) {
   if (entry.purge_time_ns() == 0) {
     entries_by_name_[get_name_shard(entry.name())][entry.name()] = &entry;
   } else if (!entry.has_job()) {
-    purge_times_and_ids_.emplace(entry.purge_time_ns(), entry.id());
+    retained_entries_[{entry.purge_elapsed_ns(), entry.id()}] = &entry;
   }
   if (entry.has_job()) entries_by_job_id_[entry.job().id()] = &entry;
   for (const std::string_view server : list_named_servers(entry)) {
@@ -59,7 +59,7 @@ void VolumeTable::add_to_indexes(const pb::VolumeEntry& entry) {
 void VolumeTable::remove_from_indexes(const pb::VolumeEntry& entry, uint64_t generation) {
   if (entry.purge_time_ns() == 0)
     entries_by_name_[get_name_shard(entry.name())].erase(entry.name());
-  purge_times_and_ids_.erase({entry.purge_time_ns(), entry.id()});
+  retained_entries_.erase({entry.purge_elapsed_ns(), entry.id()});
   entries_by_job_id_.erase(entry.job().id());
   for (const std::string_view server : list_named_servers(entry)) {
     feeds_.find(server)->second.ids_by_generation.erase(entry.generation());
@@ -90,10 +90,10 @@ const VolumeTable::ServerFeed& VolumeTable::get_feed(std::string_view server) co
   return position == feeds_.end() ? kEmptyFeed : position->second;
 }
 
-const pb::VolumeEntry* VolumeTable::find_purgeable(int64_t time_ns) const {
-  if (purge_times_and_ids_.empty()) return nullptr;
-  const auto [purge_time_ns, id] = *purge_times_and_ids_.begin();
-  return purge_time_ns <= time_ns ? find_by_id(id) : nullptr;
+const pb::VolumeEntry* VolumeTable::find_purgeable(uint64_t elapsed_ns) const {
+  if (retained_entries_.empty()) return nullptr;
+  const pb::VolumeEntry* entry = retained_entries_.begin()->second;
+  return entry->purge_elapsed_ns() <= elapsed_ns ? entry : nullptr;
 }
 
 }  // namespace cellfs::location

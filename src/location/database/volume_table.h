@@ -45,8 +45,10 @@ class VolumeTable {
   const auto& get_entries() const { return entries_; }
   const auto& get_feeds() const { return feeds_; }
   const auto& get_entries_by_job_id() const { return entries_by_job_id_; }
-  // A removed volume whose remove job is due at `time_ns`.
-  const pb::VolumeEntry* find_purgeable(int64_t time_ns) const;
+  // The removed volumes without a job, by purge_elapsed_ns and ID.
+  const auto& get_retained_entries() const { return retained_entries_; }
+  // One of them whose remove job is due at `elapsed_ns`.
+  const pb::VolumeEntry* find_purgeable(uint64_t elapsed_ns) const;
 
  private:
   using NameIndex = boost::unordered_flat_map<std::string_view, const pb::VolumeEntry*>;
@@ -61,7 +63,7 @@ class VolumeTable {
   // Sharded, because readers wait while a table grows.
   std::vector<NameIndex> entries_by_name_{kNameShardCount};
   std::map<uint64_t, const pb::VolumeEntry*> entries_by_job_id_;
-  std::set<std::pair<int64_t, uint64_t>> purge_times_and_ids_;
+  std::map<std::pair<uint64_t, uint64_t>, const pb::VolumeEntry*> retained_entries_;
   std::map<std::string, ServerFeed, std::less<>> feeds_;
 };
 

@@ -27,11 +27,11 @@ class ErrorLogger : public rocksdb::Logger {
 
 }  // namespace
 
-rocksdb::Options make_database_options(size_t cache_bytes) {
+rocksdb::Options make_database_options(std::shared_ptr<rocksdb::Cache> block_cache) {
   rocksdb::BlockBasedTableOptions table;
   table.checksum = rocksdb::kXXH3;  // Debian's build computes CRC32C in software.
   table.block_size = 8 * kKiB;
-  table.block_cache = rocksdb::NewLRUCache(cache_bytes);
+  table.block_cache = std::move(block_cache);
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   // Partitioned indexes and filters in the cache keep memory independent of the key count.
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;

@@ -6,7 +6,7 @@
 
 namespace cellfs::store {
 
-rocksdb::Options make_database_options(size_t cache_bytes);
+rocksdb::Options make_database_options(std::shared_ptr<rocksdb::Cache> block_cache);
 
 Result<std::unique_ptr<rocksdb::DB>> open_database(const rocksdb::Options& options,
                                                    const Path& directory);

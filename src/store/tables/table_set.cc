@@ -1,5 +1,6 @@
 #include "store/tables/table_set.h"
 
+#include <rocksdb/cache.h>
 #include <rocksdb/experimental.h>
 #include <rocksdb/sst_file_writer.h>
 
@@ -54,6 +55,8 @@ Result<std::unique_ptr<TableSet>> TableSet::open(const Path& directory, size_t c
   return tables;
 }
 
+void TableSet::set_cache_bytes(size_t cache_bytes) { block_cache_->SetCapacity(cache_bytes); }
+
 TableSet::TableSet(const Path& directory, size_t cache_bytes, uint64_t generation)
     : primary_path_(directory / "tables"),
       mirror_path_(primary_path_ / "mirror"),
@@ -61,7 +64,7 @@ TableSet::TableSet(const Path& directory, size_t cache_bytes, uint64_t generatio
       salvaged_path_(directory / "tables.salvaged"),
       damage_marker_path_(directory / "needs-salvage"),
       report_path_(directory / "salvage-report"),
-      cache_bytes_(cache_bytes),
+      block_cache_(rocksdb::NewLRUCache(cache_bytes)),
       generation_(generation) {}
 
 TableSet::~TableSet() = default;
@@ -189,7 +192,7 @@ Result<> TableSet::open_or_recover() {
 }
 
 Result<std::unique_ptr<rocksdb::DB>> TableSet::open_current(const Path& path) const {
-  rocksdb::Options options = make_database_options(cache_bytes_);
+  rocksdb::Options options = make_database_options(block_cache_);
   options.create_if_missing = generation_ == 0;
   TRY_ASSIGN(auto database, open_database(options, path));
   TRY_ASSIGN(const uint64_t generation, read_generation(*database));
@@ -199,15 +202,16 @@ Result<std::unique_ptr<rocksdb::DB>> TableSet::open_current(const Path& path) co
 
 Result<> TableSet::restore() {
   TRY(remove_tree(restored_path_));
-  TRY_ASSIGN(const bool is_intact, restore_from_mirror(make_database_options(0), primary_path_,
-                                                       mirror_path_, restored_path_));
+  TRY_ASSIGN(const bool is_intact,
+             restore_from_mirror(make_database_options(rocksdb::NewLRUCache(0)), primary_path_,
+                                 mirror_path_, restored_path_));
   if (!is_intact) return make_error(ErrorCode::kCorrupt, "both copies of a table are damaged");
   TRY(open_current(restored_path_));
   return install_database(restored_path_);
 }
 
 Result<> TableSet::salvage() {
-  rocksdb::Options options = make_database_options(cache_bytes_);
+  rocksdb::Options options = make_database_options(block_cache_);
   options.paranoid_checks = false;
   options.disable_auto_compactions = true;
   const auto open_damaged = [&](const Path& path) -> Result<std::unique_ptr<rocksdb::DB>> {
@@ -221,7 +225,7 @@ Result<> TableSet::salvage() {
     auto damaged = open_damaged(restored_path_);
     if (!damaged) damaged = open_damaged(primary_path_);
     if (!damaged) return add_context(damaged.error(), "neither copy of the tables is usable");
-    options = make_database_options(cache_bytes_);
+    options = make_database_options(block_cache_);
     options.create_if_missing = true;
     TRY(remove_tree(salvaged_path_));
     TRY_ASSIGN(const auto output, open_database(options, salvaged_path_));

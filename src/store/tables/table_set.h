@@ -11,8 +11,9 @@
 #include "store/key_range.h"
 
 namespace rocksdb {
+class Cache;
 class DB;
-}
+}  // namespace rocksdb
 
 namespace cellfs::store {
 
@@ -36,6 +37,7 @@ class TableSet {
 
   Result<std::optional<std::string>> get(std::string_view key);
   Result<std::vector<KeyValue>> scan(const KeyRange& range, size_t max_count);
+  void set_cache_bytes(size_t cache_bytes);
 
   // The rest are called by one thread at a time.
 
@@ -71,7 +73,7 @@ class TableSet {
   const Path salvaged_path_;
   const Path damage_marker_path_;
   const Path report_path_;
-  const size_t cache_bytes_;
+  const std::shared_ptr<rocksdb::Cache> block_cache_;
 
   std::shared_mutex mutex_;  // Exclusive while database_ is replaced.
   std::unique_ptr<rocksdb::DB> database_;

@@ -191,6 +191,16 @@ TEST_F(CallsTest, HedgesAStalledReadAndThenAvoidsItsServer) {
   send_release_status(std::move(later), 1);
 }
 
+TEST_F(CallsTest, ErasesTheStateOfOldViewsUnlessTheyAreInUse) {
+  View view{kReadWrite.volume, pb::VIEW_KIND_SNAPSHOT};
+  view.number = 1;
+  const auto status = start_operation(client_->get_status(view, kFile));
+  while (++view.number < 1000) client_->open_file(view, kFile);
+  wait_until([&] { return client_->get_view_count() == 1; });
+  send_status(receive_call<pb::GetAttributes>(), 1);
+  EXPECT_OK(wait_for_result(status));
+}
+
 TEST_F(CallsTest, ReportsDamageOnlyAfterEveryCopyHas) {
   const auto status = start_operation(client_->get_status(kReadOnly, kFile));
   for (int index = 0; index < 3; ++index) {

@@ -39,6 +39,13 @@ TEST(PlanTest, VolumeThatWasNeverHandedOffIsNotDeleted) {
   EXPECT_EQ(plan_volume_step("a", nullptr, {.read_write = make_copy(false, 0)}), Step::kDisown);
 }
 
+TEST(PlanTest, VolumeThatAnImportLacksIsNeverDeleted) {
+  VolumeFacts facts{.read_write = make_copy(false, 0), .is_unlisted = true};
+  EXPECT_EQ(plan_volume_step("a", nullptr, facts), Step::kOfferCopy);
+  facts.read_write->state.set_is_rolled_back(true);
+  EXPECT_EQ(plan_volume_step("a", nullptr, facts), Step::kDisown);
+}
+
 TEST(PlanTest, CopyOfAnEarlierIncarnationGoesOffline) {
   const pb::VolumeEntry entry = make_entry(2, 0);
   EXPECT_EQ(plan_volume_step("a", &entry, {.read_write = make_copy(false, 0)}),

@@ -110,6 +110,44 @@ TEST_F(DatabaseTest, RemovalCanBeUndoneUntilItsRetentionEnds) {
   EXPECT_EQ(get_error_code(write<pb::UndeleteVolume>("volume_id: 2")), ErrorCode::kNoSuchVolume);
 }
 
+TEST_F(DatabaseTest, JumpOfTheWallClockPurgesNothing) {
+  create_volume("home");
+  ASSERT_OK(write<pb::RemoveVolume>("volume_id: 1 retention_s: 60"));
+  time_ += std::chrono::years(1);
+  advance_time(59s);
+  EXPECT_FALSE(get_entry(1).has_job());
+  time_ -= std::chrono::years(2);
+  advance_time(1s);
+  EXPECT_EQ(get_entry(1).job().kind(), pb::JOB_KIND_REMOVE);
+}
+
+TEST_F(DatabaseTest, DisplacedCopyGetsOneRemovedVolumeThatIsPurgedLater) {
+  create_volume("home");
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    const auto reply = get_value(write<pb::ReportProgress>(
+        "copies {volume {id: 1 store_id: 1} job_id: 1 is_displaced: true}", make_server("a1")));
+    EXPECT_EQ(reply.results(0).volume().id(), 2U);
+  }
+  advance_time(std::chrono::days(6));
+  EXPECT_FALSE(get_entry(2).has_job());
+  advance_time(std::chrono::days(1));
+  EXPECT_EQ(get_entry(2).job().kind(), pb::JOB_KIND_REMOVE);
+}
+
+TEST_F(DatabaseTest, ImportedEntryAdoptsOneCopyThatIsNoOlderThanTheExport) {
+  const std::string import =
+      "part {cell_incarnation: 1 volumes {id: 5 name: 'home' incarnation: 2 server: 'a1'}}";
+  ASSERT_OK(write<pb::ImportDatabase>(import));
+  for (const auto& [server, incarnation] : {std::pair("a2", 1), {"b1", 2}, {"c1", 2}}) {
+    ASSERT_OK(write<pb::ReportProgress>(
+        fmt::format("copies {{volume {{id: 5 name: 'renamed' incarnation: {}}}}}", incarnation),
+        make_server(server)));
+  }
+  ASSERT_OK(write<pb::ImportDatabase>(import));
+  EXPECT_EQ(get_entry(5).server(), "b1");
+  EXPECT_EQ(get_entry(5).name(), "renamed");
+}
+
 TEST_F(DatabaseTest, RestoreOnAnotherServerNeedsARetiredStore) {
   create_volume("home");
   const std::string restore = "volume_id: 1 kind: JOB_KIND_RESTORE target_server: 'b1'";

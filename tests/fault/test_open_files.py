@@ -1,0 +1,96 @@
+"""What servers keep, and free, for files that clients have open."""
+
+import fcntl
+import os
+import random
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+
+import pytest
+
+from support.cell import wait_until
+from support.volumes import show_volume, wait_for_replicas
+
+HOLD_DURATION_S = 20
+
+
+@pytest.mark.parametrize("event", ["restart", "move"])
+def test_open_file_survives_a_removal_before_its_mount_returns(start_cell, start_mount, event):
+    cell = start_cell(file_servers=2, location_servers=1)
+    name = cell.create_volume("--server", "file-0")
+    contents = random.randbytes(500_000)
+    cell.write_file(f"{name}:/file", contents)
+    mount = start_mount(cell, name)
+    # In a child: a descriptor of this process would make each new command wait for the mount.
+    script = 'exec 3<"$0"; echo; read -r _; cat <&3'
+    with subprocess.Popen(["sh", "-c", script, mount.path / "file"], bufsize=0,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as reader:
+        reader.stdout.read(1)
+        mount.pause()
+        try:
+            if event == "move":
+                cell.run("volume", "move", name, "file-1")
+            else:
+                cell.kill_node("file-0")
+                cell.start_node("file-0")
+            removal = cell.start_command("file", "rm", f"{name}:/file")
+            wait_until(lambda: cell.run_json("file", "ls", f"{name}:/") == [])
+        finally:
+            mount.resume()
+        assert reader.communicate()[0] == contents
+        assert removal.wait() == 0
+
+
+def test_every_copy_retains_the_release_of_an_open_file(start_cell, start_mount):
+    cell = start_cell(file_servers=3, location_servers=1)
+    servers = {"file-0", "file-1", "file-2"}
+    name = cell.create_volume("--server", "file-0")
+    contents = {server: random.randbytes(500_000) for server in servers}
+    for server in servers:
+        cell.write_file(f"{name}:/{server}", contents[server])
+    cell.run("volume", "add-replica", name, "file-1", "file-2")
+    cell.run("volume", "release", name)
+    mount = start_mount(cell, f"{name}.readonly")
+    with ExitStack() as stack:
+        files = {server: stack.enter_context((mount.path / server).open("rb"))
+                 for server in servers}
+        for server in 2 * list(servers):
+            cell.write_file(f"{name}:/{server}", b"new")
+            cell.run("volume", "release", name)
+        wait_for_replicas(cell, name)
+        time.sleep(HOLD_DURATION_S + 2)
+        for server in servers:
+            cell.start_node(server)
+            for other_server in servers - {server}:
+                cell.kill_node(other_server)
+            assert files[server].read() == contents[server]
+
+
+def test_killed_upload_leaves_no_name_and_frees_its_quota(cell):
+    name = cell.create_volume()
+    with cell.start_command("file", "put", "-", f"{name}:/file", stdin=subprocess.PIPE) as upload:
+        upload.stdin.write(random.randbytes(3 << 20))
+        wait_until(lambda: show_volume(cell, name)["used_bytes"] >= 1 << 20)
+        upload.kill()
+    assert cell.run_json("file", "ls", f"{name}:/") == []
+    wait_until(lambda: show_volume(cell, name)["used_bytes"] < 1 << 20)
+
+
+def test_move_carries_more_locks_than_one_call_holds(cell, start_mount):
+    name = cell.create_volume("--server", "file-0")
+    holder, rival = start_mount(cell, name).path, start_mount(cell, name).path
+    offsets = range(1 << 62, (1 << 62) + 400, 2)
+
+    def lock_ranges(file):
+        for offset in offsets:
+            fcntl.lockf(file, fcntl.LOCK_EX, 1, offset)
+
+    with ExitStack() as stack, ThreadPoolExecutor(16) as executor:
+        files = [stack.enter_context((holder / str(index)).open("wb")) for index in range(48)]
+        list(executor.map(lock_ranges, files))
+        cell.run("volume", "move", name, "file-1")
+        for path in rival.iterdir():
+            with path.open("r+b") as file, pytest.raises(BlockingIOError):
+                fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, offsets[-1], os.SEEK_SET)
