@@ -10,6 +10,14 @@ constexpr Duration kShardTimeout = 15min;
 constexpr Duration kPollInterval = 250ms;
 constexpr char kMarkerSuffix[] = ".complete";  // A tree does not appear atomically.
 
+Result<> copy_path(const Path& source, const Path& target) {
+  using enum std::filesystem::copy_options;
+  std::error_code error;
+  std::filesystem::copy(source, target, recursive | overwrite_existing, error);
+  if (error) return make_system_error(error.value(), "cannot copy " + source.string());
+  return {};
+}
+
 }  // namespace
 
 bool ShardExchange::is_published(const std::string& name) {
@@ -21,10 +29,7 @@ bool ShardExchange::is_published(const std::string& name) {
 Result<> ShardExchange::publish_path(const std::string& name, const Path& path) {
   if (!shared_directory_.empty()) {
     TRY(make_directories(shared_directory_));
-    std::error_code error;
-    std::filesystem::copy(path, get_remote_path(name), std::filesystem::copy_options::recursive,
-                          error);
-    if (error) return make_system_error(error.value(), "cannot copy " + path.string());
+    TRY(copy_path(path, get_remote_path(name)));
     return write_file_atomically(get_remote_path(name) + kMarkerSuffix, "");
   }
   TRY(run_file_command("put", path, get_remote_path(name)));
@@ -40,9 +45,9 @@ Result<Path> ShardExchange::fetch_path(const std::string& name) {
     }
     std::this_thread::sleep_for(kPollInterval);
   }
-  if (!shared_directory_.empty()) return get_remote_path(name);
   Path path = plan_.directory / name;
-  TRY(run_file_command("get", get_remote_path(name), path));
+  TRY(shared_directory_.empty() ? run_file_command("get", get_remote_path(name), path)
+                                : copy_path(get_remote_path(name), path));
   return path;
 }
 
