@@ -53,7 +53,12 @@ Result<> SegmentSet::remove_segment(SegmentId id) {
 }
 
 Result<File> SegmentSet::create_file(SegmentId id) const {
-  TRY_ASSIGN(File file, File::open(get_path(id), O_WRONLY | O_CREAT | O_DIRECT));
+  TRY_ASSIGN(File file, File::open(get_path(id), O_WRONLY | O_CREAT));
+  // EINVAL: the file system has no direct I/O, like tmpfs before Linux 6.6. Durability needs only
+  // the sync.
+  if (fcntl(file.get_descriptor(), F_SETFL, O_DIRECT) != 0 && errno != EINVAL) {
+    return make_system_error(errno, "set O_DIRECT on " + file.get_path().string());
+  }
   TRY(sync_directory(directory_));
   return file;
 }

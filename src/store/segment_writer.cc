@@ -142,7 +142,7 @@ std::unique_ptr<SegmentWriter::PendingFrame> SegmentWriter::wait_for_frame(
 Result<> SegmentWriter::write_frame(FrameBuilder& builder) {
   const std::string_view bytes = builder.finish(options_.salt);
   Result<> result = write_bytes(builder.get_address(), bytes);
-  // A direct write leaves no dirty page behind, so unlike a sync it can be repeated.
+  // A failed write discards no earlier data, so unlike a sync it can be repeated.
   while (!result && result.error().code == ErrorCode::kNoSpace && !is_stopping_) {
     disk_space_.release_ballast();
     std::this_thread::sleep_for(kFullDiskRetryDelay);
