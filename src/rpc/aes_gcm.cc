@@ -1,5 +1,5 @@
-// intel-ipsec-mb is 4 to 7 times as fast as OpenSSL 3.0 (journal/rpc-transport.md), but exists only
-// for x86-64.
+// intel-ipsec-mb is 4 to 7 times as fast as OpenSSL 3.0 (journal/rpc-transport.md), but needs
+// x86-64 with AES-NI, which the default CPU models of QEMU lack.
 #include "rpc/aes_gcm.h"
 
 #include <openssl/evp.h>
@@ -12,9 +12,65 @@
 
 namespace cellfs::rpc {
 
-#ifdef __x86_64__
+// The methods are those of AesGcm.
+class AesGcm::Backend {
+ public:
+  virtual ~Backend() = default;
+  virtual void set_key(const Key& key) = 0;
+  virtual Tag encrypt(const Nonce& nonce, Bytes associated_data, std::span<uint8_t> data) = 0;
+  virtual bool decrypt(const Nonce& nonce, Bytes associated_data, Bytes ciphertext, Tag tag,
+                       uint8_t* plaintext) = 0;
+};
 
 namespace {
+
+using Bytes = AesGcm::Bytes;
+using Nonce = AesGcm::Nonce;
+using Tag = AesGcm::Tag;
+
+class OpenSslBackend final : public AesGcm::Backend {
+ public:
+  void set_key(const AesGcm::Key& key) override {
+    CHECK(EVP_CipherInit_ex2(context_.get(), EVP_aes_128_gcm(), key.data(), nullptr, 1, nullptr) ==
+          1);
+  }
+
+  Tag encrypt(const Nonce& nonce, Bytes associated_data, std::span<uint8_t> data) override {
+    transform_message(true, nonce, associated_data, data, data.data());
+    CHECK(finish_message());
+    Tag tag;
+    CHECK(EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG, tag.size(), tag.data()) == 1);
+    return tag;
+  }
+
+  bool decrypt(const Nonce& nonce, Bytes associated_data, Bytes ciphertext, Tag tag,
+               uint8_t* plaintext) override {
+    transform_message(false, nonce, associated_data, ciphertext, plaintext);
+    CHECK(EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, tag.size(), tag.data()) == 1);
+    return finish_message();
+  }
+
+ private:
+  // Processes a message up to its tag.
+  void transform_message(bool is_encrypting, const Nonce& nonce, Bytes associated_data, Bytes input,
+                         uint8_t* output) const {
+    int size = 0;
+    CHECK(EVP_CipherInit_ex2(context_.get(), nullptr, nullptr, nonce.data(), is_encrypting,
+                             nullptr) == 1);
+    CHECK(EVP_CipherUpdate(context_.get(), nullptr, &size, associated_data.data(),
+                           associated_data.size()) == 1);
+    CHECK(EVP_CipherUpdate(context_.get(), output, &size, input.data(), input.size()) == 1);
+  }
+
+  bool finish_message() const {
+    int size = 0;
+    return EVP_CipherFinal_ex(context_.get(), nullptr, &size) == 1;
+  }
+
+  auth::OpenSslPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context_{EVP_CIPHER_CTX_new()};
+};
+
+#ifdef __x86_64__
 
 // The table of functions for this CPU. The GCM functions keep no state in it.
 const IMB_MGR* get_manager() {
@@ -22,90 +78,74 @@ const IMB_MGR* get_manager() {
     IMB_MGR* created = alloc_mb_mgr(0);
     CHECK(created != nullptr);
     init_mb_mgr_auto(created, nullptr);
-    CHECK(imb_get_errno(created) == 0 && "the CPU must support AES-NI");
+    CHECK(imb_get_errno(created) == 0);
     return created;
   }();
   return manager;
 }
 
-}  // namespace
-
-struct AesGcm::State {
-  ~State() { OPENSSL_cleanse(&key, sizeof(key)); }
-
-  alignas(64) gcm_key_data key;
-};
-
-void AesGcm::set_key(const Key& key) {
-  IMB_AES128_GCM_PRE(get_manager(), key.data(), &state_->key);
-}
-
-AesGcm::Tag AesGcm::encrypt(const Nonce& nonce, Bytes associated_data, std::span<uint8_t> data) {
-  gcm_context_data context;
-  Tag tag;
-  IMB_AES128_GCM_ENC(get_manager(), &state_->key, &context, data.data(), data.data(), data.size(),
-                     nonce.data(), associated_data.data(), associated_data.size(), tag.data(),
-                     tag.size());
-  return tag;
-}
-
-bool AesGcm::decrypt(const Nonce& nonce, Bytes associated_data, Bytes ciphertext, Tag tag,
-                     uint8_t* plaintext) {
-  gcm_context_data context;
-  Tag expected_tag;
-  IMB_AES128_GCM_DEC(get_manager(), &state_->key, &context, plaintext, ciphertext.data(),
-                     ciphertext.size(), nonce.data(), associated_data.data(),
-                     associated_data.size(), expected_tag.data(), expected_tag.size());
-  return CRYPTO_memcmp(tag.data(), expected_tag.data(), tag.size()) == 0;
-}
-
-#else
-
-struct AesGcm::State {
-  // Processes a message up to its tag.
-  void transform_message(bool is_encrypting, const Nonce& nonce, Bytes associated_data, Bytes input,
-                         uint8_t* output) const {
-    int size = 0;
-    CHECK(EVP_CipherInit_ex2(context.get(), nullptr, nullptr, nonce.data(), is_encrypting,
-                             nullptr) == 1);
-    CHECK(EVP_CipherUpdate(context.get(), nullptr, &size, associated_data.data(),
-                           associated_data.size()) == 1);
-    CHECK(EVP_CipherUpdate(context.get(), output, &size, input.data(), input.size()) == 1);
+class IpsecBackend final : public AesGcm::Backend {
+ public:
+  // The features of IMB_CPUFLAGS_SSE, which is the library's minimum.
+  static bool is_supported() {
+    return __builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul") &&
+           __builtin_cpu_supports("sse4.2");
   }
 
-  bool finish_message() const {
-    int size = 0;
-    return EVP_CipherFinal_ex(context.get(), nullptr, &size) == 1;
+  ~IpsecBackend() override { OPENSSL_cleanse(&key_, sizeof(key_)); }
+
+  void set_key(const AesGcm::Key& key) override {
+    IMB_AES128_GCM_PRE(get_manager(), key.data(), &key_);
   }
 
-  auth::OpenSslPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context{EVP_CIPHER_CTX_new()};
+  Tag encrypt(const Nonce& nonce, Bytes associated_data, std::span<uint8_t> data) override {
+    gcm_context_data context;
+    Tag tag;
+    IMB_AES128_GCM_ENC(get_manager(), &key_, &context, data.data(), data.data(), data.size(),
+                       nonce.data(), associated_data.data(), associated_data.size(), tag.data(),
+                       tag.size());
+    return tag;
+  }
+
+  bool decrypt(const Nonce& nonce, Bytes associated_data, Bytes ciphertext, Tag tag,
+               uint8_t* plaintext) override {
+    gcm_context_data context;
+    Tag expected_tag;
+    IMB_AES128_GCM_DEC(get_manager(), &key_, &context, plaintext, ciphertext.data(),
+                       ciphertext.size(), nonce.data(), associated_data.data(),
+                       associated_data.size(), expected_tag.data(), expected_tag.size());
+    return CRYPTO_memcmp(tag.data(), expected_tag.data(), tag.size()) == 0;
+  }
+
+ private:
+  alignas(64) gcm_key_data key_{};
 };
-
-void AesGcm::set_key(const Key& key) {
-  CHECK(EVP_CipherInit_ex2(state_->context.get(), EVP_aes_128_gcm(), key.data(), nullptr, 1,
-                           nullptr) == 1);
-}
-
-AesGcm::Tag AesGcm::encrypt(const Nonce& nonce, Bytes associated_data, std::span<uint8_t> data) {
-  state_->transform_message(true, nonce, associated_data, data, data.data());
-  CHECK(state_->finish_message());
-  Tag tag;
-  CHECK(EVP_CIPHER_CTX_ctrl(state_->context.get(), EVP_CTRL_AEAD_GET_TAG, tag.size(), tag.data()) ==
-        1);
-  return tag;
-}
-
-bool AesGcm::decrypt(const Nonce& nonce, Bytes associated_data, Bytes ciphertext, Tag tag,
-                     uint8_t* plaintext) {
-  state_->transform_message(false, nonce, associated_data, ciphertext, plaintext);
-  CHECK(EVP_CIPHER_CTX_ctrl(state_->context.get(), EVP_CTRL_AEAD_SET_TAG, tag.size(), tag.data()) ==
-        1);
-  return state_->finish_message();
-}
 
 #endif
 
-AesGcm::AesGcm() : state_(std::make_unique<State>()) {}
+std::unique_ptr<AesGcm::Backend> create_fastest_backend() {
+#ifdef __x86_64__
+  if (IpsecBackend::is_supported()) return std::make_unique<IpsecBackend>();
+#endif
+  return std::make_unique<OpenSslBackend>();
+}
+
+}  // namespace
+
+AesGcm::AesGcm(Library library)
+    : backend_(library == Library::kFastest ? create_fastest_backend()
+                                            : std::make_unique<OpenSslBackend>()) {}
 AesGcm::~AesGcm() = default;
+
+void AesGcm::set_key(const Key& key) { backend_->set_key(key); }
+
+AesGcm::Tag AesGcm::encrypt(const Nonce& nonce, Bytes associated_data, std::span<uint8_t> data) {
+  return backend_->encrypt(nonce, associated_data, data);
+}
+
+bool AesGcm::decrypt(const Nonce& nonce, Bytes associated_data, Bytes ciphertext, Tag tag,
+                     uint8_t* plaintext) {
+  return backend_->decrypt(nonce, associated_data, ciphertext, tag, plaintext);
+}
 
 }  // namespace cellfs::rpc

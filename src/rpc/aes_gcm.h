@@ -15,7 +15,13 @@ class AesGcm {
   using Tag = std::array<uint8_t, 16>;
   using Bytes = std::span<const uint8_t>;
 
-  AesGcm();
+  enum class Library {
+    kFastest,  // intel-ipsec-mb on an x86-64 CPU with AES-NI, and otherwise OpenSSL.
+    kOpenSsl,
+  };
+  class Backend;
+
+  explicit AesGcm(Library library = Library::kFastest);
   ~AesGcm();
 
   void set_key(const Key& key);
@@ -26,8 +32,7 @@ class AesGcm {
                              uint8_t* plaintext);
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  std::unique_ptr<Backend> backend_;
 };
 
 }  // namespace cellfs::rpc
