@@ -26,6 +26,12 @@ Result<> remove_tree(const Path& path) {
   return {};
 }
 
+Result<> rename_directory(const Path& source, const Path& target) {
+  if (rename(source.c_str(), target.c_str()) != 0)
+    return make_system_error(errno, "rename " + source.string());
+  return sync_directory(target.parent_path());
+}
+
 uint64_t get_property(rocksdb::DB& database, const std::string& name) {
   uint64_t value = 0;
   CHECK(database.GetIntProperty(name, &value));
@@ -62,6 +68,7 @@ TableSet::TableSet(const Path& directory, size_t cache_bytes, uint64_t generatio
       mirror_path_(primary_path_ / "mirror"),
       restored_path_(directory / "tables.restored"),
       salvaged_path_(directory / "tables.salvaged"),
+      replaced_path_(directory / "tables.replaced"),
       damage_marker_path_(directory / "needs-salvage"),
       report_path_(directory / "salvage-report"),
       block_cache_(rocksdb::NewLRUCache(cache_bytes)),
@@ -175,6 +182,11 @@ void TableSet::compact_after_erasures(std::span<const TableUpdate> updates) {
 
 Result<> TableSet::open_or_recover() {
   std::error_code error;
+  if (std::filesystem::exists(replaced_path_, error)) {  // install_database was interrupted.
+    TRY(std::filesystem::exists(primary_path_, error)
+            ? remove_tree(replaced_path_)
+            : rename_directory(replaced_path_, primary_path_));
+  }
   if (!std::filesystem::exists(damage_marker_path_, error)) {
     auto database = open_current(primary_path_);
     if (database || database.error().code == ErrorCode::kNoSpace) {
@@ -244,11 +256,11 @@ Result<> TableSet::salvage() {
 Result<> TableSet::install_database(const Path& path) {
   TRY(make_directories(primary_path_));
   database_.reset();
-  if (renameat2(AT_FDCWD, path.c_str(), AT_FDCWD, primary_path_.c_str(), RENAME_EXCHANGE) != 0) {
-    return make_system_error(errno, "replace " + primary_path_.string());
-  }
-  TRY(sync_directory(primary_path_.parent_path()));
-  TRY(remove_tree(path));
+  // Not RENAME_EXCHANGE, which ZFS lacks before version 2.2.
+  TRY(remove_tree(replaced_path_));
+  TRY(rename_directory(primary_path_, replaced_path_));
+  TRY(rename_directory(path, primary_path_));
+  TRY(remove_tree(replaced_path_));
   TRY_ASSIGN(database_, open_current(primary_path_));
   mirrored_version_ = 0;
   return {};

@@ -71,6 +71,7 @@ class TableSet {
   const Path mirror_path_;
   const Path restored_path_;
   const Path salvaged_path_;
+  const Path replaced_path_;
   const Path damage_marker_path_;
   const Path report_path_;
   const std::shared_ptr<rocksdb::Cache> block_cache_;

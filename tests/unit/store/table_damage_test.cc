@@ -63,6 +63,13 @@ TEST_F(TableDamageTest, ReadRestoresAFlippedBit) {
   expect_no_loss();
 }
 
+TEST_F(TableDamageTest, UndoesAnInterruptedReplacementOfTheTables) {
+  store_.reset();
+  std::filesystem::rename(options_.directory / "tables", options_.directory / "tables.replaced");
+  open_store();
+  expect_no_loss();
+}
+
 TEST_F(TableDamageTest, RestoresDifferentTablesFromEachCopy) {
   flip_middle_bit(get_tables().back());
   flip_middle_bit(get_copies().front());
