@@ -124,14 +124,16 @@ Result<> Transaction::set_extended_attribute(InodeId inode, std::string_view nam
   auto& attributes = *node->mutable_extended_attributes();
   int index = 0;
   while (index < attributes.size() && attributes[index].name() < name) ++index;
+  bool needs_space = true;
   if (index < attributes.size() && attributes[index].name() == name) {
+    needs_space = value && value->size() > attributes[index].value().size();
     attributes.DeleteSubrange(index, 1);
   } else if (!value) {
     return make_error(ErrorCode::kNoAttribute, "there is no attribute '{}'", name);
   }
   if (!value) return {};
-
-  TRY(changes_.get_state().get_store().check_free_space());
+  // Removing a hard link shrinks an attribute, and must work on a full disk.
+  if (needs_space) TRY(changes_.get_state().get_store().check_free_space());
   pb::ExtendedAttribute& attribute = *attributes.Add();
   attribute.mutable_name()->assign(name);
   attribute.mutable_value()->assign(*value);

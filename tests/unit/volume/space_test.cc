@@ -64,14 +64,26 @@ TEST_F(SpaceTest, FullDiskRefusesDataAndAllowsRemoval) {
   EXPECT_LT(partition_->get_space_usage().segment_bytes, kMiB);
 }
 
+TEST_F(SpaceTest, FullDiskAllowsShrinkingAnExtendedAttribute) {
+  const auto set_attribute = [&](std::string_view value) {
+    return volume_->mutate_and_wait([&](Transaction& transaction) {
+      return transaction.set_extended_attribute(kRootInode, "name", value);
+    });
+  };
+  ASSERT_OK(set_attribute("value"));
+  options_.reserved_bytes = partition_->get_space_usage().capacity_bytes;
+  reopen_partition();
+  EXPECT_EQ(get_error_code(set_attribute("longer value")), ErrorCode::kNoSpace);
+  EXPECT_OK(set_attribute("v"));
+}
+
 // A partition on a file system of 128 MiB.
 class SmallDiskTest : public VolumeFixture {
  protected:
   void SetUp() override {
     close_partition();
-    if (mount("cellfs-test", directory_.get_path().c_str(), "tmpfs", 0, "size=128m") != 0 ||
-        !File::open(directory_.get_path() / "other", O_WRONLY | O_CREAT | O_DIRECT)) {
-      GTEST_SKIP() << "needs the right to mount a tmpfs, and Linux 6.6";
+    if (mount("cellfs-test", directory_.get_path().c_str(), "tmpfs", 0, "size=128m") != 0) {
+      GTEST_SKIP() << "needs the right to mount a tmpfs";
     }
     open_partition();
     volume_ = create_volume(kVolumeId);
@@ -116,7 +128,7 @@ TEST_F(SmallDiskTest, FilledByUsers) {
 
 TEST_F(SmallDiskTest, FilledByAnotherProgram) {
   for (int count = 0; count < 60; ++count) ASSERT_OK(append_block());
-  const File other = get_value(File::open(directory_.get_path() / "other", O_WRONLY));
+  const File other = get_value(File::open(directory_.get_path() / "other", O_WRONLY | O_CREAT));
   while (other.write(block_)) continue;
   append_until_full();
   expect_removal_frees_space();
