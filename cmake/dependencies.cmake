@@ -20,7 +20,6 @@ pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 
 find_library(CSV_LIBRARY csv REQUIRED)
-find_library(RAPIDCHECK_LIBRARY rapidcheck REQUIRED)
 find_library(ROCKSDB_LIBRARY rocksdb REQUIRED)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   find_library(IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
