@@ -6,6 +6,7 @@
 #include <shared_mutex>
 #include <unordered_map>
 
+#include "base/busy_error.h"
 #include "base/random.h"
 
 namespace cellfs::fileserver {
@@ -45,11 +46,9 @@ struct Waiter {
   VolumeTable::Callback on_done;
 };
 
-std::unexpected<Error> make_busy_error(VolumeId volume) {
-  auto error = make_error(ErrorCode::kBusy, "volume {} is claimed for maintenance",
-                          std::to_underlying(volume));
-  error.error().retry_delay = 20ms;
-  return error;
+std::unexpected<Error> make_claimed_error(VolumeId volume) {
+  return make_busy_error(
+      20ms, fmt::format("volume {} is claimed for maintenance", std::to_underlying(volume)));
 }
 
 Result<ResolvedView> resolve_in_copy(const CachedRoute& cached, const Result<ServedCopy>& copy,
@@ -183,7 +182,7 @@ void VolumeTable::wait_for_claim(VolumeId volume, Callback on_done) {
         state_->waiters.push_back({volume, Clock::now() + kMaxClaimWait, std::move(on_done)});
         return;
       }
-      result = make_busy_error(volume);
+      result = make_claimed_error(volume);
     }
   }
   on_done(std::move(result));
@@ -237,7 +236,7 @@ void VolumeTable::expire_waiters(TimePoint now) {
     const std::scoped_lock lock(state_->mutex);
     expired = state_->take_waiters([&](const Waiter& waiter) { return waiter.deadline <= now; });
   }
-  for (Waiter& waiter : expired) waiter.on_done(make_busy_error(waiter.volume));
+  for (Waiter& waiter : expired) waiter.on_done(make_claimed_error(waiter.volume));
 }
 
 uint64_t VolumeTable::get_refused_call_count(VolumeId volume) const {

@@ -1,6 +1,7 @@
 #include "location/consensus.h"
 
 #include "auth/certificate.h"
+#include "base/busy_error.h"
 #include "base/log.h"
 #include "base/random.h"
 #include "location/fatal_error.h"
@@ -75,9 +76,7 @@ void Consensus::submit(pb::ForwardCommand::Request request, bool may_forward,
                        IndexCallback on_index) {
   post([this, request = std::move(request), may_forward, on_index = std::move(on_index)]() mutable {
     if (conditions_.get_waiter_count() >= kMaxPendingRequestCount && request.has_command()) {
-      on_index(std::unexpected(Error{.code = ErrorCode::kBusy,
-                                     .message = "too many changes are in progress",
-                                     .retry_delay = 50ms}));
+      on_index(make_busy_error(50ms, "too many changes are in progress"));
     } else if (node_.get_role() == raft::Role::kLeader) {
       spawn_task(commit_request(std::move(request)), std::move(on_index));
     } else if (may_forward && !node_.get_leader().empty()) {

@@ -1,5 +1,7 @@
 #include "rpc/turn_scheduler.h"
 
+#include "base/cpu_time.h"
+
 namespace cellfs::rpc {
 namespace {
 
@@ -10,12 +12,6 @@ constexpr size_t kYieldBacklogSize = 8;
 // How long refusals wait for the calls of users who are under their share.
 constexpr Duration kMaxSheddingDelay = 80ms;
 constexpr double kConsensusShare = 0.9;
-
-Duration get_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 }  // namespace
 
@@ -47,7 +43,7 @@ bool TurnScheduler::may_shed(TimePoint now) const {
 }
 
 void TurnScheduler::run_slice() {
-  slice_start_cpu_time_ = get_thread_cpu_time();
+  slice_start_cpu_time_ = read_cpu_time(CLOCK_THREAD_CPUTIME_ID);
   TimePoint now = Clock::now();
   const TimePoint end_time = now + kSliceDuration;
   const auto has_work = [&] { return queue_.has_next() || queue_.get_next_expiry_time() <= now; };
@@ -81,7 +77,7 @@ Duration TurnScheduler::measure_turn(const Turn& turn) const {
   const Duration elapsed = Clock::now() - turn.start_time;
   // The CPU clock costs a system call, so it is read only if the thread may have been preempted.
   if (elapsed < kSliceDuration) return elapsed;
-  return std::min(elapsed, get_thread_cpu_time() - slice_start_cpu_time_);
+  return std::min(elapsed, read_cpu_time(CLOCK_THREAD_CPUTIME_ID) - slice_start_cpu_time_);
 }
 
 }  // namespace cellfs::rpc

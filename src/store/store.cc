@@ -5,7 +5,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
-#include "store/periodic_thread.h"
+#include "base/periodic_thread.h"
 
 namespace cellfs::store {
 

@@ -1,7 +1,6 @@
 #include "fileserver/calls/file_service.h"
 
-#include <condition_variable>
-
+#include "base/periodic_thread.h"
 #include "fileserver/calls/handlers.h"
 
 namespace cellfs::fileserver {
@@ -9,17 +8,6 @@ namespace {
 
 constexpr Duration kLeaseCheckInterval = 50ms;
 constexpr Duration kHoldCheckInterval = 250ms;
-
-std::jthread start_periodic_thread(std::string name, Duration interval,
-                                   std::function<void()> work) {
-  return std::jthread([=](const std::stop_token& stop) {
-    set_thread_name(name);
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any condition;
-    while (!condition.wait_for(lock, stop, interval, [&] { return stop.stop_requested(); })) work();
-  });
-}
 
 }  // namespace
 
@@ -33,17 +21,20 @@ Result<std::unique_ptr<FileService>> FileService::create(const FileServiceOption
 FileService::FileService(std::unique_ptr<ServiceState> service_state)
     : state_(std::move(service_state)) {
   ServiceState& state = *state_;
-  state.timer_threads.push_back(start_periodic_thread("leases", kLeaseCheckInterval, [&state] {
-    state.callbacks.advance_time(Clock::now());
-    state.sessions.remove_idle_sessions(Clock::now());
-  }));
-  state.timer_threads.push_back(start_periodic_thread("holds", kHoldCheckInterval, [&state] {
-    state.holds.remove_expired_holds(Clock::now());
-    state.file_waiters.resume_all_waiters();
-  }));
+  state.timer_threads.push_back(
+      start_periodic_thread("leases", kLeaseCheckInterval, [&state](const std::stop_token&) {
+        state.callbacks.advance_time(Clock::now());
+        state.sessions.remove_idle_sessions(Clock::now());
+      }));
+  state.timer_threads.push_back(
+      start_periodic_thread("holds", kHoldCheckInterval, [&state](const std::stop_token&) {
+        state.holds.remove_expired_holds(Clock::now());
+        state.file_waiters.resume_all_waiters();
+      }));
   // This one waits for disks.
-  state.timer_threads.push_back(start_periodic_thread(
-      "orphans", kHoldCheckInterval, [&state] { state.orphans.collect_orphans(); }));
+  state.timer_threads.push_back(
+      start_periodic_thread("orphans", kHoldCheckInterval,
+                            [&state](const std::stop_token&) { state.orphans.collect_orphans(); }));
 }
 
 FileService::~FileService() = default;

@@ -39,7 +39,7 @@ volume::TransactionHook ClaimService::make_guard(const ClaimGrant& grant,
   return [this, volume = grant.request.volume, fencing_number = grant.fencing_number,
           body = std::move(body)](volume::Transaction& transaction) -> Result<> {
     TRY(renew_claim(volume, fencing_number));
-    return body ? body(transaction) : Result<>{};
+    return volume::run_hook(body, transaction);
   };
 }
 

@@ -82,7 +82,7 @@ Task<Result<>> publish_received(Context& context, StoredCopy copy, std::string l
   if (!label.empty()) labels[label] = snapshot;
   CO_TRY(co_await context.workers.run_work(*copy.partition, WorkKind::kUrgent, [&] {
     return volume::publish_staged(*copy.volume, [&](volume::Transaction& transaction) -> Result<> {
-      if (hook) TRY(hook(transaction));
+      TRY(volume::run_hook(hook, transaction));
       return apply_label_changes(transaction, labels);
     });
   }));

@@ -223,7 +223,7 @@ Task<Result<>> create_empty_volume(Context& context, LocalVolume& local, pb::Vol
   state.set_job_id(entry.job().id());
   CO_TRY_ASSIGN(const StoredCopy copy, context.volumes.create_copy(descriptor, state));
   CO_TRY(co_await context.volumes.commit(copy, [&](volume::Transaction& transaction) -> Result<> {
-    if (guard) TRY(guard(transaction));
+    TRY(volume::run_hook(guard, transaction));
     return create_root(transaction, entry);
   }));
   local.read_write = copy;

@@ -1,6 +1,7 @@
 // The calls of proto/maintenance.proto. Their state lives as long as the server.
 #pragma once
 
+#include "base/busy_error.h"
 #include "fileserver/volumes/context.h"
 #include "proto/maintenance.pb.h"
 
@@ -20,12 +21,6 @@ void add_check_handlers(rpc::Server& server, Context& context, bool allows_damag
 Task<Result<ClaimGrant>> acquire_tool_claim(Context& context, rpc::Call& call,
                                             const pb::AcquireClaim::Request& request);
 pb::Claim describe_claim(Context& context, const ClaimGrant& grant);
-
-inline std::unexpected<Error> make_busy_error(std::chrono::milliseconds retry_delay,
-                                              std::string message) {
-  return std::unexpected(
-      Error{.code = ErrorCode::kBusy, .message = std::move(message), .retry_delay = retry_delay});
-}
 
 inline Result<> check_batch_size(int size) {
   if (size <= kMaxBatchSize) return {};

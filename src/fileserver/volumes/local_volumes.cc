@@ -222,7 +222,7 @@ Task<Result<>> LocalVolumes::commit_state(LocalVolume& local, StoredCopy copy,
                                           volume::TransactionHook guard) {
   auto result = co_await commit(std::move(copy), [&](volume::Transaction& transaction) {
     edit_state(transaction, edit);
-    return guard ? guard(transaction) : Result<>{};
+    return volume::run_hook(guard, transaction);
   });
   publish_volume(local);
   co_return result;

@@ -1,5 +1,7 @@
 #include "fileserver/volumes/workers.h"
 
+#include "base/cpu_time.h"
+
 namespace cellfs::fileserver {
 namespace {
 
@@ -8,12 +10,6 @@ constexpr Duration kSampleInterval = 100ms;
 // Estimates of TLS, socket and thread wake-up costs.
 constexpr Duration kCallCost = 50us;
 constexpr Duration kByteCost = 1ns;
-
-Duration read_cpu_time(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 }  // namespace
 

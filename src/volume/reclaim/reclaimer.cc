@@ -1,7 +1,7 @@
 #include "volume/reclaim/reclaimer.h"
 
 #include "base/log.h"
-#include "store/periodic_thread.h"
+#include "base/periodic_thread.h"
 #include "volume/reclaim/segment_cleaner.h"
 #include "volume/reclaim/snapshot_collector.h"
 #include "volume/staging.h"
@@ -53,7 +53,7 @@ Result<> discard_abandoned_stream(const Volume& volume) {
 }  // namespace
 
 void Reclaimer::start() {
-  thread_ = store::start_periodic_thread(
+  thread_ = start_periodic_thread(
       "volume-reclaim", kPassInterval, [this](const std::stop_token& stop_token) {
         const std::lock_guard lock(pass_mutex_);
         stop_token_ = stop_token;
@@ -104,7 +104,7 @@ Result<> Reclaimer::pause() {
   const bool is_urgent =
       waiting_caller_count_ > 0 || space.available_bytes + space.live_bytes < space.segment_bytes;
   if (!is_urgent && request_count > kBusyRequestsPerSecond * to_seconds(step_time)) {
-    store::sleep_unless_stopped(stop_token_, kPauseFactor * step_time);
+    sleep_unless_stopped(stop_token_, kPauseFactor * step_time);
   }
   step_start_time_ = Clock::now();
   step_start_request_count_ = context_.requests.get_added_count();

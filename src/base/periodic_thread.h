@@ -7,7 +7,7 @@
 #include "base/clock.h"
 #include "base/thread_pool.h"
 
-namespace cellfs::store {
+namespace cellfs {
 
 // Returns false if a stop was requested.
 inline bool sleep_unless_stopped(const std::stop_token& stop_token, Duration duration) {
@@ -27,4 +27,4 @@ inline std::jthread start_periodic_thread(std::string name, Duration interval,
   });
 }
 
-}  // namespace cellfs::store
+}  // namespace cellfs
