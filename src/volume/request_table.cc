@@ -1,27 +1,49 @@
 #include "volume/request_table.h"
 
+#include "base/busy_error.h"
+
 namespace cellfs::volume {
 
 void RequestTable::Session::add_record(pb::ExecutedRequest record) {
   watermark = std::max(watermark, record.watermark());
   last_time_ns = std::max(last_time_ns, record.time_ns());
   const uint64_t sequence = record.sequence();
-  records.insert_or_assign(sequence, std::move(record));
+  const bool is_new = records.insert_or_assign(sequence, std::move(record)).second;
+  if (is_new && user_record_count != nullptr) ++*user_record_count;
+}
+
+void RequestTable::Session::erase_oldest_record(store::Batch& batch) {
+  const auto oldest = records.extract(records.begin());
+  batch.erase(make_request_key(SessionId{oldest.mapped().session_id()}, oldest.key()));
+  if (user_record_count != nullptr) --*user_record_count;
+}
+
+std::atomic<size_t>& RequestTable::get_record_count(PrincipalId user) {
+  const std::lock_guard lock(users_mutex_);
+  return record_counts_by_user_[user];
 }
 
 Result<std::optional<std::string>> RequestTable::find_result(const RequestId& request) {
   Shard& shard = get_shard(request.session);
   const std::lock_guard lock(shard.mutex);
-  const auto entry = shard.sessions.find(request.session);
-  if (entry == shard.sessions.end()) return std::nullopt;
-  const Session& session = entry->second;
+  Session& session = shard.sessions[request.session];
+  if (session.user_record_count == nullptr) {
+    session.user_record_count = &get_record_count(request.user);
+    *session.user_record_count += session.records.size();
+  }
   if (request.sequence < session.watermark) {
     return make_error(ErrorCode::kOutcomeUnknown, "sequence {} is below the session's watermark {}",
                       request.sequence, session.watermark);
   }
   const auto record = session.records.find(request.sequence);
-  if (record == session.records.end()) return std::nullopt;
-  return record->second.result();
+  if (record != session.records.end()) return record->second.result();
+  const bool erases_record =
+      !session.records.empty() &&
+      session.records.begin()->first < std::min(request.watermark, request.sequence);
+  if (erases_record || *session.user_record_count < max_records_per_user_) return std::nullopt;
+  return make_busy_error(
+      1s, fmt::format("the user's clients have not confirmed the results of {} mutations",
+                      max_records_per_user_));
 }
 
 void RequestTable::add_record(pb::ExecutedRequest record, store::Batch& batch) {
@@ -35,8 +57,7 @@ void RequestTable::add_record(pb::ExecutedRequest record, store::Batch& batch) {
   batch.insert(key, record.SerializeAsString());
   session.add_record(std::move(record));
   while (!session.records.empty() && session.records.begin()->first < session.watermark) {
-    batch.erase(make_request_key(id, session.records.begin()->first));
-    session.records.erase(session.records.begin());
+    session.erase_oldest_record(batch);
   }
 }
 
@@ -63,13 +84,11 @@ std::vector<pb::ExecutedRequest> RequestTable::list_records(StorageId volume) {
 void RequestTable::erase_idle_sessions(int64_t idle_since_ns, store::Batch& batch) {
   for (Shard& shard : shards_) {
     const std::lock_guard lock(shard.mutex);
-    std::erase_if(shard.sessions, [&](const auto& entry) {
-      const auto& [id, session] = entry;
-      if (session.last_time_ns >= idle_since_ns) return false;
-      for (const auto& [sequence, record] : session.records)
-        batch.erase(make_request_key(id, sequence));
-      return true;
-    });
+    for (auto& [id, session] : shard.sessions) {
+      if (session.last_time_ns >= idle_since_ns) continue;
+      while (!session.records.empty()) session.erase_oldest_record(batch);
+    }
+    std::erase_if(shard.sessions, [](const auto& entry) { return entry.second.records.empty(); });
   }
 }
 

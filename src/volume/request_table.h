@@ -15,7 +15,12 @@ namespace cellfs::volume {
 // recognized without a read. Thread-safe.
 class RequestTable {
  public:
-  // The result of an earlier execution, which may not be durable yet.
+  // Clients choose their watermarks, so only this limit bounds the table's memory.
+  explicit RequestTable(size_t max_records_per_user = 500'000)
+      : max_records_per_user_(max_records_per_user) {}
+
+  // The result of an earlier execution, which may not be durable yet. kBusy if the request is new
+  // and its record would exceed the user's limit.
   Result<std::optional<std::string>> find_result(const RequestId& request);
   // Adds `record` to the table and to `batch`, and erases the records below its watermark.
   void add_record(pb::ExecutedRequest record, store::Batch& batch);
@@ -29,8 +34,11 @@ class RequestTable {
     uint64_t watermark = 0;
     int64_t last_time_ns = 0;
     std::map<uint64_t, pb::ExecutedRequest> records;  // By sequence.
+    // Includes `records`. Null until a request names the user, which records do not store.
+    std::atomic<size_t>* user_record_count = nullptr;
 
     void add_record(pb::ExecutedRequest record);
+    void erase_oldest_record(store::Batch& batch);
   };
 
   struct Shard {
@@ -42,7 +50,12 @@ class RequestTable {
     return shards_[std::to_underlying(session) % shards_.size()];
   }
 
+  std::atomic<size_t>& get_record_count(PrincipalId user);
+
+  const size_t max_records_per_user_;
   std::array<Shard, 251> shards_;
+  std::mutex users_mutex_;  // Follows a shard's lock.
+  std::unordered_map<PrincipalId, std::atomic<size_t>> record_counts_by_user_;
   std::atomic<uint64_t> added_count_ = 0;
 };
 

@@ -14,6 +14,7 @@ struct RequestId {
   SessionId session{};
   uint64_t sequence = 0;
   uint64_t watermark = 0;
+  PrincipalId user{};  // Whose limit the retained result counts against.
 };
 
 struct Commit {

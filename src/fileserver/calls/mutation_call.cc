@@ -108,7 +108,7 @@ void MutationCall::submit_transaction(rpc::FairSemaphore::Permit permit) {
     // Two users who choose the same session ID must not get each other's results.
     const SessionId session{std::to_underlying(key.session) ^ static_cast<uint64_t>(key.user)
                                                                   << 32};
-    mutation.request = {session, header_.sequence(), header_.watermark()};
+    mutation.request = {session, header_.sequence(), header_.watermark(), key.user};
   }
   mutation.body = [this](volume::Transaction& transaction) { return run_transaction(transaction); };
   // The rest runs on the call's loop, so that the commit thread does no work for any one user.
