@@ -21,6 +21,8 @@ class DatabaseService {
   template <typename Method>
   Task<Reply<Method>> write(const auth::Identity& caller, Method::Request request,
                             TimePoint deadline) {
+    // Unknown fields would be stored with their message, outside every limit on its size.
+    request.DiscardUnknownFields();
     pb::Command command;
     command.set_method_id(rpc::get_declaration<Method>().id());
     *command.mutable_request_id() = request.request_id();
