@@ -114,6 +114,11 @@ Result<> check_update(const Transaction& transaction, const pb::Principal& princ
   return {};
 }
 
+bool is_removed_group(const Database& database, int32_t id) {
+  const pb::Principal* group = database.directory.find_by_id(id);
+  return group != nullptr && group->is_removed();
+}
+
 Result<> check_membership(const Database& database, const pb::Principal& group,
                           const pb::Principal& member) {
   if (is_implicit_group(member.id()) || (is_system_principal(member) && member.id() > 0)) {
@@ -125,7 +130,10 @@ Result<> check_membership(const Database& database, const pb::Principal& group,
     return make_error(ErrorCode::kInvalidArgument, "adding {} to {} would create a cycle",
                       member.name(), group.name());
   }
-  if (member.groups_size() >= kMaxDirectGroupCount) {
+  const auto group_count =
+      std::count_if(member.groups().begin(), member.groups().end(),
+                    [&](int32_t id) { return !is_removed_group(database, id); });
+  if (group_count >= kMaxDirectGroupCount) {
     return make_error(ErrorCode::kTooLarge, "{} is already in {} groups", member.name(),
                       kMaxDirectGroupCount);
   }
@@ -136,6 +144,8 @@ void set_membership(Database& database, int32_t group_id, const std::string& nam
   pb::Principal member = *database.directory.find_by_name(name);
   const bool was_member =
       erase_elements(*member.mutable_groups(), [&](int32_t id) { return id == group_id; });
+  erase_elements(*member.mutable_groups(),
+                 [&](int32_t id) { return is_removed_group(database, id); });
   if (is_member) member.add_groups(group_id);
   if (is_member != was_member) store_principal(database, std::move(member));
 }
