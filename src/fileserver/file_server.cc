@@ -132,6 +132,7 @@ Result<> start_file_server(const Config& config) {
   server.partitions.emplace(settings, config.node.runtime_directory,
                             "cellfs receipts " + options.certificate.private_key_pem);
   TRY(server.partitions->open_partitions());
+  options.partition_count = server.partitions->get_partition_count();
   TRY_ASSIGN(server.directory,
              client::DirectoryFollower::start(
                  config, server.partitions->get_state_directory() / "principals"));

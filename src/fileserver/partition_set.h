@@ -17,6 +17,7 @@ class PartitionSet {
   // Blocks. A directory that cannot be opened is reported, and is an error only if all are. One
   // that takes long to open does not delay the others, and serves when it is ready.
   Result<> open_partitions();
+  size_t get_partition_count() const { return members_.size(); }
   uint64_t get_start_position() const;
   Path get_state_directory() const;  // For files that belong to no partition.
   bool has_volumes() const;

@@ -1,5 +1,6 @@
 #include "location/database_service.h"
 
+#include "base/busy_error.h"
 #include "base/random.h"
 #include "location/database/queries.h"
 
@@ -28,8 +29,7 @@ concept LongPoll = requires(Request request) { request.max_wait_ms(); };
 
 Result<> check_command_limits(const Database& database, const auth::Identity& caller,
                               const pb::Command& command) {
-  const bool is_privileged = caller.has_role(pb::ROLE_OPERATOR) ||
-                             caller.has_role(pb::ROLE_BACKUP) || caller.has_role(pb::ROLE_SERVER);
+  const bool is_privileged = rpc::is_privileged(caller);
   const pb::RequestId& id = command.request_id();
   if (id.client_id() == 0 || id.first_pending_sequence() > id.sequence()) {
     return make_error(ErrorCode::kInvalidArgument, "the request has no valid request_id");
@@ -41,10 +41,8 @@ Result<> check_command_limits(const Database& database, const auth::Identity& ca
   }
   if (!is_privileged &&
       database.requests.count_records(command.user()) >= kMaxUnprivilegedRecordCount) {
-    return std::unexpected(Error{.code = ErrorCode::kBusy,
-                                 .message = fmt::format("a user can make {} changes in 10 minutes",
-                                                        kMaxUnprivilegedRecordCount),
-                                 .retry_delay = 5s});
+    return make_busy_error(
+        5s, fmt::format("a user can make {} changes in 10 minutes", kMaxUnprivilegedRecordCount));
   }
   return {};
 }
@@ -130,9 +128,7 @@ Result<> DatabaseService::admit_call(PrincipalId user, size_t request_bytes) {
   TRY(replica_.check_is_serving());
   size_t& waiting_bytes = waiting_bytes_by_user_[user];
   if (waiting_bytes >= kMaxWaitingBytesPerUser && user != auth::kServerUser) {
-    return std::unexpected(Error{.code = ErrorCode::kBusy,
-                                 .message = "too many of the user's location calls are waiting",
-                                 .retry_delay = 20ms});
+    return make_busy_error(20ms, "too many of the user's location calls are waiting");
   }
   waiting_bytes += request_bytes + kCallOverheadBytes;
   return {};

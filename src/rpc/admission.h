@@ -11,6 +11,15 @@
 
 namespace cellfs::rpc {
 
+// Leaves descriptors for outgoing connections, the control channel and each partition, which stops
+// if it cannot open a file.
+inline size_t compute_connection_limit(size_t descriptor_limit, size_t partition_count) {
+  constexpr size_t kDescriptorsPerPartition = 512;
+  return descriptor_limit -
+         std::min(descriptor_limit / 2,
+                  partition_count * kDescriptorsPerPartition + descriptor_limit / 50);
+}
+
 // Shares memory among users without knowing how many there are: a user may hold half as much as is
 // still free. A lone user gets a third of the budget, and any number of them leave room for more.
 class MemoryBudget {

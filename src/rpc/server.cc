@@ -15,12 +15,6 @@ constexpr size_t kAcceptBatchSize = 16;
 constexpr Duration kAcceptRetryDelay = 20ms;
 constexpr Duration kSampleCollectionTimeout = 250ms;
 
-// The rest is for disks, outgoing connections and the control channel.
-size_t get_default_connection_limit() {
-  const size_t descriptor_limit = raise_descriptor_limit();
-  return descriptor_limit - std::min(descriptor_limit / 2, 512 + descriptor_limit / 50);
-}
-
 // The kernel waits for an RCU grace period whenever the descriptor table doubles, which would stall
 // the accepting loop just when many clients arrive.
 void grow_descriptor_table(const FileDescriptor& descriptor, size_t size) {
@@ -96,7 +90,8 @@ Result<ServerOptions> load_server_options(const Config& config, const std::strin
 Server::Server(ServerOptions options) : state_(std::make_unique<State>()) {
   CHECK(options.thread_count > 0 && options.authenticator != nullptr);
   if (options.max_connection_count == 0) {
-    options.max_connection_count = get_default_connection_limit();
+    options.max_connection_count =
+        compute_connection_limit(raise_descriptor_limit(), options.partition_count);
   }
   state_->context->options = std::move(options);
   while (state_->shards.size() < state_->context->options.thread_count) {

@@ -14,6 +14,7 @@
 #include "rpc/audit.h"
 #include "rpc/event_loop.h"
 #include "rpc/method.h"
+#include "rpc/request_parser.h"
 
 namespace cellfs::rpc {
 
@@ -78,6 +79,7 @@ struct ServerOptions {
   std::string thread_name = "rpc";
   // 0: the descriptor limit, less a reserve for everything else in the process.
   size_t max_connection_count = 0;
+  size_t partition_count = 1;  // Each needs a part of that reserve.
   // For requests and replies in transit and for calls in progress, over all threads.
   size_t memory_budget_bytes = 400 * kMiB;
 };
@@ -96,14 +98,11 @@ class Server {
   void add_handler(Handler handler) {
     add_raw_handler(get_declaration<Method>(), [handler](Call call, std::string_view payload) {
       typename Method::Request request;
-      if (request.ParseFromArray(payload.data(), payload.size())) {
-        if (get_declaration<Method>().is_audited())
-          log_audited_call(call.get_identity().name, request);
-        handler(std::move(call), std::move(request));
-      } else {
-        call.send_error(
-            make_error(ErrorCode::kInvalidArgument, "malformed {}", request.GetTypeName()).error());
-      }
+      const Result<> parsed = parse_request(call.get_identity(), payload, request);
+      if (!parsed) return call.send_error(parsed.error());
+      if (get_declaration<Method>().is_audited())
+        log_audited_call(call.get_identity().name, request);
+      handler(std::move(call), std::move(request));
     });
   }
 

@@ -101,6 +101,12 @@ TEST_F(FairQueueTest, EntriesExpireInOrderOfTime) {
   EXPECT_TRUE(queue_.is_empty());
 }
 
+TEST(AdmissionTest, ConnectionsLeaveDescriptorsForEachPartition) {
+  EXPECT_EQ(compute_connection_limit(20'000, 1), 19'088);
+  EXPECT_EQ(compute_connection_limit(20'000, 12), 13'456);
+  EXPECT_EQ(compute_connection_limit(600, 1), 300);
+}
+
 TEST(AdmissionTest, GreedyUsersLeaveMemoryForASmallCall) {
   MemoryBudget budget(100 * kMiB);
   for (int user = 0; user < 1000; ++user) {
