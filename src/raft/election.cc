@@ -13,10 +13,10 @@ void Node::reset_election_timer(TimePoint now) {
   const Duration timeout =
       options_.election_timeout *
       static_cast<int>(std::clamp<size_t>(failed_election_count_, 1, kMaxElectionTimeoutFactor));
-  election_time_ = now + timeout + draw_duration(timeout / 2);
+  election_time_ = now + timeout + sample_duration(timeout / 2);
 }
 
-Duration Node::draw_duration(Duration maximum) { return Duration(random_() % maximum.count()); }
+Duration Node::sample_duration(Duration maximum) { return Duration(random_() % maximum.count()); }
 
 // A member whose removal is not committed may hold the only log that can win.
 bool Node::may_campaign() const {

@@ -30,7 +30,7 @@ Node::Node(Options options, pb::LogWrite stored, DiskState disk_state, uint64_t 
     recovery_.emplace(options_, log_, hard_state_.is_stale(), random_(), now);
   }
   // A pre-vote disturbs no leader, so the first one need not wait for a timeout.
-  election_time_ = now + draw_duration(options_.heartbeat_interval);
+  election_time_ = now + sample_duration(options_.heartbeat_interval);
 }
 
 void Node::tick(TimePoint now) {
@@ -42,7 +42,7 @@ void Node::tick(TimePoint now) {
   } else if (now >= election_time_) {
     leader_.clear();
     election_time_ =
-        now + options_.heartbeat_interval / 2 + draw_duration(options_.heartbeat_interval);
+        now + options_.heartbeat_interval / 2 + sample_duration(options_.heartbeat_interval);
     if (may_campaign()) request_votes(/*is_pre_vote=*/true, now);
   }
 }

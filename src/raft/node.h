@@ -84,7 +84,7 @@ class Node {
 
   // election.cc
   void reset_election_timer(TimePoint now);
-  Duration draw_duration(Duration maximum);
+  Duration sample_duration(Duration maximum);
   bool may_campaign() const;
   void request_votes(bool is_pre_vote, TimePoint now);
   void handle_vote_request(const Message& message, TimePoint now);

@@ -37,7 +37,7 @@ void ServerConnection::handle_ready() {
   if (phase_ != Phase::kAwaitingSlot) schedule_turn();
 }
 
-void ServerConnection::screen_client() {
+void ServerConnection::check_client_hello() {
   const int socket = transport_->get_socket();
   digests_ = ClientDigests::extract(peek_input(socket));
   if (const auto refusal = shard_->get_context().clients.check_client(digests_)) {
@@ -82,7 +82,7 @@ void ServerConnection::run_turn(const Turn& turn) {
   const auto self = shared_from_this();
   // A handshake is charged to the handshake budget, although it ends in the user's account.
   FairQueue::Flow& flow = get_flow();
-  phase_ == Phase::kAccepted ? screen_client() : serve_client(turn);
+  phase_ == Phase::kAccepted ? check_client_hello() : serve_client(turn);
   charge_cost(flow, shard_->get_scheduler().measure_turn(turn));
 }
 

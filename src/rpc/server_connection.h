@@ -56,7 +56,7 @@ class ServerConnection : public Peer,
   void schedule_turn();
   void run_turn(const Turn& turn) override;
   // Refuses a surplus connection by its ClientHello, or else requests a handshake slot.
-  void screen_client();
+  void check_client_hello();
   void serve_client(const Turn& turn);
   void charge_cost(FairQueue::Flow& flow, Duration cost);
   void apply_backpressure(TimePoint now);

@@ -24,11 +24,6 @@ class NodeSource {
   ~NodeSource() = default;
 };
 
-inline InodeId get_inode_id(const Inode& inode) { return InodeId{inode.attributes().inode()}; }
-inline bool is_directory(const Inode& inode) {
-  return inode.attributes().type() == pb::FILE_TYPE_DIRECTORY;
-}
-
 std::unexpected<Error> make_missing_inode_error(InodeId inode);
 
 Result<NodePtr> parse_node(std::string_view bytes);

@@ -27,6 +27,11 @@ inline constexpr int kMaxSnapshotCount = 1024;
 using Inode = pb::Node;
 using InodePtr = std::shared_ptr<const Inode>;
 
+inline InodeId get_inode_id(const Inode& inode) { return InodeId{inode.attributes().inode()}; }
+inline bool is_directory(const Inode& inode) {
+  return inode.attributes().type() == pb::FILE_TYPE_DIRECTORY;
+}
+
 struct Entry {
   std::string name;
   InodeId inode{};

@@ -108,7 +108,7 @@ Result<Rights> AccessChecker::require_rights(const Inode& inode, Rights alternat
 Result<Rights> AccessChecker::require_visibility(const Inode& inode) {
   TRY_ASSIGN(const Rights rights, get_rights(inode));
   if (rights != 0) return rights;
-  if (!is_directory(inode) || get_id(inode) == kRootInode) {
+  if (!is_directory(inode) || get_inode_id(inode) == kRootInode) {
     return make_denial(identity_, inode, auth::kLookupRight);
   }
   TRY_ASSIGN(const InodePtr parent, source_.get_inode(get_parent(inode)));
@@ -132,14 +132,16 @@ Error AccessChecker::redact_error(Error error) {
 
 Result<> AccessChecker::require_transfer(const Inode& inode, const Inode& directory) {
   TRY(require_visibility(inode));
-  if (get_parent(inode) == get_id(directory) || get_role_rights(identity_) == auth::kAllRights ||
+  if (get_parent(inode) == get_inode_id(directory) ||
+      get_role_rights(identity_) == auth::kAllRights ||
       PrincipalId{inode.attributes().owner()} == identity_.user) {
     return {};
   }
   TRY_ASSIGN(const InodePtr parent, source_.get_inode(get_parent(inode)));
   TRY_ASSIGN(const Rights parent_rights, get_rights(*parent));
   if ((parent_rights & auth::kAdministerRight) != 0) return {};
-  TRY_ASSIGN(const bool is_subset, is_lookup_subset(get_id(directory), get_id(*parent)));
+  TRY_ASSIGN(const bool is_subset,
+             is_lookup_subset(get_inode_id(directory), get_inode_id(*parent)));
   if (is_subset &&
       (is_directory(inode) || is_acl_subset(directory.acl(), parent->acl(), auth::kAllRights))) {
     return {};
@@ -174,7 +176,7 @@ Result<Rights> AccessChecker::get_directory_rights(InodeId directory) {
   Rights rights = 0;
   TRY(visit_ancestors(source_, directory, [&](const InodePtr& inode) {
     const Rights own_rights = evaluate_directory(*inode);
-    if (get_id(*inode) == directory) rights = own_rights;
+    if (get_inode_id(*inode) == directory) rights = own_rights;
     if ((own_rights & auth::kLookupRight) == 0) rights = 0;
     return rights != 0;
   }));
@@ -184,12 +186,12 @@ Result<Rights> AccessChecker::get_directory_rights(InodeId directory) {
 
 Result<Rights> AccessChecker::get_own_view_rights(const Inode& inode) {
   if (is_directory(inode)) {
-    if (get_id(inode) != kRootInode) {
+    if (get_inode_id(inode) != kRootInode) {
       TRY_ASSIGN(const Rights parent_rights, get_directory_rights(get_parent(inode)));
       if (parent_rights == 0) return 0;
     }
     const Rights rights = evaluate_directory(inode);
-    memoized_directory_ = get_id(inode);
+    memoized_directory_ = get_inode_id(inode);
     memoized_rights_ = (rights & auth::kLookupRight) != 0 ? rights : 0;
     return rights;
   }
@@ -206,7 +208,7 @@ Result<Rights> AccessChecker::get_own_view_rights(const Inode& inode) {
 
 // What the caller could do today with an inode of a snapshot.
 Result<Rights> AccessChecker::get_live_rights(const Inode& inode) {
-  const Result<InodePtr> live_inode = live_->source_.get_inode(get_id(inode));
+  const Result<InodePtr> live_inode = live_->source_.get_inode(get_inode_id(inode));
   if (live_inode) return live_->get_own_view_rights(**live_inode);
   if (!is_stale(live_inode)) return std::unexpected(live_inode.error());
   if (is_directory(inode)) return 0;

@@ -54,12 +54,11 @@ class AccessChecker {
   auth::Rights memoized_rights_ = 0;
 };
 
-inline InodeId get_id(const volume::Inode& inode) { return InodeId{inode.attributes().inode()}; }
+using volume::get_inode_id;
+using volume::is_directory;
+
 inline InodeId get_parent(const volume::Inode& inode) {
   return InodeId{inode.attributes().parent()};
-}
-inline bool is_directory(const volume::Inode& inode) {
-  return inode.attributes().type() == pb::FILE_TYPE_DIRECTORY;
 }
 
 }  // namespace cellfs::fileserver

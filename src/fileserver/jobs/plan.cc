@@ -50,7 +50,7 @@ Step plan_foreign_step(const pb::Job& job, const CopyFacts& copy, bool is_unlist
 }
 
 // What must precede the volume's job.
-Step plan_upkeep_step(const pb::VolumeEntry& entry, const CopyFacts& copy, bool is_claimed) {
+Step plan_prerequisite_step(const pb::VolumeEntry& entry, const CopyFacts& copy, bool is_claimed) {
   if (!copy.partition_health) return Step::kNone;
   if (copy.state.phase() != pb::COPY_PHASE_ACTIVE) {
     // If the move failed after the handoff, its target may have accepted writes.
@@ -125,7 +125,7 @@ Step plan_volume_step(const std::string& server, const pb::VolumeEntry* entry,
     return facts.read_write ? plan_foreign_step(job, *facts.read_write, facts.is_unlisted)
                             : Step::kNone;
   if (facts.read_write) {
-    const Step step = plan_upkeep_step(*entry, *facts.read_write, facts.is_claimed);
+    const Step step = plan_prerequisite_step(*entry, *facts.read_write, facts.is_claimed);
     if (step != Step::kNone) return step;
   }
   return plan_job_step(job, facts);

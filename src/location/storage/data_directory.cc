@@ -55,7 +55,7 @@ Result<StoredState> DataDirectory::load() {
     }
     log_warning("{} holds no usable database ({}): fetching it from the other members",
                 path_.string(), loaded.error().message);
-    TRY(set_damaged_files_aside());
+    TRY(rename_damaged_files());
     state = {};
   }
   TRY_ASSIGN(state.disk_state, load_proof());
@@ -98,7 +98,7 @@ Result<> DataDirectory::load_log(pb::LogWrite& log) {
   return log_->sync_data();
 }
 
-Result<> DataDirectory::set_damaged_files_aside() const {
+Result<> DataDirectory::rename_damaged_files() const {
   for (const Path& path : {log_path_, snapshot_path_}) {
     if (rename(path.c_str(), (path.string() + ".damaged").c_str()) != 0 && errno != ENOENT) {
       return make_system_error(errno, "rename " + path.string());

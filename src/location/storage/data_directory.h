@@ -38,7 +38,7 @@ class DataDirectory {
   Result<> lock();
   Result<> load_files(StoredState& state);
   Result<> load_log(pb::LogWrite& log);
-  Result<> set_damaged_files_aside() const;
+  Result<> rename_damaged_files() const;
   Result<raft::DiskState> load_proof();
   Result<> write_proof(bool is_current) const;
 

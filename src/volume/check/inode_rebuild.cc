@@ -14,7 +14,7 @@ namespace {
 // Marking a page as lost takes a node, so this bounds the work for a sparse file.
 constexpr size_t kMaxLostPageCount = 1 << 18;
 
-struct InodeRemains {
+struct ReadableNodes {
   std::vector<Entry> names;
   std::set<uint64_t> listed_pages;
   std::map<uint64_t, NodePtr> pages;  // With page 0, the inode.
@@ -24,39 +24,39 @@ struct InodeRemains {
   bool has_inode() const { return pages.contains(0); }
 };
 
-Result<InodeRemains> load_remains(const VolumeState& state, InodeId inode) {
+Result<ReadableNodes> load_readable_nodes(const VolumeState& state, InodeId inode) {
   const InodeId next_inode{std::to_underlying(inode) + 1};
   const store::KeyRange range{make_node_key(state.get_id(), {NodeKey::for_inode(inode), 0}),
                               make_node_key(state.get_id(), {NodeKey::for_inode(next_inode), 0})};
-  InodeRemains remains;
+  ReadableNodes nodes;
   TRY(store::for_each_key(
       state.get_store().get_index(), range, [&](const store::KeyValue& stored) -> Result<> {
         const auto [key, death_epoch] = parse_node_key(stored.key);
         if (death_epoch != kLiveEpoch) return {};
         TRY_ASSIGN(const NodePtr node, parse_node(stored.value));
         if (key.is_page()) {
-          remains.pages[key.get_page()] = node;
+          nodes.pages[key.get_page()] = node;
         } else {
-          remains.tree_nodes.insert(key);
+          nodes.tree_nodes.insert(key);
         }
         for (Entry& entry : get_node_entries(*node)) {
           if (node->tree_height() > 0) {
-            remains.referenced_tree_nodes.insert({inode, std::to_underlying(entry.inode)});
+            nodes.referenced_tree_nodes.insert({inode, std::to_underlying(entry.inode)});
           } else if (entry.type == pb::FILE_TYPE_UNSPECIFIED) {
-            remains.listed_pages.insert(std::to_underlying(entry.inode));
+            nodes.listed_pages.insert(std::to_underlying(entry.inode));
           } else {
-            remains.names.push_back(std::move(entry));
+            nodes.names.push_back(std::move(entry));
           }
         }
         return {};
       }));
-  return remains;
+  return nodes;
 }
 
-Result<> rebuild_file(ChangeSet& changes, pb::Attributes& attributes, InodeRemains remains) {
+Result<> rebuild_file(ChangeSet& changes, pb::Attributes& attributes, ReadableNodes nodes) {
   const InodeId inode{attributes.inode()};
   attributes.set_allocated_bytes(0);
-  for (const auto& [page, node] : remains.pages) {
+  for (const auto& [page, node] : nodes.pages) {
     const Extents extents = get_extents(node.get());
     if (page > 0) TRY(put_entry(changes, inode, make_page_entry(page)));
     if (extents.empty()) continue;
@@ -65,17 +65,17 @@ Result<> rebuild_file(ChangeSet& changes, pb::Attributes& attributes, InodeRemai
   }
 
   // Without the whole list of pages, a hole cannot be told from a lost page.
-  if (!remains.has_inode() || remains.referenced_tree_nodes != remains.tree_nodes) {
-    if (attributes.size() / kPageBytes > remains.pages.size() + kMaxLostPageCount) {
+  if (!nodes.has_inode() || nodes.referenced_tree_nodes != nodes.tree_nodes) {
+    if (attributes.size() / kPageBytes > nodes.pages.size() + kMaxLostPageCount) {
       return make_error(ErrorCode::kCorrupt,
                         "over {} pages of inode {} may be lost; restore the volume",
                         kMaxLostPageCount, attributes.inode());
     }
     for (uint64_t page = 0; page * kPageBytes < attributes.size(); ++page)
-      remains.listed_pages.insert(page);
+      nodes.listed_pages.insert(page);
   }
-  for (const uint64_t page : remains.listed_pages) {
-    if (remains.pages.contains(page)) continue;
+  for (const uint64_t page : nodes.listed_pages) {
+    if (nodes.pages.contains(page)) continue;
     TRY(mark_data_lost(changes, inode, page * kPageBytes,
                        std::min((page + 1) * kPageBytes, attributes.size())));
   }
@@ -98,9 +98,9 @@ Result<pb::Node*> add_private_inode(ChangeSet& changes, InodeId inode, pb::FileT
 }
 
 Result<> rebuild_inode(ChangeSet& changes, InodeId inode) {
-  TRY_ASSIGN(InodeRemains remains, load_remains(changes.get_state(), inode));
-  if (!remains.has_inode()) {
-    const bool was_directory = !remains.names.empty() || inode == kRootInode;
+  TRY_ASSIGN(ReadableNodes nodes, load_readable_nodes(changes.get_state(), inode));
+  if (!nodes.has_inode()) {
+    const bool was_directory = !nodes.names.empty() || inode == kRootInode;
     TRY(add_private_inode(changes, inode,
                           was_directory ? pb::FILE_TYPE_DIRECTORY : pb::FILE_TYPE_REGULAR));
   }
@@ -109,9 +109,9 @@ Result<> rebuild_inode(ChangeSet& changes, InodeId inode) {
   attributes->set_inode(std::to_underlying(inode));
   root->clear_entries();
   root->set_tree_height(0);
-  for (const NodeKey key : remains.tree_nodes) TRY(changes.erase_node(key));
-  if (!is_directory(*root)) return rebuild_file(changes, *attributes, std::move(remains));
-  for (const Entry& entry : remains.names) TRY(put_entry(changes, inode, entry));
+  for (const NodeKey key : nodes.tree_nodes) TRY(changes.erase_node(key));
+  if (!is_directory(*root)) return rebuild_file(changes, *attributes, std::move(nodes));
+  for (const Entry& entry : nodes.names) TRY(put_entry(changes, inode, entry));
   return {};
 }
 

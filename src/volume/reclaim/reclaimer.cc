@@ -91,7 +91,7 @@ Result<> Reclaimer::run_background_pass() {
   const TimePoint deadline = Clock::now() + kMaxCleaningTime;
   while (has_excess_garbage() && Clock::now() < deadline) {
     TRY_ASSIGN(const bool has_cleaned, clean_best_segment());
-    if (!has_cleaned) return close_wasteful_segments();
+    if (!has_cleaned) return close_segments_with_garbage();
   }
   return {};
 }
@@ -190,7 +190,7 @@ bool Reclaimer::has_excess_garbage() const {
   return space.segment_bytes > space.live_bytes + std::max(space.live_bytes / 6, kMinGarbageBytes);
 }
 
-Result<> Reclaimer::close_wasteful_segments() const {
+Result<> Reclaimer::close_segments_with_garbage() const {
   const store::SpaceUsage space = context_.store->get_space_usage();
   uint64_t open_garbage_bytes = space.segment_bytes - space.live_bytes;  // Modulo 2^64.
   for (const store::SegmentUsage& segment : context_.store->list_cleanable_segments()) {

@@ -33,7 +33,7 @@ class Reclaimer {
   Result<bool> clean_best_segment();
   Result<> clean_segment(const store::SegmentUsage& segment);
   // Makes the open segments cleanable if they hold enough garbage.
-  Result<> close_wasteful_segments() const;
+  Result<> close_segments_with_garbage() const;
 
   PartitionContext& context_;
   Catalog& catalog_;
