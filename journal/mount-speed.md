@@ -83,13 +83,18 @@ The aim of twice the better system is met for small reads and metadata, and miss
 transfers. Not tried yet:
 
 - A serial change takes about 0.6 ms, of which the commit is about 0.2 ms. The rest is presumably wake-ups in
-  the server and the mount, which polling during a call would remove.
+  the server and the mount, which polling during a call would remove. The mount's half
+  is in `alternatives/mount-poll-during-calls.patch`. Two runs on a loaded machine showed nothing (untar 4.3 and
+  1.1 s with it, 1.5 and 1.3 s without), so it was not adopted.
 - A sequential transfer passes through one thread that also does TLS, and each written byte is copied twice
   before it is serialized. The 30 MiB write with 2 ms has not been profiled.
 
 ## Large directories
 
 `bench/mount_name_space.py`, one run on a heavily loaded shared machine. 30,000 mount points whose server is
-down list in 0.8 s, and in 1.4 s with `-l`. A million files list in 4.1 s cold and 1.3 s warm, but `ls -l` takes
-191 s: only the first 65,536 entries come with attributes, and each other one costs a call. Fetching attributes
-ahead of the READDIRPLUS position should fix that.
+down list in 0.8 s, and in 1.4 s with `-l`. A million files list in 4.1 s cold and 1.3 s warm, but `ls -l` took
+191 s: only the first 65,536 entries come with attributes, and each other one cost a call.
+
+The mount now fetches attributes ahead of the READDIRPLUS position, once the reader has looked a name up
+between two reads, so a plain `ls` pays nothing. `ls -l` of 130,000 files, three alternating runs on a loaded
+machine: 64,784 calls and 11.0 to 11.3 s before; 883 calls and 2.4 to 2.7 s after.

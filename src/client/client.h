@@ -72,6 +72,9 @@ class Client {
   Task<Result<ReadResult>> read_file(View view, InodeId inode, uint64_t offset, size_t length,
                                      CallOptions options = {});
 
+  // Caches the statuses in few calls. Failures are ignored.
+  Task<> prefetch_statuses(View view, std::vector<InodeId> inodes);
+
   // What the cache holds now, without waiting.
   std::optional<Status> find_status(const View& view, InodeId inode);
   TimePoint get_cache_expiry(const View& view, InodeId inode);

@@ -251,6 +251,13 @@ Task<Result<Listing>> fetch_listing(ClientState& client, VolumeState& volume, Vi
   co_return make_error(ErrorCode::kTooLarge, "the directory has over {} entries", max_entries);
 }
 
+Task<> Client::prefetch_statuses(View view, std::vector<InodeId> inodes) {
+  VolumeState* volume = find_volume(*state_, view);
+  if (volume == nullptr || !serves_view(*volume, view)) co_return;
+  const auto pin = volume->shared_from_this();
+  co_await fetch_statuses(*state_, *volume, std::move(inodes), /*max_data_bytes=*/0);
+}
+
 std::optional<Status> Client::find_status(const View& view, InodeId inode) {
   const VolumeState* volume = find_volume(*state_, view);
   if (volume == nullptr) return std::nullopt;

@@ -89,6 +89,25 @@ std::string format_entries(Request& request, const client::Listing& listing, uin
   return buffer;
 }
 
+// A large listing comes without statuses. Once its reader looks names up between reads, as `ls -l`
+// does, they are fetched in batches ahead of `index`.
+Task<> prefetch_statuses(Request& request, DirectoryHandle& handle, size_t index) {
+  constexpr size_t kBatchSize = 1024;
+  const auto& entries = *handle.listing.entries;
+  const client::View view = handle.listing.directory.view;
+  handle.prefetches_statuses |=
+      std::exchange(request.mount.last_lookup_directory, {}).lock() == request.node;
+  if (!handle.prefetches_statuses || index + kBatchSize / 2 < handle.prefetched_count) co_return;
+  std::vector<InodeId> inodes;
+  index = std::max(index, handle.prefetched_count);
+  handle.prefetched_count = index + kBatchSize;
+  for (; index < std::min(handle.prefetched_count, entries.size()); ++index) {
+    if (!request.client.find_status(view, entries[index].inode))
+      inodes.push_back(entries[index].inode);
+  }
+  co_await request.client.prefetch_statuses(view, std::move(inodes));
+}
+
 }  // namespace
 
 Task<Result<>> handle_opendir(Request& request, fuse_file_info info) {
@@ -115,6 +134,7 @@ Task<Result<>> handle_readdirplus(Request& request, uint64_t handle_id, uint64_t
   if (!handle.listing.entries || (offset == 0 && !handle.is_fixed)) {
     CO_TRY_ASSIGN(handle.listing, co_await fetch_listing(request));
   }
+  if (offset > kDotEntryCount) co_await prefetch_statuses(request, handle, offset - kDotEntryCount);
   const std::string buffer = format_entries(request, handle.listing, offset, max_bytes);
   co_return request.send_reply(fuse_reply_buf, buffer.data(), buffer.size());
 }

@@ -179,6 +179,7 @@ NodePointer find_child_node(const MountState& mount, const Node& directory,
 }
 
 Task<Result<>> handle_lookup(Request& request, std::string name) {
+  request.mount.last_lookup_directory = request.node;
   const auto look_up =
       request.node->key.kind == NodeKind::kSnapshotList ? look_up_snapshot : look_up_entry;
   CO_TRY_ASSIGN(const fuse_entry_param entry, co_await look_up(request, name));

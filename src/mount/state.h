@@ -16,6 +16,8 @@ namespace cellfs::mount {
 
 struct DirectoryHandle {
   client::Listing listing;
+  bool prefetches_statuses = false;
+  size_t prefetched_count = 0;
   bool is_fixed = false;  // rewinddir does not list the directory again.
 };
 
@@ -42,6 +44,7 @@ struct MountState {
   KernelCache kernel_cache;
   SizeProbes size_probes{*this};
 
+  std::weak_ptr<Node> last_lookup_directory;
   uint64_t last_handle_id = 0;
   std::unordered_map<uint64_t, FileHandle> file_handles;
   std::unordered_map<uint64_t, DirectoryHandle> directory_handles;
