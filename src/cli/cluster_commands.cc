@@ -35,7 +35,11 @@ class StartCluster : public ClusterCommand {
       cell = LocalCell::create(directory_, cell_options_);
     }
     TRY(cell);
-    TRY(cell->start_all(options.timeout.value_or(120s)));
+    if (const Result<> started = cell->start_all(options.timeout.value_or(120s)); !started) {
+      return make_error(ErrorCode::kOutcomeUnknown,
+                        "{}; `cellfs cluster down` stops the nodes that have started",
+                        started.error().message);
+    }
     const std::string config_path = cell->get_admin_config_path();
     if (options.prints_json) {
       print_json({{"config", config_path}});

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <charconv>
 #include <list>
 #include <map>
 
@@ -27,18 +28,33 @@ CLI::Option* add_quantity(CLI::App& parser, const std::string& name, Target& tar
 template <typename T, typename Value>
 constexpr bool kHolds = std::is_same_v<T, Value> || std::is_same_v<T, std::optional<Value>>;
 
+// CLI11 would read a number with a leading zero as octal, and an empty value as 0.
+template <typename Integer>
+Result<Integer> parse_decimal(std::string_view text) {
+  Integer value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error == std::errc() && end == text.end()) return value;
+  return make_error(ErrorCode::kInvalidArgument, "'{}' is not a decimal integer from {} to {}",
+                    text, std::numeric_limits<Integer>::min(), std::numeric_limits<Integer>::max());
+}
+
+// An unset shell variable must not select an option's default, which may be "all" or "in place".
+std::string reject_empty_value(const std::string& text) {
+  return text.empty() ? "the value is empty" : "";
+}
+
 template <typename T>
 CLI::Option* add_value(CLI::App& parser, const std::string& name, T& value,
                        const std::string& help) {
   if constexpr (kHolds<T, Duration>) {
     return add_quantity(parser, name, value, help, parse_duration)->type_name("DURATION");
   } else if constexpr (kHolds<T, uint64_t>) {
-    const auto reject_negative = [](const std::string& text) {
-      return text.contains('-') ? "expected a non-negative integer" : "";
-    };
-    return parser.add_option(name, value, help)->check(reject_negative);
+    return add_quantity(parser, name, value, help, parse_decimal<uint64_t>)->type_name("UINT");
+  } else if constexpr (kHolds<T, int64_t>) {
+    return add_quantity(parser, name, value, help, parse_decimal<int64_t>)->type_name("INT");
   } else {
-    return parser.add_option(name, value, help);
+    CLI::Option* option = parser.add_option(name, value, help);
+    return option->nonpositional() ? option->check(reject_empty_value) : option;
   }
 }
 

@@ -8,13 +8,17 @@ namespace cellfs::cli {
 namespace {
 
 Path get_default_token_path(const Config& config) {
-  const char* state_home = std::getenv("XDG_STATE_HOME");
-  const char* home = std::getenv("HOME");
-  const Path directory = state_home ? Path(state_home) : Path(home ? home : "/") / ".local/state";
-  return directory / "cellfs" / (config.cell.name + ".token");
+  return get_user_directory("XDG_STATE_HOME", ".local/state") / (config.cell.name + ".token");
 }
 
 }  // namespace
+
+Path get_user_directory(const char* xdg_variable, const Path& default_below_home) {
+  const char* xdg_directory = std::getenv(xdg_variable);
+  if (xdg_directory && Path(xdg_directory).is_absolute()) return Path(xdg_directory) / "cellfs";
+  const char* home = std::getenv("HOME");
+  return Path("/") / (home ? home : "") / default_below_home / "cellfs";
+}
 
 Path get_token_path(const GlobalOptions& options, const Config& config) {
   const Path configured_path =

@@ -6,6 +6,10 @@
 
 namespace cellfs::cli {
 
+// cellfs's subdirectory of an XDG base directory. As that specification says, an empty or relative
+// value of `xdg_variable` is ignored.
+Path get_user_directory(const char* xdg_variable, const Path& default_below_home);
+
 // The token file that a command uses: --token-file, else [client] token_file, else the user's own
 // ($XDG_STATE_HOME/cellfs/CELL.token). Only the last may be missing, which means anonymous access.
 Path get_token_path(const GlobalOptions& options, const Config& config);
