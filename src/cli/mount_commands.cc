@@ -6,6 +6,7 @@
 
 #include "base/checksum.h"
 #include "cli/context.h"
+#include "client/disk_cache.h"
 #include "mount/local_user.h"
 #include "mount/mount_table.h"
 #include "mount/session.h"
@@ -15,13 +16,15 @@ namespace {
 
 constexpr Duration kDefaultTimeout = 30s;
 constexpr Duration kExitPollInterval = 2ms;
+// The default caches that no mount uses may together take this many times disk_cache_size.
+constexpr uint64_t kUnusedCacheSizeFactor = 4;
+
+Path get_default_cache_root() { return get_user_directory("XDG_CACHE_HOME", ".cache"); }
 
 // A cache serves one mount at a time, so each mount directory has its own.
 Path get_default_cache_directory(const Path& mount_directory) {
-  const char* cache_home = std::getenv("XDG_CACHE_HOME");
-  const char* home = std::getenv("HOME");
-  const Path directory = cache_home ? Path(cache_home) : Path(home ? home : "/") / ".cache";
-  return directory / "cellfs" / fmt::format("{:016x}", compute_checksum(mount_directory.native()));
+  return get_default_cache_root() /
+         fmt::format("{:016x}", compute_checksum(mount_directory.native()));
 }
 
 Result<> prepare_mount_directory(const Path& directory) {
@@ -85,6 +88,10 @@ class Mount : public Command {
     if (local_user_) TRY(mount::assume_local_user(*local_user_));
     TRY_ASSIGN(const rpc::Credentials credentials, load_credentials(global_options, config));
     TRY_ASSIGN(const mount::MountOptions options, make_options(global_options, config));
+    if (!cache_directory_) {
+      client::prune_unused_caches(get_default_cache_root(), options.cache_directory,
+                                  kUnusedCacheSizeFactor * options.disk_cache_bytes);
+    }
     const TimePoint deadline = Clock::now() + global_options.timeout.value_or(kDefaultTimeout);
     if (is_foreground_)
       return mount::serve_mount(config.cell, credentials, options, deadline, [] {});

@@ -14,6 +14,7 @@ namespace cellfs::client {
 namespace {
 
 constexpr std::string_view kFormatDirectory = "cellfs-cache-v1";
+constexpr std::string_view kLockFile = "lock";
 constexpr uint64_t kSegmentCount = 16;
 constexpr uint64_t kMinCacheBytes = kMiB;
 constexpr uint64_t kMaxSegmentBytes = 256 * kMiB;
@@ -49,6 +50,13 @@ std::vector<Record> read_records(const Path& path) {
   std::vector<Record> records(bytes.size() / sizeof(Record));
   bytes.copy(reinterpret_cast<char*>(records.data()), records.size() * sizeof(Record));
   return records;
+}
+
+// A segment that cannot be removed costs only space.
+void remove_segment(const Path& data_path) {
+  std::error_code ignored_error;
+  std::filesystem::remove(Path(data_path).replace_extension(".index"), ignored_error);
+  std::filesystem::remove(data_path, ignored_error);
 }
 
 // Appends blocks to the newest of a series of segments, and deletes the oldest one to make room.
@@ -197,11 +205,7 @@ class SegmentCache : public DiskCache {
         if (block != blocks_.end() && block->second.segment == segment.key()) blocks_.erase(block);
       }
       charged_bytes_ -= segment.mapped().charged_bytes;
-      writer_.post([this, number = segment.key()] {
-        std::error_code error;
-        std::filesystem::remove(get_path(number, ".index"), error);
-        std::filesystem::remove(get_path(number, ".data"), error);
-      });
+      writer_.post([this, number = segment.key()] { remove_segment(get_path(number, ".data")); });
     }
   }
 
@@ -293,10 +297,30 @@ Result<std::shared_ptr<DiskCache>> open_disk_cache(rpc::EventLoop& loop, const P
   }
   const Path format_directory = directory / kFormatDirectory;
   TRY(make_directories(format_directory));
-  TRY_ASSIGN(File lock, File::open(format_directory / "lock", O_RDWR | O_CREAT));
+  TRY_ASSIGN(File lock, File::open(format_directory / kLockFile, O_RDWR | O_CREAT));
   TRY(lock.try_lock());
   return std::make_shared<SegmentCache>(loop, format_directory, std::move(lock), max_bytes,
                                         cell_identity);
+}
+
+// Takes no lock, because that would fail a mount that is starting. Such a mount only gets misses.
+void prune_unused_caches(const Path& root, const Path& excluded_directory, uint64_t max_bytes) {
+  namespace fs = std::filesystem;
+  std::error_code error;
+  std::multimap<fs::file_time_type, Path, std::greater<>> segments_by_time;
+  for (const Path& directory : fs::directory_iterator(root, error)) {
+    const Result<File> lock = File::open(directory / kFormatDirectory / kLockFile, O_RDONLY);
+    if (directory == excluded_directory || !lock || lock->is_locked()) continue;
+    for (const Path& path : fs::directory_iterator(directory / kFormatDirectory, error)) {
+      if (path.extension() == ".data")
+        segments_by_time.emplace(fs::last_write_time(path, error), path);
+    }
+  }
+  uint64_t byte_count = 0;
+  for (const auto& [time, path] : segments_by_time) {
+    if (const uint64_t size = fs::file_size(path, error); !error) byte_count += size;
+    if (byte_count > max_bytes) remove_segment(path);
+  }
 }
 
 }  // namespace cellfs::client

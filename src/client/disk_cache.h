@@ -40,4 +40,8 @@ Result<std::shared_ptr<DiskCache>> open_disk_cache(rpc::EventLoop& loop, const P
                                                    uint64_t max_bytes,
                                                    std::string_view cell_identity);
 
+// Deletes the oldest segments of the caches in `root` that no process uses, until they take at most
+// `max_bytes` together. Keeps minimum releases, and all of `excluded_directory`. Blocks.
+void prune_unused_caches(const Path& root, const Path& excluded_directory, uint64_t max_bytes);
+
 }  // namespace cellfs::client
