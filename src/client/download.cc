@@ -21,6 +21,7 @@ struct RemoteEntry {
   EntryAddress address;
   pb::FileStatus status;
   Path target;
+  bool is_new_directory = false;  // Whether the download created `target`.
 };
 
 Result<> check_system_call(int return_value, const Path& path) {
@@ -87,14 +88,14 @@ Result<> write_small_file(const pb::FileStatus& status, const Path& target) {
   return temporary.publish(attributes);
 }
 
-// Below the root of the copy, a local symlink is never followed.
-Result<> make_local_directory(const Path& path, bool is_root) {
-  if (mkdir(path.c_str(), 0700) == 0) return {};
+// Returns false if it exists. Below the root of the copy, a local symlink is never followed.
+Result<bool> make_local_directory(const Path& path, bool is_root) {
+  if (mkdir(path.c_str(), 0700) == 0) return true;
   const int error_number = errno;
   std::error_code error;
   const auto status =
       is_root ? std::filesystem::status(path, error) : std::filesystem::symlink_status(path, error);
-  if (std::filesystem::is_directory(status)) return {};
+  if (std::filesystem::is_directory(status)) return false;
   return make_system_error(error_number, path.native());
 }
 
@@ -158,12 +159,13 @@ class Download {
       return download_file(large_files_[index]);
     }));
     for (const RemoteEntry& directory : std::views::reverse(directories_)) {
+      if (!directory.is_new_directory) continue;
       CO_TRY(copy_attributes(directory.status.attributes(), directory.target / ""));
     }
     co_return {};
   }
 
-  Task<Result<>> download_directory(const RemoteEntry& directory) {
+  Task<Result<>> download_directory(RemoteEntry& directory) {
     pb::ListDirectory::Request request;
     request.set_directory(directory.status.attributes().inode());
     request.set_max_entries(kEntriesPerCall);
@@ -173,7 +175,8 @@ class Download {
       auto reply = co_await client_.read<pb::ListDirectory>(view_, request, options_.call);
       if (!reply) co_return add_context(std::move(reply).error(), directory.target.native());
       if (request.after_name().empty()) {
-        CO_TRY(make_local_directory(directory.target, &directory == &directories_.front()));
+        CO_TRY_ASSIGN(directory.is_new_directory,
+                      make_local_directory(directory.target, &directory == &directories_.front()));
         ++totals_.file_count;
       }
       CO_TRY(co_await run_until_error(

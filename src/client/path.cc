@@ -31,6 +31,16 @@ Task<Result<Status>> enter_entry(Client& client, const EntryAddress& entry,
   co_return co_await client.get_status(view, kRootInode, options);
 }
 
+Task<Result<Status>> get_parent_status(Client& client, const Status& directory,
+                                       const CallOptions& options) {
+  if (directory.get_inode() == kRootInode) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "'..' in the path or in a symlink leaves the volume");
+  }
+  co_return co_await client.get_status(directory.view, InodeId{directory.attributes.parent()},
+                                       options);
+}
+
 }  // namespace
 
 Task<Result<Status>> resolve_path(Client& client, InodeAddress root, Path path, CallOptions options,
@@ -46,7 +56,12 @@ Task<Result<Status>> resolve_path(Client& client, InodeAddress root, Path path, 
                            entry.name);
     }
     if (entry.name == "..") {
-      if (ancestors.size() > 1) ancestors.pop_back();
+      if (ancestors.size() > 1) {
+        ancestors.pop_back();
+      } else {
+        CO_TRY_ASSIGN(ancestors.front(),
+                      co_await get_parent_status(client, ancestors.front(), options));
+      }
       continue;
     }
     CO_TRY_ASSIGN(Status status, co_await enter_entry(client, entry, missing, options));

@@ -21,7 +21,7 @@ enum class MissingDirectories { kFail, kCreate };
 inline InodeAddress get_address(const Status& status) { return {status.view, status.get_inode()}; }
 
 // Follows mount points and relative symlinks, and stays on one release of each volume. `path`
-// starts at `root` whether or not it is absolute, and cannot leave it.
+// starts at `root` whether or not it is absolute, and ".." cannot leave the volume of `root`.
 Task<Result<Status>> resolve_path(Client& client, InodeAddress root, Path path, CallOptions options,
                                   MissingDirectories missing = MissingDirectories::kFail);
 

@@ -1,9 +1,8 @@
 // Copying files and trees between the local disk and a volume, with many calls in flight.
 //
-// Each file appears whole: a large one is written under a temporary name and then renamed. Existing
-// files are replaced and existing directories merged. Modes, modification times and symlinks are
-// copied; hard links become separate files. A transfer stops at its first error, and that error is
-// kOutcomeUnknown if anything was changed before.
+// Each file appears whole. Existing files are replaced. Existing directories are merged, and keep
+// their modes. Modes, modification times and symlinks are copied; hard links become separate files.
+// A transfer stops at its first error, which is kOutcomeUnknown if anything was changed before.
 #pragma once
 
 #include <functional>

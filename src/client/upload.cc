@@ -164,8 +164,24 @@ class Upload {
     co_return {};
   }
 
+  // A stream has no mode of its own, and the default would disclose a private file's new contents.
+  Task<Result<>> adopt_replaced_mode(LocalEntry& entry, const EntryAddress& target) {
+    const Result<Status> replaced = co_await get_entry_status(client_, target, options_.call);
+    // A directory may grant the right to insert without the right to look up.
+    if (!replaced && (replaced.error().code == ErrorCode::kNotFound ||
+                      replaced.error().code == ErrorCode::kAccessDenied)) {
+      co_return {};
+    }
+    CO_TRY(replaced);
+    if (replaced->attributes.type() == pb::FILE_TYPE_REGULAR) {
+      entry.mode = replaced->attributes.mode() & ACCESSPERMS;
+    }
+    co_return {};
+  }
+
   Task<Result<>> upload_file(LocalEntry& entry, const EntryAddress& target) {
     if (target.name.empty()) co_return make_error(ErrorCode::kIsDirectory, "is a directory");
+    if (!entry.size) CO_TRY(co_await adopt_replaced_mode(entry, target));
     pb::CreateFile::Request request = make_create_request(target, entry.type, entry.mode);
     request.set_mode(pb::CREATE_MODE_REPLACE);
     copy_attributes(entry, *request.mutable_attributes());
@@ -303,6 +319,9 @@ class Upload {
 Task<Result<TransferTotals>> upload_tree(Client& client, Path source, InodeAddress root,
                                          Path target, TransferOptions options) {
   CO_TRY_ASSIGN(std::vector<Level> levels, scan_tree(source));
+  if (!target.has_filename() && levels.front().front().type != pb::FILE_TYPE_DIRECTORY) {
+    co_return make_error(ErrorCode::kIsDirectory, "is a directory; append the name of the copy");
+  }
   CO_TRY_ASSIGN(EntryAddress entry, co_await resolve_parent(client, root, target, options.call,
                                                             MissingDirectories::kCreate));
   Upload upload(client, std::move(options));

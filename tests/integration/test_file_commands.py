@@ -204,3 +204,41 @@ def test_commands_accept_paths_inside_a_mount(cell, volume, start_mount, monkeyp
     assert cell.run_json("mountpoint", "show", "inner/")["volume"] == inner_volume
     cell.run("mountpoint", "remove", os.path.abspath("inner"))
     assert "inner" not in os.listdir()
+
+
+def test_get_keeps_the_mode_of_an_existing_directory(cell, volume, tmp_path):
+    cell.write_file(f"{volume}:/tree/new/file", b"")
+    tmp_path.chmod(0o700)
+    cell.run("file", "get", f"{volume}:/tree", tmp_path)
+    assert stat.S_IMODE(tmp_path.stat().st_mode) == 0o700
+    assert stat.S_IMODE((tmp_path / "new").stat().st_mode) == 0o755
+
+
+@pytest.mark.parametrize("size", [1, 2 * MIB])
+def test_file_replaced_from_a_stream_stays_private(cell, volume, tmp_path, size):
+    (tmp_path / "key").touch(0o600)
+    cell.run("file", "put", tmp_path / "key", f"{volume}:/key")
+    cell.write_file(f"{volume}:/key", bytes(size))
+    assert cell.run_json("file", "stat", f"{volume}:/key")["mode"] == "0600"
+
+
+def test_put_refuses_a_directory_path_for_a_file(cell, volume):
+    cell.write_file(f"{volume}:/missing/", b"contents", status=1)
+    assert list_names(cell, f"{volume}:/") == []
+
+
+def test_symlink_through_a_parent_reaches_its_target(cell, volume, start_mount, tmp_path):
+    root = start_mount(cell, volume).path
+    for directory in ("data", "inner/data"):
+        cell.write_file(f"{volume}:/{directory}/file", directory.encode())
+    (root / "inner/link").symlink_to("../data")
+    cell.run("file", "get", root / "inner/link", tmp_path)
+    assert (tmp_path / "file").read_text() == "data"
+
+    (tmp_path / "file").write_text("changed")
+    cell.run("file", "put", tmp_path, f"{volume}:/inner/link")
+    assert (root / "data/file").read_text() == "changed"
+    assert (root / "inner/data/file").read_text() == "inner/data"
+
+    (root / "outside").symlink_to("../data")
+    assert b"leaves the volume" in cell.run("file", "ls", f"{volume}:/outside", status=1).stderr
