@@ -73,8 +73,13 @@ Task<Result<>> handle_getattr(Request& request, std::optional<uint64_t> handle_i
   co_return request.send_reply(fuse_reply_attr, &node.attributes, timeout);
 }
 
-Task<Result<>> handle_setattr(Request& request, struct stat values, int fields) {
+Task<Result<>> handle_setattr(Request& request, struct stat values, int fields, bool has_handle) {
   CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
+  // The kernel leaves the check for truncate(2) to the daemon. OPEN has made that for ftruncate(2).
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0 && !has_handle) {
+    CO_TRY_ASSIGN(const client::Status status, co_await request.get_status());
+    CO_TRY(request.check_access(status, W_OK));
+  }
   CO_TRY(co_await change_attributes(request, request.node,
                                     make_changes(values, fields, request.mount.owners)));
   // The kernel applies this reply even if a notification overtook it, so it gets no timeout.

@@ -34,8 +34,8 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
     serve(request, node, handle_getattr, info != nullptr ? std::optional(info->fh) : std::nullopt);
   };
   operations.setattr = [](fuse_req_t request, NodeId node, struct stat* values, int fields,
-                          fuse_file_info*) {
-    serve(request, node, handle_setattr, *values, fields);
+                          fuse_file_info* info) {
+    serve(request, node, handle_setattr, *values, fields, info != nullptr);
   };
   operations.access = [](fuse_req_t request, NodeId node, int access) {
     serve(request, node, handle_access, access);

@@ -17,7 +17,7 @@ Task<Result<>> handle_lookup(Request& request, std::string name);
 
 // attribute_operations.cc
 Task<Result<>> handle_getattr(Request& request, std::optional<uint64_t> handle_id);
-Task<Result<>> handle_setattr(Request& request, struct stat values, int fields);
+Task<Result<>> handle_setattr(Request& request, struct stat values, int fields, bool has_handle);
 Task<Result<>> handle_access(Request& request, int access);
 Task<Result<>> handle_readlink(Request& request);
 Task<Result<>> handle_statfs(Request& request);

@@ -226,3 +226,23 @@ def test_quota_is_reported_at_write_and_by_statfs(cell, start_mount):
         (root / str(index)).touch()
     with expect_errno(errno.EDQUOT):
         (root / "excess").touch()
+
+
+def test_read_only_file_cannot_be_truncated_by_path(cell, start_mount):
+    if os.geteuid() != 0:
+        pytest.skip("requires root")
+    mount = start_mount(cell, cell.create_volume())
+    (mount.path / "file").write_text("contents")
+    (mount.path / "file").chmod(0o444)
+    mount.stop()
+    directory = mount.path.parent
+    for name in ("client.toml", "ca.pem", "admin.token"):
+        (directory / name).write_bytes((cell.directory / name).read_bytes())
+    run_program("chown", "--recursive", "nobody", directory)
+    mount.token_file = directory / "admin.token"
+    mount.options += ("--local-user", "nobody", "--config", directory / "client.toml")
+    mount.start()
+    script = "import ctypes, os, sys; ctypes.CDLL(None).truncate(os.fsencode(sys.argv[1]), 0)"
+    run_program("/usr/bin/python3", "-c", script, mount.path / "file", user="nobody",
+                group="nogroup")
+    assert run_program("cat", mount.path / "file", user="nobody", group="nogroup") == "contents"
