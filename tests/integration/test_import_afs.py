@@ -124,3 +124,19 @@ volumes = [
     (tmp_path / "late.dump").symlink_to(FULL_DUMP)
     assert cell.run_json("cell", "import-afs", manifest)["applied_count"] == 2
     assert cell.read_file("piped.readonly:/notes") == b"second\n"
+
+
+@pytest.mark.parametrize("noun", ["user", "cell"])
+def test_empty_input_file_is_refused(cell, tmp_path, noun):
+    (tmp_path / "empty").touch()
+    cell.run(noun, "import-afs", tmp_path / "empty", status=1)
+
+
+@pytest.mark.parametrize("line_end", ["\n", "\r\n", "\r"])
+def test_group_member_without_an_entry_is_reported(cell, tmp_path, line_end):
+    lines = ["listed 128/20 7001 -204 -204", "banned 2/0 -7000 -204 -204",
+             "   listed 7001", "   unlisted 7002"]
+    (tmp_path / "groups").write_text(line_end.join(lines))
+    (problem,) = cell.run_json("user", "import-afs", tmp_path / "groups", status=3)["problems"]
+    assert problem.startswith("banned: member ID 7002")
+    assert cell.run_json("group", "show", "banned")["members"] == ["listed"]

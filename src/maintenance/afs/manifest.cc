@@ -71,6 +71,9 @@ Result<std::vector<ManifestVolume>> load_manifest(const Path& path, const std::s
     TRY(table.check_keys());
   }
   TRY(root.check_keys());
+  if (volumes.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "{} lists no volume", path.string());
+  }
   return volumes;
 }
 

@@ -1,5 +1,6 @@
 #include "maintenance/afs/protection.h"
 
+#include <boost/algorithm/string/replace.hpp>
 #include <sstream>
 
 #include "auth/identity.h"
@@ -44,11 +45,25 @@ Task<> fill_group_or_report(Tool& tool, const ProtectionDatabase& database, int3
   if (!filled) report.problems.push_back(database.at(id).name + ": " + filled.error().message);
 }
 
+// A group that lacks a member would not deny that member what its negative ACL entries deny.
+std::vector<std::string> describe_unlisted_members(const ProtectionDatabase& database) {
+  std::vector<std::string> problems;
+  for (const auto& [id, group] : database) {
+    for (const int32_t member : group.members) {
+      if (database.contains(member)) continue;
+      problems.push_back(
+          fmt::format("{}: member ID {} has no entry; run pt_util with -user", group.name, member));
+    }
+  }
+  return problems;
+}
+
 }  // namespace
 
 Result<ProtectionDatabase> parse_protection_database(const std::string& text) {
   ProtectionDatabase database;
-  std::istringstream lines(text);
+  std::istringstream lines(
+      boost::replace_all_copy(boost::replace_all_copy(text, "\r\n", "\n"), "\r", "\n"));
   int32_t id = 0;
   size_t line_number = 0;
   for (std::string line; std::getline(lines, line);) {
@@ -74,6 +89,8 @@ Result<ProtectionDatabase> parse_protection_database(const std::string& text) {
                         id);
     }
   }
+  if (database.empty())
+    return make_error(ErrorCode::kInvalidArgument, "no user or group is listed");
   return database;
 }
 
@@ -100,7 +117,7 @@ Task<Result<ProtectionReport>> import_protection_database(Tool& tool, Protection
   CO_TRY_ASSIGN(const auto results, co_await client::create_principals(
                                         tool.get_location(), principals, tool.get_deadline()));
 
-  ProtectionReport report;
+  ProtectionReport report{.problems = describe_unlisted_members(database)};
   for (size_t index = 0; index < results.size(); ++index) {
     const pb::NewPrincipal& principal = principals[index];
     if (results[index].error().code() == 0) {
