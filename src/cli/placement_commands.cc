@@ -125,6 +125,14 @@ class DrainServer : public PlacementCommand {
       CO_TRY(co_await context.location.write<pb::UpdateServer>(request, tool.get_deadline()));
     }
     if (cancels_) co_return {};
+    const Result<> result = co_await move_copies(context, tool);
+    if (result || is_dry_run_) co_return result;
+    co_return make_error(ErrorCode::kOutcomeUnknown,
+                         "{}; {} gets no new volumes until `cellfs server drain {} --cancel`",
+                         result.error().message, server_, server_);
+  }
+
+  Task<Result<>> move_copies(Context& context, Tool& tool) {
     CO_TRY_ASSIGN(ServerSpace source, co_await fetch_space(tool, server_));
     auto targets = co_await fetch_targets(tool, server_);
     CO_TRY_ASSIGN(const auto moves, maintenance::plan_drain(std::move(source), std::move(targets)));

@@ -156,3 +156,9 @@ def test_damaged_volume_moves_only_after_its_repair(cell):
     assert cell.run_json("check", "run", "--volume", name)["repaired"] == [name]
     cell.run("volume", "move", name, "file-2")
     assert cell.read_file(f"{name}:/file") == contents
+
+
+def test_drain_without_a_target_is_partly_done(start_cell):
+    cell = start_cell(location_servers=1)
+    cell.run("server", "drain", "file-0", "--dry-run", status=1)
+    assert b"--cancel" in cell.run("server", "drain", "file-0", status=3).stderr
