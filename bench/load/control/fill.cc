@@ -4,6 +4,7 @@
 
 #include "auth/acl.h"
 #include "base/log.h"
+#include "client/transfer.h"
 #include "load/check/history.h"
 #include "load/control/parallel_clients.h"
 
@@ -110,11 +111,11 @@ Task<Result<>> fill_volumes(client::Client& client, RunPlan& plan,
     if (index >= plan.dataset.volumes.size()) break;
     InitialVolume& volume = plan.dataset.volumes[index];
     CO_TRY(co_await client.mutate<pb::SetAcl>({volume.id}, acl_request));
-    CO_TRY(co_await run_until_failure(
+    CO_TRY(co_await client::run_until_error(
         volume.directories.size(), kCallsPerVolume,
         [&](size_t child) { return create_directory(client, volume, child); }));
     const size_t concurrency = std::clamp<size_t>(volume.files.size() / 16, kCallsPerVolume, 128);
-    CO_TRY(co_await run_until_failure(volume.files.size(), concurrency, [&](size_t child) {
+    CO_TRY(co_await client::run_until_error(volume.files.size(), concurrency, [&](size_t child) {
       return create_file(client, volume, child, get_content_seed(plan.workload, index, child));
     }));
   }
@@ -167,8 +168,8 @@ Result<> fill_shard_volumes(RunPlan& plan) {
   log_info("filling the volumes");
   std::atomic<uint32_t> next_volume = plan.shard_index;
   return run_on_parallel_clients(plan, [&](client::Client& client) {
-    return run_until_failure(kVolumesPerThread, kVolumesPerThread,
-                             [&](size_t) { return fill_volumes(client, plan, next_volume); });
+    return client::run_until_error(kVolumesPerThread, kVolumesPerThread,
+                                   [&](size_t) { return fill_volumes(client, plan, next_volume); });
   });
 }
 
@@ -176,10 +177,11 @@ Result<> release_dataset(const RunPlan& plan) {
   log_info("releasing the replicated volumes");
   rpc::EventLoop loop;
   client::LocationClient locations(loop, plan.credentials, plan.cell.location_servers);
-  TRY(run_to_completion(
-      loop, run_until_failure(plan.dataset.volumes.size(), kConcurrentReleases, [&](size_t volume) {
-        return release_volume(locations, plan, volume);
-      })));
+  TRY(run_to_completion(loop, client::run_until_error(plan.dataset.volumes.size(),
+                                                      kConcurrentReleases, [&](size_t volume) {
+                                                        return release_volume(locations, plan,
+                                                                              volume);
+                                                      })));
   return save_manifest(plan.workload, plan.dataset, plan.get_manifest_path());
 }
 

@@ -5,13 +5,6 @@ namespace {
 
 constexpr size_t kMaxThreadCount = 12;
 
-Task<> run_unless_failed(const std::function<Task<Result<>>(size_t)>& make_task, size_t index,
-                         Result<>& status) {
-  if (!status) co_return;
-  Result<> result = co_await make_task(index);
-  if (status) status = std::move(result);
-}
-
 }  // namespace
 
 client::Client make_administrator_client(rpc::EventLoop& loop, const RunPlan& plan) {
@@ -32,15 +25,6 @@ Result<> run_on_parallel_clients(const RunPlan& plan,
   }
   for (auto& result : results) TRY(result.get());
   return {};
-}
-
-Task<Result<>> run_until_failure(size_t count, size_t concurrency,
-                                 std::function<Task<Result<>>(size_t)> make_task) {
-  Result<> status;
-  co_await run_concurrently(count, concurrency, [&](size_t index) {
-    return run_unless_failed(make_task, index, status);
-  });
-  co_return status;
 }
 
 }  // namespace cellfs::load

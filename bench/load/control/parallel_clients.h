@@ -15,8 +15,4 @@ client::Client make_administrator_client(rpc::EventLoop& loop, const RunPlan& pl
 [[nodiscard]] Result<> run_on_parallel_clients(
     const RunPlan& plan, const std::function<Task<Result<>>(client::Client&)>& work);
 
-// Like run_concurrently, but starts no task after a failure and returns the first.
-Task<Result<>> run_until_failure(size_t count, size_t concurrency,
-                                 std::function<Task<Result<>>(size_t)> make_task);
-
 }  // namespace cellfs::load

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <unordered_map>
 
+#include "client/transfer.h"
 #include "load/check/volume_checker.h"
 #include "load/control/parallel_clients.h"
 #include "load/report/statistics.h"
@@ -161,17 +162,17 @@ class Verifier {
 
 Task<Result<>> read_whole_volume(RecordedAccess& access) {
   const InitialVolume& volume = access.recorder.plan.dataset.volumes[access.prototype.volume];
-  CO_TRY(co_await run_until_failure(volume.directories.size(), kCallsPerVolume, [&](size_t index) {
-    return access.list_directory(volume.directories[index]);
-  }));
+  CO_TRY(co_await client::run_until_error(
+      volume.directories.size(), kCallsPerVolume,
+      [&](size_t index) { return access.list_directory(volume.directories[index]); }));
   const auto read_whole_file = [](RecordedAccess& access, InodeId inode) -> Task<Result<>> {
     Result<> result = co_await access.read_file(inode, 0, kMaxFileBytes);
     // The history decides whether the file was damaged on purpose.
     co_return result || is_damage_error(result.error().code) ? Result<>{} : result;
   };
-  co_return co_await run_until_failure(volume.files.size(), kCallsPerVolume, [&](size_t index) {
-    return read_whole_file(access, volume.files[index].inode);
-  });
+  co_return co_await client::run_until_error(
+      volume.files.size(), kCallsPerVolume,
+      [&](size_t index) { return read_whole_file(access, volume.files[index].inode); });
 }
 
 Result<pb::RunReport> verify_volumes(const RunPlan& plan, const VerificationOptions& options) {
