@@ -71,6 +71,9 @@ class SelectionArguments {
     TRY_ASSIGN(const std::string text, read_text_file(names_file_));
     std::istringstream lines(text);
     for (std::string name; lines >> name;) selection.names->insert(name);
+    if (selection.names->empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "{} lists no volume", names_file_.string());
+    }
     return selection;
   }
 
@@ -98,7 +101,8 @@ class RunBackup : public ToolCommand {
         const BackupReport report,
         co_await run_backup(tool, *repository, {selection}, make_progress_callback("Volumes")));
     print_result(to_json(report), context.options.prints_json);
-    co_return check_no_problems(report.sweep.failures.size(), "volumes that are not backed up");
+    co_return check_no_problems(report.sweep.failures.size() + report.damaged_volumes.size(),
+                                "volumes that are not completely backed up");
   }
 
   Path directory_;

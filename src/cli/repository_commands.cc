@@ -1,6 +1,7 @@
 // The commands that read or prune a backup repository. None of them needs a running cell.
 #include <nlohmann/json.hpp>
 
+#include "base/nightly_config.h"
 #include "base/units.h"
 #include "cli/tool_command.h"
 #include "maintenance/extract.h"
@@ -22,10 +23,11 @@ class RepositoryCommand : public Command {
     return run(*repository, options.prints_json);
   }
 
+ protected:
+  Path directory_;
+
  private:
   virtual Result<> run(const Repository& repository, bool prints_json) = 0;
-
-  Path directory_;
 };
 
 Result<> print_report(const RepositoryReport& report, const std::string& verb, bool prints_json) {
@@ -100,20 +102,39 @@ class VerifyBackups : public RepositoryCommand {
 class PruneBackups : public RepositoryCommand {
   void add_arguments(Arguments& arguments) override {
     RepositoryCommand::add_arguments(arguments);
-    arguments.add_optional("--keep-daily", options_.retention.daily_count, "Default 14");
-    arguments.add_optional("--keep-weekly", options_.retention.weekly_count, "Default 8");
-    arguments.add_optional("--keep-monthly", options_.retention.monthly_count, "Default 12");
+    arguments.add_optional("--keep-daily", daily_count_, "Default 14");
+    arguments.add_optional("--keep-weekly", weekly_count_, "Default 8");
+    arguments.add_optional("--keep-monthly", monthly_count_, "Default 12");
     arguments.add_optional("--forget", forgotten_id_,
-                           "Remove every dump of the volume with this ID");
+                           "Instead, remove every dump of the volume with this ID");
   }
 
   Result<> run(const Repository& repository, bool prints_json) override {
-    if (forgotten_id_) options_.forgotten_volume_ids = {*forgotten_id_};
-    TRY_ASSIGN(const RepositoryReport report, prune_repository(repository, options_));
+    TRY_ASSIGN(const RepositoryReport report, forgotten_id_
+                                                  ? forget_volume(repository, *forgotten_id_)
+                                                  : apply_retention(repository));
     return print_report(report, "removed", prints_json);
   }
 
-  PruneOptions options_;
+  Result<RepositoryReport> apply_retention(const Repository& repository) const {
+    // The defaults could remove dumps that the backup host's configuration retains.
+    if (!(daily_count_ && weekly_count_ && monthly_count_) &&
+        std::filesystem::exists(directory_ / kNightlyReportFile)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the nightly run prunes {} as [nightly] says; to prune it by hand, give "
+                        "--keep-daily, --keep-weekly and --keep-monthly",
+                        directory_.string());
+    }
+    const RetentionPolicy defaults;
+    return prune_repository(repository,
+                            {.retention = {daily_count_.value_or(defaults.daily_count),
+                                           weekly_count_.value_or(defaults.weekly_count),
+                                           monthly_count_.value_or(defaults.monthly_count)}});
+  }
+
+  std::optional<uint64_t> daily_count_;
+  std::optional<uint64_t> weekly_count_;
+  std::optional<uint64_t> monthly_count_;
   std::optional<uint64_t> forgotten_id_;
 };
 
@@ -146,7 +167,7 @@ const Registration<VerifyBackups> kVerify("backup verify", "Read every dump and 
                                           "cellfs backup verify --repository /srv/backup");
 const Registration<PruneBackups> kPrune(
     "backup prune", "Remove the backups that retention does not keep",
-    "cellfs backup prune --repository /srv/backup --keep-monthly 6");
+    "cellfs backup prune --repository /srv/backup --keep-daily 7 --keep-weekly 4 --keep-monthly 6");
 const Registration<ExtractBackup<false>> kExtract(
     "backup extract", "Restore one file or subtree to a local path",
     "cellfs backup extract user.ana --repository /srv/backup --path /thesis --output thesis");

@@ -45,8 +45,20 @@ class DumpVolume : public ToolCommand {
   }
 
   Task<Result<>> run_tool(Context& context, Tool& tool) override {
-    if (output_path_ == "-") co_return co_await write_dump(context, tool, open_standard_output());
-    CO_TRY_ASSIGN(ReplacementFile output, ReplacementFile::create(output_path_));
+    if (output_path_ == "-") {
+      CO_TRY(co_await write_dump(context, tool, open_standard_output()));
+    } else {
+      CO_TRY(co_await replace_output_file(context, tool));
+    }
+    co_return check_no_damage(damaged_bytes_);
+  }
+
+  Task<Result<>> replace_output_file(Context& context, Tool& tool) {
+    // A symlink, such as /dev/stdout, is kept, and its target is replaced.
+    const Path path = std::filesystem::is_regular_file(output_path_)
+                          ? std::filesystem::canonical(output_path_)
+                          : output_path_;
+    CO_TRY_ASSIGN(ReplacementFile output, ReplacementFile::create(path));
     CO_TRY(co_await write_dump(context, tool, output.get_file()));
     co_return output.commit();
   }
@@ -57,12 +69,22 @@ class DumpVolume : public ToolCommand {
                                                           tool.get_deadline()));
     pb::OpenDump::Request request;
     request.set_volume_id(lookup.volume().id());
-    co_return co_await tool.read_dump(lookup.volume().server(), request,
-                                      [&](std::string_view chunk) { return file.write(chunk); });
+    stream::Decoder decoder;
+    const auto count_damage = [this](const pb::StreamRecord& record) {
+      damaged_bytes_ += record.range().damaged_length();
+      return Result<>();
+    };
+    const auto write_chunk = [&](std::string_view chunk) -> Result<> {
+      TRY(decoder.visit_chunk(chunk, count_damage));
+      return file.write(chunk);
+    };
+    CO_TRY(co_await tool.read_dump(lookup.volume().server(), request, write_chunk));
+    co_return decoder.check_complete();
   }
 
   std::string name_;
   Path output_path_;
+  uint64_t damaged_bytes_ = 0;
 };
 
 class RestoreDump : public RestoreCommand {
@@ -78,7 +100,7 @@ class RestoreDump : public RestoreCommand {
     const auto source = stream::decode_chunks(stream::make_file_reader(file));
     CO_TRY_ASSIGN(const RestoreReport report, co_await restore_volume(tool, target_, *source));
     print_restore(target_, report, context.options.prints_json);
-    co_return Result<>();
+    co_return check_no_damage(report.damaged_bytes);
   }
 
   RestoreTarget target_;
@@ -122,7 +144,7 @@ class RestoreBackup : public RepositoryRestoreCommand {
     CO_TRY_ASSIGN(const RestoreReport report,
                   co_await restore_chain(tool, repository, chain, target_));
     print_restore(target_, report, prints_json);
-    co_return Result<>();
+    co_return check_no_damage(report.damaged_bytes);
   }
 
   std::string name_;

@@ -198,28 +198,18 @@ class ArchiveWriter {
   uint64_t offset_ = 0;
 };
 
-}  // namespace
-
-Result<std::vector<std::string>> extract_files(const SourceOpener& open_source,
-                                               const ExtractOptions& options) {
-  if (std::filesystem::exists(std::filesystem::symlink_status(options.output_path))) {
-    return make_error(ErrorCode::kExists, "{} already exists", options.output_path.string());
-  }
-  TRY_ASSIGN(auto source, open_source());
-  TRY_ASSIGN(Tree tree, read_tree(*source));
-  TRY_ASSIGN(const uint64_t top_inode, resolve_path(tree, options.volume_path));
+// Returns the paths that were left out because their data is damaged.
+Result<std::vector<std::string>> write_tree(ArchiveWriter& writer, Tree& tree, uint64_t top_inode,
+                                            stream::RecordSource& source,
+                                            const ExtractOptions& options) {
   const Path tar_path =
       "." / ("/" / Path(options.volume_path) / "").lexically_normal().relative_path();
-
-  ArchiveWriter writer;
-  TRY(writer.open(options));
   for (const Node* directory : assign_paths(
            tree, top_inode, options.writes_tar ? tar_path.parent_path() : options.output_path)) {
     TRY(writer.start_node(directory));
   }
   std::vector<std::string> damaged_paths;
-  TRY_ASSIGN(source, open_source());
-  TRY(stream::visit_records(*source, [&](pb::StreamRecord& record) -> Result<> {
+  TRY(stream::visit_records(source, [&](pb::StreamRecord& record) -> Result<> {
     if (record.range().has_data() && writer.has_node())
       return writer.write_data(record.range().offset(), record.range().data());
     if (!record.has_inode()) return {};
@@ -233,6 +223,31 @@ Result<std::vector<std::string>> extract_files(const SourceOpener& open_source,
   }));
   TRY(writer.close());
   return damaged_paths;
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> extract_files(const SourceOpener& open_source,
+                                               const ExtractOptions& options) {
+  const bool is_standard_output = options.output_path == "-";
+  if (is_standard_output && !options.writes_tar) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "only `backup export` writes to standard output");
+  }
+  if (!is_standard_output &&
+      std::filesystem::exists(std::filesystem::symlink_status(options.output_path))) {
+    return make_error(ErrorCode::kExists, "{} already exists", options.output_path.string());
+  }
+  TRY_ASSIGN(auto source, open_source());
+  TRY_ASSIGN(Tree tree, read_tree(*source));
+  TRY_ASSIGN(const uint64_t top_inode, resolve_path(tree, options.volume_path));
+  TRY_ASSIGN(source, open_source());
+  ArchiveWriter writer;
+  TRY(writer.open(options));
+  auto damaged_paths = write_tree(writer, tree, top_inode, *source, options);
+  if (damaged_paths) return damaged_paths;
+  return make_error(ErrorCode::kOutcomeUnknown, "the output {} is incomplete: {}",
+                    options.output_path.string(), damaged_paths.error().message);
 }
 
 }  // namespace cellfs::maintenance

@@ -41,14 +41,21 @@ std::unexpected<Error> make_damage_error(const File& file, uint64_t offset) {
                     offset);
 }
 
+// A bad sector is damage too, although it gives an error and no wrong bytes.
+Result<> read_pack_bytes(const File& file, uint64_t offset, std::span<char> buffer) {
+  const Result<size_t> size = file.read_at(offset, buffer);
+  if (!size) return make_error(ErrorCode::kCorrupt, "{}", size.error().message);
+  return *size == buffer.size() ? Result<>() : make_damage_error(file, offset);
+}
+
 // Reads the block at `offset`, which must end by `end`, and advances `offset`.
 Result<std::string> read_block(const File& file, uint64_t& offset, uint64_t end) {
   BlockHeader header{};
-  TRY(file.read_at(offset, get_bytes(header)));
+  TRY(read_pack_bytes(file, offset, get_bytes(header)));
   const uint64_t block_end = offset + sizeof(header) + header.compressed_size;
   if (block_end > end) return make_damage_error(file, offset);
   std::string compressed(header.compressed_size, '\0');
-  TRY(file.read_at(offset + sizeof(header), compressed));
+  TRY(read_pack_bytes(file, offset + sizeof(header), compressed));
   if (compute_checksum(compressed, header.size) != header.checksum) {
     return make_damage_error(file, offset);
   }
@@ -144,7 +151,7 @@ Result<pb::PackIndex> read_pack_index(const Path& path) {
   if (size < sizeof(Footer)) return make_damage_error(file, 0);
   Footer footer{};
   const uint64_t footer_offset = size - sizeof(footer);
-  TRY(file.read_at(footer_offset, get_bytes(footer)));
+  TRY(read_pack_bytes(file, footer_offset, get_bytes(footer)));
   if (footer.magic != kMagic || footer.index_offset > footer_offset)
     return make_damage_error(file, footer_offset);
   if (footer.version != kFormatVersion) {

@@ -1,6 +1,7 @@
 #include "maintenance/prune.h"
 
 #include <map>
+#include <set>
 
 #include "base/limits.h"
 #include "base/units.h"
@@ -77,8 +78,8 @@ Result<> read_chunks(const Repository& repository, const pb::DumpEntry& dump,
 }
 
 // Copies the pack's other dumps, then removes it.
-Result<> remove_entries(const Repository& repository, uint64_t pack_id,
-                        const std::set<EntryKey>& keys, RepositoryReport& report) {
+Result<> remove_pack_entries(const Repository& repository, uint64_t pack_id,
+                             const std::set<EntryKey>& keys, RepositoryReport& report) {
   TRY_ASSIGN(const auto dumps, repository.get_catalog().list_pack_dumps(pack_id));
   PackBatcher batcher(repository);
   uint64_t byte_count = 0;
@@ -97,6 +98,15 @@ Result<> remove_entries(const Repository& repository, uint64_t pack_id,
   report.dump_count += keys.size();
   report.byte_count += byte_count;
   return {};
+}
+
+void remove_entries(const Repository& repository, const EntriesByPack& entries,
+                    RepositoryReport& report) {
+  for (const auto& [pack_id, keys] : entries) {
+    if (const Result<> removed = remove_pack_entries(repository, pack_id, keys, report); !removed) {
+      report.problems.push_back(removed.error().message);
+    }
+  }
 }
 
 Result<> verify_dump(const Repository& repository, const History& history,
@@ -132,9 +142,7 @@ Result<RepositoryReport> prune_repository(const Repository& repository,
   std::vector<uint64_t> merged_ids;
   for (const uint64_t volume_id : volume_ids) {
     TRY_ASSIGN(const History history, catalog.list_volume_dumps(volume_id));
-    const Result<> merged = options.forgotten_volume_ids.contains(volume_id)
-                                ? Result<>()
-                                : merge_expired_dumps(batcher, history, options);
+    const Result<> merged = merge_expired_dumps(batcher, history, options);
     merged ? merged_ids.push_back(volume_id)
            : report.problems.push_back(describe_problem(history.back(), merged.error()));
   }
@@ -145,16 +153,22 @@ Result<RepositoryReport> prune_repository(const Repository& repository,
   EntriesByPack unneeded;
   for (const uint64_t volume_id : merged_ids) {
     TRY_ASSIGN(const History history, catalog.list_volume_dumps(volume_id));
-    const bool is_forgotten = options.forgotten_volume_ids.contains(volume_id);
-    collect_unneeded_entries(
-        history, is_forgotten ? History() : select_retained_points(history, options.retention),
-        unneeded);
+    collect_unneeded_entries(history, select_retained_points(history, options.retention), unneeded);
   }
-  for (const auto& [pack_id, keys] : unneeded) {
-    if (const Result<> removed = remove_entries(repository, pack_id, keys, report); !removed) {
-      report.problems.push_back(removed.error().message);
-    }
+  remove_entries(repository, unneeded, report);
+  return report;
+}
+
+Result<RepositoryReport> forget_volume(const Repository& repository, uint64_t volume_id) {
+  TRY(repository.lock_exclusively());
+  TRY_ASSIGN(const History history, repository.get_catalog().list_volume_dumps(volume_id));
+  if (history.empty() || volume_id == kDatabaseVolumeId) {
+    return make_error(ErrorCode::kNotFound, "the repository has no dump of volume {}", volume_id);
   }
+  EntriesByPack entries;
+  collect_unneeded_entries(history, /*retained_points=*/{}, entries);
+  RepositoryReport report;
+  remove_entries(repository, entries, report);
   return report;
 }
 

@@ -1,8 +1,6 @@
 // Retention and verification of a repository. Both block, and need no server.
 #pragma once
 
-#include <set>
-
 #include "maintenance/dump_writer.h"
 
 namespace cellfs::maintenance {
@@ -12,7 +10,6 @@ namespace cellfs::maintenance {
 
 struct PruneOptions {
   RetentionPolicy retention;
-  std::set<uint64_t> forgotten_volume_ids;  // All their dumps are removed.
   // Rewrites a large full dump only on one night in 28, chosen by volume ID, so that no night
   // rewrites the whole repository.
   bool staggers_full_dumps = false;
@@ -29,6 +26,9 @@ struct RepositoryReport {
 // exclusively.
 Result<RepositoryReport> prune_repository(const Repository& repository,
                                           const PruneOptions& options);
+
+// Removes every dump of one volume, and no other. Leaves the repository locked exclusively.
+Result<RepositoryReport> forget_volume(const Repository& repository, uint64_t volume_id);
 
 // Reads the dumps of one volume in `period_days`, and checks that their chains are complete. A
 // damaged dump is marked, so that the volume's next backup does not depend on it.

@@ -130,8 +130,10 @@ class ServerRecovery {
     CO_TRY_ASSIGN(Chain chain, co_await tool_.run_on_worker([&] {
       return repository_.find_chain_by_id(entry.id(), options_.time_ns);
     }));
-    CO_TRY(co_await restore_chain(tool_, repository_, std::move(chain),
-                                  {entry.name(), options_.target_server}));
+    CO_TRY_ASSIGN(const RestoreReport report,
+                  co_await restore_chain(tool_, repository_, std::move(chain),
+                                         {entry.name(), options_.target_server}));
+    CO_TRY(check_no_damage(report.damaged_bytes));
     if (!options_.releases_volumes || entry.replicas().empty()) co_return Result<>();
     co_return co_await tool_.release_volume(VolumeId{entry.id()});
   }

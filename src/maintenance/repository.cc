@@ -87,7 +87,9 @@ Result<std::unique_ptr<Repository>> Repository::open(const Path& directory, bool
 }
 
 Result<> Repository::load_catalog() {
-  TRY_ASSIGN(catalog_, Catalog::open(directory_ / kCatalogFile));
+  // SQLite cannot open a database in WAL mode without creating files beside it.
+  const bool is_writable = ::access(directory_.c_str(), W_OK) == 0;
+  TRY_ASSIGN(catalog_, Catalog::open(is_writable ? directory_ / kCatalogFile : ":memory:"));
   // In this order, a pack that another process commits meanwhile is not taken for a missing one.
   TRY_ASSIGN(const auto catalog_ids, catalog_->list_pack_ids());
   TRY_ASSIGN(const auto file_ids, list_pack_files());

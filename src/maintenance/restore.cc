@@ -38,6 +38,23 @@ Task<Result<pb::VolumeEntry>> create_empty_volume(Tool& tool, std::string name, 
   co_return (co_await tool.get_location().create_volumes({volume}, tool.get_deadline())).front();
 }
 
+class DamageCountingSource : public stream::RecordSource {
+ public:
+  explicit DamageCountingSource(stream::RecordSource& source) : source_(source) {}
+
+  Result<std::optional<pb::StreamRecord>> read_record() override {
+    TRY_ASSIGN(auto record, source_.read_record());
+    if (record) damaged_bytes_ += record->range().damaged_length();
+    return record;
+  }
+
+  uint64_t get_damaged_bytes() const { return damaged_bytes_; }
+
+ private:
+  stream::RecordSource& source_;
+  uint64_t damaged_bytes_ = 0;
+};
+
 // Encodes the next chunk while the previous one is in transit.
 Task<Result<>> encode_records(Tool& tool, stream::RecordSource& source, stream::Encoder& encoder,
                               ChunkSink sink) {
@@ -101,9 +118,22 @@ Task<Result<RestoreReport>> restore_volume(Tool& tool, RestoreTarget target,
 
   stream::Encoder encoder;
   encoder.add_record(*header);
-  co_return co_await run_restore_job(tool, entry, target.discards_current, [&](ChunkSink sink) {
-    return encode_records(tool, source, encoder, std::move(sink));
-  });
+  DamageCountingSource counting_source(source);
+  const auto produce_chunks = [&](ChunkSink sink) {
+    return encode_records(tool, counting_source, encoder, std::move(sink));
+  };
+  CO_TRY_ASSIGN(RestoreReport report,
+                co_await run_restore_job(tool, entry, target.discards_current, produce_chunks));
+  report.damaged_bytes = counting_source.get_damaged_bytes();
+  co_return report;
+}
+
+Result<> check_no_damage(uint64_t damaged_bytes) {
+  if (damaged_bytes == 0) return {};
+  return make_error(ErrorCode::kOutcomeUnknown,
+                    "done, except for {} bytes that were unreadable when the dump was made; "
+                    "`cellfs check run` names the files",
+                    damaged_bytes);
 }
 
 Task<Result<std::map<uint64_t, pb::LocalVolume>>> list_read_write_volumes(

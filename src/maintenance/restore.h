@@ -16,7 +16,11 @@ struct RestoreReport {
   std::string server;
   // The removed volume that holds the replaced contents and snapshots, if there were any.
   std::string replaced_volume_name;
+  uint64_t damaged_bytes = 0;  // They were unreadable when the stream was made, and remain so.
 };
+
+// kOutcomeUnknown, meaning partly done, unless a dump's `damaged_bytes` is 0.
+[[nodiscard]] Result<> check_no_damage(uint64_t damaged_bytes);
 
 // `source` is a full stream, or a difference from the stream that was last restored into the
 // volume. It is read on worker threads. A failure leaves the volume as it was, and creates none.

@@ -19,6 +19,11 @@ from support.cell import BIN_DIRECTORY, run_cellfs, run_supervisor, wait_until
 from support.volumes import list_snapshot_names
 
 
+def limit_file_size():
+    signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
+
+
 @pytest.fixture
 def volume(cell, tmp_path):
     return BackedUpVolume(cell, tmp_path)
@@ -81,10 +86,6 @@ def test_damaged_dump_is_reported_never_restored_and_then_replaced(volume):
 
 
 def test_failed_repository_write_loses_nothing(volume):
-    def limit_file_size():
-        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
-        resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
-
     volume.back_up()
     first_files = dict(volume.files)
     volume.write_file("large", random.randbytes(5 << 20))
@@ -266,3 +267,73 @@ nightly = {{ repository = "{volume.repository}" }}
     report = json.loads((volume.repository / "report.json").read_text())
     assert (report["backup"]["volume_count"], report["check"]["volume_count"]) == (2, 2)
     assert volume.read_backup() == volume.files
+
+
+def test_forget_removes_only_the_named_volume(volume):
+    other_name = volume.cell.create_volume()
+    for index in range(2):
+        volume.write_file("small", str(index).encode())
+        volume.run_backup("run", "--volume", volume.name, other_name)
+    other_id = volume.run_backup("list", other_name)[0]["id"]
+    assert volume.run_backup("prune", "--forget", other_id)["removed_count"] == 1
+    assert [dump["name"] for dump in volume.run_backup("list")] == [volume.name]
+    assert len(volume.run_backup("list", volume.name)) == 2
+    assert volume.read_backup() == volume.files
+    run_cellfs("backup", "prune", "--repository", volume.repository, "--forget", other_id, status=1)
+
+
+def test_default_retention_does_not_override_the_nightly_one(start_cell, tmp_path):
+    cell = start_cell(location_servers=1)
+    with cell.config_path.open("a") as config:
+        config.write(f'\n[nightly]\nrepository = "{tmp_path}"\nkeep_monthly = 60\n')
+    cell.run("nightly", "run")
+    command = ["backup", "prune", "--repository", tmp_path, "--keep-daily", 1, "--keep-weekly", 1]
+    assert b"--keep-monthly" in cell.run(*command, status=1).stderr
+    cell.run(*command, "--keep-monthly", 1)
+
+
+@pytest.mark.parametrize("verb", ["extract", "export"])
+def test_incomplete_extraction_is_reported_as_partly_done(volume, tmp_path, verb):
+    volume.back_up()
+    with volume.cell.start_command(
+        "backup", verb, volume.name, "--repository", volume.repository,
+        "--output", tmp_path / "output", preexec_fn=limit_file_size, stderr=subprocess.PIPE,
+    ) as process:
+        assert b"is incomplete" in process.stderr.read()
+    assert process.returncode == 3
+
+
+def test_dump_is_written_through_a_symlink(volume, tmp_path):
+    (tmp_path / "dump").touch()
+    (tmp_path / "link").symlink_to("dump")
+    volume.cell.run("volume", "dump", volume.name, "--output", tmp_path / "link")
+    assert (tmp_path / "link").is_symlink() and (tmp_path / "dump").stat().st_size > 5 << 20
+
+
+def test_empty_volume_list_is_refused(cell, tmp_path):
+    (tmp_path / "names").write_text("\n")
+    result = cell.run("backup", "run", "--repository", tmp_path / "repository",
+                      "--volumes-from", tmp_path / "names", status=1)
+    assert b"lists no volume" in result.stderr
+
+
+def test_read_error_in_a_pack_starts_a_new_chain(volume):
+    volume.back_up()
+    (pack,) = (volume.repository / "packs").iterdir()
+    pack.unlink()
+    pack.mkdir()  # As with a bad sector, open succeeds and read fails.
+    volume.run_backup("verify", status=3)
+    assert volume.back_up()["changed_count"] == 1
+    assert volume.read_backup() == volume.files
+
+
+def test_repository_on_read_only_storage_is_readable(volume, tmp_path):
+    if subprocess.run(["unshare", "--mount", "true"]).returncode != 0:
+        pytest.skip("requires a mount namespace")
+    volume.back_up()
+    subprocess.run([
+        "unshare", "--mount", "sh", "-ec", 'mount --bind --read-only "$0" "$0"; "$@"',
+        volume.repository, BIN_DIRECTORY / "cellfs", "backup", "extract", volume.name,
+        "--repository", volume.repository, "--output", tmp_path / "output",
+    ], check=True)
+    assert read_tree(tmp_path / "output") == volume.files

@@ -55,7 +55,7 @@ def test_older_data_never_replaces_damage_and_its_dump_is_kept(volume):
     (other_path,) = set(volume.files) - {damaged_path.lstrip("/")}
     assert volume.cell.read_file(f"{volume.name}:/{other_path}") == volume.files[other_path]
 
-    assert volume.back_up()["damaged"] == [volume.name]
+    assert volume.back_up(status=3)["damaged"] == [volume.name]
     volume.run_backup("prune")
     assert [dump["state"] for dump in volume.run_backup("list", volume.name)] == ["ok", "damaged"]
 
@@ -66,7 +66,7 @@ def test_backup_after_a_repair_is_complete(volume, changes_after_repair):
     volume.cell.run("volume", "release", volume.name)
     damage_file(volume)
     for _ in range(2):
-        assert volume.back_up()["damaged"] == [volume.name]
+        assert volume.back_up(status=3)["damaged"] == [volume.name]
     assert run_check(volume)["repaired"] == [volume.name]
     if changes_after_repair:
         volume.write_file("new", b"new file")
@@ -74,3 +74,15 @@ def test_backup_after_a_repair_is_complete(volume, changes_after_repair):
     assert volume.read_backup() == volume.files
     volume.run_backup("prune")
     assert volume.read_backup() == volume.files
+
+
+def test_dump_and_restore_of_damaged_data_are_partly_done(cell, volume):
+    damaged_path = damage_file(volume)
+    dump = cell.run("volume", "dump", volume.name, "--output", "-", status=3).stdout
+    cell.run("volume", "restore", "from-dump", "--input", "-", stdin=dump, status=3)
+    volume.back_up(status=3)
+    volume.run_backup("restore", volume.name, "--as", "from-backup", status=3)
+    (other_path,) = set(volume.files) - {damaged_path.lstrip("/")}
+    for name in ("from-dump", "from-backup"):
+        cell.read_file(f"{name}:{damaged_path}", status=1)
+        assert cell.read_file(f"{name}:/{other_path}") == volume.files[other_path]

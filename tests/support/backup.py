@@ -30,8 +30,8 @@ class BackedUpVolume:
         return self.cell.run_json("backup", verb, "--repository", self.repository, *arguments,
                                   **options)
 
-    def back_up(self):
-        return self.run_backup("run", "--volume", self.name)
+    def back_up(self, **options):
+        return self.run_backup("run", "--volume", self.name, **options)
 
     def read_volume(self, name):
         output_directory = self.directory / f"tree-{random.getrandbits(64)}"
