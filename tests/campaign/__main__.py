@@ -37,7 +37,7 @@ def run_rounds(options, round_indexes, end_time):
     for index in round_indexes:
         scenario, seed = options.scenario[index % len(options.scenario)], options.seed + index
         findings = run_round(scenario, seed, options.round_duration, options.rate_scale,
-                             options.output)
+                             options.output, options.only_actors)
         print("\n    ".join([f"{scenario} --seed {seed}: {format_totals(findings)}",
                              *findings.violations[:3]]), flush=True)
         totals.merge(findings)

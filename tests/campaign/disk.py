@@ -104,7 +104,6 @@ class Disk:
         return [record for record in records if record.time_ns > sync_times.get(record.inode, 0)]
 
     def lose_unsynced_changes(self, generator):
-        """Returns how many changes were not synced."""
         records = self.take_unsynced_records()
         for path in sorted(self.path.rglob("*")):
             inode = path.stat().st_ino
@@ -114,7 +113,6 @@ class Disk:
         entry_changes = [record for record in records if record.kind != WRITE]
         for record in reversed(entry_changes[generator.randint(0, len(entry_changes)):]):
             undo_entry_change(record)
-        return len(records)
 
     def replace_contents(self, source_directory=None):
         self.take_unsynced_records()

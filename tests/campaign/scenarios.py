@@ -8,6 +8,7 @@ from campaign.actors.claims import ClaimActor
 from campaign.actors.locations import LocationActor
 from campaign.actors.mounts import MountActor, ReleaseMountActor
 from campaign.actors.progress import MajorityActor, ProgressActor
+from campaign.actors.repository import RepositoryActor
 from campaign.actors.rewrites import RepairActor, RestoreActor
 from campaign.actors.tools import StrictToolActor, ToolActor
 from campaign.schedule import FOLLOWERS, SYNC_SITE, FaultSequence
@@ -80,7 +81,7 @@ SCENARIOS = {
     "repairs": Scenario([
         FaultSequence(faults.CRASH_FAULTS, FILE_SERVERS, (0.05, 0.5), (0.5, 3)),
         FaultSequence(faults.SERVER_FAULTS, SERVERS, (0.1, 3)),
-    ], actors=(RepairActor, RestoreActor)),
+    ], actors=(RepairActor, RestoreActor, RepositoryActor)),
     "racing_tools": Scenario([], actors=(ClaimActor, MountActor, StrictToolActor), load_options=()),
     "broken_minority": Scenario([
         FaultSequence([*OUTAGES, faults.stall_disk], [target], WHOLE_ROUND_S, (1, 1))

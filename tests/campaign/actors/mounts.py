@@ -157,7 +157,7 @@ class MountActor(Actor):
 
 
 class ReleaseMountActor(Actor):
-    """A mount that is killed and remounted reads a volume to which each release adds a file."""
+    """A mount whose host loses power reads a volume to which each release adds a file."""
 
     def __init__(self, testbed, seed):
         super().__init__(testbed, seed)
@@ -189,9 +189,10 @@ class ReleaseMountActor(Actor):
                 with self.tolerate_disk_errors():
                     shown_count = self.check_release(path, shown_count)
                 time.sleep(0.01)
-            self.findings.fault_counts["kill_mount"] += 1
+            self.findings.fault_counts["cut_mount_power"] += 1
             daemon.kill()
             daemon.wait()
+            self.testbed.disks[CLIENTS[0]].lose_unsynced_changes(generator)
             self.testbed.run("unmount", path)
 
     def check_release(self, path, shown_count):

@@ -126,6 +126,9 @@ ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {
   return CALL_NEXT(pwrite, descriptor, data, size, offset);
 }
 
+[[gnu::alias("pwrite")]] ssize_t pwrite64(int descriptor, const void* data, size_t size,
+                                          off_t offset);
+
 ssize_t pread(int descriptor, void* data, size_t size, off_t offset) {
   struct stat status{};
   if (is_on_disk(descriptor, status) && inject_fault(settings->read_errno)) return -1;
@@ -152,6 +155,8 @@ int open(const char* path, int flags, ...) {
   if ((flags & O_CREAT) != 0) record_creation(path);
   return CALL_NEXT(open, path, flags, mode);
 }
+
+[[gnu::alias("open")]] int open64(const char* path, int flags, ...);
 
 int rename(const char* source, const char* target) noexcept {
   if (const uint64_t parent = get_parent_inode(target)) {
