@@ -206,6 +206,7 @@ Result<> TableSet::open_or_recover() {
 Result<std::unique_ptr<rocksdb::DB>> TableSet::open_current(const Path& path) const {
   rocksdb::Options options = make_database_options(block_cache_);
   options.create_if_missing = generation_ == 0;
+  if (options.create_if_missing) TRY(make_directories(path));  // Otherwise RocksDB logs an error.
   TRY_ASSIGN(auto database, open_database(options, path));
   TRY_ASSIGN(const uint64_t generation, read_generation(*database));
   if (generation < generation_) return make_outdated_error(path);
