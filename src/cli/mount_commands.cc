@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <csignal>
 #include <thread>
 
 #include "base/checksum.h"
@@ -153,6 +154,10 @@ class Unmount : public Command {
       return make_error(ErrorCode::kNotFound, "{} is not a cellfs mount", directory.string());
     TRY(is_forced_ || !mount::is_daemon_running(*pid) ? mount::force_unmount(directory)
                                                       : mount::unmount(directory));
+    // A mount namespace that was created meanwhile has a copy, which keeps the connection open. The
+    // name guards against a process ID that was reused after a crash.
+    if (read_file(fmt::format("/proc/{}/comm", *pid)).value_or("") == "cellfs\n")
+      ::kill(*pid, SIGTERM);
     // The daemon still saves queued writes and releases its locks, leases and cache directory.
     while (mount::is_daemon_running(*pid)) {
       if (Clock::now() >= deadline) {

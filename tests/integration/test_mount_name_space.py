@@ -179,3 +179,14 @@ def test_access_agrees_with_open_and_follows_the_acl(cell, start_mount, tmp_path
     cell.run("acl", "set", owner_root, "reader", "rl")
     with open(path) as file:
         fcntl.flock(file, fcntl.LOCK_SH)
+
+
+def test_unmount_ends_a_mount_that_another_namespace_has_copied(cell, start_mount):
+    if os.geteuid() != 0:
+        pytest.skip("requires root")
+    mount = start_mount(cell, cell.create_volume())
+    with subprocess.Popen(["unshare", "--mount", "sh", "-c", "echo; exec cat"],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        process.stdout.readline()
+        cell.run("unmount", mount.path)
+        assert mount.process.wait() == 0
