@@ -111,6 +111,14 @@ class Surveyor {
   Task<> query_majority() {
     const auto reply = co_await context_.location.read<pb::ConfirmMajority>({}, deadline_);
     if (!reply) survey_.majority = std::unexpected(reply.error());
+    if (reply) co_await query_root_volume();
+  }
+
+  Task<> query_root_volume() {
+    const auto root = co_await context_.location.lookup_volume(
+        kRootVolumeName, client::Consistency::kLinearizable, deadline_);
+    survey_.lacks_root_volume = root ? root->volume().job().kind() == pb::JOB_KIND_CREATE
+                                     : root.error().code == ErrorCode::kNoSuchVolume;
   }
 
   Task<> query_jobs() {
@@ -129,7 +137,7 @@ class Surveyor {
 }  // namespace
 
 bool CellSurvey::is_ready() const {
-  return majority && !nodes.empty() &&
+  return majority && !lacks_root_volume && !nodes.empty() &&
          std::ranges::all_of(nodes, [](const auto& item) { return item.second.status.is_ready(); });
 }
 

@@ -17,12 +17,13 @@ struct SurveyedNode {
 };
 
 struct CellSurvey {
-  // True if the location database has a majority and every node serves.
+  // True if the location database has a majority and a root volume, and every node serves.
   bool is_ready() const;
 
   std::map<std::string, SurveyedNode> nodes;
   std::vector<std::string> location_members;
   Result<> majority;
+  bool lacks_root_volume = false;
   std::optional<pb::ListJobs::Reply> jobs;  // The first page.
 };
 

@@ -110,6 +110,9 @@ Json describe_problems(const CellSurvey& survey) {
   if (!survey.majority) {
     find_or_add("the location database accepts no changes: " + survey.majority.error().message,
                 "start or reconnect a majority of the location servers");
+  } else if (survey.lacks_root_volume) {
+    find_or_add("there is no root volume",
+                "start a new cell's first file server, or run `cellfs volume create root.cell`");
   }
   for (const auto& [name, node] : survey.nodes) {
     for (const pb::Problem& problem : node.status.problems()) {

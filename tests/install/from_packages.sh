@@ -13,10 +13,14 @@ printf '#!/bin/sh\nexit 101\n' | install /dev/stdin "$root/usr/sbin/policy-rc.d"
 apt=(chroot "$root" env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends)
 "${apt[@]}" linux-image-cloud-amd64 systemd-sysv udev libpam-systemd curl man-db samba smbclient \
   samba-vfs-modules
-rm -rf "$root/packages"
+rm -rf "$root/packages" "$root/var/lib/man-db/auto-update"
+echo update_initramfs=no >"$root/etc/initramfs-tools/update-initramfs.conf"
 install -D -t "$root/packages" "$package_directory"/cellfs-{client,server}_*.deb guest.sh
-"${apt[@]}" --download-only "/packages/$(basename "$root"/packages/cellfs-client_*)" \
+# Emulation is slow, so the guest gets the dependencies beforehand.
+"${apt[@]}" "/packages/$(basename "$root"/packages/cellfs-client_*)" \
   "/packages/$(basename "$root"/packages/cellfs-server_*)"
+chroot "$root" dpkg --purge cellfs-server cellfs-client
+chroot "$root" userdel cellfs
 rm "$root/usr/sbin/policy-rc.d"
 
 cat >"$root/etc/systemd/system/guest-test.service" <<'UNIT'
@@ -42,6 +46,6 @@ timeout 3600 qemu-system-x86_64 -accel tcg -cpu max -smp 4 -m 4G -nic none -disp
   -serial "file:$output_directory/console.log" -serial "file:$log_file" \
   -kernel "$root/vmlinuz" -initrd "$root/initrd.img" \
   -drive "file=$image,format=raw,if=virtio,cache=unsafe" \
-  -append "root=/dev/vda rw quiet console=ttyS0 systemd.unit=guest-test.service"
+  -append "root=/dev/vda rw quiet console=ttyS0 systemd.unit=guest-test.service systemd.mask=nmbd.service"
 cat "$log_file"
 grep --quiet '^Installation from packages passed' "$log_file"

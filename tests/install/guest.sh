@@ -3,8 +3,7 @@
 # and follows the manual, with this machine as every host.
 set -euxo pipefail
 cd /packages
-trap 'journalctl --no-pager --lines 40; tail /var/log/cellfs/* /var/log/samba/log.*' ERR
-set -o errtrace
+trap '(($? == 0)) || { journalctl --no-pager --lines 80; tail /var/log/{cellfs/*,samba/log.*}; }' EXIT
 
 # Usage: print_blocks PAGE LANGUAGE
 print_blocks() {
@@ -19,7 +18,7 @@ expect_output() { "${@:2}" | grep -e "$1"; }
 
 test_installation() {
   apt-get install -qq --no-install-recommends ./*.deb
-  expect_output --quota man cellfs volume create
+  expect_output --quota man cellfs-volume-create
   expect_output --new-cell man cellfs-supervisor
   test -s /usr/share/bash-completion/completions/cellfs
   systemd-analyze verify cellfs-node@fs1.service cellfs-mount@srv-cell.service
@@ -48,9 +47,8 @@ test_user_without_root() {
 
 test_login_mount() {
   run_page lab-machines.md
-  # shellcheck disable=SC2016 # The login sets the variable.
   expect_output first su --login ada --command \
-    'cellfs login --from-file ada.token && sleep 3 && echo $CELLFS_TOKEN_FILE && cat /cell/users/ada/notes'
+    'cellfs login --from-file ada.token && sleep 3 && cat /cell/users/ada/notes'
 }
 
 test_samba() {
@@ -97,9 +95,11 @@ test_removal() {
 
 test_installation
 test_deployment
-test_user_without_root
-test_login_mount
-test_samba
-test_upgrade
-test_removal
-echo "Installation from packages passed."
+# A run is slow, so one failure does not hide the next.
+set +e
+failure_count=0
+for name in user_without_root login_mount samba upgrade removal; do
+  (set -e && "test_$name")
+  failure_count=$((failure_count + ($? != 0)))
+done
+((failure_count == 0)) && echo "Installation from packages passed."
