@@ -28,12 +28,7 @@ class DamageVolume : public ToolCommand {
     request.set_is_replica(!replica_server_.empty());
     const std::string& server = request.is_replica() ? replica_server_ : lookup.volume().server();
     CO_TRY_ASSIGN(const auto reply, co_await tool.call<pb::DamageVolume>(server, request));
-    Json ranges = Json::array();
-    for (const pb::DamagedRange& range : reply.ranges()) {
-      ranges.push_back(
-          {{"path", range.path()}, {"offset", range.offset()}, {"length", range.length()}});
-    }
-    print_result(ranges, context.options.prints_json);
+    print_result(describe_ranges(reply.ranges()), context.options.prints_json);
     co_return Result<>();
   }
 

@@ -93,11 +93,7 @@ class AcceptLoss : public ToolCommand {
     const auto completion = co_await watch_job(context, started.job());
     CO_TRY(reply);
     CO_TRY(completion);
-    Json ranges = Json::array();
-    for (const pb::DamagedRange& range : reply->lost_ranges()) {
-      ranges.push_back(
-          {{"path", range.path()}, {"offset", range.offset()}, {"length", range.length()}});
-    }
+    const Json ranges = describe_ranges(reply->lost_ranges());
     print_result({{"name", name_}, {"is_empty", reply->is_empty()}, {"zeroed_ranges", ranges}},
                  context.options.prints_json);
     co_return {};

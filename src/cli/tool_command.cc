@@ -27,6 +27,15 @@ Json to_json(const std::vector<maintenance::VolumeFailure>& failures) {
   return array;
 }
 
+Json describe_ranges(const google::protobuf::RepeatedPtrField<pb::DamagedRange>& ranges) {
+  Json rows = Json::array();
+  for (const pb::DamagedRange& range : ranges) {
+    rows.push_back(
+        {{"path", range.path()}, {"offset", range.offset()}, {"length", range.length()}});
+  }
+  return rows;
+}
+
 Result<> check_no_problems(size_t count, std::string_view description) {
   if (count == 0) return {};
   return make_error(ErrorCode::kOutcomeUnknown, "{}: {}", description, count);

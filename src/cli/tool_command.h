@@ -23,6 +23,7 @@ class ToolCommand : public CellCommand {
 maintenance::ProgressCallback make_progress_callback(std::string label);
 
 Json to_json(const std::vector<maintenance::VolumeFailure>& failures);
+Json describe_ranges(const google::protobuf::RepeatedPtrField<pb::DamagedRange>& ranges);
 
 // "Partly done" (exit status 3), unless `count` is 0.
 Result<> check_no_problems(size_t count, std::string_view description);
