@@ -42,21 +42,21 @@ Result<pb::DatabaseExport> read_database(const Repository& repository, int64_t t
   return database;
 }
 
+Task<> add_served_volumes(Tool& tool, std::string server, std::set<uint64_t>& ids) {
+  const auto volumes = co_await list_read_write_volumes(tool, std::move(server), {});
+  if (!volumes) co_return;
+  for (const auto& [id, volume] : *volumes) {
+    if (volume.state() != pb::VOLUME_STATE_OFFLINE && volume.state() != pb::VOLUME_STATE_HANDED_OFF)
+      ids.insert(id);
+  }
+}
+
 // The read-write volumes that some server still serves. A server that does not answer has none.
 Task<std::set<uint64_t>> list_surviving_volumes(Tool& tool) {
   std::set<uint64_t> ids;
-  const auto add_server = [&](std::string server) -> Task<> {
-    const auto volumes = co_await list_read_write_volumes(tool, std::move(server), {});
-    if (!volumes) co_return;
-    for (const auto& [id, volume] : *volumes) {
-      if (volume.state() != pb::VOLUME_STATE_OFFLINE &&
-          volume.state() != pb::VOLUME_STATE_HANDED_OFF)
-        ids.insert(id);
-    }
-  };
   std::vector<Task<>> tasks;
   for (const auto& [name, server] : tool.get_servers()) {
-    if (server.kind() == pb::SERVER_KIND_FILE) tasks.push_back(add_server(name));
+    tasks.push_back(add_served_volumes(tool, name, ids));
   }
   co_await wait_for_all(std::move(tasks));
   co_return ids;
