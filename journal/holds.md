@@ -5,8 +5,9 @@ The alternatives were reasoned about, not built.
 
 **A removal just after a restart or move deleted a file that another mount had open.** The server infers opens
 from callbacks, and had none. Storing opens would add a commit to every `open`. Instead, for 10 s every removed
-file becomes an orphan; a mount reconnects within 1 s and asks about its open files every second. The cost is that
-such a file's quota returns up to 12 s late. The first plan covered only restarts; the same test failed for moves.
+file becomes an orphan; a mount reconnects within 1 s and asks about its open files every second. The guess that
+quota may return 12 s late was wrong: a protocol test that creates and removes files through a crash got `EDQUOT`.
+Such orphans are now credited to the quota check. Busy replies would also have delayed users who are really over it.
 
 **A file open on an old release got `ESTALE` after a failover**, because only the copy in use received the hold.
 Sending every hold to every copy multiplies the lease traffic of every machine that runs software from the cell.

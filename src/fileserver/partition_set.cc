@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/checksum.h"
 #include "base/log.h"
 #include "fileserver/jobs/move_protocol.h"
 
@@ -10,6 +11,19 @@ namespace {
 
 constexpr Duration kHealthCheckInterval = 100ms;
 constexpr Duration kMaxOpenWait = 5s;
+// Symlinks in the runtime directory, which outlast the configured disks that list the added ones.
+constexpr char kAddedPartitionLinks[] = "added-partitions";
+
+std::vector<Path> read_partition_links(const Path& runtime_directory) {
+  std::vector<Path> directories;
+  std::error_code error;
+  for (const auto& link :
+       std::filesystem::directory_iterator(runtime_directory / kAddedPartitionLinks, error)) {
+    if (Path target = std::filesystem::read_symlink(link, error); !error)
+      directories.push_back(std::move(target));
+  }
+  return directories;
+}
 
 Result<> mark_volumes_rolled_back(const ServedPartition& partition) {
   for (const volume::VolumePtr& volume : partition.get_storage().list_volumes()) {
@@ -128,6 +142,8 @@ Result<> PartitionSet::open_partitions() {
   for (ServedPartition* partition : list_open_partitions()) {
     open_in_parallel(partition->list_added_directories());
   }
+  open_in_parallel(read_partition_links(runtime_directory_));
+  for (const Member& member : members_) record_directory(member.directory, list_open_partitions());
   for (const Member& member : members_) {
     if (member.partition) continue;
     const Error& error = member.partition.error();
@@ -138,6 +154,25 @@ Result<> PartitionSet::open_partitions() {
   }
   resize_caches(list_open_partitions(), settings_.cache_bytes / members_.size());
   return {};
+}
+
+bool PartitionSet::record_directory(const Path& directory,
+                                    const std::vector<ServedPartition*>& partitions) const {
+  if (std::ranges::count(settings_.data_directories, directory) > 0) return true;
+  bool is_recorded = false;
+  for (ServedPartition* partition : partitions) {
+    const bool is_configured = partition->get_index() < settings_.data_directories.size();
+    is_recorded |= is_configured && partition->check_usable() &&
+                   (std::ranges::count(partition->list_added_directories(), directory) > 0 ||
+                    partition->save_state(directory));
+  }
+  if (!is_recorded) return false;
+  const Path links = runtime_directory_ / kAddedPartitionLinks;
+  std::error_code ignored;  // The link usually exists, and is only a second record.
+  std::filesystem::create_directory(links, ignored);
+  std::filesystem::create_symlink(
+      directory, links / fmt::format("{:016x}", compute_checksum(directory.native())), ignored);
+  return true;
 }
 
 std::vector<ServedPartition*> PartitionSet::list_open_partitions() const {
@@ -190,6 +225,9 @@ Task<> PartitionSet::serve_when_open(Context& context, size_t index) {
 }
 
 void PartitionSet::serve_partition(Context& context, ServedPartition& partition) {
+  for (const volume::VolumePtr& volume : partition.get_storage().list_volumes()) {
+    context.files.start_grace_period(VolumeId{volume->get_info().metadata->volume().id()});
+  }
   context.volumes.add_partition(partition);
   spawn_task(watch_partition(context, partition));
 }
@@ -208,12 +246,7 @@ ReplyTask<pb::AddPartition> PartitionSet::add_partition(Context& context, rpc::C
                                     members_.size()]() -> Result<std::unique_ptr<ServedPartition>> {
     TRY(check_new_directory(directory));
     TRY_ASSIGN(auto partition, open_partition(directory, index));
-    bool is_recorded = std::ranges::count(settings_.data_directories, directory) > 0;
-    for (ServedPartition* other : others) {
-      const bool is_configured = other->get_index() < settings_.data_directories.size();
-      is_recorded |= is_configured && other->check_usable() && other->save_state(directory);
-    }
-    if (is_recorded) {
+    if (record_directory(directory, others)) {
       resize_caches(others, settings_.cache_bytes / (index + 1));
       return partition;
     }

@@ -41,6 +41,9 @@ class PartitionSet {
   Result<std::unique_ptr<ServedPartition>> open_partition(const Path& directory,
                                                           size_t index) const;
   void open_in_parallel(const std::vector<Path>& directories);
+  // Blocks. Makes later starts open `directory`. False if none of `partitions` can record it.
+  bool record_directory(const Path& directory,
+                        const std::vector<ServedPartition*>& partitions) const;
   std::vector<ServedPartition*> list_open_partitions() const;
   void serve_partition(Context& context, ServedPartition& partition);
   Task<> serve_when_open(Context& context, size_t index);

@@ -16,6 +16,12 @@ struct NewInode {
   std::string_view target;  // Of a symlink or mount point.
 };
 
+// Usage that does not count against the quotas.
+struct QuotaCredit {
+  uint64_t byte_count = 0;
+  uint64_t file_count = 0;
+};
+
 struct Rename {
   InodeId source_directory{};
   std::string_view source_name;
@@ -36,6 +42,11 @@ class Transaction {
 
   const pb::VolumeMetadata& get_metadata() const;
   const VolumeUsage& get_usage() const;
+  // For the rest of this transaction.
+  void add_quota_credit(QuotaCredit credit) {
+    credit_.byte_count += credit.byte_count;
+    credit_.file_count += credit.file_count;
+  }
   Result<InodePtr> get_inode(InodeId inode);  // kStale if it does not exist.
   Result<LookupResult> lookup(InodeId directory, std::string_view name);
 
@@ -83,6 +94,7 @@ class Transaction {
 
  private:
   ChangeSet& changes_;
+  QuotaCredit credit_;
 };
 
 }  // namespace cellfs::volume

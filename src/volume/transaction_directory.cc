@@ -113,7 +113,8 @@ Result<InodeId> Transaction::create_inode(InodeId directory, std::string_view na
   TRY(validate_new_inode(inode));
   TRY_ASSIGN(const InodePtr parent, check_new_name(*this, directory, name));
   const uint64_t quota = get_metadata().settings().quota_files();
-  if (quota != 0 && get_usage().file_count >= quota) {
+  if (quota != 0 && get_usage().file_count >= quota &&
+      get_usage().file_count - quota >= credit_.file_count) {
     return make_error(ErrorCode::kQuotaExceeded, "the volume's quota of {} files is exhausted",
                       quota);
   }

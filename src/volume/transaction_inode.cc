@@ -68,6 +68,7 @@ Result<> Transaction::write_file(InodeId inode, uint64_t offset, std::string_vie
   const uint64_t max_used_bytes = std::max(quota, get_usage().used_bytes);
   const auto check_quota = [&](uint64_t used_bytes) -> Result<> {
     if (quota == 0 || used_bytes <= max_used_bytes) return {};
+    if (used_bytes - quota <= credit_.byte_count) return {};
     return make_error(ErrorCode::kQuotaExceeded, "the volume's quota of {} bytes is exhausted",
                       quota);
   };

@@ -4,12 +4,15 @@ import os
 import re
 import shutil
 import subprocess
+import time
 
 import pytest
 
 from support.cell import BIN_DIRECTORY, wait_until
 from support.monitoring import fetch_metrics
-from support.volumes import put_random_tree, replace_disk, save_disk, show_volume, wait_for_state
+from support.volumes import (
+    get_tree, put_random_tree, replace_disk, save_disk, show_volume, wait_for_state,
+)
 
 
 def find_store(cell, server, state):
@@ -192,13 +195,36 @@ def test_added_partition_shares_the_cache_size(start_cell, tmp_path):
     config_text = re.sub(r"(?m)^cache_size.*", "", config_path.read_text())
     config_path.write_text(config_text.replace("[file_server]", '[file_server]\ncache_size = "8M"'))
     cell.run("server", "restart", "file-0")
-    put_random_tree(cell, tmp_path / "tree", f"{cell.create_volume()}:/tree", 2000, 8000)
+    tree = f"{cell.create_volume()}:/tree"
+    put_random_tree(cell, tmp_path / "tree", tree, 2000, 8000)
 
-    def get_cached_bytes():
+    def fill_cache():
+        """Returns the cached bytes."""
+        get_tree(cell, tree, tmp_path / "tree")
+        time.sleep(1.2)  # The server samples its metrics once a second.
         return sum(value for series, value in fetch_metrics(cell, "file-0").items()
                    if series.startswith("cellfs_partition_data_cache_bytes"))
 
     share_bytes = 0.6 * (4 << 20)  # The data cache's part of half the cache_size.
-    wait_until(lambda: get_cached_bytes() > share_bytes)
+    wait_until(lambda: fill_cache() > share_bytes)
     cell.run("partition", "add", "file-0", tmp_path)
-    wait_until(lambda: get_cached_bytes() <= share_bytes)
+    wait_until(lambda: max(fill_cache(), fill_cache()) <= share_bytes)
+
+
+def test_added_partition_serves_after_the_configured_disk_is_replaced(start_cell, tmp_path):
+    cell = start_cell(location_servers=1)
+    _, name = add_partition_with_volume(cell, tmp_path / "second")
+    replace_disk(cell, "file-0")
+    cell.start_node("file-0")
+    assert cell.read_file(f"{name}:/file") == name.encode()
+
+
+def test_server_is_removed_only_when_it_holds_nothing(start_cell):
+    cell = start_cell(file_servers=2, location_servers=1)
+    name = cell.create_volume("--server", "file-1")
+    cell.run("volume", "remove", name)
+    assert b"--removed" in cell.run("server", "remove", "file-1", status=1).stderr
+    cell.run("volume", "purge", name)
+    cell.kill_node("file-1")
+    cell.run("server", "remove", "file-1")
+    assert [row["server"] for row in cell.run_json("partition", "list")] == ["file-0"]

@@ -75,9 +75,13 @@ void FileService::withdraw_callbacks(VolumeId volume, Callback on_done) {
 
 void FileService::resume_callbacks(VolumeId volume) {
   state_->holds.forget_volume(volume);
-  state_->holds.start_grace_period(volume, Clock::now());
+  start_grace_period(volume);
   state_->orphans.forget_volume(volume);
   state_->callbacks.set_withdrawn(volume, false);
+}
+
+void FileService::start_grace_period(VolumeId volume) {
+  state_->holds.start_grace_period(volume, Clock::now());
 }
 
 std::vector<uint64_t> FileService::list_releases_in_use(VolumeId volume) const {

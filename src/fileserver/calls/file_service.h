@@ -48,6 +48,8 @@ class FileService {
   void withdraw_callbacks(VolumeId volume, Callback on_done);
   // Ends a withdrawal, after the handoff or its abort.
   void resume_callbacks(VolumeId volume);
+  // For a volume that an earlier process served. See HoldTable::start_grace_period.
+  void start_grace_period(VolumeId volume);
 
   // The releases that clients have renewed in the last 20 s, ascending. Clients renew every 5 s, so
   // also retain a release for 20 s after it was superseded, and after the server starts.

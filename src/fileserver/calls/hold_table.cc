@@ -42,9 +42,9 @@ void HoldTable::add_orphan(ObjectKey orphan, const SessionKey& session, TimePoin
   orphan_expiries_[orphan][session] = expiry;
 }
 
-void HoldTable::adopt_orphan(ObjectKey orphan, TimePoint now) {
+bool HoldTable::adopt_orphan(ObjectKey orphan, TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  orphan_expiries_.insert({orphan, {{kUnknownSession, now + kHoldDuration}}});
+  return orphan_expiries_.insert({orphan, {{kUnknownSession, now + kHoldDuration}}}).second;
 }
 
 void HoldTable::renew_orphan(ObjectKey orphan, const SessionKey& session, TimePoint expiry) {
@@ -80,14 +80,10 @@ void HoldTable::start_grace_period(VolumeId volume, TimePoint now) {
 }
 
 Duration HoldTable::get_remaining_grace(VolumeId volume, TimePoint now) const {
-  TimePoint end = std::max(now, grace_end_.load());
-  if (end < last_volume_grace_end_.load()) {
-    const std::scoped_lock lock(mutex_);
-    if (const auto found = volume_grace_ends_.find(volume); found != volume_grace_ends_.end()) {
-      end = std::max(end, found->second);
-    }
-  }
-  return end - now;
+  if (now >= last_volume_grace_end_.load()) return 0s;
+  const std::scoped_lock lock(mutex_);
+  const auto end = volume_grace_ends_.find(volume);
+  return end == volume_grace_ends_.end() ? Duration{} : std::max(end->second, now) - now;
 }
 
 void HoldTable::hold_release(VolumeId volume, uint64_t release, TimePoint now) {

@@ -28,8 +28,8 @@ class HoldTable {
   bool is_lock_holder_alive(ObjectKey file, const SessionKey& session, TimePoint now);
 
   void add_orphan(ObjectKey orphan, const SessionKey& session, TimePoint expiry);
-  // Adds an orphan that was found on disk, unless it is known.
-  void adopt_orphan(ObjectKey orphan, TimePoint now);
+  // Adds an orphan that was found on disk, unless it is known. Returns whether it did.
+  bool adopt_orphan(ObjectKey orphan, TimePoint now);
   // Ignores an orphan that was not added. An `expiry` in the past ends the session's hold.
   void renew_orphan(ObjectKey orphan, const SessionKey& session, TimePoint expiry);
   void forget_orphan(ObjectKey orphan);  // It has a name again.
@@ -40,7 +40,6 @@ class HoldTable {
 
   // After a restart or a move, a mount can have a file open without its callback. Until the grace
   // period ends, a removed file becomes an orphan, so that the mount can come back and hold it.
-  void start_grace_period(TimePoint now) { grace_end_ = now + kGraceDuration; }
   void start_grace_period(VolumeId volume, TimePoint now);
   Duration get_remaining_grace(VolumeId volume, TimePoint now) const;
 
@@ -63,7 +62,6 @@ class HoldTable {
   std::map<std::pair<VolumeId, uint64_t>, TimePoint> release_expiries_;
   std::map<VolumeId, TimePoint> volume_grace_ends_;
   std::atomic<TimePoint> last_volume_grace_end_;  // Spares most removals the mutex.
-  std::atomic<TimePoint> grace_end_;              // Of all volumes.
 };
 
 }  // namespace cellfs::fileserver

@@ -62,6 +62,7 @@ class MutationCall : public std::enable_shared_from_this<MutationCall> {
   rpc::EventLoop& loop_;
   pb::MutationHeader header_;
   uint64_t unit_count_ = 0;
+  bool has_complete_credit_ = true;  // See OrphanCollector::is_searched.
   std::shared_ptr<Session> session_;
   CallbackTable::Grant grant_;
   ResolvedView view_;
@@ -128,6 +129,12 @@ Result<std::string> MutationCall::run_transaction(volume::Transaction& transacti
   end_deletion();  // Of a run that missed the cache.
   TRY(view_.check_writable());
   effects_ = {};
+  if (const pb::VolumeSettings& settings = transaction.get_metadata().settings();
+      settings.quota_bytes() != 0 || settings.quota_files() != 0) {
+    has_complete_credit_ = state_.holds.get_remaining_grace(get_volume(), Clock::now()) == 0s ||
+                           state_.orphans.is_searched(get_volume());
+    transaction.add_quota_credit(state_.orphans.get_quota_credit(get_volume()));
+  }
   TransactionSource source(transaction);
   AccessChecker access(call_.get_identity(), source);
   MutationContext context{
@@ -135,6 +142,9 @@ Result<std::string> MutationCall::run_transaction(volume::Transaction& transacti
       session_.get(), grant_, state_.callbacks,     state_.holds, effects_};
   if (const Result<> result = execute_method(context); !result) {
     return std::unexpected(access.redact_error(result.error()));
+  }
+  if (const auto& orphan = effects_.credited_orphan) {
+    state_.orphans.add_quota_credit(make_key(orphan->first), orphan->second);
   }
 
   pb::MutationResult result;
@@ -158,6 +168,8 @@ void MutationCall::handle_failure(const Error& error) {
     state_.volumes.wait_for_claim(get_volume(), [self = shared_from_this()](Result<> result) {
       result ? self->request_permit() : self->call_.send_error(result.error());
     });
+  } else if (error.code == ErrorCode::kQuotaExceeded && !has_complete_credit_) {
+    call_.send_error({.code = ErrorCode::kBusy, .message = "the volume's usage is being counted"});
   } else {
     call_.send_error(error);
   }
@@ -198,7 +210,9 @@ void MutationCall::fill_reply_header(const volume::Commit& commit) {
   pb::MutationReplyHeader& header = get_reply_header();
   if (grant_.session) *header.mutable_lease() = grant_.lease;
   if (const uint64_t quota_bytes = commit.info.metadata->settings().quota_bytes()) {
-    header.set_available_bytes(quota_bytes - std::min(quota_bytes, commit.info.usage.used_bytes));
+    uint64_t used_bytes = commit.info.usage.used_bytes;
+    used_bytes -= std::min(used_bytes, state_.orphans.get_quota_credit(get_volume()).byte_count);
+    header.set_available_bytes(quota_bytes - std::min(quota_bytes, used_bytes));
   }
   view_.copy->partition->make_receipt(commit.position, *header.mutable_receipt());
 }

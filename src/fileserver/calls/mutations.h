@@ -19,6 +19,8 @@ struct MutationEffects {
   std::vector<pb::FileStatus*> statuses;  // Within the reply. Each may get a callback.
   bool keeps_orphan = false;              // The caller holds the orphan that is among `changes`.
   std::optional<InodeId> relocked_file;
+  // The inode and bytes of an orphan that only the grace period keeps.
+  std::optional<std::pair<InodeId, uint64_t>> credited_orphan;
   std::optional<InodeId>
       deleted_file;  // From CallbackTable::begin_deletion. Also set after a failure.
 };

@@ -47,11 +47,13 @@ Result<bool> needs_orphan(MutationContext& context, const Name& name, bool is_op
              context.transaction.get_record(volume::RecordTable::kLocks, name.child->inode()));
   const ObjectKey key = context.make_key(name.get_child_id());
   const TimePoint now = Clock::now();
-  if (is_open_in_caller || !locks.empty() ||
-      context.holds.get_remaining_grace(key.volume, now) > 0s ||
-      !context.callbacks.begin_deletion(key, context.session, now)) {
+  if (is_open_in_caller || !locks.empty()) return true;
+  if (context.holds.get_remaining_grace(key.volume, now) > 0s) {
+    context.effects.credited_orphan = {key.inode, name.child->allocated_bytes()};
+    context.transaction.add_quota_credit({name.child->allocated_bytes(), 1});
     return true;
   }
+  if (!context.callbacks.begin_deletion(key, context.session, now)) return true;
   context.effects.deleted_file = name.get_child_id();
   return false;
 }

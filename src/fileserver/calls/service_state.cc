@@ -56,7 +56,6 @@ ServiceState::ServiceState(const FileServiceOptions& options, VolumeTable& volum
       callbacks({.max_callback_count = options.max_callback_count,
                  .recovery_end =
                      horizon.recover(options.has_existing_volumes, lease_duration, Clock::now())}) {
-  if (options.has_existing_volumes) holds.start_grace_period(Clock::now());
 }
 
 std::shared_ptr<Session> ServiceState::open_session(const rpc::Call& call) {

@@ -94,6 +94,11 @@ ReplyTask<pb::DecideMove> decide_move(Context& context, rpc::Call& call,
   pb::DecideMove::Reply reply;
   switch (plan_target_action(local.get_facts(), decision)) {
     case TargetAction::kRefuse:
+      if (decision.fencing_number() != 0 && context.opening_partition_count > 0) {
+        co_return make_error(ErrorCode::kUnavailable,
+                             "the copy may be on a partition that {} is still opening",
+                             context.self.name);
+      }
       co_return reply;
     case TargetAction::kDiscard:
       CO_TRY(co_await context.volumes.remove_copy(local, local.incoming));

@@ -91,6 +91,8 @@ void Reconciler::apply_entry(VolumeId id, const pb::VolumeEntry* entry) {
   if (entry != nullptr) {
     if (entry->generation() < tracked.min_generation) return;
     tracked.min_generation = entry->generation();
+    if (link_.get_current_time() == TimePoint{})
+      last_inherited_job_id_ = std::max(last_inherited_job_id_, entry->job().id());
     if (!local.entry || local.entry->job().id() != entry->job().id()) {
       local.restore_deadline = Clock::now() + kRestoreStartTimeout;
       local.sent_bytes = 0;
@@ -195,7 +197,15 @@ Step Reconciler::plan_step(const LocalVolume& local, bool is_replica) const {
   if (is_replica) return plan_replica_step(server, local.entry.get(), collect_facts(local));
   // A lagging member could show a job that an earlier process has finished.
   if (link_.get_current_time() == TimePoint{}) return Step::kNone;
+  if (is_awaiting_partition(local)) return Step::kNone;
   return plan_volume_step(server, local.entry.get(), collect_facts(local));
+}
+
+// An earlier process may have done the job's work on a partition that is not open yet.
+bool Reconciler::is_awaiting_partition(const LocalVolume& local) const {
+  if (context_.opening_partition_count == 0 || local.read_write || !local.entry) return false;
+  const pb::Job& job = local.entry->job();
+  return job.id() != 0 && job.id() <= last_inherited_job_id_ && !job.is_cancel_requested();
 }
 
 VolumeFacts Reconciler::collect_facts(const LocalVolume& local) const {

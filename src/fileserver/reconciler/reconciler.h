@@ -42,6 +42,7 @@ class Reconciler {
   Task<Result<>> retain_displaced_copy(LocalVolume& local);
   Task<Result<>> offer_copy(LocalVolume& local);
   Step plan_step(const LocalVolume& local, bool is_replica) const;
+  bool is_awaiting_partition(const LocalVolume& local) const;
   VolumeFacts collect_facts(const LocalVolume& local) const;
   void report_release(TrackedVolume& tracked);
   Task<> sweep_volumes();
@@ -50,7 +51,8 @@ class Reconciler {
   Context& context_;
   LocationLink& link_;
   uint64_t cell_incarnation_ = 0;
-  uint64_t imported_incarnation_ = 0;  // The last one whose unlisted volumes were tracked.
+  uint64_t imported_incarnation_ = 0;   // The last one whose unlisted volumes were tracked.
+  uint64_t last_inherited_job_id_ = 0;  // Of the jobs that an earlier process may have seen.
   // A local volume that the database has never mentioned is not here, so nothing changes it,
   // unless the database was imported.
   std::map<VolumeId, TrackedVolume> tracked_;

@@ -21,7 +21,8 @@ StoredCopy& select_slot(LocalVolume& local, const CopyFacts& copy) {
 
 auto get_recency(const CopyFacts& copy) {
   return std::tuple(copy.partition_health.has_value(), copy.get_incarnation(), copy.state.job_id(),
-                    get_current_release(*copy.metadata));
+                    get_current_release(*copy.metadata), !copy.state.is_rolled_back(),
+                    copy.version);
 }
 
 }  // namespace

@@ -108,8 +108,10 @@ Reply<pb::UpdateServer> execute(const Transaction& transaction,
     return {};
   }
   if (const size_t count = database.volumes.get_feed(request.server()).get_volume_count()) {
-    return make_error(ErrorCode::kNotEmpty, "{} still holds {} volumes or copies", request.server(),
-                      count);
+    return make_error(ErrorCode::kNotEmpty,
+                      "{} still holds {} volumes or copies: run `cellfs server drain`, and see "
+                      "`cellfs volume list --removed`",
+                      request.server(), count);
   }
   erase_server(database, request.server());
   return {};

@@ -91,9 +91,10 @@ const VolumeTable::ServerFeed& VolumeTable::get_feed(std::string_view server) co
 }
 
 const pb::VolumeEntry* VolumeTable::find_purgeable(uint64_t elapsed_ns) const {
-  if (retained_entries_.empty()) return nullptr;
-  const pb::VolumeEntry* entry = retained_entries_.begin()->second;
-  return entry->purge_elapsed_ns() <= elapsed_ns ? entry : nullptr;
+  // An entry without purge_elapsed_ns stays until an operator purges it.
+  const auto first = retained_entries_.lower_bound({1, 0});
+  if (first == retained_entries_.end()) return nullptr;
+  return first->second->purge_elapsed_ns() <= elapsed_ns ? first->second : nullptr;
 }
 
 }  // namespace cellfs::location
