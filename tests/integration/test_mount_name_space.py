@@ -190,3 +190,14 @@ def test_unmount_ends_a_mount_that_another_namespace_has_copied(cell, start_moun
         process.stdout.readline()
         cell.run("unmount", mount.path)
         assert mount.process.wait() == 0
+
+
+def test_previous_owner_loses_cached_rights(cell, start_mount, tmp_path):
+    cell.run("user", "create", "previous")
+    cell.run("user", "token", "previous", "--output", tmp_path / "token")
+    volume = cell.create_volume("--owner", "previous")
+    cell.run("acl", "set", f"{volume}:/", "previous", "none")
+    root = start_mount(cell, volume, token_file=tmp_path / "token").path
+    assert os.listdir(root) == []
+    cell.run("volume", "set", volume, "--owner", "admin")
+    wait_until(lambda: not os.access(root, os.R_OK), timeout_s=10)

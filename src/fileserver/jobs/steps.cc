@@ -32,6 +32,9 @@ Task<Result<>> update_copy(Context& context, LocalVolume& local, const pb::Volum
                            const CopyFacts& facts) {
   const bool is_replica = facts.metadata->volume().is_replica();
   const bool is_removed = entry.purge_time_ns() != 0;
+  // The owner has implicit rights, which clients cache.
+  const bool changes_owner =
+      !is_replica && facts.metadata->settings().owner() != entry.settings().owner();
   const LabelChanges labels = plan_label_changes(entry, facts);
   CO_TRY(co_await context.volumes.commit(
       is_replica ? local.replica : local.read_write, [&](volume::Transaction& transaction) {
@@ -48,7 +51,7 @@ Task<Result<>> update_copy(Context& context, LocalVolume& local, const pb::Volum
   if (is_removed || labels.contains(make_release_label(entry.release()))) {
     context.files.break_release_callbacks(local.id);
   }
-  if (is_removed) context.files.break_volume_callbacks(local.id, [] {});
+  if (is_removed || changes_owner) context.files.break_volume_callbacks(local.id, [] {});
   co_return {};
 }
 

@@ -67,6 +67,11 @@ Result<> to_result(const rocksdb::Status& status) {
   if (status.ok()) return {};
   ErrorCode code = ErrorCode::kIo;
   if (status.IsCorruption()) code = ErrorCode::kCorrupt;
+  // An exhausted resource must not be taken for damage. RocksDB keeps only the errno's text.
+  for (const int error_number : {EMFILE, ENFILE, ENOMEM, EDQUOT}) {
+    if (status.ToString().contains(std::generic_category().message(error_number)))
+      code = ErrorCode::kNoSpace;
+  }
   if (status.IsNoSpace()) code = ErrorCode::kNoSpace;
   return make_error(code, "metadata tables: {}", status.ToString());
 }
