@@ -13,7 +13,8 @@ std::string_view get_block(size_t index) {
   return draw_data(random, kMiB);
 }
 
-void commit_small_writes(const std::stop_token& stop_token, const Volume& volume, std::string_view name) {
+void commit_small_writes(const std::stop_token& stop_token, const Volume& volume,
+                         std::string_view name) {
   Latencies latencies;
   load::Random random(1);
   while (!stop_token.stop_requested()) {
@@ -78,7 +79,9 @@ Result<> run_stream(const Options& options) {
   read_stream("first_read", options, *volumes[0]);
   read_stream("second_read", options, *volumes[0]);
   const TimePoint start = Clock::now();
-  TRY(volumes[0]->mutate_and_wait([](Transaction& transaction) { return transaction.remove_entry(kRootInode, "0", /*is_directory=*/false); }));
+  TRY(volumes[0]->mutate_and_wait([](Transaction& transaction) {
+    return transaction.remove_entry(kRootInode, "0", /*is_directory=*/false);
+  }));
   print_figure("remove_ms", get_elapsed_s(start) * 1000);
   return {};
 }

@@ -17,7 +17,8 @@ Result<std::shared_ptr<T>> map_value(const Path& path) {
   if (const int error = posix_fallocate(file.get_descriptor(), 0, sizeof(T))) {
     return make_system_error(error, "cannot allocate " + path.string());
   }
-  void* address = mmap(nullptr, sizeof(T), PROT_READ | PROT_WRITE, MAP_SHARED, file.get_descriptor(), 0);
+  void* address =
+      mmap(nullptr, sizeof(T), PROT_READ | PROT_WRITE, MAP_SHARED, file.get_descriptor(), 0);
   if (address == MAP_FAILED) return make_system_error(errno, "cannot map " + path.string());
   return std::shared_ptr<T>(static_cast<T*>(address), [](T* value) { munmap(value, sizeof(T)); });
 }

@@ -20,6 +20,10 @@ std::vector<std::string> list_problems(const pb::CheckResult& result) {
   return problems;
 }
 
+std::string describe_copy(const pb::LocalVolume& volume, const std::string& server) {
+  return volume.is_replica() ? volume.name() + ".readonly@" + server : volume.name();
+}
+
 class Check : public VolumeVisitor {
  public:
   Check(Tool& tool, const CheckOptions& options, CheckReport& report)
@@ -70,7 +74,11 @@ class Check : public VolumeVisitor {
       const pb::LocalVolume& volume = *batch.volumes[index];
       Result<> result = reply ? Result<>() : std::unexpected(reply.error());
       if (result) result = co_await handle_result(server, volume, reply->results().at(index));
-      if (!volume.is_replica()) record_result(volume.id(), result);
+      if (!volume.is_replica()) {
+        record_result(volume.id(), result);
+      } else if (!result && result.error().code != ErrorCode::kNoSuchVolume) {
+        report_.sweep.failures.push_back({describe_copy(volume, server), result.error().message});
+      }
     }
   }
 
@@ -82,8 +90,7 @@ class Check : public VolumeVisitor {
     if (problems.empty() && volume.state() == pb::VOLUME_STATE_NEEDS_REPAIR)
       problems = {"marked for repair"};
 
-    const std::string name =
-        volume.is_replica() ? volume.name() + ".readonly@" + server : volume.name();
+    const std::string name = describe_copy(volume, server);
     if (problems.empty() && !report_.damaged_volumes.contains(name)) co_return Result<>();
     DamagedVolume& damage =
         report_.damaged_volumes.try_emplace(name, server, problems).first->second;
@@ -111,8 +118,10 @@ Task<Result<CheckReport>> run_check(Tool& tool, CheckOptions options,
                                     ProgressCallback on_progress) {
   CheckReport report;
   Check check(tool, options, report);
-  CO_TRY_ASSIGN(report.sweep,
+  CO_TRY_ASSIGN(const SweepReport sweep,
                 co_await sweep_volumes(tool, options.selection, check, std::move(on_progress)));
+  report.sweep.volume_count = sweep.volume_count;
+  std::ranges::copy(sweep.failures, std::back_inserter(report.sweep.failures));
   co_return report;
 }
 

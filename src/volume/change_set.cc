@@ -42,8 +42,8 @@ ChangeSet::Change& ChangeSet::add_change(NodeKey key, NodePtr before) {
 
 Result<ChangeSet::Change*> ChangeSet::get_change(NodeKey key) {
   if (mode_ == ReadMode::kMemoryOnly && changes_.size() > kMaxMemoryOnlyChangeCount) {
- return store::make_would_block_error();
-}
+    return store::make_would_block_error();
+  }
   TRY_ASSIGN(NodePtr node, get_node(key));
   return &add_change(key, std::move(node));
 }
