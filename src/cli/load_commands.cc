@@ -246,7 +246,7 @@ class CapUser : public SetUserCap {
 
 const Registration<ShowTop> kTop("top", "Show the users, volumes and clients that load the servers",
                                  "cellfs top --server file-0");
-const Registration<CapUser> kCap("user cap", "Limit a user's load until the servers restart",
+const Registration<CapUser> kCap("user cap", "Limit a user's load",
                                  "cellfs user cap alice --calls 1000 --bandwidth 20M");
 const Registration<SetUserCap> kUncap("user uncap", "Remove a user's cap",
                                       "cellfs user uncap alice");

@@ -15,7 +15,9 @@ ClientConnection::ClientConnection(EventLoop& loop, std::shared_ptr<ClientTlsCon
     resolver_.reset();
     if (!addresses) return handle_error(std::move(addresses).error());
     untried_addresses_ = *std::move(addresses);
-    connect_to_next_address();
+    loop_.defer_expensive([weak_self = weak_from_this()] {
+      if (const auto connection = weak_self.lock()) connection->connect_to_next_address();
+    });
   });
 }
 

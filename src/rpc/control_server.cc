@@ -6,6 +6,8 @@
 #include <fstream>
 
 #include "base/log.h"
+#include "base/thread_pool.h"
+#include "rpc/cap_file.h"
 
 namespace cellfs::rpc {
 namespace {
@@ -25,13 +27,19 @@ void add_process_metrics(pb::ServerStatus& status) {
   add_metric(status, "process_resident_memory_bytes", resident_page_count * getpagesize());
 }
 
-// Used on the control server's only thread. It touches no disk, because that may be stuck.
+// Used on the control server's only thread. That thread touches no disk, which may be stuck.
 class ControlService {
  public:
-  ControlService(std::string node_name, Server& data_server, StatusCollector collector)
-      : node_name_(std::move(node_name)),
+  ControlService(const NodeConfig& node, Server& data_server, StatusCollector collector)
+      : node_name_(node.name),
+        caps_path_(node.runtime_directory / "user-caps"),
         data_server_(data_server),
-        collector_(std::move(collector)) {}
+        collector_(std::move(collector)) {
+    const Result<pb::UserCaps> caps = load_user_caps(caps_path_);
+    if (!caps) caps_error_ = caps.error().message;
+    caps_ = caps.value_or(pb::UserCaps());
+    data_server_.set_user_caps(caps_);
+  }
 
   pb::GetServerStatus::Reply get_status() const {
     pb::GetServerStatus::Reply reply;
@@ -43,6 +51,10 @@ class ControlService {
     add_process_metrics(status);
     data_server_.collect_status(status);
     collector_(status);
+    if (!caps_error_.empty()) {
+      add_problem(status, "no user is capped: " + caps_error_,
+                  "set the caps again with `cellfs user cap`");
+    }
     return reply;
   }
 
@@ -60,8 +72,21 @@ class ControlService {
     co_return reply;
   }
 
-  Result<pb::SetUserCap::Reply> set_user_cap(const auth::Identity& caller,
-                                             const pb::SetUserCap::Request& request) {
+  // The cap applies at once, and the reply waits until it is durable.
+  void set_user_cap(Call call, const pb::SetUserCap::Request& request) {
+    if (const Result<> result = apply_user_cap(call.get_identity(), request); !result) {
+      return call.send_error(result.error());
+    }
+    caps_error_.clear();
+    caps_writer_.post([call = std::move(call), path = caps_path_, caps = caps_]() mutable {
+      const Result<> result = save_user_caps(path, caps);
+      if (result) return call.send_reply(pb::SetUserCap::Reply());
+      call.send_error(add_context(result.error(), "the change lasts only until a restart").error());
+    });
+  }
+
+ private:
+  Result<> apply_user_cap(const auth::Identity& caller, const pb::SetUserCap::Request& request) {
     const std::string& user = request.user();
     if (user.empty() || user.size() > kMaxNameBytes) {
       return make_error(ErrorCode::kInvalidArgument, "a user name has 1 to {} bytes",
@@ -82,12 +107,14 @@ class ControlService {
     return {};
   }
 
- private:
   std::string node_name_;
+  Path caps_path_;
   Server& data_server_;
   StatusCollector collector_;
   TimePoint start_time_ = Clock::now();
   pb::UserCaps caps_;
+  std::string caps_error_;  // Why the stored caps were not loaded.
+  ThreadPool caps_writer_{"caps", 1};
 };
 
 }  // namespace
@@ -102,7 +129,7 @@ Result<std::unique_ptr<Server>> start_control_server(const Config& config, Serve
   auto server = std::make_unique<Server>(std::move(options));
 
   const auto service =
-      std::make_shared<ControlService>(config.node.name, data_server, std::move(collector));
+      std::make_shared<ControlService>(config.node, data_server, std::move(collector));
   server->add_handler<pb::GetServerStatus>(
       [service](Call call, const auto&) { call.send_reply(service->get_status()); });
   server->add_handler<pb::SampleLoad>([service](Call call, auto request) {
@@ -111,7 +138,7 @@ Result<std::unique_ptr<Server>> start_control_server(const Config& config, Serve
                [call = std::move(call)](const auto& reply) mutable { call.send_result(reply); });
   });
   server->add_handler<pb::SetUserCap>([service](Call call, const auto& request) {
-    call.send_result(service->set_user_cap(call.get_identity(), request));
+    service->set_user_cap(std::move(call), request);
   });
   TRY(server->start());
   return server;

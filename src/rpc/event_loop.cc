@@ -7,6 +7,7 @@
 #include <array>
 #include <atomic>
 #include <boost/intrusive/set.hpp>
+#include <deque>
 #include <mutex>
 #include <span>
 #include <unordered_map>
@@ -70,8 +71,8 @@ struct EventLoop::State {
   void wait_for_events() {
     const TimePoint now = Clock::now();
     if (std::exchange(was_active, false)) busy_poll_end = now + busy_poll_duration;
-    bool should_sleep =
-        deferred.empty() && now >= busy_poll_end && (timers.empty() || timers.begin()->time_ > now);
+    bool should_sleep = deferred.empty() && expensive.empty() && now >= busy_poll_end &&
+                        (timers.empty() || timers.begin()->time_ > now);
     if (should_sleep) {
       arm_kernel_timer(now);
       is_sleeping = true;
@@ -121,6 +122,10 @@ struct EventLoop::State {
 
   void run_deferred() {
     batch.swap(deferred);
+    if (!expensive.empty()) {
+      batch.push_back(std::move(expensive.front()));
+      expensive.pop_front();
+    }
     run_batch();
   }
 
@@ -141,6 +146,7 @@ struct EventLoop::State {
   bool was_active = false;
 
   std::vector<Callback> deferred;
+  std::deque<Callback> expensive;
   std::vector<Callback> batch;
 
   // Shared with other threads.
@@ -164,7 +170,8 @@ EventLoop::~EventLoop() {
     const auto posted = std::exchange(state_->posted, {});
     lock.unlock();
     const auto deferred = std::exchange(state_->deferred, {});
-    if (posted.empty() && deferred.empty()) return;
+    const auto expensive = std::exchange(state_->expensive, {});
+    if (posted.empty() && deferred.empty() && expensive.empty()) return;
   }
 }
 
@@ -197,6 +204,10 @@ void EventLoop::post(Callback callback) {
 }
 
 void EventLoop::defer(Callback callback) { state_->deferred.push_back(std::move(callback)); }
+
+void EventLoop::defer_expensive(Callback callback) {
+  state_->expensive.push_back(std::move(callback));
+}
 
 void EventLoop::set_busy_poll(Duration duration) { state_->busy_poll_duration = duration; }
 

@@ -36,6 +36,8 @@ class EventLoop {
   // A cheaper post for the loop's own thread. `callback` runs after the events that are ready now,
   // so it can batch their output. If it defers another callback, the loop polls in between.
   void defer(Callback callback);
+  // Like defer, but an iteration runs only one such callback, so a burst of them delays no I/O.
+  void defer_expensive(Callback callback);
 
   // After any event, polls for `duration` before sleeping, which trades CPU for wake-up latency.
   void set_busy_poll(Duration duration);

@@ -16,16 +16,21 @@ Duration scale_duration(Duration duration, double factor) {
 
 }  // namespace
 
-Duration FairQueue::get_recent_cost(const Flow& flow) const {
-  const double age =
-      to_seconds(total_cost_ - flow.charge_position_) / to_seconds(kRecentCostWindow);
-  return scale_duration(flow.recent_cost_, 1 / (1 + age));
+Duration FairQueue::get_recent_cost(const RecentCost& recent) const {
+  const double age = to_seconds(total_cost_ - recent.position) / to_seconds(kRecentCostWindow);
+  return scale_duration(recent.cost, 1 / (1 + age));
+}
+
+bool FairQueue::is_light(const Flow& flow) const {
+  const Duration equal_share = kRecentCostWindow / std::max<int64_t>(flows_.size(), 2);
+  const Duration share = std::min(get_recent_cost(heaviest_), equal_share);
+  return get_recent_cost(flow.recent_) < std::max(burst_, share) / 2;
 }
 
 // One idle moment lets the virtual time overtake every flow. The burst shrinks with recent cost, so
 // that light flows still precede heavy ones afterwards.
 Duration FairQueue::get_start_time(const Flow& flow) const {
-  const double burst_count = to_seconds(get_recent_cost(flow)) / to_seconds(burst_);
+  const double burst_count = to_seconds(get_recent_cost(flow.recent_)) / to_seconds(burst_);
   return std::max(flow.virtual_time_,
                   virtual_time_ - scale_duration(burst_, 1 / (1 + burst_count)));
 }
@@ -70,8 +75,8 @@ void FairQueue::charge(Flow& flow, Duration cost) {
   const Duration start_time = get_start_time(flow);
   flow.virtual_time_ = std::min(start_time + scale_duration(cost, 1 / weight),
                                 virtual_time_ + kMaxDebtInBursts * burst_);
-  flow.recent_cost_ = get_recent_cost(flow) + cost;
-  flow.charge_position_ = total_cost_;
+  flow.recent_ = {get_recent_cost(flow.recent_) + cost, total_cost_};
+  if (flow.recent_.cost > get_recent_cost(heaviest_)) heaviest_ = flow.recent_;
   total_cost_ += cost;
   if (is_backlogged) flows_.insert(flow);
 }

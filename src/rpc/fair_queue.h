@@ -15,6 +15,12 @@ class FairQueue {
  public:
   class Flow;
 
+  // A cost that decays while the queue serves others.
+  struct RecentCost {
+    Duration cost{0};
+    Duration position{0};  // The queue's total cost when `cost` was current.
+  };
+
   class Entry : public boost::intrusive::list_base_hook<>,
                 public boost::intrusive::set_base_hook<> {
    public:
@@ -43,8 +49,7 @@ class FairQueue {
 
     boost::intrusive::list<Entry> entries_;
     Duration virtual_time_ = Duration::min();
-    Duration recent_cost_{0};  // As of the queue's total cost `charge_position_`.
-    Duration charge_position_{0};
+    RecentCost recent_;
     double share_ = 0;
     bool is_suspended_ = false;
   };
@@ -63,6 +68,12 @@ class FairQueue {
   void record_service(const Flow& flow) {
     virtual_time_ = std::max(virtual_time_, flow.virtual_time_);
   }
+  // Unused capacity counts as service. Otherwise the steady users of a quiet resource would have no
+  // burst left, and would wait behind the bursts of all newcomers when an overload starts.
+  void record_idle_time(Duration duration) {
+    virtual_time_ += duration;
+    total_cost_ += duration;
+  }
 
   // The entries of a suspended flow leave only by expiry.
   void set_suspended(Flow& flow, bool is_suspended);
@@ -70,12 +81,10 @@ class FairQueue {
   bool is_empty() const { return entries_.empty(); }
   size_t get_entry_count() const { return entries_.size(); }
   bool has_next() const { return !flows_.empty(); }
-  // Whether the next entry's flow still has most of its burst, and so uses less than its share.
-  bool is_next_under_share() const {
-    return has_next() && flows_.begin()->virtual_time_ < virtual_time_ - burst_ / 2;
-  }
-  // Whether `flow` has recently used a negligible part of the resource.
-  bool is_light(const Flow& flow) const { return get_recent_cost(flow) < burst_ / 2; }
+  // Whether the recent cost of `flow` is negligible, or well under both an equal share among the
+  // backlogged flows and the cost of the heaviest flow.
+  bool is_light(const Flow& flow) const;
+  bool is_next_light() const { return has_next() && is_light(*flows_.begin()); }
   // These two need has_next.
   Entry& peek_next() { return flows_.begin()->entries_.front(); }
   Entry& pop_next();
@@ -87,12 +96,13 @@ class FairQueue {
 
  private:
   void update_flow(Flow& flow);
-  Duration get_recent_cost(const Flow& flow) const;
+  Duration get_recent_cost(const RecentCost& recent) const;
   Duration get_start_time(const Flow& flow) const;
 
   Duration burst_;
   Duration virtual_time_{0};
   Duration total_cost_{0};
+  RecentCost heaviest_;                     // Over all flows.
   boost::intrusive::multiset<Flow> flows_;  // Those that have entries and are not suspended.
   boost::intrusive::multiset<Entry> entries_;
 };

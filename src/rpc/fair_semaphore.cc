@@ -12,13 +12,15 @@ namespace cellfs::rpc {
 namespace {
 
 // In time for which the whole resource is held.
-constexpr Duration kBurstCost = 2ms;
+constexpr Duration kBurstCost = 200us;
 // A user may add waiters until they equal what is left of this number, and may always have one.
 constexpr size_t kMaxWaiterCount = 4096;
 // Work that was admitted cannot be overtaken, so while others are active, one user is admitted only
 // up to this fraction of the capacity.
 constexpr double kContendedUserShare = 1.0 / 6;
 constexpr Duration kContentionDuration = 100ms;
+// Held units plus waiters. Costs alone would not do, because a stuck disk charges none.
+constexpr size_t kMaxLightDemand = 8;
 
 struct Holder {
   FairQueue::Flow flow;
@@ -57,7 +59,7 @@ struct FairSemaphore::State : std::enable_shared_from_this<State> {
   }
   bool can_use_reserve(const Holder& holder) const {
     return holder.held_unit_count <= capacity / 64 && holder.flow.get_entry_count() <= 1 &&
-           reserve_unit_count < capacity / 4;
+           reserve_unit_count < capacity / 4 && queue.is_light(holder.flow);
   }
   bool is_at_user_limit(const Holder& holder) const {
     return holder.held_unit_count >= kContendedUserShare * capacity &&
@@ -65,6 +67,11 @@ struct FairSemaphore::State : std::enable_shared_from_this<State> {
   }
   void update_suspension(Holder& holder) {
     queue.set_suspended(holder.flow, is_at_user_limit(holder));
+  }
+
+  Duration get_queue_timeout(const Holder& holder) const {
+    const bool is_light = holder.held_unit_count + holder.flow.get_entry_count() < kMaxLightDemand;
+    return is_light ? kLightResourceQueueTimeout : kResourceQueueTimeout;
   }
 
   void record_demand(const Holder& holder, TimePoint time) {
@@ -196,7 +203,7 @@ void FairSemaphore::acquire(const Demand& demand, PermitCallback on_permit) {
     ++state_->refusal_count;
     return on_permit(std::unexpected(state_->busy_error));
   }
-  const TimePoint expiry_time = demand.arrival_time + kResourceQueueTimeout;
+  const TimePoint expiry_time = demand.arrival_time + state_->get_queue_timeout(holder);
   auto* waiter = new Waiter{{}, &holder, demand.unit_count, std::move(on_permit)};
   state_->update_suspension(holder);
   state_->queue.push(holder.flow, *waiter, expiry_time);

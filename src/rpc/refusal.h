@@ -6,9 +6,11 @@
 
 namespace cellfs::rpc {
 
-// Both timeouts run from a call's arrival, and leave slack within the promised 200 ms.
+// These timeouts run from a call's arrival, and leave slack within the promised 200 ms.
 inline constexpr Duration kSocketQueueTimeout = 40ms;
 inline constexpr Duration kResourceQueueTimeout = 70ms;
+// For a user who asks for little, so that a short stall of the disk refuses only heavy users.
+inline constexpr Duration kLightResourceQueueTimeout = 140ms;
 // Clients wait between one and two times this long.
 inline constexpr std::chrono::milliseconds kBusyRetryDelay = 25ms;
 

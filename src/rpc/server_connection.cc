@@ -11,6 +11,9 @@ namespace {
 
 // A turn starts no more calls after this long.
 constexpr Duration kTurnQuantum = 100us;
+// The arrival times of bytes in a socket are unknown. Those of a backlog are taken to be this far
+// apart for each turn, so it ages unless the connection gets turns at least this often.
+constexpr Duration kBacklogTimePerTurn = 1ms;
 // A connection that holds a handshake slot for which others wait has the shorter timeout.
 constexpr Duration kHandshakeTimeout = 10s;
 constexpr Duration kContendedHandshakeTimeout = 2s;
@@ -34,18 +37,24 @@ ServerConnection::ServerConnection(std::shared_ptr<Shard> shard, std::shared_ptr
 void ServerConnection::handle_ready() {
   // A client that has given up costs no key exchange.
   if (phase_ < Phase::kHandshaking && transport_->is_closed_by_peer()) return close();
+  if (phase_ == Phase::kAccepted && transport_->can_receive()) check_client_hello();
   if (phase_ != Phase::kAwaitingSlot) schedule_turn();
 }
 
 void ServerConnection::check_client_hello() {
-  const int socket = transport_->get_socket();
-  digests_ = ClientDigests::extract(peek_input(socket));
+  digests_ = ClientDigests::extract(peek_input(transport_->get_socket()));
   if (const auto refusal = shard_->get_context().clients.check_client(digests_)) {
-    send_last_bytes(socket, kBusyAlert);
-    return evict(*refusal);
+    record_refusal(*refusal);
+    phase_ = Phase::kRefused;
+    return;
   }
   phase_ = Phase::kAwaitingSlot;
   shard_->request_handshake_slot(*this);
+}
+
+void ServerConnection::refuse_client() {
+  send_last_bytes(transport_->get_socket(), kBusyAlert);
+  close();
 }
 
 bool ServerConnection::begin_handshake() {
@@ -57,8 +66,10 @@ bool ServerConnection::begin_handshake() {
 
 void ServerConnection::schedule_turn() {
   if (is_in_turn_) return;
+  // Calls age while earlier replies wait for a turn, but not while they wait for the client.
+  const bool awaits_client = is_output_full() && !transport_->can_send();
   const bool has_input =
-      !is_output_full() && (transport_->can_receive() || transport_->peek_payload());
+      !awaits_client && (transport_->can_receive() || transport_->peek_payload());
   if (!has_input) arrival_time_.reset();
   if (transport_->can_receive() && !readable_time_) readable_time_ = Clock::now();
   if (!has_input && !transport_->can_send()) return;
@@ -72,7 +83,7 @@ void ServerConnection::schedule_turn() {
 
 FairQueue::Flow& ServerConnection::get_flow() const {
   TurnScheduler& scheduler = shard_->get_scheduler();
-  if (is_closing()) return shard_->get_handshake_flow();
+  if (is_closing()) return shard_->get_closing_flow();
   if (last_call_class_ == pb::CALL_CLASS_MAINTENANCE) return scheduler.get_maintenance_flow();
   if (last_call_class_ == pb::CALL_CLASS_CONTROL) return scheduler.get_consensus_flow();
   return account_->flow;
@@ -82,7 +93,7 @@ void ServerConnection::run_turn(const Turn& turn) {
   const auto self = shared_from_this();
   // A handshake is charged to the handshake budget, although it ends in the user's account.
   FairQueue::Flow& flow = get_flow();
-  phase_ == Phase::kAccepted ? check_client_hello() : serve_client(turn);
+  phase_ == Phase::kRefused ? refuse_client() : serve_client(turn);
   charge_cost(flow, shard_->get_scheduler().measure_turn(turn));
 }
 
@@ -104,13 +115,22 @@ void ServerConnection::serve_client(const Turn& turn) {
     }
     return close();
   }
-  if (!transport_->peek_payload()) {
-    arrival_time_.reset();
-    executed_call_count_ = 0;
-  }
+  update_arrival_time(turn.start_time);
   apply_backpressure(turn.start_time);
   update_buffer_size();
   schedule_turn();
+}
+
+void ServerConnection::update_arrival_time(TimePoint now) {
+  if (transport_->peek_payload()) return;
+  arrival_time_ = get_backlog_time(arrival_time_, now);
+  if (!arrival_time_) executed_call_count_ = 0;
+}
+
+std::optional<TimePoint> ServerConnection::get_backlog_time(std::optional<TimePoint> previous_time,
+                                                            TimePoint now) const {
+  if (!previous_time || !transport_->can_receive()) return std::nullopt;
+  return std::min(*previous_time + kBacklogTimePerTurn, now);
 }
 
 Result<> ServerConnection::transfer_frames(const Turn& turn) {
@@ -118,12 +138,13 @@ Result<> ServerConnection::transfer_frames(const Turn& turn) {
     TRY(transport_->start_handshake(std::make_unique<TlsHandshake>(shard_->get_context().tls)));
   }
   if (arrival_time_) {
-    if (transport_->can_receive() && !transport_->peek_payload()) {
+    if (transport_->can_receive() && !transport_->peek_payload() && !is_output_full()) {
       TRY_ASSIGN(const size_t received_size, transport_->receive());
       transferred_bytes_ += received_size;
       receive_time_.store(turn.start_time, std::memory_order_relaxed);
-      const auto readable_time = std::exchange(readable_time_, std::nullopt);
-      if (identity_ && readable_time) credit_window_.record_wait(turn.start_time - *readable_time);
+      if (identity_ && readable_time_)
+        credit_window_.record_wait(turn.start_time - *readable_time_);
+      readable_time_ = get_backlog_time(readable_time_, turn.start_time);
     }
     TRY(process_frames(turn));
   }

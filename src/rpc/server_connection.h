@@ -49,14 +49,27 @@ class ServerConnection : public Peer,
   size_t get_buffer_size() const { return buffer_size_; }
 
  private:
-  enum class Phase : uint8_t { kAccepted, kAwaitingSlot, kHandshaking, kEstablished, kClosed };
+  enum class Phase : uint8_t {
+    kAccepted,
+    kRefused,
+    kAwaitingSlot,
+    kHandshaking,
+    kEstablished,
+    kClosed
+  };
 
   // Scheduling and I/O, in server_connection.cc.
   void handle_ready();
   void schedule_turn();
   void run_turn(const Turn& turn) override;
-  // Refuses a surplus connection by its ClientHello, or else requests a handshake slot.
+  // Marks a surplus connection as refused by its ClientHello, or else requests a handshake slot.
+  // It needs no turn, so that no handshake waits behind connections that will be refused.
   void check_client_hello();
+  void refuse_client();
+  void update_arrival_time(TimePoint now);
+  // The estimated arrival time of what is left in the socket after a turn. Empty if nothing is.
+  std::optional<TimePoint> get_backlog_time(std::optional<TimePoint> previous_time,
+                                            TimePoint now) const;
   void serve_client(const Turn& turn);
   void charge_cost(FairQueue::Flow& flow, Duration cost);
   void apply_backpressure(TimePoint now);
@@ -71,7 +84,9 @@ class ServerConnection : public Peer,
   void update_buffer_size();
   void check_progress();
   bool is_output_full() const;
-  bool is_closing() const { return transport_ && transport_->is_closed_by_peer(); }
+  bool is_closing() const {
+    return phase_ == Phase::kRefused || (transport_ && transport_->is_closed_by_peer());
+  }
   uint16_t get_credit_count() const;
   FairQueue::Flow& get_flow() const;
 

@@ -10,6 +10,7 @@ constexpr size_t kHandshakeSlotCount = 512;
 // Of a busy thread's time. A restarted server therefore admits its clients gradually, and serves
 // those that it has admitted meanwhile.
 constexpr double kHandshakeShare = 0.2;
+constexpr double kClosingShare = 0.2;
 constexpr PrincipalId kUnauthenticatedUser{0};
 // A user with no more connections than this on a thread never loses one to a newcomer.
 constexpr size_t kProtectedConnectionCount = 4;
@@ -22,6 +23,7 @@ thread_local const Shard* current_shard = nullptr;
 
 Shard::Shard(std::shared_ptr<ServerContext> context)
     : context_(std::move(context)),
+      closing_flow_(kClosingShare),
       memory_budget_(
           std::max(context_->options.memory_budget_bytes / context_->options.thread_count,
                    kMinimumMemoryBudget)),

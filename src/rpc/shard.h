@@ -83,8 +83,8 @@ class Shard : public std::enable_shared_from_this<Shard> {
   // Bounds the memory of concurrent handshakes. Calls begin_handshake when a slot is free.
   void request_handshake_slot(ServerConnection& connection);
   void release_handshake_slot();
-  // Also pays for closing connections, which can be as sudden and numerous.
-  FairQueue::Flow& get_handshake_flow() { return handshake_account_->flow; }
+  // Pays for closing and refusing connections, which can be as sudden and numerous as handshakes.
+  FairQueue::Flow& get_closing_flow() { return closing_flow_; }
   bool has_waiting_handshakes() const { return !waiting_handshakes_.empty(); }
 
   void add_memory_usage(Account& account, int64_t change_bytes);
@@ -108,6 +108,7 @@ class Shard : public std::enable_shared_from_this<Shard> {
 
   std::shared_ptr<ServerContext> context_;
   EventLoop loop_;
+  FairQueue::Flow closing_flow_;
   TurnScheduler scheduler_{loop_};
   MemoryBudget memory_budget_;
   bool is_eviction_scheduled_ = false;

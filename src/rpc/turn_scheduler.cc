@@ -39,12 +39,13 @@ void TurnScheduler::schedule_slice() {
 bool TurnScheduler::may_shed(TimePoint now) const {
   if (!queue_.has_next()) return true;
   const bool is_urgent = queue_.get_next_expiry_time() <= now - kMaxSheddingDelay;
-  return shedding_allowance_ >= 0s && (is_urgent || !queue_.is_next_under_share());
+  return shedding_allowance_ >= 0s && (is_urgent || !queue_.is_next_light());
 }
 
 void TurnScheduler::run_slice() {
   slice_start_cpu_time_ = read_cpu_time(CLOCK_THREAD_CPUTIME_ID);
   TimePoint now = Clock::now();
+  queue_.record_idle_time(now - std::exchange(idle_start_time_, std::nullopt).value_or(now));
   const TimePoint end_time = now + kSliceDuration;
   const auto has_work = [&] { return queue_.has_next() || queue_.get_next_expiry_time() <= now; };
   while (has_work() && now < end_time) {
@@ -57,9 +58,9 @@ void TurnScheduler::run_slice() {
   }
   is_slice_scheduled_ = false;
   if (has_work() && queue_.get_entry_count() >= kYieldBacklogSize) yield_cpu(now);
-  if (has_work()) {
-    schedule_slice();
-  } else if (queue_.get_next_expiry_time() < expiry_timer_.get_expiry_time()) {
+  if (has_work()) return schedule_slice();
+  idle_start_time_ = now;
+  if (queue_.get_next_expiry_time() < expiry_timer_.get_expiry_time()) {
     expiry_timer_.start_at(queue_.get_next_expiry_time(), [this] { schedule_slice(); });
   }
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "rpc/event_loop.h"
 #include "rpc/fair_queue.h"
 
@@ -57,6 +59,7 @@ class TurnScheduler {
   bool is_slice_scheduled_ = false;
   Duration slice_start_cpu_time_{0};
   TimePoint next_yield_time_;
+  std::optional<TimePoint> idle_start_time_;
   // Fair turns add their time and shedding turns subtract theirs.
   Duration shedding_allowance_{0};
 };

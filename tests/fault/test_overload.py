@@ -90,6 +90,7 @@ def sum_metrics(cell, prefix):
     return sum(metric["value"] for metric in metrics if metric["name"].startswith(prefix))
 
 
+@pytest.mark.time_limit
 @pytest.mark.parametrize("behavior", ["normal", "storm"])
 def test_stuck_disk_gives_busy_replies_and_loses_nothing(start_cell, tmp_path, behavior):
     cell = start_cell()

@@ -57,6 +57,15 @@ def test_top_shows_a_cap_and_its_refusals(cell, background_writer):
     assert cell.run_json("top", "--interval", "10ms")["caps"] == []
 
 
+def test_cap_survives_a_restart(cell, token_file):
+    cell.run("user", "cap", "alice", "--calls", 7, "--server", "file-1")
+    cell.run("server", "restart", "file-1")
+    wait_for_row(cell, "caps", user="alice", calls_per_s=7)
+    cell.run("user", "uncap", "alice")
+    cell.run("server", "restart", "file-1")
+    assert cell.run_json("top", "--interval", "10ms")["caps"] == []
+
+
 def test_cap_slows_a_transfer_without_failing_it(cell, token_file):
     contents = os.urandom(8 << 20)
     cell.run("user", "cap", "alice", "--bandwidth", "4M")

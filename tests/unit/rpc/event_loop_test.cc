@@ -65,5 +65,20 @@ TEST(EventLoopTest, UnwatchCancelsAnEventThatIsAlreadyReady) {
   EXPECT_EQ(event_count, 1);
 }
 
+TEST(EventLoopTest, ExpensiveCallbacksAlternateWithOtherWork) {
+  EventLoop loop;
+  std::string order;
+  loop.defer_expensive([&] {
+    order += 'a';
+    loop.post([&] { order += 'b'; });
+  });
+  loop.defer_expensive([&] {
+    order += 'c';
+    loop.stop();
+  });
+  loop.run();
+  EXPECT_EQ(order, "abc");
+}
+
 }  // namespace
 }  // namespace cellfs::rpc

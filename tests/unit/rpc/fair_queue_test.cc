@@ -81,6 +81,32 @@ TEST_F(FairQueueTest, LightFlowPrecedesHeavyFlowsAfterAnIdleMoment) {
   EXPECT_EQ(&queue_.pop_next(), &light);
 }
 
+TEST_F(FairQueueTest, FlowUnderItsShareIsLightHoweverFewFlowsThereAre) {
+  const Source& heavy = add_source(100us);
+  FairQueue::Flow moderate;
+  for (int index = 0; index < 1000; ++index) {
+    queue_.charge(moderate, 100us);
+    serve_for(1ms);
+  }
+  EXPECT_TRUE(queue_.is_light(moderate));
+  EXPECT_FALSE(queue_.is_light(heavy.flow));
+}
+
+TEST_F(FairQueueTest, SteadyFlowKeepsItsPrecedenceWhenAnOverloadStarts) {
+  Source steady(30us, 0);
+  for (int index = 0; index < 1000; ++index) {
+    queue_.push(steady.flow, steady, TimePoint::max());
+    queue_.pop_next();
+    queue_.charge(steady.flow, steady.cost);
+    queue_.record_idle_time(100ms);
+  }
+  for (int index = 0; index < 200; ++index) add_source(100us);
+  serve_for(40ms);
+  queue_.push(steady.flow, steady, TimePoint::max());
+  EXPECT_EQ(&queue_.peek_next(), &steady);
+  queue_.remove(steady);
+}
+
 TEST_F(FairQueueTest, IdleTimeEarnsOnlyOneBurst) {
   add_source(100us);
   serve_for(1s);
