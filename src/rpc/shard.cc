@@ -10,7 +10,7 @@ constexpr size_t kHandshakeSlotCount = 512;
 // Of a busy thread's time. A restarted server therefore admits its clients gradually, and serves
 // those that it has admitted meanwhile.
 constexpr double kHandshakeShare = 0.2;
-constexpr double kClosingShare = 0.2;
+constexpr double kClosingShare = 0.1;
 constexpr PrincipalId kUnauthenticatedUser{0};
 // A user with no more connections than this on a thread never loses one to a newcomer.
 constexpr size_t kProtectedConnectionCount = 4;

@@ -35,11 +35,21 @@ void TurnScheduler::schedule_slice() {
   if (!std::exchange(is_slice_scheduled_, true)) loop_.defer([this] { run_slice(); });
 }
 
-// Shedding takes at most half of the time, so that refusals cannot displace all useful work.
+bool TurnScheduler::is_shedding_urgent(TimePoint now) const {
+  return queue_.get_next_expiry_time() <= now - kMaxSheddingDelay;
+}
+
+// Shedding takes at most half of the time, so that refusals cannot displace all useful work. It
+// takes three quarters when it is urgent and only heavy users wait.
 bool TurnScheduler::may_shed(TimePoint now) const {
   if (!queue_.has_next()) return true;
-  const bool is_urgent = queue_.get_next_expiry_time() <= now - kMaxSheddingDelay;
-  return shedding_allowance_ >= 0s && (is_urgent || !queue_.is_next_light());
+  return shedding_allowance_ >= 0s && (is_shedding_urgent(now) || !queue_.is_next_light());
+}
+
+void TurnScheduler::update_shedding_allowance(const Turn& turn, TimePoint now) {
+  Duration change = now - turn.start_time;
+  if (turn.is_shedding) change /= is_shedding_urgent(now) && !queue_.is_next_light() ? -3 : -1;
+  shedding_allowance_ = std::clamp(shedding_allowance_ + change, -kSliceDuration, kSliceDuration);
 }
 
 void TurnScheduler::run_slice() {
@@ -53,11 +63,12 @@ void TurnScheduler::run_slice() {
     const Turn turn{.start_time = now, .is_shedding = expired != nullptr};
     static_cast<Client&>(turn.is_shedding ? *expired : queue_.pop_next()).run_turn(turn);
     now = Clock::now();
-    shedding_allowance_ += (turn.is_shedding ? -1 : 1) * (now - turn.start_time);
-    shedding_allowance_ = std::clamp(shedding_allowance_, -kSliceDuration, kSliceDuration);
+    update_shedding_allowance(turn, now);
   }
   is_slice_scheduled_ = false;
-  if (has_work() && queue_.get_entry_count() >= kYieldBacklogSize) yield_cpu(now);
+  if (has_work() && queue_.get_entry_count() >= kYieldBacklogSize && !queue_.is_next_light()) {
+    yield_cpu(now);
+  }
   if (has_work()) return schedule_slice();
   idle_start_time_ = now;
   if (queue_.get_next_expiry_time() < expiry_timer_.get_expiry_time()) {

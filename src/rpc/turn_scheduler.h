@@ -48,7 +48,9 @@ class TurnScheduler {
  private:
   void schedule_slice();
   void run_slice();
+  bool is_shedding_urgent(TimePoint now) const;
   bool may_shed(TimePoint now) const;
+  void update_shedding_allowance(const Turn& turn, TimePoint now);
   void yield_cpu(TimePoint now);
 
   EventLoop& loop_;
