@@ -82,7 +82,11 @@ After two pairs I believed in it. The third reversed the result, so it was not k
 - With 3 million volumes, changes wait 2.9 s for a snapshot. Encoding on another thread needs a copy-on-write table.
 - Backup hosts divide volumes by ID, so with 60 servers and 4 hosts, one host held all of a server's volumes.
 
-## A false alarm
+## Two mistakes
+
+A backup host's log said that it began to verify before the run's end, and I blamed its clock. In fact a shard without
+clients did not wait for the end. No check was weakened, because it then waited for the other shards' histories, but the
+sampled restores of these runs happened under load.
 
 File servers from one build crashed at their first mutation. A header had been edited during that build, so its
 objects disagreed on a structure's layout. A clean build of the same source was correct.

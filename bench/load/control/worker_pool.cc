@@ -136,7 +136,10 @@ Result<> WorkerPool::start_worker(const pb::WorkerTask& task) {
 }
 
 Task<Result<>> WorkerPool::run_clients(pb::RunReport& report) {
-  if (workers_.empty()) co_return Result<>{};
+  if (workers_.empty()) {
+    co_await loop_.sleep_for(plan_.get_end_time() - Clock::now());
+    co_return Result<>{};
+  }
   CO_TRY(write_file_atomically(workers_.front().directory / kWorkerStartFile,
                                std::to_string(plan_.start_time.time_since_epoch().count())));
   const TimePoint deadline = plan_.get_end_time() + kDrainTimeout + kOutcomeTimeout + 2min;
