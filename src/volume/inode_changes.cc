@@ -46,11 +46,13 @@ Result<pb::Node*> add_inode(ChangeSet& changes, InodeId inode, InodeId parent,
   VolumeUsage& usage = changes.get_usage();
   usage.next_inode = std::max(usage.next_inode, attributes.inode() + 1);
   ++usage.file_count;
+  usage.used_bytes += get_metadata_bytes(node);
   return &node;
 }
 
 Result<> erase_inode(ChangeSet& changes, InodeId inode) {
   TRY_ASSIGN(const InodePtr node, changes.get_inode(inode));
+  changes.get_usage().used_bytes -= get_metadata_bytes(*node);
   if (node->attributes().link_count() == 0) TRY(set_is_orphan(changes, inode, false));
   TRY(set_record_value(changes, RecordTable::kLocks, std::to_underlying(inode), {}));
   TRY(is_directory(*node) ? erase_all_entries(changes, inode)
@@ -72,6 +74,25 @@ Result<> set_record_value(ChangeSet& changes, RecordTable table, uint64_t id, st
 Result<> set_is_orphan(ChangeSet& changes, InodeId inode, bool is_orphan) {
   return set_record_value(changes, RecordTable::kOrphans, std::to_underlying(inode),
                           is_orphan ? "1" : "");
+}
+
+uint64_t get_metadata_bytes(const pb::Node& node) {
+  uint64_t byte_count = node.attributes().target().size();
+  for (const pb::ExtendedAttribute& attribute : node.extended_attributes()) {
+    if (!attribute.name().starts_with(kReservedAttributePrefix))
+      byte_count += attribute.name().size() + attribute.value().size();
+  }
+  return byte_count;
+}
+
+Result<> check_byte_quota(const ChangeSet& changes, uint64_t previous_bytes, uint64_t used_bytes,
+                          uint64_t credited_bytes) {
+  const uint64_t quota = changes.get_metadata().settings().quota_bytes();
+  if (quota == 0 || used_bytes <= std::max(quota, previous_bytes) ||
+      used_bytes - quota <= credited_bytes)
+    return {};
+  return make_error(ErrorCode::kQuotaExceeded, "the volume's quota of {} bytes is exhausted",
+                    quota);
 }
 
 }  // namespace cellfs::volume

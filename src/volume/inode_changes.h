@@ -19,4 +19,11 @@ Result<> erase_inode(ChangeSet& changes, InodeId inode);
 Result<> set_record_value(ChangeSet& changes, RecordTable table, uint64_t id, std::string value);
 Result<> set_is_orphan(ChangeSet& changes, InodeId inode, bool is_orphan);
 
+// What the inode adds to used_bytes besides its data: its target and users' extended attributes.
+uint64_t get_metadata_bytes(const pb::Node& node);
+
+// kQuotaExceeded if usage that grows from `previous_bytes` to `used_bytes` ends above the quota.
+Result<> check_byte_quota(const ChangeSet& changes, uint64_t previous_bytes, uint64_t used_bytes,
+                          uint64_t credited_bytes);
+
 }  // namespace cellfs::volume

@@ -9,6 +9,13 @@ namespace {
 // Bounds the walk that keeps a directory from being moved into itself.
 constexpr size_t kMaxRenameDepth = 65'536;
 
+// Empty files use disk space too, so a quota on bytes implies one on files. 0 is unlimited.
+uint64_t get_file_quota(const pb::VolumeSettings& settings) {
+  constexpr uint64_t kMinImpliedFileCount = 100'000;
+  if (settings.quota_files() != 0 || settings.quota_bytes() == 0) return settings.quota_files();
+  return std::max(kMinImpliedFileCount, settings.quota_bytes() / kKiB);
+}
+
 Result<> validate_name(std::string_view name) {
   if (name.empty() || name == "." || name == ".." || name.contains('/') || name.contains('\0')) {
     return make_error(ErrorCode::kInvalidArgument, "'{}' is not a valid file name", name);
@@ -112,7 +119,9 @@ Result<InodeId> Transaction::create_inode(InodeId directory, std::string_view na
                                           const NewInode& inode) {
   TRY(validate_new_inode(inode));
   TRY_ASSIGN(const InodePtr parent, check_new_name(*this, directory, name));
-  const uint64_t quota = get_metadata().settings().quota_files();
+  const uint64_t used_bytes = get_usage().used_bytes;
+  TRY(check_byte_quota(changes_, used_bytes, used_bytes + inode.target.size(), credit_.byte_count));
+  const uint64_t quota = get_file_quota(get_metadata().settings());
   if (quota != 0 && get_usage().file_count >= quota &&
       get_usage().file_count - quota >= credit_.file_count) {
     return make_error(ErrorCode::kQuotaExceeded, "the volume's quota of {} files is exhausted",

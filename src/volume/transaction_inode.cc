@@ -64,13 +64,8 @@ Result<> Transaction::write_file(InodeId inode, uint64_t offset, std::string_vie
   TRY(changes_.get_state().get_store().check_free_space());
   TRY_ASSIGN(pb::Attributes* const attributes, touch_contents(changes_, inode));
 
-  const uint64_t quota = get_metadata().settings().quota_bytes();
-  const uint64_t max_used_bytes = std::max(quota, get_usage().used_bytes);
-  const auto check_quota = [&](uint64_t used_bytes) -> Result<> {
-    if (quota == 0 || used_bytes <= max_used_bytes) return {};
-    if (used_bytes - quota <= credit_.byte_count) return {};
-    return make_error(ErrorCode::kQuotaExceeded, "the volume's quota of {} bytes is exhausted",
-                      quota);
+  const auto check_quota = [&, previous_bytes = get_usage().used_bytes](uint64_t used_bytes) {
+    return check_byte_quota(changes_, previous_bytes, used_bytes, credit_.byte_count);
   };
   // The first check keeps most refused data off the disk. The second also counts filled holes.
   const uint64_t size = std::max(attributes->size(), offset + data.size());
@@ -122,6 +117,12 @@ Result<> Transaction::set_acl(InodeId directory, const pb::Acl& acl) {
 Result<> Transaction::set_extended_attribute(InodeId inode, std::string_view name,
                                              std::optional<std::string_view> value) {
   TRY_ASSIGN(pb::Node* const node, touch_inode(changes_, inode));
+  uint64_t& used_bytes = changes_.get_usage().used_bytes;
+  const auto update_usage = [&, other_bytes = used_bytes - get_metadata_bytes(*node)] {
+    const uint64_t previous_bytes =
+        std::exchange(used_bytes, other_bytes + get_metadata_bytes(*node));
+    return check_byte_quota(changes_, previous_bytes, used_bytes, credit_.byte_count);
+  };
   auto& attributes = *node->mutable_extended_attributes();
   int index = 0;
   while (index < attributes.size() && attributes[index].name() < name) ++index;
@@ -132,7 +133,7 @@ Result<> Transaction::set_extended_attribute(InodeId inode, std::string_view nam
   } else if (!value) {
     return make_error(ErrorCode::kNoAttribute, "there is no attribute '{}'", name);
   }
-  if (!value) return {};
+  if (!value) return update_usage();
   // Removing a hard link shrinks an attribute, and must work on a full disk.
   if (needs_space) TRY(changes_.get_state().get_store().check_free_space());
   pb::ExtendedAttribute& attribute = *attributes.Add();
@@ -140,7 +141,8 @@ Result<> Transaction::set_extended_attribute(InodeId inode, std::string_view nam
   attribute.mutable_value()->assign(*value);
   std::rotate(attributes.pointer_begin() + index, attributes.pointer_end() - 1,
               attributes.pointer_end());
-  return validate_extended_attributes(*node);
+  TRY(validate_extended_attributes(*node));
+  return update_usage();
 }
 
 }  // namespace cellfs::volume

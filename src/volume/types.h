@@ -21,6 +21,8 @@ inline constexpr uint32_t kMaxLinkCount = 65'000;  // Of a file. Directories hav
 inline constexpr size_t kMaxExtendedAttributeValueBytes = 64 * kKiB;
 inline constexpr size_t kMaxExtendedAttributeBytes = 128 * kKiB;  // Names and values of one inode.
 inline constexpr int kMaxExtendedAttributeCount = 1024;
+// The file server's own extended attributes, which users neither see nor pay for.
+inline constexpr std::string_view kReservedAttributePrefix = "cellfs.";
 inline constexpr int kMaxSnapshotCount = 1024;
 
 // An immutable version of an inode: attributes(), acl() and extended_attributes().
@@ -51,7 +53,7 @@ enum class RecordTable : uint8_t {
 struct VolumeUsage {
   uint64_t version = 0;  // Rises by one with each transaction that changes contents or settings.
   uint64_t next_inode = 1;
-  uint64_t used_bytes = 0;  // The sum of allocated_bytes. Snapshots are not counted.
+  uint64_t used_bytes = 0;  // Data, targets and extended attributes, without snapshots.
   uint64_t file_count = 0;  // Inodes of all types, with the root and orphans.
 
   bool operator==(const VolumeUsage&) const = default;

@@ -35,7 +35,8 @@ inline std::vector<Path> find_files(const Path& directory, std::string_view suff
 inline void damage_stored_bytes(const Path& directory, std::string_view bytes) {
   int count = 0;
   for (const Path& path : find_files(directory, "")) {
-    const size_t offset = get_value(read_file(path)).find(bytes);
+    // RocksDB deletes obsolete files in the background.
+    const size_t offset = read_file(path).value_or("").find(bytes);
     if (offset == std::string::npos) continue;
     flip_bit(path, offset + bytes.size() / 2);
     ++count;

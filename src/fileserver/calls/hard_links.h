@@ -7,9 +7,6 @@
 
 namespace cellfs::fileserver {
 
-// Extended attributes with this prefix are hidden from clients.
-inline constexpr std::string_view kReservedAttributePrefix = "cellfs.";
-
 // Call it after a name of `file` was added, removed or moved. `file` may no longer exist.
 Result<> record_link_change(volume::Transaction& transaction, InodeId file,
                             std::optional<InodeId> old_directory,

@@ -137,7 +137,7 @@ Result<> execute_call(MutationContext& context, const pb::SetExtendedAttribute::
                       pb::SetExtendedAttribute::Reply& reply) {
   const InodeId id{request.inode()};
   TRY_ASSIGN(const pb::Attributes previous, authorize_change(context, request.inode()));
-  if (request.name().starts_with(kReservedAttributePrefix)) {
+  if (request.name().starts_with(volume::kReservedAttributePrefix)) {
     return make_error(ErrorCode::kNotPermitted, "attribute '{}' is reserved", request.name());
   }
   TRY_ASSIGN(const volume::InodePtr inode, context.transaction.get_inode(id));

@@ -206,7 +206,7 @@ Result<> execute_call(ReadContext& context, const pb::GetExtendedAttributes::Req
                  *inode, is_directory(*inode) ? auth::kLookupRight : auth::kReadRight));
   context.fill_status(*inode, rights, *reply.mutable_status());
   for (const pb::ExtendedAttribute& attribute : inode->extended_attributes()) {
-    if (!attribute.name().starts_with(kReservedAttributePrefix))
+    if (!attribute.name().starts_with(volume::kReservedAttributePrefix))
       *reply.add_attributes() = attribute;
   }
   return {};

@@ -1,6 +1,7 @@
 #include "volume/check/survey.h"
 
 #include "volume/entry_tree.h"
+#include "volume/inode_changes.h"
 #include "volume/node_differences.h"
 
 namespace cellfs::volume {
@@ -20,6 +21,7 @@ class InodeSurveyor {
                 {},
                 get_inode_id(node) != key.inode};
       size_ = attributes.size();
+      metadata_bytes_ = get_metadata_bytes(node);
       recorded_bytes_ = attributes.allocated_bytes();
     } else {
       present_nodes_.push_back(key.node);
@@ -39,7 +41,7 @@ class InodeSurveyor {
     inode_.is_malformed |= inode_.type == pb::FILE_TYPE_UNSPECIFIED ||
                            referenced_nodes_ != present_nodes_ ||
                            allocated_bytes_ != recorded_bytes_;
-    survey.used_bytes += allocated_bytes_;
+    survey.used_bytes += allocated_bytes_ + metadata_bytes_;
     survey.inodes.emplace_hint(survey.inodes.end(), id, std::move(inode_));
   }
 
@@ -59,6 +61,7 @@ class InodeSurveyor {
   uint64_t size_ = 0;
   uint64_t recorded_bytes_ = 0;
   uint64_t allocated_bytes_ = 0;
+  uint64_t metadata_bytes_ = 0;
   std::vector<uint64_t> present_nodes_;
   std::vector<uint64_t> referenced_nodes_;
 };

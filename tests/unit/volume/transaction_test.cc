@@ -126,6 +126,36 @@ TEST_F(TransactionTest, QuotasCountAllocatedBytesAndFiles) {
   EXPECT_EQ(try_write(create_file("other"), 0, 100), std::nullopt);
 }
 
+TEST_F(TransactionTest, ByteQuotaBoundsAttributesTargetsAndEmptyFiles) {
+  const InodeId file = create_file("file");
+  mutate([&](Transaction& transaction) -> Result<> {
+    pb::VolumeSettings settings;
+    settings.set_quota_bytes(10);
+    transaction.set_settings(settings);
+    return transaction.set_extended_attribute(file, "user.a", "1234");
+  });
+  const TransactionHook refused_bodies[] = {
+      [&](Transaction& transaction) {
+        return transaction.set_extended_attribute(file, "user.a", "12345");
+      },
+      [](Transaction& transaction) -> Result<> {
+        TRY(transaction.create_inode(kRootInode, "link",
+                                     {.type = pb::FILE_TYPE_SYMLINK, .target = "x"}));
+        return {};
+      },
+      [](Transaction& transaction) -> Result<> {
+        for (int index = 0; index < 100'000; ++index) {
+          TRY(transaction.create_inode(kRootInode, std::to_string(index), {}));
+        }
+        return {};
+      }};
+  for (const TransactionHook& body : refused_bodies) {
+    EXPECT_EQ(get_error_code(volume_->mutate_and_wait(body)), ErrorCode::kQuotaExceeded);
+  }
+  remove_file("file");
+  EXPECT_EQ(volume_->get_info().usage.used_bytes, 0);
+}
+
 TEST_F(TransactionTest, RefusesInputBeyondTheLimits) {
   using namespace std::string_view_literals;
   for (const std::string_view name : {""sv, "."sv, ".."sv, "a/b"sv, "a\0b"sv}) {
