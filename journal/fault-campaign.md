@@ -1,0 +1,52 @@
+# Checking the promises under combined faults
+
+**Problem.** Each layer had tests with one fault at a time, written by its author. Nothing combined faults,
+nothing dropped unsynced writes in CI, and nothing showed that `cellfs-load` notices a wrong server.
+
+## Design
+
+| Question | Options | Choice |
+|---|---|---|
+| Power loss | A FUSE file system; a loop device that is shut down; a preloaded library with an undo journal | The library. It tears single sectors and also loses `O_DIRECT` writes, which the store uses and a loop device would keep. Its risk is a system call that it does not wrap; the `no_sync` mutation guards against that. The others were only reasoned about. |
+| Clean-up | Track every process, mount and namespace; or make the round process 1 of its own namespaces | The latter. There is no clean-up code, and nothing leaks after SIGKILL. |
+| Location history | Raw RPCs; the real commands | The commands, so that "exit status 1 means no effect" is checked too. The cost is a few hundred operations in a round. |
+| Claim history | A C++ checker; a thin RPC bridge driven from Python | The bridge. Between calls it is as silent as a frozen tool. |
+
+## Bugs found
+
+| # | Effect | Cause | Found by | Test |
+|---|---|---|---|---|
+| 1 | **Data loss.** A move made damage permanent that a copy could have repaired. After a transient `EIO` it destroyed intact data. | The stream carried an unreadable range without its checksum, and the source then deleted its bytes. A move now refuses unreadable data. | `repairs`, every round; `disk_errors` seed 309 | `repairs`, `disk_errors`, `test_volume_jobs.py` |
+| 2 | **Data loss.** Once a dump had met damage, all later backups lacked that range and reported success, even after a repair. | A repair is not a change, so no difference contains it. Such a dump is now never a base. | Looking for the rest of bug 1's kind | `test_backup_after_a_repair_is_complete` |
+| 3 | P2: after a remount, a client could go back to an older release. | A failure to save the minimum release was only logged. The release is now not shown, and the number is in a file name, so a full disk can hold it. | Its author; not seen in a run | `ReportsAMinimumReleaseThatItCannotSave` |
+| 4 | A 2 s outage during an unlock made the file return `EIO`. | The client repeated the unlock under a new request ID, and found the token ended. | `mixed` seed 302 | `LockKeepsItsRequestIdThroughALongOutage` |
+| 5 | One disk that refused writes aborted the whole file server, at every start. | Debian's RocksDB asserts after a failed write to its own log file. | `disk_errors` seed 609 | `test_disk_that_refuses_every_write_gives_an_error_and_loses_nothing` |
+| 6 | A backup never got a volume for which other tools queued, and failed after 25 s. | Clones did not join the claim queue. | `racing_tools` seed 104 | `racing_tools` |
+
+I expected the bugs in the distributed protocols: handoffs, leases, elections. Those have simulations, and the
+campaign found nothing there. Four of the six were in what happens after a *disk error*.
+
+## Mistakes in the harness
+
+- It counted `EIO`, `ENOSPC` and the resulting "outcome unknown" as violations while it was itself failing or filling
+  the disk. They are now accepted only in rounds that inject them, and never in the final read-back.
+- Mounts died of SIGHUP, because the round's process group became orphaned while a member was stopped.
+- The load's shards exchanged their histories through the cell under test. So with `no_sync`, the run that had
+  lost data gave no verdict for 15 minutes. They now use a directory.
+- A storm client's 50 million busy replies were counted as checked operations. They no longer are.
+
+## Mutations
+
+| Patch | Caught as | Scenario, seed |
+|---|---|---|
+| `no_sync` | `lost_write` | `power_loss`, 1 |
+| `no_invalidation_wait` | `stale_read`, 4.6 ms after the acknowledgement | `partitions`, 1 |
+| `no_fencing_check` | `double_claim` | `racing_tools`, 1 |
+| `no_minimum_release` | `release_regression` | `partitions`, 1 |
+| `no_majority_check` | `change_without_majority`; `not_linearizable` | `no_majority`, 1; `partitions`, 2 (seed 1 missed it) |
+
+## Simulations and sanitizers
+
+100,000 seeds each of claims, leases, moves and releases, and 20,000 of Raft, had no failure. ASan and UBSan
+reported nothing in the integration tests. TSan's reports were all inside the uninstrumented RocksDB and
+protobuf libraries, and are suppressed.
