@@ -90,3 +90,9 @@ sampled restores of these runs happened under load.
 
 File servers from one build crashed at their first mutation. A header had been edited during that build, so its
 objects disagreed on a structure's layout. A clean build of the same source was correct.
+
+## On one machine
+
+`campus_cell_small.toml` (12 file servers, 15,003 volumes) later reported three lost writes. `backup restore` had begun to
+exit with 3 for a dump with unreadable bytes, and the generator took that for a failed restore. It now accepts that status
+for volumes that it damaged itself, and still checks their contents. The run then had no violation in 945,638 results.

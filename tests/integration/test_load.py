@@ -98,6 +98,15 @@ def test_capacity_search_ends_at_a_violation(start_load, tmp_path):
     assert len(load.wait_for_result(1)["capacity_trials"]) == 1
 
 
+def test_dump_with_injected_damage_is_no_violation(start_load, tmp_path):
+    events = [{"at_s": 0, "action": "corrupt", "volume_group": "data"},
+              {"at_s": 1, "action": "backup", "volume_group": "data"}]
+    workload = write_workload(tmp_path, events, write_rate=10)
+    result = start_load("run", workload, tmp_path).wait_for_result()
+    assert not any(result["violations"].values())
+    assert result["verification"]["restored_dump_count"] == 2
+
+
 def test_shards_get_one_merged_result(start_load, start_cell, tmp_path):
     cell = start_cell(file_servers=3)
     workload = write_workload(tmp_path, [RELEASE])

@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kConcurrentVolumeTools = 8;
 constexpr uint32_t kRestoredSampleSize = 8;
-constexpr int kLastToolExitStatus = 3;
+constexpr int kIncompleteExitStatus = 3;  // A higher status means a crash.
 
 // The numbers and the lengths of the arrays in a tool's JSON output.
 std::map<std::string, double> summarize_output(const std::string& output) {
@@ -144,7 +144,7 @@ Task<Result<>> MaintenanceEvents::damage_volume(uint32_t volume) {
 Task<Result<ToolResult>> MaintenanceEvents::run_tool(Action action,
                                                      std::vector<std::string> arguments) {
   auto result = co_await runners_[std::to_underlying(action)].run_tool(std::move(arguments));
-  if (result && result->exit_status > kLastToolExitStatus) {
+  if (result && result->exit_status > kIncompleteExitStatus) {
     add_violation(recorder_.report, Violation::kUnexpectedExit, result->error);
   }
   co_return result;
@@ -181,9 +181,15 @@ Task<> MaintenanceEvents::read_back_dump(const Event& event, uint32_t volume) {
 Task<Result<>> MaintenanceEvents::restore_and_read(const Event& event, uint32_t volume) {
   const std::string name = workload_.get_volume_name(volume);
   const std::string copy_name = fmt::format("{}.restored{}", name, get_event_index(event));
-  CO_TRY(
-      co_await runners_.front().run_checked({"backup", "restore", name, "--as", copy_name,
-                                             "--repository", get_event_path(event, "repository")}));
+  std::vector<std::string> arguments = {"backup", "restore", name, "--as", copy_name};
+  arguments.insert(arguments.end(), {"--repository", get_event_path(event, "repository")});
+  CO_TRY_ASSIGN(const ToolResult result, co_await runners_.front().run_tool(std::move(arguments)));
+  // The history then decides whether each unreadable file was damaged on purpose.
+  const bool is_expected_damage =
+      result.exit_status == kIncompleteExitStatus && workload_.is_target_of_corruption(volume);
+  if (result.exit_status != 0 && !is_expected_damage) {
+    co_return make_error(ErrorCode::kInternal, "{}", result.error);
+  }
   CO_TRY_ASSIGN(const client::View view, co_await client_.resolve_volume(copy_name));
   RecordedAccess access{.recorder = recorder_,
                         .client = client_,
