@@ -10,12 +10,18 @@ namespace {
 // Bounds the effect of a step of the wall clock on a token's expiry.
 constexpr Duration kMaxAuthenticationAge = 1h;
 constexpr Duration kMaxRetryDelay = 1s;
+constexpr Duration kRetryDelayPerMiB = 50ms;
 // Of one overdue read. Anyone may send lease calls, so a flood of them is shed like any other.
 constexpr uint32_t kMaxExemptLeaseCallCount = 8;
 constexpr uint32_t kMaxExemptLightCallCount = 4;
 
 // An estimate of what a call occupies while its handler works on it.
 int64_t get_memory_size(const FrameHeader& header) { return header.payload_size + 4 * kKiB; }
+
+// A refused request is uploaded again, so a large one waits longer.
+Duration get_retry_delay(const FrameHeader& header) {
+  return kBusyRetryDelay + kRetryDelayPerMiB * header.payload_size / static_cast<int64_t>(kMiB);
+}
 
 std::string format_roles(uint32_t role_mask) {
   std::string text;
@@ -119,8 +125,8 @@ const ServerContext::Method* ServerConnection::admit_call(const FrameHeader& hea
 
   const pb::CallClass call_class = (*method)->call_class;
   if (call_class != pb::CALL_CLASS_LEASE) last_call_class_ = call_class;
-  const auto refuse = [&](pb::RefusalReason reason, Duration retry_delay = kBusyRetryDelay) {
-    refuse_call(header.call_id, reason, retry_delay);
+  const auto refuse = [&](pb::RefusalReason reason, Duration minimum_delay = 0s) {
+    refuse_call(header.call_id, reason, std::max(minimum_delay, get_retry_delay(header)));
     return nullptr;
   };
   const int64_t user_bytes = account_->memory_bytes + get_memory_size(header);
@@ -199,8 +205,7 @@ void ServerConnection::refuse_call(uint32_t call_id, pb::RefusalReason reason,
   if (!refusals_) refusals_ = std::make_unique<pb::Busy>();
   refusals_->add_call_ids(call_id);
   refusals_->set_reason(reason);
-  refusals_->set_retry_delay_ms(
-      to_milliseconds(std::clamp<Duration>(retry_delay, kBusyRetryDelay, kMaxRetryDelay)));
+  refusals_->set_retry_delay_ms(to_milliseconds(std::min(retry_delay, kMaxRetryDelay)));
   record_refusal(reason);
   throttle_token();
 }

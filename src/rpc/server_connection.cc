@@ -124,7 +124,7 @@ void ServerConnection::serve_client(const Turn& turn) {
 void ServerConnection::update_arrival_time(TimePoint now) {
   if (transport_->peek_payload()) return;
   arrival_time_ = get_backlog_time(arrival_time_, now);
-  if (!arrival_time_) executed_call_count_ = 0;
+  executed_call_count_ = 0;
 }
 
 std::optional<TimePoint> ServerConnection::get_backlog_time(std::optional<TimePoint> previous_time,

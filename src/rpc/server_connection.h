@@ -116,7 +116,7 @@ class ServerConnection : public Peer,
 
   Phase phase_ = Phase::kAccepted;
   bool is_in_turn_ = false;
-  uint32_t executed_call_count_ = 0;  // Since arrival_time_.
+  uint32_t executed_call_count_ = 0;  // Of the last read.
   pb::CallClass last_call_class_ = pb::CALL_CLASS_USER;
   // When the oldest unprocessed input was noticed. Empty while there is none.
   std::optional<TimePoint> arrival_time_;

@@ -79,6 +79,22 @@ TEST_F(OverloadTest, ShedsFloodsOfEveryClassButConsensus) {
   }
 }
 
+TEST_F(OverloadTest, ShedsABacklogOfCallsThatAreLargerThanOneRead) {
+  server_->add_raw_handler(kCustom, [](Call call, auto) {
+    std::this_thread::sleep_for(2 * kSocketQueueTimeout);
+    call.send_reply(Payload());
+  });
+  start_server();
+  const auto channel = open_channel();
+  channel->ignore_credits();
+  const std::string text(300 * kKiB, 'x');
+  // The kernel's receive buffer must first grow beyond one read.
+  wait_until([&] {
+    count_busy_replies(start_calls(*channel, 100, kEcho, text));
+    return count_busy_replies(start_calls(*channel, 20, kCustom, text)) > 0;
+  });
+}
+
 TEST_F(OverloadTest, StallDoesNotShedLightUsers) {
   server_->add_raw_handler(kCustom, [](Call call, auto) {
     std::this_thread::sleep_for(10ms);
