@@ -17,3 +17,6 @@ The client does so only once a reply says that the release is superseded, or no 
 upload from a dead one. The upload now writes an orphan, which the server already deletes when its hold lapses, and
 links it at the end. It no longer needs the right to delete. The cost is that an upload that cannot renew its hold
 for 20 s fails.
+
+**A move sent all locks in one call.** With 320,000 byte-range locks from a mount (9.6 MB), it failed on the 8 MiB frame
+limit. In parts of 256 KiB, the same move took 0.5 s and kept the locks (one run each, shared machine).
