@@ -25,15 +25,13 @@ void grow_descriptor_table(const FileDescriptor& descriptor, size_t size) {
 }  // namespace
 
 struct Server::State {
-  EventLoop& get_accept_loop() const { return shards.front()->get_loop(); }
-
   void watch_listener() {
-    get_accept_loop().watch_descriptor(listener.get(), [this] { accept_connections(); });
+    accept_loop.watch_descriptor(listener.get(), [this] { accept_connections(); });
   }
 
   void pause_accepting() {
     over_limit_count = 0;
-    get_accept_loop().unwatch_descriptor(listener.get());
+    accept_loop.unwatch_descriptor(listener.get());
     accept_timer->start_at(Clock::now() + kAcceptRetryDelay, [this] { watch_listener(); });
   }
 
@@ -68,6 +66,8 @@ struct Server::State {
 
   std::shared_ptr<ServerContext> context = std::make_shared<ServerContext>();
   std::vector<std::shared_ptr<Shard>> shards;
+  // Has its own thread, because a connection storm would starve the users of a shard that accepted.
+  EventLoop accept_loop;
   std::vector<std::jthread> threads;
   FileDescriptor listener;
   uint16_t port = 0;
@@ -124,7 +124,7 @@ Result<> Server::start() {
   TRY_ASSIGN(state_->listener, open_listener(options.listen_address));
   grow_descriptor_table(state_->listener, options.max_connection_count);
   state_->port = get_local_port(state_->listener.get());
-  state_->accept_timer.emplace(state_->get_accept_loop());
+  state_->accept_timer.emplace(state_->accept_loop);
   state_->watch_listener();
   for (const auto& shard : state_->shards) {
     const std::string name = fmt::format("{}-{}", options.thread_name, state_->threads.size());
@@ -133,10 +133,15 @@ Result<> Server::start() {
       shard->run();
     });
   }
+  state_->threads.emplace_back([&loop = state_->accept_loop] {
+    set_thread_name("accept");
+    loop.run();
+  });
   return {};
 }
 
 void Server::stop() {
+  state_->accept_loop.stop();
   for (const auto& shard : state_->shards) shard->stop();
   state_->threads.clear();
   state_->listener = {};
