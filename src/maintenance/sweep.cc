@@ -8,10 +8,12 @@ constexpr Duration kFirstRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kRetryTimeout = 25s;
 
+// A volume is marked as needing repair while another tool repairs it.
 bool is_transient(const Error& error) {
   using enum ErrorCode;
-  constexpr ErrorCode kCodes[] = {kBusy,  kUnavailable,  kTimeout, kOutcomeUnknown, kStale,
-                                  kMoved, kNoSuchVolume, kClaimed, kFenced,         kConflict};
+  constexpr ErrorCode kCodes[] = {kBusy,   kUnavailable, kTimeout,      kOutcomeUnknown,
+                                  kStale,  kMoved,       kNoSuchVolume, kClaimed,
+                                  kFenced, kConflict,    kNeedsRepair};
   return std::ranges::count(kCodes, error.code) > 0;
 }
 

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from campaign.findings import Findings
 from campaign.runner import can_create_namespaces, run_round
-from campaign.scenarios import SCENARIOS
+from campaign.scenarios import OVERLOAD_SCENARIOS, SCENARIOS
 from support.cell import BIN_DIRECTORY, REPOSITORY_ROOT
 
 
@@ -22,7 +22,8 @@ def parse_options():
     add("duration", type=float, help="seconds after which each job starts no further round")
     add("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4),
         help="concurrent rounds")
-    add("--scenario", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), help="taken in turn")
+    add("--scenario", nargs="+", choices=SCENARIOS,
+        help="taken in turn; otherwise all without overload, and then hardest_case alone")
     add("--seed", type=int, default=random.randrange(10**6), help="of the first round")
     add("--round-duration", type=int, default=30, help="seconds of faults")
     add("--rate-scale", type=float, default=1, help="multiplies the rates of file calls")
@@ -32,15 +33,20 @@ def parse_options():
     return parser.parse_args()
 
 
+def run_and_print_round(options, scenario, index):
+    seed = options.seed + index
+    findings = run_round(scenario, seed, options.round_duration, options.rate_scale, options.output,
+                         options.only_actors)
+    print("\n    ".join([f"{scenario} --seed {seed}: {format_totals(findings)}",
+                         *findings.violations[:3]]), flush=True)
+    return findings
+
+
 def run_rounds(options, round_indexes, end_time):
+    scenarios = options.scenario or [name for name in SCENARIOS if name not in OVERLOAD_SCENARIOS]
     totals = Findings()
     for index in round_indexes:
-        scenario, seed = options.scenario[index % len(options.scenario)], options.seed + index
-        findings = run_round(scenario, seed, options.round_duration, options.rate_scale,
-                             options.output, options.only_actors)
-        print("\n    ".join([f"{scenario} --seed {seed}: {format_totals(findings)}",
-                             *findings.violations[:3]]), flush=True)
-        totals.merge(findings)
+        totals.merge(run_and_print_round(options, scenarios[index % len(scenarios)], index))
         if time.monotonic() >= end_time:
             return totals
 
@@ -64,6 +70,8 @@ def main():
     totals = Findings()
     for future in futures:
         totals.merge(future.result())
+    if not options.scenario:
+        totals.merge(run_and_print_round(options, "hardest_case", next(round_indexes)))
     for title, values in [("Faults", totals.fault_counts), ("Maxima", totals.maxima),
                           ("Checked operations", totals.operation_counts)]:
         print(f"\n{title}", *(f"{values[name]:>15,.0f} {name}" for name in sorted(values)),

@@ -42,6 +42,8 @@ def check_overload_limits(result, findings):
     findings.check_limit("control_reply_ms", result["control_reply_max_ms"], 2000)
 
 
+# They saturate their CPUs and check time limits, so nothing may run beside them.
+OVERLOAD_SCENARIOS = ["hardest_case", "retry_storm"]
 SCENARIOS = {
     "mixed": Scenario([
         *[FaultSequence(faults.SERVER_FAULTS, FILE_SERVERS)] * 2,
@@ -91,7 +93,9 @@ SCENARIOS = {
                             load_options=("--faulted-node", "sync-site")),
     "hardest_case": Scenario([
         FaultSequence(OUTAGES, [SYNC_SITE], (1, 6), (1, 3)),
-        FaultSequence(faults.SERVER_FAULTS, FOLLOWERS, (1, 6), (1, 6), target_count=2),
+        # A split would also separate clients from file servers, and no limit could hold.
+        FaultSequence([fault for fault in faults.SERVER_FAULTS if fault != faults.split_network],
+                      FOLLOWERS, (1, 6), (1, 6), target_count=2),
         FaultSequence([faults.slow_disk, faults.stall_disk], FILE_SERVERS, (1, 3), (0.5, 1)),
     ], workloads=("shared", "overload"), load_options=("--faulted-node", "sync-site"),
         check_load_result=check_overload_limits),

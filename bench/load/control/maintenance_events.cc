@@ -80,6 +80,8 @@ Task<Result<>> MaintenanceEvents::run_batch_tool(const Event& event,
   if (event.action == Action::kBackup) {
     std::optional<int64_t>& complete_run_begin_ns = backups_[&event];
     if (summary["failed_count"] == 0) complete_run_begin_ns = begin_ns;
+    // The tool has correctly reported that a failing disk left these dumps incomplete.
+    if (plan_.allows_io_errors && summary["damaged"] > 0) backups_.erase(&event);
   }
   co_return Result<>{};
 }

@@ -6,6 +6,11 @@ namespace {
 
 constexpr size_t kMaxPageBytes = 256 * kKiB;
 
+bool is_created_by_running_restore(const LocalVolume& local) {
+  return !local.read_write && local.entry && local.entry->store_id() == 0 &&
+         local.entry->job().kind() == pb::JOB_KIND_RESTORE;
+}
+
 // Nothing for a copy that is neither present nor expected here.
 std::optional<pb::VolumeState> get_volume_state(Context& context, const LocalVolume& local,
                                                 bool is_replica) {
@@ -18,6 +23,7 @@ std::optional<pb::VolumeState> get_volume_state(Context& context, const LocalVol
     case ErrorCode::kNeedsRepair:
       return pb::VOLUME_STATE_NEEDS_REPAIR;
     case ErrorCode::kOffline:
+      if (is_created_by_running_restore(local)) return std::nullopt;
       return pb::VOLUME_STATE_OFFLINE;
     case ErrorCode::kMoved:
       // A tool that listed the target before the move must still find the volume here.

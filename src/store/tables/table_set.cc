@@ -215,11 +215,11 @@ Result<std::unique_ptr<rocksdb::DB>> TableSet::open_current(const Path& path) co
 
 Result<> TableSet::restore() {
   TRY(remove_tree(restored_path_));
+  if (generation_ == 0) return install_database(restored_path_);  // Empty, and without a mirror.
   TRY_ASSIGN(const bool is_intact,
              restore_from_mirror(make_database_options(rocksdb::NewLRUCache(0)), primary_path_,
                                  mirror_path_, restored_path_));
   if (!is_intact) return make_error(ErrorCode::kCorrupt, "both copies of a table are damaged");
-  TRY(open_current(restored_path_));
   return install_database(restored_path_);
 }
 
@@ -233,6 +233,7 @@ Result<> TableSet::salvage() {
       return make_outdated_error(path);
     return database;
   };
+  pb::SalvageReport report;
   {
     // The failed restore has the better copy of each table, unless it stopped early.
     auto damaged = open_damaged(restored_path_);
@@ -242,19 +243,25 @@ Result<> TableSet::salvage() {
     options.create_if_missing = true;
     TRY(remove_tree(salvaged_path_));
     TRY_ASSIGN(const auto output, open_database(options, salvaged_path_));
-    TRY_ASSIGN(pb::SalvageReport report, salvage_database(**damaged, *output));
+    TRY_ASSIGN(report, salvage_database(**damaged, *output));
     TRY_ASSIGN(const auto earlier_report, read_salvage_report());
     if (earlier_report) report.MergeFrom(*earlier_report);
     TRY(to_result(output->Put({}, kGenerationKey, as_bytes(generation_.load()))));
     TRY(to_result(output->Flush({})));
-    TRY(write_file_atomically(report_path_, report.SerializeAsString()));
   }
+  // The disk works now, so a read error that was transient must not cost its key range.
+  if (restore()) return remove_tree(salvaged_path_);
+  TRY(write_file_atomically(report_path_, report.SerializeAsString()));
   TRY(remove_tree(restored_path_));
   return install_database(salvaged_path_);
 }
 
 // The old mirror goes with its directory, since its file numbers mean other tables from now on.
+// The new one comes first, because a failed sync can leave RocksDB without a manifest.
 Result<> TableSet::install_database(const Path& path) {
+  TRY_ASSIGN(auto replacement, open_current(path));
+  TRY(update_mirror(*replacement, path / mirror_path_.filename()));
+  replacement.reset();
   TRY(make_directories(primary_path_));
   database_.reset();
   // Not RENAME_EXCHANGE, which ZFS lacks before version 2.2.

@@ -94,6 +94,22 @@ TEST_F(TableDamageTest, OpenRestoresEachTruncatedFile) {
   }
 }
 
+TEST(TableSetTest, SurvivesTheLossOfItsManifestAtEveryStart) {
+  const TemporaryDirectory directory;
+  const std::string key = make_key(1);
+  for (const uint64_t generation : {0, 0, 1, 1}) {
+    {
+      const auto tables = get_value(TableSet::open(directory.get_path(), kMiB, generation));
+      EXPECT_EQ(get_value(tables->get(key)).has_value(), generation == 1);
+      const TableUpdate update{key, "value"};
+      if (generation == 0) ASSERT_OK(tables->ingest({&update, 1}));
+    }
+    for (const auto& entry : std::filesystem::directory_iterator(directory.get_path() / "tables")) {
+      if (entry.path().filename().string().starts_with("MANIFEST")) std::filesystem::remove(entry);
+    }
+  }
+}
+
 TEST_F(TableDamageTest, SalvageLosesOneBlockAndRevivesNoOldValue) {
   flip_middle_bit(get_tables().back());
   flip_middle_bit(get_copies().back());
