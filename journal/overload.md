@@ -103,3 +103,5 @@ load and kept the queue expired for seconds. `interactive`, shared, at load aver
 
 The runs got unequal CPU time, so the retry counts are the evidence rather than the waits. Nothing has been measured on the quiet
 machine since, and the 20 ms limit for mutations in this workload is not yet shown.
+
+`overload-backlogs.md` continues from here.
