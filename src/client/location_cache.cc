@@ -21,7 +21,7 @@ struct LocationCache::Lookup : SharedResult {};
 
 LocationCache::LocationCache(rpc::EventLoop& loop, rpc::Credentials credentials,
                              std::vector<Endpoint> members)
-    : location_client_(loop, std::move(credentials), std::move(members)) {}
+    : location_client_(loop, std::move(credentials), members) {}
 
 LocationCache::~LocationCache() = default;
 

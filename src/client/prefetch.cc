@@ -166,10 +166,12 @@ Task<> prefetch_directory(ClientState& client, VolumeState& volume, InodeId dire
                           const CallOptions& options) {
   const PrefetchKey key{directory, 0};
   CachedInode* cached = find_valid_inode(client, volume, directory);
+  const bool is_miss = cached != nullptr && !volume.prefetches.contains(key);
+  if (is_miss) ++cached->lookup_miss_count;
   // One miss is a path that passes through. Doubling the threshold bounds the waste on a directory
   // that is huge or keeps changing.
-  if (cached != nullptr && !volume.prefetches.contains(key) && ++cached->lookup_miss_count >= 2 &&
-      std::has_single_bit(cached->lookup_miss_count) && !cached->entries.is_complete()) {
+  if (is_miss && cached->lookup_miss_count >= 2 && std::has_single_bit(cached->lookup_miss_count) &&
+      !cached->entries.is_complete()) {
     const size_t max_entries =
         std::max(kMaxPrefetchedEntries, cached->lookup_miss_count * kEntriesPerLookupMiss);
     client.spawn_background(
