@@ -105,7 +105,7 @@ def measure_many_files(options: Options) -> str:
     figures = {name: float(value) for name, value in map(str.split, output.splitlines())}
     disk_rate = json.loads(fio_output)["jobs"][0]["read"]["iops"]
     return (f"{figures['random_reads_per_s']:.0f} reads/s, disk {disk_rate:.0f}/s, "
-            f"longest write {figures['commit_during_fill_max_ms']:.0f} ms")
+            f"longest write {figures['commit_during_fill_p100_ms']:.0f} ms")
 
 
 ROWS: dict[str, Callable[[Options], str]] = {

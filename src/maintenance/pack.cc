@@ -18,6 +18,7 @@ using boost::endian::little_uint64_t;
 constexpr uint32_t kFormatVersion = 1;
 constexpr uint64_t kMagic = 0x4b4341504c4c4543;  // "CELLPACK"
 constexpr int kCompressionLevel = 1;
+constexpr uint64_t kWritebackBytes = 256 * kKiB;
 
 struct BlockHeader {
   little_uint32_t compressed_size;
@@ -102,17 +103,24 @@ PackWriter::~PackWriter() { ::unlink(file_.get_path().c_str()); }
 
 Result<> PackWriter::append_blocks(std::string_view blocks) {
   const std::lock_guard lock(mutex_);
+  return write_blocks(blocks);
+}
+
+// Starting the writeback early overlaps it with the transfer. It also keeps the final sync short,
+// which would otherwise delay the commits of a file server on the same disk.
+Result<> PackWriter::write_blocks(std::string_view blocks) {
   TRY(file_.write_at(size_, blocks));
-  // Starting the writeback now overlaps it with the transfer, and keeps the final sync short.
-  sync_file_range(file_.get_descriptor(), size_, blocks.size(), SYNC_FILE_RANGE_WRITE);
+  const uint64_t begin = size_ / kWritebackBytes * kWritebackBytes;
   size_ += blocks.size();
+  const uint64_t end = size_ / kWritebackBytes * kWritebackBytes;
+  if (end > begin)
+    sync_file_range(file_.get_descriptor(), begin, end - begin, SYNC_FILE_RANGE_WRITE);
   return {};
 }
 
 Result<> PackWriter::add_dump(pb::DumpEntry entry, std::string_view blocks) {
   const std::lock_guard lock(mutex_);
-  TRY(file_.write_at(size_, blocks));
-  size_ += blocks.size();
+  TRY(write_blocks(blocks));
   entry.set_pack_id(pack_id_);
   entry.set_offset(dump_offset_);
   entry.set_length(size_ - dump_offset_);

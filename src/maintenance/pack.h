@@ -36,6 +36,8 @@ class PackWriter {
   uint64_t get_size() const;
 
  private:
+  Result<> write_blocks(std::string_view blocks);  // Needs mutex_.
+
   const File file_;
   const uint64_t pack_id_;
   mutable std::mutex mutex_;

@@ -9,6 +9,8 @@ namespace {
 constexpr int kMaxDebtInBursts = 25;
 // A flow's recent cost halves while the queue serves this much.
 constexpr Duration kRecentCostWindow = 500ms;
+constexpr int kSimilarCostRatio = 2;
+constexpr int kMaxOvertakeBursts = 3;
 
 Duration scale_duration(Duration duration, double factor) {
   return std::chrono::duration_cast<Duration>(duration * factor);
@@ -79,6 +81,24 @@ void FairQueue::charge(Flow& flow, Duration cost) {
   if (flow.recent_.cost > get_recent_cost(heaviest_)) heaviest_ = flow.recent_;
   total_cost_ += cost;
   if (is_backlogged) flows_.insert(flow);
+}
+
+// Among many similar flows, the one that was charged most by chance would wait until the queue is
+// empty, which takes long near saturation. So similar flows are served nearly in order of expiry.
+FairQueue::Entry& FairQueue::peek_next() {
+  Flow& fair_flow = *flows_.begin();
+  Entry& fair_entry = fair_flow.entries_.front();
+  if (fair_entry.expiry_time_ - burst_ <= get_next_expiry_time()) return fair_entry;
+  // Bounds the delay of light flows when an overload starts, and heavy ones still look similar.
+  if (entries_.rbegin()->expiry_time_ - kMaxOvertakeBursts * burst_ > fair_entry.expiry_time_)
+    return fair_entry;
+  Flow& oldest_flow = *entries_.begin()->flow_;
+  const bool is_similar = oldest_flow.is_linked() && oldest_flow.share_ == 0 &&
+                          fair_flow.share_ == 0 &&
+                          oldest_flow.virtual_time_ < fair_flow.virtual_time_ + burst_ &&
+                          get_recent_cost(oldest_flow.recent_) <
+                              kSimilarCostRatio * get_recent_cost(fair_flow.recent_) + burst_ / 8;
+  return is_similar ? oldest_flow.entries_.front() : fair_entry;
 }
 
 FairQueue::Entry& FairQueue::pop_next() {

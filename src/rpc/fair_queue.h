@@ -86,7 +86,7 @@ class FairQueue {
   bool is_light(const Flow& flow) const;
   bool is_next_light() const { return has_next() && is_light(*flows_.begin()); }
   // These two need has_next.
-  Entry& peek_next() { return flows_.begin()->entries_.front(); }
+  Entry& peek_next();
   Entry& pop_next();
   TimePoint get_next_expiry_time() const {
     return is_empty() ? TimePoint::max() : entries_.begin()->expiry_time_;

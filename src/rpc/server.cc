@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include "auth/token.h"
+#include "base/cpu_affinity.h"
 #include "base/daemon.h"
 #include "rpc/refusal.h"
 #include "rpc/shard.h"
@@ -126,10 +127,14 @@ Result<> Server::start() {
   state_->port = get_local_port(state_->listener.get());
   state_->accept_timer.emplace(state_->accept_loop);
   state_->watch_listener();
+  // On CPUs that are set aside for the server, two threads never share one.
+  const bool pins_threads = is_restricted_to_cpus(options.thread_count);
   for (const auto& shard : state_->shards) {
-    const std::string name = fmt::format("{}-{}", options.thread_name, state_->threads.size());
-    state_->threads.emplace_back([shard, name] {
+    const size_t index = state_->threads.size();
+    const std::string name = fmt::format("{}-{}", options.thread_name, index);
+    state_->threads.emplace_back([shard, name, index, pins_threads] {
       set_thread_name(name);
+      if (pins_threads) pin_thread(index);
       shard->run();
     });
   }

@@ -72,7 +72,7 @@ void ServerConnection::schedule_turn() {
       !awaits_client && (transport_->can_receive() || transport_->peek_payload());
   if (!has_input) arrival_time_.reset();
   if (transport_->can_receive() && !readable_time_) readable_time_ = Clock::now();
-  if (!has_input && !transport_->can_send()) return;
+  if (!has_input && (is_flush_scheduled_ || !transport_->can_send())) return;
   const TimePoint ready_time = arrival_time_ ? *arrival_time_ : Clock::now();
   if (has_input) arrival_time_ = ready_time;
   if (is_queued()) return;
@@ -149,6 +149,14 @@ Result<> ServerConnection::transfer_frames(const Turn& turn) {
     TRY(process_frames(turn));
   }
   if (refusals_) send_frame(FrameType::kBusy, std::exchange(refusals_, nullptr).get());
+  // While other connections wait, short replies are sent together after the slice of turns, which
+  // takes less CPU time than alternating between the handlers and the kernel.
+  if (arrival_time_ && phase_ == Phase::kEstablished && !turn.is_shedding &&
+      shard_->get_scheduler().get_waiting_count() > 0 &&
+      transport_->get_unsent_size() <= kMaxRecordContentBytes) {
+    if (transport_->can_send()) schedule_flush();
+    return {};
+  }
   TRY_ASSIGN(const size_t sent_size, transport_->send());
   transferred_bytes_ += sent_size;
   return {};
@@ -227,10 +235,16 @@ void ServerConnection::queue_frame(Buffer frame) {
   transport_->queue_frame(std::move(frame));
   if (is_in_turn_) return;
   update_buffer_size();
-  if (was_idle) shard_->get_loop().defer([self = shared_from_this()] { self->flush_output(); });
+  if (was_idle) schedule_flush();
+}
+
+void ServerConnection::schedule_flush() {
+  if (std::exchange(is_flush_scheduled_, true)) return;
+  shard_->get_loop().defer([self = shared_from_this()] { self->flush_output(); });
 }
 
 void ServerConnection::flush_output() {
+  is_flush_scheduled_ = false;
   if (phase_ == Phase::kClosed) return;
   // Short output, such as an invalidation or a busy reply, does not wait for the user's turn.
   if (transport_->get_unsent_size() <= kMaxRecordContentBytes) {

@@ -81,6 +81,7 @@ class ServerConnection : public Peer,
   void send_frame(FrameType type, const Message* payload = nullptr, uint32_t call_id = 0);
   void queue_frame(Buffer frame);
   void flush_output();
+  void schedule_flush();
   void update_buffer_size();
   void check_progress();
   bool is_output_full() const;
@@ -115,6 +116,7 @@ class ServerConnection : public Peer,
   TimePoint identity_expiry_time_;
 
   Phase phase_ = Phase::kAccepted;
+  bool is_flush_scheduled_ = false;
   bool is_in_turn_ = false;
   uint32_t executed_call_count_ = 0;  // Of the last read.
   pb::CallClass last_call_class_ = pb::CALL_CLASS_USER;

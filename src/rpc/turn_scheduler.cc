@@ -6,7 +6,10 @@ namespace cellfs::rpc {
 namespace {
 
 // The loop polls for newly ready connections at least this often.
-constexpr Duration kSliceDuration = 200us;
+constexpr Duration kSliceDuration = 600us;
+constexpr Duration kMaxSheddingAllowance = 200us;
+// A longer turn may include time for which the thread was preempted.
+constexpr Duration kShortTurnDuration = 200us;
 constexpr Duration kBurstCost = 2ms;
 constexpr size_t kYieldBacklogSize = 8;
 // How long refusals wait for the calls of users who are under their share.
@@ -49,7 +52,8 @@ bool TurnScheduler::may_shed(TimePoint now) const {
 void TurnScheduler::update_shedding_allowance(const Turn& turn, TimePoint now) {
   Duration change = now - turn.start_time;
   if (turn.is_shedding) change /= is_shedding_urgent(now) && !queue_.is_next_light() ? -3 : -1;
-  shedding_allowance_ = std::clamp(shedding_allowance_ + change, -kSliceDuration, kSliceDuration);
+  shedding_allowance_ =
+      std::clamp(shedding_allowance_ + change, -kMaxSheddingAllowance, kMaxSheddingAllowance);
 }
 
 void TurnScheduler::run_slice() {
@@ -88,7 +92,7 @@ void TurnScheduler::yield_cpu(TimePoint now) {
 Duration TurnScheduler::measure_turn(const Turn& turn) const {
   const Duration elapsed = Clock::now() - turn.start_time;
   // The CPU clock costs a system call, so it is read only if the thread may have been preempted.
-  if (elapsed < kSliceDuration) return elapsed;
+  if (elapsed < kShortTurnDuration) return elapsed;
   return std::min(elapsed, read_cpu_time(CLOCK_THREAD_CPUTIME_ID) - slice_start_cpu_time_);
 }
 

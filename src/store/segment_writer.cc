@@ -1,6 +1,7 @@
 #include "store/segment_writer.h"
 
 #include "base/clock.h"
+#include "base/cpu_affinity.h"
 #include "base/limits.h"
 #include "base/thread_pool.h"
 #include "base/time_slice.h"
@@ -112,7 +113,10 @@ void SegmentWriter::run() {
     needs_confirmation = !frame->builder.get_operations().empty();
     frame->commits.clear();
     frame->pin.reset();
-    if (is_busy) std::this_thread::sleep_for(start_time + kBusyFrameInterval - Clock::now());
+    if (is_busy) {
+      rotate_thread_cpu();
+      std::this_thread::sleep_for(start_time + kBusyFrameInterval - Clock::now());
+    }
 
     const std::lock_guard lock(mutex_);
     if (free_frames_.size() < kMaxFreeFrameCount) free_frames_.push_back(std::move(frame));

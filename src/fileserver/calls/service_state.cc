@@ -2,6 +2,7 @@
 
 #include <boost/container_hash/hash.hpp>
 
+#include "base/cpu_affinity.h"
 #include "base/random.h"
 
 namespace cellfs::fileserver {
@@ -109,7 +110,11 @@ PartitionQueues& ServiceState::get_queues(const ResolvedView& view) {
   const size_t index = view.copy->partition->get_index();
   QueueSlot& slot = queue_slots[index];
   std::call_once(slot.once, [&] {
-    slot.queues.emplace(index);
+    // On another thread, so that the queues' threads do not inherit an event loop's single CPU.
+    std::thread([&] {
+      unpin_thread();
+      slot.queues.emplace(index);
+    }).join();
     slot.is_ready = true;
   });
   return *slot.queues;

@@ -57,6 +57,18 @@ TEST_F(FairQueueTest, FixedShareDoesNotDependOnTheNumberOfUsers) {
   }
 }
 
+TEST_F(FairQueueTest, OldEntryPrecedesNewOneOnlyIfTheirFlowsAreSimilar) {
+  for (const auto& [cost, is_old_expected] : {std::pair(100us, true), std::pair(1500us, false)}) {
+    Source old_source(cost, 0);
+    Source new_source(cost, 0);
+    FairQueue queue(2ms);
+    queue.charge(old_source.flow, cost);
+    queue.push(old_source.flow, old_source, TimePoint(40ms));
+    queue.push(new_source.flow, new_source, TimePoint(50ms));
+    EXPECT_EQ(&queue.pop_next(), is_old_expected ? &old_source : &new_source);
+  }
+}
+
 TEST_F(FairQueueTest, LightFlowPrecedesEveryBackloggedFlow) {
   for (int index = 0; index < 200; ++index) add_source(100us);
   serve_for(1s);
