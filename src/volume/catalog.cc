@@ -87,15 +87,12 @@ Result<> Catalog::load_volumes(const pb::SalvageReport& salvage) {
 }
 
 Result<> Catalog::load_requests() {
-  // Downtime does not count as idle time, since clients cannot retry during it.
-  const int64_t now_ns = get_wall_time_ns();
   return store::for_each_key(
       context_.store->get_index(), make_catalog_range(CatalogTable::kRequests),
       [&](const store::KeyValue& entry) -> Result<> {
         pb::ExecutedRequest record;
         if (!record.ParseFromString(entry.value))
           return make_error(ErrorCode::kCorrupt, "a stored request is malformed");
-        record.set_time_ns(now_ns);
         context_.requests.load_record(std::move(record));
         return {};
       });

@@ -6,7 +6,7 @@ namespace cellfs::volume {
 
 void RequestTable::Session::add_record(pb::ExecutedRequest record) {
   watermark = std::max(watermark, record.watermark());
-  last_time_ns = std::max(last_time_ns, record.time_ns());
+  activity_time = Clock::now();
   const uint64_t sequence = record.sequence();
   const bool is_new = records.insert_or_assign(sequence, std::move(record)).second;
   if (is_new && user_record_count != nullptr) ++*user_record_count;
@@ -81,11 +81,11 @@ std::vector<pb::ExecutedRequest> RequestTable::list_records(StorageId volume) {
   return records;
 }
 
-void RequestTable::erase_idle_sessions(int64_t idle_since_ns, store::Batch& batch) {
+void RequestTable::erase_idle_sessions(TimePoint idle_since, store::Batch& batch) {
   for (Shard& shard : shards_) {
     const std::lock_guard lock(shard.mutex);
     for (auto& [id, session] : shard.sessions) {
-      if (session.last_time_ns >= idle_since_ns) continue;
+      if (session.activity_time >= idle_since) continue;
       while (!session.records.empty()) session.erase_oldest_record(batch);
     }
     std::erase_if(shard.sessions, [](const auto& entry) { return entry.second.records.empty(); });

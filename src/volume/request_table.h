@@ -5,6 +5,7 @@
 #include <mutex>
 #include <unordered_map>
 
+#include "base/clock.h"
 #include "store/batch.h"
 #include "volume/keys.h"
 #include "volume/volume.h"
@@ -26,13 +27,14 @@ class RequestTable {
   void add_record(pb::ExecutedRequest record, store::Batch& batch);
   void load_record(pb::ExecutedRequest record);
   std::vector<pb::ExecutedRequest> list_records(StorageId volume);
-  void erase_idle_sessions(int64_t idle_since_ns, store::Batch& batch);
+  // Loading counts as activity. A jump of the wall clock must not let a retry execute again.
+  void erase_idle_sessions(TimePoint idle_since, store::Batch& batch);
   uint64_t get_added_count() const { return added_count_; }
 
  private:
   struct Session {
     uint64_t watermark = 0;
-    int64_t last_time_ns = 0;
+    TimePoint activity_time;
     std::map<uint64_t, pb::ExecutedRequest> records;  // By sequence.
     // Includes `records`. Null until a request names the user, which records do not store.
     std::atomic<size_t>* user_record_count = nullptr;

@@ -5,6 +5,7 @@ import errno
 import shutil
 import signal
 import tempfile
+import time
 
 from campaign.testbed import CLIENTS, HOSTS
 from support.cell import wait_until
@@ -96,6 +97,18 @@ def drop_replies(testbed, host, generator):
 def jump_clock(testbed, host, generator):
     offset_s = generator.choice([-1, 1]) * generator.choice([3, 30, 600, 7200])
     return override_setting(testbed, host, "clock_offset_s", offset_s)
+
+
+@contextlib.contextmanager
+def jump_clock_between_restarts(testbed, host, generator):
+    """After a reboot, a server executes calls but withholds the replies. Its clock then jumps, and
+    a crash makes the clients repeat those calls."""
+    with cut_power(testbed, host, generator):
+        pass
+    time.sleep(0.4)  # Its first expiry of request IDs follows after 0.5 s.
+    with override_setting(testbed, host, "clock_offset_s", 86_400):
+        yield
+    testbed.signal_server(host, signal.SIGKILL)
 
 
 def slow_disk(testbed, host, generator):

@@ -11,6 +11,7 @@ from support.cell import wait_until
 WORKLOAD_DIRECTORY = Path(__file__).with_name("workloads")
 SHARD_HOSTS = CLIENTS[:2]
 RELEASE_EVENT = '[[events]]\nat_s = {}\naction = "release"\nvolume_group = "software"\n'
+RECOVERY_DURATION_S = 3  # The verification restores dumps, so the last restart must precede it.
 START_DELAY_S = 3  # From the message that announces the run.
 
 
@@ -24,7 +25,7 @@ class Load:
         self.directory = options.directory
         self.workload_path = self.directory / "workload.toml"
         self.workload_path.write_text("\n".join([
-            f"seed = {options.seed}\nduration_s = {options.duration}",
+            f"seed = {options.seed}\nduration_s = {options.duration + RECOVERY_DURATION_S}",
             *((WORKLOAD_DIRECTORY / f"{name}.toml").read_text() for name in scenario.workloads),
             *map(RELEASE_EVENT.format, range(options.duration))]))
         key_path = testbed.directory / "secrets/token-signing.key"

@@ -56,8 +56,7 @@ def run_scenario(options, findings):
     connections = list(map(fork_actor, actors))
     for connection in connections:
         connection.send("run_operations")
-    scheduler.run_schedule(schedule)
-    findings.fault_counts.update(injection.fault.__name__ for injection in schedule)
+    findings.fault_counts.update(scheduler.run_schedule(schedule, options.duration))
     for connection in connections:
         findings.merge(connection.recv())
     findings.merge(load.collect_findings())

@@ -55,6 +55,7 @@ SCENARIOS = {
     "power_loss": Scenario([
         FaultSequence(faults.CRASH_FAULTS, FILE_SERVERS, (0.05, 0.5), (0.2, 2.5)),
         FaultSequence(faults.CRASH_FAULTS, [SYNC_SITE, *FOLLOWERS], (0.05, 1)),
+        FaultSequence([faults.jump_clock_between_restarts], FILE_SERVERS, (1, 2), (3, 8)),
         FaultSequence([faults.cut_power], SERVERS, (0.3, 1), (8, 20), len(SERVERS)),
     ]),
     "partitions": Scenario([

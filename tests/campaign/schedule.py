@@ -56,8 +56,10 @@ class Scheduler:
         self.control_channels = {node: Bridge(testbed, node, node, "control_address")
                                  for node in LOCATION_SERVERS}
 
-    def run_schedule(self, schedule):
+    def run_schedule(self, schedule, duration_s):
+        """Returns the names of the injected faults. None begins after `duration_s`."""
         start_time = time.monotonic()
+        self.end_time = start_time + duration_s
         futures, resolved_s = [], None
         with ThreadPoolExecutor(len(schedule) + 1) as executor:
             for injection in schedule:
@@ -69,8 +71,7 @@ class Scheduler:
                     host = hosts_by_role[host]
                 end_time = start_time + injection.start_s + injection.duration_s
                 futures.append(executor.submit(self.inject_fault, injection, host, end_time))
-        for future in futures:
-            future.result()
+        return [name for future in futures if (name := future.result())]
 
     def resolve_roles(self):
         def is_follower(node):
@@ -86,7 +87,10 @@ class Scheduler:
 
         is_exclusive = injection.fault not in NETWORK_FAULTS
         with self.host_locks[host] if is_exclusive else contextlib.nullcontext():
+            if time.monotonic() > self.end_time:
+                return None
             log_step("begin")
             with injection.fault(self.testbed, host, random.Random(injection.seed)):
                 time.sleep(max(0, end_time - time.monotonic()))
             log_step("end")
+        return injection.fault.__name__

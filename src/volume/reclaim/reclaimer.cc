@@ -117,7 +117,7 @@ Result<> Reclaimer::expire_requests() {
   if (Clock::now() < next_expiry_time_) return {};
   next_expiry_time_ = Clock::now() + kRequestExpiryInterval;
   store::Batch batch;
-  context_.requests.erase_idle_sessions(get_wall_time_ns() - kRequestLifetime.count(), batch);
+  context_.requests.erase_idle_sessions(Clock::now() - kRequestLifetime, batch);
   return batch.get_operations().empty() ? Result<>()
                                         : context_.store->commit_and_wait(std::move(batch));
 }

@@ -1,6 +1,7 @@
 """P1 and P2 through the kernel's caches."""
 
 import collections
+import contextlib
 import errno
 import fcntl
 import functools
@@ -16,6 +17,7 @@ from support.mount import is_mounted
 
 MOUNT_HOSTS = CLIENTS[1:]
 MOUNTED_VOLUME = "mounted"
+LOCK_DURATION_S = 20
 NUMBER_BYTES = 8
 PAGE_BYTES = 4096
 
@@ -35,6 +37,15 @@ def start_mount(testbed, host, volume):
                 "--cache-directory", testbed.disks[host].path, stderr=log_file)
             wait_until(lambda: is_mounted(path) or daemon.poll() is not None, timeout_s=200)
     return daemon
+
+
+@contextlib.contextmanager
+def tolerate_lock_expiry(contact_time):
+    try:
+        yield
+    except OSError as error:
+        if error.errno != errno.EIO or time.monotonic() < contact_time + LOCK_DURATION_S:
+            raise
 
 
 def encode_number(number):
@@ -127,12 +138,15 @@ class MountActor(Actor):
             time.sleep(generator.uniform(0, 0.3))
 
     def increment_counter(self, directory, generator):
+        contact_time = time.monotonic()
         while self.is_running():
-            with self.tolerate_disk_errors():
+            with self.tolerate_disk_errors(), tolerate_lock_expiry(contact_time):
+                begin_time = time.monotonic()
                 with open(os.open(directory / "counter", os.O_RDWR | os.O_CREAT), "r+b") as file:
                     fcntl.flock(file, fcntl.LOCK_EX)
                     number = int(file.read() or 0) + 1
                     os.pwrite(file.fileno(), encode_number(number), 0)
+                contact_time = begin_time
                 self.findings.operation_counts["mount"] += 1
                 if number in self.counter_values:
                     self.add_violation("lost_write", f"two lock holders wrote counter {number} "
@@ -186,7 +200,8 @@ class ReleaseMountActor(Actor):
             daemon = start_mount(self.testbed, CLIENTS[0], "published.readonly")
             kill_time = min(self.end_time, time.monotonic() + generator.uniform(0.5, 6))
             while time.monotonic() < kill_time:
-                with self.tolerate_disk_errors():
+                # ESTALE: no reachable copy retains the release that the listing was opened on.
+                with self.tolerate_disk_errors(errno.ESTALE):
                     shown_count = self.check_release(path, shown_count)
                 time.sleep(0.01)
             self.findings.fault_counts["cut_mount_power"] += 1

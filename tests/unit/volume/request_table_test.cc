@@ -38,8 +38,13 @@ TEST_F(RequestLimitTest, RefusesOnlyFurtherRecordsOfTheSameUser) {
   EXPECT_OK(execute_request({SessionId{4}, 1, 0, PrincipalId{2}}));
 }
 
+TEST_F(RequestLimitTest, RecordsDoNotExpireByTheirWallTime) {
+  table_.erase_idle_sessions(Clock::now() - 1h, batch_);  // Their time_ns is 0.
+  EXPECT_EQ(get_value(table_.find_result({SessionId{1}, 1, 0, kUser})), "result");
+}
+
 TEST_F(RequestLimitTest, ExpiredSessionsNoLongerCount) {
-  table_.erase_idle_sessions(1, batch_);
+  table_.erase_idle_sessions(Clock::now() + 1s, batch_);
   EXPECT_OK(execute_request({SessionId{3}, 1, 0, kUser}));
   EXPECT_OK(execute_request({SessionId{3}, 2, 0, kUser}));
   EXPECT_EQ(get_error_code(execute_request({SessionId{3}, 3, 0, kUser})), ErrorCode::kBusy);
