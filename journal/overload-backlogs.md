@@ -36,6 +36,21 @@ The second row was a regression for other users (read p99 of 508 and 2,458 ms, i
 refusals meant more connection attempts, and the first shard accepted them all outside its scheduler. The clue was that one
 handshake in four was slow.
 
+## Handshakes that start too late
+
+`scale-out.md` found a server that completed a third of its handshakes after a restart. It reproduces with 18,500 new
+clients, offering 4,000 calls a second, against a server on one core: in arrival order, each handshake starts just before its
+client gives up.
+
+| Version | New clients' calls answered, k/s | Their median wait | Others' read p99, ms |
+|---|---|---|---|
+| FIFO, 512 concurrent handshakes | 1 to 2 | never answered | 5,898 |
+| Newest first after 3 s, 128 concurrent, abandoned ones dropped at any stage (measured together) | 3 to 4 | 5.2 s | 256 |
+
+On 4 cores, 128 slowed the first connection of 18,500 clients in two runs, so the limit is 256. The other users' wait in the
+first row came while the server was at its connection limit, where each eviction scans every account. Evictions now get at
+most a tenth of a thread; that change is reasoned, and was not measured alone.
+
 ## Who is light (reasoned, and shown only by unit tests)
 
 - "Light" meant under 0.2% of a thread's recent work, which no user of a server with fewer than 2,000 users could be without

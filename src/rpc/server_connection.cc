@@ -36,7 +36,7 @@ ServerConnection::ServerConnection(std::shared_ptr<Shard> shard, std::shared_ptr
 
 void ServerConnection::handle_ready() {
   // A client that has given up costs no key exchange.
-  if (phase_ < Phase::kHandshaking && transport_->is_closed_by_peer()) return close();
+  if (phase_ < Phase::kEstablished && transport_->is_closed_by_peer()) return close();
   if (phase_ == Phase::kAccepted && transport_->can_receive()) check_client_hello();
   if (phase_ != Phase::kAwaitingSlot) schedule_turn();
 }

@@ -1,12 +1,17 @@
 #include "rpc/shard.h"
 
+#include "base/cpu_time.h"
 #include "rpc/server_connection.h"
 
 namespace cellfs::rpc {
 namespace {
 
 constexpr Duration kHeartbeatInterval = 250ms;
-constexpr size_t kHandshakeSlotCount = 512;
+// Few enough that a busy thread completes them all before their clients give up.
+constexpr size_t kHandshakeSlotCount = 256;
+// Clients give up after 5 s. Once the oldest has waited this long, the newest gets the next slot,
+// because in arrival order every handshake would start too late to complete.
+constexpr Duration kMaxFifoHandshakeWait = 3s;
 // Of a busy thread's time. A restarted server therefore admits its clients gradually, and serves
 // those that it has admitted meanwhile.
 constexpr double kHandshakeShare = 0.2;
@@ -14,6 +19,9 @@ constexpr double kClosingShare = 0.1;
 constexpr PrincipalId kUnauthenticatedUser{0};
 // A user with no more connections than this on a thread never loses one to a newcomer.
 constexpr size_t kProtectedConnectionCount = 4;
+// An eviction scans every account, so evictions get at most a tenth of a thread's time.
+constexpr int kEvictionTimeFactor = 10;
+constexpr Duration kEvictionBurst = 500ms;
 // Lets a lone user send the largest frame.
 constexpr size_t kMinimumMemoryBudget = 4 * kMaxFrameBytes;
 
@@ -65,9 +73,19 @@ void Shard::add_connection(FileDescriptor socket, bool is_over_limit) {
   const auto connection =
       std::make_shared<ServerConnection>(shared_from_this(), handshake_account_, std::move(socket));
   handshake_account_->connections.insert(connection);
-  if (is_over_limit && !evict_surplus_connection()) {
+  if (is_over_limit && !evict_within_budget()) {
     connection->evict(pb::REFUSAL_REASON_CONNECTION_LIMIT);
   }
+}
+
+bool Shard::evict_within_budget() {
+  const TimePoint now = Clock::now();
+  if (eviction_paid_time_ > now + kEvictionBurst) return false;
+  const Duration start_cpu_time = read_cpu_time(CLOCK_THREAD_CPUTIME_ID);
+  const bool has_evicted = evict_surplus_connection();
+  const Duration cost = read_cpu_time(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time;
+  eviction_paid_time_ = std::max(eviction_paid_time_, now) + kEvictionTimeFactor * cost;
+  return has_evicted;
 }
 
 bool Shard::evict_surplus_connection() {
@@ -113,8 +131,13 @@ void Shard::release_handshake_slot() {
 
 void Shard::start_waiting_handshakes() {
   while (handshake_count_ < kHandshakeSlotCount && !waiting_handshakes_.empty()) {
-    const auto connection = waiting_handshakes_.front().lock();
-    waiting_handshakes_.pop_front();
+    auto connection = waiting_handshakes_.front().lock();
+    if (connection && Clock::now() - connection->get_receive_time() > kMaxFifoHandshakeWait) {
+      connection = waiting_handshakes_.back().lock();
+      waiting_handshakes_.pop_back();
+    } else {
+      waiting_handshakes_.pop_front();
+    }
     if (connection && connection->begin_handshake()) ++handshake_count_;
   }
 }

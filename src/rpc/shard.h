@@ -102,6 +102,7 @@ class Shard : public std::enable_shared_from_this<Shard> {
  private:
   void publish_heartbeat();
   void start_waiting_handshakes();
+  bool evict_within_budget();
   bool evict_surplus_connection();
   void evict_largest_connections();
   void apply_cap(Account& account) const;
@@ -112,6 +113,7 @@ class Shard : public std::enable_shared_from_this<Shard> {
   TurnScheduler scheduler_{loop_};
   MemoryBudget memory_budget_;
   bool is_eviction_scheduled_ = false;
+  TimePoint eviction_paid_time_;  // When the budget will have covered all past evictions.
   std::vector<std::shared_ptr<LoadSample>> samples_;
   ShardMetrics metrics_;
   Timer heartbeat_timer_{loop_};
