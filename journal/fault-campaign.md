@@ -22,9 +22,14 @@ nothing dropped unsynced writes in CI, and nothing showed that `cellfs-load` not
 | 4 | A 2 s outage during an unlock made the file return `EIO`. | The client repeated the unlock under a new request ID, and found the token ended. | `mixed` seed 302 | `LockKeepsItsRequestIdThroughALongOutage` |
 | 5 | One disk that refused writes aborted the whole file server, at every start. | Debian's RocksDB asserts after a failed write to its own log file. | `disk_errors` seed 609 | `test_disk_that_refuses_every_write_gives_an_error_and_loses_nothing` |
 | 6 | A backup never got a volume for which other tools queued, and failed after 25 s. | Clones did not join the claim queue. | `racing_tools` seed 104 | `racing_tools` |
+| 7 | **Data loss.** A partition never opened again after one failed `fsync`. | RocksDB deletes its new manifest after that failure, although `CURRENT` names it. The mirror covers this, but there was none just after a restore or salvage, or before the first checkpoint. | `disk_errors` seed 1202, in a 90 s round | `SurvivesTheLossOfItsManifestAtEveryStart` |
+| 8 | A read error that ended during a salvage could cost intact metadata. | The salvage was installed without trying the restore again. | The log of bug 7; no loss was seen | Only `disk_errors` |
+| 9 | **Wrong data.** Appends and creates executed twice. | Request IDs expired by the wall clock, so a jump of over an hour erased them. | `repairs` seed 21102, one round in about 500 | The fault `jump_clock_between_restarts`, which shows it in 3 of 3 rounds |
+| 10 | A backup failed a volume that a restore was creating. | The server listed it as offline. | `racing_tools` seed 17000 | Only `racing_tools` |
+| 11 | A backup failed a volume that another tool was repairing. | It did not retry that error. | `racing_tools` seed 36001 | Only `racing_tools` |
 
 I expected the bugs in the distributed protocols: handoffs, leases, elections. Those have simulations, and the
-campaign found nothing there. Four of the six were in what happens after a *disk error*.
+campaign found nothing there. Six of the eleven were in what happens after a *disk error*.
 
 ## Mistakes in the harness
 
@@ -34,6 +39,22 @@ campaign found nothing there. Four of the six were in what happens after a *disk
 - The load's shards exchanged their histories through the cell under test. So with `no_sync`, the run that had
   lost data gave no verdict for 15 minutes. They now use a directory.
 - A storm client's 50 million busy replies were counted as checked operations. They no longer are.
+- `hardest_case` split the network at random, and then required busy and control replies in time across the split.
+- Faults that had queued for a host, and the frozen majority, outlasted the round and hit the verification.
+- The load took a backup that had reported damage, with exit status 3, for a complete one.
+- The mount checks refused two errors that the design allows: `ESTALE` for a listing whose release no copy retains,
+  and `EIO` for a lock after 20 s without progress. Each was seen once, and the logs could not prove that the
+  condition held then.
+
+## Open
+
+- **Busy replies.** At `--rate-scale 0.3` on eight idle cores, the slowest took 153 ms in 20 rounds of `hardest_case`
+  and 147 ms in 4 of `retry_storm`. At scale 1, where the cell and its clients saturate those cores, they took up to
+  223 ms and 1,046 ms; on a busy 32-core machine the storm gave 206 and 690 ms. The times are the client's, and I did
+  not separate its own backlog from the server's. `hardest_case` first used the storm client. I split the scenario after
+  those misses, and `retry_storm` keeps the original workload and limit.
+- **Progress.** `broken_minority` seed 28205 needed 15.8 s for one volume's life cycle, above the 15 s that the check
+  allows. The machine stalled for over a second at a time. I did not find the cause; each command is now logged.
 
 ## Mutations
 
@@ -50,3 +71,11 @@ campaign found nothing there. Four of the six were in what happens after a *disk
 100,000 seeds each of claims, leases, moves and releases, and 20,000 of Raft, had no failure. ASan and UBSan
 reported nothing in the integration tests. TSan's reports were all inside the uninstrumented RocksDB and
 protobuf libraries, and are suppressed.
+
+## Totals
+
+After the last of these fixes: 144 rounds on 24 machines, 11,184 faults, 108 million checked operations, no violation.
+Most operations are cache hits, which is where a stale answer would come from.
+
+Real power cuts, on 11 servers on separate machines, before the fixes of bugs 7 to 11: 150 cuts and 6 partitions in
+170 s, 4.4 million checked results, no violation.

@@ -161,9 +161,13 @@ def roll_back_machine(testbed, host, generator):
 @contextlib.contextmanager
 def replace_member(testbed, host, generator):
     """Removes a location server from the member set, and adds it again with an empty disk."""
-    def run_until_done(*arguments):
-        wait_until(lambda: testbed.run("location", *arguments, status=None).returncode == 0,
-                   timeout_s=120, description=arguments)
+    def run_until_done(verb, *arguments):
+        def try_command():
+            result = testbed.run("location", verb, *arguments, status=None)
+            # An earlier attempt with an unknown outcome may have removed it.
+            return result.returncode == 0 or b"not a location member" in result.stderr
+
+        wait_until(try_command, timeout_s=120, description=f"location {verb}")
 
     run_until_done("remove", host)
     with empty_disk(testbed, host, generator):

@@ -35,8 +35,12 @@ class ProgressActor(Actor):
             ["volume", "move", name, FILE_SERVERS[1]],
             ["volume", "snapshot", name],
         ]
-        return all(self.testbed.run_on_host(CLIENTS[0], *command).returncode == 0
-                   for command in commands)
+        return all(map(self.try_command, commands))
+
+    def try_command(self, command):
+        result = self.testbed.run_on_host(CLIENTS[0], *command)
+        print(time.strftime("%T"), *command, result.returncode, result.stderr.strip(), flush=True)
+        return result.returncode == 0
 
 
 class MajorityActor(Actor):

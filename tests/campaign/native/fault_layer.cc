@@ -56,6 +56,8 @@ int journal_descriptor = -1;
   if (mapping == MAP_FAILED || journal_descriptor < 0) abort();
   disk_device = status.st_dev;
   settings = static_cast<const Settings*>(mapping);
+  timespec time{};
+  clock_gettime(CLOCK_REALTIME, &time);  // Resolves the symbol before an allocator needs it.
 }
 
 void append_record(Record record, const std::string& payload = "") {
