@@ -25,7 +25,7 @@ nothing dropped unsynced writes in CI, and nothing showed that `cellfs-load` not
 | 7 | **Data loss.** A partition never opened again after one failed `fsync`. | RocksDB deletes its new manifest after that failure, although `CURRENT` names it. The mirror covers this, but there was none just after a restore or salvage, or before the first checkpoint. | `disk_errors` seed 1202, in a 90 s round | `SurvivesTheLossOfItsManifestAtEveryStart` |
 | 8 | A read error that ended during a salvage could cost intact metadata. | The salvage was installed without trying the restore again. | The log of bug 7; no loss was seen | Only `disk_errors` |
 | 9 | **Wrong data.** Appends and creates executed twice. | Request IDs expired by the wall clock, so a jump of over an hour erased them. | `repairs` seed 21102, one round in about 500 | The fault `jump_clock_between_restarts`, which shows it in 3 of 3 rounds |
-| 10 | A backup failed a volume that a restore was creating. | The server listed it as offline. | `racing_tools` seed 17000 | Only `racing_tools` |
+| 10 | A backup failed a volume that a restore was creating. | The server listed it as offline. | `racing_tools` seed 17000 | `test_backup_skips_a_volume_that_a_restore_is_still_creating` |
 | 11 | A backup failed a volume that another tool was repairing. | It did not retry that error. | `racing_tools` seed 36001 | Only `racing_tools` |
 
 I expected the bugs in the distributed protocols: handoffs, leases, elections. Those have simulations, and the

@@ -64,3 +64,17 @@ def test_racing_tools_all_finish_and_leave_nothing_behind(start_cell, tmp_path):
                for row in cell.run_json("volume", "list")]
     copy_count = sum(1 + len(volume["replicas"]) for volume in volumes)
     wait_until(lambda: sum(count_stored_copies(cell, server) for server in SERVERS) == copy_count)
+
+
+def test_backup_skips_a_volume_that_a_restore_is_still_creating(start_cell, tmp_path):
+    cell = start_cell(location_servers=1)
+    name = cell.create_volume()
+    cell.write_file(f"{name}:/file", random.randbytes(8 << 20))
+    dump = cell.run("volume", "dump", name, "--output", "-").stdout
+    with cell.start_command("volume", "restore", "new", "--input", "-",
+                            stdin=subprocess.PIPE) as restore:
+        restore.stdin.write(dump[:-100])
+        wait_until(lambda: cell.run_json("claim", "list"))
+        cell.run("backup", "run", "--repository", tmp_path / "repository")
+        restore.stdin.write(dump[-100:])
+    assert restore.returncode == 0
