@@ -46,6 +46,7 @@ client gives up.
 |---|---|---|---|
 | FIFO, 512 concurrent handshakes | 1 to 2 | never answered | 5,898 |
 | Newest first after 3 s, 128 concurrent, abandoned ones dropped at any stage (measured together) | 3 to 4 | 5.2 s | 256 |
+| The final version, with jemalloc, on a less loaded machine | all 4; the slowest took 24 s | 1.9 s | 70 |
 
 On 4 cores, 128 slowed the first connection of 18,500 clients in two runs, so the limit is 256. The other users' wait in the
 first row came while the server was at its connection limit, where each eviction scans every account. Evictions now get at
@@ -68,3 +69,24 @@ The guess was the cost of refusals. The server's counters in `storm_one_user` sh
 user's part of the commit queue full, and 95,000 a few seconds later with it empty. The likely cause is the order of resends:
 reads try another connection first, so mutations move to the front, and the server executes little else until they are
 gone. The four-second scenarios would then understate the steady rate. Nothing was changed for this.
+
+## Result
+
+One run each, with jemalloc and the other speed changes of the same day. The shared runs had load averages of 20 to 40.
+
+| Workload | Machine | Others' read p99, ms | Mutation p99 | Slowest busy reply |
+|---|---|---|---|---|
+| `campus_night.toml`, `interactive` | quiet | 12.4 | 25.3 | |
+| `campus_night.toml`, `desktop` | quiet | 6.5 | 18.9 | |
+| `bulk_writes` | quiet | 3.1 | 8.7 | 301 |
+| `storm_one_user` | quiet | 5.4 | 11.3 | 173 |
+| `many_users`, before `FairQueue::peek_next` bounded overtaking | quiet | 27.4 | 32.0 | 153 |
+| `bulk_reads` | shared | 43.5 | 63.0 | 441 |
+| `storm_many_users`, 144,000 replies/s | shared | 12.0 | 26.4 | 254 |
+| `connection_storm.toml`, about 100,000 replies/s | shared | 13.6 | 26.1 | 672 |
+| `reconnects`, all served in 3.3 s | shared | 8.6 | 12.7 | |
+
+**Missed.** The slowest busy reply is still over 200 ms for bulk calls and for storms of many users. In `connection_storm.toml`
+the generator itself lagged by up to 247 ms. For bulk writes the suspected cause is that credits regrow to 28 MiB within seven calls.
+The other users' p99 in `bulk_reads` was 22 to 44 ms in every shared run, also before these changes, against 3.6 ms on the
+quiet machine before them. Its cause is unknown.
