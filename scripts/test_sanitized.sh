@@ -21,6 +21,9 @@ report_directory=$(mktemp --directory)
 trap 'rm -r "$report_directory"' EXIT
 chmod 1777 "$report_directory" # Some mounts run as other users.
 export ASAN_OPTIONS=log_path=$report_directory/report
+# libfuse frees its copy of the mount's path only when it unmounts that path itself.
+echo 'leak:fuse_session_mount' >"$report_directory/suppressions"
+export LSAN_OPTIONS=suppressions=$report_directory/suppressions:print_suppressions=0
 export UBSAN_OPTIONS=$ASAN_OPTIONS:print_stacktrace=1
 export TSAN_OPTIONS=$ASAN_OPTIONS:suppressions=$PWD/tests/tsan_suppressions.txt
 
