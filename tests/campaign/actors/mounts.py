@@ -52,6 +52,14 @@ def encode_number(number):
     return b"%0*d" % (NUMBER_BYTES, number)
 
 
+def increment_under_lock(directory):
+    with open(os.open(directory / "counter", os.O_RDWR | os.O_CREAT), "r+b") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        number = int(file.read() or 0) + 1
+        os.pwrite(file.fileno(), encode_number(number), 0)
+    return number
+
+
 class Register:
     """A file that one mount fills with rising numbers, in place or by renaming a new file."""
 
@@ -142,10 +150,7 @@ class MountActor(Actor):
         while self.is_running():
             with self.tolerate_disk_errors(), tolerate_lock_expiry(contact_time):
                 begin_time = time.monotonic()
-                with open(os.open(directory / "counter", os.O_RDWR | os.O_CREAT), "r+b") as file:
-                    fcntl.flock(file, fcntl.LOCK_EX)
-                    number = int(file.read() or 0) + 1
-                    os.pwrite(file.fileno(), encode_number(number), 0)
+                number = increment_under_lock(directory)
                 contact_time = begin_time
                 self.findings.operation_counts["mount"] += 1
                 if number in self.counter_values:
@@ -168,6 +173,10 @@ class MountActor(Actor):
     def check_outcome(self):
         for path in self.paths:
             self.check_log(path)
+            number = increment_under_lock(path)
+            if number <= max(self.counter_values, default=0):
+                self.add_violation("lost_write", f"the counter fell back to {number - 1}")
+            self.counter_values.add(number)
 
 
 class ReleaseMountActor(Actor):
@@ -185,6 +194,7 @@ class ReleaseMountActor(Actor):
 
         run_command("file", "put", "-", f"published:/{number}")
         run_command("volume", "release", "published")
+        self.published_count = number + 1
 
     def run_operations(self):
         self.run_threads([self.publish_numbers, self.read_releases])
@@ -209,6 +219,13 @@ class ReleaseMountActor(Actor):
             daemon.wait()
             self.testbed.disks[CLIENTS[0]].lose_unsynced_changes(generator)
             self.testbed.run("unmount", path)
+
+    def check_outcome(self):
+        start_mount(self.testbed, CLIENTS[0], "published.readonly")
+        path = get_mount_path(self.testbed, CLIENTS[0])
+        wait_until(lambda: self.check_release(path, 0) == self.published_count,
+                   description="the newest release")
+        self.testbed.run("unmount", path)
 
     def check_release(self, path, shown_count):
         """Returns the number of files in the newest release that the mount has shown."""
