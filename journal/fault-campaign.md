@@ -89,10 +89,11 @@ Real power cuts, on 11 servers on separate machines, before the fixes of bugs 7 
 | `hardest_case` at scale 0.3, 9 of those rounds | Slowest busy reply 167 ms, control reply 53 ms, replicated read 87 ms |
 | `broken_minority` | Slowest replicated read 2.3 s |
 
-- **Bug 12, not fixed** (`repairs` seed 18412). Pruning removes expired dumps in the order of their packs' IDs. If it is
+- **Bug 12** (`repairs` seed 18412). Pruning removed expired dumps in the order of their packs' IDs. If it is
   interrupted, some remain without their base, and `backup verify` reports them until the next prune. Of 101 power losses
   aimed at that step, 45 gave the alarm. Each time, the newest backup's last file was readable and the next prune
-  cleared the alarm. Removing the newest packs first would avoid most cases.
+  cleared the alarm. It now removes the newest packs first. With a prune of 12 dumps killed at ten successive `unlink`
+  calls, the alarms fell from 10 to 0. A pack that mixes nights can still cause one.
 - `retry_storm` missed the busy limit in 3 of 5 rounds, with up to 355 ms.
 - `broken_minority` seed 16413 needed 15.2 s for one life cycle. Every command succeeded, and all slowed alike, to 1 to
   4 s, even those that touch no broken server. That suggests a lack of CPU, with three rounds on eight cores; I did not

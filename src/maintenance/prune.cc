@@ -20,6 +20,21 @@ EntryKey get_entry_key(const pb::DumpEntry& dump) {
   return {dump.offset(), dump.volume_id(), dump.time_ns()};
 }
 
+// Removes dumps before their bases, unless a pack mixes nights, in case the removal is interrupted.
+std::vector<uint64_t> list_newest_packs_first(const EntriesByPack& entries) {
+  std::multimap<int64_t, uint64_t, std::greater<>> ids_by_time;
+  for (const auto& [pack_id, keys] : entries) {
+    int64_t newest_time_ns = INT64_MIN;
+    for (const EntryKey& key : keys)
+      newest_time_ns = std::max(newest_time_ns, std::get<int64_t>(key));
+    ids_by_time.emplace(newest_time_ns, pack_id);
+  }
+  std::vector<uint64_t> ids;
+  ids.reserve(ids_by_time.size());
+  for (const auto& [time_ns, pack_id] : ids_by_time) ids.push_back(pack_id);
+  return ids;
+}
+
 std::string describe_problem(const pb::DumpEntry& dump, const Error& error) {
   return fmt::format(
       "{} as of {}: {}",
@@ -102,7 +117,8 @@ Result<> remove_pack_entries(const Repository& repository, uint64_t pack_id,
 
 void remove_entries(const Repository& repository, const EntriesByPack& entries,
                     RepositoryReport& report) {
-  for (const auto& [pack_id, keys] : entries) {
+  for (const uint64_t pack_id : list_newest_packs_first(entries)) {
+    const std::set<EntryKey>& keys = entries.at(pack_id);
     if (const Result<> removed = remove_pack_entries(repository, pack_id, keys, report); !removed) {
       report.problems.push_back(removed.error().message);
     }

@@ -167,6 +167,7 @@ Result<> Repository::remove_pack(uint64_t pack_id) const {
   const Path path = get_pack_path(get_pack_directory(), pack_id);
   if (::unlink(path.c_str()) != 0)
     return make_system_error(errno, "cannot remove " + path.string());
+  TRY(sync_directory(get_pack_directory()));  // Keeps removals in order across a power loss.
   return catalog_->remove_pack(pack_id);
 }
 
