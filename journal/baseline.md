@@ -1,7 +1,7 @@
 # The baseline
 
-The tag `baseline` is commit a979bb903f9275e1dfc97584a954c4c5b9f073c9: the first on which the main job runs end to end.
-All later speed is measured against it.
+The tag `baseline` is commit e5b6920f24fb2edfd130ae3cf4bcaa7bfed39421, from when the main job first ran end to end.
+All later speed is measured against it. The tag was first on a979bb9, three commits earlier, which does not compile.
 
 These first figures were taken a few commits earlier (cf93670), one run each, on a 32-vCPU machine that
 was compiling at the same time, with `file-0` on 4 CPUs. The rate scales were picked, not searched.
@@ -17,3 +17,20 @@ was compiling at the same time, with `file-0` on 4 CPUs. The rate scales were pi
 The baseline is not a naive version. The transport and the store were designed for the roofline from
 their first commit, so some of the largest gains precede it; their entries compare against the
 alternatives directly.
+
+## Against commit c399b61
+
+Three alternating runs on an otherwise idle machine. Each commit ran its own load generator.
+
+| Figure | Baseline | c399b61 |
+|---|---|---|
+| `peer_mix.toml`, 110,000 offered: goodput | 104,859; 89,488; 97,793 | 109,685; 109,769; 109,883 |
+| Its read p99, ms | 81; 178; 116 | 15.1; 14.5; 10.6 |
+| Its mutation p99, ms | 84; 174; 119 | 17.7; 17.2; 13.7 |
+| `night_capacity.toml`, 55,000 offered: goodput | 54,778; 54,852; 54,873 | 54,954; 54,946; 54,953 |
+| Its read p99, ms | 7.7; 7.0; 5.4 | 5.2; 4.7; 3.4 |
+| Its mutation p99, ms | 19.7; 18.7; 16.3 | 9.5; 8.8; 6.7 |
+| One stream, read, MiB/s | 800; 821; 872 | 816; 1,027; 1,047 |
+| One stream, write, MiB/s | 905; 713; 832 | 824; 1,043; 1,116 |
+
+The gain is in the tail. The ranges for streams overlap.

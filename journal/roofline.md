@@ -54,6 +54,9 @@ Everything kept, against its parent commit, in three alternating runs:
 | `peer_mix.toml`, 110,000 offered | 41,012; 57,007; 31,989 | 109,744; 109,317; 109,306 | 877; 1,024; failures | 15; 20; 20 |
 | `night_capacity.toml`, 75,000 offered | 46,573; 51,319; 39,031 | 66,489; 66,802; 60,826 | failures; failures; 438 | 223; 148; 106 |
 
+The gain over the baseline is much smaller (`baseline.md`): on another machine, it had a goodput of 89,000 to 105,000
+in the first of these runs. Either that machine was faster, or the commits in between had cost goodput. This was not resolved.
+
 ## The tail came long before saturation
 
 With the allocator fixed, the median read took 0.5 ms while mutations' p99 was over 100 ms. Two causes were inferred,
