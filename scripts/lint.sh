@@ -10,7 +10,8 @@ list_files() {
 }
 
 scripts/install_packages.sh build lint
-scripts/build.sh release cellfs_proto
+# clang-tidy needs the generated headers.
+scripts/build.sh release cellfs_proto cellfs_load_proto
 
 list_files '\.(cc|h)$' | xargs -r clang-format-19 --dry-run --Werror
 list_files '\.py$' | xargs -r /usr/bin/python3 -m flake8
