@@ -68,9 +68,11 @@ struct EventLoop::State {
     CHECK(timerfd_settime(kernel_timer.get(), TFD_TIMER_ABSTIME, &value, nullptr) == 0);
   }
 
+  void poll_until(TimePoint time) { busy_poll_end = std::max(busy_poll_end, time); }
+
   void wait_for_events() {
     const TimePoint now = Clock::now();
-    if (std::exchange(was_active, false)) busy_poll_end = now + busy_poll_duration;
+    if (std::exchange(was_active, false)) poll_until(now + busy_poll_duration);
     bool should_sleep = deferred.empty() && expensive.empty() && now >= busy_poll_end &&
                         (timers.empty() || timers.begin()->time_ > now);
     if (should_sleep) {
@@ -210,6 +212,8 @@ void EventLoop::defer_expensive(Callback callback) {
 }
 
 void EventLoop::set_busy_poll(Duration duration) { state_->busy_poll_duration = duration; }
+
+void EventLoop::poll_until(TimePoint time) { state_->poll_until(time); }
 
 Task<> EventLoop::sleep_for(Duration duration) {
   const Completion<> expiry;

@@ -41,6 +41,8 @@ class EventLoop {
 
   // After any event, polls for `duration` before sleeping, which trades CPU for wake-up latency.
   void set_busy_poll(Duration duration);
+  // Polls until `time` at least, because an event is expected by then.
+  void poll_until(TimePoint time);
 
   Task<> sleep_for(Duration duration);
 
