@@ -1,90 +1,175 @@
 #!/usr/bin/env python3
-"""Overloads a file server in each way of scenarios/, and prints what the other users saw."""
+"""Overloads a file server in each way of scenarios/, and prints one row of figures for each.
+
+docs/overload.md explains the columns.
+"""
 
 import argparse
 import json
+import statistics
 import subprocess
 import sys
 import tempfile
+import tomllib
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+Table = dict[str, Any]
+
 DIRECTORY = Path(__file__).resolve().parent
-SCENARIOS = sorted(path.stem for path in (DIRECTORY / "scenarios").glob("*.toml"))
-SERVER_SETTINGS = {"cache_misses": ["--server-setting", 'cache_size = "256M"']}
-OVERLOAD_SECONDS = slice(2, 5)  # The backlog is full, so each accepted arrival replaces a reply.
-RECOVERY_SECOND = 6  # Starts one second after the overload has ended.
 
 
-def get_recovered_p99_ms(group: dict[str, Any]) -> float:
-    second = group["by_second"][RECOVERY_SECOND]
-    return float(max(second[kind]["p99_ms"] for kind in ("read", "mutation")))
+@dataclass
+class Scenario:
+    """A workload whose first client group is the other users, and whose last one overloads."""
+
+    files: list[str]  # Concatenated.
+    group_overrides: Table = field(default_factory=dict)
+    # Raises the overload's rate to a multiple of what the named scenario has measured.
+    peak_multiple: tuple[str, int] | None = None
+    load_options: tuple[str, ...] = ()
+    overload_seconds: range = range(1, 5)
+    end_second: int = 5  # From here on the rate is normal.
 
 
-def summarize_result(result: dict[str, Any]) -> dict[str, float]:
-    others, batch = result["groups"]["interactive"], result["groups"]["batch"]
-    overload = batch["by_second"][OVERLOAD_SECONDS]
+def compose_scenario(name: str, **fields: Any) -> Scenario:
+    return Scenario(["base.toml", f"scenarios/{name}.toml"], **fields)
+
+
+RAMP: Table = {"group_overrides": {"rate": [[0, 50_000], [1, 100_000], [8, 380_000]]},
+               "overload_seconds": range(8), "end_second": 8}
+CONNECTION_STORM: Table = {"files": ["../workloads/connection_storm.toml"],
+                           "overload_seconds": range(10, 22), "end_second": 23}
+SCENARIOS = {
+    "no_overload": compose_scenario("no_overload"),
+    "peak_one_user": compose_scenario("cheap_calls", **RAMP),
+    "cheap_calls": compose_scenario("cheap_calls", peak_multiple=("peak_one_user", 3)),
+    "cheap_calls_10x": compose_scenario("cheap_calls", peak_multiple=("peak_one_user", 10)),
+    **{name: compose_scenario(name) for name in
+       ["bulk_reads", "bulk_writes", "small_writes", "huge_directory", "shared_directory"]},
+    "cache_misses": compose_scenario(
+        "cache_misses", load_options=("--server-setting", 'cache_size = "256M"')),
+    "peak_many_users": compose_scenario("many_users", **RAMP),
+    "many_users": compose_scenario("many_users", peak_multiple=("peak_many_users", 3)),
+    "storm_many_users": compose_scenario("storm", peak_multiple=("peak_many_users", 3)),
+    "storm_one_user": compose_scenario(
+        "storm", peak_multiple=("peak_many_users", 3), group_overrides={"users": 1}),
+    "connection_storm": Scenario(**CONNECTION_STORM),
+    "connection_storm_one_user": Scenario(**CONNECTION_STORM, group_overrides={"users": 1}),
+    "reconnects": compose_scenario("reconnects", overload_seconds=range(2, 4), end_second=4),
+}
+
+
+def format_toml_value(value: Any) -> str:
+    if isinstance(value, dict):
+        return "{" + ", ".join(format_toml_pairs(value)) + "}"
+    if isinstance(value, list):
+        return "[" + ", ".join(map(format_toml_value, value)) + "]"
+    return json.dumps(value)
+
+
+def format_toml_pairs(table: Table) -> list[str]:
+    return [f"{key} = {format_toml_value(value)}" for key, value in table.items()]
+
+
+def build_workload(scenario: Scenario, minimum_rate: float) -> str:
+    workload = tomllib.loads("\n".join((DIRECTORY / name).read_text() for name in scenario.files))
+    group = workload["client_groups"][-1]
+    group.update(scenario.group_overrides)
+    overload_rate = max(rate for _, rate in group["rate"])
+    group["rate"] = [[time_s, max(rate, minimum_rate) if rate == overload_rate else rate]
+                     for time_s, rate in group["rate"]]
+    return "\n".join(format_toml_pairs(workload))
+
+
+def count_replies(result: Table, scenario: Scenario) -> list[int]:
+    """Returns the correct replies of all groups in each second of the overload."""
+    return [sum(group["by_second"][second]["completed_count"]
+                for group in result["groups"].values()) for second in scenario.overload_seconds]
+
+
+def get_p99_ms(seconds: list[Table]) -> float | None:
+    return max((second[kind]["p99_ms"] for second in seconds for kind in ("read", "mutation")),
+               default=None)
+
+
+def summarize_result(result: Table, scenario: Scenario, peak: int) -> dict[str, float | None]:
+    others, batch = result["groups"].values()
     server = result["servers"]["file-0"]
+    recovery = slice(scenario.end_second + 1, scenario.end_second + 2)
+    reply_rate = statistics.mean(count_replies(result, scenario))
+
+    def get_overload_mean(source: Table, key: str) -> float:
+        return statistics.fmean(source["by_second"][second][key]
+                                for second in scenario.overload_seconds)
+
     return {
-        "read_p99_ms": others["read"]["p99_ms"],
-        "mutation_p99_ms": others["mutation"]["p99_ms"],
-        "failed_count": others["failed_count"],
-        "batch_replies_per_s": sum(
-            second["operation_count"] - second["failed_count"] for second in overload
-        ) // len(overload),
-        "batch_sent_per_s": sum(
-            second["server_call_count"] for second in overload
-        ) // len(overload),
-        "recovered_p99_ms": get_recovered_p99_ms(others),
-        "batch_recovered_p99_ms": get_recovered_p99_ms(batch),
-        "batch_max_ms": batch["read"]["max_ms"],
-        "batch_lag_max_ms": batch["generator_lag"]["max_ms"],
-        "busy_p99_ms": result["busy_reply_p99_ms"],
-        "busy_max_ms": result["busy_reply_max_ms"],
-        "control_max_ms": result["control_reply_max_ms"],
+        "read_ms": others["read"]["p99_ms"],
+        "mutate_ms": others["mutation"]["p99_ms"],
+        "failed": others["failed_count"],
+        "busy_p99": result["busy_reply_p99_ms"],
+        "busy_max": result["busy_reply_max_ms"],
+        "control": result["control_reply_max_ms"],
+        "offered_k": get_overload_mean(batch, "operation_count") / 1000,
+        "received_k": get_overload_mean(server, "received_call_count") / 1000,
+        "replies_k": reply_rate / 1000,
+        "best_k": max(count_replies(result, scenario)) / 1000,
+        "peak_%": 100 * reply_rate / peak if peak else None,
+        "after_ms": get_p99_ms(others["by_second"][recovery]),
+        "own_after": get_p99_ms(batch["by_second"][recovery]),
+        "own_max": max(batch[kind]["max_ms"] for kind in ("read", "mutation")),
         "rss_mib": server["max_rss_bytes"] >> 20,
-        "connections": server["max_connections"],
-        "offered_fraction": result["offered_fraction"],
-        "violations": sum(result["violations"].values()),
+        "sockets": server["max_connections"],
     }
 
 
-def run_scenario(name: str, bin_directory: Path, output_directory: Path, rate_scale: float) -> bool:
+def print_row(name: str, summary: dict[str, float | None], has_header: bool) -> None:
+    name_width = max(map(len, SCENARIOS))
+    if has_header:
+        print("scenario".ljust(name_width), *summary)
+    cells = (("-" if value is None else f"{round(value, 1 if value < 100 else 0):g}")
+             .rjust(len(key)) for key, value in summary.items())
+    print(name.ljust(name_width), *cells, flush=True)
+
+
+def run_workload(workload: str, scenario: Scenario, bin_directory: Path, result_path: Path) -> bool:
     """Returns whether the run was valid and had no violation."""
-    result_path = output_directory / f"{name}.json"
     result_path.unlink(missing_ok=True)
-    with tempfile.TemporaryDirectory(dir=output_directory) as directory:
+    with tempfile.TemporaryDirectory(dir=result_path.parent) as directory:
         workload_path = Path(directory, "workload.toml")
-        parts = (DIRECTORY / "base.toml", DIRECTORY / "scenarios" / f"{name}.toml")
-        workload_path.write_text("\n".join(part.read_text() for part in parts))
+        workload_path.write_text(workload)
         process = subprocess.run(
             [bin_directory / "cellfs-load", "run", workload_path, "--directory", directory,
-             "--output", result_path, "--rate-scale", str(rate_scale),
-             *SERVER_SETTINGS.get(name, [])],
+             "--output", result_path, *scenario.load_options],
             capture_output=True, text=True,
         )
-    if result_path.exists():
-        summary = summarize_result(json.loads(result_path.read_text()))
-        print(name, *(f"{key}={round(value, 2)}" for key, value in summary.items()), flush=True)
     if process.returncode != 0:
-        print(f"{name}: {process.stderr}", file=sys.stderr)
+        print(f"{result_path.stem}: {process.stdout}{process.stderr}", file=sys.stderr)
     return process.returncode == 0
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--scenario", nargs="+", choices=SCENARIOS, default=SCENARIOS)
+    parser.add_argument("--scenario", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
     parser.add_argument("--bin-directory", type=Path, default=DIRECTORY / "../../build/release/bin")
     parser.add_argument("--output-directory", type=Path, default=DIRECTORY / "../../build/overload")
-    parser.add_argument("--rate-scale", type=float, default=1, help="multiplies every rate")
     options = parser.parse_args()
     options.output_directory.mkdir(parents=True, exist_ok=True)
-    outcomes = [
-        run_scenario(name, options.bin_directory, options.output_directory.resolve(),
-                     options.rate_scale)
-        for name in options.scenario
-    ]
-    return 0 if all(outcomes) else 1
+    peaks: dict[str, int] = {}
+    has_succeeded = True
+    for name in options.scenario:
+        scenario = SCENARIOS[name]
+        peak_name, multiple = scenario.peak_multiple or ("", 0)
+        peak = peaks.get(peak_name, 0)
+        result_path = options.output_directory.resolve() / f"{name}.json"
+        workload = build_workload(scenario, multiple * peak)
+        has_succeeded &= run_workload(workload, scenario, options.bin_directory, result_path)
+        if result_path.exists():
+            result = json.loads(result_path.read_text())
+            print_row(name, summarize_result(result, scenario, peak), has_header=not peaks)
+            peaks[name] = max(count_replies(result, scenario))
+    return 0 if has_succeeded else 1
 
 
 if __name__ == "__main__":

@@ -42,6 +42,14 @@ void GroupMeter::add_outcome(const OperationOutcome& outcome) {
   add_count(*by_operation_[index], Counter::kServerCalls, outcome.trace.call_count);
   add_to(*group_.mutable_by_second(std::min<int>(time_s, group_.by_second_size() - 1)));
   if (!outcome.trace.server.empty()) add_to(get_server_statistics(outcome.trace.server));
+
+  const int completion_second = plan_.to_workload_time(now);
+  if (!failure.empty() || completion_second >= group_.by_second_size()) return;
+  add_count(*group_.mutable_by_second(completion_second), Counter::kCompleted, 1);
+  add_count(*by_operation_[index], Counter::kCompleted, 1);
+  if (!outcome.trace.server.empty()) {
+    add_count(get_server_statistics(outcome.trace.server), Counter::kCompleted, 1);
+  }
 }
 
 void GroupMeter::update_call_counts(int second, const std::map<std::string, uint64_t>& counts) {

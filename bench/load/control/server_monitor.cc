@@ -21,7 +21,7 @@ void ServerMonitor::set_faulted(const std::string& node, bool is_faulted) {
   const std::scoped_lock lock(mutex_);
   Node& state = nodes_[node];
   if (state.is_faulted == is_faulted) return;
-  state = {.is_faulted = is_faulted, .fault_change_time = Clock::now(), .cpu_s = state.cpu_s};
+  state = {.is_faulted = is_faulted, .fault_change_time = Clock::now(), .counters = std::move(state.counters)};
 }
 
 std::optional<std::string> ServerMonitor::find_sync_site() {
@@ -112,15 +112,24 @@ void ServerMonitor::record_metrics(const std::string& name, const pb::ServerStat
                                    TimePoint time) {
   if (time > plan_.get_end_time()) return;
   pb::RunReport::Server& server = (*report_.mutable_servers())[name];
+  const double time_s = plan_.to_workload_time(time);
+  while (server.by_second_size() <= std::max(time_s, 0.0)) server.add_by_second();
+  pb::RunReport::Server::Second& second = *server.mutable_by_second()->rbegin();
+  // Since the previous probe, and 0 in the warm-up. A restart resets the server's counters.
+  const auto measure_increase = [&](const pb::Metric& counter) -> double {
+    const double previous = std::exchange(nodes_[name].counters[counter.name()], counter.value());
+    if (previous == 0 || time_s <= 0) return 0;
+    return counter.value() < previous ? counter.value() : counter.value() - previous;
+  };
   for (const pb::Metric& metric : status.metrics()) {
     const double value = metric.value();
     if (metric.name() == "process_cpu_seconds_total") {
-      const double previous = std::exchange(nodes_[name].cpu_s, value);
-      if (previous > 0 && plan_.to_workload_time(time) > 0) {
-        server.set_cpu_s(server.cpu_s() + (value < previous ? value : value - previous));
-      }
+      server.set_cpu_s(server.cpu_s() + measure_increase(metric));
+    } else if (metric.name() == "cellfs_rpc_received_calls_total") {
+      second.set_received_call_count(second.received_call_count() + measure_increase(metric));
     } else if (metric.name() == "process_resident_memory_bytes") {
       server.set_max_rss_bytes(std::max<uint64_t>(server.max_rss_bytes(), value));
+      second.set_max_rss_bytes(std::max<uint64_t>(second.max_rss_bytes(), value));
     } else if (metric.name() == "cellfs_rpc_connections") {
       server.set_max_connections(std::max<uint64_t>(server.max_connections(), value));
     }

@@ -32,7 +32,7 @@ class ServerMonitor {
     std::optional<pb::ServerStatus> status;  // The latest since the last fault.
     bool is_responsive = false;
     TimePoint wait_start_time;  // When the oldest unanswered probe was sent.
-    double cpu_s = 0;
+    std::map<std::string, double> counters;  // Their last values, by metric name.
   };
 
   void run_probes(const std::stop_token& stop);

@@ -82,6 +82,19 @@ Json convert_event(const Workload& workload, const Event& event,
   return result;
 }
 
+Json convert_server(const pb::RunReport::Server& server) {
+  Json by_second = Json::array();
+  for (const pb::RunReport::Server::Second& second : server.by_second()) {
+    by_second.push_back({{"received_call_count", second.received_call_count()},
+                         {"max_rss_bytes", second.max_rss_bytes()}});
+  }
+  return {{"cpu_s", server.cpu_s()},
+          {"max_rss_bytes", server.max_rss_bytes()},
+          {"max_connections", server.max_connections()},
+          {"control_reply_max_ms", server.control_reply_max_ms()},
+          {"by_second", std::move(by_second)}};
+}
+
 }  // namespace
 
 Json build_result(const Workload& workload, double rate_scale, pb::RunReport report) {
@@ -118,10 +131,7 @@ Json build_result(const Workload& workload, double rate_scale, pb::RunReport rep
   Json servers = Json::object();
   double control_reply_max_ms = 0;
   for (const auto& [name, server] : sort_by_key(report.servers())) {
-    servers[name] = {{"cpu_s", server.cpu_s()},
-                     {"max_rss_bytes", server.max_rss_bytes()},
-                     {"max_connections", server.max_connections()},
-                     {"control_reply_max_ms", server.control_reply_max_ms()}};
+    servers[name] = convert_server(server);
     control_reply_max_ms = std::max(control_reply_max_ms, server.control_reply_max_ms());
   }
 

@@ -22,10 +22,11 @@ enum class Counter {
   kLeaseWaits,
   kDamagedData,
   kPaused,  // Outstanding while their own client was paused. They have no latency.
+  kCompleted,  // Correct results, in the second in which they arrived.
 };
 inline constexpr auto kCounterNames =
     std::to_array({"operation_count", "failed_count", "server_call_count", "good_count",
-                   "lease_wait_count", "damaged_data_count", "paused_count"});
+                   "lease_wait_count", "damaged_data_count", "paused_count", "completed_count"});
 
 void add_count(Statistics& statistics, Counter counter, uint64_t count);
 uint64_t get_count(const Statistics& statistics, Counter counter);
