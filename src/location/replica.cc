@@ -152,15 +152,19 @@ Task<Result<std::string>> Replica::execute(pb::Command command, TimePoint deadli
   co_return record->reply();
 }
 
-// Lookups continue while the database is encoded, and changes wait.
 Task<> Replica::take_snapshot() {
   const pb::LogBase base = database_.applied;
   const TimePoint start_time = Clock::now();
-  const std::string data = encode_snapshot(database_);
+  log_bytes_ = 0;
+  SnapshotEncoder encoder(database_);
+  while (encoder.copy_volumes()) {
+    co_await rpc::run_on_pool(get_loop(), snapshot_pool_, [&] { return encoder.encode_copies(); });
+  }
+  const std::string data = co_await rpc::run_on_pool(get_loop(), snapshot_pool_,
+                                                     [&] { return encoder.finish_encoding(); });
   log_info("encoded a snapshot of {} bytes at index {} in {} ms", data.size(),
            base.position().index(), to_milliseconds(Clock::now() - start_time));
   snapshot_bytes_ = data.size();
-  log_bytes_ = 0;
   exit_on_error(co_await rpc::run_on_pool(get_loop(), snapshot_pool_,
                                           [&] { return directory_.write_snapshot(data); }));
   consensus_.record_snapshot(base);

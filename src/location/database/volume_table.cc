@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/result.h"
 
 namespace cellfs::location {
 
@@ -19,14 +20,15 @@ std::vector<std::string_view> list_named_servers(const pb::VolumeEntry& entry) {
 const pb::VolumeEntry& VolumeTable::put(pb::VolumeEntry entry) {
   const auto [position, is_new] = entries_.try_emplace(entry.id());
   pb::VolumeEntry& stored = position->second;
-  if (!is_new) remove_from_indexes(stored, entry.generation());
+  if (!is_new) retire_entry(stored, entry.generation());
   stored = std::move(entry);
+  last_generation_ = std::max(last_generation_, stored.generation());
   add_to_indexes(stored);
   return stored;
 }
 
 void VolumeTable::erase(uint64_t id, uint64_t generation) {
-  remove_from_indexes(entries_.at(id), generation);
+  retire_entry(entries_.at(id), generation);
   entries_.erase(id);
 }
 
@@ -56,7 +58,8 @@ void VolumeTable::add_to_indexes(const pb::VolumeEntry& entry) {
   }
 }
 
-void VolumeTable::remove_from_indexes(const pb::VolumeEntry& entry, uint64_t generation) {
+void VolumeTable::retire_entry(const pb::VolumeEntry& entry, uint64_t generation) {
+  if (scan_ && scan_->needs_entry(entry)) scan_->replaced_entries.push_back(entry);
   if (entry.purge_time_ns() == 0)
     entries_by_name_[get_name_shard(entry.name())].erase(entry.name());
   retained_entries_.erase({entry.purge_elapsed_ns(), entry.id()});
@@ -95,6 +98,27 @@ const pb::VolumeEntry* VolumeTable::find_purgeable(uint64_t elapsed_ns) const {
   const auto first = retained_entries_.lower_bound({1, 0});
   if (first == retained_entries_.end()) return nullptr;
   return first->second->purge_elapsed_ns() <= elapsed_ns ? first->second : nullptr;
+}
+
+void VolumeTable::start_scan() {
+  CHECK(!scan_);
+  scan_ = Scan{.last_generation = last_generation_,
+               .last_id = entries_.empty() ? 0 : entries_.rbegin()->first};
+}
+
+bool VolumeTable::continue_scan(size_t max_count,
+                                google::protobuf::RepeatedPtrField<pb::VolumeEntry>& output) {
+  for (pb::VolumeEntry& entry : std::exchange(scan_->replaced_entries, {})) {
+    output.Add(std::move(entry));
+  }
+  const auto end = entries_.upper_bound(scan_->last_id);
+  for (auto position = entries_.lower_bound(scan_->next_id); position != end; ++position) {
+    scan_->next_id = position->first;
+    if (max_count-- == 0) return true;
+    if (scan_->needs_entry(position->second)) *output.Add() = position->second;
+  }
+  scan_.reset();
+  return false;
 }
 
 }  // namespace cellfs::location

@@ -3,7 +3,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
-#include <set>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -50,14 +50,32 @@ class VolumeTable {
   // One of them whose remove job is due at `elapsed_ns`.
   const pb::VolumeEntry* find_purgeable(uint64_t elapsed_ns) const;
 
+  // A scan copies the entries as they were at start_scan, in steps between which the table may
+  // change. One scan runs at a time.
+  void start_scan();
+  // Examines up to `max_count` entries. Returns false once `output` has received the last one.
+  bool continue_scan(size_t max_count, google::protobuf::RepeatedPtrField<pb::VolumeEntry>& output);
+
  private:
+  struct Scan {
+    bool needs_entry(const pb::VolumeEntry& entry) const {
+      return entry.id() >= next_id && entry.generation() <= last_generation;
+    }
+
+    uint64_t last_generation = 0;
+    uint64_t last_id = 0;
+    uint64_t next_id = 0;
+    std::vector<pb::VolumeEntry> replaced_entries;  // Changed before the scan reached them.
+  };
+
   using NameIndex = boost::unordered_flat_map<std::string_view, const pb::VolumeEntry*>;
   static constexpr size_t kNameShardCount = 256;
 
   static size_t get_name_shard(std::string_view name);
   void add_to_indexes(const pb::VolumeEntry& entry);
-  // Marks the volume as dropped at `generation` on all its servers.
-  void remove_from_indexes(const pb::VolumeEntry& entry, uint64_t generation);
+  // Precedes a replacement or an erasure. Marks the volume as dropped at `generation` on all its
+  // servers.
+  void retire_entry(const pb::VolumeEntry& entry, uint64_t generation);
 
   std::map<uint64_t, pb::VolumeEntry> entries_;
   // Sharded, because readers wait while a table grows.
@@ -65,6 +83,8 @@ class VolumeTable {
   std::map<uint64_t, const pb::VolumeEntry*> entries_by_job_id_;
   std::map<std::pair<uint64_t, uint64_t>, const pb::VolumeEntry*> retained_entries_;
   std::map<std::string, ServerFeed, std::less<>> feeds_;
+  uint64_t last_generation_ = 0;
+  std::optional<Scan> scan_;
 };
 
 }  // namespace cellfs::location

@@ -33,7 +33,7 @@ Result<> DataDirectory::initialize(const pb::RaftConfiguration& members) {
     return make_error(ErrorCode::kExists, "{} already holds a database", path_.string());
   }
   std::filesystem::remove(proof_path_);
-  const Database database = create_database(members);
+  Database database = create_database(members);
   pb::LogWrite log;
   *log.mutable_base() = database.applied;
   // Terms that start at the time differ between cells, which exposes a disk of an earlier cell.

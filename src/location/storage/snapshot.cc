@@ -9,33 +9,6 @@ namespace {
 constexpr std::string_view kFileKind = "snapshot";
 constexpr size_t kChunkRecordCount = 1000;
 
-class SnapshotWriter {
- public:
-  // The chunk that takes the next record.
-  pb::SnapshotChunk& get_chunk() {
-    if (++record_count_ % kChunkRecordCount == 0) flush_chunk();
-    return chunk_;
-  }
-
-  std::string finish(const pb::LogBase& base) && {
-    flush_chunk();
-    *chunk_.mutable_base() = base;
-    chunk_.set_prefix_checksum(compute_checksum(data_));
-    flush_chunk();
-    return std::move(data_);
-  }
-
- private:
-  void flush_chunk() {
-    append_record(data_, chunk_);
-    chunk_.Clear();
-  }
-
-  std::string data_ = make_file_header(kFileKind);
-  pb::SnapshotChunk chunk_;
-  size_t record_count_ = 0;
-};
-
 void load_chunk(Database& database, pb::SnapshotChunk& chunk) {
   if (chunk.has_counters()) database.counters = chunk.counters();
   if (chunk.has_token_keys()) database.token_keys = chunk.token_keys();
@@ -52,35 +25,60 @@ void load_chunk(Database& database, pb::SnapshotChunk& chunk) {
 
 }  // namespace
 
-std::string encode_snapshot(const Database& database) {
-  SnapshotWriter writer;
-  *writer.get_chunk().mutable_counters() = database.counters;
-  *writer.get_chunk().mutable_token_keys() = database.token_keys;
-  for (const auto& [name, server] : database.servers) *writer.get_chunk().add_servers() = server;
-  for (const auto& [id, entry] : database.volumes.get_entries()) {
-    *writer.get_chunk().add_volumes() = entry;
-  }
+SnapshotEncoder::SnapshotEncoder(Database& database)
+    : volumes_(database.volumes), base_(database.applied), data_(make_file_header(kFileKind)) {
+  volumes_.start_scan();
+  *get_chunk().mutable_counters() = database.counters;
+  *get_chunk().mutable_token_keys() = database.token_keys;
+  for (const auto& [name, server] : database.servers) *get_chunk().add_servers() = server;
   for (const auto& [server, feed] : database.volumes.get_feeds()) {
     for (const auto& [id, generation] : feed.drop_generations_by_id) {
-      pb::DroppedVolume& dropped = *writer.get_chunk().add_dropped_volumes();
+      pb::DroppedVolume& dropped = *get_chunk().add_dropped_volumes();
       dropped.set_server(server);
       dropped.set_volume_id(id);
       dropped.set_generation(generation);
     }
   }
   for (const auto& record : database.ended_jobs.get_records()) {
-    *writer.get_chunk().add_completions() = record;
+    *get_chunk().add_completions() = record;
   }
   for (const auto& [generation, id] : database.directory.get_ids_by_generation()) {
-    *writer.get_chunk().add_principals() = *database.directory.find_by_id(id);
+    *get_chunk().add_principals() = *database.directory.find_by_id(id);
   }
   for (const auto& record : database.requests.get_records()) {
-    *writer.get_chunk().add_requests() = record;
+    *get_chunk().add_requests() = record;
   }
   for (const auto& record : database.audit_log.get_records()) {
-    *writer.get_chunk().add_audit_records() = record;
+    *get_chunk().add_audit_records() = record;
   }
-  return std::move(writer).finish(database.applied);
+}
+
+pb::SnapshotChunk& SnapshotEncoder::get_chunk() {
+  return record_count_++ % kChunkRecordCount == 0 ? chunks_.emplace_back() : chunks_.back();
+}
+
+bool SnapshotEncoder::copy_volumes(size_t max_count) {
+  return volumes_.continue_scan(max_count, *chunks_.emplace_back().mutable_volumes());
+}
+
+size_t SnapshotEncoder::encode_copies() {
+  for (const pb::SnapshotChunk& chunk : std::exchange(chunks_, {})) append_record(data_, chunk);
+  return data_.size();
+}
+
+std::string SnapshotEncoder::finish_encoding() {
+  encode_copies();
+  pb::SnapshotChunk last_chunk;
+  *last_chunk.mutable_base() = base_;
+  last_chunk.set_prefix_checksum(compute_checksum(data_));
+  append_record(data_, last_chunk);
+  return std::move(data_);
+}
+
+std::string encode_snapshot(Database& database) {
+  SnapshotEncoder encoder(database);
+  while (encoder.copy_volumes()) encoder.encode_copies();
+  return encoder.finish_encoding();
 }
 
 Result<Database> decode_snapshot(std::string_view data) {

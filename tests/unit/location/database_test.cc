@@ -1,3 +1,4 @@
+#include "location/database/operations.h"
 #include "unit/location/database_fixture.h"
 
 namespace cellfs::location {
@@ -194,6 +195,19 @@ TEST_F(DatabaseTest, PrincipalIdIsNeverReused) {
                                             "'bob' id: -5} principals {name: 'alice'}"));
   EXPECT_TRUE(reply.results(0).has_error() && reply.results(1).has_error());
   EXPECT_EQ(reply.results(2).principal().id(), 1001);
+}
+
+TEST_F(DatabaseTest, SnapshotOmitsChangesDuringItsEncoding) {
+  for (const char* name : {"a", "b", "c", "d", "e", "f"}) create_volume(name);
+  const std::string expected = encode_snapshot(database_);
+  SnapshotEncoder encoder(database_);
+  ASSERT_TRUE(encoder.copy_volumes(2));
+  for (const int id : {1, 3, 3, 5}) store_volume(database_, get_entry(id));
+  for (const int id : {2, 5, 6}) database_.volumes.erase(id, database_.allocate_generation());
+  store_volume(database_, parse_text<pb::VolumeEntry>("id: 7 name: 'later' server: 'a1'"));
+  while (encoder.copy_volumes(1)) encoder.encode_copies();
+  Database decoded = get_value(decode_snapshot(encoder.finish_encoding()));
+  EXPECT_TRUE(encode_snapshot(decoded) == expected);
 }
 
 TEST_F(DatabaseTest, UnknownMethodStopsTheMember) {
