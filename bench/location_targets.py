@@ -15,7 +15,7 @@ from typing import Any
 from bench_cell import BIN_DIRECTORY, BenchCell, start_cell
 
 REPEAT_COUNT = 3
-IDLE_DURATION_S = 5
+IDLE_DURATION_S = 15
 
 
 def start_load(cell: BenchCell, mode: str, *options: object) -> "subprocess.Popen[bytes]":
@@ -100,12 +100,15 @@ def measure_lookups(cell: BenchCell, volume_count: int) -> None:
             cell, "lookup", *size, "--member-index", sync_site["name"][-1], option)
         print(f"sync site saturated, {option}:", wait_for_result(readers), wait_for_result(writer))
     print("elections under load:", get_metric(cell, sync_site, "cellfs_location_term") - term)
-    followers = start_load(cell, "follow", "--duration", IDLE_DURATION_S + 3)
-    time.sleep(3)
+
+
+def measure_idle_load(cell: BenchCell, _: int) -> None:
+    sync_site = wait_for_members(cell)[0]
+    time.sleep(IDLE_DURATION_S)
     start_cpu_s = get_metric(cell, sync_site, "process_cpu_seconds_total")
     time.sleep(IDLE_DURATION_S)
     cpu_s = get_metric(cell, sync_site, "process_cpu_seconds_total") - start_cpu_s
-    print(f"idle sync site: {cpu_s / IDLE_DURATION_S:.1%} of a core", wait_for_result(followers))
+    print(f"idle sync site: {cpu_s / IDLE_DURATION_S:.1%} of a core")
 
 
 def measure_recovery(cell: BenchCell, volume_count: int) -> None:
@@ -151,13 +154,13 @@ def measure_access_checks(cell: BenchCell, _: int) -> None:
 def main() -> None:
     measurements = {"failover": measure_failover, "creation": measure_creation,
                     "lookups": measure_lookups, "recovery": measure_recovery,
-                    "access": measure_access_checks}
+                    "idle": measure_idle_load, "access": measure_access_checks}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="+", choices=measurements)
     parser.add_argument("--volume-count", type=int, default=300000)
     arguments = parser.parse_args()
     for name in arguments.names:
-        with start_cell(file_server_count=4) as cell:
+        with start_cell(file_server_count=60 if name == "idle" else 4) as cell:
             measurements[name](cell, arguments.volume_count)
 
 

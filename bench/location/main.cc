@@ -49,15 +49,9 @@ class Benchmark {
   void create_volumes() {
     const TimePoint start_time = Clock::now();
     run_tasks(kFileServerCount, 4, [this](size_t index) { return fill_server(index); });
-    fmt::print("{{\"volumes_per_s\": {:.0f}}}\n",
-               options_.volume_count / to_seconds(Clock::now() - start_time));
-  }
-
-  // The long polls of idle file servers.
-  void follow_volumes() {
-    run_tasks(kFileServerCount, kFileServerCount,
-              [this](size_t index) { return poll_idly(index); });
-    fmt::print("{{\"poll_count\": {}}}\n", reply_count_);
+    fmt::print("{{\"volumes_per_s\": {:.0f}, \"max_write_s\": {:.3f}}}\n",
+               options_.volume_count / to_seconds(Clock::now() - start_time),
+               to_seconds(std::ranges::max(write_durations_)));
   }
 
   uint64_t count_reads() {
@@ -84,6 +78,14 @@ class Benchmark {
     return {loop_, {credentials_.tls, token}, config_.cell.location_servers};
   }
 
+  template <typename Method>
+  Task<typename Method::Reply> time_write(client::LocationClient& client, Method::Request request) {
+    const TimePoint start_time = Clock::now();
+    auto reply = require_value(co_await client.write<Method>(std::move(request), get_deadline()));
+    write_durations_.push_back(Clock::now() - start_time);
+    co_return reply;
+  }
+
   Task<> fill_server(size_t server_index) {
     const std::string name = fmt::format("simulated-{}", server_index);
     client::LocationClient server = make_server_client(name);
@@ -98,8 +100,7 @@ class Benchmark {
         volume.set_name(get_volume_name(index));
         volume.set_server(name);
       }
-      const auto reply =
-          require_value(co_await administrator_.write<pb::CreateVolumes>(request, get_deadline()));
+      const auto reply = co_await time_write<pb::CreateVolumes>(administrator_, request);
       pb::ReportProgress::Request report;
       for (const pb::VolumeResult& result : reply.results()) {
         CHECK(!result.has_error());
@@ -108,20 +109,7 @@ class Benchmark {
         completion.set_job_id(result.volume().job().id());
         completion.set_store_id(server_index + 1);
       }
-      require_value(co_await server.write<pb::ReportProgress>(report, get_deadline()));
-    }
-  }
-
-  Task<> poll_idly(size_t server_index) {
-    pb::FollowVolumes::Request request;
-    request.set_server(fmt::format("simulated-{}", server_index));
-    request.set_max_wait_ms(1000);
-    client::LocationClient server = make_server_client(request.server());
-    for (; Clock::now() < end_time_; ++reply_count_) {
-      const auto reply = require_value(co_await server.follow_volumes(request, get_deadline()));
-      CHECK(reply.is_full() == (request.after_index() == 0));
-      request.set_after_index(reply.freshness().applied_index());
-      request.set_cell_incarnation(reply.freshness().cell_incarnation());
+      co_await time_write<pb::ReportProgress>(server, report);
     }
   }
 
@@ -164,18 +152,14 @@ class Benchmark {
   Task<> allocate_ids() {
     pb::AllocateIds::Request request;
     request.set_count(1);
-    std::vector<Duration> durations;
     for (uint64_t last_id = 0; Clock::now() < end_time_;) {
-      const TimePoint start_time = Clock::now();
-      const auto reply =
-          require_value(co_await administrator_.write<pb::AllocateIds>(request, get_deadline()));
-      durations.push_back(Clock::now() - start_time);
+      const auto reply = co_await time_write<pb::AllocateIds>(administrator_, request);
       CHECK(last_id == 0 || reply.first_id() == last_id + 1);
       last_id = reply.first_id();
     }
-    std::ranges::sort(durations);
+    std::ranges::sort(write_durations_);
     fmt::print("{{\"median_write_s\": {:.4f}, \"max_write_s\": {:.3f}}}\n",
-               to_seconds(durations[durations.size() / 2]), to_seconds(durations.back()));
+               to_seconds(write_durations_[write_durations_.size() / 2]), to_seconds(write_durations_.back()));
   }
 
   const Options& options_;
@@ -190,6 +174,7 @@ class Benchmark {
   TimePoint warm_time_ = Clock::now() + 1s;
   TimePoint end_time_ = warm_time_ + options_.duration_s * 1s;
   uint64_t reply_count_ = 0;
+  std::vector<Duration> write_durations_;
 };
 
 void measure_reads(const Options& options) {
@@ -210,7 +195,7 @@ int main(int argc, char** argv) {
   CLI::App parser("Load on the location database of a local cell");
   parser.add_option("MODE", options.mode)
       ->required()
-      ->check(CLI::IsMember({"create", "follow", "lookup", "stat", "write"}));
+      ->check(CLI::IsMember({"create", "lookup", "stat", "write"}));
   parser.add_option("DIRECTORY", options.cell_directory)->required();
   parser.add_option("--volume-count", options.volume_count)->check(CLI::PositiveNumber);
   parser.add_option("--member-index", options.member_index);
@@ -225,7 +210,6 @@ int main(int argc, char** argv) {
   CLI11_PARSE(parser, argc, argv);
   cellfs::raise_descriptor_limit();
   if (options.mode == "create") cellfs::Benchmark(options).create_volumes();
-  if (options.mode == "follow") cellfs::Benchmark(options).follow_volumes();
   if (options.mode == "lookup" || options.mode == "stat") cellfs::measure_reads(options);
   if (options.mode == "write") cellfs::Benchmark(options).write_serially();
 }

@@ -115,7 +115,14 @@ Task<Result<std::string>> LocationMembers::send_read(const pb::MethodDeclaration
     CO_TRY(check_is_open());
     if (read->result) co_return *std::move(read->result);
     const TimePoint now = Clock::now();
-    if (auto error = read->find_failure(members_.size(), now)) co_return std::unexpected(*error);
+    if (auto error = read->find_failure(members_.size(), now)) {
+      // A member that refused this read may answer the next, unlike one that is silent.
+      for (const MemberPointer& member : auto(members_)) {
+        const Read::Attempt& attempt = read->attempts[member->endpoint.name];
+        if (attempt.is_pending && !attempt.last_error) move_to_back(member);
+      }
+      co_return std::unexpected(*error);
+    }
     start_due_attempts(read, method, request);
     const Completion<> wakeup = read->wakeup = {};
     timer.start_at(std::min(deadline, std::clamp(read->next_attempt_time, now + kRetryDelay,

@@ -3,8 +3,10 @@
 import collections
 import concurrent.futures
 import itertools
+import os
 import shutil
 import threading
+import time
 
 import pytest
 
@@ -102,6 +104,24 @@ def test_member_with_a_lost_disk_does_not_outvote_a_committed_change(start_cell,
     cell.kill_node("location-1")
     cell.wait_for_sync_site()
     assert {volume, cell.create_volume()} <= list_volume_names(cell)
+
+
+def test_idle_cell_writes_nothing_while_its_disk_usage_drifts(start_cell):
+    cell = start_cell()
+    log_path = cell.get_data_directory("file-0").parent / "growing.log"
+    # Longer than the 5 s between a file server's registrations.
+    indexes = collections.deque(maxlen=12)
+
+    def is_applied_index_stable():
+        with log_path.open("ab") as log:
+            log.write(os.urandom(8192))
+        time.sleep(0.5)
+        metrics = cell.run_json("server", "status", "location-0")["metrics"]
+        indexes.extend(metric["value"] for metric in metrics
+                       if metric["name"] == "cellfs_location_applied_index")
+        return indexes.count(indexes[0]) == indexes.maxlen
+
+    wait_until(is_applied_index_stable)
 
 
 def test_rebooted_majority_waits_for_the_last_member_or_an_administrator(start_cell):

@@ -14,6 +14,7 @@ constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kRegistrationCheckInterval = 100ms;
 constexpr Duration kRegistrationInterval = 5s;
 constexpr Duration kIdleWait = 1h;
+constexpr uint64_t kSpaceResolutionDivisor = 1000;
 
 // What must be registered at once. Positions and space can wait.
 std::string summarize_stores(const pb::ServerEntry& server) {
@@ -22,6 +23,18 @@ std::string summarize_stores(const pb::ServerEntry& server) {
     summary += fmt::format("{}/{} ", store.store_id(), store.incarnation());
   }
   return summary;
+}
+
+// Both have the same stores. Small changes of space are ignored, so that an idle cell writes nothing
+// when a partition shares its file system with log files.
+bool has_usage_changed(const pb::ServerEntry& current, const pb::ServerEntry& registered) {
+  return !std::equal(current.stores().begin(), current.stores().end(), registered.stores().begin(),
+                     [](const pb::StoreEntry& left, const pb::StoreEntry& right) {
+                       const auto [low, high] = std::minmax({left.used_bytes(), right.used_bytes()});
+                       return left.durable_position() == right.durable_position() &&
+                              left.capacity_bytes() == right.capacity_bytes() &&
+                              high - low <= left.capacity_bytes() / kSpaceResolutionDivisor;
+                     });
 }
 
 uint64_t find_last_volume_id(LocalVolumes& volumes) {
@@ -154,7 +167,7 @@ Task<> LocationLink::register_server() {
       registered.reset();
     const bool is_due =
         !registered || summarize_stores(entry) != summarize_stores(*registered) ||
-        (Clock::now() >= next_time && entry.SerializeAsString() != registered->SerializeAsString());
+        (Clock::now() >= next_time && has_usage_changed(entry, *registered));
     if (is_due) {
       request.set_last_volume_id(find_last_volume_id(context_.volumes));
       const auto reply =
