@@ -1,5 +1,6 @@
 #include "fileserver/file_server.h"
 
+#include "base/daemon.h"
 #include "base/log.h"
 #include "client/directory_follower.h"
 #include "fileserver/jobs/move.h"
@@ -122,7 +123,7 @@ struct FileServer {
 
 }  // namespace
 
-Result<> start_file_server(const Config& config) {
+Result<> run_file_server(const Config& config) {
   static FileServer& server = *new FileServer;
   TRY_ASSIGN(const FileServerConfig settings, read_file_server_config(config.root));
   TRY_ASSIGN(const auto credentials, rpc::load_credentials(config.cell, config.node.token_file));
@@ -155,6 +156,11 @@ Result<> start_file_server(const Config& config) {
                server.manager->collect_status(status);
              }));
   log_info("serving on {} with {} threads", config.node.address, settings.thread_count);
+
+  wait_for_stop_signal();
+  const TimePoint stop_time = Clock::now();
+  server.files->recall_callbacks();
+  log_info("recalled the callbacks in {} ms", to_milliseconds(Clock::now() - stop_time));
   return {};
 }
 

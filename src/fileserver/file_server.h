@@ -4,9 +4,9 @@
 
 namespace cellfs::fileserver {
 
-// Starts a file server that runs until the process exits. Everything that it acknowledges is
-// durable and every job resumes, so it has no shutdown path apart from crash recovery: exit without
+// Serves until a stop signal, and returns once the clients' callbacks are recalled. Everything that
+// it acknowledged is durable and every job resumes, so its threads are never stopped: exit without
 // running destructors, after a failure too.
-Result<> start_file_server(const Config& config);
+Result<> run_file_server(const Config& config);
 
 }  // namespace cellfs::fileserver

@@ -15,9 +15,7 @@ namespace {
 
 Result<> run_server(const Path& config_path) {
   TRY_ASSIGN(const Config config, load_server_config(config_path));
-  TRY(start_file_server(config));
-  wait_for_stop_signal();
-  std::_Exit(EXIT_SUCCESS);
+  return run_file_server(config);
 }
 
 }  // namespace

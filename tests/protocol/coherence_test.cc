@@ -1,3 +1,5 @@
+#include <future>
+
 #include "protocol/fixture.h"
 
 namespace cellfs {
@@ -21,6 +23,8 @@ class CoherenceTest : public ProtocolTest {
   bool is_deleted() {
     return owner_.get_error<pb::GetAttributes>("inode: {}", file_) == ErrorCode::kStale;
   }
+
+  static void restart_server() { run_cellfs({"server", "restart", "file-0"}); }
 
   RawClient& reader_ = owner_elsewhere_;
   const uint64_t file_ = owner_.create_file(kRoot, "file");
@@ -62,6 +66,36 @@ TEST_F(CoherenceTest, ARestartHoldsAcknowledgementsOnlyForOutstandingLeases) {
   crash_server();
   EXPECT_FALSE(
       owner_.call<pb::WriteFile>("inode: {} data: 'y'", file_).header().waited_for_lease_expiry());
+}
+
+TEST_F(CoherenceTest, APlannedRestartRecallsCallbacksAndHoldsNoAcknowledgement) {
+  cache_file();
+  auto restart = std::async(std::launch::async, restart_server);
+  EXPECT_EQ(reader_.wait_for_invalidation().inode(), 0);
+  EXPECT_FALSE(reader_.call<pb::GetAttributes>("inode: {}", file_).status().has_callback());
+  const pb::LeaseState lease = reader_.call<pb::RenewLease>("").lease();
+  // The server may exit before it replies.
+  reader_.get_error<pb::RenewLease>("callback_epoch: {} confirmed_sequence: {}",
+                                    lease.callback_epoch(), lease.invalidation_sequence());
+  restart.get();
+  connect_clients("file-0");
+  EXPECT_FALSE(
+      owner_.call<pb::WriteFile>("inode: {} data: 'x'", file_).header().waited_for_lease_expiry());
+}
+
+TEST_F(CoherenceTest, APlannedRestartWaitsForAVanishedClient) {
+  const TimePoint lease_end = cache_file();
+  restart_server();
+  EXPECT_GE(Clock::now(), lease_end);
+}
+
+TEST_F(CoherenceTest, APlannedRestartKeepsTheHoldOfAnEarlierCrash) {
+  const TimePoint lease_end = cache_file();
+  crash_server();
+  restart_server();
+  connect_clients("file-0");
+  owner_.call<pb::WriteFile>("inode: {} data: 'x'", file_);
+  EXPECT_GE(Clock::now(), lease_end);
 }
 
 TEST_F(CoherenceTest, AHandoffWaitsForOutstandingLeases) {

@@ -121,7 +121,7 @@ CallbackTable::Grant CallbackTable::begin_call(std::shared_ptr<Session> session,
                                                TimePoint now,
                                                const std::function<bool()>& is_authorized) {
   Session::Sample sample = session->begin_call(volume, now);
-  Grant grant{std::move(session), std::move(sample.lease), !sample.has_backlog};
+  Grant grant{std::move(session), std::move(sample.lease), sample.accepts_callbacks};
   if (!sample.has_volume_callback) {
     grant.allows_callbacks =
         is_authorized() && add_callback(grant, {volume, kWholeVolume}, false, now);
@@ -159,8 +159,7 @@ bool CallbackTable::add_callback(const Grant& grant, ObjectKey key, bool may_rea
   holder->may_read = may_read;
   holder->grant_sequence = std::max(holder->grant_sequence, grant.lease.invalidation_sequence());
   holder->tracking_end = TimePoint::max();
-  if (key.inode == kWholeVolume) session->add_volume_callback(key.volume);
-  return true;
+  return key.inode != kWholeVolume || session->add_volume_callback(key.volume);
 }
 
 CallbackTable::BreakResult CallbackTable::break_callbacks(ObjectKey key,

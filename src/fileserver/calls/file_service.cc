@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kLeaseCheckInterval = 50ms;
 constexpr Duration kHoldCheckInterval = 250ms;
+constexpr Duration kRecallCheckInterval = 10ms;
 
 }  // namespace
 
@@ -78,6 +79,15 @@ void FileService::resume_callbacks(VolumeId volume) {
   start_grace_period(volume);
   state_->orphans.forget_volume(volume);
   state_->callbacks.set_withdrawn(volume, false);
+}
+
+void FileService::recall_callbacks() {
+  state_->sessions.start_recall(Clock::now());
+  while (!state_->sessions.is_recall_complete(Clock::now())) {
+    std::this_thread::sleep_for(kRecallCheckInterval);
+  }
+  state_->are_callbacks_recalled = true;
+  state_->horizon.retract();
 }
 
 void FileService::start_grace_period(VolumeId volume) {

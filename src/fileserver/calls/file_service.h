@@ -48,6 +48,10 @@ class FileService {
   void withdraw_callbacks(VolumeId volume, Callback on_done);
   // Ends a withdrawal, after the handoff or its abort.
   void resume_callbacks(VolumeId volume);
+  // Prepares a planned stop, so that the next process need not hold acknowledgements: ends all
+  // callbacks on read-write volumes and grants no more. Blocks until every client has confirmed
+  // that or lost its lease. Calls are still served.
+  void recall_callbacks();
   // For a volume that an earlier process served. See HoldTable::start_grace_period.
   void start_grace_period(VolumeId volume);
 

@@ -21,9 +21,9 @@ TimePoint LeaseHorizon::recover(bool has_existing_volumes, Duration lease_durati
   TimePoint horizon = *horizon_;
   if (horizon == TimePoint() && has_existing_volumes) horizon = TimePoint::max();
   // The clock starts at boot, and leases from before a reboot end at most one lease after that.
-  horizon = std::clamp(horizon, TimePoint(lease_duration), now + lease_duration);
-  *horizon_ = horizon;
-  return horizon;
+  recovery_end_ = std::clamp(horizon, TimePoint(lease_duration), now + lease_duration);
+  *horizon_ = recovery_end_;
+  return recovery_end_;
 }
 
 void LeaseHorizon::extend(TimePoint lease_expiry) {

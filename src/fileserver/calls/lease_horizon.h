@@ -21,12 +21,15 @@ class LeaseHorizon {
   TimePoint recover(bool has_existing_volumes, Duration lease_duration, TimePoint now);
   // Call it before the reply that grants the lease is sent.
   void extend(TimePoint lease_expiry);
+  // Undoes every extend. The leases of earlier processes still count.
+  void retract() { *horizon_ = recovery_end_; }
 
  private:
   explicit LeaseHorizon(std::shared_ptr<std::atomic<TimePoint>> horizon)
       : horizon_(std::move(horizon)) {}
 
   std::shared_ptr<std::atomic<TimePoint>> horizon_;  // Zero in a new file.
+  TimePoint recovery_end_;
 };
 
 }  // namespace cellfs::fileserver

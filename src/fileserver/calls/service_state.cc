@@ -90,7 +90,9 @@ CallbackTable::Grant ServiceState::begin_call(std::shared_ptr<Session> session,
 }
 
 void ServiceState::record_lease(const Session& session, TimePoint now) {
-  if (session.is_caching_mutable_data()) horizon.extend(now + lease_duration);
+  if (session.is_caching_mutable_data() && !are_callbacks_recalled) {
+    horizon.extend(now + lease_duration);
+  }
 }
 
 void ServiceState::grant_callback(const CallbackTable::Grant& grant, VolumeId volume,

@@ -43,6 +43,7 @@ struct ServiceState {
   const Duration lease_duration;
   VolumeTable& volumes;
   LeaseHorizon horizon;
+  std::atomic<bool> are_callbacks_recalled = false;  // Leases then cover no read-write volume.
   SessionTable sessions;
   HoldTable holds;
   CallbackTable callbacks;

@@ -45,7 +45,7 @@ Session::Sample Session::begin_call(VolumeId volume, TimePoint now) {
   end_if_overflowed(now);
   return {
       .lease = make_lease_state(confirmed_sequence_ == issued_sequence_, now),
-      .has_backlog = issued_sequence_ - confirmed_sequence_ > kBacklogCount,
+      .accepts_callbacks = !is_recalled_ && issued_sequence_ - confirmed_sequence_ <= kBacklogCount,
       .has_volume_callback = callback != volume_callbacks_.end() && callback->second.is_registered};
 }
 
@@ -73,10 +73,12 @@ pb::RenewLease::Reply Session::renew_lease(const pb::RenewLease::Request& reques
   return reply;
 }
 
-void Session::add_volume_callback(VolumeId volume) {
+bool Session::add_volume_callback(VolumeId volume) {
   const std::scoped_lock lock(mutex_);
+  if (is_recalled_) return false;
   volume_callbacks_[volume].is_registered = true;
   is_caching_mutable_data_ = true;
+  return true;
 }
 
 uint64_t Session::issue_invalidation(pb::Invalidation invalidation, uint64_t grant_sequence,
@@ -130,6 +132,21 @@ bool Session::expire_barriers(TimePoint now) {
   released = extract_if(waiters_, [&](const Waiter& waiter) { return waiter.deadline <= now; });
   for (const Waiter& waiter : released) waiter.barrier->mark_expired();
   return !waiters_.empty();
+}
+
+uint64_t Session::recall_callbacks(TimePoint now) {
+  std::unique_lock lock(mutex_);
+  is_recalled_ = true;
+  uint64_t sequence = is_caching_mutable_data_ ? issued_sequence_ : 0;
+  const auto callbacks = volume_callbacks_;
+  lock.unlock();
+  for (const auto& [volume, callback] : callbacks) {
+    if (!callback.is_registered) continue;
+    pb::Invalidation invalidation;
+    invalidation.set_volume_id(std::to_underlying(volume));
+    sequence = issue_invalidation(std::move(invalidation), 0, now);
+  }
+  return sequence;
 }
 
 bool Session::has_valid_lease(TimePoint now) const {

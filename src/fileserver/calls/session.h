@@ -53,7 +53,7 @@ class Session {
 
   struct Sample {
     pb::LeaseState lease;
-    bool has_backlog = false;
+    bool accepts_callbacks = false;
     bool has_volume_callback = false;
   };
 
@@ -80,7 +80,8 @@ class Session {
   pb::RenewLease::Reply renew_lease(const pb::RenewLease::Request& request, TimePoint now);
 
   // Mirrors the callback on a whole volume, so that calls need not lock that volume's shared entry.
-  void add_volume_callback(VolumeId volume);
+  // Returns false after recall_callbacks.
+  bool add_volume_callback(VolumeId volume);
   // Whether the client may ever have cached part of a read-write volume.
   bool is_caching_mutable_data() const { return is_caching_mutable_data_; }
 
@@ -95,6 +96,10 @@ class Session {
   bool hold_barrier(uint64_t sequence, const std::shared_ptr<Barrier>& barrier, TimePoint now);
   // Releases the barriers whose lease has run out. Returns whether any remain.
   bool expire_barriers(TimePoint now);
+
+  // Ends every callback on a read-write volume, and accepts no more. Returns the sequence of the
+  // last invalidation, or 0 if the session never had such a callback.
+  uint64_t recall_callbacks(TimePoint now);
 
   bool has_valid_lease(TimePoint now) const;
   // Whether an optional invalidation could push a client with a valid lease into overflow.
@@ -141,6 +146,7 @@ class Session {
 
   mutable std::mutex mutex_;
   Notifier notifier_;
+  bool is_recalled_ = false;
   TimePoint lease_expiry_;
   uint64_t issued_sequence_ = 0;
   uint64_t confirmed_sequence_ = 0;

@@ -1,5 +1,7 @@
 #include "fileserver/calls/session_table.h"
 
+#include <algorithm>
+
 namespace cellfs::fileserver {
 namespace {
 
@@ -18,6 +20,7 @@ std::shared_ptr<Session> SessionTable::open_session(const SessionKey& key, TimeP
   std::shared_ptr<Session>& session = sessions_[key];
   if (!session || session->is_ended()) {
     session = std::make_shared<Session>(key, next_epoch_++, lease_duration_, now);
+    if (is_recalling_) session->recall_callbacks(now);
   }
   session_count_ = sessions_.size();
   return session;
@@ -34,6 +37,21 @@ void SessionTable::remove_idle_sessions(TimePoint now) {
         entry->second->end_if_expired(now - timeout) ? sessions_.erase(entry) : std::next(entry);
   }
   session_count_ = sessions_.size();
+}
+
+void SessionTable::start_recall(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  is_recalling_ = true;
+  for (const auto& [key, session] : sessions_) {
+    recall_sequences_[session] = session->recall_callbacks(now);
+  }
+}
+
+bool SessionTable::is_recall_complete(TimePoint now) const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::none_of(recall_sequences_, [now](const auto& entry) {
+    return entry.first->is_outstanding(entry.second, now);
+  });
 }
 
 }  // namespace cellfs::fileserver

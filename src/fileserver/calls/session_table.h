@@ -27,6 +27,11 @@ class SessionTable {
   // Examines the next few sessions, so that repeated calls cover the table.
   void remove_idle_sessions(TimePoint now);
 
+  // Applies Session::recall_callbacks to all present and future sessions.
+  void start_recall(TimePoint now);
+  // After start_recall: whether no client can use what it cached from a read-write volume.
+  bool is_recall_complete(TimePoint now) const;
+
   size_t get_session_count() const { return session_count_; }  // Takes no lock.
 
  private:
@@ -37,6 +42,8 @@ class SessionTable {
   uint64_t next_epoch_;
   std::map<SessionKey, std::shared_ptr<Session>> sessions_;
   SessionKey last_examined_key_;
+  bool is_recalling_ = false;
+  std::map<std::shared_ptr<Session>, uint64_t> recall_sequences_;
 };
 
 }  // namespace cellfs::fileserver

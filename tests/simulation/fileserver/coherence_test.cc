@@ -23,10 +23,17 @@ struct Counters {
   size_t expiry_wait_count = 0;
   size_t eviction_count = 0;
   size_t handoff_count = 0;
+  size_t planned_restart_count = 0;
 };
 
 // Deliberate protocol errors, which show that the checker can fail.
-enum class Defect { kNone, kNoWaitForConfirmation, kNoRecoveryHold, kNoWaitBeforeHandoff };
+enum class Defect {
+  kNone,
+  kNoWaitForConfirmation,
+  kNoRecoveryHold,
+  kNoWaitBeforeHandoff,
+  kNoWaitForRecall
+};
 
 struct Client {
   SessionKey key;
@@ -45,9 +52,12 @@ struct Client {
 
 struct Server {
   Server(uint64_t first_epoch, TimePoint recovery_end)
-      : sessions(kLease, first_epoch),
+      : recovery_end(recovery_end),
+        sessions(kLease, first_epoch),
         callbacks({.max_callback_count = 32, .shard_count = 1, .recovery_end = recovery_end}) {}
 
+  TimePoint recovery_end;
+  bool is_stopping = false;
   SessionTable sessions;
   CallbackTable callbacks;
 };
@@ -114,7 +124,15 @@ class Simulation {
     if (draw_below(600) == 0)
       replace_server(defect_ == Defect::kNoRecoveryHold ? now_ : now_ + kLease);
     if (draw_below(600) == 0) hand_off_volume();
+    if (server_->is_stopping || draw_below(600) == 0) advance_planned_restart();
     schedule_event(kTick, [this] { run_server_timer(); });
+  }
+
+  void advance_planned_restart() {
+    if (!std::exchange(server_->is_stopping, true)) server_->sessions.start_recall(now_);
+    if (defect_ != Defect::kNoWaitForRecall && !server_->sessions.is_recall_complete(now_)) return;
+    ++counters_.planned_restart_count;
+    replace_server(server_->recovery_end);
   }
 
   void hand_off_volume() {
@@ -279,11 +297,12 @@ TEST(CoherenceSimulation, CachedReadsSeeEveryAcknowledgedWrite) {
   EXPECT_GT(counters.expiry_wait_count, 0);
   EXPECT_GT(counters.eviction_count, 0);
   EXPECT_GT(counters.handoff_count, 0);
+  EXPECT_GT(counters.planned_restart_count, 0);
 }
 
 TEST(CoherenceSimulation, DetectsEachMissingWait) {
-  for (const Defect defect :
-       {Defect::kNoWaitForConfirmation, Defect::kNoRecoveryHold, Defect::kNoWaitBeforeHandoff}) {
+  for (const Defect defect : {Defect::kNoWaitForConfirmation, Defect::kNoRecoveryHold,
+                              Defect::kNoWaitBeforeHandoff, Defect::kNoWaitForRecall}) {
     Counters counters;
     for (uint64_t seed = 1; seed <= 200 && counters.stale_read_count == 0; ++seed) {
       Simulation(seed, defect, counters).run();
