@@ -7,10 +7,12 @@ import tomllib
 
 import pytest
 
-from support.cell import wait_until
+from support.cell import REPOSITORY_ROOT, wait_until
 
 REALM = "CELLFS.TEST"
 KDC_PORT = 18088
+KDC_PREFIX = REPOSITORY_ROOT / "build/unpacked/krb5-kdc/usr"
+ADMIN_SERVER_PREFIX = REPOSITORY_ROOT / "build/unpacked/krb5-admin-server/usr"
 CONFIGURATION = """
 [libdefaults]
 default_realm = {realm}
@@ -19,6 +21,8 @@ dns_lookup_realm = false
 [kdcdefaults]
 kdc_listen = {address}
 kdc_tcp_listen = {address}
+[dbmodules]
+db_module_dir = {plugin_directory}
 [realms]
 {realm} = {{
   kdc = {address}
@@ -42,10 +46,12 @@ def cell(start_module_cell):
     config_path = cell.get_node_config_path("location-0")
     host = tomllib.loads(config_path.read_text())["node"]["address"].split(":")[0]
     profile_path = cell.directory / "krb5.conf"
-    profile_path.write_text(
-        CONFIGURATION.format(realm=REALM, address=f"{host}:{KDC_PORT}", directory=cell.directory))
+    profile_path.write_text(CONFIGURATION.format(
+        realm=REALM, address=f"{host}:{KDC_PORT}", directory=cell.directory,
+        plugin_directory=next(KDC_PREFIX.glob("lib/*/krb5/plugins/kdb"))))
     with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("PATH", "/usr/sbin", prepend=os.pathsep)
+        for prefix in KDC_PREFIX, ADMIN_SERVER_PREFIX:
+            patch.setenv("PATH", str(prefix / "sbin"), prepend=os.pathsep)
         patch.setenv("KRB5_CONFIG", str(profile_path))
         patch.setenv("KRB5_KDC_PROFILE", str(profile_path))
         patch.setenv("KRB5CCNAME", str(cell.directory / "tickets"))
