@@ -4,29 +4,29 @@ import contextlib
 import json
 import os
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-REPOSITORY_ROOT = Path(__file__).resolve().parents[1]
-BIN_DIRECTORY = Path(os.environ.get("CELLFS_BIN_DIRECTORY", REPOSITORY_ROOT / "build/release/bin"))
+sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
+from support.cell import BIN_DIRECTORY, REPOSITORY_ROOT, Cell  # noqa: E402
+
+__all__ = ["BIN_DIRECTORY", "REPOSITORY_ROOT", "BenchCell", "start_cell"]
 
 
 class BenchCell:
     def __init__(self, directory: Path) -> None:
         self.directory = directory  # Also for the benchmark's own files.
         self.cell_directory = directory / "cell"
-        self.config_path = self.cell_directory / "admin.toml"
+        self.cell = Cell(self.cell_directory)
+        self.config_path = self.cell.config_path
 
     def run(self, *arguments: object, stdin: bytes = b"") -> bytes:
         """Returns the output of a cellfs command that must succeed."""
-        return subprocess.run(
-            [BIN_DIRECTORY / "cellfs", *map(str, arguments)],
-            input=stdin, stdout=subprocess.PIPE, check=True,
-            env={**os.environ, "CELLFS_CONFIG": str(self.config_path)},
-        ).stdout
+        return self.cell.run(*arguments, stdin=stdin, timeout_s=None).stdout
 
     def run_json(self, *arguments: object) -> Any:
         return json.loads(self.run(*arguments, "--json"))

@@ -43,11 +43,6 @@ SurveyedNode combine_replies(const std::string& name, const ServerReply& server,
   return node;
 }
 
-bool is_retired(const pb::ServerEntry& server) {
-  return !server.stores().empty() && std::all_of(server.stores().begin(), server.stores().end(),
-                                                 std::mem_fn(&pb::StoreEntry::is_retired));
-}
-
 class Surveyor {
  public:
   Surveyor(Context& context, TimePoint deadline) : context_(context), deadline_(deadline) {}
@@ -135,6 +130,11 @@ class Surveyor {
 };
 
 }  // namespace
+
+bool is_retired(const pb::ServerEntry& server) {
+  return !server.stores().empty() && std::all_of(server.stores().begin(), server.stores().end(),
+                                                 std::mem_fn(&pb::StoreEntry::is_retired));
+}
 
 bool CellSurvey::is_ready() const {
   return majority && !lacks_root_volume && !nodes.empty() &&

@@ -117,7 +117,8 @@ class InstallNode : public Command {
     TRY(switch_to_account(*account));
     for (const auto& [path, contents] : files) TRY(write_file_atomically(path, contents));
     TRY_ASSIGN(const Config config, load_server_config(node_directory / "node.toml"));
-    if (is_new_cell_) TRY(supervisor::initialize_node(config));
+    TRY(is_new_cell_ ? supervisor::initialize_node(config)
+                     : supervisor::initialize_repository(config));
     print_result({{"config", config.root.get_file_path().string()},
                   {"start", "systemctl enable --now cellfs-node@" + config.node.name}},
                  options.prints_json);

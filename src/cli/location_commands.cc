@@ -1,11 +1,10 @@
-// The commands on the location database's members and audit log.
+// The commands on the location database's members.
 #include <nlohmann/json.hpp>
 
 #include "base/repeated_field.h"
-#include "base/units.h"
 #include "cli/output.h"
 #include "cli/volume_calls.h"
-#include "client/identity_calls.h"
+#include "proto/location_admin.pb.h"
 
 namespace cellfs::cli {
 namespace {
@@ -141,39 +140,6 @@ class VouchForMember : public CellCommand {
   std::string name_;
 };
 
-class ListAuditRecords : public CellCommand {
-  void add_arguments(Arguments& arguments) override {
-    arguments.add_optional("--count", max_count_, "How many of the latest records; default 100");
-    arguments.add_optional("--user", user_, "Only this user's changes");
-  }
-
-  Task<Result<>> run(Context& context) override {
-    std::vector<Json> rows;
-    pb::ListAuditRecords::Request request;
-    request.set_requires_linearizable(true);
-    while (rows.size() < max_count_) {
-      CO_TRY_ASSIGN(const auto page, co_await read_page<pb::ListAuditRecords>(context, request));
-      if (page.records().empty()) break;
-      for (const pb::AuditRecord& record : page.records()) {
-        request.set_before_sequence(record.sequence());
-        if (!user_.empty() && record.command().user_name() != user_) continue;
-        rows.push_back({{"sequence", record.sequence()},
-                        {"time", format_wall_time(record.command().time_ns())},
-                        {"user", record.command().user_name()},
-                        {"method", record.method()},
-                        {"request", client::describe_audited_request(record)}});
-      }
-    }
-    rows.resize(std::min(rows.size(), max_count_));
-    std::ranges::reverse(rows);
-    print_result(rows, context.options.prints_json);
-    co_return {};
-  }
-
-  uint64_t max_count_ = 100;
-  std::string user_;
-};
-
 const Registration<ListMembers> kList("location list", "List the location members",
                                       "cellfs location list");
 const Registration<AddMember> kAdd("location add", "Add a location member",
@@ -186,8 +152,6 @@ const Registration<ReplaceMember> kReplace(
 const Registration<VouchForMember> kVouch("location vouch",
                                           "Let a member vote whose disk the others cannot confirm",
                                           "cellfs location vouch location-2");
-const Registration<ListAuditRecords> kAudit("audit list", "Show the log of administrative changes",
-                                            "cellfs audit list --user admin");
 
 }  // namespace
 }  // namespace cellfs::cli

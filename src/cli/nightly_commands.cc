@@ -6,6 +6,7 @@
 #include "maintenance/backup.h"
 #include "maintenance/check.h"
 #include "maintenance/prune.h"
+#include "maintenance/verify.h"
 
 namespace cellfs::cli {
 namespace {
@@ -148,9 +149,19 @@ class RunNightly : public ToolCommand {
   RunNightly() : ToolCommand("nightly") {}
 
  private:
+  // An empty directory can be the mount point of a disk that is not mounted.
+  static Result<std::unique_ptr<Repository>> open_repository(const Path& directory) {
+    auto repository = Repository::open(directory);
+    if (!repository && repository.error().code == ErrorCode::kNotFound) {
+      repository.error().message +=
+          "; mount its disk, or create a new repository with `cellfs backup init`";
+    }
+    return repository;
+  }
+
   Task<Result<>> run_tool(Context& context, Tool& tool) override {
     CO_TRY_ASSIGN(const NightlyConfig config, read_nightly_config(context.config.root));
-    CO_TRY_ASSIGN(const auto repository, Repository::open(config.repository, /*may_create=*/true));
+    CO_TRY_ASSIGN(const auto repository, open_repository(config.repository));
     const VolumeSelection selection{.shard = config.shard};
     CO_TRY_ASSIGN(const BackupReport backup,
                   co_await run_backup(tool, *repository, {selection, config.snapshot_count},

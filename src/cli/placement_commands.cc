@@ -134,13 +134,26 @@ class DrainServer : public PlacementCommand {
 
   Task<Result<>> move_copies(Context& context, Tool& tool) {
     CO_TRY_ASSIGN(ServerSpace source, co_await fetch_space(tool, server_));
+    pb::ListVolumes::Request request;
+    request.set_server(server_);
+    request.set_selects_removed(true);
+    request.set_requires_linearizable(true);
+    CO_TRY_ASSIGN(auto removed_entries,
+                  co_await context.location.list_volumes(request, tool.get_deadline()));
+    std::erase_if(removed_entries, [](const pb::VolumeEntry& entry) {
+      return entry.job().kind() == pb::JOB_KIND_REMOVE;
+    });
+    // A server does not list its removed volumes, so the plan lacks their sizes.
+    for (const pb::VolumeEntry& entry : removed_entries) {
+      if (entry.server() == server_) source.volumes.push_back({entry.id(), entry.name()});
+    }
     auto targets = co_await fetch_targets(tool, server_);
     CO_TRY_ASSIGN(const auto moves, maintenance::plan_drain(std::move(source), std::move(targets)));
     co_await run_moves(context, moves);
 
-    CO_TRY_ASSIGN(const auto entries,
-                  co_await context.location.list_volumes(server_, Consistency::kLinearizable,
-                                                         tool.get_deadline()));
+    CO_TRY_ASSIGN(auto entries, co_await context.location.list_volumes(
+                                    server_, Consistency::kLinearizable, tool.get_deadline()));
+    entries.insert(entries.end(), removed_entries.begin(), removed_entries.end());
     co_await run_concurrently(entries.size(), kJobConcurrency,
                               [&](size_t index) { return drain_replica(tool, entries[index]); });
     co_return report_outcome(context);
@@ -154,13 +167,16 @@ class DrainServer : public PlacementCommand {
     record_move(move, result);
   }
 
-  // The old copy is removed only when the new one, on `target`, has the release.
+  // The old copy is removed only when the new one, on `target`, has the release. A removed
+  // volume has no readers, and fills its new copy when it is undeleted.
   Task<Result<>> replace_replica(Tool& tool, const pb::VolumeEntry& entry,
                                  std::string& target) const {
     client::LocationClient& location = tool.get_location();
     pb::UpdateVolume::Request request;
     request.set_volume_id(entry.id());
     request.set_automatic_replica_count(1);
+    const bool is_removed = entry.purge_time_ns() != 0;
+    if (is_removed) request.add_removed_replica_servers(server_);
     CO_TRY_ASSIGN(const auto added,
                   co_await location.write<pb::UpdateVolume>(request, tool.get_deadline()));
     for (const pb::ReplicaEntry& replica : added.volume().replicas()) {
@@ -168,6 +184,7 @@ class DrainServer : public PlacementCommand {
         target = replica.server();
       }
     }
+    if (is_removed) co_return {};
     for (uint64_t release = 0; release < entry.release();) {
       co_await tool.get_loop().sleep_for(kCatchUpPollInterval);
       CO_TRY_ASSIGN(const auto reply,

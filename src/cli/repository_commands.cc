@@ -6,6 +6,7 @@
 #include "cli/tool_command.h"
 #include "maintenance/extract.h"
 #include "maintenance/prune.h"
+#include "maintenance/verify.h"
 
 namespace cellfs::cli {
 namespace {
@@ -54,6 +55,19 @@ Result<> report_extraction(const SourceOpener& open_source, const ExtractOptions
     fmt::print(stderr, "damaged: {}\n", escape_text(path));
   return check_no_problems(damaged_paths.size(), "files left out because their data is damaged");
 }
+
+class InitializeRepository : public Command {
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_required("--repository", directory_, "An empty or missing directory");
+  }
+
+  Result<> execute(const GlobalOptions& /*options*/) override {
+    TRY(Repository::open(directory_, /*may_create=*/true));
+    return {};
+  }
+
+  Path directory_;
+};
 
 class ListBackups : public RepositoryCommand {
   void add_arguments(Arguments& arguments) override {
@@ -161,6 +175,9 @@ class ExtractBackup : public RepositoryCommand {
   ExtractOptions options_{.writes_tar = kWritesTar};
 };
 
+const Registration<InitializeRepository> kInit("backup init",
+                                               "Create a repository, unless it exists",
+                                               "cellfs backup init --repository /srv/backup");
 const Registration<ListBackups> kList("backup list", "List the backups in a repository",
                                       "cellfs backup list user.ana --repository /srv/backup");
 const Registration<VerifyBackups> kVerify("backup verify", "Read every dump and check every chain",

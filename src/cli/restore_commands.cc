@@ -21,12 +21,16 @@ void print_restore(const RestoreTarget& target, const RestoreReport& report, boo
   if (prints_json) {
     return print_json({{"name", target.name},
                        {"server", report.server},
-                       {"replaced_volume", report.replaced_volume_name}});
+                       {"replaced_volume", report.replaced_volume_name},
+                       {"snapshot_problem", report.snapshot_problem}});
   }
   fmt::print("Restored {} on {}.\n", target.name, report.server);
   if (report.replaced_volume_name.empty()) return;
   fmt::print("For {} days, `cellfs volume undelete {}` brings back the replaced contents.\n",
              kRemovedVolumeRetention.count(), report.replaced_volume_name);
+  if (report.snapshot_problem.empty()) return;
+  fmt::print("Only that volume has the earlier snapshots, which could not be copied: {}\n",
+             escape_text(report.snapshot_problem));
 }
 
 class RestoreCommand : public ToolCommand {

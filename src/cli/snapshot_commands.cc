@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "base/snapshot_labels.h"
 #include "base/units.h"
 #include "cli/file_server_calls.h"
 #include "cli/volume_calls.h"
@@ -9,8 +10,6 @@ namespace {
 
 using maintenance::Tool;
 
-constexpr char kBackupLabel[] = "backup";
-constexpr std::string_view kNamedPrefix = "user/";
 constexpr size_t kMaxSnapshotNameBytes = 64;
 
 Result<std::string> make_named_label(const std::string& name) {
@@ -19,7 +18,7 @@ Result<std::string> make_named_label(const std::string& name) {
       std::ranges::all_of(name, [](unsigned char character) {
         return std::isalnum(character) || std::string_view("._-").contains(character);
       });
-  if (is_valid) return fmt::format("{}{}", kNamedPrefix, name);
+  if (is_valid) return fmt::format("{}{}", kUserLabelPrefix, name);
   return make_error(ErrorCode::kInvalidArgument,
                     "snapshot name '{}' must have 1 to {} letters, digits, '.', '_' or '-', and "
                     "not start with '.'",
@@ -104,7 +103,7 @@ class ListSnapshots : public SnapshotCommand {
         rows.push_back(
             {{"name",
               label == kBackupLabel ? entry.name() + ".backup" : label.substr(separator + 1)},
-             {"kind", label.starts_with(kNamedPrefix) ? "named" : label.substr(0, separator)},
+             {"kind", label.starts_with(kUserLabelPrefix) ? "named" : label.substr(0, separator)},
              {"id", snapshot.id()},
              {"time", format_wall_time(snapshot.creation_time_ns())}});
       }
@@ -155,7 +154,7 @@ class DiffVolume : public SnapshotCommand {
     if (snapshot_) {
       CO_TRY_ASSIGN(*request.mutable_base_label(), make_named_label(*snapshot_));
     } else if (entry.release_incarnation() == entry.incarnation()) {
-      request.set_base_label(fmt::format("release/{}", entry.release()));
+      request.set_base_label(fmt::format("{}{}", kReleaseLabelPrefix, entry.release()));
     }
     CO_TRY_ASSIGN(auto reply, co_await tool.call<pb::DiffVolume>(entry.server(), request));
     std::vector<pb::PathChange> changes(reply.changes().begin(), reply.changes().end());
@@ -168,7 +167,10 @@ class DiffVolume : public SnapshotCommand {
     }
     print_result(rows, context.options.prints_json);
     if (reply.is_complete()) co_return {};
-    co_return make_error(ErrorCode::kOutcomeUnknown, "only {} changes are shown", changes.size());
+    co_return make_error(ErrorCode::kOutcomeUnknown,
+                         "only {} changes are shown: there are too many, or some are in "
+                         "directories that you cannot list",
+                         changes.size());
   }
 
   std::optional<std::string> snapshot_;

@@ -1,6 +1,7 @@
 // Resolves volume names and mount points to views.
 #include <algorithm>
 
+#include "base/snapshot_labels.h"
 #include "client/views.h"
 
 namespace cellfs::client {
@@ -39,7 +40,7 @@ Task<Result<View>> resolve_backup(Client& client, const VolumeLocation& location
   CO_TRY_ASSIGN(const auto info, co_await client.read<pb::GetVolumeInfo>(
                                      {location.id, pb::VIEW_KIND_SNAPSHOT}, {}, options));
   for (const pb::Snapshot& snapshot : info.snapshots()) {
-    if (std::ranges::count(snapshot.labels(), "backup") > 0) {
+    if (std::ranges::count(snapshot.labels(), kBackupLabel) > 0) {
       co_return View{location.id, pb::VIEW_KIND_SNAPSHOT, snapshot.id()};
     }
   }

@@ -9,6 +9,7 @@
 #include "fileserver/partition_set.h"
 #include "fileserver/reconciler/reconciler.h"
 #include "fileserver/volumes/volume_status.h"
+#include "rpc/audit_file.h"
 #include "rpc/control_server.h"
 
 namespace cellfs::fileserver {
@@ -127,6 +128,7 @@ Result<> run_file_server(const Config& config) {
   static FileServer& server = *new FileServer;
   TRY_ASSIGN(const FileServerConfig settings, read_file_server_config(config.root));
   TRY_ASSIGN(const auto credentials, rpc::load_credentials(config.cell, config.node.token_file));
+  TRY(rpc::open_audit_file(config));
   TRY_ASSIGN(rpc::ServerOptions options, rpc::load_server_options(config, config.node.address));
   options.thread_count = settings.thread_count;
 

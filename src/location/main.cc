@@ -5,6 +5,7 @@
 #include "location/fatal_error.h"
 #include "location/member_service.h"
 #include "location/root_volume.h"
+#include "rpc/audit_file.h"
 #include "rpc/control_server.h"
 
 namespace cellfs::location {
@@ -37,6 +38,7 @@ Result<> serve(const Config& config, const LocationServerConfig& settings,
   TRY_ASSIGN(const auto identity, authenticator->authenticate(credentials.token));
   options.authenticator = authenticator;
   options.thread_count = settings.thread_count;
+  TRY(rpc::open_audit_file(config));
   TRY_ASSIGN(StoredState state, directory.load());
 
   ServerActivity activity;

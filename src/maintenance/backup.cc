@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "base/snapshot_labels.h"
 #include "maintenance/prune.h"
 #include "maintenance/recovery.h"
 
@@ -115,7 +116,7 @@ class Backup : public VolumeVisitor {
     const int64_t time_ns = get_wall_time_ns();
     pb::CloneVolumes::Request request;
     for (const pb::LocalVolume& volume : volumes) request.add_volume_ids(volume.id());
-    request.add_labels("backup");
+    request.add_labels(kBackupLabel);
     request.add_labels(kNightlyLabelPrefix + get_due_night(0min, time_ns));
     // Keeps the snapshot until it is dumped, whoever moves the other labels.
     request.add_labels(get_base_label() + "/pending");

@@ -61,6 +61,17 @@ Result<> Catalog::remove_pack(uint64_t pack_id) {
   return execute("DELETE FROM dumps WHERE pack_id = ?", {pack_id});
 }
 
+Result<> Catalog::remove_dumps(std::span<const pb::DumpEntry> dumps) {
+  if (dumps.empty()) return {};
+  return run_transaction("BEGIN IMMEDIATE", [&]() -> Result<> {
+    for (const pb::DumpEntry& dump : dumps) {
+      TRY(execute("DELETE FROM dumps WHERE volume_id = ? AND entry = ?",
+                  {dump.volume_id(), dump.SerializeAsString()}));
+    }
+    return {};
+  });
+}
+
 Result<> Catalog::mark_unreadable(pb::DumpEntry dump) {
   const std::string old_entry = dump.SerializeAsString();
   dump.set_is_unreadable(true);

@@ -27,6 +27,7 @@ class Catalog {
   // Adding a pack again changes nothing.
   [[nodiscard]] Result<> add_pack(const pb::PackIndex& index);
   [[nodiscard]] Result<> remove_pack(uint64_t pack_id);
+  [[nodiscard]] Result<> remove_dumps(std::span<const pb::DumpEntry> dumps);
   [[nodiscard]] Result<> mark_unreadable(pb::DumpEntry dump);
 
   Result<std::vector<uint64_t>> list_pack_ids();

@@ -36,6 +36,10 @@ Result<Chain> find_shortest_chain(const History& history, uint64_t state_id, boo
 
 }  // namespace
 
+DumpKey get_dump_key(const pb::DumpEntry& dump) {
+  return {dump.pack_id(), dump.offset(), dump.volume_id(), dump.time_ns()};
+}
+
 uint64_t compute_state_id(uint64_t volume_id, uint64_t incarnation, const pb::Snapshot& snapshot) {
   return compute_checksum(fmt::format("{} {} {} {}", volume_id, incarnation, snapshot.id(),
                                       snapshot.creation_time_ns()));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "base/nightly_config.h"
@@ -16,6 +17,10 @@ using History = std::vector<pb::DumpEntry>;
 using Chain = std::vector<pb::DumpEntry>;
 
 inline constexpr uint64_t kDatabaseVolumeId = 0;
+
+// Identifies a stored dump. One without data shares its offset with the next.
+using DumpKey = std::tuple<uint64_t, uint64_t, uint64_t, int64_t>;
+DumpKey get_dump_key(const pb::DumpEntry& dump);
 
 // The creation time keeps apart the snapshots of different cells that share a repository by
 // mistake.

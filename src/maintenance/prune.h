@@ -1,4 +1,4 @@
-// Retention and verification of a repository. Both block, and need no server.
+// Removes dumps from a repository. Everything here blocks, and needs no server.
 #pragma once
 
 #include "maintenance/dump_writer.h"
@@ -15,12 +15,6 @@ struct PruneOptions {
   bool staggers_full_dumps = false;
 };
 
-struct RepositoryReport {
-  uint64_t dump_count = 0;  // Removed, or verified.
-  uint64_t byte_count = 0;
-  std::vector<std::string> problems;
-};
-
 // Merges each expired dump into the next retained one, and only then removes it. A volume with an
 // unreadable or incomplete chain is reported and keeps all its dumps. Leaves the repository locked
 // exclusively.
@@ -29,9 +23,5 @@ Result<RepositoryReport> prune_repository(const Repository& repository,
 
 // Removes every dump of one volume, and no other. Leaves the repository locked exclusively.
 Result<RepositoryReport> forget_volume(const Repository& repository, uint64_t volume_id);
-
-// Reads the dumps of one volume in `period_days`, and checks that their chains are complete. A
-// damaged dump is marked, so that the volume's next backup does not depend on it.
-Result<RepositoryReport> verify_repository(const Repository& repository, uint64_t period_days = 1);
 
 }  // namespace cellfs::maintenance

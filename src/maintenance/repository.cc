@@ -8,6 +8,7 @@
 
 #include "base/log.h"
 #include "base/random.h"
+#include "base/repeated_field.h"
 #include "base/units.h"
 #include "stream/merge.h"
 
@@ -19,6 +20,7 @@ namespace fs = std::filesystem;
 constexpr int64_t kFormatVersion = 1;
 constexpr char kDescriptionFile[] = "repository.toml";
 constexpr char kCatalogFile[] = "catalog.sqlite";
+constexpr char kTombstoneFile[] = "tombstones";
 
 Result<> wait_for_lock(const File& file, int operation) {
   if (TEMP_FAILURE_RETRY(flock(file.get_descriptor(), operation)) == 0) return {};
@@ -31,7 +33,7 @@ Result<std::string> load_repository_id(const Path& directory, bool may_create) {
     const bool is_unused =
         std::ranges::all_of(fs::directory_iterator(directory), [](const Path& entry) {
           return entry.filename() == "lost+found" || entry.filename() == "packs" ||
-                 entry.extension() == ".tmp";
+                 entry.filename() == kLastNightFile || entry.extension() == ".tmp";
         });
     if (!may_create || !is_unused) {
       return make_error(ErrorCode::kNotFound, "{} is not a backup repository{}", directory.string(),
@@ -64,6 +66,13 @@ Result<pb::DumpEntry> find_newest_dump(const History& history, int64_t time_ns,
 
 }  // namespace
 
+void RepositoryReport::add_problem(const pb::DumpEntry& dump, const Error& error) {
+  problems.push_back(
+      fmt::format("{} as of {}: {}",
+                  dump.volume_id() == kDatabaseVolumeId ? "location database" : dump.volume_name(),
+                  format_wall_time(dump.time_ns()), error.message));
+}
+
 Result<std::unique_ptr<Repository>> Repository::open(const Path& directory, bool may_create) {
   if (may_create) TRY(make_directories(directory));
   // Creating the repository and rebuilding its catalog must not overlap between processes.
@@ -90,18 +99,26 @@ Result<> Repository::load_catalog() {
   // SQLite cannot open a database in WAL mode without creating files beside it.
   const bool is_writable = ::access(directory_.c_str(), W_OK) == 0;
   TRY_ASSIGN(catalog_, Catalog::open(is_writable ? directory_ / kCatalogFile : ":memory:"));
+  TRY_ASSIGN(const History tombstones, read_tombstones());
+  TRY(catalog_->remove_dumps(tombstones));
+  std::set<DumpKey> removed_keys;
+  for (const pb::DumpEntry& dump : tombstones) removed_keys.insert(get_dump_key(dump));
+
   // In this order, a pack that another process commits meanwhile is not taken for a missing one.
   TRY_ASSIGN(const auto catalog_ids, catalog_->list_pack_ids());
   TRY_ASSIGN(const auto file_ids, list_pack_files());
   std::set<uint64_t> missing_ids(catalog_ids.begin(), catalog_ids.end());
   for (const uint64_t pack_id : file_ids) {
     if (missing_ids.erase(pack_id)) continue;
-    const auto index = read_pack_index(get_pack_path(get_pack_directory(), pack_id));
+    auto index = read_pack_index(get_pack_path(get_pack_directory(), pack_id));
     if (!index && index.error().code == ErrorCode::kCorrupt) {
       log_warning("skipping a pack: {}", index.error().message);
       continue;
     }
     TRY(index);
+    erase_elements(*index->mutable_dumps(), [&](const pb::DumpEntry& dump) {
+      return removed_keys.contains(get_dump_key(dump));
+    });
     TRY(catalog_->add_pack(*index));
   }
   for (const uint64_t pack_id : missing_ids) TRY(catalog_->remove_pack(pack_id));
@@ -130,6 +147,16 @@ Result<std::unique_ptr<PackWriter>> Repository::create_pack() const {
 Result<> Repository::commit_pack(PackWriter& pack) const {
   TRY_ASSIGN(const pb::PackIndex index, pack.seal());
   return catalog_->add_pack(index);
+}
+
+Result<> Repository::read_chunks(const pb::DumpEntry& dump,
+                                 const std::function<Result<>(std::string_view)>& on_chunk) const {
+  TRY_ASSIGN(DumpReader reader, DumpReader::open(get_pack_directory(), dump));
+  while (true) {
+    TRY_ASSIGN(const auto chunk, reader.read_chunk());
+    if (!chunk) return {};
+    TRY(on_chunk(*chunk));
+  }
 }
 
 Result<std::unique_ptr<stream::RecordSource>> Repository::open_chain(
@@ -163,9 +190,28 @@ Result<Chain> Repository::find_chain_by_name(const std::string& volume_name,
 
 Result<> Repository::lock_exclusively() const { return wait_for_lock(lock_file_, LOCK_EX); }
 
+Result<History> Repository::read_tombstones() const {
+  const Path path = directory_ / kTombstoneFile;
+  if (!fs::exists(path)) return {};
+  TRY_ASSIGN(const std::string bytes, read_file(path));
+  pb::PackIndex tombstones;
+  if (!tombstones.ParseFromString(bytes)) {
+    log_warning("ignoring {}, which is damaged", path.string());
+    return {};
+  }
+  return History(tombstones.dumps().begin(), tombstones.dumps().end());
+}
+
+Result<> Repository::write_tombstones(const History& dumps) const {
+  pb::PackIndex tombstones;
+  tombstones.mutable_dumps()->Assign(dumps.begin(), dumps.end());
+  TRY(write_file_atomically(directory_ / kTombstoneFile, tombstones.SerializeAsString()));
+  return catalog_->remove_dumps(dumps);
+}
+
 Result<> Repository::remove_pack(uint64_t pack_id) const {
   const Path path = get_pack_path(get_pack_directory(), pack_id);
-  if (::unlink(path.c_str()) != 0)
+  if (::unlink(path.c_str()) != 0 && errno != ENOENT)
     return make_system_error(errno, "cannot remove " + path.string());
   TRY(sync_directory(get_pack_directory()));  // Keeps removals in order across a power loss.
   return catalog_->remove_pack(pack_id);

@@ -11,6 +11,15 @@
 
 namespace cellfs::maintenance {
 
+// The outcome of pruning or verification.
+struct RepositoryReport {
+  void add_problem(const pb::DumpEntry& dump, const Error& error);
+
+  uint64_t dump_count = 0;
+  uint64_t byte_count = 0;
+  std::vector<std::string> problems;
+};
+
 // Blocking and thread-safe. Any number of processes may read and add at once. A crash at any point
 // leaves every sealed pack in place.
 class Repository {
@@ -29,6 +38,8 @@ class Repository {
   Result<std::unique_ptr<PackWriter>> create_pack() const;
   [[nodiscard]] Result<> commit_pack(PackWriter& pack) const;
 
+  [[nodiscard]] Result<> read_chunks(
+      const pb::DumpEntry& dump, const std::function<Result<>(std::string_view)>& on_chunk) const;
   // The merged records of consecutive dumps.
   Result<std::unique_ptr<stream::RecordSource>> open_chain(
       std::span<const pb::DumpEntry> chain) const;
@@ -39,6 +50,11 @@ class Repository {
 
   // Waits until no other process has the repository open, and keeps them out. Removing needs it.
   [[nodiscard]] Result<> lock_exclusively() const;
+  // Tombstones name the removed dumps whose packs still exist. Writing them removes all those dumps
+  // atomically, so that a crash leaves no dump without its base.
+  Result<History> read_tombstones() const;
+  [[nodiscard]] Result<> write_tombstones(const History& dumps) const;
+  // Succeeds if the pack is already gone.
   [[nodiscard]] Result<> remove_pack(uint64_t pack_id) const;
 
   Result<std::vector<uint64_t>> list_pack_files() const;

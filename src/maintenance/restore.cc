@@ -5,13 +5,17 @@
 namespace cellfs::maintenance {
 namespace {
 
+// A call can wait while the server copies the replaced volume's snapshots.
+constexpr Duration kRestoreCallTimeout = 24h;
+
 Task<Result<>> send_chunk(Tool& tool, std::string server, pb::WriteRestore::Request request) {
-  CO_TRY(co_await tool.call<pb::WriteRestore>(std::move(server), std::move(request)));
+  CO_TRY(co_await tool.call<pb::WriteRestore>(std::move(server), std::move(request),
+                                              kRestoreCallTimeout));
   co_return Result<>();
 }
 
 Task<Result<>> send_stream(Tool& tool, std::string server, pb::Claim claim,
-                           ChunkProducer produce_chunks) {
+                           ChunkProducer produce_chunks, RestoreReport& report) {
   uint64_t chunk_index = 0;
   Result<> sent = co_await produce_chunks([&](std::string chunk) {
     auto request = make_claimed_request<pb::WriteRestore>(claim);
@@ -23,8 +27,10 @@ Task<Result<>> send_stream(Tool& tool, std::string server, pb::Claim claim,
   if (!sent && sent.error().code == ErrorCode::kOutcomeUnknown)
     sent.error().code = ErrorCode::kUnavailable;
   CO_TRY(sent);
-  CO_TRY(co_await tool.call<pb::CommitRestore>(server,
-                                               make_claimed_request<pb::CommitRestore>(claim), 1h));
+  CO_TRY_ASSIGN(const auto reply,
+                co_await tool.call<pb::CommitRestore>(
+                    server, make_claimed_request<pb::CommitRestore>(claim), kRestoreCallTimeout));
+  report.snapshot_problem = reply.snapshot_problem();
   co_return Result<>();
 }
 
@@ -81,10 +87,11 @@ Task<Result<RestoreReport>> run_restore_job(Tool& tool, pb::VolumeEntry entry,
   request.set_discards_replaced(discards_current);
   const auto begun = co_await tool.call<pb::BeginRestore>(job.server(), request);
   Result<> result = begun ? Result<>() : std::unexpected(begun.error());
+  RestoreReport report{.server = job.server()};
   if (begun) {
     result = co_await run_under_claim(
         tool, job.server(), begun->claim(),
-        send_stream(tool, job.server(), begun->claim(), std::move(produce_chunks)));
+        send_stream(tool, job.server(), begun->claim(), std::move(produce_chunks), report));
   } else {
     pb::CancelJob::Request cancel_request;
     cancel_request.set_job_id(job.id());
@@ -93,8 +100,9 @@ Task<Result<RestoreReport>> run_restore_job(Tool& tool, pb::VolumeEntry entry,
   // After a failure too, so that the volume is free when the command returns.
   const auto completion =
       co_await tool.get_location().wait_for_job(job.id(), tool.get_deadline(result ? 2min : 5s));
-  if (completion) co_return RestoreReport{job.server(), completion->replaced_volume_name()};
-  co_return std::unexpected(result ? completion.error() : result.error());
+  if (!completion) co_return std::unexpected(result ? completion.error() : result.error());
+  report.replaced_volume_name = completion->replaced_volume_name();
+  co_return report;
 }
 
 Task<Result<RestoreReport>> restore_volume(Tool& tool, RestoreTarget target,

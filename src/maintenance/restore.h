@@ -16,7 +16,8 @@ struct RestoreReport {
   std::string server;
   // The removed volume that holds the replaced contents and snapshots, if there were any.
   std::string replaced_volume_name;
-  uint64_t damaged_bytes = 0;  // They were unreadable when the stream was made, and remain so.
+  std::string snapshot_problem;  // Why the volume lacks its earlier snapshots, if it does.
+  uint64_t damaged_bytes = 0;    // They were unreadable when the stream was made, and remain so.
 };
 
 // kOutcomeUnknown, meaning partly done, unless a dump's `damaged_bytes` is 0.

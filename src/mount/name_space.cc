@@ -1,5 +1,6 @@
 #include "mount/name_space.h"
 
+#include "base/snapshot_labels.h"
 #include "mount/operations.h"
 
 namespace cellfs::mount {
@@ -11,7 +12,6 @@ constexpr std::string_view kSnapshotListName = "OldFiles";
 constexpr std::string_view kReadWriteRootName = ".rw";
 constexpr std::string_view kPlatformLinkName = "@sys";
 
-constexpr std::string_view kUserLabelPrefix = "user/";
 constexpr Duration kResolutionLifetime = 1s;
 
 void set_synthetic_attributes(const MountState& mount, Node& node, pb::Attributes attributes) {
@@ -130,7 +130,7 @@ Task<Result<std::map<std::string, uint64_t>>> list_snapshots(MountState& mount, 
   std::map<std::string, uint64_t> snapshots;
   for (const pb::Snapshot& snapshot : info.snapshots()) {
     for (const std::string& label : snapshot.labels()) {
-      if (label == "backup") snapshots.emplace(label, snapshot.id());
+      if (label == kBackupLabel) snapshots.emplace(label, snapshot.id());
       if (label.starts_with(kUserLabelPrefix)) {
         snapshots[label.substr(kUserLabelPrefix.size())] = snapshot.id();
       }

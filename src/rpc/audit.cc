@@ -2,8 +2,10 @@
 
 #include <google/protobuf/text_format.h>
 
+#include "base/clock.h"
 #include "base/limits.h"
 #include "base/log.h"
+#include "rpc/audit_file.h"
 
 namespace cellfs::rpc {
 namespace {
@@ -26,9 +28,11 @@ void log_audited_call(std::string_view caller_name, const google::protobuf::Mess
   printer.SetDefaultFieldValuePrinter(new RedactingPrinter);  // Takes ownership.
   std::string text;
   printer.PrintToString(request, &text);
-  log_info("audit: {} called {}: {}", caller_name,
-           request.GetDescriptor()->containing_type()->name(),
-           text.substr(0, kMaxLoggedRequestBytes));
+  const AuditEntry entry{get_wall_time_ns(), std::string(caller_name),
+                         request.GetDescriptor()->containing_type()->name(),
+                         text.substr(0, kMaxLoggedRequestBytes)};
+  log_info("audit: {} called {}: {}", entry.user, entry.method, entry.request);
+  append_audit_entry(entry);
 }
 
 }  // namespace cellfs::rpc

@@ -8,8 +8,8 @@
 #include <ranges>
 
 #include "base/random.h"
-#include "client/location_client.h"
 #include "supervisor/cell_files.h"
+#include "supervisor/node_caller.h"
 #include "supervisor/supervised_server.h"
 #include "supervisor/supervisor.h"
 
@@ -18,7 +18,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kPollInterval = 20ms;
 // Below the ephemeral range, so that no connection takes the port of a node that is down.
 constexpr uint16_t kFirstPort = 17000;
 constexpr uint16_t kLastPort = 32000;
@@ -75,8 +74,6 @@ Result<Inventory> make_inventory(const LocalCellOptions& options) {
   return inventory;
 }
 
-Path get_node_directory(const NodeConfig& node) { return node.certificate_file.parent_path(); }
-
 std::optional<pid_t> read_pid(const Path& path) {
   const pid_t pid = std::strtol(read_file(path).value_or("").c_str(), nullptr, 10);
   return pid > 0 ? std::optional(pid) : std::nullopt;
@@ -101,92 +98,11 @@ Result<> start_supervisor(const NodeConfig& node, bool stops_with_caller) {
   return {};
 }
 
-// Calls nodes as the administrator, on the calling thread.
-class NodeCaller {
- public:
-  NodeCaller(rpc::Credentials credentials, Duration timeout)
-      : credentials_(std::move(credentials)), deadline_(Clock::now() + timeout) {}
-
-  template <typename T>
-  T run_task(Task<T> task) {
-    return run_to_completion(loop_, std::move(task));
-  }
-
-  // Retries while the supervisor is starting.
-  Task<Result<>> control_server(const NodeConfig& node, pb::ServerAction action) {
-    pb::ControlServer::Request request;
-    request.set_action(action);
-    request.set_is_forced(true);
-    while (true) {
-      rpc::Channel channel(loop_, credentials_, {node.name, node.supervisor_address}, SessionId{0});
-      const auto reply = co_await channel.call<pb::ControlServer>(request, deadline_);
-      if (reply) co_return Result<>();
-      if (reply.error().code != ErrorCode::kUnavailable ||
-          Clock::now() + kPollInterval > deadline_) {
-        co_return add_context(reply.error(), describe_node(node));
-      }
-      co_await loop_.sleep_for(kPollInterval);
-    }
-  }
-
-  // An empty status if the server does not answer.
-  Task<pb::ServerStatus> get_server_status(const NodeConfig& node) {
-    rpc::Channel channel(loop_, credentials_, {node.name, node.control_address}, SessionId{0});
-    const auto reply = co_await channel.call<pb::GetServerStatus>({}, deadline_);
-    co_return reply ? reply->status() : pb::ServerStatus();
-  }
-
-  Task<> update_status(const NodeConfig& node, LocalNodeStatus& status) {
-    const pb::ServerStatus reply = co_await get_server_status(node);
-    status.is_ready = reply.is_ready();
-    status.is_sync_site = reply.is_sync_site();
-  }
-
-  Task<Result<>> wait_until_ready(const NodeConfig& node) {
-    while (!(co_await get_server_status(node)).is_ready()) {
-      if (Clock::now() > deadline_) {
-        co_return make_error(ErrorCode::kTimeout, "{} is not ready", describe_node(node));
-      }
-      co_await loop_.sleep_for(kPollInterval);
-    }
-    co_return Result<>();
-  }
-
-  // Retries until `node_count` servers have registered and the sync site has created the root
-  // volume.
-  Task<Result<>> wait_for_new_cell(const CellConfig& cell, size_t node_count) {
-    while (true) {
-      Result<> result = co_await check_new_cell(cell, node_count);
-      if (result || Clock::now() + kPollInterval > deadline_) co_return result;
-      co_await loop_.sleep_for(kPollInterval);
-    }
-  }
-
- private:
-  static std::string describe_node(const NodeConfig& node) {
-    return fmt::format("{} (logs in {})", node.name, (get_node_directory(node) / "log").string());
-  }
-
-  Task<Result<>> check_new_cell(const CellConfig& cell, size_t node_count) {
-    constexpr auto kLinearizable = client::Consistency::kLinearizable;
-    client::LocationClient location(loop_, credentials_, cell.location_servers);
-    CO_TRY_ASSIGN(const auto listing, co_await location.list_servers(kLinearizable, deadline_));
-    if (std::cmp_less(listing.servers_size(), node_count)) {
-      co_return make_error(ErrorCode::kUnavailable, "only {} of {} servers have registered",
-                           listing.servers_size(), node_count);
-    }
-    CO_TRY_ASSIGN(const auto root,
-                  co_await location.lookup_volume(kRootVolumeName, kLinearizable, deadline_));
-    if (const pb::Job& job = root.volume().job(); job.kind() == pb::JOB_KIND_CREATE) {
-      CO_TRY(co_await location.wait_for_job(job.id(), deadline_));
-    }
-    co_return Result<>();
-  }
-
-  rpc::EventLoop loop_;
-  rpc::Credentials credentials_;
-  TimePoint deadline_;
-};
+Task<> update_status(NodeCaller& caller, const NodeConfig& node, LocalNodeStatus& status) {
+  const pb::ServerStatus reply = co_await caller.get_server_status(node);
+  status.is_ready = reply.is_ready();
+  status.is_sync_site = reply.is_sync_site();
+}
 
 }  // namespace
 
@@ -300,7 +216,7 @@ std::vector<LocalNodeStatus> LocalCell::get_status(Duration timeout) const {
   if (auto credentials = rpc::load_credentials(cell_, get_admin_token_path())) {
     NodeCaller caller(*std::move(credentials), timeout);
     caller.run_task(run_concurrently(nodes_.size(), nodes_.size(), [&](size_t index) {
-      return caller.update_status(nodes_[index], statuses[index]);
+      return update_status(caller, nodes_[index], statuses[index]);
     }));
   }
   return statuses;

@@ -13,7 +13,8 @@ int main(int argc, char** argv) {
   pid_t owner_pid = 0;
   parser.add_option("--config", config_file, "The node's configuration file")->required();
   parser.add_flag("--new-cell", is_new_cell,
-                  "First create the location database. Only for the first start of a cell");
+                  "First create the location database or the backup repository. Only for the first "
+                  "start of a cell");
   parser.add_option("--owner-pid", owner_pid, "Kill the server and exit when this process exits");
   try {
     parser.parse(argc, argv);

@@ -6,6 +6,7 @@
 
 #include "base/daemon.h"
 #include "client/directory_follower.h"
+#include "rpc/audit_file.h"
 #include "supervisor/log_file.h"
 #include "supervisor/monitoring.h"
 #include "supervisor/nightly_runner.h"
@@ -27,10 +28,17 @@ Result<File> lock_pid_file(const NodeConfig& node) {
   return file;
 }
 
+Result<> run_initializer(const ProcessOptions& options, std::string_view description) {
+  TRY_ASSIGN(Process process, Process::start(options));
+  if (process.wait_for_exit(Duration::max()) == 0) return {};
+  return make_error(ErrorCode::kInternal, "cannot create {}", description);
+}
+
 // The restart channel and the HTTP server have their own threads, which hand requests to `loop_`.
 class Supervisor {
  public:
   Result<> start(const Config& config, const SupervisorConfig& settings) {
+    TRY_ASSIGN(audit_path_, rpc::open_audit_file(config));
     const bool is_file_server = config.root.has_key("file_server");
     if (config.root.has_key("nightly")) {
       TRY_ASSIGN(NightlyConfig nightly, read_nightly_config(config.root));
@@ -118,7 +126,8 @@ class Supervisor {
   }
 
   void send_log(rpc::Call call, const pb::ReadServerLog::Request& request) {
-    const auto lines = read_last_lines(log_path_, request.line_count());
+    const auto lines = read_last_lines(request.selects_audit_file() ? audit_path_ : log_path_,
+                                       request.line_count());
     if (!lines) return call.send_error(lines.error());
     pb::ReadServerLog::Reply reply;
     reply.mutable_lines()->Assign(lines->begin(), lines->end());
@@ -127,6 +136,7 @@ class Supervisor {
 
   rpc::EventLoop loop_;
   Path log_path_;
+  Path audit_path_;
   std::optional<SupervisedServer> server_;
   std::optional<NightlyRunner> nightly_;
   std::unique_ptr<client::DirectoryFollower> directory_;
@@ -157,14 +167,20 @@ Result<> run_supervisor(const Config& config, pid_t owner_pid) {
   return {};
 }
 
+Result<> initialize_repository(const Config& config) {
+  if (!config.root.has_key("nightly")) return {};
+  TRY_ASSIGN(const NightlyConfig nightly, read_nightly_config(config.root));
+  return run_initializer({.arguments = {get_program_path("cellfs"), "backup", "init",
+                                        "--repository", nightly.repository}},
+                         "the backup repository of " + config.node.name);
+}
+
 Result<> initialize_node(const Config& config) {
+  TRY(initialize_repository(config));
   if (!config.root.has_key("location_server")) return {};
-  TRY_ASSIGN(Process process,
-             Process::start({.arguments = {get_program_path("cellfs-locationd"), "--config",
-                                           config.root.get_file_path(), "--initialize"}}));
-  if (process.wait_for_exit(Duration::max()) == 0) return {};
-  return make_error(ErrorCode::kInternal, "cannot create the location database of {}",
-                    config.node.name);
+  return run_initializer({.arguments = {get_program_path("cellfs-locationd"), "--config",
+                                        config.root.get_file_path(), "--initialize"}},
+                         "the location database of " + config.node.name);
 }
 
 }  // namespace cellfs::supervisor

@@ -9,7 +9,10 @@ namespace cellfs::supervisor {
 // Requires prepare_daemon().
 Result<> run_supervisor(const Config& config, pid_t owner_pid);
 
-// Creates the location database of a new cell, if the node is a location server.
+// Creates a backup host's repository, unless it exists. Does nothing on other nodes.
+Result<> initialize_repository(const Config& config);
+
+// The same, and on a location server also creates the database of a new cell.
 Result<> initialize_node(const Config& config);
 
 }  // namespace cellfs::supervisor

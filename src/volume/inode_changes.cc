@@ -6,6 +6,15 @@
 #include "volume/file_data.h"
 
 namespace cellfs::volume {
+namespace {
+
+// The quota on files already bounds each inode's first name and a short ACL. So a full volume's
+// owner can still change most ACLs.
+constexpr int kFreeAclEntryCount = 16;
+constexpr uint64_t kAclEntryBytes = 16;
+constexpr uint64_t kHardLinkBytes = 256;
+
+}  // namespace
 
 Result<pb::Node*> touch_inode(ChangeSet& changes, InodeId inode) {
   if (changes.get_metadata().has_staging()) {
@@ -46,13 +55,13 @@ Result<pb::Node*> add_inode(ChangeSet& changes, InodeId inode, InodeId parent,
   VolumeUsage& usage = changes.get_usage();
   usage.next_inode = std::max(usage.next_inode, attributes.inode() + 1);
   ++usage.file_count;
-  usage.used_bytes += get_metadata_bytes(node);
+  usage.used_bytes += get_metadata_bytes(changes.get_metadata(), node);
   return &node;
 }
 
 Result<> erase_inode(ChangeSet& changes, InodeId inode) {
   TRY_ASSIGN(const InodePtr node, changes.get_inode(inode));
-  changes.get_usage().used_bytes -= get_metadata_bytes(*node);
+  changes.get_usage().used_bytes -= get_metadata_bytes(changes.get_metadata(), *node);
   if (node->attributes().link_count() == 0) TRY(set_is_orphan(changes, inode, false));
   TRY(set_record_value(changes, RecordTable::kLocks, std::to_underlying(inode), {}));
   TRY(is_directory(*node) ? erase_all_entries(changes, inode)
@@ -76,13 +85,26 @@ Result<> set_is_orphan(ChangeSet& changes, InodeId inode, bool is_orphan) {
                           is_orphan ? "1" : "");
 }
 
-uint64_t get_metadata_bytes(const pb::Node& node) {
+uint64_t get_metadata_bytes(const pb::VolumeMetadata& volume, const pb::Node& node) {
   uint64_t byte_count = node.attributes().target().size();
   for (const pb::ExtendedAttribute& attribute : node.extended_attributes()) {
     if (!attribute.name().starts_with(kReservedAttributePrefix))
       byte_count += attribute.name().size() + attribute.value().size();
   }
-  return byte_count;
+  if (!volume.charges_links_and_acls()) return byte_count;
+  if (is_directory(node))
+    return byte_count +
+           std::max(node.acl().entries_size() - kFreeAclEntryCount, 0) * kAclEntryBytes;
+  return byte_count + (std::max(node.attributes().link_count(), 1U) - 1) * kHardLinkBytes;
+}
+
+void set_link_count(ChangeSet& changes, pb::Node& node, uint32_t link_count) {
+  edit_charged_metadata(changes, node,
+                        [&] { node.mutable_attributes()->set_link_count(link_count); });
+}
+
+void assign_acl(ChangeSet& changes, pb::Node& node, const pb::Acl& acl) {
+  edit_charged_metadata(changes, node, [&] { *node.mutable_acl() = acl; });
 }
 
 Result<> check_byte_quota(const ChangeSet& changes, uint64_t previous_bytes, uint64_t used_bytes,

@@ -19,8 +19,19 @@ Result<> erase_inode(ChangeSet& changes, InodeId inode);
 Result<> set_record_value(ChangeSet& changes, RecordTable table, uint64_t id, std::string value);
 Result<> set_is_orphan(ChangeSet& changes, InodeId inode, bool is_orphan);
 
-// What the inode adds to used_bytes besides its data: its target and users' extended attributes.
-uint64_t get_metadata_bytes(const pb::Node& node);
+// What the inode adds to used_bytes besides its data: its target, users' extended attributes,
+// additional hard links and a long ACL.
+uint64_t get_metadata_bytes(const pb::VolumeMetadata& volume, const pb::Node& node);
+
+// Runs `edit`, which changes `node`, and keeps used_bytes equal to the sum over all inodes.
+void edit_charged_metadata(ChangeSet& changes, const pb::Node& node, auto edit) {
+  changes.get_usage().used_bytes -= get_metadata_bytes(changes.get_metadata(), node);
+  edit();
+  changes.get_usage().used_bytes += get_metadata_bytes(changes.get_metadata(), node);
+}
+
+void set_link_count(ChangeSet& changes, pb::Node& node, uint32_t link_count);
+void assign_acl(ChangeSet& changes, pb::Node& node, const pb::Acl& acl);
 
 // kQuotaExceeded if usage that grows from `previous_bytes` to `used_bytes` ends above the quota.
 Result<> check_byte_quota(const ChangeSet& changes, uint64_t previous_bytes, uint64_t used_bytes,

@@ -64,14 +64,14 @@ Result<> stage_inode(ChangeSet& changes, const pb::StreamInode& record) {
   }
   if (attributes.link_count() == 0) TRY(set_is_orphan(changes, inode, true));
 
-  usage.used_bytes -= get_metadata_bytes(*node);
-  const uint64_t allocated_bytes = node->attributes().allocated_bytes();
-  *node->mutable_attributes() = attributes;
-  node->mutable_attributes()->set_allocated_bytes(allocated_bytes);
-  node->clear_acl();
-  if (record.has_acl()) *node->mutable_acl() = record.acl();
-  *node->mutable_extended_attributes() = record.extended_attributes();
-  usage.used_bytes += get_metadata_bytes(*node);
+  edit_charged_metadata(changes, *node, [&] {
+    const uint64_t allocated_bytes = node->attributes().allocated_bytes();
+    *node->mutable_attributes() = attributes;
+    node->mutable_attributes()->set_allocated_bytes(allocated_bytes);
+    node->clear_acl();
+    if (record.has_acl()) *node->mutable_acl() = record.acl();
+    *node->mutable_extended_attributes() = record.extended_attributes();
+  });
   return {};
 }
 

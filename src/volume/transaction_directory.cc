@@ -111,7 +111,7 @@ Result<> Transaction::create_root(const NewInode& root, const pb::Acl& acl) {
     return make_error(ErrorCode::kExists, "the volume already has a root directory");
   const NewInode directory{pb::FILE_TYPE_DIRECTORY, root.mode, root.owner, root.group, {}};
   TRY_ASSIGN(pb::Node* const node, add_inode(changes_, kRootInode, kRootInode, directory));
-  *node->mutable_acl() = acl;
+  assign_acl(changes_, *node, acl);
   return {};
 }
 
@@ -119,17 +119,17 @@ Result<InodeId> Transaction::create_inode(InodeId directory, std::string_view na
                                           const NewInode& inode) {
   TRY(validate_new_inode(inode));
   TRY_ASSIGN(const InodePtr parent, check_new_name(*this, directory, name));
-  const uint64_t used_bytes = get_usage().used_bytes;
-  TRY(check_byte_quota(changes_, used_bytes, used_bytes + inode.target.size(), credit_.byte_count));
   const uint64_t quota = get_file_quota(get_metadata().settings());
   if (quota != 0 && get_usage().file_count >= quota &&
       get_usage().file_count - quota >= credit_.file_count) {
     return make_error(ErrorCode::kQuotaExceeded, "the volume's quota of {} files is exhausted",
                       quota);
   }
+  const uint64_t previous_bytes = get_usage().used_bytes;
   const InodeId id{get_usage().next_inode};
   TRY_ASSIGN(pb::Node* const child, add_inode(changes_, id, directory, inode));
-  if (is_directory(*child)) *child->mutable_acl() = parent->acl();
+  if (is_directory(*child)) assign_acl(changes_, *child, parent->acl());
+  TRY(check_byte_quota(changes_, previous_bytes, get_usage().used_bytes, credit_.byte_count));
   TRY(add_name(changes_, directory, name, *child));
   return id;
 }
@@ -148,7 +148,9 @@ Result<> Transaction::link_inode(InodeId inode, InodeId directory, std::string_v
     return make_error(ErrorCode::kTooManyLinks, "the file has the maximum of {} links",
                       kMaxLinkCount);
   }
-  child->mutable_attributes()->set_link_count(link_count + 1);
+  const uint64_t previous_bytes = get_usage().used_bytes;
+  set_link_count(changes_, *child, link_count + 1);
+  TRY(check_byte_quota(changes_, previous_bytes, get_usage().used_bytes, credit_.byte_count));
   return add_name(changes_, directory, name, *child);
 }
 
@@ -172,7 +174,7 @@ Result<> Transaction::remove_entry(InodeId directory, std::string_view name, boo
     TRY(set_is_orphan(changes_, inode, true));
   }
   TRY_ASSIGN(pb::Node* const node, touch_inode(changes_, inode));
-  node->mutable_attributes()->set_link_count(link_count);
+  set_link_count(changes_, *node, link_count);
   return {};
 }
 

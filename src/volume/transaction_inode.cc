@@ -110,17 +110,19 @@ Result<> Transaction::set_parent(InodeId file, InodeId directory) {
 Result<> Transaction::set_acl(InodeId directory, const pb::Acl& acl) {
   TRY(changes_.get_directory(directory));
   TRY_ASSIGN(pb::Node* const node, touch_inode(changes_, directory));
-  *node->mutable_acl() = acl;
-  return {};
+  const uint64_t previous_bytes = get_usage().used_bytes;
+  assign_acl(changes_, *node, acl);
+  return check_byte_quota(changes_, previous_bytes, get_usage().used_bytes, credit_.byte_count);
 }
 
 Result<> Transaction::set_extended_attribute(InodeId inode, std::string_view name,
                                              std::optional<std::string_view> value) {
   TRY_ASSIGN(pb::Node* const node, touch_inode(changes_, inode));
   uint64_t& used_bytes = changes_.get_usage().used_bytes;
-  const auto update_usage = [&, other_bytes = used_bytes - get_metadata_bytes(*node)] {
+  const auto update_usage = [&,
+                             other_bytes = used_bytes - get_metadata_bytes(get_metadata(), *node)] {
     const uint64_t previous_bytes =
-        std::exchange(used_bytes, other_bytes + get_metadata_bytes(*node));
+        std::exchange(used_bytes, other_bytes + get_metadata_bytes(get_metadata(), *node));
     return check_byte_quota(changes_, previous_bytes, used_bytes, credit_.byte_count);
   };
   auto& attributes = *node->mutable_extended_attributes();

@@ -53,7 +53,7 @@ enum class RecordTable : uint8_t {
 struct VolumeUsage {
   uint64_t version = 0;  // Rises by one with each transaction that changes contents or settings.
   uint64_t next_inode = 1;
-  uint64_t used_bytes = 0;  // Data, targets and extended attributes, without snapshots.
+  uint64_t used_bytes = 0;  // Data and get_metadata_bytes, without snapshots.
   uint64_t file_count = 0;  // Inodes of all types, with the root and orphans.
 
   bool operator==(const VolumeUsage&) const = default;

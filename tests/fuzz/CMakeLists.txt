@@ -1,6 +1,7 @@
 # The parsers are compiled again with coverage feedback, and take precedence over the libraries'.
 set(parser_sources
     auth/acl.cc auth/token.cc base/cell_config.cc base/units.cc cli/account_file.cc
+    client/disk_cache.cc store/checkpoint_file.cc
     location/storage/record_format.cc maintenance/afs/converter.cc maintenance/afs/directory.cc
     maintenance/afs/dump_reader.cc maintenance/afs/protection.cc maintenance/pack.cc
     rpc/record_cipher.cc rpc/server_connection.cc rpc/transport.cc store/frame.cc stream/stream.cc)
@@ -17,8 +18,8 @@ cellfs_enable_warnings(parser_fuzzer)
 set(data ${PROJECT_SOURCE_DIR}/tests/data/openafs)
 set(afs_dump_options -seed_inputs=${data}/full.dump,${data}/incremental.dump)
 set(afs_users_options -seed_inputs=${data}/protection.txt)
-foreach(target text stream afs_dump afs_users accounts pack location_log segment tls_record
-               rpc_frames)
+foreach(target text stream afs_dump afs_users accounts pack location_log segment checkpoint
+               disk_cache tls_record rpc_frames)
   add_test(NAME fuzz_${target}
            COMMAND parser_fuzzer -seed=1 -runs=100000 -max_total_time=5 ${${target}_options})
   set_tests_properties(fuzz_${target} PROPERTIES ENVIRONMENT CELLFS_FUZZ_TARGET=${target})

@@ -1,18 +1,24 @@
 // libFuzzer targets for the project's parsers. CELLFS_FUZZ_TARGET selects one. A target fails by
 // crashing, by a sanitizer's report or by a failed CHECK.
+#include <fuzzer/FuzzedDataProvider.h>
 #include <sys/mman.h>
 
 #include <map>
 
 #include "auth/acl.h"
 #include "auth/token.h"
+#include "base/checksum.h"
 #include "base/units.h"
 #include "cli/account_file.h"
+#include "client/cached_contents.h"
+#include "client/disk_cache.h"
 #include "location/storage/record_format.h"
 #include "maintenance/afs/converter.h"
 #include "maintenance/afs/protection.h"
 #include "maintenance/pack.h"
 #include "rpc/record_cipher.h"
+#include "store/checkpoint_file.h"
+#include "store/encoding.h"
 #include "store/frame.h"
 #include "unit/rpc/raw_client.h"
 
@@ -26,6 +32,17 @@ File make_memory_file(std::string_view contents) {
   File file(std::move(descriptor), path);
   CHECK(file.write(contents));
   return file;
+}
+
+// Damages valid `bytes`, because random ones never pass a checksum.
+std::string apply_xor(std::string bytes, std::string_view mask) {
+  for (size_t index = 0; index < std::min(mask.size(), bytes.size()); ++index)
+    bytes[index] ^= mask[index];
+  return bytes;
+}
+
+void overwrite_file(const Path& path, std::string_view contents) {
+  CHECK(File::open(path, O_WRONLY | O_CREAT | O_TRUNC).value().write(contents));
 }
 
 stream::ChunkReader make_chunk_reader(std::string_view bytes) {
@@ -98,17 +115,51 @@ void fuzz_location_log(const std::string& input) {
   (void)location::contains_record(data);
 }
 
-// The input is XORed onto a valid frame, because random bytes never pass the header's checks.
 void fuzz_segment(const std::string& input) {
   store::FrameBuilder builder;
   builder.reset({.segment = 1, .position = 1});
   builder.add_operations("operations");
-  std::string bytes(builder.finish(/*salt=*/1));
-  for (size_t index = 0; index < std::min(input.size(), bytes.size()); ++index)
-    bytes[index] ^= input[index];
+  const std::string bytes = apply_xor(std::string(builder.finish(/*salt=*/1)), input);
   store::FrameReader reader(std::make_shared<File>(make_memory_file(bytes)), 1, 1, 0);
   const auto frame = reader.read_frame();
   if (frame && *frame) CHECK((*frame)->operations == "operations");
+}
+
+// Also with a valid checksum, so that the input reaches the message's parser.
+void fuzz_checkpoint(const std::string& input) {
+  static const TemporaryDirectory directory;
+  const Path path = directory.get_path() / "checkpoint";
+  for (const std::string& contents :
+       {input, std::string(store::as_bytes(compute_checksum(input))) + input}) {
+    overwrite_file(path, contents);
+    if (const auto checkpoint = store::read_checkpoint_file(directory.get_path()))
+      CHECK(checkpoint->value().format_version() == store::kFormatVersion);
+  }
+}
+
+// After any damage to its files, the cache must return a prefix of the stored data.
+void fuzz_disk_cache(const std::string& input) {
+  const TemporaryDirectory directory;
+  rpc::EventLoop loop;
+  const auto open_cache = [&] {
+    return client::open_disk_cache(loop, directory.get_path(), kGiB, "cell").value();
+  };
+  const std::string data = std::string(client::kBlockBytes, 'a') + "last block";
+  pb::Attributes file;
+  file.set_size(data.size());
+  open_cache()->store_data({}, file, 0, data);
+
+  FuzzedDataProvider masks(reinterpret_cast<const uint8_t*>(input.data()), input.size());
+  for (const std::string extension : {"index", "data"}) {
+    const Path path = directory.get_path() / ("cellfs-cache-v1/0000000000000000." + extension);
+    const std::string mask = masks.ConsumeRandomLengthString();
+    std::string contents = read_file(path).value();
+    if (masks.ConsumeBool()) contents.resize(mask.size());
+    overwrite_file(path, apply_xor(contents, mask));
+  }
+  const auto cache = open_cache();
+  const std::string loaded = run_to_completion(loop, cache->load_data({}, file, 0, data.size()));
+  CHECK(input.empty() ? loaded == data : data.starts_with(loaded));
 }
 
 void fuzz_tls_record(const std::string& input) {
@@ -150,6 +201,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       {"pack", fuzz_pack},
       {"location_log", fuzz_location_log},
       {"segment", fuzz_segment},
+      {"checkpoint", fuzz_checkpoint},
+      {"disk_cache", fuzz_disk_cache},
       {"tls_record", fuzz_tls_record},
       {"rpc_frames",
        fuzz_rpc_frames}}.at(std::getenv("CELLFS_FUZZ_TARGET"));

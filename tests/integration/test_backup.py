@@ -16,7 +16,7 @@ import pytest
 
 from support.backup import BackedUpVolume, read_tree
 from support.cell import BIN_DIRECTORY, run_cellfs, run_supervisor, wait_until
-from support.volumes import list_snapshot_names
+from support.volumes import list_snapshot_names, put_random_tree
 
 
 def limit_file_size():
@@ -59,6 +59,30 @@ def test_chain_stays_bounded_and_survives_pruning_and_catalog_loss(volume):
     volume.write_file("after", b"pruning")
     assert volume.back_up()["bytes_written"] < 10000
     assert volume.read_backup() == volume.files
+
+
+def test_incomplete_prune_leaves_no_dump_without_its_base(cell, tmp_path):
+    volume = BackedUpVolume(cell, tmp_path, "--server", "file-0")
+    other_name = cell.create_volume("--server", "file-0")
+    packs = []
+    for index in range(4):
+        volume.write_file("small", str(index).encode())
+        volume.run_backup("run", "--volume", volume.name, *[other_name] * (index == 2))
+        packs += set((volume.repository / "packs").iterdir()) - set(packs)
+    volume_id = volume.run_backup("list", volume.name)[0]["id"]
+    # The third night's pack outlives its bases, because the other volume's dump cannot be copied.
+    shared_pack, contents = packs[-2], packs[-2].read_bytes()
+    shared_pack.write_bytes(b"")
+    volume.run_backup("prune", "--forget", volume_id, status=3)
+    shared_pack.write_bytes(contents)
+
+    assert volume.run_backup("verify")["problems"] == []
+    (volume.repository / "catalog.sqlite").unlink()
+    assert volume.run_backup("verify")["problems"] == []
+    assert volume.run_backup("prune")["removed_count"] == 1
+    assert not shared_pack.exists()
+    assert [(row["name"], row["state"]) for row in volume.run_backup("list")] == [
+        (other_name, "ok")]
 
 
 def test_renamed_volume_is_found_under_its_new_name(volume):
@@ -129,6 +153,41 @@ def test_restore_in_place_keeps_the_replaced_contents_and_snapshots(volume, tmp_
     assert volume.read_volume(replaced_name) == volume.files
     assert list_snapshot_names(cell, replaced_name) == ["draft"]
     assert cell.run_json(*restore, "--discard-current")["replaced_volume"] == ""
+
+
+def test_restore_in_place_keeps_old_files(start_cell, start_mount, tmp_path):
+    cell = start_cell(file_servers=2, location_servers=1)
+    volume = BackedUpVolume(cell, tmp_path, "--server", "file-0")
+    for name, contents in put_random_tree(cell, tmp_path / "many", f"{volume.name}:/many", 600,
+                                          max_bytes=100).items():
+        volume.files[f"many/{name}"] = contents
+    volume.back_up()
+    restored_files = dict(volume.files)
+    snapshot_files = {"backup": restored_files}
+    for index in range(3):
+        volume.write_file("small", f"draft {index}".encode())
+        volume.write_file(f"many/new{index}", b"only in this snapshot")
+        cell.run("volume", "snapshot", volume.name, f"draft{index}")
+        snapshot_files[f"draft{index}"] = volume.files
+        assert volume.run_backup("restore", volume.name)["snapshot_problem"] == ""
+        volume.files = dict(restored_files)
+
+    root = start_mount(cell, volume.name).path
+    for server in "file-1", "file-0":
+        assert read_tree(root) == restored_files
+        for name, files in snapshot_files.items():
+            assert read_tree(root / "OldFiles" / name) == files
+        assert cell.run_json("check", "run")["damaged"] == []
+        cell.run("volume", "move", volume.name, server)
+    volume.back_up()
+    assert volume.read_backup() == restored_files
+
+
+def test_damaged_snapshot_does_not_prevent_a_restore(volume):
+    volume.back_up()
+    volume.cell.run("volume", "damage", volume.name)
+    assert "unreadable" in volume.run_backup("restore", volume.name)["snapshot_problem"]
+    assert volume.read_volume(volume.name) == volume.files
 
 
 def test_truncated_dump_leaves_no_volume(volume):
@@ -261,7 +320,7 @@ nightly = {{ repository = "{volume.repository}" }}
 """)
     shutil.copytree(cell.directory / "secrets", tmp_path / "site/secrets")
     run_cellfs("cell", "init", inventory, "--output", tmp_path / "site")
-    with run_supervisor(tmp_path / "site/nodes/backup-0/node.toml"):
+    with run_supervisor(tmp_path / "site/nodes/backup-0/node.toml", "--new-cell"):
         cell.start()
         wait_until((volume.repository / "last-night").exists)
     report = json.loads((volume.repository / "report.json").read_text())
@@ -282,10 +341,22 @@ def test_forget_removes_only_the_named_volume(volume):
     run_cellfs("backup", "prune", "--repository", volume.repository, "--forget", other_id, status=1)
 
 
+def test_nightly_run_creates_no_repository_on_an_empty_mount_point(start_cell, tmp_path):
+    cell = start_cell(location_servers=1)
+    repository = tmp_path / "repository"
+    with cell.config_path.open("a") as config:
+        config.write(f'\n[nightly]\nrepository = "{repository}"\n')
+    assert b"mount its disk" in cell.run("nightly", "run", status=1).stderr
+    repository.mkdir()
+    assert b"mount its disk" in cell.run("nightly", "run", status=1).stderr
+    assert list(repository.iterdir()) == []
+
+
 def test_default_retention_does_not_override_the_nightly_one(start_cell, tmp_path):
     cell = start_cell(location_servers=1)
     with cell.config_path.open("a") as config:
         config.write(f'\n[nightly]\nrepository = "{tmp_path}"\nkeep_monthly = 60\n')
+    cell.run("backup", "init", "--repository", tmp_path)
     cell.run("nightly", "run")
     command = ["backup", "prune", "--repository", tmp_path, "--keep-daily", 1, "--keep-weekly", 1]
     assert b"--keep-monthly" in cell.run(*command, status=1).stderr
@@ -301,6 +372,22 @@ def test_incomplete_extraction_is_reported_as_partly_done(volume, tmp_path, verb
     ) as process:
         assert b"is incomplete" in process.stderr.read()
     assert process.returncode == 3
+
+
+@pytest.mark.parametrize("command", [
+    "file get {name}:/small {output}", "file get {name}:/medium {output}",
+    "file get {name}:/small -",
+    "backup extract {name} --repository {repository} --path small --output {output}",
+    "backup export {name} --repository {repository} --path small --output {output}",
+])
+def test_write_error_that_only_close_reports_fails_the_command(volume, start_mount, command):
+    volume.write_file("medium", random.randbytes(200_000))
+    volume.back_up()
+    root = start_mount(volume.cell, volume.cell.create_volume("--quota", 1)).path
+    arguments = command.format(name=volume.name, repository=volume.repository, output=root / "new")
+    with contextlib.suppress(OSError), (root / "redirected").open("wb") as output:
+        status = volume.cell.start_command(*arguments.split(), stdout=output).wait()
+    assert status in (1, 3)
 
 
 def test_dump_is_written_through_a_symlink(volume, tmp_path):

@@ -79,6 +79,33 @@ def test_file_servers_and_supervisors_log_administrative_calls(start_cell, tmp_p
         assert f"audit: admin called {method}" in log_text
     assert "private contents" not in log_text
 
+    records = cell.run_json("audit", "list", "--user", "admin")
+    assert [record["method"] for record in records if record["node"] == "file-0"][-3:] == [
+        "AddPartition", "SetUserCap", "ControlServer"]
+    assert ("CreateVolumes", None) in [(record["method"], record["node"]) for record in records]
+    assert cell.run_json("audit", "list", "--count", 1) == records[-1:]
+    assert b"private contents" not in cell.run("audit", "list").stdout
+
+
+def test_maintainer_compares_only_the_directories_that_it_can_list(cell):
+    token = create_user(cell, "packager")
+    volume = cell.create_volume("--replicas", 1)
+    cell.run("acl", "set", f"{volume}:/", "packager", "write")
+    cell.run("volume", "diff", volume, token_file=token, status=1)
+    cell.run("volume", "set", volume, "--add-maintainer", "packager")
+    cell.run("volume", "release", volume)
+    cell.run("volume", "snapshot", volume, "draft")
+    cell.run("volume", "diff", volume, "--snapshot", "draft", token_file=token, status=1)
+    cell.run("file", "mkdir", f"{volume}:/directory")
+    cell.write_file(f"{volume}:/directory/file", b"")
+
+    def list_changed_paths(**options):
+        return [row["path"] for row in cell.run_json("volume", "diff", volume, **options)]
+
+    assert list_changed_paths(token_file=token) == ["/directory/", "/directory/file"]
+    cell.run("acl", "set", f"{volume}:/directory", "packager", "none")
+    assert list_changed_paths(token_file=token, status=3) == ["/directory/"]
+
 
 def test_maintainer_releases_one_volume_and_nothing_else(cell):
     token = create_user(cell, "maintainer")

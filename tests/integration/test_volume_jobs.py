@@ -162,3 +162,24 @@ def test_drain_without_a_target_is_partly_done(start_cell):
     cell = start_cell(location_servers=1)
     cell.run("server", "drain", "file-0", "--dry-run", status=1)
     assert b"--cancel" in cell.run("server", "drain", "file-0", status=3).stderr
+
+
+def test_drain_moves_removed_volumes_without_serving_them(start_cell, tmp_path):
+    cell = start_cell(file_servers=3, location_servers=1)
+    name = cell.create_volume("--server", "file-2")
+    cell.write_file(f"{name}:/file", b"contents")
+    cell.run("volume", "add-replica", name, "file-2")
+    cell.run("volume", "release", name)
+    retained_until = cell.run_json("volume", "remove", name)["retained_until"]
+
+    cell.run("server", "drain", "file-2")
+    (row,) = cell.run_json("volume", "list", "--removed")
+    assert row["server"] != "file-2" and row["retained_until"] == retained_until
+    assert cell.run_json("backup", "run", "--repository", tmp_path)["volume_count"] == 1
+    cell.kill_node("file-2")
+    cell.run("server", "remove", "file-2")
+
+    cell.run("volume", "undelete", name)
+    wait_for_replicas(cell, name)
+    assert cell.read_file(f"{name}:/file") == b"contents"
+    assert cell.read_file(f"{name}.readonly:/file") == b"contents"

@@ -48,7 +48,7 @@ def run_supervisor(config_path, *options):
 
 
 class Cell:
-    def __init__(self, directory):
+    def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.config_path = directory / "admin.toml"
 
@@ -60,7 +60,7 @@ class Cell:
             environment["CELLFS_TOKEN_FILE"] = str(token_file)
         return environment
 
-    def run(self, *arguments, token_file=None, **options):
+    def run(self, *arguments, token_file=None, **options) -> subprocess.CompletedProcess[bytes]:
         return run_cellfs(*arguments, environment=self.get_environment(token_file), **options)
 
     def run_json(self, *arguments, **options):

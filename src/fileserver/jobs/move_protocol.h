@@ -61,6 +61,7 @@ inline void mark_rolled_back(pb::CopyState& state) {
 inline void mark_sealed(pb::CopyState& target, const pb::StageMove::Request& request) {
   target.set_fencing_number(request.fencing_number());
   target.set_is_rolled_back(request.is_rolled_back());
+  target.set_is_removed(request.is_removed());
 }
 
 // Puts the part of `records` that follows the request's current part into it.

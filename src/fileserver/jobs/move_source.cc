@@ -61,6 +61,7 @@ class MoveSender {
                     }));
       last_request.set_fencing_number(fencing_number);
       last_request.set_is_rolled_back(copy_.get_state().phase() == pb::COPY_PHASE_HANDED_OFF);
+      last_request.set_is_removed(entry_.purge_time_ns() != 0);
       const std::string bytes = records.SerializeAsString();
       set_next_records_part(last_request, bytes);
       while (last_request.has_more_records()) {
@@ -110,7 +111,7 @@ class MoveSender {
     CO_TRY_ASSIGN(const rpc::Channel* const target, get_target());
     CO_TRY_ASSIGN(const ScopedClaim claim,
                   co_await context_.claims.acquire_scoped_claim(make_job_claim(entry_, "move")));
-    CO_TRY(check_online(copy_.get_facts()));
+    CO_TRY(check_movable(copy_.get_facts()));
     ++handoff_attempt_count_;
     const ScopeGuard write_block = context_.volumes.block_writes(local_);
     CO_TRY(co_await send_round(claim->fencing_number, Clock::now() + kMaxHandoffDuration));
@@ -156,7 +157,8 @@ Task<StepResult> copy_to_target(Context& context, LocalVolume& local,
   while (true) {
     const Result<> moved = co_await sender.attempt_move();
     // A failed sync may have stored the handoff, so only the plan can tell what follows.
-    if (moved || !context.volumes.get_online_copy(local)) co_return std::nullopt;
+    if (moved || !local.read_write || !check_movable(local.read_write.get_facts()))
+      co_return std::nullopt;
     log_warning("cannot move volume {}: {}", entry.name(), moved.error().message);
     const bool can_succeed = is_transient(moved.error()) || moved.error().code == ErrorCode::kStale;
     if (!can_succeed || !sender.should_retry()) co_return make_completion(entry, moved);

@@ -75,7 +75,7 @@ Step plan_prerequisite_step(const pb::VolumeEntry& entry, const CopyFacts& copy,
 Step plan_job_step(const pb::Job& job, const VolumeFacts& facts) {
   const std::optional<CopyFacts>& copy = facts.read_write;
   const bool is_done = copy && is_published_by(copy->state, job.id());
-  const bool can_run = copy && check_online(*copy) && !job.is_cancel_requested();
+  const bool can_run = copy && check_movable(*copy) && !job.is_cancel_requested();
   switch (job.kind()) {
     case pb::JOB_KIND_CREATE:
       if (is_done) return Step::kCompleteJob;

@@ -1,13 +1,25 @@
 #include "fileserver/jobs/pull.h"
 
 #include "fileserver/volumes/labels.h"
-#include "fileserver/volumes/stream_sink.h"
 #include "proto/maintenance.pb.h"
+#include "volume/receiver.h"
 
 namespace cellfs::fileserver {
 namespace {
 
 constexpr Duration kChunkTimeout = 60s;
+
+// A damaged range arrives without its checksum, so the receiver could never repair it.
+Result<> stage_intact_records(stream::Decoder& decoder, volume::Receiver& receiver,
+                              std::string_view bytes) {
+  return decoder.visit_chunk(bytes, [&](pb::StreamRecord& record) -> Result<> {
+    if (!record.range().has_damaged_length()) return receiver.add_record(std::move(record));
+    return make_error(
+        ErrorCode::kIo,
+        "the source has unreadable data: run `cellfs check run`; if that cannot repair it, run "
+        "`cellfs volume accept-loss` and delete the snapshots that hold it");
+  });
+}
 
 }  // namespace
 
@@ -38,10 +50,8 @@ Task<Result<>> pull_difference(Context& context, StoredCopy copy, pb::SnapshotSo
   CO_TRY_ASSIGN(auto opened, co_await channel->call_until_admitted<pb::OpenDump>(
                                  open, Clock::now() + kChunkTimeout));
 
-  StreamSink sink;
-  // A damaged range arrives without its checksum, so the receiver could never repair it.
-  sink.accepts_damage = false;
-  sink.receiver.emplace(copy.volume);
+  stream::Decoder decoder;
+  volume::Receiver receiver(copy.volume);
   pb::ReadDump::Request read;
   read.set_dump_id(opened.dump_id());
   stream::Chunk chunk{std::move(*opened.mutable_chunk()), opened.is_complete()};
@@ -51,15 +61,17 @@ Task<Result<>> pull_difference(Context& context, StoredCopy copy, pb::SnapshotSo
     const Completion<Result<pb::ReadDump::Reply>> fetched;
     spawn_task(channel->call_until_admitted<pb::ReadDump>(read, Clock::now() + kChunkTimeout),
                [fetched](auto reply) { fetched.set_value(std::move(reply)); });
-    const Result<> stored = co_await context.workers.run_work(
-        *copy.partition, kind, [&] { return sink.add_bytes(chunk.bytes); });
+    const Result<> stored = co_await context.workers.run_work(*copy.partition, kind, [&] {
+      return stage_intact_records(decoder, receiver, chunk.bytes);
+    });
     CO_TRY_ASSIGN(auto reply, co_await fetched);
     CO_TRY(stored);
     chunk = {std::move(*reply.mutable_chunk()), reply.is_complete()};
   }
   co_return co_await context.workers.run_work(*copy.partition, kind, [&]() -> Result<> {
-    TRY(sink.add_bytes(chunk.bytes));
-    return sink.seal();
+    TRY(stage_intact_records(decoder, receiver, chunk.bytes));
+    TRY(decoder.check_complete());
+    return receiver.seal();
   });
 }
 

@@ -1,3 +1,4 @@
+#include "fileserver/calls/service_state.h"
 #include "fileserver/maintenance/handlers.h"
 #include "fileserver/volumes/labels.h"
 
@@ -11,18 +12,23 @@ constexpr size_t kPageSize = 4096;
 // Compares two snapshots by path. It descends only into directories that lead to a change. Blocks.
 class TreeComparison {
  public:
-  TreeComparison(const volume::Volume& volume, SnapshotId base, SnapshotId snapshot)
-      : volume_(volume), base_(base), snapshot_(snapshot) {}
+  // Unless `maintainer` is null, directories that it cannot list are left out.
+  TreeComparison(const ServedCopy& copy, SnapshotId base, SnapshotId snapshot,
+                 const auth::Identity* maintainer)
+      : copy_(copy), base_(base), snapshot_(snapshot), maintainer_(maintainer) {}
 
   Result<pb::DiffVolume::Reply> compare_trees() {
     if (base_ != SnapshotId{}) TRY(find_changed_inodes());
     pending_.push_back({"", base_ != SnapshotId{} ? kRootInode : InodeId{}, kRootInode});
+    bool has_omissions = false;
     while (!pending_.empty() && !is_full()) {
       const DirectoryPair directories = std::move(pending_.back());
       pending_.pop_back();
-      TRY(compare_directories(directories));
+      TRY_ASSIGN(const bool is_listable, can_list(directories));
+      if (is_listable) TRY(compare_directories(directories));
+      has_omissions |= !is_listable;
     }
-    reply_.set_is_complete(!is_full());
+    reply_.set_is_complete(!is_full() && !has_omissions);
     return std::move(reply_);
   }
 
@@ -38,9 +44,25 @@ class TreeComparison {
     return reply_.changes_size() >= kMaxChangeCount || path_bytes_ >= kMaxPathBytes;
   }
 
+  Result<bool> can_list(const DirectoryPair& directories) const {
+    if (maintainer_ == nullptr) return true;
+    ReaderSource current_source(copy_, volume::ReadMode::kBlocking, snapshot_);
+    ReaderSource base_source(copy_, volume::ReadMode::kBlocking, base_);
+    for (const auto& [source, directory] : {std::pair(&base_source, directories.before),
+                                            std::pair(&current_source, directories.after)}) {
+      if (directory == InodeId{}) continue;
+      TRY_ASSIGN(const volume::InodePtr inode, source->get_inode(directory));
+      TRY_ASSIGN(const auth::Rights rights,
+                 AccessChecker(*maintainer_, *source).get_rights(*inode));
+      if ((rights & auth::kLookupRight) == 0) return false;
+    }
+    return true;
+  }
+
   Result<> find_changed_inodes() {
-    const volume::Reader reader = volume_.get_reader(volume::ReadMode::kBlocking, snapshot_);
-    TRY_ASSIGN(const auto inodes, volume_.list_changed_inodes(base_, snapshot_, {}, SIZE_MAX));
+    const volume::Reader reader = copy_.volume->get_reader(volume::ReadMode::kBlocking, snapshot_);
+    TRY_ASSIGN(const auto inodes,
+               copy_.volume->list_changed_inodes(base_, snapshot_, {}, SIZE_MAX));
     changed_.insert(inodes.begin(), inodes.end());
     for (InodeId inode : inodes) {
       while (inode != InodeId{} && leads_to_change_.insert(inode).second) {
@@ -57,7 +79,7 @@ class TreeComparison {
   }
 
   Result<> visit_entries(SnapshotId snapshot, InodeId directory, auto visit) const {
-    const volume::Reader reader = volume_.get_reader(volume::ReadMode::kBlocking, snapshot);
+    const volume::Reader reader = copy_.volume->get_reader(volume::ReadMode::kBlocking, snapshot);
     for (std::string after_name; directory != InodeId{};) {
       TRY_ASSIGN(const auto listing, reader.list_directory(directory, after_name, kPageSize));
       std::ranges::for_each(listing.entries, visit);
@@ -106,9 +128,10 @@ class TreeComparison {
     path_bytes_ += path.size();
   }
 
-  const volume::Volume& volume_;
+  const ServedCopy& copy_;
   SnapshotId base_;
   SnapshotId snapshot_;
+  const auth::Identity* maintainer_;
   std::set<InodeId> changed_;
   std::set<InodeId> leads_to_change_;
   bool visits_all_ = false;
@@ -117,8 +140,29 @@ class TreeComparison {
   size_t path_bytes_ = 0;
 };
 
-ReplyTask<pb::DiffVolume> diff_volume(Context& context, rpc::Call& /*call*/,
+// A named snapshot is the owner's, so a maintainer compares only with releases.
+Result<> check_maintainer(Context& context, const auth::Identity& caller,
+                          const pb::DiffVolume::Request& request) {
+  TRY_ASSIGN(const LocalVolume* const local, context.volumes.find_volume(request.volume_id()));
+  const auto is_caller = [&](int32_t id) { return caller.matches_principal(PrincipalId{id}); };
+  const std::string& label = request.base_label();
+  if (local->entry &&
+      std::any_of(local->entry->maintainers().begin(), local->entry->maintainers().end(),
+                  is_caller) &&
+      (label.empty() || label.starts_with(kReleaseLabelPrefix))) {
+    return {};
+  }
+  return make_error(ErrorCode::kAccessDenied,
+                    "only an operator can compare volume {} with a snapshot, and only an operator "
+                    "or maintainer with a release",
+                    local->get_name());
+}
+
+ReplyTask<pb::DiffVolume> diff_volume(Context& context, rpc::Call& call,
                                       pb::DiffVolume::Request request) {
+  const auth::Identity caller = call.get_identity();
+  const bool is_privileged = caller.has_role(pb::ROLE_OPERATOR) || caller.has_role(pb::ROLE_BACKUP);
+  if (!is_privileged) CO_TRY(check_maintainer(context, caller, request));
   CO_TRY_ASSIGN(const StoredCopy copy, find_online_copy(context, request.volume_id()));
   const SnapshotId base = get_labelled_snapshot(*copy.get_metadata(), request.base_label());
   const auto base_pin = copy.volume->pin_snapshot(base);
@@ -127,8 +171,11 @@ ReplyTask<pb::DiffVolume> diff_volume(Context& context, rpc::Call& /*call*/,
                          request.base_label());
   }
   CO_TRY_ASSIGN(const volume::SnapshotPin pin, co_await context.volumes.take_snapshot(copy));
+  const ServedCopy served{.volume = copy.volume,
+                          .owner = PrincipalId{copy.get_metadata()->settings().owner()}};
   co_return co_await context.workers.run_work(*copy.partition, WorkKind::kDump, [&] {
-    return TreeComparison(*copy.volume, base, SnapshotId{pin->id()}).compare_trees();
+    return TreeComparison(served, base, SnapshotId{pin->id()}, is_privileged ? nullptr : &caller)
+        .compare_trees();
   });
 }
 

@@ -26,8 +26,11 @@ Result<StoredCopy> find_source_copy(Context& context, const LocalVolume& local,
                                     const pb::OpenDump::Request& request) {
   auto copy = context.volumes.get_online_copy(local, request.is_replica());
   if (request.incarnation() == 0) return copy;
-  // A file server names an exact snapshot, which a volume that was handed off can still supply.
-  if (!copy && copy.error().code == ErrorCode::kMoved && local.read_write) copy = local.read_write;
+  // A file server names an exact snapshot, which a removed or handed-off volume can still supply.
+  if (!copy && !request.is_replica() && local.read_write &&
+      (copy.error().code == ErrorCode::kMoved || check_movable(local.read_write.get_facts()))) {
+    copy = local.read_write;
+  }
   if (copy && copy->get_metadata()->volume().incarnation() != request.incarnation()) {
     return make_error(ErrorCode::kStale, "volume {} no longer has incarnation {}", local.get_name(),
                       request.incarnation());

@@ -2,7 +2,8 @@
 #include "fileserver/jobs/pull.h"
 #include "fileserver/jobs/steps.h"
 #include "fileserver/maintenance/handlers.h"
-#include "fileserver/volumes/stream_sink.h"
+#include "fileserver/maintenance/restore_sink.h"
+#include "fileserver/volumes/labels.h"
 #include "volume/check.h"
 
 namespace cellfs::fileserver {
@@ -18,7 +19,9 @@ struct Restore {
   StoredCopy target;
   bool is_full = false;
   bool keeps_replaced = true;
-  StreamSink sink;
+  bool is_copying_snapshots = false;
+  Result<> snapshot_status;  // Of copying the replaced volume's snapshots.
+  RestoreSink sink;
   uint64_t next_index = 0;
   Result<> status;  // The first failure.
   TaskSemaphore lock{1};
@@ -100,37 +103,73 @@ Result<std::shared_ptr<Restore>> find_restore(Restores& restores, Context& conte
   return make_error(ErrorCode::kFenced, "claim {} is not a restore's", request.fencing_number());
 }
 
-// Does nothing until the decoder has the whole header, which decides where the stream goes.
-Result<> open_receiver(Context& context, Restore& restore) {
-  TRY_ASSIGN(auto record, restore.sink.decoder.read_record());
-  if (!record) return {};
-  const LocalVolume& local = *restore.local;
-  restore.is_full = record->header().base_snapshot_id() == 0;
-  if (restore.is_full) {
-    pb::VolumeDescriptor descriptor;
-    descriptor.set_id(std::to_underlying(local.id));
-    descriptor.set_name(local.get_name());
-    descriptor.set_is_temporary(true);
-    // On the same partition, one commit exchanges the volumes.
-    const uint64_t store_id =
-        local.read_write.is_usable() ? local.read_write.partition->get_store_id() : 0;
-    TRY_ASSIGN(restore.target, context.volumes.create_copy(descriptor, {}, store_id));
-  } else {
-    TRY_ASSIGN(restore.target, context.volumes.get_online_copy(local));
+Result<StoredCopy> create_temporary_copy(Context& context, const LocalVolume& local) {
+  pb::VolumeDescriptor descriptor;
+  descriptor.set_id(std::to_underlying(local.id));
+  descriptor.set_name(local.get_name());
+  descriptor.set_is_temporary(true);
+  // On the same partition, one commit exchanges the volumes.
+  const uint64_t store_id =
+      local.read_write.is_usable() ? local.read_write.partition->get_store_id() : 0;
+  return context.volumes.create_copy(descriptor, {}, store_id);
+}
+
+Task<Result<>> copy_user_snapshots(Context& context, const Restore& restore) {
+  const StoredCopy source = restore.local->read_write;
+  const volume::VolumeInfo info = source.volume->get_info();
+  for (const pb::Snapshot& snapshot : info.metadata->snapshots()) {
+    const SnapshotId id{snapshot.id()};
+    LabelChanges labels;
+    for (const std::string& label : snapshot.labels()) {
+      if (is_user_label(label)) labels[label] = id;
+    }
+    if (labels.empty()) continue;
+    // The snapshots must leave room for the restored contents.
+    if (source.partition->get_storage().get_space_usage().available_bytes <
+        2 * info.usage.used_bytes)
+      co_return make_error(ErrorCode::kNoSpace, "the partition has too little free space");
+    CO_TRY(co_await pull_difference(context, restore.target, make_source(context, source, id),
+                                    WorkKind::kTransfer));
+    CO_TRY(co_await publish_received(
+        context, restore.target, {},
+        context.claims.make_guard(restore.grant, [&](volume::Transaction& transaction) {
+          return apply_label_changes(transaction, labels);
+        })));
   }
-  restore.sink.receiver.emplace(restore.target.volume, context.claims.make_guard(restore.grant));
-  restore.sink.header = std::move(record);
-  return {};
+  co_return {};
+}
+
+// A restore is the remedy for damage, so it goes on without snapshots that cannot be copied.
+Task<Result<>> prepare_full_restore(Context& context, Restore& restore) {
+  LocalVolume& local = *restore.local;
+  CO_TRY_ASSIGN(restore.target, create_temporary_copy(context, local));
+  if (!restore.keeps_replaced || !local.read_write.is_usable()) co_return {};
+  restore.is_copying_snapshots = true;
+  restore.snapshot_status = co_await copy_user_snapshots(context, restore);
+  restore.is_copying_snapshots = false;
+  if (restore.snapshot_status) co_return {};
+  CO_TRY(co_await context.volumes.remove_copy(local, restore.target));
+  CO_TRY_ASSIGN(restore.target, create_temporary_copy(context, local));
+  co_return {};
 }
 
 Task<Result<>> store_chunk(Context& context, Restore& restore, std::string chunk) {
-  if (!restore.sink.receiver) {
-    restore.sink.decoder.add_bytes(std::exchange(chunk, {}));
-    CO_TRY(open_receiver(context, restore));
-    if (!restore.sink.receiver) co_return {};
+  if (restore.sink.is_open()) {
+    co_return co_await context.workers.run_work(*restore.target.partition, WorkKind::kTransfer,
+                                                [&] { return restore.sink.add_bytes(chunk); });
   }
-  co_return co_await context.workers.run_work(*restore.target.partition, WorkKind::kTransfer,
-                                              [&] { return restore.sink.add_bytes(chunk); });
+  CO_TRY_ASSIGN(const auto header, restore.sink.read_header(chunk));
+  if (!header) co_return {};
+  restore.is_full = header->base_snapshot_id() == 0;
+  if (restore.is_full) {
+    CO_TRY(co_await prepare_full_restore(context, restore));
+  } else {
+    CO_TRY_ASSIGN(restore.target, context.volumes.get_online_copy(*restore.local));
+  }
+  const volume::TransactionHook guard = context.claims.make_guard(restore.grant);
+  co_return co_await context.workers.run_work(*restore.target.partition, WorkKind::kTransfer, [&] {
+    return restore.sink.open(restore.target.volume, *header, guard);
+  });
 }
 
 // Replies before the chunk is stored, so that the next one travels meanwhile. The next call
@@ -138,6 +177,7 @@ Task<Result<>> store_chunk(Context& context, Restore& restore, std::string chunk
 ReplyTask<pb::WriteRestore> write_restore(std::shared_ptr<Restores> restores, Context& context,
                                           rpc::Call& /*call*/, pb::WriteRestore::Request request) {
   CO_TRY_ASSIGN(const auto restore, find_restore(*restores, context, request));
+  if (restore->is_copying_snapshots) co_return make_busy_error(50ms, "snapshots are being copied");
   const ScopeGuard lock = co_await restore->lock.acquire_permit(context.loop);
   CO_TRY(restore->status);
   if (request.chunk_index() < restore->next_index) co_return {};
@@ -153,7 +193,8 @@ ReplyTask<pb::WriteRestore> write_restore(std::shared_ptr<Restores> restores, Co
 
 Task<Result<>> publish_restore(Context& context, Restore& restore) {
   CO_TRY(restore.status);
-  CO_TRY(restore.sink.decoder.check_complete());
+  if (!restore.sink.is_open())
+    co_return make_error(ErrorCode::kCorrupt, "the stream is truncated in its header");
   LocalVolume& local = *restore.local;
   CO_TRY(co_await context.workers.run_work(*restore.target.partition, WorkKind::kUrgent,
                                            [&] { return restore.sink.seal(); }));
@@ -176,7 +217,10 @@ ReplyTask<pb::CommitRestore> commit_restore(std::shared_ptr<Restores> restores, 
   CO_TRY(published);
   log_info("restored volume {}", restore->local->get_name());
   co_await break_callbacks(context, restore->local->id);
-  co_return {};
+  pb::CommitRestore::Reply reply;
+  if (!restore->snapshot_status)
+    reply.set_snapshot_problem(restore->snapshot_status.error().message);
+  co_return reply;
 }
 
 // The volume's plan discards a staged difference.

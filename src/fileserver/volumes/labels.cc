@@ -10,6 +10,10 @@ std::string make_release_label(uint64_t release) {
 
 std::string make_job_label(uint64_t job_id) { return fmt::format("{}{}", kJobLabelPrefix, job_id); }
 
+bool is_user_label(std::string_view label) {
+  return label == kBackupLabel || label.starts_with(kUserLabelPrefix);
+}
+
 bool is_reserved_label(std::string_view label) {
   return !moves_with_volume(label) || label.starts_with(kReleaseLabelPrefix);
 }

@@ -5,13 +5,11 @@
 #include <string>
 #include <vector>
 
+#include "base/snapshot_labels.h"
 #include "volume/types.h"
 
 namespace cellfs::fileserver {
 
-// On the snapshot of the last stream that a copy received, which is the base of the next one.
-inline constexpr char kReceivedLabel[] = "received";
-inline constexpr std::string_view kReleaseLabelPrefix = "release/";
 inline constexpr std::string_view kJobLabelPrefix = "job/";
 
 // Snapshot 0 removes the label.
@@ -19,6 +17,8 @@ using LabelChanges = std::map<std::string, SnapshotId>;
 
 std::string make_release_label(uint64_t release);
 std::string make_job_label(uint64_t job_id);
+// Whether users see the snapshot, as NAME.backup or in OldFiles.
+bool is_user_label(std::string_view label);
 bool is_reserved_label(std::string_view label);
 bool moves_with_volume(std::string_view label);
 

@@ -1,20 +1,32 @@
 #include "fileserver/volumes/volume_facts.h"
 
 namespace cellfs::fileserver {
+namespace {
+
+std::unexpected<Error> make_absence_error(const CopyFacts& copy) {
+  return make_error(ErrorCode::kNoSuchVolume, "volume {} is not on this server",
+                    copy.metadata->volume().name());
+}
+
+}  // namespace
 
 bool has_replica_on(const pb::VolumeEntry& entry, const std::string& server) {
   return std::ranges::count(entry.replicas(), server, &pb::ReplicaEntry::server) > 0;
 }
 
 Result<> check_online(const CopyFacts& copy) {
+  if (copy.state.is_removed() && copy.state.phase() != pb::COPY_PHASE_HANDED_OFF)
+    return make_absence_error(copy);
+  return check_movable(copy);
+}
+
+Result<> check_movable(const CopyFacts& copy) {
   const std::string& name = copy.metadata->volume().name();
   const pb::CopyState& state = copy.state;
   if (state.phase() == pb::COPY_PHASE_HANDED_OFF) {
     return make_moved_error(name, state.handed_off_to());
   }
-  if (state.is_removed() || state.phase() != pb::COPY_PHASE_ACTIVE) {
-    return make_error(ErrorCode::kNoSuchVolume, "volume {} is not on this server", name);
-  }
+  if (state.phase() != pb::COPY_PHASE_ACTIVE) return make_absence_error(copy);
   if (!copy.partition_health) {
     return add_context(copy.partition_health.error(), fmt::format("volume {} is offline", name));
   }

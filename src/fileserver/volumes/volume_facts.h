@@ -35,6 +35,8 @@ bool has_replica_on(const pb::VolumeEntry& entry, const std::string& server);
 
 // Fails with the error that file calls get: kOffline, kMoved, kNoSuchVolume or kNeedsRepair.
 Result<> check_online(const CopyFacts& copy);
+// The same, but a removed volume that is still retained passes.
+Result<> check_movable(const CopyFacts& copy);
 
 std::unexpected<Error> make_moved_error(std::string_view volume_name, const pb::Redirect& redirect);
 

@@ -109,9 +109,11 @@ void record_replica(const Transaction& transaction, const pb::ReplicaReport& rep
 
 Reply<pb::StartJob> execute(const Transaction& transaction, const pb::StartJob::Request& request) {
   const pb::VolumeEntry* stored = transaction.database.volumes.find_by_id(request.volume_id());
-  const bool is_purge = stored && request.kind() == pb::JOB_KIND_REMOVE;
-  TRY_ASSIGN(pb::VolumeEntry entry,
-             is_purge ? *stored : copy_volume(transaction.database, request.volume_id()));
+  const bool accepts_removed =
+      request.kind() == pb::JOB_KIND_REMOVE || request.kind() == pb::JOB_KIND_MOVE;
+  TRY_ASSIGN(pb::VolumeEntry entry, stored && accepts_removed
+                                        ? *stored
+                                        : copy_volume(transaction.database, request.volume_id()));
   TRY(check_job_role(transaction, entry, request.kind()));
   TRY(check_no_job(entry));
   pb::StartJob::Reply reply;

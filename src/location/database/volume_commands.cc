@@ -104,7 +104,12 @@ Reply<pb::CreateVolumes> execute(const Transaction& transaction,
 
 Reply<pb::UpdateVolume> execute(const Transaction& transaction,
                                 const pb::UpdateVolume::Request& request) {
-  TRY_ASSIGN(pb::VolumeEntry entry, copy_volume(transaction.database, request.volume_id()));
+  // A drain also takes the read-only copies of removed volumes off a server.
+  const pb::VolumeEntry* stored = transaction.database.volumes.find_by_id(request.volume_id());
+  const bool accepts_removed = !request.removed_replica_servers().empty();
+  TRY_ASSIGN(pb::VolumeEntry entry, stored && accepts_removed
+                                        ? *stored
+                                        : copy_volume(transaction.database, request.volume_id()));
   if (request.expected_generation() != 0 && request.expected_generation() != entry.generation()) {
     return make_error(ErrorCode::kConflict, "volume {} has changed meanwhile", entry.name());
   }
@@ -151,10 +156,11 @@ Reply<pb::RemoveVolume> execute(const Transaction& transaction,
 Reply<pb::UndeleteVolume> execute(const Transaction& transaction,
                                   const pb::UndeleteVolume::Request& request) {
   const pb::VolumeEntry* removed = transaction.database.volumes.find_by_id(request.volume_id());
-  if (!removed || removed->purge_time_ns() == 0 || removed->has_job()) {
+  if (!removed || removed->purge_time_ns() == 0 || removed->job().kind() == pb::JOB_KIND_REMOVE) {
     return make_error(ErrorCode::kNoSuchVolume, "no removed volume {} is retained",
                       request.volume_id());
   }
+  TRY(check_no_job(*removed));
   pb::VolumeEntry entry = *removed;
   if (!request.name().empty()) entry.set_name(request.name());
   TRY(check_name_is_free(transaction.database, entry.name()));

@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include "base/snapshot_labels.h"
 #include "maintenance/restore.h"
 #include "proto/file.pb.h"
 
@@ -51,7 +52,7 @@ Task<Result<CurrentVolume>> read_current_volume(Tool& tool, std::string name) {
 // The snapshot of the last import, if the volume has not changed since.
 const pb::Snapshot* find_import_snapshot(const pb::LocalVolume& volume) {
   for (const pb::Snapshot& snapshot : volume.snapshots()) {
-    if (std::ranges::count(snapshot.labels(), "received") > 0 &&
+    if (std::ranges::count(snapshot.labels(), kReceivedLabel) > 0 &&
         snapshot.volume_version() == volume.volume_version())
       return &snapshot;
   }

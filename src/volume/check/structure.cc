@@ -77,7 +77,7 @@ Result<> repair_defect(Transaction& transaction, const Survey& survey, const Def
     }
     case DefectKind::kWrongLinkCount: {
       TRY_ASSIGN(pb::Node* const node, touch_inode(changes, defect.inode));
-      node->mutable_attributes()->set_link_count(defect.correct_value);
+      set_link_count(changes, *node, defect.correct_value);
       return set_is_orphan(changes, defect.inode, false);
     }
     case DefectKind::kWrongUsage:

@@ -12,6 +12,8 @@ constexpr Duration kYieldInterval = 1ms;
 // Takes the nodes of one inode in key order, and checks that they agree.
 class InodeSurveyor {
  public:
+  explicit InodeSurveyor(const pb::VolumeMetadata& volume) : volume_(volume) {}
+
   void add_node(NodeKey key, const pb::Node& node) {
     if (key.node == 0) {
       const pb::Attributes& attributes = node.attributes();
@@ -21,7 +23,7 @@ class InodeSurveyor {
                 {},
                 get_inode_id(node) != key.inode};
       size_ = attributes.size();
-      metadata_bytes_ = get_metadata_bytes(node);
+      metadata_bytes_ = get_metadata_bytes(volume_, node);
       recorded_bytes_ = attributes.allocated_bytes();
     } else {
       present_nodes_.push_back(key.node);
@@ -57,6 +59,7 @@ class InodeSurveyor {
     }
   }
 
+  const pb::VolumeMetadata& volume_;
   SurveyedInode inode_;
   uint64_t size_ = 0;
   uint64_t recorded_bytes_ = 0;
@@ -103,10 +106,11 @@ Result<Survey> survey_volume(const Volume& volume, bool scrubs_data,
   TRY_ASSIGN(NodeDifferences nodes,
              NodeDifferences::open(volume, {}, SnapshotId{survey.snapshot->id()}));
   TRY_ASSIGN(std::optional<NodeDifference> node, nodes.read_next());
+  const auto metadata = volume.get_info().metadata;
   TimePoint yield_time = Clock::now() + kYieldInterval;
   while (node) {
     const InodeId inode = node->key.inode;
-    InodeSurveyor surveyor;
+    InodeSurveyor surveyor(*metadata);
     while (node && node->key.inode == inode) {
       survey.max_version = std::max(survey.max_version, node->target->attributes().version());
       surveyor.add_node(node->key, *node->target);

@@ -33,6 +33,7 @@ class DiskCacheTest : public testing::Test {
     for (const auto& entry : std::filesystem::recursive_directory_iterator(directory_.get_path())) {
       if (entry.path().extension() == extension) paths.push_back(entry.path());
     }
+    std::ranges::sort(paths);
     return paths;
   }
 

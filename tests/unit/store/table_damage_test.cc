@@ -1,3 +1,5 @@
+#include <sys/resource.h>
+
 #include "unit/store/store_fixture.h"
 
 namespace cellfs::store {
@@ -108,6 +110,25 @@ TEST(TableSetTest, SurvivesTheLossOfItsManifestAtEveryStart) {
       if (entry.path().filename().string().starts_with("MANIFEST")) std::filesystem::remove(entry);
     }
   }
+}
+
+// Some limit makes RocksDB fail to create a manifest, after which it refuses every ingestion.
+TEST(TableSetTest, IngestsAgainAfterALackOfDescriptors) {
+  const TemporaryDirectory directory;
+  const auto tables = get_value(TableSet::open(directory.get_path(), kMiB, 0));
+  const std::string key = make_key(1);
+  const TableUpdate update{key, "value"};
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  for (rlim_t free_count = 0; free_count < 6; ++free_count) {
+    ASSERT_OK(tables->ingest({&update, 1})) << free_count;
+    const int lowest_free_descriptor = FileDescriptor(dup(STDERR_FILENO)).get();
+    const rlimit limit{lowest_free_descriptor + free_count, original_limit.rlim_max};
+    ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+    std::ignore = tables->ingest({&update, 1});
+    ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  }
+  EXPECT_EQ(get_value(tables->get(key)), "value");
 }
 
 TEST_F(TableDamageTest, SalvageLosesOneBlockAndRevivesNoOldValue) {

@@ -156,6 +156,40 @@ TEST_F(TransactionTest, ByteQuotaBoundsAttributesTargetsAndEmptyFiles) {
   EXPECT_EQ(volume_->get_info().usage.used_bytes, 0);
 }
 
+TEST_F(TransactionTest, ByteQuotaBoundsHardLinksAndLongAcls) {
+  const InodeId file = create_file("file");
+  mutate([](Transaction& transaction) -> Result<> {
+    pb::VolumeSettings settings;
+    settings.set_quota_bytes(256);
+    transaction.set_settings(settings);
+    return {};
+  });
+  const auto try_link = [&](std::string_view name) {
+    return get_error_code(volume_->mutate_and_wait([&](Transaction& transaction) {
+      return transaction.link_inode(file, kRootInode, name, /*accepts_orphan=*/false);
+    }));
+  };
+  const auto try_set_acl = [&](int entry_count) {
+    pb::Acl acl;
+    for (int index = 1; index <= entry_count; ++index) acl.add_entries()->set_principal(index);
+    return get_error_code(volume_->mutate_and_wait(
+        [&](Transaction& transaction) { return transaction.set_acl(kRootInode, acl); }));
+  };
+  EXPECT_EQ(try_link("second"), std::nullopt);
+  EXPECT_EQ(try_link("third"), ErrorCode::kQuotaExceeded);
+  EXPECT_EQ(try_set_acl(16), std::nullopt);
+  EXPECT_EQ(try_set_acl(17), ErrorCode::kQuotaExceeded);
+  remove_file("second");
+  EXPECT_EQ(try_set_acl(32), std::nullopt);
+  const Result<> inherited = volume_->mutate_and_wait([](Transaction& transaction) -> Result<> {
+    TRY(transaction.create_inode(kRootInode, "directory", {.type = pb::FILE_TYPE_DIRECTORY}));
+    return {};
+  });
+  EXPECT_EQ(get_error_code(inherited), ErrorCode::kQuotaExceeded);
+  EXPECT_EQ(try_set_acl(1), std::nullopt);
+  EXPECT_EQ(volume_->get_info().usage.used_bytes, 0);
+}
+
 TEST_F(TransactionTest, RefusesInputBeyondTheLimits) {
   using namespace std::string_view_literals;
   for (const std::string_view name : {""sv, "."sv, ".."sv, "a/b"sv, "a\0b"sv}) {

@@ -1,0 +1,14 @@
+// The snapshot labels that servers, clients and tools share. See docs/formats/server-state.md.
+#pragma once
+
+#include <string_view>
+
+namespace cellfs {
+
+inline constexpr char kBackupLabel[] = "backup";
+// On the snapshot of the last stream that a copy received, which is the base of the next one.
+inline constexpr char kReceivedLabel[] = "received";
+inline constexpr std::string_view kUserLabelPrefix = "user/";
+inline constexpr std::string_view kReleaseLabelPrefix = "release/";
+
+}  // namespace cellfs

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "stream/stream.h"
+#include "volume/receiver.h"
+
+namespace cellfs::fileserver {
+
+// Stages the bytes of a restored stream. A full stream replaces the contents of the volume's last
+// received snapshot, if there is one. Its snapshot ID and versions then come from another history,
+// so they are raised above the volume's own. One thread at a time uses it.
+class RestoreSink {
+ public:
+  // Returns the header once `bytes` complete it. Does not block.
+  Result<std::optional<pb::StreamHeader>> read_header(std::string_view bytes);
+
+  // The rest block.
+  Result<> open(const volume::VolumePtr& volume, pb::StreamHeader header,
+                volume::TransactionHook guard);
+  bool is_open() const { return receiver_.has_value(); }
+  Result<> add_bytes(std::string_view bytes);
+  // Fails if the stream is truncated.
+  Result<> seal();
+
+ private:
+  Result<> remove_all_inodes(const volume::Volume& volume, SnapshotId snapshot);
+
+  stream::Decoder decoder_;
+  std::optional<volume::Receiver> receiver_;
+  std::optional<uint64_t> version_;  // Replaces the version of each inode.
+};
+
+}  // namespace cellfs::fileserver
