@@ -3,7 +3,7 @@
 
 #include <algorithm>
 #include <atomic>
-#include <unordered_set>
+#include <unordered_map>
 
 #include "base/clock.h"
 #include "rpc/frame.h"
@@ -51,9 +51,13 @@ class CreditWindow {
   static constexpr Duration kTargetWait = 10ms;
   static constexpr uint32_t kMinimumCreditCount = 4;
 
-  void record_wait(Duration wait) {
-    count_ = wait > kTargetWait ? count_ / 2 : count_ + 1 + count_ / 8;
-    count_ = std::clamp<uint32_t>(count_, kMinimumCreditCount, kMaxCreditCount);
+  // A client that has sent more than the server has read (`has_backlog`) needs no more credits.
+  void record_wait(Duration wait, bool has_backlog) {
+    if (wait > kTargetWait) {
+      count_ = std::max(count_ / 2, kMinimumCreditCount);
+    } else if (!has_backlog) {
+      count_ = std::min<uint32_t>(count_ + 1 + count_ / 8, kMaxCreditCount);
+    }
   }
   uint32_t get_credit_count() const { return count_; }
 
@@ -89,34 +93,44 @@ class ConcurrencyLimit {
 // their user no more service, and each one adds to the cost of refusing.
 class ConnectionThrottle {
  public:
-  static constexpr Duration kPeriod = 1s;
+  // Spans the gaps between the first refusals of a growing overload.
+  static constexpr Duration kDuration = 10s;
   static constexpr Duration kAdmissionInterval = 20ms;  // Over all throttled tokens.
 
-  // Throttles `token` for this period and the next.
   void record_refusal(Digest token, TimePoint now) {
-    advance_period(now);
-    current_tokens_.insert(token);
+    if (now >= next_cleanup_time_) {
+      std::erase_if(tokens_, [&](const auto& entry) { return entry.second.end_time <= now; });
+      next_cleanup_time_ = now + kDuration;
+    }
+    tokens_[token].end_time = now + kDuration;
+  }
+
+  // For a connection that was established.
+  void record_close(Digest token) {
+    if (const auto entry = tokens_.find(token); entry != tokens_.end()) ++entry->second.spare_count;
   }
 
   bool try_admit_connection(Digest token, TimePoint now) {
-    advance_period(now);
-    if (!current_tokens_.contains(token) && !previous_tokens_.contains(token)) return true;
+    const auto entry = tokens_.find(token);
+    if (entry == tokens_.end() || entry->second.end_time <= now) return true;
+    if (entry->second.spare_count > 0) {
+      --entry->second.spare_count;
+      return true;
+    }
     if (now < next_admission_time_) return false;
     next_admission_time_ = now + kAdmissionInterval;
     return true;
   }
 
  private:
-  void advance_period(TimePoint now) {
-    if (now < period_end_time_) return;
-    if (now >= period_end_time_ + kPeriod) current_tokens_.clear();
-    previous_tokens_ = std::exchange(current_tokens_, {});
-    period_end_time_ = now + kPeriod;
-  }
+  struct ThrottledToken {
+    TimePoint end_time;
+    // A token may add one connection, and replace any, without competing with a storm.
+    size_t spare_count = 1;
+  };
 
-  std::unordered_set<Digest> current_tokens_;
-  std::unordered_set<Digest> previous_tokens_;
-  TimePoint period_end_time_;
+  std::unordered_map<Digest, ThrottledToken> tokens_;
+  TimePoint next_cleanup_time_;
   TimePoint next_admission_time_;
 };
 

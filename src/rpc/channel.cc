@@ -54,6 +54,7 @@ struct PendingCall {
   Channel::ReplyCallback on_reply;
   TimePoint deadline;
   TimePoint send_time;
+  uint64_t sequence = 0;  // The call ID is its low 32 bits.
   uint32_t credit_cost = 0;
 };
 
@@ -106,20 +107,22 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
   }
 
   bool can_send(const PendingCall& call) const {
-    return is_established && !is_paused &&
-           (call.credit_cost == 0 || used_credit_count == 0 || ignores_credits ||
-            used_credit_count + call.credit_cost <= credit_count);
+    if (!is_established || is_paused) return false;
+    if (call.credit_cost == 0) return true;
+    return !awaits_resume && (used_credit_count == 0 || ignores_credits ||
+                              used_credit_count + call.credit_cost <= credit_count);
   }
 
   void send_call(QueuedCall queued, TimePoint now) {
     FrameHeader header = parse_frame_header(queued.frame.get_view());
     do {
-      header.call_id = ++last_call_id;
+      header.call_id = static_cast<uint32_t>(++last_sequence);
     } while (sent_calls.contains(header.call_id));
     header.timeout_ms = std::clamp<int64_t>((queued.call.deadline - now) / 1ms + 1, 0, UINT32_MAX);
     std::memcpy(queued.frame.get_data(), &header, sizeof(header));
     connection->send_frame(std::move(queued.frame));
     queued.call.send_time = now;
+    queued.call.sequence = last_sequence;
     used_credit_count += queued.call.credit_cost;
     sent_calls.emplace(header.call_id, std::move(queued.call));
     ++sent_call_count;
@@ -143,6 +146,8 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
         std::make_shared<ClientConnection>(loop, credentials.tls, endpoint, digests, *this);
     connection->set_paused(is_paused);
     credit_count = kMaxCreditCount;
+    last_sequence = 0;
+    awaits_resume = false;
     send_hello();
     return {};
   }
@@ -168,6 +173,12 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
         break;
       case FrameType::kBusy:
         handle_busy(parse_payload<pb::Busy>(payload).value_or(pb::Busy()));
+        break;
+      case FrameType::kReset:
+        handle_reset(header.call_id, parse_payload<pb::Busy>(payload).value_or(pb::Busy()));
+        break;
+      case FrameType::kResume:
+        awaits_resume = false;
         break;
       case FrameType::kNotification:
         if (on_notification) on_notification(header.method_id, payload);
@@ -196,6 +207,27 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
       complete_call(call_id,
                     std::unexpected(make_busy_error(busy.reason(), busy.retry_delay_ms() * 1ms)));
     }
+  }
+
+  // The server has refused the calls after `last_call_id` that need credits.
+  void handle_reset(uint32_t last_call_id, pb::Busy busy) {
+    const uint32_t later_call_count = static_cast<uint32_t>(last_sequence) - last_call_id;
+    const auto is_refused = [&](const PendingCall& call) {
+      return call.credit_cost > 0 && last_sequence - call.sequence < later_call_count;
+    };
+    connection->remove_unsent_frames([&](const FrameHeader& header) {
+      const auto entry = sent_calls.find(header.call_id);
+      return header.type == FrameType::kCall && entry != sent_calls.end() &&
+             is_refused(entry->second);
+    });
+    connection->send_frame(*encode_frame({.type = FrameType::kResume}));
+    awaits_resume = true;
+    for (const auto& [call_id, call] : sent_calls) {
+      if (is_refused(call)) busy.add_call_ids(call_id);
+    }
+    // Callers retry in the order of the refusals.
+    std::ranges::sort(*busy.mutable_call_ids());
+    handle_busy(busy);
   }
 
   // Ignores a call that has already timed out.
@@ -316,13 +348,14 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
   EventLoop& loop;
   std::shared_ptr<ClientConnection> connection;
   bool is_established = false;  // The server has accepted the hello.
+  bool awaits_resume = false;   // The server is discarding calls.
   bool is_paused = false;
   bool ignores_credits = false;
   bool bypasses_queue = false;
 
   boost::unordered_flat_map<uint32_t, PendingCall> sent_calls;
   std::list<QueuedCall> queue;
-  uint32_t last_call_id = 0;
+  uint64_t last_sequence = 0;  // On this connection.
   uint32_t credit_count = kMaxCreditCount;
   uint32_t used_credit_count = 0;
   uint64_t sent_call_count = 0;

@@ -27,6 +27,10 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
 
   // Frames of one iteration of the loop share a system call.
   void send_frame(Buffer frame);
+  // See FrameQueue::remove_frames. Needs an established connection.
+  void remove_unsent_frames(const auto& is_obsolete) {
+    transport_->remove_unsent_frames(is_obsolete);
+  }
   // Stops all I/O and all calls of the listener.
   void close() { listener_ = nullptr; }
   void set_paused(bool is_paused);

@@ -34,6 +34,7 @@ void ClientTable::remove_client(const ClientDigests& digests, const ServerConnec
   const std::scoped_lock lock(mutex_);
   const auto entry = connections_.find(digests.session);
   if (entry != connections_.end() && entry->second == &connection) connections_.erase(entry);
+  throttle_.record_close(digests.token);
 }
 
 void ClientTable::throttle_token(Digest token) {

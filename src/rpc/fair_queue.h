@@ -25,6 +25,7 @@ class FairQueue {
                 public boost::intrusive::set_base_hook<> {
    public:
     bool is_queued() const { return flow_ != nullptr; }
+    TimePoint get_expiry_time() const { return expiry_time_; }
     bool operator<(const Entry& other) const { return expiry_time_ < other.expiry_time_; }
 
    private:

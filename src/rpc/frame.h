@@ -14,7 +14,8 @@
 namespace cellfs::rpc {
 
 inline constexpr uint32_t kMinimumProtocolVersion = 1;
-inline constexpr uint32_t kMaximumProtocolVersion = 1;
+inline constexpr uint32_t kMaximumProtocolVersion = 2;
+inline constexpr uint32_t kFirstVersionWithReset = 2;
 inline constexpr size_t kMaxHelloBytes = 16 * kKiB;
 inline constexpr uint16_t kMaxCreditCount = 256;
 
@@ -29,6 +30,8 @@ enum class FrameType : uint16_t {
   kNotification = 8,
   kPing = 9,
   kCredit = 10,
+  kReset = 11,
+  kResume = 12,
 };
 
 struct FrameHeader {

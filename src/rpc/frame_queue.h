@@ -2,8 +2,7 @@
 
 #include <list>
 
-#include "base/limits.h"
-#include "rpc/buffer.h"
+#include "rpc/frame.h"
 
 namespace cellfs::rpc {
 
@@ -36,6 +35,20 @@ class FrameQueue {
     if (!first_.is_empty() || others_.empty()) return;
     first_ = std::move(others_.front());
     others_.pop_front();
+  }
+
+  // Removes frames for which is_obsolete(FrameHeader) holds, except that it keeps those at the
+  // front, which may be partly consumed, and those that are joined with a frame that must stay.
+  void remove_frames(const auto& is_obsolete) {
+    others_.remove_if([&](const Buffer& buffer) {
+      for (std::string_view bytes = buffer.get_view(); !bytes.empty();) {
+        const FrameHeader header = parse_frame_header(bytes);
+        if (!is_obsolete(header)) return false;
+        bytes.remove_prefix(sizeof(header) + header.payload_size);
+      }
+      size_ -= buffer.get_size();
+      return true;
+    });
   }
 
  private:

@@ -166,6 +166,7 @@ void Server::collect_status(pb::ServerStatus& status) const {
              state_->sum_metric(&ShardMetrics::handshake_count));
   add_metric(status, "cellfs_rpc_received_calls_total",
              state_->sum_metric(&ShardMetrics::received_call_count));
+  add_metric(status, "cellfs_rpc_resets_total", state_->sum_metric(&ShardMetrics::reset_count));
   add_metric(status, "cellfs_rpc_memory_bytes", state_->sum_metric(&ShardMetrics::memory_bytes));
   add_metric(status, "cellfs_rpc_waiting_connections",
              state_->sum_metric(&ShardMetrics::waiting_connection_count));

@@ -1,4 +1,4 @@
-// A connection's authentication, and the admission and completion of its calls.
+// The admission and completion of a connection's calls.
 #include "proto/common.pb.h"
 #include "rpc/refusal.h"
 #include "rpc/server_connection.h"
@@ -7,13 +7,13 @@
 namespace cellfs::rpc {
 namespace {
 
-// Bounds the effect of a step of the wall clock on a token's expiry.
-constexpr Duration kMaxAuthenticationAge = 1h;
 constexpr Duration kMaxRetryDelay = 1s;
 constexpr Duration kRetryDelayPerMiB = 50ms;
 // Of one overdue read. Anyone may send lease calls, so a flood of them is shed like any other.
 constexpr uint32_t kMaxExemptLeaseCallCount = 8;
 constexpr uint32_t kMaxExemptLightCallCount = 4;
+// Reading this much costs little more than refusing it unread.
+constexpr size_t kMaxOverdueReadBytes = 16 * kKiB;
 
 // An estimate of what a call occupies while its handler works on it.
 int64_t get_memory_size(const FrameHeader& header) { return header.payload_size + 4 * kKiB; }
@@ -32,64 +32,6 @@ std::string format_roles(uint32_t role_mask) {
 }
 
 }  // namespace
-
-Result<> ServerConnection::handle_hello(std::string_view payload) {
-  pb::Hello hello;
-  if (!hello.ParseFromArray(payload.data(), payload.size())) {
-    return make_error(ErrorCode::kInvalidArgument, "malformed hello");
-  }
-  pb::Welcome welcome;
-  welcome.set_version(std::min(hello.maximum_version(), kMaximumProtocolVersion));
-  if (welcome.version() < std::max(hello.minimum_version(), kMinimumProtocolVersion)) {
-    return make_error(ErrorCode::kUnsupportedVersion,
-                      "the client supports protocol versions {} to {}, and the server {} to {}",
-                      hello.minimum_version(), hello.maximum_version(), kMinimumProtocolVersion,
-                      kMaximumProtocolVersion);
-  }
-  token_ = hello.token();
-  identity_expiry_time_ = {};
-  // A replacement token is checked by the next call, so a bad one fails no call in progress.
-  if (phase_ == Phase::kEstablished) return {};
-  TRY(authenticate(Clock::now()));
-  TRY(register_session(SessionId{hello.session()}));
-  send_frame(FrameType::kWelcome, &welcome);
-  return {};
-}
-
-Result<> ServerConnection::register_session(SessionId session) {
-  session_ = session;
-  const Digest checked_token = digests_.token;
-  digests_ = ClientDigests::compute(identity_->user, session, token_);
-  if (const auto refusal =
-          shard_->get_context().clients.add_client(digests_, checked_token, *this)) {
-    record_refusal(*refusal);
-    return make_error(ErrorCode::kBusy, "{}", describe_refusal(*refusal));
-  }
-  channel_binding_ = transport_->get_channel_binding();
-  shard_->add_memory_usage(*account_, -std::exchange(buffer_size_, 0));
-  account_ = shard_->assign_account(*this, *identity_);
-  phase_ = Phase::kEstablished;
-  timer_.cancel();
-  ++shard_->get_metrics().handshake_count;
-  shard_->release_handshake_slot();
-  return {};
-}
-
-Result<> ServerConnection::authenticate(TimePoint now) {
-  const auth::Authenticator& authenticator = *shard_->get_context().options.authenticator;
-  const uint64_t generation = authenticator.get_generation();
-  if (now < identity_expiry_time_ && generation == identity_generation_) return {};
-  TRY_ASSIGN(auto identity, authenticator.authenticate(token_));
-  if (identity_ && identity_->user != identity->user) {
-    return make_error(ErrorCode::kUnauthenticated, "a connection of {} cannot use a token of {}",
-                      identity_->name, identity->name);
-  }
-  identity_ = std::move(identity);
-  identity_generation_ = generation;
-  const Duration lifetime(identity_->expiry_time_ns - get_wall_time_ns());
-  identity_expiry_time_ = now + std::min(lifetime, kMaxAuthenticationAge);
-  return {};
-}
 
 Result<const ServerContext::Method*> ServerConnection::authorize_call(const FrameHeader& header,
                                                                       TimePoint now) {
@@ -124,6 +66,10 @@ const ServerContext::Method* ServerConnection::admit_call(const FrameHeader& hea
   }
 
   const pb::CallClass call_class = (*method)->call_class;
+  if (is_discarding_ && !is_priority_class(call_class)) {
+    record_refusal(pb::REFUSAL_REASON_FAIR_SHARE);
+    return nullptr;
+  }
   if (call_class != pb::CALL_CLASS_LEASE) last_call_class_ = call_class;
   const auto refuse = [&](pb::RefusalReason reason, Duration minimum_delay = 0s) {
     refuse_call(header.call_id, reason, std::max(minimum_delay, get_retry_delay(header)));
@@ -146,21 +92,22 @@ const ServerContext::Method* ServerConnection::admit_call(const FrameHeader& hea
 bool ServerConnection::is_exempt_from_shedding(pb::CallClass call_class) const {
   // Refusing a light user's few calls would save little, and their retries would double the load.
   if (executed_call_count_ < kMaxExemptLightCallCount &&
-      shard_->get_scheduler().is_light(get_flow()))
+      shard_->get_scheduler().is_light(get_call_flow()))
     return true;
   if (call_class != pb::CALL_CLASS_LEASE) return call_class == pb::CALL_CLASS_CONTROL;
   return account_->user == auth::kServerUser || executed_call_count_ < kMaxExemptLeaseCallCount;
 }
 
 void ServerConnection::execute_call(const ServerContext::Method& method, const FrameHeader& header,
-                                    std::string_view payload) {
+                                    std::string_view payload, TimePoint now) {
   ++executed_call_count_;
   shard_->add_memory_usage(*account_, get_memory_size(header));
   account_->concurrency.add_credits(get_credit_cost(method.call_class, header.payload_size));
-  method.handler(Call(std::make_unique<Call::State>(shared_from_this(), identity_, header,
-                                                    method.call_class, *arrival_time_,
-                                                    get_receive_time() + header.timeout_ms * 1ms)),
-                 payload);
+  method.handler(
+      Call(std::make_unique<Call::State>(shared_from_this(), identity_, header, method.call_class,
+                                         wait_clock_.get_arrival_time(now),
+                                         get_receive_time() + header.timeout_ms * 1ms)),
+      payload);
 }
 
 void ServerConnection::release_credits(const Call::State& call) {
@@ -187,7 +134,7 @@ void ServerConnection::finish_call(const Call::State& call, Buffer frame) {
   if (call.call_class == pb::CALL_CLASS_USER && !call.is_parked && !call.is_refused) {
     shard_->get_metrics().user_waits.record_duration(Clock::now() - call.arrival_time);
   }
-  if (call.added_cost > 0s) shard_->get_scheduler().charge(get_flow(), call.added_cost);
+  if (call.added_cost > 0s) shard_->get_scheduler().charge(get_call_flow(), call.added_cost);
   if (account_->cap) account_->cap->consume_bytes(frame.get_size(), Clock::now());
 
   const Usage usage{
@@ -210,11 +157,28 @@ void ServerConnection::refuse_call(uint32_t call_id, pb::RefusalReason reason,
   throttle_token();
 }
 
+bool ServerConnection::should_reset() const {
+  return protocol_version_ >= kFirstVersionWithReset && !is_discarding_ &&
+         last_call_class_ != pb::CALL_CLASS_CONTROL &&
+         get_unread_size(transport_->get_socket()) > kMaxOverdueReadBytes &&
+         !shard_->get_scheduler().is_light(get_call_flow());
+}
+
+void ServerConnection::refuse_unread_calls() {
+  ++shard_->get_metrics().reset_count;
+  is_discarding_ = true;
+  admitted_method_ = nullptr;
+  pb::Busy refusal;
+  refusal.set_retry_delay_ms(kBusyRetryDelay.count());
+  send_frame(FrameType::kReset, &refusal, last_call_id_);
+  throttle_token();
+}
+
 void ServerConnection::throttle_token() {
   // Tools share their token with an administrator's commands, which must still connect.
   if (last_call_class_ != pb::CALL_CLASS_USER || account_->user == auth::kServerUser) return;
   if (get_receive_time() < next_throttle_time_) return;
-  next_throttle_time_ = get_receive_time() + ConnectionThrottle::kPeriod / 2;
+  next_throttle_time_ = get_receive_time() + ConnectionThrottle::kDuration / 10;
   shard_->get_context().clients.throttle_token(digests_.token);
 }
 

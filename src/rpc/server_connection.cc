@@ -11,9 +11,6 @@ namespace {
 
 // A turn starts no more calls after this long.
 constexpr Duration kTurnQuantum = 100us;
-// The arrival times of bytes in a socket are unknown. Those of a backlog are taken to be this far
-// apart for each turn, so it ages unless the connection gets turns at least this often.
-constexpr Duration kBacklogTimePerTurn = 1ms;
 // A connection that holds a handshake slot for which others wait has the shorter timeout.
 constexpr Duration kHandshakeTimeout = 10s;
 constexpr Duration kContendedHandshakeTimeout = 2s;
@@ -41,49 +38,28 @@ void ServerConnection::handle_ready() {
   if (phase_ != Phase::kAwaitingSlot) schedule_turn();
 }
 
-void ServerConnection::check_client_hello() {
-  digests_ = ClientDigests::extract(peek_input(transport_->get_socket()));
-  if (const auto refusal = shard_->get_context().clients.check_client(digests_)) {
-    record_refusal(*refusal);
-    phase_ = Phase::kRefused;
-    return;
-  }
-  phase_ = Phase::kAwaitingSlot;
-  shard_->request_handshake_slot(*this);
-}
-
-void ServerConnection::refuse_client() {
-  send_last_bytes(transport_->get_socket(), kBusyAlert);
-  close();
-}
-
-bool ServerConnection::begin_handshake() {
-  if (phase_ == Phase::kClosed) return false;
-  phase_ = Phase::kHandshaking;
-  schedule_turn();
-  return true;
-}
-
 void ServerConnection::schedule_turn() {
   if (is_in_turn_) return;
-  // Calls age while earlier replies wait for a turn, but not while they wait for the client.
   const bool awaits_client = is_output_full() && !transport_->can_send();
-  const bool has_input =
-      !awaits_client && (transport_->can_receive() || transport_->peek_payload());
-  if (!has_input) arrival_time_.reset();
-  if (transport_->can_receive() && !readable_time_) readable_time_ = Clock::now();
-  if (!has_input && (is_flush_scheduled_ || !transport_->can_send())) return;
-  const TimePoint ready_time = arrival_time_ ? *arrival_time_ : Clock::now();
-  if (has_input) arrival_time_ = ready_time;
-  if (is_queued()) return;
-  const bool can_shed = phase_ == Phase::kEstablished && !is_closing();
+  const std::optional<TimePoint> ready_time =
+      wait_clock_.update_work({.can_receive = !awaits_client && transport_->can_receive(),
+                               .can_process = !awaits_client && transport_->peek_payload(),
+                               .can_send = !is_flush_scheduled_ && transport_->can_send()},
+                              Clock::now());
+  if (!ready_time) return;
+  const bool can_shed = phase_ == Phase::kEstablished && !is_closing() && !is_only_discarding();
   shard_->get_scheduler().schedule(get_flow(), *this,
-                                   can_shed ? ready_time + kSocketQueueTimeout : TimePoint::max());
+                                   can_shed ? *ready_time + kSocketQueueTimeout : TimePoint::max());
 }
 
 FairQueue::Flow& ServerConnection::get_flow() const {
+  if (is_closing()) return shard_->get_scheduler().get_closing_flow();
+  if (is_only_discarding()) return shard_->get_scheduler().get_discard_flow();
+  return get_call_flow();
+}
+
+FairQueue::Flow& ServerConnection::get_call_flow() const {
   TurnScheduler& scheduler = shard_->get_scheduler();
-  if (is_closing()) return shard_->get_closing_flow();
   if (last_call_class_ == pb::CALL_CLASS_MAINTENANCE) return scheduler.get_maintenance_flow();
   if (last_call_class_ == pb::CALL_CLASS_CONTROL) return scheduler.get_consensus_flow();
   return account_->flow;
@@ -115,50 +91,49 @@ void ServerConnection::serve_client(const Turn& turn) {
     }
     return close();
   }
-  update_arrival_time(turn.start_time);
   apply_backpressure(turn.start_time);
   update_buffer_size();
   schedule_turn();
-}
-
-void ServerConnection::update_arrival_time(TimePoint now) {
-  if (transport_->peek_payload()) return;
-  arrival_time_ = get_backlog_time(arrival_time_, now);
-  executed_call_count_ = 0;
-}
-
-std::optional<TimePoint> ServerConnection::get_backlog_time(std::optional<TimePoint> previous_time,
-                                                            TimePoint now) const {
-  if (!previous_time || !transport_->can_receive()) return std::nullopt;
-  return std::min(*previous_time + kBacklogTimePerTurn, now);
 }
 
 Result<> ServerConnection::transfer_frames(const Turn& turn) {
   if (!transport_->has_started_handshake()) {
     TRY(transport_->start_handshake(std::make_unique<TlsHandshake>(shard_->get_context().tls)));
   }
-  if (arrival_time_) {
-    if (transport_->can_receive() && !transport_->peek_payload() && !is_output_full()) {
-      TRY_ASSIGN(const size_t received_size, transport_->receive());
-      transferred_bytes_ += received_size;
-      receive_time_.store(turn.start_time, std::memory_order_relaxed);
-      if (identity_ && readable_time_)
-        credit_window_.record_wait(turn.start_time - *readable_time_);
-      readable_time_ = get_backlog_time(readable_time_, turn.start_time);
-    }
+  if (turn.is_overdue && should_reset()) {
+    refuse_unread_calls();
+  } else {
+    TRY(receive_frames(turn.start_time));
     TRY(process_frames(turn));
   }
   if (refusals_) send_frame(FrameType::kBusy, std::exchange(refusals_, nullptr).get());
   // While other connections wait, short replies are sent together after the slice of turns, which
   // takes less CPU time than alternating between the handlers and the kernel.
-  if (arrival_time_ && phase_ == Phase::kEstablished && !turn.is_shedding &&
+  if (phase_ == Phase::kEstablished && !turn.is_shedding &&
       shard_->get_scheduler().get_waiting_count() > 0 &&
       transport_->get_unsent_size() <= kMaxRecordContentBytes) {
     if (transport_->can_send()) schedule_flush();
     return {};
   }
+  return send_output(turn.start_time);
+}
+
+Result<> ServerConnection::receive_frames(TimePoint now) {
+  if (!transport_->can_receive() || transport_->peek_payload() || is_output_full()) return {};
+  TRY_ASSIGN(const size_t received_size, transport_->receive());
+  transferred_bytes_ += received_size;
+  receive_time_.store(now, std::memory_order_relaxed);
+  executed_call_count_ = 0;
+  const bool has_backlog = transport_->can_receive() || transport_->has_partial_frame();
+  const Duration wait = wait_clock_.record_receive(has_backlog, now);
+  if (phase_ == Phase::kEstablished) credit_window_.record_wait(wait, has_backlog);
+  return {};
+}
+
+Result<> ServerConnection::send_output(TimePoint now) {
   TRY_ASSIGN(const size_t sent_size, transport_->send());
   transferred_bytes_ += sent_size;
+  wait_clock_.record_send(transport_->get_unsent_size() > 0, now);
   return {};
 }
 
@@ -170,9 +145,10 @@ Result<> ServerConnection::process_frames(const Turn& turn) {
     TRY_ASSIGN(const bool is_processed, process_frame(*header, turn.is_shedding, now));
     if (!is_processed) break;
     transport_->discard_frame();
+    if (header->type == FrameType::kCall) last_call_id_ = header->call_id;
     const TimePoint frame_start_time = std::exchange(now, Clock::now());
     record_volume_usage(std::exchange(last_volume_, {}), {.cost = now - frame_start_time});
-    if (!turn.is_shedding && account_->concurrency.is_exceeded(now)) break;
+    if (!turn.is_shedding && !is_discarding_ && account_->concurrency.is_exceeded(now)) break;
   }
   return {};
 }
@@ -194,7 +170,7 @@ Result<bool> ServerConnection::process_frame(const FrameHeader& header, bool sho
   if (!payload) {
     transport_->reserve_frame();
   } else if (is_call) {
-    execute_call(*std::exchange(admitted_method_, nullptr), header, *payload);
+    execute_call(*std::exchange(admitted_method_, nullptr), header, *payload, now);
   } else {
     TRY(handle_connection_frame(header, *payload));
   }
@@ -204,11 +180,14 @@ Result<bool> ServerConnection::process_frame(const FrameHeader& header, bool sho
 Result<> ServerConnection::handle_connection_frame(const FrameHeader& header,
                                                    std::string_view payload) {
   if (header.type == FrameType::kHello) return handle_hello(payload);
-  if (header.type != FrameType::kPing || phase_ != Phase::kEstablished) {
+  if (header.type == FrameType::kPing && phase_ == Phase::kEstablished) {
+    send_frame(FrameType::kCredit);
+  } else if (header.type == FrameType::kResume && std::exchange(is_discarding_, false)) {
+    send_frame(FrameType::kResume);
+  } else {
     return make_error(ErrorCode::kInvalidArgument, "unexpected frame type {}",
                       std::to_underlying(header.type));
   }
-  send_frame(FrameType::kCredit);
   return {};
 }
 
@@ -249,9 +228,7 @@ void ServerConnection::flush_output() {
   // Short output, such as an invalidation or a busy reply, does not wait for the user's turn.
   if (transport_->get_unsent_size() <= kMaxRecordContentBytes) {
     const TimePoint start_time = Clock::now();
-    const Result<size_t> sent_size = transport_->send();
-    if (!sent_size) return close();
-    transferred_bytes_ += *sent_size;
+    if (!send_output(start_time)) return close();
     update_buffer_size();
     const Duration cost = std::min(Clock::now() - start_time, kTurnQuantum);
     charge_cost(get_flow(), cost);
@@ -298,7 +275,7 @@ void ServerConnection::check_progress() {
     is_stalled = std::exchange(transferred_bytes_, 0) == 0;
   } else {
     const bool blocks_others = phase_ == Phase::kHandshaking && !is_queued() &&
-                               shard_->has_waiting_handshakes() &&
+                               shard_->get_handshakes().has_waiters() &&
                                now - get_receive_time() >= kContendedHandshakeTimeout;
     is_stalled = blocks_others || now - accept_time_ >= kHandshakeTimeout;
   }
@@ -326,13 +303,13 @@ void ServerConnection::close() {
   const Phase phase = std::exchange(phase_, Phase::kClosed);
   if (phase == Phase::kClosed) return;
   const std::shared_ptr<Peer> self = shared_from_this();
-  shard_->get_context().clients.remove_client(digests_, *this);
+  if (phase == Phase::kEstablished) shard_->get_context().clients.remove_client(digests_, *this);
   shard_->get_scheduler().cancel(*this);
   timer_.cancel();
   transport_.reset();
   update_buffer_size();
   shard_->remove_connection(*this, *account_);
-  if (phase == Phase::kHandshaking) shard_->release_handshake_slot();
+  if (phase == Phase::kHandshaking) shard_->get_handshakes().release_slot(Clock::now());
   if (phase == Phase::kEstablished) {
     for (const auto& handler : shard_->get_context().disconnect_handlers) handler(self);
   }

@@ -2,6 +2,7 @@
 
 #include "rpc/shard.h"
 #include "rpc/transport.h"
+#include "rpc/wait_clock.h"
 
 namespace cellfs::rpc {
 
@@ -62,18 +63,12 @@ class ServerConnection : public Peer,
   void handle_ready();
   void schedule_turn();
   void run_turn(const Turn& turn) override;
-  // Marks a surplus connection as refused by its ClientHello, or else requests a handshake slot.
-  // It needs no turn, so that no handshake waits behind connections that will be refused.
-  void check_client_hello();
-  void refuse_client();
-  void update_arrival_time(TimePoint now);
-  // The estimated arrival time of what is left in the socket after a turn. Empty if nothing is.
-  std::optional<TimePoint> get_backlog_time(std::optional<TimePoint> previous_time,
-                                            TimePoint now) const;
   void serve_client(const Turn& turn);
   void charge_cost(FairQueue::Flow& flow, Duration cost);
   void apply_backpressure(TimePoint now);
   Result<> transfer_frames(const Turn& turn);
+  Result<> receive_frames(TimePoint now);
+  Result<> send_output(TimePoint now);
   Result<> process_frames(const Turn& turn);
   // Returns false if the rest of the frame has yet to arrive.
   Result<bool> process_frame(const FrameHeader& header, bool should_shed, TimePoint now);
@@ -88,20 +83,32 @@ class ServerConnection : public Peer,
   bool is_closing() const {
     return phase_ == Phase::kRefused || (transport_ && transport_->is_closed_by_peer());
   }
+  bool is_only_discarding() const { return is_discarding_ && !transport_->can_send(); }
   uint16_t get_credit_count() const;
-  FairQueue::Flow& get_flow() const;
+  FairQueue::Flow& get_flow() const;       // Pays for the next turn.
+  FairQueue::Flow& get_call_flow() const;  // Pays for the connection's calls.
 
-  // Authentication and admission, in server_admission.cc.
+  // In server_handshake.cc.
+  // Marks a surplus connection as refused by its ClientHello, or else requests a handshake slot.
+  // It needs no turn, so that no handshake waits behind connections that will be refused.
+  void check_client_hello();
+  void refuse_client();
   Result<> handle_hello(std::string_view payload);
   Result<> register_session(SessionId session);
   Result<> authenticate(TimePoint now);
+
+  // In server_admission.cc.
   // Answers the call and returns null, unless it is admitted.
   const ServerContext::Method* admit_call(const FrameHeader& header, bool should_shed,
                                           TimePoint now);
   Result<const ServerContext::Method*> authorize_call(const FrameHeader& header, TimePoint now);
   void execute_call(const ServerContext::Method& method, const FrameHeader& header,
-                    std::string_view payload);
+                    std::string_view payload, TimePoint now);
   void refuse_call(uint32_t call_id, pb::RefusalReason reason, Duration retry_delay);
+  // Whether an overdue turn refuses the input without reading it.
+  bool should_reset() const;
+  // Refuses every call that the client has started and the server has not, wherever its bytes are.
+  void refuse_unread_calls();
   bool is_exempt_from_shedding(pb::CallClass call_class) const;
   void release_credits(const Call::State& call);
   void throttle_token();
@@ -118,12 +125,11 @@ class ServerConnection : public Peer,
   Phase phase_ = Phase::kAccepted;
   bool is_flush_scheduled_ = false;
   bool is_in_turn_ = false;
+  bool is_discarding_ = false;        // From a reset frame to the client's resume frame.
   uint32_t executed_call_count_ = 0;  // Of the last read.
   pb::CallClass last_call_class_ = pb::CALL_CLASS_USER;
-  // When the oldest unprocessed input was noticed. Empty while there is none.
-  std::optional<TimePoint> arrival_time_;
-  // When unread input was noticed. Unlike arrival_time_, it includes waits for the client to read.
-  std::optional<TimePoint> readable_time_;
+  uint32_t last_call_id_ = 0;  // Of the last call that was executed or answered.
+  WaitClock wait_clock_;
   std::atomic<TimePoint> receive_time_ = Clock::now();
   // Set from the admission of the first input frame until its payload is complete.
   const ServerContext::Method* admitted_method_ = nullptr;
@@ -141,6 +147,7 @@ class ServerConnection : public Peer,
 
   const uint64_t id_;
   const TimePoint accept_time_ = Clock::now();
+  uint32_t protocol_version_ = 0;
   SessionId session_{};
   ClientDigests digests_;
   TimePoint next_throttle_time_;

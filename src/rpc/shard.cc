@@ -9,13 +9,9 @@ namespace {
 constexpr Duration kHeartbeatInterval = 250ms;
 // Few enough that a busy thread completes them all before their clients give up.
 constexpr size_t kHandshakeSlotCount = 256;
-// Clients give up after 5 s. Once the oldest has waited this long, the newest gets the next slot,
-// because in arrival order every handshake would start too late to complete.
-constexpr Duration kMaxFifoHandshakeWait = 3s;
 // Of a busy thread's time. A restarted server therefore admits its clients gradually, and serves
 // those that it has admitted meanwhile.
-constexpr double kHandshakeShare = 0.2;
-constexpr double kClosingShare = 0.1;
+constexpr double kHandshakeShare = 0.5;
 constexpr PrincipalId kUnauthenticatedUser{0};
 // A user with no more connections than this on a thread never loses one to a newcomer.
 constexpr size_t kProtectedConnectionCount = 4;
@@ -31,18 +27,17 @@ thread_local const Shard* current_shard = nullptr;
 
 Shard::Shard(std::shared_ptr<ServerContext> context)
     : context_(std::move(context)),
-      closing_flow_(kClosingShare),
       memory_budget_(
           std::max(context_->options.memory_budget_bytes / context_->options.thread_count,
                    kMinimumMemoryBudget)),
       handshake_account_(std::make_shared<Account>(FairQueue::Flow(kHandshakeShare))),
-      accounts_{{kUnauthenticatedUser, handshake_account_}} {}
+      accounts_{{kUnauthenticatedUser, handshake_account_}},
+      handshakes_(kHandshakeSlotCount) {}
 
 void Shard::run() {
   current_shard = this;
   publish_heartbeat();
   loop_.run();
-  waiting_handshakes_.clear();
   for (const auto& [user, account] : auto(accounts_)) {
     for (const auto& connection : auto(account->connections)) connection->close();
   }
@@ -117,29 +112,6 @@ void Shard::remove_connection(ServerConnection& connection, Account& account) {
   --context_->connection_count;
   account.connections.erase(connection.shared_from_this());
   add_memory_usage(account, 0);
-}
-
-void Shard::request_handshake_slot(ServerConnection& connection) {
-  waiting_handshakes_.push_back(connection.weak_from_this());
-  start_waiting_handshakes();
-}
-
-void Shard::release_handshake_slot() {
-  --handshake_count_;
-  start_waiting_handshakes();
-}
-
-void Shard::start_waiting_handshakes() {
-  while (handshake_count_ < kHandshakeSlotCount && !waiting_handshakes_.empty()) {
-    auto connection = waiting_handshakes_.front().lock();
-    if (connection && Clock::now() - connection->get_receive_time() > kMaxFifoHandshakeWait) {
-      connection = waiting_handshakes_.back().lock();
-      waiting_handshakes_.pop_back();
-    } else {
-      waiting_handshakes_.pop_front();
-    }
-    if (connection && connection->begin_handshake()) ++handshake_count_;
-  }
 }
 
 void Shard::add_memory_usage(Account& account, int64_t change_bytes) {

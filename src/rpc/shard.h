@@ -3,7 +3,6 @@
 
 #include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <deque>
 #include <map>
 #include <mutex>
 #include <unordered_set>
@@ -11,6 +10,7 @@
 #include "base/histogram.h"
 #include "rpc/admission.h"
 #include "rpc/client_table.h"
+#include "rpc/handshake_queue.h"
 #include "rpc/load_sample.h"
 #include "rpc/server.h"
 #include "rpc/turn_scheduler.h"
@@ -52,6 +52,7 @@ using RateCapsByUser = std::map<std::string, std::shared_ptr<RateCap>>;
 struct ShardMetrics {
   std::atomic<uint64_t> received_call_count = 0;
   std::atomic<uint64_t> handshake_count = 0;
+  std::atomic<uint64_t> reset_count = 0;
   std::array<std::atomic<uint64_t>, pb::RefusalReason_ARRAYSIZE> refusal_counts{};
   DurationHistogram user_waits;  // From arrival to reply, of users' calls that were not parked.
   // These are updated at each heartbeat.
@@ -80,13 +81,6 @@ class Shard : public std::enable_shared_from_this<Shard> {
                                           const auth::Identity& identity);
   void remove_connection(ServerConnection& connection, Account& account);
 
-  // Bounds the memory of concurrent handshakes. Calls begin_handshake when a slot is free.
-  void request_handshake_slot(ServerConnection& connection);
-  void release_handshake_slot();
-  // Pays for closing and refusing connections, which can be as sudden and numerous as handshakes.
-  FairQueue::Flow& get_closing_flow() { return closing_flow_; }
-  bool has_waiting_handshakes() const { return !waiting_handshakes_.empty(); }
-
   void add_memory_usage(Account& account, int64_t change_bytes);
   const MemoryBudget& get_memory_budget() const { return memory_budget_; }
 
@@ -96,12 +90,12 @@ class Shard : public std::enable_shared_from_this<Shard> {
 
   EventLoop& get_loop() { return loop_; }
   TurnScheduler& get_scheduler() { return scheduler_; }
+  HandshakeQueue<ServerConnection>& get_handshakes() { return handshakes_; }
   ServerContext& get_context() { return *context_; }
   ShardMetrics& get_metrics() { return metrics_; }
 
  private:
   void publish_heartbeat();
-  void start_waiting_handshakes();
   bool evict_within_budget();
   bool evict_surplus_connection();
   void evict_largest_connections();
@@ -109,7 +103,6 @@ class Shard : public std::enable_shared_from_this<Shard> {
 
   std::shared_ptr<ServerContext> context_;
   EventLoop loop_;
-  FairQueue::Flow closing_flow_;
   TurnScheduler scheduler_{loop_};
   MemoryBudget memory_budget_;
   bool is_eviction_scheduled_ = false;
@@ -122,8 +115,7 @@ class Shard : public std::enable_shared_from_this<Shard> {
   std::shared_ptr<Account> handshake_account_;
   std::unordered_map<PrincipalId, std::shared_ptr<Account>> accounts_;
   RateCapsByUser caps_;
-  size_t handshake_count_ = 0;
-  std::deque<std::weak_ptr<ServerConnection>> waiting_handshakes_;
+  HandshakeQueue<ServerConnection> handshakes_;
 
   alignas(64) std::mutex stop_mutex_;
   bool is_stopped_ = false;

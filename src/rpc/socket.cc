@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <array>
 #include <cstring>
@@ -130,6 +131,12 @@ std::string peek_input(int socket) {
   std::string bytes(kPeekBytes, '\0');
   bytes.resize(std::max<ssize_t>(recv(socket, bytes.data(), bytes.size(), MSG_PEEK), 0));
   return bytes;
+}
+
+size_t get_unread_size(int socket) {
+  int size = 0;
+  ioctl(socket, FIONREAD, &size);
+  return size;
 }
 
 void send_last_bytes(int socket, std::string_view bytes) {

@@ -47,6 +47,8 @@ std::string format_peer_address(int socket);
 bool is_closed_by_peer(int socket);
 // The first bytes that have arrived. They stay in the socket.
 std::string peek_input(int socket);
+// The bytes in the kernel's receive buffer.
+size_t get_unread_size(int socket);
 // Best effort, for a socket that is about to be closed.
 void send_last_bytes(int socket, std::string_view bytes);
 

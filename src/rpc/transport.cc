@@ -90,6 +90,15 @@ void Transport::discard_frame() {
   drop_discarded_input();
 }
 
+bool Transport::has_partial_frame() const {
+  const std::string_view bytes = input_.get_view();
+  size_t offset = 0;
+  while (offset + sizeof(FrameHeader) <= bytes.size()) {
+    offset += sizeof(FrameHeader) + parse_frame_header(bytes.substr(offset)).payload_size;
+  }
+  return offset != bytes.size() || discard_size_ > 0 || !partial_record_.is_empty();
+}
+
 void Transport::drop_discarded_input() {
   const size_t size = std::min(discard_size_, input_.get_size());
   input_.consume(size);

@@ -40,8 +40,11 @@ class Transport : private Watcher {
   void reserve_frame();
   // Removes the first frame. A part that has not arrived yet is dropped on arrival.
   void discard_frame();
+  // Whether the bytes that were received so far end inside a frame.
+  bool has_partial_frame() const;
 
   void queue_frame(Buffer frame) { output_.push(std::move(frame)); }
+  void remove_unsent_frames(const auto& is_obsolete) { output_.remove_frames(is_obsolete); }
   size_t get_unsent_size() const { return output_.get_size() + sealed_output_.get_size(); }
   bool can_send() const;
   // Returns the number of bytes that it wrote.

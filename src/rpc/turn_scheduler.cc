@@ -13,8 +13,10 @@ constexpr Duration kShortTurnDuration = 200us;
 constexpr Duration kBurstCost = 2ms;
 constexpr size_t kYieldBacklogSize = 8;
 // How long refusals wait for the calls of users who are under their share.
-constexpr Duration kMaxSheddingDelay = 80ms;
+constexpr Duration kMaxSheddingDelay = 25ms;
 constexpr double kConsensusShare = 0.9;
+constexpr double kClosingShare = 0.2;
+constexpr double kDiscardShare = 0.2;
 
 }  // namespace
 
@@ -22,9 +24,15 @@ TurnScheduler::TurnScheduler(EventLoop& loop)
     : loop_(loop),
       consensus_flow_(kConsensusShare),
       maintenance_flow_(kMaintenanceShare),
+      closing_flow_(kClosingShare),
+      discard_flow_(kDiscardShare),
       queue_(kBurstCost) {}
 
 void TurnScheduler::schedule(FairQueue::Flow& flow, Client& client, TimePoint expiry_time) {
+  const bool gains_expiry =
+      client.get_expiry_time() == TimePoint::max() && expiry_time != TimePoint::max();
+  if (client.is_queued() && !gains_expiry) return;
+  queue_.remove(client);
   queue_.push(flow, client, expiry_time);
   schedule_slice();
 }
@@ -64,7 +72,10 @@ void TurnScheduler::run_slice() {
   const auto has_work = [&] { return queue_.has_next() || queue_.get_next_expiry_time() <= now; };
   while (has_work() && now < end_time) {
     FairQueue::Entry* expired = may_shed(now) ? queue_.pop_expired(now) : nullptr;
-    const Turn turn{.start_time = now, .is_shedding = expired != nullptr};
+    const Turn turn{
+        .start_time = now,
+        .is_shedding = expired != nullptr,
+        .is_overdue = expired != nullptr && expired->get_expiry_time() <= now - kMaxSheddingDelay};
     static_cast<Client&>(turn.is_shedding ? *expired : queue_.pop_next()).run_turn(turn);
     now = Clock::now();
     update_shedding_allowance(turn, now);

@@ -12,6 +12,8 @@ struct Turn {
   TimePoint start_time;
   // The connection has not earned the turn. It gets it to refuse calls that have waited too long.
   bool is_shedding = false;
+  // Shedding itself is behind, so the turn must be as short as possible.
+  bool is_overdue = false;
 };
 
 // Divides one thread's time among connections, by the flows that they are charged to. A ready
@@ -28,7 +30,8 @@ class TurnScheduler {
 
   explicit TurnScheduler(EventLoop& loop);
 
-  // Gives `client` one turn: a fair one, or a shedding one at `expiry_time`.
+  // Gives `client` one turn: a fair one, or a shedding one at `expiry_time`. A client that is
+  // already queued keeps its position, unless it had no expiry time.
   void schedule(FairQueue::Flow& flow, Client& client, TimePoint expiry_time);
   void cancel(Client& client) { queue_.remove(client); }
   // A suspended flow gets only shedding turns.
@@ -44,6 +47,10 @@ class TurnScheduler {
   // For connections that carry consensus or maintenance calls, whoever their user is.
   FairQueue::Flow& get_consensus_flow() { return consensus_flow_; }
   FairQueue::Flow& get_maintenance_flow() { return maintenance_flow_; }
+  // For closing and refusing connections, which can be as sudden and numerous as handshakes.
+  FairQueue::Flow& get_closing_flow() { return closing_flow_; }
+  // For discarding calls that were refused before they were read.
+  FairQueue::Flow& get_discard_flow() { return discard_flow_; }
 
  private:
   void schedule_slice();
@@ -56,6 +63,8 @@ class TurnScheduler {
   EventLoop& loop_;
   FairQueue::Flow consensus_flow_;
   FairQueue::Flow maintenance_flow_;
+  FairQueue::Flow closing_flow_;
+  FairQueue::Flow discard_flow_;
   FairQueue queue_;
   Timer expiry_timer_{loop_};
   bool is_slice_scheduled_ = false;

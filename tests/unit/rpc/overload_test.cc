@@ -1,5 +1,7 @@
 // Fairness and the bounds on a server's resources.
 #include <list>
+#include <map>
+#include <set>
 
 #include "rpc/refusal.h"
 #include "unit/rpc/raw_client.h"
@@ -93,6 +95,69 @@ TEST_F(OverloadTest, ShedsABacklogOfCallsThatAreLargerThanOneRead) {
     count_busy_replies(start_calls(*channel, 100, kEcho, text));
     return count_busy_replies(start_calls(*channel, 20, kCustom, text)) > 0;
   });
+}
+
+TEST_F(OverloadTest, ResetRefusesExactlyTheCallsThatWereNotExecuted) {
+  std::mutex executed_mutex;
+  std::multiset<size_t> executed_sizes;
+  server_->add_raw_handler(kCustom, [&](Call call, std::string_view payload) {
+    consume_cpu(2ms);
+    std::this_thread::sleep_for(2 * kSocketQueueTimeout);
+    const std::scoped_lock lock(executed_mutex);
+    executed_sizes.insert(get_value(Channel::parse_payload<Payload>(payload)).value().size());
+    call.send_reply(Payload());
+  });
+  start_server();
+  const auto channel = open_channel();
+  channel->ignore_credits();
+  channel->set_disconnect_handler([] { ADD_FAILURE() << "a reset must keep the connection"; });
+  size_t next_size = 300 * kKiB;  // Identifies a call.
+  std::multiset<size_t> answered_sizes;
+  wait_until([&] {
+    std::map<size_t, PendingReply> replies;
+    for (; replies.size() < 200; ++next_size) {
+      replies[next_size] = start_call(*channel, kCustom, std::string(next_size, 'x'));
+    }
+    EXPECT_OK(wait_for_reply(start_call(*channel, kLeaseEcho)));
+    for (const auto& [size, reply] : replies) {
+      if (count_busy_replies({reply}) == 0) answered_sizes.insert(size);
+    }
+    // After a reset, the client does not upload the calls that it still holds.
+    return get_metric("cellfs_rpc_resets_total") >= 2 &&
+           get_metric("cellfs_rpc_received_calls_total") < channel->get_sent_call_count();
+  });
+  EXPECT_OK(call_method(*channel));
+  const std::scoped_lock lock(executed_mutex);
+  EXPECT_EQ(executed_sizes, answered_sizes);
+}
+
+TEST_F(OverloadTest, ClientOfVersion1GetsAnAnswerToEachCallInsteadOfAReset) {
+  server_->add_raw_handler(kCustom, [](Call call, auto) {
+    consume_cpu(2ms);
+    std::this_thread::sleep_for(2 * kSocketQueueTimeout);
+    call.send_reply(Payload());
+  });
+  start_server();
+  // Returns whether the server has answered every call.
+  const auto send_backlog = [&](uint32_t version) {
+    constexpr size_t kCallCount = 400;
+    RawClient client(*server_);
+    client.log_in("9", version, version);
+    for (size_t index = 0; index < kCallCount; ++index) {
+      client.send_call(kCustom, std::string(16 * kKiB, 'x'));
+    }
+    for (size_t answer_count = 0; answer_count < kCallCount;) {
+      const RawClient::Frame frame = client.read_frame();
+      if (frame.header.type == FrameType::kReset) return false;
+      answer_count +=
+          frame.header.type == FrameType::kBusy
+              ? get_value(Channel::parse_payload<pb::Busy>(frame.payload)).call_ids_size()
+              : 1;
+    }
+    return true;
+  };
+  EXPECT_TRUE(send_backlog(1));
+  wait_until([&] { return !send_backlog(kFirstVersionWithReset); });
 }
 
 TEST_F(OverloadTest, StallDoesNotShedLightUsers) {

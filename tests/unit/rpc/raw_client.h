@@ -38,11 +38,12 @@ class RawClient {
   }
 
   // Returns the server's answer to the hello.
-  Frame log_in(const std::string& token = "9", uint32_t minimum_version = 1) {
+  Frame log_in(const std::string& token = "9", uint32_t minimum_version = 1,
+               uint32_t maximum_version = 99) {
     start_tls();
     pb::Hello hello;
     hello.set_minimum_version(minimum_version);
-    hello.set_maximum_version(99);
+    hello.set_maximum_version(maximum_version);
     hello.set_token(token);
     write_bytes(encode_frame({.type = FrameType::kHello}, &hello)->get_view());
     return read_frame();

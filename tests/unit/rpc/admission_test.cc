@@ -1,0 +1,90 @@
+#include "rpc/admission.h"
+
+#include "support/testing.h"
+
+namespace cellfs::rpc {
+namespace {
+
+TEST(AdmissionTest, ConnectionsLeaveDescriptorsForEachPartition) {
+  EXPECT_EQ(compute_connection_limit(20'000, 1), 19'088);
+  EXPECT_EQ(compute_connection_limit(20'000, 12), 13'456);
+  EXPECT_EQ(compute_connection_limit(600, 1), 300);
+}
+
+TEST(AdmissionTest, GreedyUsersLeaveMemoryForASmallCall) {
+  MemoryBudget budget(100 * kMiB);
+  for (int user = 0; user < 1000; ++user) {
+    for (int64_t bytes = kMiB; budget.can_admit(bytes, pb::CALL_CLASS_USER); bytes += kMiB) {
+      budget.add_usage(kMiB);
+    }
+    if (user == 0) EXPECT_EQ(budget.get_used_bytes(), 33 * kMiB);
+  }
+  EXPECT_TRUE(budget.can_admit(64 * kKiB, pb::CALL_CLASS_USER));
+}
+
+TEST(AdmissionTest, CreditsShrinkWithLongWaitsAndRecover) {
+  CreditWindow window;
+  for (int index = 0; index < 10; ++index) window.record_wait(30ms, true);
+  window.record_wait(0ms, true);
+  EXPECT_EQ(window.get_credit_count(), CreditWindow::kMinimumCreditCount);
+  for (int index = 0; index < 40; ++index) window.record_wait(0ms, false);
+  EXPECT_EQ(window.get_credit_count(), kMaxCreditCount);
+}
+
+TEST(AdmissionTest, ConcurrencyLimitFollowsRefusalsAndIgnoresStuckCalls) {
+  const TimePoint now(1h);
+  ConcurrencyLimit limit;
+  limit.add_credits(100);
+  limit.record_success(now);
+  EXPECT_FALSE(limit.is_exceeded(now));
+  for (int index = 0; index < 20; ++index) limit.record_refusal();
+  EXPECT_TRUE(limit.is_exceeded(now));
+  EXPECT_FALSE(limit.is_exceeded(now + 1s));
+  for (int index = 0; index < 200; ++index) limit.record_success(now);
+  EXPECT_FALSE(limit.is_exceeded(now));
+}
+
+int count_admissions(ConnectionThrottle& throttle, Digest token, TimePoint now) {
+  int count = 0;
+  for (int index = 0; index < 100; ++index)
+    count += throttle.try_admit_connection(token, now) ? 1 : 0;
+  return count;
+}
+
+TEST(AdmissionTest, OnlyRecentlyRefusedTokensConnectSlowly) {
+  const TimePoint now(1h);
+  ConnectionThrottle throttle;
+  throttle.record_refusal(Digest{1}, now);
+  EXPECT_EQ(count_admissions(throttle, Digest{1}, now), 2);
+  EXPECT_EQ(count_admissions(throttle, Digest{2}, now), 100);
+  EXPECT_EQ(count_admissions(throttle, Digest{1}, now + 1s), 1);
+  EXPECT_EQ(count_admissions(throttle, Digest{1}, now + ConnectionThrottle::kDuration), 100);
+}
+
+TEST(AdmissionTest, ThrottledTokenReplacesItsConnectionsDuringAStorm) {
+  const TimePoint now(1h);
+  ConnectionThrottle throttle;
+  throttle.record_refusal(Digest{1}, now);
+  throttle.record_refusal(Digest{2}, now);
+  count_admissions(throttle, Digest{1}, now);
+  EXPECT_EQ(count_admissions(throttle, Digest{2}, now), 1);
+  for (int index = 0; index < 3; ++index) throttle.record_close(Digest{2});
+  throttle.record_refusal(Digest{2}, now);
+  EXPECT_EQ(count_admissions(throttle, Digest{2}, now), 3);
+}
+
+TEST(AdmissionTest, CapEnforcesTheStricterRate) {
+  for (const auto [call_bytes, expected_count] : {std::pair(10, 1000), std::pair(10'000, 100)}) {
+    RateCap cap(100, 100'000);
+    int admitted_count = 0;
+    for (TimePoint now(1s); now < TimePoint(11s); now += 1ms) {
+      if (cap.try_admit_call(now) > 0s) continue;
+      cap.consume_bytes(call_bytes, now);
+      ++admitted_count;
+    }
+    EXPECT_NEAR(admitted_count, expected_count, 0.02 * expected_count);
+  }
+}
+
+}  // namespace
+}  // namespace cellfs::rpc
