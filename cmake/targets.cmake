@@ -20,3 +20,10 @@ function(cellfs_add_program name)
   target_link_libraries(${name} PRIVATE ${ARGN})
   cellfs_enable_warnings(${name})
 endfunction()
+
+function(cellfs_link_jemalloc program)
+  # Sanitizers need their own allocator.
+  if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+    target_link_libraries(${program} PRIVATE PkgConfig::jemalloc)
+  endif()
+endfunction()
