@@ -25,12 +25,10 @@ export ASAN_OPTIONS=log_path=$report_directory/report
 echo 'leak:fuse_session_mount' >"$report_directory/suppressions"
 export LSAN_OPTIONS=suppressions=$report_directory/suppressions:print_suppressions=0
 export UBSAN_OPTIONS=$ASAN_OPTIONS:print_stacktrace=1
-export TSAN_OPTIONS=$ASAN_OPTIONS:suppressions=$PWD/tests/tsan_suppressions.txt
+export TSAN_OPTIONS=$ASAN_OPTIONS:exitcode=0:suppressions=$PWD/tests/tsan_suppressions.txt
 
 status=0
 CELLFS_BIN_DIRECTORY=$PWD/build/$preset/bin \
   /usr/bin/python3 -m pytest --numprocesses "$((($(nproc) + 3) / 4))" "$@" || status=$?
-if grep -rlZE 'SUMMARY: |runtime error:' "$report_directory" | xargs -0r cat; then
-  status=1
-fi
+awk -f tests/sanitizer_reports.awk "$report_directory"/* || status=1
 exit "$status"

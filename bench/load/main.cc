@@ -55,7 +55,7 @@ void add_shard_options(CLI::App& command, RunOptions& options, CLI::Option* conf
         command.add_option("--faulted-node", options.faulted_nodes,
                            "A node that is faulted from outside, or sync-site, or all"),
         command.add_flag("--allow-io-errors", options.allows_io_errors,
-                         "Disks fail during the run, so EIO is a violation only after it"),
+                         "List disk errors during the run in the result, instead of as violations"),
         command.add_option("--lost-server", options.lost_servers,
                            "A file server whose disk is destroyed from outside")}) {
     option->needs(config);

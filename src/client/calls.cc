@@ -66,6 +66,13 @@ ErrorKind classify_error(const Error& error) {
   }
 }
 
+Error attribute_disk_error(const ServerState& server, Error error) {
+  const bool is_disk_error = error.code == ErrorCode::kIo || error.code == ErrorCode::kCorrupt ||
+                             error.code == ErrorCode::kNoSpace;
+  if (!is_disk_error) return error;
+  return add_context(std::move(error), server.endpoint.name).error();
+}
+
 Result<> PendingCall::check_limit(const ClientState& client) const {
   if (pending_count_ <= client.options.max_pending_calls) return {};
   // The message is short enough to need no allocation.
@@ -218,7 +225,10 @@ Task<Result<Attempt>> call_primary(ClientState& client, VolumeState& volume, con
     }
     if (result) co_return Attempt{&server, send_time, may_have_executed};
     if (client.reload_token_after(result.error())) continue;
-    if (classify_error(result.error()) == ErrorKind::kFinal) break;
+    if (classify_error(result.error()) == ErrorKind::kFinal) {
+      result = std::unexpected(attribute_disk_error(server, std::move(result).error()));
+      break;
+    }
     may_have_executed |= call.is_mutation && result.error().code == ErrorCode::kOutcomeUnknown;
     if (is_cancelled(options)) continue;
     is_retry = true;

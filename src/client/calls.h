@@ -12,6 +12,12 @@ struct Call {
   bool is_mutation = false;
   // The server cannot have dropped the release that the request names, so kStale is about an inode.
   bool accepts_newer_release = false;
+  // The caller can switch to a newer release. It gets kReleaseMissing instead of a kStale that may
+  // only mean that the copies that answer have dropped this one.
+  bool follows_releases = false;
+  // The only copy that retains an open file's release may be slow or restarting, so kStale needs
+  // the answers of all.
+  bool is_for_open_file = false;
 };
 
 // The attempt that was answered.
@@ -30,6 +36,8 @@ enum class ErrorKind {
 };
 
 ErrorKind classify_error(const Error& error);
+// Adds the name of `server` to an error of its disk.
+Error attribute_disk_error(const ServerState& server, Error error);
 
 // Counts an operation against ClientOptions::max_pending_calls while it lives.
 class PendingCall {

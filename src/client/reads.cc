@@ -66,6 +66,11 @@ bool serves_view(const VolumeState& volume, const View& view) {
          (view.incarnation == 0 || view.incarnation == volume.view.incarnation);
 }
 
+bool has_open_files(const ClientState& client, const View& view) {
+  const auto volume = client.volumes.find({view.volume, view.kind, view.number});
+  return volume != client.volumes.end() && !volume->second->open_files.empty();
+}
+
 CachedInode* find_permitted_inode(ClientState& client, const VolumeState& volume, const View& view,
                                   InodeId id, auth::Rights rights) {
   CachedInode* inode = serves_view(volume, view) ? find_valid_inode(client, volume, id) : nullptr;
@@ -143,6 +148,9 @@ Task<Result<ReadOrigin>> send_read(ClientState& client, VolumeState& volume, Vie
   const bool requests_callback = client.has_cache() && view.kind == pb::VIEW_KIND_READ_WRITE;
   // Without a cache there is nothing to switch, so any reply can bring a new release.
   read.call.accepts_newer_release = follows_releases && !client.has_cache();
+  read.call.follows_releases = follows_releases;
+  read.call.is_for_open_file =
+      view.kind == pb::VIEW_KIND_RELEASE && !follows_releases && has_open_files(client, view);
   read.header.set_accepts_newer_release(read.call.accepts_newer_release);
   read.header.set_requests_callback(requests_callback);
   read.header.set_tracks_names(client.options.observer != nullptr);
@@ -157,8 +165,9 @@ Task<Result<ReadOrigin>> send_read(ClientState& client, VolumeState& volume, Vie
     Result<Attempt> attempt = co_await call_volume(client, volume, read.call, options);
 
     if (follows_releases && client.has_cache() && !attempt &&
-        attempt.error().code == ErrorCode::kStale && !is_release_current(volume, Clock::now())) {
+        attempt.error().code == ErrorCode::kReleaseMissing && origin.view == volume.view) {
       CO_TRY(co_await await_current_release(client, volume, options));
+      continue;
     }
     if (origin.view.incarnation != volume.view.incarnation) continue;
     const pb::ReadReplyHeader& header = read.get_reply_header(read.call.reply);

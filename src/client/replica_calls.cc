@@ -7,6 +7,9 @@
 namespace cellfs::client {
 namespace {
 
+// How long the other copies have to answer a read that one copy's disk has failed.
+constexpr Duration kDamageFailoverTimeout = 10s;
+
 AttemptOutcome classify_payload(const Result<std::string_view>& payload) {
   switch (payload ? ErrorKind::kFinal : classify_error(payload.error())) {
     case ErrorKind::kFinal:
@@ -51,7 +54,7 @@ class ReplicaCall : public Waiter {
       add_copies(now);
 
       if (copy_error_ && (now >= copy_error_deadline_ || !read_.has_remaining_copy())) {
-        result_ = std::unexpected(*copy_error_);
+        result_ = std::unexpected(get_copy_error());
       } else if (Result<> progress = schedule_.check_progress(now); !progress) {
         result_ = std::unexpected(std::move(progress).error());
       } else {
@@ -131,11 +134,13 @@ class ReplicaCall : public Waiter {
       read_.delay_copy(index, now);
     } else if (may_differ_between_copies(server, error.code, now)) {
       read_.delay_copy(index, TimePoint::max());
-      // The only copy that retains an open file's release may be slow or restarting.
-      if (error.code != ErrorCode::kStale || !volume_.is_fixed() || volume_.open_files.empty()) {
+      if (error.code != ErrorCode::kStale) {
+        copy_error_deadline_ = std::min(copy_error_deadline_, now + kDamageFailoverTimeout);
+      } else if (!call_.is_for_open_file) {
         copy_error_deadline_ = std::min(copy_error_deadline_, now + kSuspectDelay);
       }
-      copy_error_ = std::move(error);
+      has_stale_copy_ |= error.code == ErrorCode::kStale;
+      copy_error_ = attribute_disk_error(server, std::move(error));
     } else {
       result_ = std::unexpected(std::move(error));
     }
@@ -144,8 +149,14 @@ class ReplicaCall : public Waiter {
   // Another copy may have undamaged data, or retain a release that this one has dropped.
   bool may_differ_between_copies(const ServerState& server, ErrorCode code, TimePoint now) const {
     if (code != ErrorCode::kStale) return code == ErrorCode::kIo || code == ErrorCode::kCorrupt;
-    return !call_.accepts_newer_release &&
-           !(volume_.callback_server == &server && is_release_current(volume_, now));
+    if (call_.is_for_open_file) return true;
+    return !call_.accepts_newer_release && !has_confirmed_release(volume_, server, now);
+  }
+
+  Error get_copy_error() const {
+    Error error = *copy_error_;
+    if (has_stale_copy_ && call_.follows_releases) error.code = ErrorCode::kReleaseMissing;
+    return error;
   }
 
   ClientState& client_;
@@ -159,6 +170,7 @@ class ReplicaCall : public Waiter {
   // The result if no other copy does better by copy_error_deadline_.
   std::optional<Error> copy_error_;
   TimePoint copy_error_deadline_ = TimePoint::max();
+  bool has_stale_copy_ = false;
   std::optional<Result<Attempt>> result_;
 };
 

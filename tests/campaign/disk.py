@@ -21,7 +21,8 @@ Record = collections.namedtuple("Record", "kind inode offset size old_file_size 
 
 class Settings(ctypes.Structure):
     _fields_ = [(name, ctypes.c_int64) for name in (
-        "clock_offset_s", "sync_delay_us", "is_stuck", "read_errno", "write_errno", "sync_errno")]
+        "clock_offset_s", "sync_delay_us", "is_stuck", "read_errno", "write_errno", "sync_errno",
+        "error_period", "stall_countdown")]
 
 
 def read_journal(path):
@@ -113,6 +114,17 @@ class Disk:
         entry_changes = [record for record in records if record.kind != WRITE]
         for record in reversed(entry_changes[generator.randint(0, len(entry_changes)):]):
             undo_entry_change(record)
+
+    def corrupt_byte(self, generator):
+        """Inverts a byte of a random file, outside its preallocated end."""
+        paths = [path for path in sorted(self.path.rglob("*")) if path.is_file()]
+        for path in generator.sample(paths, len(paths)):
+            if data := path.read_bytes().rstrip(b"\0"):
+                offset = generator.randrange(len(data))
+                print(f"inverting byte {offset} of {len(data)} in {path}\n", end="", flush=True)
+                with path.open("r+b") as file:
+                    os.pwrite(file.fileno(), bytes([data[offset] ^ 0xFF]), offset)
+                return
 
     def replace_contents(self, source_directory=None):
         self.take_unsynced_records()

@@ -2,12 +2,13 @@
 
 import contextlib
 import errno
+import os
 import shutil
 import signal
 import tempfile
 import time
 
-from campaign.testbed import CLIENTS, HOSTS
+from campaign.testbed import CLIENTS, FILE_SERVERS, HOSTS
 from support.cell import wait_until
 
 
@@ -51,6 +52,29 @@ def stop_server(testbed, host, generator):
 
 
 @contextlib.contextmanager
+def stop_node(testbed, host, generator):
+    os.killpg(testbed.supervisors[host].pid, signal.SIGSTOP)
+    yield
+    os.killpg(testbed.supervisors[host].pid, signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def restart_server(testbed, host, generator):
+    """The operator's command. Other faults may keep it from reaching the node."""
+    with testbed.start_on_host(generator.choice(CLIENTS), "server", "restart", host):
+        yield
+
+
+@contextlib.contextmanager
+def end_supervisor(testbed, host, generator):
+    """Whatever still runs at the end is killed, as by systemd after its timeout."""
+    testbed.supervisors[host].send_signal(generator.choice([signal.SIGTERM] * 3 + [signal.SIGKILL]))
+    yield
+    with kill_node(testbed, host, generator):
+        pass
+
+
+@contextlib.contextmanager
 def cut_power(testbed, host, generator):
     """Peers get no connection reset until the node is back."""
     with isolate_host(testbed, host, generator), kill_node(testbed, host, generator):
@@ -65,6 +89,18 @@ def cut_power_during_sync(testbed, host, generator):
         yield
         with cut_power(testbed, host, generator):
             pass
+
+
+@contextlib.contextmanager
+def cut_power_at_directory_change(testbed, host, generator):
+    """Aims at the steps of a start, a checkpoint or a cleaning, which a random time rarely hits."""
+    settings = testbed.disks[host].settings
+    settings.stall_countdown = generator.randint(1, generator.choice([3, 10, 30]))
+    if generator.random() < 0.5:
+        testbed.signal_server(host, generator.choice([signal.SIGKILL, signal.SIGTERM]))
+    yield
+    with cut_power(testbed, host, generator):
+        settings.stall_countdown = settings.is_stuck = 0
 
 
 def isolate_host(testbed, host, generator):
@@ -84,6 +120,16 @@ def cut_one_way(testbed, host, generator):
 
 def lose_packets(testbed, host, generator):
     return testbed.network.drop_packets(list_cut_links([host]), generator.choice([2, 10, 30]))
+
+
+def throttle_link(testbed, host, generator):
+    return testbed.network.limit_rate(list_cut_links([host]), generator.choice([10, 100, 1000]))
+
+
+@contextlib.contextmanager
+def reset_connections(testbed, host, generator):
+    testbed.network.reset_connections(list_cut_links([host]))
+    yield
 
 
 @contextlib.contextmanager
@@ -124,16 +170,47 @@ def fill_disk(testbed, host, generator):
     testbed.disks[host].fill()
     yield
     assert testbed.disks[host].try_resize()
+    if host in FILE_SERVERS:
+        wait_until(lambda: b"is full" not in testbed.run("server", "status", host, "--timeout", 2,
+                                                         status=None).stdout,
+                   timeout_s=10, description=f"{host} noticing its free space")
+
+
+def fail_disk_calls(testbed, host, generator):
+    setting = generator.choice(["read_errno", "write_errno", "sync_errno"])
+    return override_setting(testbed, host, setting, errno.EIO)
 
 
 @contextlib.contextmanager
 def fail_disk(testbed, host, generator):
     """An I/O error stops the partition, so the repair ends with a restart."""
-    setting = generator.choice(["read_errno", "write_errno", "sync_errno"])
-    with override_setting(testbed, host, setting, errno.EIO):
+    with fail_disk_calls(testbed, host, generator):
         yield
     with generator.choice([kill_node, cut_power])(testbed, host, generator):
         pass
+
+
+@contextlib.contextmanager
+def fail_disk_intermittently(testbed, host, generator):
+    """Most calls succeed, so a start gets partway before it meets an error."""
+    with (override_setting(testbed, host, "error_period", generator.randint(2, 40)),
+          fail_disk(testbed, host, generator)):
+        if generator.random() < 0.7:
+            testbed.signal_server(host, signal.SIGKILL)
+        yield
+
+
+@contextlib.contextmanager
+def start_on_full_disk(testbed, host, generator):
+    with fill_disk(testbed, host, generator), crash_server(testbed, host, generator):
+        yield
+
+
+@contextlib.contextmanager
+def corrupt_disk(testbed, host, generator):
+    with kill_node(testbed, host, generator):
+        testbed.disks[host].corrupt_byte(generator)
+        yield
 
 
 @contextlib.contextmanager
@@ -176,8 +253,11 @@ def replace_member(testbed, host, generator):
 
 
 # A mount reports ETIMEDOUT if the error follows an attempt whose outcome is unknown.
-ERRNOS_BY_FAULT = {fail_disk: [errno.EIO, errno.ETIMEDOUT],
-                   fill_disk: [errno.ENOSPC, errno.ETIMEDOUT]}
+ERROR_KINDS_BY_FAULT = {
+    **dict.fromkeys([fail_disk, fail_disk_intermittently, corrupt_disk],
+                    ["EIO", "ETIMEDOUT", "damaged_dump"]),
+    **dict.fromkeys([fill_disk, start_on_full_disk], ["ENOSPC", "ETIMEDOUT"]),
+}
 NETWORK_FAULTS = [isolate_host, split_network, cut_one_way, lose_packets]
 CLIENT_FAULTS = [*NETWORK_FAULTS, jump_clock]
 CRASH_FAULTS = [crash_server, kill_node, cut_power, cut_power_during_sync]

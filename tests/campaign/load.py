@@ -1,9 +1,11 @@
 """P1, P2 and P5: runs cellfs-load, which records and checks the history of file calls."""
 
 import json
+import re
 import time
 from pathlib import Path
 
+from campaign.disk_errors import DiskError
 from campaign.findings import Findings
 from campaign.testbed import CLIENTS
 from support.cell import wait_until
@@ -11,8 +13,10 @@ from support.cell import wait_until
 WORKLOAD_DIRECTORY = Path(__file__).with_name("workloads")
 SHARD_HOSTS = CLIENTS[:2]
 RELEASE_EVENT = '[[events]]\nat_s = {}\naction = "release"\nvolume_group = "software"\n'
-RECOVERY_DURATION_S = 3  # The verification restores dumps, so the last restart must precede it.
-START_DELAY_S = 3  # From the message that announces the run.
+START_PATTERN = re.compile(r"starts at Unix time ([\d.]+)")
+# Any other error is a wrong answer. The round compares EIO and ENOSPC with its faults.
+ACCEPTED_FAILURES = {"backlog_full", "busy", "outcome_unknown", "unanswered", "ETIMEDOUT", "EIO",
+                     "ENOSPC"}
 
 
 class Load:
@@ -25,7 +29,7 @@ class Load:
         self.directory = options.directory
         self.workload_path = self.directory / "workload.toml"
         self.workload_path.write_text("\n".join([
-            f"seed = {options.seed}\nduration_s = {options.duration + RECOVERY_DURATION_S}",
+            f"seed = {options.seed}\nduration_s = {options.duration + scenario.load_extension_s}",
             *((WORKLOAD_DIRECTORY / f"{name}.toml").read_text() for name in scenario.workloads),
             *map(RELEASE_EVENT.format, range(options.duration))]))
         key_path = testbed.directory / "secrets/token-signing.key"
@@ -43,18 +47,19 @@ class Load:
                 "--exchange-directory", self.directory / "exchange",
                 *options, stdout=log_file, stderr=log_file)
 
-    def start_shards(self, allows_io_errors):
+    def start_shards(self):
         """Returns when the clients begin."""
         self.shards = [
             self.start_program(
                 host, "run", "--shard-index", index, "--shard-count", len(SHARD_HOSTS),
                 "--clock-skew", 0.02, "--rate-scale", self.rate_scale,
                 "--output", self.directory / f"{host}.json", *self.scenario.load_options,
-                *["--allow-io-errors"] * allows_io_errors)
+                "--allow-io-errors")
             for index, host in enumerate(SHARD_HOSTS)]
         for host in SHARD_HOSTS:
-            wait_until(lambda: "running for" in self.get_log_path(host).read_text())
-        time.sleep(START_DELAY_S)
+            match = wait_until(lambda: START_PATTERN.search(self.get_log_path(host).read_text()))
+        self.start_time = float(match[1]) - time.time() + time.monotonic()
+        time.sleep(max(0, self.start_time - time.monotonic()))
 
     def collect_findings(self):
         for shard in self.shards:
@@ -64,5 +69,12 @@ class Load:
         result = json.loads((self.directory / f"{SHARD_HOSTS[0]}.json").read_text())
         findings = Findings(violations=result["violation_examples"])
         findings.operation_counts["file"] = result["verification"]["checked_result_count"]
+        findings.disk_errors = [
+            DiskError(error["kind"], error["message"], self.start_time + error["begin_s"],
+                      self.start_time + error["end_s"]) for error in result["disk_errors"]]
+        findings.violations += [
+            f"spurious_error: {count} operations of {name} failed with {reason}"
+            for name, group in result["groups"].items()
+            for reason, count in group["failures"].items() if reason not in ACCEPTED_FAILURES]
         self.scenario.check_load_result(result, findings)
         return findings

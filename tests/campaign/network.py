@@ -42,6 +42,9 @@ class Network:
         with self.apply_rule(links, "meta l4proto tcp reject with tcp reset"):
             time.sleep(1)
 
+    def limit_rate(self, links, kilobytes_per_s):
+        return self.apply_rule(links, f"limit rate over {kilobytes_per_s} kbytes/second drop")
+
     @contextlib.contextmanager
     def apply_rule(self, links, statement):
         """`links` holds (source host, destination host) pairs."""

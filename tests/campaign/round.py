@@ -1,7 +1,6 @@
 """One scenario with one seed on a new cell. It is process 1 of its own namespaces."""
 
 import argparse
-import errno
 import json
 import multiprocessing
 import signal
@@ -11,14 +10,15 @@ import traceback
 from pathlib import Path
 
 from campaign import recovery
-from campaign.faults import ERRNOS_BY_FAULT
+from campaign.disk_errors import find_spurious_errors
 from campaign.findings import Findings
 from campaign.load import Load
 from campaign.scenarios import SCENARIOS
-from campaign.schedule import Scheduler, draw_schedule
-from campaign.testbed import FILE_SERVERS, Testbed
+from campaign.schedule import Scheduler, draw_schedule, format_time
+from campaign.testbed import Testbed
 
 COMPLETION_TIMEOUT_S = 300
+MAX_REPORTED_ERROR_COUNT = 20
 
 
 def run_actor(actor, connection):
@@ -39,6 +39,14 @@ def fork_actor(actor):
     return connection
 
 
+def check_disk_errors(findings, disk_faults):
+    errors, findings.disk_errors = findings.disk_errors, []
+    findings.operation_counts["disk_error"] += len(errors)
+    for error in find_spurious_errors(errors, disk_faults)[:MAX_REPORTED_ERROR_COUNT]:
+        findings.violations.append(f"spurious_error: {error.kind} from {format_time(error.begin)} "
+                                   f"to {format_time(error.end)}: {error.message}")
+
+
 def run_scenario(options, findings):
     scenario = SCENARIOS[options.scenario]
     testbed = Testbed(options.directory / "cell")
@@ -47,12 +55,10 @@ def run_scenario(options, findings):
               if options.only_actors is None or make_actor.__name__ in options.only_actors]
     scheduler = Scheduler(testbed)
     schedule = draw_schedule(scenario.sequences, options.seed, options.duration)
-    disk_errnos = {number for injection in schedule if injection.target in FILE_SERVERS
-                   for number in ERRNOS_BY_FAULT.get(injection.fault, [])}
 
-    load.start_shards(allows_io_errors=errno.EIO in disk_errnos)
+    load.start_shards()
     for actor in actors:
-        actor.end_time, actor.disk_errnos = time.monotonic() + options.duration, disk_errnos
+        actor.end_time = time.monotonic() + options.duration
     connections = list(map(fork_actor, actors))
     for connection in connections:
         connection.send("run_operations")
@@ -60,6 +66,7 @@ def run_scenario(options, findings):
     for connection in connections:
         findings.merge(connection.recv())
     findings.merge(load.collect_findings())
+    check_disk_errors(findings, scheduler.disk_faults)
 
     try:
         recovery.wait_for_recovery(testbed)
@@ -82,6 +89,7 @@ def main():
         parser.add_argument(name, type=value_type)
     parser.add_argument("--only-actors", nargs="*")
     options = parser.parse_args()
+    options.duration = max(options.duration, SCENARIOS[options.scenario].min_duration_s)
     output_directory, options.directory = options.directory, options.directory / "work"
     options.directory.mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "work", options.directory], check=True)

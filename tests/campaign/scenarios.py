@@ -4,28 +4,40 @@ import dataclasses
 from collections.abc import Callable
 
 from campaign import faults
+from campaign.actors.access import AccessActor
 from campaign.actors.claims import ClaimActor
 from campaign.actors.locations import LocationActor
-from campaign.actors.mounts import MountActor, ReleaseMountActor
+from campaign.actors.mounts import MountActor
 from campaign.actors.progress import MajorityActor, ProgressActor
+from campaign.actors.remounts import CacheActor, ReleaseMountActor
 from campaign.actors.repository import RepositoryActor
 from campaign.actors.rewrites import RepairActor, RestoreActor
+from campaign.actors.snapshots import SnapshotActor
 from campaign.actors.tools import StrictToolActor, ToolActor
+from campaign.actors.trees import TreeActor
 from campaign.schedule import FOLLOWERS, SYNC_SITE, FaultSequence
-from campaign.testbed import CLIENTS, FILE_SERVERS, LOCATION_SERVERS, SERVERS
+from campaign.testbed import CLIENTS, FILE_SERVERS, HOSTS, LOCATION_SERVERS, SERVERS
 
 LOST_SERVER = FILE_SERVERS[-1]
 WHOLE_ROUND_S = (1e6, 1e6)
 OUTAGES = [faults.kill_node, faults.stop_server, faults.isolate_host, faults.cut_power]
+RESTARTS = [*[faults.restart_server, faults.end_supervisor] * 2, faults.stop_node,
+            faults.crash_server]
+INTERRUPTED_STARTS = [*[faults.cut_power_at_directory_change, faults.fail_disk_intermittently] * 2,
+                      faults.start_on_full_disk]
 
 
 @dataclasses.dataclass
 class Scenario:
     sequences: list
-    actors: tuple = (LocationActor, ClaimActor, MountActor, ReleaseMountActor, ToolActor)
+    actors: tuple = (LocationActor, ClaimActor, MountActor, TreeActor, ReleaseMountActor,
+                     ToolActor)
     workloads: tuple = ("shared",)
     load_options: tuple = ("--faulted-node", "all")
     check_load_result: Callable = lambda result, findings: None
+    min_duration_s: int = 0
+    # The load outlasts the faults. Its verification restores dumps, which needs every server.
+    load_extension_s: int = 3
 
 
 def check_failover(result, findings):
@@ -85,13 +97,38 @@ SCENARIOS = {
         FaultSequence(faults.CRASH_FAULTS, FILE_SERVERS, (0.05, 0.5), (0.5, 3)),
         FaultSequence(faults.SERVER_FAULTS, SERVERS, (0.1, 3)),
     ], actors=(RepairActor, RestoreActor, RepositoryActor)),
-    "racing_tools": Scenario([], actors=(ClaimActor, MountActor, StrictToolActor), load_options=()),
+    "racing_tools": Scenario([], actors=(ClaimActor, MountActor, TreeActor, StrictToolActor),
+                             load_options=()),
     "broken_minority": Scenario([
         FaultSequence([*OUTAGES, faults.stall_disk], [target], WHOLE_ROUND_S, (1, 1))
         for target in (SYNC_SITE, FOLLOWERS[0], LOST_SERVER)
     ], actors=(LocationActor, ProgressActor), check_load_result=check_failover),
     "no_majority": Scenario([], actors=(MajorityActor, MountActor),
-                            load_options=("--faulted-node", "sync-site")),
+                            load_options=("--faulted-node", "sync-site"), load_extension_s=13),
+    "restarts": Scenario([
+        *[FaultSequence(RESTARTS, FILE_SERVERS, (0.02, 3), (0.5, 3))] * 2,
+        FaultSequence(RESTARTS, [SYNC_SITE], (0.02, 3), (1, 4)),
+        FaultSequence([faults.throttle_link, faults.reset_connections], HOSTS, (1, 4)),
+        FaultSequence(faults.NETWORK_FAULTS, CLIENTS, (1, 8), (1, 5)),
+        FaultSequence([faults.fail_disk_calls, faults.fill_disk, faults.stall_disk], CLIENTS,
+                      (0.1, 3)),
+    ], actors=(LocationActor, ClaimActor, MountActor, TreeActor, CacheActor, AccessActor,
+               SnapshotActor, ToolActor)),
+    "crash_points": Scenario([
+        *[FaultSequence(INTERRUPTED_STARTS, targets, (0.3, 4), (0.2, 3))
+          for targets in (FILE_SERVERS[:2], FILE_SERVERS[2:], LOCATION_SERVERS)],
+    ], actors=(LocationActor, MountActor, SnapshotActor, ToolActor), workloads=("shared", "bulk")),
+    "bit_rot": Scenario([
+        *[FaultSequence([faults.corrupt_disk], [node], (0.1, 1), (1, 12))
+          for node in (LOST_SERVER, *LOCATION_SERVERS[:2])],
+        FaultSequence(faults.CRASH_FAULTS, SERVERS, (0.05, 1), (1, 4)),
+    ], actors=(LocationActor, ReleaseMountActor),
+        load_options=("--faulted-node", "all", "--lost-server", LOST_SERVER)),
+    "long_outages": Scenario([
+        FaultSequence([faults.isolate_host], CLIENTS[1:], (22, 26), (2, 5)),
+        FaultSequence(OUTAGES, FILE_SERVERS[2:], (21, 26), (2, 5)),
+        FaultSequence(faults.NETWORK_FAULTS, CLIENTS[:1], (1, 8), (1, 5)),
+    ], min_duration_s=32),
     "hardest_case": Scenario([
         FaultSequence(OUTAGES, [SYNC_SITE], (1, 6), (1, 3)),
         # A split would also separate clients from file servers, and no limit could hold.

@@ -3,14 +3,17 @@
 import collections
 import contextlib
 import dataclasses
+import datetime
+import math
 import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from campaign.bridge import Bridge
-from campaign.faults import NETWORK_FAULTS
-from campaign.testbed import HOSTS, LOCATION_SERVERS
+from campaign.disk_errors import DiskFault
+from campaign.faults import ERROR_KINDS_BY_FAULT, NETWORK_FAULTS, corrupt_disk
+from campaign.testbed import FILE_SERVERS, HOSTS, LOCATION_SERVERS
 
 # Targets that are resolved when their fault begins.
 SYNC_SITE = "sync-site"
@@ -48,9 +51,16 @@ def draw_schedule(sequences, seed, duration_s):
                   key=lambda injection: injection.start_s)
 
 
+def format_time(monotonic_time):
+    """As in the servers' logs."""
+    wall_time = datetime.datetime.fromtimestamp(monotonic_time + time.time() - time.monotonic())
+    return wall_time.time().isoformat("milliseconds")
+
+
 class Scheduler:
     def __init__(self, testbed):
         self.testbed = testbed
+        self.disk_faults = []
         # A host has any number of network faults, and one other fault at a time.
         self.host_locks = {host: threading.Lock() for host in HOSTS}
         self.control_channels = {node: Bridge(testbed, node, node, "control_address")
@@ -82,15 +92,18 @@ class Scheduler:
 
     def inject_fault(self, injection, host, end_time):
         def log_step(step):
-            print(f"{time.strftime('%T')}.{time.time_ns() // 10**6 % 1000:03} {step} "
-                  f"{injection.fault.__name__} {host}\n", end="", flush=True)
+            print(f"{format_time(time.monotonic())} {step} {injection.fault.__name__} {host}\n",
+                  end="", flush=True)
 
         is_exclusive = injection.fault not in NETWORK_FAULTS
         with self.host_locks[host] if is_exclusive else contextlib.nullcontext():
-            if time.monotonic() > self.end_time:
+            if (begin_time := time.monotonic()) > self.end_time:
                 return None
             log_step("begin")
             with injection.fault(self.testbed, host, random.Random(injection.seed)):
                 time.sleep(max(0, end_time - time.monotonic()))
             log_step("end")
+        if host in FILE_SERVERS and (kinds := ERROR_KINDS_BY_FAULT.get(injection.fault)):
+            repair_time = math.inf if injection.fault is corrupt_disk else time.monotonic()
+            self.disk_faults.append(DiskFault(kinds, host, begin_time, repair_time))
         return injection.fault.__name__

@@ -64,11 +64,11 @@ class Testbed(Cell):
             {FILE_SERVER_SECTION if node in FILE_SERVERS else LOCATION_SERVER_SECTION}
         """
 
-    def start_program(self, host, program, *arguments, **options):
+    def start_program(self, host, program, *arguments, token_file=None, **options):
         settings = [f"{key}={value}" for key, value in self.disks[host].get_environment().items()]
         return subprocess.Popen(
             ["nsenter", f"--net=/run/netns/{host}", "env", *settings, BIN_DIRECTORY / program,
-             *map(str, arguments)], env=self.get_environment(), **options)
+             *map(str, arguments)], env=self.get_environment(token_file), **options)
 
     def start_on_host(self, host, *arguments):
         return self.start_program(host, "cellfs", *arguments, text=True, errors="replace",
@@ -79,6 +79,10 @@ class Testbed(Cell):
         process = self.start_on_host(host, *arguments)
         outputs = process.communicate(stdin)
         return subprocess.CompletedProcess(arguments, process.returncode, *outputs)
+
+    def run_until_success(self, host, *arguments, stdin=""):
+        wait_until(lambda: self.run_on_host(host, *arguments, stdin=stdin).returncode == 0,
+                   timeout_s=200, description=arguments)
 
     def power_on(self, node, *options):
         log_path = self.directory / f"nodes/{node}/log/supervisor.log"
@@ -91,7 +95,8 @@ class Testbed(Cell):
     def kill_processes(self, node):
         """Kills the supervisor and the server."""
         supervisor = self.supervisors.pop(node)
-        os.killpg(supervisor.pid, signal.SIGKILL)
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(supervisor.pid, signal.SIGKILL)
         supervisor.wait()
         wait_until(lambda: all(group_id != supervisor.pid or state == "Z"
                                for group_id, state in list_thread_states("[0-9]*")))

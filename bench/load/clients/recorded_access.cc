@@ -4,6 +4,14 @@ namespace cellfs::load {
 
 using std::to_underlying;
 
+void Recorder::add_disk_error(std::string kind, std::string message, int64_t begin_ns) const {
+  pb::RunReport::DiskError& error = *report.add_disk_errors();
+  error.set_kind(std::move(kind));
+  error.set_message(std::move(message));
+  error.set_begin_ns(begin_ns);
+  error.set_end_ns(plan.get_elapsed_ns());
+}
+
 Task<Result<>> RecordedAccess::stat_file(InodeId inode) {
   Record record = begin_record(RecordKind::kStatus, inode);
   auto status = co_await client.get_status(view, inode, options);
@@ -190,9 +198,12 @@ void RecordedAccess::finish_mutation(Record& record, const pb::FileStatus& statu
 }
 
 std::unexpected<Error> RecordedAccess::finish_failure(Record& record, Error error) {
+  const bool is_disk_error = is_damage_error(error.code) || error.code == ErrorCode::kNoSpace;
   if (error.code == ErrorCode::kOutcomeUnknown && record.is_mutation()) {
     record.is_outcome_unknown = true;
     finish_record(record);
+  } else if (is_disk_error && recorder.plan.allows_io_errors && !record.is_final) {
+    recorder.add_disk_error(is_damage_error(error.code) ? "EIO" : "ENOSPC", error.message, record.begin_ns);
   } else if (is_damage_error(error.code)) {
     record.kind = RecordKind::kIoError;
     finish_record(record);

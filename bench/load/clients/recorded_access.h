@@ -19,6 +19,9 @@ struct Recorder {
   pb::RunReport& report;  // Gets the violations that are evident without the history.
   std::function<void(const Record&)> add_record;
   FaultInjector fault_injector{std::nullopt};
+
+  // Lists the error in the result, for comparison with the injected faults.
+  void add_disk_error(std::string kind, std::string message, int64_t begin_ns) const;
 };
 
 // A name that a client created during the run. Only its own worker uses it, and never twice.

@@ -17,10 +17,11 @@ bool is_any_method(const pb::MethodDeclaration& method) {
 SimulatedClient::SimulatedClient(const ClientGroup& group, uint32_t index,
                                  rpc::Credentials credentials,
                                  const std::shared_ptr<client::LocationCache>& locations,
-                                 Histogram& busy_replies)
+                                 ResendQueue& resend_queue, Histogram& busy_replies)
     : group_(group),
       index_(index),
       credentials_(std::move(credentials)),
+      resend_queue_(resend_queue),
       busy_replies_(busy_replies),
       client_(locations->get_location_client().get_loop(), credentials_, locations,
               make_options()) {}
@@ -88,6 +89,7 @@ Task<> SimulatedClient::run_storm_call(rpc::Channel& own_channel,
         reply.error().code == ErrorCode::kBusy) {
       open_storm_channel(own_channel.get_endpoint());
       uses_any_channel = can_change_session;
+      co_await resend_queue_.wait_for_turn();
     } else if (!reply && &channel != &own_channel) {
       uses_any_channel = false;
     } else {

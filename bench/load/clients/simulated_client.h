@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/client.h"
+#include "load/clients/resend_queue.h"
 #include "load/report/statistics.h"
 #include "load/workload/workload.h"
 
@@ -15,7 +16,7 @@ namespace cellfs::load {
 class SimulatedClient {
  public:
   SimulatedClient(const ClientGroup& group, uint32_t index, rpc::Credentials credentials,
-                  const std::shared_ptr<client::LocationCache>& locations, Histogram& busy_replies);
+                  const std::shared_ptr<client::LocationCache>& locations, ResendQueue& resend_queue, Histogram& busy_replies);
   SimulatedClient(const SimulatedClient&) = delete;
   SimulatedClient& operator=(const SimulatedClient&) = delete;
 
@@ -43,6 +44,7 @@ class SimulatedClient {
   const ClientGroup& group_;
   uint32_t index_;
   rpc::Credentials credentials_;
+  ResendQueue& resend_queue_;
   Histogram& busy_replies_;
   bool is_paused_ = false;
   uint32_t pause_count_ = 0;

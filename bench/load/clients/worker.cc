@@ -54,7 +54,7 @@ class Worker {
         loop_, get_credentials(first_index_), plan.cell.location_servers);
     for (uint32_t index = first_index_; index < group_.count;
          index += plan.get_client_shard_count() * task.worker_count()) {
-      clients_.emplace_back(group_, index, get_credentials(index), locations,
+      clients_.emplace_back(group_, index, get_credentials(index), locations, resend_queue_,
                             *report_.mutable_busy_replies());
     }
   }
@@ -171,7 +171,7 @@ class Worker {
   Task<> drain_clients() {
     for (SimulatedClient& client : clients_) client.apply_action(Action::kResumeClients);
     for (const SimulatedClient& client : clients_) {
-      while (client.outstanding_count > 0) co_await loop_.sleep_for(5ms);
+      while (client.outstanding_count > 0 || !resend_queue_.is_empty()) co_await loop_.sleep_for(5ms);
     }
   }
 
@@ -187,6 +187,7 @@ class Worker {
   std::set<ErrorCode> logged_errors_;
   uint64_t outstanding_bytes_ = 0;
   rpc::EventLoop loop_;
+  ResendQueue resend_queue_{loop_};
   std::deque<SimulatedClient> clients_;
 };
 
@@ -195,7 +196,7 @@ Result<RunPlan> load_plan(const pb::WorkerTask& task) {
                .rate_scale = task.rate_scale(),
                .shard_index = task.shard_index(),
                .shard_count = task.shard_count(),
-               .tool_shard_count = task.tool_shard_count()};
+               .tool_shard_count = task.tool_shard_count(), .allows_io_errors = task.allows_io_errors()};
   if (task.has_injected_fault()) plan.injected_fault = Violation(task.injected_fault());
   TRY(plan.load_cell_config(task.config_file()));
   TRY_ASSIGN(plan.workload, load_workload(task.workload_file()));

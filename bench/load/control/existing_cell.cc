@@ -117,7 +117,7 @@ Result<pb::RunReport> run_on_existing_cell(RunPlan& plan, const RunOptions& opti
     TRY_ASSIGN(const int64_t start_ns, plan.shard_index == 0
                                            ? publish_start_time(plan, options, exchange)
                                            : fetch_start_time(plan, exchange));
-    log_info("the warm-up starts at Unix time {:.3f}", start_ns / 1e9);
+    log_info("the warm-up starts at Unix time {:.6f}", start_ns / 1e9);
     TRY(exchange.exclude_servers(plan.lost_servers));
     return Clock::now() + Duration(start_ns - get_wall_time_ns());
   };

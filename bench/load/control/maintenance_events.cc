@@ -78,10 +78,14 @@ Task<Result<>> MaintenanceEvents::run_batch_tool(const Event& event,
     *outcome.mutable_first_tool_result() = outcome.last_tool_result();
   }
   if (event.action == Action::kBackup) {
-    std::optional<int64_t>& complete_run_begin_ns = backups_[&event];
-    if (summary["failed_count"] == 0) complete_run_begin_ns = begin_ns;
-    // The tool has correctly reported that a failing disk left these dumps incomplete.
-    if (plan_.allows_io_errors && summary["damaged"] > 0) backups_.erase(&event);
+    Backup& backup = backups_[&event];
+    if (summary["failed_count"] == 0) backup = {.complete_run_begin_ns = begin_ns};
+    if (!plan_.allows_io_errors) co_return Result<>{};
+    const auto report = nlohmann::json::parse(result.output);
+    for (const std::string name : report.at("damaged")) {
+      backup.damaged_volumes.insert(name);
+      recorder_.add_disk_error("damaged_dump", name, begin_ns);
+    }
   }
   co_return Result<>{};
 }
@@ -154,7 +158,7 @@ Task<Result<ToolResult>> MaintenanceEvents::run_tool(Action action,
 
 Task<> MaintenanceEvents::read_back_dumps() {
   std::vector<Task<>> tasks;
-  for (const auto& [event, begin_ns] : backups_) {
+  for (const auto& [event, backup] : backups_) {
     // Ranks in geometric progression: mostly volumes that changed, but also some that did not.
     std::set<uint32_t> ranks;
     for (uint32_t step = 0; step < kRestoredSampleSize; ++step) {
@@ -163,6 +167,7 @@ Task<> MaintenanceEvents::read_back_dumps() {
     const uint32_t first_volume = workload_.volume_groups[event->group].first_volume;
     for (const uint32_t rank : ranks) {
       const uint32_t volume = first_volume + rank;
+      if (backup.damaged_volumes.contains(workload_.get_volume_name(volume))) continue;
       if (is_in_tool_shard(volume)) tasks.push_back(read_back_dump(*event, volume));
     }
   }
@@ -173,7 +178,7 @@ Task<> MaintenanceEvents::read_back_dump(const Event& event, uint32_t volume) {
   const Result<> result = co_await restore_and_read(event, volume);
   ++(*recorder_.report
           .mutable_verification_counts())[result ? "restored_dump_count" : "failed_restore_count"];
-  if (!result && backups_[&event]) {
+  if (!result && backups_[&event].complete_run_begin_ns) {
     add_violation(recorder_.report, Violation::kLostWrite,
                   fmt::format("volume {} was backed up but cannot be restored: {}",
                               workload_.get_volume_name(volume), result.error().message));
@@ -196,7 +201,7 @@ Task<Result<>> MaintenanceEvents::restore_and_read(const Event& event, uint32_t 
   RecordedAccess access{.recorder = recorder_,
                         .client = client_,
                         .view = view.to_current(),
-                        .prototype = {.begin_ns = backups_[&event].value_or(0),
+                        .prototype = {.begin_ns = backups_[&event].complete_run_begin_ns.value_or(0),
                                       .volume = volume,
                                       .release = kFirstDumpView + get_event_index(event),
                                       .is_final = true}};

@@ -18,6 +18,11 @@ class MaintenanceEvents {
   Task<> read_back_dumps();
 
  private:
+  struct Backup {
+    std::optional<int64_t> complete_run_begin_ns;  // Of the last run without a failed volume.
+    std::set<std::string> damaged_volumes;         // As that run and later ones reported.
+  };
+
   Task<Result<>> run_batch_tool(const Event& event, pb::RunReport::Event& outcome);
   Task<Result<>> run_for_each_volume(const Event& event);
   Task<Result<>> run_volume_tool(Action action, uint32_t volume);
@@ -37,8 +42,7 @@ class MaintenanceEvents {
   const Workload& workload_;
   Random random_;
   std::vector<ToolRunner> runners_;  // Indexed by Action.
-  // For each backup that has run to its end: when its last run without a failed volume began.
-  std::map<const Event*, std::optional<int64_t>> backups_;
+  std::map<const Event*, Backup> backups_;  // Those that have run to their end.
 };
 
 }  // namespace cellfs::load

@@ -72,9 +72,6 @@ class Verifier {
     for (const Path& directory : options_.history_directories) {
       CO_TRY(read_partition(get_partition_path(directory, partition), records));
     }
-    std::erase_if(records, [&](const Record& record) {
-      return plan_.allows_io_errors && record.kind == RecordKind::kIoError && !record.is_final;
-    });
     pb::RunReport report;
     Recorder recorder{plan_, report, [&](const Record& record) { records.push_back(record); }};
     std::set<uint32_t> replaced_volumes;

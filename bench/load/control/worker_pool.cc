@@ -64,6 +64,7 @@ std::vector<pb::WorkerTask> plan_tasks(const RunPlan& plan) {
   task.set_shard_index(plan.shard_index);
   task.set_shard_count(plan.shard_count);
   task.set_tool_shard_count(plan.tool_shard_count);
+  task.set_allows_io_errors(plan.allows_io_errors);
   if (plan.injected_fault) task.set_injected_fault(std::to_underlying(*plan.injected_fault));
 
   std::vector<pb::WorkerTask> tasks;

@@ -123,6 +123,12 @@ Json build_result(const Workload& workload, double rate_scale, pb::RunReport rep
     }
   }
 
+  Json disk_errors = Json::array();
+  for (const pb::RunReport::DiskError& error : report.disk_errors()) {
+    disk_errors.push_back({{"kind", error.kind()}, {"message", error.message()},
+    {"begin_s", error.begin_ns() / 1e9}, {"end_s", error.end_ns() / 1e9}});
+  }
+
   Json events = Json::array();
   for (const Event& event : workload.events) {
     events.push_back(convert_event(workload, event, (*report.mutable_events())[events.size()]));
@@ -143,6 +149,7 @@ Json build_result(const Workload& workload, double rate_scale, pb::RunReport rep
           {"problems", std::vector(report.problems().begin(), report.problems().end())},
           {"violations", std::move(violations)},
           {"violation_examples", std::move(examples)},
+          {"disk_errors", std::move(disk_errors)},
           {"verification", sort_by_key(report.verification_counts())},
           {"phase_durations_s", sort_by_key(report.phase_durations_s())},
           {"goodput_per_s", goodput_per_s},

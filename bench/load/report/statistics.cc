@@ -131,6 +131,7 @@ void merge_report(pb::RunReport& total, const pb::RunReport& part) {
   merge_map(total.mutable_events(), part.events(), merge_event);
   total.mutable_servers()->insert(part.servers().begin(), part.servers().end());
   merge_histogram(*total.mutable_busy_replies(), part.busy_replies());
+  total.mutable_disk_errors()->MergeFrom(part.disk_errors());
   total.mutable_problems()->MergeFrom(part.problems());
 }
 

@@ -36,6 +36,13 @@ Result<> copy_durably(const Path& source_path, const Path& target_path, uint64_t
   return {};
 }
 
+// A file that is missing or unreadable counts as damaged.
+Result<std::string> read_mirror_file(const Path& path) {
+  Result<std::string> contents = read_file(path);
+  if (!contents) contents.error().code = ErrorCode::kCorrupt;
+  return contents;
+}
+
 bool is_intact_table(const rocksdb::Options& options, const Path& path) {
   rocksdb::SstFileReader reader(options);
   return reader.Open(path).ok() && reader.VerifyChecksum().ok();
@@ -79,13 +86,13 @@ Result<> update_mirror(rocksdb::DB& database, const Path& mirror) {
 Result<bool> restore_from_mirror(const rocksdb::Options& options, const Path& primary,
                                  const Path& mirror, const Path& output) {
   TRY(make_directories(output));
-  TRY_ASSIGN(const std::string list, read_file(mirror / kListName));
+  TRY_ASSIGN(const std::string list, read_mirror_file(mirror / kListName));
   bool is_intact = true;
   std::istringstream names(list);
   for (std::string name; std::getline(names, name);) {
     Path source = get_copy_path(mirror, name);
     if (name.starts_with("MANIFEST")) {
-      TRY_ASSIGN(const std::string manifest, read_file(source));
+      TRY_ASSIGN(const std::string manifest, read_mirror_file(source));
       TRY(write_file_atomically(output / name, manifest));
       TRY(write_file_atomically(output / "CURRENT", name + '\n'));
       continue;
@@ -95,8 +102,10 @@ Result<bool> restore_from_mirror(const rocksdb::Options& options, const Path& pr
     } else {
       is_intact &= is_intact_table(options, source);
     }
-    if (link(source.c_str(), (output / name).c_str()) != 0)
-      return make_system_error(errno, "link " + source.string());
+    if (link(source.c_str(), (output / name).c_str()) != 0) {
+      if (errno != ENOENT) return make_system_error(errno, "link " + source.string());
+      return make_error(ErrorCode::kCorrupt, "{} is missing", source.string());
+    }
   }
   TRY(sync_directory(output));
   return is_intact;

@@ -8,6 +8,7 @@
 
 #include "base/limits.h"
 #include "base/log.h"
+#include "store/tables/ingestion_guard.h"
 
 namespace cellfs::store {
 namespace {
@@ -39,6 +40,7 @@ rocksdb::Options make_database_options(std::shared_ptr<rocksdb::Cache> block_cac
   table.cache_index_and_filter_blocks = true;
 
   rocksdb::Options options;
+  options.env = get_guarded_environment();
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;

@@ -9,7 +9,9 @@
 
 #include "base/log.h"
 #include "store/encoding.h"
+#include "store/tables/ingestion_guard.h"
 #include "store/tables/mirror.h"
+#include "store/tables/read_retries.h"
 #include "store/tables/salvage.h"
 
 namespace cellfs::store {
@@ -145,7 +147,7 @@ Result<> TableSet::refresh_mirror() {
 }
 
 Result<> TableSet::write_table(std::span<const TableUpdate> updates) {
-  const Path path = primary_path_ / "checkpoint.tmp";
+  const Path path = primary_path_ / kIngestedTableName;
   TRY(remove_tree(path));  // After a crash, it may still be a hard link to an ingested table.
   rocksdb::SstFileWriter writer({}, database_->GetOptions(), nullptr,
                                 /*invalidate_page_cache=*/false);
@@ -157,6 +159,7 @@ Result<> TableSet::write_table(std::span<const TableUpdate> updates) {
 
   rocksdb::IngestExternalFileOptions options;
   options.move_files = true;
+  options.verify_checksums_before_ingest = true;  // Damage would give a wrong key range.
   options.write_global_seqno = false;
   return to_result(database_->IngestExternalFile({path}, options));
 }
@@ -196,7 +199,8 @@ Result<> TableSet::open_or_recover() {
     log_error("restoring {} from its mirror: {}", primary_path_.string(), database.error().message);
   }
   if (Result<> restored = restore(); !restored) {
-    if (restored.error().code == ErrorCode::kNoSpace) return restored;
+    // A salvage discards data, so only damage justifies it. The next start may meet no I/O error.
+    if (restored.error().code != ErrorCode::kCorrupt) return restored;
     log_error("salvaging {}: {}", primary_path_.string(), restored.error().message);
     TRY(salvage());
   }
@@ -216,8 +220,10 @@ Result<std::unique_ptr<rocksdb::DB>> TableSet::open_current(const Path& path) co
 Result<> TableSet::restore() {
   TRY(remove_tree(restored_path_));
   if (generation_ == 0) return install_database(restored_path_);  // Empty, and without a mirror.
+  rocksdb::Options options = make_database_options(rocksdb::NewLRUCache(0));
+  options.env = get_retrying_environment();
   TRY_ASSIGN(const bool is_intact,
-             restore_from_mirror(make_database_options(rocksdb::NewLRUCache(0)), primary_path_,
+             restore_from_mirror(options, primary_path_,
                                  mirror_path_, restored_path_));
   if (!is_intact) return make_error(ErrorCode::kCorrupt, "both copies of a table are damaged");
   return install_database(restored_path_);
@@ -225,6 +231,7 @@ Result<> TableSet::restore() {
 
 Result<> TableSet::salvage() {
   rocksdb::Options options = make_database_options(block_cache_);
+  options.env = get_retrying_environment();
   options.paranoid_checks = false;
   options.disable_auto_compactions = true;
   const auto open_damaged = [&](const Path& path) -> Result<std::unique_ptr<rocksdb::DB>> {
@@ -250,7 +257,10 @@ Result<> TableSet::salvage() {
     TRY(to_result(output->Flush({})));
   }
   // The disk works now, so a read error that was transient must not cost its key range.
-  if (restore()) return remove_tree(salvaged_path_);
+  if (const Result<> restored = restore(); restored || restored.error().code != ErrorCode::kCorrupt) {
+    TRY(restored);
+    return remove_tree(salvaged_path_);
+  }
   TRY(write_file_atomically(report_path_, report.SerializeAsString()));
   TRY(remove_tree(restored_path_));
   return install_database(salvaged_path_);

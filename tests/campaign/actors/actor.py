@@ -1,4 +1,3 @@
-import contextlib
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -15,7 +14,6 @@ class Actor:
         self.directory = testbed.directory.parent
         self.findings = Findings()
         self.end_time = None
-        self.disk_errnos = set()  # Those that the round's schedule injects.
 
     def run_operations(self):
         """Runs until end_time, while faults are injected."""
@@ -34,14 +32,6 @@ class Actor:
                        for index, function in enumerate(functions)]
         for future in futures:
             future.result()
-
-    @contextlib.contextmanager
-    def tolerate_disk_errors(self, *other_errnos):
-        try:
-            yield
-        except OSError as error:
-            if error.errno not in {*self.disk_errnos, *other_errnos}:
-                raise
 
     def add_violation(self, kind, description):
         self.findings.violations.append(f"{kind}: {description}")

@@ -8,7 +8,6 @@ from campaign.actors.actor import Actor
 from campaign.testbed import CLIENTS, FILE_SERVERS, LOCATION_SERVERS
 
 MAX_PROGRESS_GAP_MS = 15_000
-FREEZE_MARGIN_S = 10  # The load's verification needs a majority as soon as the round ends.
 
 
 class ProgressActor(Actor):
@@ -51,7 +50,6 @@ class MajorityActor(Actor):
         self.run_threads([self.freeze_majorities])
 
     def freeze_majorities(self, generator):
-        self.end_time -= FREEZE_MARGIN_S
         for index in itertools.takewhile(lambda _: self.is_running(), itertools.count()):
             nodes = generator.sample(LOCATION_SERVERS, 3)
             self.findings.fault_counts["stop_majority"] += 1

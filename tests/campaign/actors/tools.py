@@ -49,7 +49,8 @@ class ToolActor(ToolRunner):
                 self.testbed.run("backup", "extract", name, "--repository", repository,
                                  "--path", "/", "--output", directory / repository.name)
             for copy in directory.iterdir():
-                if subprocess.run(["diff", "-rq", directory / "volume", copy]).returncode != 0:
+                command = ["diff", "-rq", "--no-dereference", directory / "volume", copy]
+                if subprocess.run(command).returncode != 0:
                     self.add_violation("wrong_data", f"{copy} differs from the volume")
 
 

@@ -25,6 +25,8 @@ namespace {
 
 struct Settings {
   std::atomic<int64_t> clock_offset_s, sync_delay_us, is_stuck, read_errno, write_errno, sync_errno;
+  std::atomic<int64_t> error_period;     // Not 0: only one call in this many fails.
+  std::atomic<int64_t> stall_countdown;  // The directory changes after which the disk is stuck.
 };
 
 enum class Kind : int64_t { kWrite, kSync, kCreate, kRename };  // NOLINT(performance-enum-size)
@@ -39,7 +41,7 @@ struct Record {
   uint64_t payload_size = 0;
 };
 
-const Settings* settings = nullptr;
+Settings* settings = nullptr;
 dev_t disk_device = 0;
 int journal_descriptor = -1;
 
@@ -51,11 +53,11 @@ int journal_descriptor = -1;
   const std::string directory = directory_name;
   const std::string journal_path = directory + "/journal-" + std::to_string(Record{}.time_ns);
   journal_descriptor = open(journal_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
-  const int descriptor = open((directory + "/settings").c_str(), O_RDONLY | O_CLOEXEC);
-  void* mapping = mmap(nullptr, sizeof(Settings), PROT_READ, MAP_SHARED, descriptor, 0);
+  const int descriptor = open((directory + "/settings").c_str(), O_RDWR | O_CLOEXEC);
+  void* mapping = mmap(nullptr, sizeof(Settings), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
   if (mapping == MAP_FAILED || journal_descriptor < 0) abort();
   disk_device = status.st_dev;
-  settings = static_cast<const Settings*>(mapping);
+  settings = static_cast<Settings*>(mapping);
   timespec time{};
   clock_gettime(CLOCK_REALTIME, &time);  // Resolves the symbol before an allocator needs it.
 }
@@ -79,12 +81,24 @@ uint64_t get_parent_inode(const std::string& path) {
   return status.st_dev == disk_device ? status.st_ino : 0;
 }
 
+void wait_while_stuck() {
+  while (settings->is_stuck != 0) usleep(2000);
+}
+
 // Blocks while the disk is stuck. Returns whether the call fails.
 bool inject_fault(const std::atomic<int64_t>& error_number) {
-  while (settings->is_stuck != 0) usleep(2000);
+  static std::atomic<int64_t> call_count = 0;
+  wait_while_stuck();
   const int injected_errno = static_cast<int>(error_number);
-  if (injected_errno != 0) errno = injected_errno;
-  return injected_errno != 0;
+  const int64_t period = std::max<int64_t>(settings->error_period, 1);
+  if (injected_errno == 0 || ++call_count % period != 0) return false;
+  errno = injected_errno;
+  return true;
+}
+
+void prepare_directory_change() {
+  if (settings->stall_countdown-- == 1) settings->is_stuck = 1;
+  wait_while_stuck();
 }
 
 std::string read_range(const std::string& path, int64_t offset, int64_t size) {
@@ -94,6 +108,12 @@ std::string read_range(const std::string& path, int64_t offset, int64_t size) {
   if (CALL_NEXT(pread, descriptor, bytes.data(), size, offset) < 0) abort();
   syscall(SYS_close, descriptor);
   return bytes;
+}
+
+// Returns false if the read fails.
+bool prepare_read(int descriptor) {
+  struct stat status{};
+  return !is_on_disk(descriptor, status) || !inject_fault(settings->read_errno);
 }
 
 // A negative `offset` stands for the file position. Returns false if the write fails.
@@ -111,7 +131,9 @@ bool prepare_write(int descriptor, int64_t size, int64_t offset) {
 
 void record_creation(const char* path) {
   const uint64_t parent = get_parent_inode(path);
-  if (parent != 0 && access(path, F_OK) != 0) append_record({Kind::kCreate, parent}, path);
+  if (parent == 0 || access(path, F_OK) == 0) return;
+  prepare_directory_change();
+  append_record({Kind::kCreate, parent}, path);
 }
 
 }  // namespace
@@ -132,9 +154,11 @@ ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {
                                           off_t offset);
 
 ssize_t pread(int descriptor, void* data, size_t size, off_t offset) {
-  struct stat status{};
-  if (is_on_disk(descriptor, status) && inject_fault(settings->read_errno)) return -1;
-  return CALL_NEXT(pread, descriptor, data, size, offset);
+  return prepare_read(descriptor) ? CALL_NEXT(pread, descriptor, data, size, offset) : -1;
+}
+
+ssize_t read(int descriptor, void* data, size_t size) {
+  return prepare_read(descriptor) ? CALL_NEXT(read, descriptor, data, size) : -1;
 }
 
 int fsync(int descriptor) {
@@ -162,6 +186,7 @@ int open(const char* path, int flags, ...) {
 
 int rename(const char* source, const char* target) noexcept {
   if (const uint64_t parent = get_parent_inode(target)) {
+    prepare_directory_change();
     struct stat status{};
     const int64_t size =
         stat(target, &status) == 0 && S_ISREG(status.st_mode) ? status.st_size : -1;
@@ -175,7 +200,10 @@ int rename(const char* source, const char* target) noexcept {
 // file system.
 int unlink(const char* path) noexcept {
   const uint64_t parent = get_parent_inode(path);
-  if (parent != 0 && access(path, F_OK) == 0) append_record({Kind::kSync, parent});
+  if (parent != 0 && access(path, F_OK) == 0) {
+    prepare_directory_change();
+    append_record({Kind::kSync, parent});
+  }
   return CALL_NEXT(unlink, path);
 }
 

@@ -201,6 +201,15 @@ TEST_F(CallsTest, ErasesTheStateOfOldViewsUnlessTheyAreInUse) {
   EXPECT_OK(wait_for_result(status));
 }
 
+TEST_F(CallsTest, SlowCopyServesAReadThatAnotherDiskFailed) {
+  const auto status = start_operation(client_->get_status(kReadOnly, kFile));
+  receive_call<pb::GetAttributes>().send_error(ErrorCode::kIo);
+  auto slow_call = receive_call<pb::GetAttributes>();
+  run_to_completion(loop_, loop_.sleep_for(300ms));
+  send_release_status(std::move(slow_call), 1);
+  EXPECT_OK(wait_for_result(status));
+}
+
 TEST_F(CallsTest, ReportsDamageOnlyAfterEveryCopyHas) {
   const auto status = start_operation(client_->get_status(kReadOnly, kFile));
   for (int index = 0; index < 3; ++index) {

@@ -137,6 +137,33 @@ TEST_F(CoherenceTest, RemountDoesNotReturnToTheReleaseOfALaggingCopy) {
   }
 }
 
+TEST_F(CoherenceTest, SwitchesReleaseWhenOnlyASilentCopyRetainsTheCurrentOne) {
+  fetch_first_release();
+  observer_.done.set_value();
+  const auto status = start_operation(client_->get_status(kReadOnly, kOtherFile));
+  const auto unanswered_call = receive_call<pb::GetAttributes>();
+  receive_call<pb::GetAttributes>().send_error(ErrorCode::kStale);
+  send_release(9);
+  auto changes = receive_call<pb::ListChanges>();
+  attempts_.clear();
+  changes.reply.set_is_complete(true);
+  changes.send_reply();
+  send_status(receive_call<pb::GetAttributes>(), 1);
+  EXPECT_EQ(get_value(wait_for_result(status)).view.number, 9U);
+}
+
+TEST_F(CoherenceTest, OpenFileWaitsForTheOnlyCopyThatRetainsItsRelease) {
+  fetch_first_release();
+  const View view = client_->find_status(kReadOnly, kFile).value().view;
+  const OpenFile file = client_->open_file(view, kOtherFile);
+  const auto status = start_operation(client_->get_status(view, kOtherFile));
+  auto slow_call = receive_call<pb::GetAttributes>();
+  receive_call<pb::GetAttributes>().send_error(ErrorCode::kStale);
+  run_to_completion(loop_, loop_.sleep_for(300ms));
+  send_status(std::move(slow_call), 1);
+  EXPECT_OK(wait_for_result(status));
+}
+
 TEST_F(CoherenceTest, ServesACachedReleaseWhileNoCopyAnswers) {
   lease_.set_invalidation_sequence(1);
   fetch_first_release();

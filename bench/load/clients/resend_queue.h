@@ -1,0 +1,40 @@
+#pragma once
+
+#include <deque>
+
+#include "rpc/event_loop.h"
+
+namespace cellfs::load {
+
+// Spreads a storm's resends over iterations of the loop, without ever letting it idle. Resending
+// 100,000 refused calls in one iteration would leave the next replies unread for that long, and
+// their measured time would be the generator's instead of the server's. Used on the loop's thread.
+class ResendQueue {
+ public:
+  explicit ResendQueue(rpc::EventLoop& loop) : loop_(loop) {}
+
+  Completion<> wait_for_turn() {
+    if (waiters_.empty()) schedule_batch();
+    return waiters_.emplace_back();
+  }
+
+  bool is_empty() const { return waiters_.empty(); }
+
+ private:
+  static constexpr size_t kBatchSize = 512;
+
+  void schedule_batch() {
+    loop_.defer([this] {
+      for (size_t count = std::min(kBatchSize, waiters_.size()); count > 0; --count) {
+        waiters_.front().set_value();
+        waiters_.pop_front();
+      }
+      if (!waiters_.empty()) schedule_batch();
+    });
+  }
+
+  rpc::EventLoop& loop_;
+  std::deque<Completion<>> waiters_;
+};
+
+}  // namespace cellfs::load

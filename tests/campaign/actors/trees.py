@@ -1,0 +1,69 @@
+"""P1 for every kind of system call, and for transfers that the mount pipelines."""
+
+import contextlib
+import errno
+import itertools
+import os
+import shutil
+import time
+
+from campaign.actors.actor import Actor
+from campaign.actors.mounts import MIN_ORPHAN_LIFETIME_S, MOUNT_HOSTS, MOUNTED_VOLUME
+from campaign.mount import Mount, record_disk_errors
+from support.random_operations import Operations
+
+OPERATIONS_PER_TREE = 200
+ERRNOS_BY_TEXT = {os.strerror(number): number for number in errno.errorcode}
+
+
+class TreeActor(Actor):
+    """Alternates between the mounts of a MountActor, which must precede it."""
+
+    def run_operations(self):
+        self.mounts = [Mount(self.testbed, host, MOUNTED_VOLUME) for host in MOUNT_HOSTS]
+        self.run_threads([self.compare_trees, self.transfer_files])
+
+    def compare_trees(self, generator):
+        for index in itertools.takewhile(lambda _: self.is_running(), itertools.count()):
+            roots = [mount.path / f"tree{index}" for mount in self.mounts]
+            with record_disk_errors(self.mounts, self.findings.disk_errors):
+                self.compare_tree(generator.getrandbits(32), roots, self.directory / roots[0].name)
+                if self.is_running():
+                    shutil.rmtree(generator.choice(roots))
+                    if any(root.name in os.listdir(root.parent) for root in roots):
+                        self.add_violation("stale_read", f"the removed {roots[0].name} is listed")
+
+    def compare_tree(self, seed, roots, local_root):
+        """Performs the same operations in `roots` and in `local_root`."""
+        begin = time.monotonic()
+        local_root.mkdir()
+        roots[0].mkdir()
+        expected, actual = Operations(seed, [local_root] * len(roots)), Operations(seed, roots)
+        with contextlib.closing(expected), contextlib.closing(actual):
+            for index in range(OPERATIONS_PER_TREE):
+                (name, result), (_, expected_result) = actual.perform_next(), expected.perform_next()
+                self.findings.operation_counts["mount"] += 1
+                if result != expected_result or not self.is_running():
+                    break
+                time.sleep(0.002)
+            if result == expected_result or (
+                    result == os.strerror(errno.ESTALE) and expected.has_unlinked_file()
+                    and time.monotonic() >= begin + MIN_ORPHAN_LIFETIME_S):
+                return
+            description = (f"operation {index} of seed {seed}, {name}, gave {result!r:.80} instead "
+                           f"of {expected_result!r:.80} at {time.strftime('%T')}")
+            if isinstance(result, str) and result in ERRNOS_BY_TEXT:
+                raise OSError(ERRNOS_BY_TEXT[result], description)
+            self.add_violation("wrong_data", description)
+
+    def transfer_files(self, generator):
+        while self.is_running():
+            contents = generator.randbytes(generator.randrange(3 << 20))
+            with record_disk_errors(self.mounts, self.findings.disk_errors):
+                (generator.choice(self.mounts).path / "large").write_bytes(contents)
+                for mount in self.mounts:
+                    self.findings.operation_counts["mount"] += 1
+                    if (mount.path / "large").read_bytes() != contents:
+                        self.add_violation("wrong_data", f"the large file on {mount.host} at "
+                                           f"{time.strftime('%T')}")
+            time.sleep(generator.uniform(0, 1))

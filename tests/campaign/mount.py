@@ -1,0 +1,60 @@
+"""Mounts on the testbed's client hosts."""
+
+import contextlib
+import errno
+import re
+import threading
+import time
+
+from campaign.disk_errors import DiskError
+from support.cell import wait_until
+from support.mount import is_mounted
+
+
+class Mount:
+    """Its paths depend only on `host` and `volume`, so several actors can use one daemon."""
+
+    def __init__(self, testbed, host, volume):
+        self.testbed = testbed
+        self.host = host
+        self.volume = volume
+        self.path = testbed.directory / "nodes" / host / "mount" / volume
+        self.log_path = testbed.directory.parent / f"mount-{host}-{volume}.log"
+
+    def start(self, token_file=None):
+        """Retries while faults keep the cell unreachable."""
+        self.path.mkdir(parents=True, exist_ok=True)
+        with self.log_path.open("ab") as log_file:
+            while not is_mounted(self.path):
+                self.daemon = self.testbed.start_program(
+                    self.host, "cellfs", "mount", self.path, "--volume", self.volume,
+                    "--cache-directory", self.testbed.disks[self.host].path / self.volume,
+                    "--foreground", token_file=token_file, stderr=log_file)
+                wait_until(lambda: is_mounted(self.path) or self.daemon.poll() is not None,
+                           timeout_s=200)
+
+    def cut_power(self, generator):
+        """Nothing else may be using the host's disk."""
+        self.daemon.kill()
+        self.daemon.wait()
+        self.testbed.disks[self.host].lose_unsynced_changes(generator)
+        self.testbed.run("unmount", self.path)
+
+    def read_failure_causes(self, log_offset):
+        """Returns those of the calling thread's requests."""
+        log = self.log_path.read_bytes()[log_offset:].decode(errors="replace")
+        return re.findall(f"process {threading.get_native_id()} failed: (.*)", log)
+
+
+@contextlib.contextmanager
+def record_disk_errors(mounts, disk_errors):
+    """Catches an error that a server's disk may have caused, and appends it with its cause."""
+    begin, log_offsets = time.monotonic(), [mount.log_path.stat().st_size for mount in mounts]
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.EIO, errno.ENOSPC, errno.ETIMEDOUT):
+            raise
+        causes = sum(map(Mount.read_failure_causes, mounts, log_offsets), [])
+        disk_errors.append(DiskError(errno.errorcode[error.errno], "; ".join(causes), begin,
+                                     time.monotonic()))
