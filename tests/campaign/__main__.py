@@ -23,7 +23,7 @@ def parse_options():
     add("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4),
         help="concurrent rounds")
     add("--scenario", nargs="+", choices=SCENARIOS,
-        help="taken in turn; otherwise all without overload, and then hardest_case alone")
+        help="taken in turn; otherwise all, and those with overload last and alone")
     add("--seed", type=int, default=random.randrange(10**6), help="of the first round")
     add("--round-duration", type=int, default=30, help="seconds of faults")
     add("--rate-scale", type=float, default=1, help="multiplies the rates of file calls")
@@ -70,8 +70,8 @@ def main():
     totals = Findings()
     for future in futures:
         totals.merge(future.result())
-    if not options.scenario:
-        totals.merge(run_and_print_round(options, "hardest_case", next(round_indexes)))
+    for scenario in [] if options.scenario else OVERLOAD_SCENARIOS:
+        totals.merge(run_and_print_round(options, scenario, next(round_indexes)))
     for title, values in [("Faults", totals.fault_counts), ("Maxima", totals.maxima),
                           ("Checked operations", totals.operation_counts)]:
         print(f"\n{title}", *(f"{values[name]:>15,.0f} {name}" for name in sorted(values)),
