@@ -61,7 +61,7 @@ Result<Certificate> find_certificate(std::string_view certificates_pem, const Ke
   const Bio input = open_text(certificates_pem);
   Certificate certificate;
   do {
-    certificate.reset(PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr));
+    certificate.reset(read_pem(PEM_read_bio_X509, input));
   } while (certificate && X509_check_private_key(certificate.get(), private_key.get()) != 1);
   ERR_clear_error();
   if (certificate) return certificate;

@@ -125,9 +125,9 @@ Result<KerberosContext> accept_kerberos_context(const Path& keytab_file, std::st
   TRY(call_gssapi(gss_accept_sec_context, &context.value, credential.value, &input, &bindings,
                   nullptr, nullptr, &output.value, &flags, nullptr, nullptr));
   // GSSAPI accepts a client that sends no binding, and reports that only in this flag.
-  if ((flags & GSS_C_CHANNEL_BOUND_FLAG) == 0 || (flags & GSS_C_ANON_FLAG) != 0) {
+  if ((flags & GSS_C_CHANNEL_BOUND_FLAG) == 0) {
     return make_error(ErrorCode::kUnauthenticated,
-                      "the Kerberos context is anonymous or not bound to the connection");
+                      "the Kerberos context is not bound to the connection");
   }
   Name client_name;
   Name service_name;
@@ -136,6 +136,9 @@ Result<KerberosContext> accept_kerberos_context(const Path& keytab_file, std::st
   KerberosContext names;
   TRY_ASSIGN(names.client, export_name(client_name));
   TRY_ASSIGN(names.service, export_name(service_name));
+  // MIT's acceptor never sets GSS_C_ANON_FLAG.
+  if (names.client.name == KRB5_WELLKNOWN_NAMESTR "/" KRB5_ANONYMOUS_PRINCSTR)
+    return make_error(ErrorCode::kUnauthenticated, "the Kerberos ticket is anonymous");
   return names;
 }
 

@@ -33,7 +33,7 @@ std::string encode_public_key(const Key& key) {
 }
 
 Result<Key> parse_private_key(std::string_view pem) {
-  Key key(PEM_read_bio_PrivateKey(open_text(pem).get(), nullptr, nullptr, nullptr), EVP_PKEY_free);
+  Key key(read_pem(PEM_read_bio_PrivateKey, open_text(pem)), EVP_PKEY_free);
   ERR_clear_error();
   if (!key) return make_error(ErrorCode::kInvalidArgument, "expected a private key in PEM format");
   return key;
@@ -42,7 +42,7 @@ Result<Key> parse_private_key(std::string_view pem) {
 Result<std::vector<Key>> parse_public_keys(std::string_view pem) {
   const Bio bio = open_text(pem);
   std::vector<Key> keys;
-  while (EVP_PKEY* key = PEM_read_bio_PUBKEY(bio.get(), nullptr, nullptr, nullptr)) {
+  while (EVP_PKEY* key = read_pem(PEM_read_bio_PUBKEY, bio)) {
     keys.emplace_back(key, EVP_PKEY_free);
   }
   ERR_clear_error();

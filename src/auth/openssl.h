@@ -26,6 +26,12 @@ inline Bio open_text(std::string_view text) {
   return Bio(BIO_new_mem_buf(text.empty() ? "" : text.data(), text.size()));
 }
 
+// Calls a PEM_read_bio function. Without a passphrase, it would prompt for one on the terminal.
+auto* read_pem(auto read_function, const Bio& input) {
+  char empty_passphrase[] = "";
+  return read_function(input.get(), nullptr, nullptr, empty_passphrase);
+}
+
 // Returns what write(BIO*) writes. It must return 1.
 std::string capture_text(auto write) {
   const Bio bio(BIO_new(BIO_s_mem()));

@@ -82,6 +82,12 @@ Result<> File::sync_data() const {
   return {};
 }
 
+Result<> File::flush() const {
+  const int duplicate = ::fcntl(get_descriptor(), F_DUPFD_CLOEXEC, 0);
+  if (duplicate < 0 || ::close(duplicate) != 0) return make_file_error("write", path_);
+  return {};
+}
+
 Result<uint64_t> File::get_size() const {
   struct stat status{};
   if (::fstat(get_descriptor(), &status) != 0) return make_file_error("stat", path_);

@@ -46,6 +46,8 @@ class File {
   [[nodiscard]] Result<> write(std::string_view data) const;
   [[nodiscard]] Result<> write_at(uint64_t offset, std::string_view data) const;
   [[nodiscard]] Result<> sync_data() const;
+  // Reports the write errors that a network file system defers until close. Does not sync.
+  [[nodiscard]] Result<> flush() const;
   [[nodiscard]] Result<uint64_t> get_size() const;
   // Takes an exclusive lock until the file, which must be writable, is closed. kLocked if another
   // holder has it.

@@ -83,7 +83,8 @@ class DumpVolume : public ToolCommand {
       return file.write(chunk);
     };
     CO_TRY(co_await tool.read_dump(lookup.volume().server(), request, write_chunk));
-    co_return decoder.check_complete();
+    CO_TRY(decoder.check_complete());
+    co_return file.flush();
   }
 
   std::string name_;

@@ -79,6 +79,7 @@ Result<> write_small_file(const pb::FileStatus& status, const Path& target) {
   if (attributes.type() == pb::FILE_TYPE_REGULAR) {
     TRY_ASSIGN(const File file, temporary.create_file());
     TRY(file.write(status.data()));
+    TRY(file.flush());
   } else if (attributes.type() == pb::FILE_TYPE_SYMLINK) {
     TRY(check_system_call(symlink(attributes.target().c_str(), temporary.get_name()), target));
   } else {
@@ -266,7 +267,8 @@ class Download {
           !is_stream && !reads.empty() && attributes.allocated_bytes() < attributes.size();
       result = co_await write_chunk(chunk, attributes, file, may_be_hole);
     }
-    co_return result;
+    CO_TRY(result);
+    co_return co_await run_on_writer([&] { return file.flush(); });
   }
 
   Task<Result<>> write_chunk(const Result<ReadResult>& chunk, const pb::Attributes& attributes,

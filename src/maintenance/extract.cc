@@ -102,9 +102,9 @@ class ArchiveWriter {
     }
     TRY(check_status(archive_write_set_format_pax(archive_.get())));
     TRY(check_status(archive_write_set_options(archive_.get(), "hdrcharset=BINARY")));
-    if (options.output_path == "-")
-      return check_status(archive_write_open_fd(archive_.get(), STDOUT_FILENO));
-    TRY_ASSIGN(file_, File::open(options.output_path, O_WRONLY | O_CREAT | O_EXCL));
+    TRY_ASSIGN(file_, options.output_path == "-"
+                          ? open_standard_output()
+                          : File::open(options.output_path, O_WRONLY | O_CREAT | O_EXCL));
     return check_status(archive_write_open_fd(archive_.get(), file_->get_descriptor()));
   }
 
@@ -140,7 +140,8 @@ class ArchiveWriter {
 
   Result<> close() {
     TRY(start_node(nullptr));
-    return check_status(archive_write_close(archive_.get()));
+    TRY(check_status(archive_write_close(archive_.get())));
+    return file_ ? file_->flush() : Result<>();
   }
 
  private:
@@ -179,9 +180,18 @@ class ArchiveWriter {
     } else if (!attributes.target().empty()) {
       archive_entry_copy_symlink(entry, attributes.target().c_str());
     }
-    // A warning means that metadata, such as an extended attribute, could not be kept.
-    const int status = archive_write_header(archive_.get(), entry);
-    return status == ARCHIVE_WARN ? Result<>() : check_status(status);
+    // archive_write_header would end the previous entry too, but drops its errors.
+    TRY(check_entry_status(archive_write_finish_entry(archive_.get())));
+    return check_entry_status(archive_write_header(archive_.get(), entry));
+  }
+
+  // A warning means that metadata, such as an extended attribute, could not be kept. But libarchive
+  // ignores the result of close, so a deferred write error appears only when it sets the times.
+  Result<> check_entry_status(int status) const {
+    const int error_number = archive_errno(archive_.get());
+    const bool may_lack_data = error_number == ENOSPC || error_number == EDQUOT ||
+                               error_number == EIO || error_number == ETIMEDOUT;
+    return status == ARCHIVE_WARN && !may_lack_data ? Result<>() : check_status(status);
   }
 
   Result<> check_status(la_ssize_t status) const {

@@ -22,6 +22,8 @@ constexpr char kDescriptionFile[] = "repository.toml";
 constexpr char kCatalogFile[] = "catalog.sqlite";
 constexpr char kTombstoneFile[] = "tombstones";
 
+bool is_writable(const Path& path) { return ::access(path.c_str(), W_OK) == 0; }
+
 Result<> wait_for_lock(const File& file, int operation) {
   if (TEMP_FAILURE_RETRY(flock(file.get_descriptor(), operation)) == 0) return {};
   return make_system_error(errno, "cannot lock " + file.get_path().string());
@@ -79,7 +81,9 @@ Result<std::unique_ptr<Repository>> Repository::open(const Path& directory, bool
   TRY_ASSIGN(const File opening_lock, File::open(directory, O_RDONLY | O_DIRECTORY));
   TRY(wait_for_lock(opening_lock, LOCK_EX));
   TRY_ASSIGN(std::string id, load_repository_id(directory, may_create));
-  TRY_ASSIGN(File lock_file, File::open(directory / kDescriptionFile, O_RDONLY));
+  // On NFS, an exclusive flock needs a writable descriptor.
+  const Path lock_path = directory / kDescriptionFile;
+  TRY_ASSIGN(File lock_file, File::open(lock_path, is_writable(lock_path) ? O_RDWR : O_RDONLY));
   TRY(wait_for_lock(lock_file, LOCK_SH));
 
   auto repository = std::make_unique<Repository>(directory, std::move(id), std::move(lock_file));
@@ -97,8 +101,8 @@ Result<std::unique_ptr<Repository>> Repository::open(const Path& directory, bool
 
 Result<> Repository::load_catalog() {
   // SQLite cannot open a database in WAL mode without creating files beside it.
-  const bool is_writable = ::access(directory_.c_str(), W_OK) == 0;
-  TRY_ASSIGN(catalog_, Catalog::open(is_writable ? directory_ / kCatalogFile : ":memory:"));
+  TRY_ASSIGN(catalog_,
+             Catalog::open(is_writable(directory_) ? directory_ / kCatalogFile : ":memory:"));
   TRY_ASSIGN(const History tombstones, read_tombstones());
   TRY(catalog_->remove_dumps(tombstones));
   std::set<DumpKey> removed_keys;

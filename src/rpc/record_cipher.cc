@@ -104,6 +104,8 @@ Result<> RecordCipher::open_record(std::string_view record, Buffer& plaintext) {
     return make_error(ErrorCode::kCorrupt, "unprotected TLS record after the handshake");
   }
   const size_t size = record.size() - kRecordHeaderBytes - kTagBytes;
+  if (size > kMaxRecordContentBytes + 1)
+    return make_error(ErrorCode::kCorrupt, "a TLS record has {} bytes of plaintext", size);
   const uint8_t* ciphertext = get_bytes(record) + kRecordHeaderBytes;
   char* output = plaintext.extend(size);
   // The bytes join `plaintext` only once they are verified.

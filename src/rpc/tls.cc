@@ -80,7 +80,7 @@ std::shared_ptr<SSL_CTX> create_context(const SSL_METHOD* method) {
 Result<std::vector<Certificate>> parse_certificates(std::string_view pem) {
   const auth::Bio input = auth::open_text(pem);
   std::vector<Certificate> certificates;
-  while (X509* certificate = PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr)) {
+  while (X509* certificate = auth::read_pem(PEM_read_bio_X509, input)) {
     certificates.emplace_back(certificate);
   }
   ERR_clear_error();
@@ -166,8 +166,9 @@ TlsHandshake::TlsHandshake(const ClientTlsContext& context, const std::string& s
   X509_VERIFY_PARAM* parameters = SSL_get0_param(state_->ssl.get());
   X509_VERIFY_PARAM_set_hostflags(
       parameters, X509_CHECK_FLAG_NO_WILDCARDS | X509_CHECK_FLAG_NEVER_CHECK_SUBJECT);
-  // OpenSSL skips the check for an empty or invalid name, so those get one that matches nothing.
-  if (server_name.empty() ||
+  // OpenSSL skips the check for an empty or invalid name, and lets a leading dot match every
+  // subdomain. Those get a name that matches nothing.
+  if (server_name.empty() || server_name.starts_with('.') ||
       X509_VERIFY_PARAM_set1_host(parameters, server_name.data(), server_name.size()) != 1) {
     CHECK(X509_VERIFY_PARAM_set1_host(parameters, "invalid server name", 0) == 1);
   }

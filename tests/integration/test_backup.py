@@ -16,6 +16,7 @@ import pytest
 
 from support.backup import BackedUpVolume, read_tree
 from support.cell import BIN_DIRECTORY, run_cellfs, run_supervisor, wait_until
+from support.identity import create_user
 from support.volumes import list_snapshot_names, put_random_tree
 
 
@@ -375,18 +376,21 @@ def test_incomplete_extraction_is_reported_as_partly_done(volume, tmp_path, verb
 
 
 @pytest.mark.parametrize("command", [
-    "file get {name}:/small {output}", "file get {name}:/medium {output}",
-    "file get {name}:/small -",
-    "backup extract {name} --repository {repository} --path small --output {output}",
-    "backup export {name} --repository {repository} --path small --output {output}",
+    "file get {name}:/small -", "volume dump {name} --output -",
+    "backup export {name} --repository {repository} --output -",
 ])
 def test_write_error_that_only_close_reports_fails_the_command(volume, start_mount, command):
-    volume.write_file("medium", random.randbytes(200_000))
+    cell = volume.cell
+    cell.run("file", "rm", f"{volume.name}:/large")
     volume.back_up()
-    root = start_mount(volume.cell, volume.cell.create_volume("--quota", 1)).path
-    arguments = command.format(name=volume.name, repository=volume.repository, output=root / "new")
-    with contextlib.suppress(OSError), (root / "redirected").open("wb") as output:
-        status = volume.cell.start_command(*arguments.split(), stdout=output).wait()
+    target = cell.create_volume()
+    token_file = create_user(cell, target)
+    cell.run("acl", "set", f"{target}:/", target, "write")
+    root = start_mount(cell, target, token_file=token_file).path
+    arguments = command.format(name=volume.name, repository=volume.repository).split()
+    with contextlib.suppress(OSError), (root / "output").open("wb") as output:
+        cell.run("acl", "set", f"{target}:/", target, "read")
+        status = cell.start_command(*arguments, stdout=output).wait()
     assert status in (1, 3)
 
 

@@ -39,13 +39,17 @@ Result<> copy_durably(const Path& source_path, const Path& target_path, uint64_t
 // A file that is missing or unreadable counts as damaged.
 Result<std::string> read_mirror_file(const Path& path) {
   Result<std::string> contents = read_file(path);
-  if (!contents) contents.error().code = ErrorCode::kCorrupt;
+  if (!contents && !is_resource_exhausted(contents.error()))
+    contents.error().code = ErrorCode::kCorrupt;
   return contents;
 }
 
-bool is_intact_table(const rocksdb::Options& options, const Path& path) {
+Result<bool> is_intact_table(const rocksdb::Options& options, const Path& path) {
   rocksdb::SstFileReader reader(options);
-  return reader.Open(path).ok() && reader.VerifyChecksum().ok();
+  Result<> result = to_result(reader.Open(path));
+  if (result) result = to_result(reader.VerifyChecksum());
+  if (!result && is_resource_exhausted(result.error())) return std::unexpected(result.error());
+  return result.has_value();
 }
 
 Result<> copy_live_files(rocksdb::DB& database, const Path& mirror) {
@@ -79,7 +83,8 @@ Result<> update_mirror(rocksdb::DB& database, const Path& mirror) {
   TRY(make_directories(mirror));
   TRY(to_result(database.DisableFileDeletions()));
   const Result<> result = copy_live_files(database, mirror);
-  TRY(to_result(database.EnableFileDeletions()));
+  // RocksDB disables deletions too, while a failed manifest write leaves the live files uncertain.
+  TRY(to_result(database.EnableFileDeletions(/*force=*/false)));
   return result;
 }
 
@@ -97,10 +102,11 @@ Result<bool> restore_from_mirror(const rocksdb::Options& options, const Path& pr
       TRY(write_file_atomically(output / "CURRENT", name + '\n'));
       continue;
     }
-    if (is_intact_table(options, primary / name)) {
+    TRY_ASSIGN(const bool is_primary_intact, is_intact_table(options, primary / name));
+    if (is_primary_intact) {
       source = primary / name;
-    } else {
-      is_intact &= is_intact_table(options, source);
+    } else if (is_intact) {
+      TRY_ASSIGN(is_intact, is_intact_table(options, source));
     }
     if (link(source.c_str(), (output / name).c_str()) != 0) {
       if (errno != ENOENT) return make_system_error(errno, "link " + source.string());

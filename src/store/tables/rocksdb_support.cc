@@ -49,6 +49,8 @@ rocksdb::Options make_database_options(std::shared_ptr<rocksdb::Cache> block_cac
   options.compaction_readahead_size = kMiB;
   options.avoid_unnecessary_blocking_io = true;
   options.skip_stats_update_on_db_open = true;
+  // After ENOSPC, RocksDB resumes only when this much is free. The ballast must be enough.
+  options.write_buffer_size = 64 * kKiB;
   options.allow_fallocate = false;
   options.info_log = std::make_shared<ErrorLogger>();
   // Every change writes a new manifest, so the mirror never copies one that has decayed.
@@ -67,15 +69,21 @@ Result<std::unique_ptr<rocksdb::DB>> open_database(const rocksdb::Options& optio
 
 Result<> to_result(const rocksdb::Status& status) {
   if (status.ok()) return {};
-  ErrorCode code = ErrorCode::kIo;
-  if (status.IsCorruption()) code = ErrorCode::kCorrupt;
-  // An exhausted resource must not be taken for damage. RocksDB keeps only the errno's text.
-  for (const int error_number : {EMFILE, ENFILE, ENOMEM, EDQUOT}) {
-    if (status.ToString().contains(std::generic_category().message(error_number)))
-      code = ErrorCode::kNoSpace;
+  auto result = make_error(status.IsCorruption() ? ErrorCode::kCorrupt : ErrorCode::kIo,
+                           "metadata tables: {}", status.ToString());
+  if (status.IsNoSpace() || is_resource_exhausted(result.error())) {
+    const bool has_stopped = status.severity() >= rocksdb::Status::Severity::kFatalError;
+    result.error().code = has_stopped ? ErrorCode::kOffline : ErrorCode::kNoSpace;
   }
-  if (status.IsNoSpace()) code = ErrorCode::kNoSpace;
-  return make_error(code, "metadata tables: {}", status.ToString());
+  return result;
+}
+
+// Neither RocksDB nor Error keeps more of an errno than its text.
+bool is_resource_exhausted(const Error& error) {
+  return error.code == ErrorCode::kNoSpace ||
+         std::ranges::any_of(std::array{EMFILE, ENFILE, ENOMEM, EDQUOT}, [&](int error_number) {
+           return error.message.contains(std::generic_category().message(error_number));
+         });
 }
 
 }  // namespace cellfs::store

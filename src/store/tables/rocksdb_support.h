@@ -12,6 +12,11 @@ Result<std::unique_ptr<rocksdb::DB>> open_database(const rocksdb::Options& optio
                                                    const Path& directory);
 
 // Fails with kCorrupt, kNoSpace or kIo.
+// An exhausted resource is kNoSpace, or kOffline if the database refuses writes until it is
+// reopened.
 Result<> to_result(const rocksdb::Status& status);
+
+// Such an error must not be taken for damage.
+bool is_resource_exhausted(const Error& error);
 
 }  // namespace cellfs::store

@@ -50,6 +50,12 @@ Result<uint64_t> read_generation(rocksdb::DB& database) {
   return take_fixed<uint64_t>(bytes);
 }
 
+// Fails with kNoSpace, which callers retry, if `error` is no sign of damage.
+Result<> check_resources(const Error& error) {
+  if (!is_resource_exhausted(error)) return {};
+  return make_error(ErrorCode::kNoSpace, "{}", error.message);
+}
+
 std::unexpected<Error> make_outdated_error(const Path& path) {
   return make_error(ErrorCode::kCorrupt, "{} lacks the latest tables", path.string());
 }
@@ -88,7 +94,8 @@ auto TableSet::run_with_recovery(Operation operation) -> decltype(operation()) {
   std::shared_lock shared_lock(mutex_);
   const uint64_t restore_count = restore_count_;
   auto result = attempt();
-  if (result || result.error().code == ErrorCode::kNoSpace || !is_restorable_) return result;
+  if (result || !is_restorable_) return result;
+  if (result.error().code != ErrorCode::kOffline) TRY(check_resources(result.error()));
   shared_lock.unlock();
 
   const std::unique_lock lock(mutex_);
@@ -96,6 +103,7 @@ auto TableSet::run_with_recovery(Operation operation) -> decltype(operation()) {
     ++restore_count_;
     log_error("restoring {} from its mirror: {}", primary_path_.string(), result.error().message);
     if (const Result<> restored = restore(); !restored) {
+      TRY(check_resources(restored.error()));
       log_error("the next start will salvage {}: {}", primary_path_.string(),
                 restored.error().message);
       is_restorable_ = false;
@@ -192,7 +200,7 @@ Result<> TableSet::open_or_recover() {
   }
   if (!std::filesystem::exists(damage_marker_path_, error)) {
     auto database = open_current(primary_path_);
-    if (database || database.error().code == ErrorCode::kNoSpace) {
+    if (database || is_resource_exhausted(database.error())) {
       TRY_ASSIGN(database_, std::move(database));
       return {};
     }
@@ -223,8 +231,7 @@ Result<> TableSet::restore() {
   rocksdb::Options options = make_database_options(rocksdb::NewLRUCache(0));
   options.env = get_retrying_environment();
   TRY_ASSIGN(const bool is_intact,
-             restore_from_mirror(options, primary_path_,
-                                 mirror_path_, restored_path_));
+             restore_from_mirror(options, primary_path_, mirror_path_, restored_path_));
   if (!is_intact) return make_error(ErrorCode::kCorrupt, "both copies of a table are damaged");
   return install_database(restored_path_);
 }
@@ -248,6 +255,7 @@ Result<> TableSet::salvage() {
     if (!damaged) return add_context(damaged.error(), "neither copy of the tables is usable");
     options = make_database_options(block_cache_);
     options.create_if_missing = true;
+    options.write_buffer_size = rocksdb::Options().write_buffer_size;  // Only a salvage fills it.
     TRY(remove_tree(salvaged_path_));
     TRY_ASSIGN(const auto output, open_database(options, salvaged_path_));
     TRY_ASSIGN(report, salvage_database(**damaged, *output));
@@ -257,7 +265,8 @@ Result<> TableSet::salvage() {
     TRY(to_result(output->Flush({})));
   }
   // The disk works now, so a read error that was transient must not cost its key range.
-  if (const Result<> restored = restore(); restored || restored.error().code != ErrorCode::kCorrupt) {
+  if (const Result<> restored = restore();
+      restored || restored.error().code != ErrorCode::kCorrupt) {
     TRY(restored);
     return remove_tree(salvaged_path_);
   }
