@@ -9,7 +9,7 @@
 
 #include "base/limits.h"
 #include "base/log.h"
-#include "base/time_slice.h"
+#include "base/thread_priority.h"
 
 namespace cellfs {
 

@@ -1,6 +1,7 @@
 #include "store/blob_reader.h"
 
 #include "base/checksum.h"
+#include "base/thread_priority.h"
 #include "store/read_mode.h"
 
 namespace cellfs::store {
@@ -19,6 +20,7 @@ BlobReader::BlobReader(SegmentSet& segments, size_t cache_bytes)
     : segments_(segments), cache_(cache_bytes, kCacheEntryBytes) {}
 
 Result<> BlobReader::read_blobs(std::span<const BlobRead> reads, CachePolicy policy) {
+  yield_if_low_priority();
   while (!reads.empty()) {
     size_t count = 1;
     if (policy == CachePolicy::kBypass || !read_from_cache(reads.front())) {
@@ -35,6 +37,7 @@ Result<> BlobReader::read_blobs(std::span<const BlobRead> reads, CachePolicy pol
 }
 
 Result<std::string> BlobReader::read_unverified(const BlobPointer& blob) {
+  yield_if_low_priority();
   std::string data(blob.size, '\0');
   const auto file = segments_.open_file(blob.segment);
   if (!file && file.error().code == ErrorCode::kNotFound) return data;

@@ -2,15 +2,19 @@
 
 #include <algorithm>
 
+#include "base/thread_priority.h"
+
 namespace cellfs::store {
 namespace {
 
 constexpr int64_t kUpdateOverheadBytes = 128;
 
+uint64_t get_prefix(std::string_view key) { return take_ordered(key); }
+
 }  // namespace
 
 KeyIndex::Shard& KeyIndex::get_shard(std::string_view key) const {
-  return shards_[take_ordered(key) % shards_.size()];
+  return shards_[get_prefix(key) % shards_.size()];
 }
 
 void KeyIndex::apply_operations(std::string_view operations, bool is_replay) {
@@ -53,6 +57,7 @@ int64_t KeyIndex::apply_operation(Updates& updates, const Operation& operation) 
 }
 
 Result<std::optional<std::string>> KeyIndex::get(std::string_view key) const {
+  yield_if_low_priority();
   {
     Shard& shard = get_shard(key);
     const std::lock_guard lock(shard.mutex);
@@ -65,6 +70,7 @@ Result<std::optional<std::string>> KeyIndex::get(std::string_view key) const {
 }
 
 Result<std::vector<KeyValue>> KeyIndex::scan(KeyRange& range, size_t count) const {
+  yield_if_low_priority();
   Shard& shard = get_shard(range.begin);
   KeyRange page = range;  // Shrinks to what every layer has covered.
   Updates updates;
@@ -113,14 +119,20 @@ void KeyIndex::freeze_updates() {
 }
 
 Result<> KeyIndex::write_frozen_updates() {
-  std::vector<TableUpdate> updates;
+  std::map<uint64_t, std::vector<TableUpdate>> updates_by_prefix;
   for (const Shard& shard : shards_) {
-    for (const auto& [key, update] : shard.frozen) updates.push_back({key, update.value});
+    for (const auto& [key, update] : shard.frozen) {
+      yield_if_low_priority();
+      updates_by_prefix[get_prefix(key)].push_back({key, update.value});
+    }
   }
+  std::vector<TableUpdate> updates;
+  for (const auto& [prefix, part] : updates_by_prefix)
+    updates.insert(updates.end(), part.begin(), part.end());
   if (updates.empty()) return {};
-  std::ranges::sort(updates, {}, &TableUpdate::key);
   TRY(tables_.ingest(updates));
   for (Shard& shard : shards_) {
+    yield_if_low_priority();
     Updates written;  // Destroyed outside the lock.
     const std::lock_guard lock(shard.mutex);
     written.swap(shard.frozen);

@@ -4,7 +4,7 @@
 #include "base/cpu_affinity.h"
 #include "base/limits.h"
 #include "base/thread_pool.h"
-#include "base/time_slice.h"
+#include "base/thread_priority.h"
 
 namespace cellfs::store {
 namespace {
@@ -99,7 +99,7 @@ void SegmentWriter::advance_segment() {
 
 void SegmentWriter::run() {
   set_thread_name(options_.thread_name);
-  set_time_slice(100us);  // Preempts the network threads when a sync completes.
+  set_thread_priority(ThreadPriority::kHigh);
   Result<> status;
   bool needs_confirmation = false;
   while (std::unique_ptr<PendingFrame> frame = wait_for_frame(needs_confirmation)) {

@@ -1,6 +1,7 @@
 // Recovery and checkpoints of a Store.
 #include "base/log.h"
 #include "base/random.h"
+#include "base/thread_priority.h"
 #include "store/checkpoint_file.h"
 #include "store/log_replay.h"
 #include "store/store.h"
@@ -134,6 +135,7 @@ bool Store::is_checkpoint_due() const {
 }
 
 void Store::run_periodic_work() {
+  set_thread_priority(ThreadPriority::kLow);
   Result<> result = disk_space_.refresh();
   if (result) result = maintain_tables();
   if (result) return;

@@ -1,6 +1,5 @@
 #include "fileserver/volumes/workers.h"
 
-#include "base/cpu_affinity.h"
 #include "base/cpu_time.h"
 
 namespace cellfs::fileserver {
@@ -21,7 +20,6 @@ void Workers::yield_to_users() {
   const Duration delay = pacer_.charge_work(cpu_time - charged_time, Clock::now());
   lock.unlock();
   charged_time = cpu_time;
-  if (delay > 0s) rotate_thread_cpu();
   std::this_thread::sleep_for(delay);
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/thread_priority.h"
 #include "fileserver/served_partition.h"
 #include "fileserver/volumes/pacer.h"
 #include "rpc/event_loop.h"
@@ -26,6 +27,7 @@ class Workers {
   Task<T> run_work(const ServedPartition& partition, WorkKind kind, Work work) {
     const Completion<T> completion;
     get_pool(partition, kind).post([this, kind, &work, completion] {
+      if (kind != WorkKind::kUrgent) set_thread_priority(ThreadPriority::kLow);
       loop_.post(
           [completion, value = work()]() mutable { completion.set_value(std::move(value)); });
       if (kind != WorkKind::kUrgent) yield_to_users();

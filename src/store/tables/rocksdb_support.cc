@@ -1,6 +1,7 @@
 #include "store/tables/rocksdb_support.h"
 
 #include <rocksdb/cache.h>
+#include <rocksdb/compaction_filter.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
 
@@ -8,6 +9,7 @@
 
 #include "base/limits.h"
 #include "base/log.h"
+#include "base/thread_priority.h"
 #include "store/tables/ingestion_guard.h"
 
 namespace cellfs::store {
@@ -24,6 +26,19 @@ class ErrorLogger : public rocksdb::Logger {
   }
 
   void Logv(const char* /*format*/, va_list /*arguments*/) override {}
+};
+
+// Keeps every key. It is the only code of ours that a compaction runs often.
+class YieldingFilter : public rocksdb::CompactionFilter {
+ public:
+  bool Filter(int /*level*/, const rocksdb::Slice& /*key*/, const rocksdb::Slice& /*value*/,
+              std::string* /*new_value*/, bool* /*is_changed*/) const override {
+    set_thread_priority(ThreadPriority::kLow);
+    yield_if_low_priority();
+    return false;
+  }
+
+  const char* Name() const override { return "YieldingFilter"; }
 };
 
 }  // namespace
@@ -53,6 +68,8 @@ rocksdb::Options make_database_options(std::shared_ptr<rocksdb::Cache> block_cac
   options.write_buffer_size = 64 * kKiB;
   options.allow_fallocate = false;
   options.info_log = std::make_shared<ErrorLogger>();
+  static const auto* const filter = new YieldingFilter;  // Outlives the compaction threads.
+  options.compaction_filter = filter;
   // Every change writes a new manifest, so the mirror never copies one that has decayed.
   options.max_manifest_file_size = 1;
   options.stats_dump_period_sec = 0;

@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "base/log.h"
+#include "base/thread_priority.h"
 #include "store/encoding.h"
 #include "store/tables/ingestion_guard.h"
 #include "store/tables/mirror.h"
@@ -160,8 +161,10 @@ Result<> TableSet::write_table(std::span<const TableUpdate> updates) {
   rocksdb::SstFileWriter writer({}, database_->GetOptions(), nullptr,
                                 /*invalidate_page_cache=*/false);
   TRY(to_result(writer.Open(path)));
-  for (const auto& [key, value] : updates)
+  for (const auto& [key, value] : updates) {
+    yield_if_low_priority();
     TRY(to_result(value ? writer.Put(key, *value) : writer.Delete(key)));
+  }
   TRY(to_result(writer.Put(kGenerationKey, as_bytes(generation_ + 1))));
   TRY(to_result(writer.Finish()));
 

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/periodic_thread.h"
+#include "base/thread_priority.h"
 #include "volume/reclaim/segment_cleaner.h"
 #include "volume/reclaim/snapshot_collector.h"
 #include "volume/staging.h"
@@ -84,6 +85,7 @@ Result<> Reclaimer::reclaim_all() {
 }
 
 Result<> Reclaimer::run_background_pass() {
+  set_thread_priority(ThreadPriority::kLow);
   step_start_time_ = Clock::now();
   step_start_request_count_ = context_.requests.get_added_count();
   TRY(expire_requests());

@@ -1,0 +1,30 @@
+// How the calling thread shares CPUs with the event loops, which keep all of them busy under
+// overload. It affects only speed, so failures are ignored.
+#pragma once
+
+#include "base/clock.h"
+
+namespace cellfs {
+
+enum class ThreadPriority {
+  // Preempts a loop when it wakes. It needs CAP_SYS_NICE or RLIMIT_NICE to have its full effect.
+  kHigh,
+  // Gets a quarter of a CPU that a loop also needs. Less would not do, because the thread takes
+  // locks that calls need.
+  kLow,
+};
+
+// Repeating a call costs nothing.
+void set_thread_priority(ThreadPriority priority);
+
+// Lets a loop run if the calling thread has low priority and has not done so for 500 us, and then
+// continues on the next CPU. Long computations call it often, where they hold no lock that calls
+// need. The kernel alone would preempt them only at its tick, and slow down one loop throughout.
+void yield_if_low_priority();
+
+// Asks the kernel to preempt the calling thread, and the threads that it starts, after `duration`.
+// A thread with a shorter slice runs sooner when it wakes, and gets no more CPU time. It needs no
+// privilege. Kernels before Linux 6.12 ignore it.
+void set_time_slice(Duration duration);
+
+}  // namespace cellfs
