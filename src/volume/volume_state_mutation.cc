@@ -8,6 +8,15 @@ namespace {
 // How many queued mutations a caller of mutate runs before it leaves the rest to a worker.
 constexpr size_t kMaxInlineMutationCount = 8;
 
+// Data that only snapshots still have is rarely read, and would displace live data.
+void evict_replaced_data(const Publication::NodeChange& change, store::BlobReader& reader) {
+  if (!change.before || change.before->extents().empty()) return;
+  const BlobSet live_blobs = get_blobs(get_extents(change.after.get()));
+  for (const store::BlobPointer& blob : get_blobs(get_extents(change.before.get()))) {
+    if (!contains_blob(live_blobs, blob)) reader.remove_from_cache(blob);
+  }
+}
+
 }  // namespace
 
 void VolumeState::mutate(Mutation mutation, ReadMode mode) {
@@ -113,6 +122,8 @@ void VolumeState::commit_changes(Mutation& mutation, ChangeSet& changes, std::st
         on_done(Commit{.result = std::move(result),
                        .position = *position,
                        .info = std::move(publication.info)});
+        for (const Publication::NodeChange& change : publication.live_nodes)
+          evict_replaced_data(change, self->get_store().get_blob_reader());
       });
 }
 
