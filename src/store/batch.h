@@ -17,6 +17,21 @@ struct Operation {
   std::string_view value;  // A BlobPointer for kRetain and kRelease.
 };
 
+inline void append_operation(std::string& operations, const Operation& operation) {
+  operations.push_back(static_cast<char>(operation.type));
+  operations.push_back(static_cast<char>(operation.key.size()));
+  operations.append(as_bytes(static_cast<uint32_t>(operation.value.size())));
+  operations.append(operation.key).append(operation.value);
+}
+
+// Consumes one operation of Batch::get_operations.
+inline Operation take_operation(std::string_view& operations) {
+  const auto type = take_fixed<OperationType>(operations);
+  const auto key_size = take_fixed<uint8_t>(operations);
+  const auto value_size = take_fixed<uint32_t>(operations);
+  return {type, take_bytes(operations, key_size), take_bytes(operations, value_size)};
+}
+
 // Changes that commit atomically. A key has at most 255 bytes, and starts with an ordered integer
 // (encoding.h): its prefix.
 class Batch {
@@ -42,23 +57,12 @@ class Batch {
     constexpr size_t kTypicalBytes = 1000;
     CHECK(operation.key.size() <= UINT8_MAX);
     if (operations_.empty()) operations_.reserve(kTypicalBytes);
-    operations_.push_back(static_cast<char>(operation.type));
-    operations_.push_back(static_cast<char>(operation.key.size()));
-    operations_.append(as_bytes(static_cast<uint32_t>(operation.value.size())));
-    operations_.append(operation.key).append(operation.value);
+    append_operation(operations_, operation);
   }
 
   std::string operations_;
   std::vector<SegmentPin> pins_;
   uint64_t bulk_position_ = 0;  // The last bulk frame that must be durable first.
 };
-
-// Consumes one operation of Batch::get_operations.
-inline Operation take_operation(std::string_view& operations) {
-  const auto type = take_fixed<OperationType>(operations);
-  const auto key_size = take_fixed<uint8_t>(operations);
-  const auto value_size = take_fixed<uint32_t>(operations);
-  return {type, take_bytes(operations, key_size), take_bytes(operations, value_size)};
-}
 
 }  // namespace cellfs::store

@@ -7,8 +7,6 @@
 namespace cellfs::store {
 namespace {
 
-constexpr int64_t kUpdateOverheadBytes = 128;
-
 uint64_t get_prefix(std::string_view key) { return take_ordered(key); }
 
 }  // namespace
@@ -30,30 +28,9 @@ void KeyIndex::apply_operations(std::string_view operations, bool is_replay) {
       if (lock) lock.unlock();
       lock = std::unique_lock(shard.mutex);
     }
-    added_bytes += apply_operation(shard.recent, operation);
+    added_bytes += shard.recent.add_operation(operation);
   }
   recent_bytes_ += added_bytes;
-}
-
-int64_t KeyIndex::apply_operation(Updates& updates, const Operation& operation) {
-  int64_t added_bytes = std::ssize(operation.value);
-  auto entry = updates.lower_bound(operation.key);
-  if (entry == updates.end() || entry->first != operation.key) {
-    entry = updates.emplace_hint(entry, operation.key,
-                                 Update{.is_new = operation.type == OperationType::kInsert});
-    added_bytes += kUpdateOverheadBytes;
-  }
-  Update& update = entry->second;
-  if (update.value) added_bytes -= std::ssize(*update.value);
-  if (operation.type != OperationType::kErase) {
-    update.value = operation.value;
-  } else if (update.is_new) {
-    updates.erase(entry);
-    added_bytes -= kUpdateOverheadBytes;
-  } else {
-    update.value.reset();
-  }
-  return added_bytes;
 }
 
 Result<std::optional<std::string>> KeyIndex::get(std::string_view key) const {
@@ -61,9 +38,9 @@ Result<std::optional<std::string>> KeyIndex::get(std::string_view key) const {
   {
     Shard& shard = get_shard(key);
     const std::lock_guard lock(shard.mutex);
-    for (const Updates* updates : {&shard.recent, &shard.frozen}) {
-      if (const auto entry = updates->find(key); entry != updates->end())
-        return entry->second.value;
+    for (UpdateBuffer* layer : {&shard.recent, &shard.frozen}) {
+      const Updates& updates = layer->get_updates();
+      if (const auto entry = updates.find(key); entry != updates.end()) return entry->second.value;
     }
   }
   return tables_.get(key);
@@ -76,7 +53,7 @@ Result<std::vector<KeyValue>> KeyIndex::scan(KeyRange& range, size_t count) cons
   Updates updates;
   std::unique_lock lock(shard.mutex);
   const uint64_t freeze_count = shard.freeze_count;
-  for (const Updates* layer : {&shard.recent, &shard.frozen}) {
+  for (const Updates* layer : {&shard.recent.get_updates(), &shard.frozen.get_updates()}) {
     size_t copied_count = 0;
     for (auto entry = layer->lower_bound(page.begin);
          entry != layer->end() && entry->first < page.end; ++entry) {
@@ -111,8 +88,8 @@ Result<std::vector<KeyValue>> KeyIndex::scan(KeyRange& range, size_t count) cons
 void KeyIndex::freeze_updates() {
   for (Shard& shard : shards_) {
     const std::lock_guard lock(shard.mutex);
-    CHECK(shard.frozen.empty());
-    shard.frozen.swap(shard.recent);
+    CHECK(shard.frozen.get_updates().empty());
+    std::swap(shard.frozen, shard.recent);
     ++shard.freeze_count;
   }
   recent_bytes_ = 0;
@@ -120,8 +97,11 @@ void KeyIndex::freeze_updates() {
 
 Result<> KeyIndex::write_frozen_updates() {
   std::map<uint64_t, std::vector<TableUpdate>> updates_by_prefix;
-  for (const Shard& shard : shards_) {
-    for (const auto& [key, update] : shard.frozen) {
+  for (Shard& shard : shards_) {
+    std::unique_lock lock(shard.mutex);
+    const Updates& frozen = shard.frozen.get_updates();  // Constant from now on.
+    lock.unlock();
+    for (const auto& [key, update] : frozen) {
       yield_if_low_priority();
       updates_by_prefix[get_prefix(key)].push_back({key, update.value});
     }
@@ -133,9 +113,9 @@ Result<> KeyIndex::write_frozen_updates() {
   TRY(tables_.ingest(updates));
   for (Shard& shard : shards_) {
     yield_if_low_priority();
-    Updates written;  // Destroyed outside the lock.
+    UpdateBuffer written;  // Destroyed outside the lock.
     const std::lock_guard lock(shard.mutex);
-    written.swap(shard.frozen);
+    std::swap(written, shard.frozen);
   }
   return {};
 }

@@ -1,12 +1,10 @@
 #pragma once
 
 #include <array>
-#include <atomic>
-#include <map>
 #include <mutex>
 
-#include "store/batch.h"
 #include "store/tables/table_set.h"
+#include "store/update_buffer.h"
 
 namespace cellfs::store {
 
@@ -35,23 +33,15 @@ class KeyIndex {
   size_t get_recent_bytes() const { return recent_bytes_; }
 
  private:
-  struct Update {
-    std::optional<std::string> value;  // Nothing: erased.
-    bool is_new = false;               // No lower layer has the key.
-  };
-  using Updates = std::map<std::string, Update, std::less<>>;
-
   // All keys of a prefix are in one shard.
   struct Shard {
     std::mutex mutex;
-    Updates recent;
-    Updates frozen;
+    UpdateBuffer recent;
+    UpdateBuffer frozen;
     uint64_t freeze_count = 0;
   };
 
   Shard& get_shard(std::string_view key) const;
-  // Returns the change in memory use.
-  static int64_t apply_operation(Updates& updates, const Operation& operation);
 
   TableSet& tables_;
   mutable std::array<Shard, 4093> shards_;
