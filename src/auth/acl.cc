@@ -11,17 +11,6 @@ constexpr Rights kRightsByLetter[] = {kReadRight,  kLookupRight, kInsertRight,  
 
 }  // namespace
 
-Rights evaluate_acl(const pb::Acl& acl, const Identity& identity) {
-  Rights granted = 0;
-  Rights denied = 0;
-  for (const pb::AclEntry& entry : acl.entries()) {
-    if (identity.matches_principal(PrincipalId{entry.principal()})) {
-      (entry.is_negative() ? denied : granted) |= entry.rights();
-    }
-  }
-  return granted & ~denied & kAllRights;
-}
-
 Result<Rights> parse_rights(std::string_view text) {
   const std::string word = boost::to_lower_copy(std::string(text));
   if (word == "none") return 0;

@@ -20,9 +20,6 @@ inline constexpr Rights kLockRight = 32;
 inline constexpr Rights kAdministerRight = 64;
 inline constexpr Rights kAllRights = 127;
 
-// The union of the matching positive entries, less the matching negative ones.
-Rights evaluate_acl(const pb::Acl& acl, const Identity& identity);
-
 // Whether only its owner may use the file's data, whatever the ACL says.
 inline bool is_private_file(const pb::Attributes& file) {
   return file.type() == pb::FILE_TYPE_REGULAR && (file.mode() & 0066) == 0;

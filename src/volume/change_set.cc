@@ -23,6 +23,21 @@ Result<NodePtr> ChangeSet::get_node(NodeKey key) {
   return state_.get_latest_node(key, mode_);
 }
 
+Result<AclPath> ChangeSet::get_acl_path(InodeId directory) {
+  if (!has_changed_acl_paths() && !get_metadata().has_staging() && state_.are_acl_paths_durable()) {
+    // This fails for a directory that is not durable yet.
+    if (auto path = state_.get_acl_path(directory, kLiveView, mode_)) return path;
+  }
+  return load_acl_path(*this, directory);
+}
+
+bool ChangeSet::has_changed_acl_paths() const {
+  // The metadata selects the nodes that a view shows.
+  return metadata_ || std::ranges::any_of(changes_, [](const auto& entry) {
+           return changes_acl_paths(entry.second.before.get(), entry.second.after.get());
+         });
+}
+
 ChangeSet::Change& ChangeSet::add_change(NodeKey key, NodePtr before) {
   CHECK(key.is_record() || get_metadata().epoch() == initial_info_.metadata->epoch());
   const auto [entry, is_new] = changes_.try_emplace({key});
@@ -104,7 +119,8 @@ bool ChangeSet::is_empty() const {
 
 std::pair<store::Batch, Publication> ChangeSet::finish() {
   Publication publication{.removed_volumes = std::move(removed_volumes_),
-                          .info = {metadata_ ? metadata_ : initial_info_.metadata, usage_}};
+                          .info = {metadata_ ? metadata_ : initial_info_.metadata, usage_},
+                          .changes_acl_paths = has_changed_acl_paths()};
   account_for_blobs();
   for (auto& [key, change] : changes_) {
     if (!change.before && !change.after) continue;

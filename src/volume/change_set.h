@@ -31,6 +31,7 @@ class ChangeSet final : public NodeSource {
   Result<pb::Node*> edit_node(NodeKey key);  // Creates it if necessary.
   pb::Node& create_node(NodeKey key);        // The caller knows that it does not exist.
   Result<> erase_node(NodeKey key);
+  Result<AclPath> get_acl_path(InodeId directory);
 
   // Changes of the representation, without copy-on-write. The caller holds the history mutex.
   // Returns null if `version` was live and has since been replaced.
@@ -55,6 +56,7 @@ class ChangeSet final : public NodeSource {
     bool is_first_in_epoch = false;  // A snapshot shows `before`, or shows that the node is absent.
   };
 
+  bool has_changed_acl_paths() const;
   Change& add_change(NodeKey key, NodePtr before);
   Result<Change*> get_change(NodeKey key);
   pb::Node& get_or_create_node(Change& change) const;

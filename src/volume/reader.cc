@@ -34,6 +34,10 @@ Result<InodePtr> Reader::get_inode(InodeId inode) const {
   return View(*state_, snapshot_, mode_).get_inode(inode);
 }
 
+Result<AclPath> Reader::get_acl_path(InodeId directory) const {
+  return state_->get_acl_path(directory, snapshot_, mode_);
+}
+
 Result<LookupResult> Reader::lookup(InodeId directory, std::string_view name) const {
   View view(*state_, snapshot_, mode_);
   TRY_ASSIGN(InodePtr inode, view.get_directory(directory));

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "volume/types.h"
+#include "volume/acl_path.h"
 
 namespace cellfs::volume {
 
@@ -29,6 +29,7 @@ class Reader {
       : state_(&state), mode_(mode), snapshot_(snapshot) {}
 
   Result<InodePtr> get_inode(InodeId inode) const;
+  Result<AclPath> get_acl_path(InodeId directory) const;
   Result<LookupResult> lookup(InodeId directory, std::string_view name) const;
   Result<Listing> list_directory(InodeId directory, std::string_view after_name,
                                  size_t max_entry_count) const;

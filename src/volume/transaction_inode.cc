@@ -53,6 +53,10 @@ Result<> validate_extended_attributes(const pb::Node& node) {
 
 Result<InodePtr> Transaction::get_inode(InodeId inode) { return changes_.get_inode(inode); }
 
+Result<AclPath> Transaction::get_acl_path(InodeId directory) {
+  return changes_.get_acl_path(directory);
+}
+
 Result<> Transaction::write_file(InodeId inode, uint64_t offset, std::string_view data) {
   if (data.size() > kMaxIoBytes) {
     return make_error(ErrorCode::kTooLarge, "the write has {} bytes; the limit is {}", data.size(),

@@ -61,6 +61,13 @@ Result<NodePtr> VolumeState::get_node(NodeKey key, SnapshotId snapshot, ReadMode
   return node;
 }
 
+Result<AclPath> VolumeState::get_acl_path(InodeId directory, SnapshotId snapshot, ReadMode mode) {
+  View view(*this, snapshot, mode);
+  if (mode == ReadMode::kBlocking || is_removed) return load_acl_path(view, directory);
+  thread_local AclPathCache cache;
+  return cache.get_path({acl_stamp_, snapshot, directory}, view);
+}
+
 Result<NodePtr> VolumeState::get_latest_node(NodeKey key, ReadMode mode) {
   return resolve_node(key, kLiveView, mode, Visibility::kLatest);
 }

@@ -22,6 +22,7 @@ struct Publication {
   std::vector<NodeKey> rewritten_history;
   std::vector<std::shared_ptr<VolumeState>> removed_volumes;
   VolumeInfo info;
+  bool changes_acl_paths = false;
 };
 
 // The state of one volume in memory. Thread-safe.
@@ -40,6 +41,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
 
   // Reading the durable state.
   Result<NodePtr> get_node(NodeKey key, SnapshotId snapshot, ReadMode mode);
+  Result<AclPath> get_acl_path(InodeId directory, SnapshotId snapshot, ReadMode mode);
   Result<> check_view(SnapshotId snapshot) const;
   // Blocks. The first `max_count` versions of a node that die after `epoch`, oldest first.
   Result<std::vector<NodeVersion>> load_versions(NodeKey key, Epoch epoch, size_t max_count) const;
@@ -50,6 +52,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   void mutate(Mutation mutation, ReadMode mode);
   // For the running transaction.
   Result<NodePtr> get_latest_node(NodeKey key, ReadMode mode);
+  bool are_acl_paths_durable() const { return pending_acl_change_count_ == 0; }
 
   Result<SnapshotPin> pin_snapshot(SnapshotId snapshot) const;
   // For the running transaction, whose snapshots need not be durable.
@@ -102,6 +105,8 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   // For ThreadNodeCache. Stamps are by hash of the key, and change only under mutex_.
   static inline std::atomic<uint64_t> last_serial_ = 0;
   alignas(64) const uint64_t serial_ = ++last_serial_;
+  std::atomic<uint64_t> acl_stamp_ = serial_;  // For AclPathCache. Changes after `stamps_`.
+  std::atomic<size_t> pending_acl_change_count_ = 0;
   alignas(64) std::array<std::atomic<uint64_t>, 32> stamps_{};
 
   mutable SpinningSharedMutex mutex_;

@@ -129,6 +129,7 @@ void VolumeState::commit_changes(Mutation& mutation, ChangeSet& changes, std::st
 
 void VolumeState::add_pending_nodes(const Publication& publication) {
   ++pending_commit_count_;
+  if (publication.changes_acl_paths) ++pending_acl_change_count_;
   const std::unique_lock lock(mutex_);
   for (const Publication::NodeChange& change : publication.live_nodes) {
     PendingNode& pending = pending_nodes_[change.key];
@@ -147,6 +148,10 @@ void VolumeState::advance_stamps(const Publication& publication) {
 void VolumeState::publish(const Publication& publication) {
   const std::unique_lock lock(mutex_);
   advance_stamps(publication);
+  if (publication.changes_acl_paths) {
+    acl_stamp_ = ++last_serial_;
+    --pending_acl_change_count_;
+  }
   for (const Publication::NodeChange& change : publication.live_nodes) {
     const auto pending = pending_nodes_.find(change.key);
     if (--pending->second.commit_count > 0) {

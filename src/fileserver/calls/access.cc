@@ -6,6 +6,7 @@
 namespace cellfs::fileserver {
 namespace {
 
+using auth::AclEntries;
 using auth::Rights;
 using volume::Inode;
 using volume::InodePtr;
@@ -21,63 +22,31 @@ Rights get_role_rights(const auth::Identity& identity) {
 
 bool is_stale(const auto& result) { return !result && result.error().code == ErrorCode::kStale; }
 
-bool is_same_acl(const Inode& left, const Inode& right) {
-  return std::ranges::equal(left.acl().entries(), right.acl().entries(),
-                            [](const pb::AclEntry& first, const pb::AclEntry& second) {
-                              return first.principal() == second.principal() &&
-                                     first.rights() == second.rights() &&
-                                     first.is_negative() == second.is_negative();
-                            });
-}
-
-// Calls `visit` with `directory` and its ancestors, until it returns false. Skips an ancestor that
-// has the same ACL as its child, as most have.
-template <typename Visitor>
-Result<> visit_ancestors(InodeSource& source, InodeId directory, Visitor visit) {
-  InodePtr child;
-  for (size_t depth = 0; depth < kMaxDirectoryDepth; ++depth) {
-    TRY_ASSIGN(InodePtr inode, source.get_inode(directory));
-    if (!(child && is_same_acl(*child, *inode)) && !visit(inode)) return {};
-    if (directory == kRootInode) return {};
-    directory = get_parent(*inode);
-    child = std::move(inode);
-  }
-  return make_error(ErrorCode::kNameTooLong, "directories are nested more than {} deep",
-                    kMaxDirectoryDepth);
-}
-
-Result<std::vector<InodePtr>> list_ancestors(InodeSource& source, InodeId directory) {
-  std::vector<InodePtr> ancestors;
-  TRY(visit_ancestors(source, directory, [&](const InodePtr& inode) {
-    ancestors.push_back(inode);
-    return true;
-  }));
-  return ancestors;
-}
-
 // The rights that `acl` grants, or denies, to every member of `principal`.
-Rights get_entry_rights(const pb::Acl& acl, int32_t principal, bool is_negative) {
+Rights get_entry_rights(const AclEntries& acl, PrincipalId principal, bool is_negative) {
   Rights rights = 0;
-  for (const pb::AclEntry& entry : acl.entries()) {
-    if (entry.is_negative() == is_negative &&
-        (entry.principal() == principal || PrincipalId{entry.principal()} == auth::kAnyUserGroup)) {
-      rights |= entry.rights();
+  for (const auth::AclEntry& entry : acl) {
+    if (entry.is_negative == is_negative &&
+        (entry.principal == principal || entry.principal == auth::kAnyUserGroup)) {
+      rights |= entry.rights;
     }
   }
   return rights;
 }
 
 // Whether `acl` gives nobody a right of `mask` that `other` does not, whoever is in which group.
-bool is_acl_subset(const pb::Acl& acl, const pb::Acl& other, Rights mask) {
-  const auto are_covered = [mask](const pb::Acl& entries, const pb::Acl& cover, bool is_negative) {
-    return std::ranges::all_of(entries.entries(), [&](const pb::AclEntry& entry) {
-      return entry.is_negative() != is_negative ||
-             (entry.rights() & mask & ~get_entry_rights(cover, entry.principal(), is_negative)) ==
-                 0;
+bool is_acl_subset(const AclEntries& acl, const AclEntries& other, Rights mask) {
+  const auto are_covered = [mask](const AclEntries& entries, const AclEntries& cover,
+                                  bool is_negative) {
+    return std::ranges::all_of(entries, [&](const auth::AclEntry& entry) {
+      return entry.is_negative != is_negative ||
+             (entry.rights & mask & ~get_entry_rights(cover, entry.principal, is_negative)) == 0;
     });
   };
   return are_covered(acl, other, false) && are_covered(other, acl, true);
 }
+
+AclEntries get_acl(const Inode& directory) { return auth::get_acl_entries(directory.acl()); }
 
 std::unexpected<Error> make_denial(const auth::Identity& identity, const Inode& inode,
                                    Rights alternatives) {
@@ -142,8 +111,8 @@ Result<> AccessChecker::require_transfer(const Inode& inode, const Inode& direct
   if ((parent_rights & auth::kAdministerRight) != 0) return {};
   TRY_ASSIGN(const bool is_subset,
              is_lookup_subset(get_inode_id(directory), get_inode_id(*parent)));
-  if (is_subset &&
-      (is_directory(inode) || is_acl_subset(directory.acl(), parent->acl(), auth::kAllRights))) {
+  if (is_subset && (is_directory(inode) ||
+                    is_acl_subset(get_acl(directory), get_acl(*parent), auth::kAllRights))) {
     return {};
   }
   return make_error(
@@ -153,18 +122,18 @@ Result<> AccessChecker::require_transfer(const Inode& inode, const Inode& direct
 }
 
 Result<bool> AccessChecker::is_lookup_subset(InodeId directory, InodeId other) {
-  TRY_ASSIGN(const auto ancestors, list_ancestors(source_, directory));
-  TRY_ASSIGN(const auto other_ancestors, list_ancestors(source_, other));
-  return std::ranges::all_of(other_ancestors, [&](const InodePtr& other_ancestor) {
-    return std::ranges::any_of(ancestors, [&](const InodePtr& ancestor) {
-      return is_acl_subset(ancestor->acl(), other_ancestor->acl(), auth::kLookupRight);
+  TRY_ASSIGN(const volume::AclPath path, source_.get_acl_path(directory));
+  TRY_ASSIGN(const volume::AclPath other_path, source_.get_acl_path(other));
+  return std::ranges::all_of(other_path, [&](const AclEntries& other_acl) {
+    return std::ranges::any_of(path, [&](const AclEntries& acl) {
+      return is_acl_subset(acl, other_acl, auth::kLookupRight);
     });
   });
 }
 
 // The rights that the directory's own ACL gives, without regard to its ancestors.
-Rights AccessChecker::evaluate_directory(const Inode& directory) {
-  Rights rights = auth::evaluate_acl(directory.acl(), identity_);
+Rights AccessChecker::evaluate_directory(const AclEntries& acl) {
+  Rights rights = auth::evaluate_acl(acl, identity_);
   if (rights != auth::kAllRights && is_volume_owner()) {
     rights |= auth::kAdministerRight | (live_ != nullptr ? kReadRights : auth::kLookupRight);
   }
@@ -173,13 +142,13 @@ Rights AccessChecker::evaluate_directory(const Inode& directory) {
 
 Result<Rights> AccessChecker::get_directory_rights(InodeId directory) {
   if (directory == memoized_directory_) return memoized_rights_;
+  TRY_ASSIGN(const volume::AclPath path, source_.get_acl_path(directory));
   Rights rights = 0;
-  TRY(visit_ancestors(source_, directory, [&](const InodePtr& inode) {
-    const Rights own_rights = evaluate_directory(*inode);
-    if (get_inode_id(*inode) == directory) rights = own_rights;
+  for (const AclEntries& acl : path) {
+    const Rights own_rights = evaluate_directory(acl);
+    if (&acl == &path.front()) rights = own_rights;
     if ((own_rights & auth::kLookupRight) == 0) rights = 0;
-    return rights != 0;
-  }));
+  }
   memoized_directory_ = directory;
   return memoized_rights_ = rights;
 }
@@ -190,7 +159,7 @@ Result<Rights> AccessChecker::get_own_view_rights(const Inode& inode) {
       TRY_ASSIGN(const Rights parent_rights, get_directory_rights(get_parent(inode)));
       if (parent_rights == 0) return 0;
     }
-    const Rights rights = evaluate_directory(inode);
+    const Rights rights = evaluate_directory(get_acl(inode));
     memoized_directory_ = get_inode_id(inode);
     memoized_rights_ = (rights & auth::kLookupRight) != 0 ? rights : 0;
     return rights;

@@ -1,19 +1,16 @@
 // The access rules of docs/access.md.
 #pragma once
 
-#include "auth/acl.h"
-#include "volume/types.h"
+#include "volume/acl_path.h"
 
 namespace cellfs::fileserver {
-
-// Bounds the walk from a directory to the root. No path within PATH_MAX is deeper.
-inline constexpr size_t kMaxDirectoryDepth = 2048;
 
 // One state of a volume: a reader or a transaction.
 class InodeSource {
  public:
   virtual ~InodeSource() = default;
   virtual Result<volume::InodePtr> get_inode(InodeId inode) = 0;
+  virtual Result<volume::AclPath> get_acl_path(InodeId directory) = 0;
   virtual PrincipalId get_volume_owner() = 0;
 };
 
@@ -39,7 +36,7 @@ class AccessChecker {
   Result<bool> is_lookup_subset(InodeId directory, InodeId other);
 
  private:
-  auth::Rights evaluate_directory(const volume::Inode& directory);
+  auth::Rights evaluate_directory(const auth::AclEntries& acl);
   Result<auth::Rights> get_directory_rights(InodeId directory);
   Result<auth::Rights> get_own_view_rights(const volume::Inode& inode);
   Result<auth::Rights> get_live_rights(const volume::Inode& inode);

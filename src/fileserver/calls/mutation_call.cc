@@ -18,6 +18,9 @@ class TransactionSource : public InodeSource {
   Result<volume::InodePtr> get_inode(InodeId inode) override {
     return transaction_.get_inode(inode);
   }
+  Result<volume::AclPath> get_acl_path(InodeId directory) override {
+    return transaction_.get_acl_path(directory);
+  }
   PrincipalId get_volume_owner() override {
     return PrincipalId{transaction_.get_metadata().settings().owner()};
   }

@@ -78,6 +78,9 @@ class ReaderSource : public InodeSource {
 
   const volume::Reader& get_reader() const { return reader_; }
   Result<volume::InodePtr> get_inode(InodeId inode) override { return reader_.get_inode(inode); }
+  Result<volume::AclPath> get_acl_path(InodeId directory) override {
+    return reader_.get_acl_path(directory);
+  }
   PrincipalId get_volume_owner() override { return owner_; }
 
  private:

@@ -2,7 +2,7 @@
 
 #include <sys/stat.h>
 
-#include "auth/acl.h"
+#include "auth/acl_entry.h"
 
 namespace cellfs::maintenance::afs {
 namespace {
@@ -24,7 +24,8 @@ std::vector<std::string> describe_acl_changes(const pb::Acl& acl,
     const auth::Identity identity{.user = PrincipalId{entry.principal()},
                                   .groups = {auth::kAuthenticatedUsersGroup, auth::kAnyUserGroup}};
     const auto denies_lookup = [&](const pb::Acl* ancestor) {
-      return (auth::evaluate_acl(*ancestor, identity) & auth::kLookupRight) == 0;
+      return (auth::evaluate_acl(auth::get_acl_entries(*ancestor), identity) &
+              auth::kLookupRight) == 0;
     };
     if (grants_rights(entry, auth::kAllRights) &&
         std::ranges::any_of(ancestor_acls, denies_lookup)) {

@@ -1,6 +1,6 @@
 #include "auth/directory_authenticator.h"
 
-#include "auth/acl.h"
+#include "auth/acl_entry.h"
 #include "support/proto_text.h"
 #include "support/testing.h"
 
@@ -50,8 +50,9 @@ TEST_F(DirectoryAuthenticatorTest, IdentityObjectChangesOnlyWithTheUsersOwnGroup
   EXPECT_GT(authenticator_.get_generation(), generation);
   const auto acl = parse_text<pb::Acl>(
       "entries {principal: -102 rights: 9} entries {principal: -2 rights: 1 is_negative: true}");
-  EXPECT_EQ(evaluate_acl(acl, *first), kReadRight | kLookupRight);
-  EXPECT_EQ(evaluate_acl(acl, *get_value(authenticator_.authenticate(token_))), kLookupRight);
+  EXPECT_EQ(evaluate_acl(get_acl_entries(acl), *first), kReadRight | kLookupRight);
+  EXPECT_EQ(evaluate_acl(get_acl_entries(acl), *get_value(authenticator_.authenticate(token_))),
+            kLookupRight);
 }
 
 TEST_F(DirectoryAuthenticatorTest, EveryRevocationAppliesToACachedToken) {

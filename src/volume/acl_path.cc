@@ -1,0 +1,49 @@
+#include "volume/acl_path.h"
+
+#include "volume/node_source.h"
+
+namespace cellfs::volume {
+namespace {
+
+constexpr size_t kMaxCachedPathBytes = 1024;
+
+size_t estimate_memory(const AclPath& path) {
+  size_t size = 0;
+  for (const auth::AclEntries& acl : path)
+    size += sizeof(acl) + acl.size() * sizeof(auth::AclEntry);
+  return size;
+}
+
+}  // namespace
+
+Result<AclPath> load_acl_path(NodeSource& source, InodeId directory) {
+  AclPath path;
+  for (size_t depth = 0; depth < kMaxDirectoryDepth; ++depth) {
+    TRY_ASSIGN(const InodePtr inode, source.get_inode(directory));
+    auth::AclEntries acl = auth::get_acl_entries(inode->acl());
+    if (path.empty() || acl != path.back()) path.push_back(std::move(acl));
+    if (directory == kRootInode) return path;
+    directory = InodeId{inode->attributes().parent()};
+  }
+  return make_error(ErrorCode::kNameTooLong, "directories are nested more than {} deep",
+                    kMaxDirectoryDepth);
+}
+
+bool changes_acl_paths(const pb::Node* before, const pb::Node* after) {
+  if (before == nullptr) return false;  // No path leads through a missing node.
+  if (after == nullptr) return is_directory(*before);
+  return (is_directory(*before) || is_directory(*after)) &&
+         (before->attributes().parent() != after->attributes().parent() ||
+          auth::get_acl_entries(before->acl()) != auth::get_acl_entries(after->acl()));
+}
+
+Result<AclPath> AclPathCache::get_path(const Key& key, NodeSource& source) {
+  Slot& slot =
+      slots_[boost::hash_value(std::tie(key.stamp, key.snapshot, key.directory)) % kSlotCount];
+  if (slot.key == key) return slot.path;
+  TRY_ASSIGN(AclPath path, load_acl_path(source, key.directory));
+  if (estimate_memory(path) <= kMaxCachedPathBytes) slot = {key, path};
+  return path;
+}
+
+}  // namespace cellfs::volume

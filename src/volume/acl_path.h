@@ -1,0 +1,49 @@
+// The ACLs that govern access to the contents of a directory.
+#pragma once
+
+#include "auth/acl_entry.h"
+#include "volume/types.h"
+
+namespace cellfs::volume {
+
+class NodeSource;
+
+// Bounds the walk from a directory to the root. No path within PATH_MAX is deeper.
+inline constexpr size_t kMaxDirectoryDepth = 2048;
+
+// The ACLs of a directory and then of its ancestors, without those that equal the preceding one.
+using AclPath = boost::container::small_vector<auth::AclEntries, 1>;
+
+Result<AclPath> load_acl_path(NodeSource& source, InodeId directory);
+
+// Whether replacing the node `before` by `after` can change a path. Either may be null.
+bool changes_acl_paths(const pb::Node* before, const pb::Node* after);
+
+// One thread's most recently used paths. A hit saves a walk that nearly every call needs.
+class AclPathCache {
+ public:
+  struct Key {
+    // Read before the path. Unique within the process, and changes whenever a path of the volume
+    // may have changed.
+    uint64_t stamp = 0;
+    SnapshotId snapshot{};
+    InodeId directory{};
+
+    bool operator==(const Key&) const = default;
+  };
+
+  // Loads the path from `source` after a miss.
+  Result<AclPath> get_path(const Key& key, NodeSource& source);
+
+ private:
+  static constexpr size_t kSlotCount = 32'768;
+
+  struct alignas(64) Slot {
+    Key key;
+    AclPath path;
+  };
+
+  std::vector<Slot> slots_{kSlotCount};
+};
+
+}  // namespace cellfs::volume
