@@ -5,6 +5,7 @@
 #include <openssl/evp.h>
 
 #include "auth/openssl.h"
+#include "base/prefetch.h"
 
 #ifdef __x86_64__
 #include <intel-ipsec-mb.h>
@@ -138,6 +139,12 @@ AesGcm::AesGcm(Library library)
 AesGcm::~AesGcm() = default;
 
 void AesGcm::set_key(const Key& key) { backend_->set_key(key); }
+
+void AesGcm::prefetch_key() const {
+  // The size of intel-ipsec-mb's key schedule. A virtual call would itself wait for the memory.
+  constexpr size_t kBackendBytes = 1088;
+  prefetch_memory(backend_.get(), kBackendBytes);
+}
 
 AesGcm::Tag AesGcm::encrypt(const Nonce& nonce, Bytes associated_data, std::span<uint8_t> data) {
   return backend_->encrypt(nonce, associated_data, data);

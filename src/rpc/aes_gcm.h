@@ -25,6 +25,7 @@ class AesGcm {
   ~AesGcm();
 
   void set_key(const Key& key);
+  void prefetch_key() const;
   // Encrypts `data` in place.
   Tag encrypt(const Nonce& nonce, Bytes associated_data, std::span<uint8_t> data);
   // Returns false if `tag` does not match. `plaintext` is then meaningless.

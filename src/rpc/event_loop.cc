@@ -13,11 +13,13 @@
 #include <unordered_map>
 
 #include "base/file.h"
+#include "base/prefetch.h"
 
 namespace cellfs::rpc {
 namespace {
 
 constexpr size_t kMaxEventCount = 256;
+constexpr size_t kTypicalWatcherBytes = 384;
 
 class CallbackWatcher : public Watcher, public std::enable_shared_from_this<CallbackWatcher> {
  public:
@@ -87,6 +89,9 @@ struct EventLoop::State {
   }
 
   void dispatch_events() {
+    for (const epoll_event& event : ready_events) {
+      if (event.data.ptr != nullptr) prefetch_memory(event.data.ptr, kTypicalWatcherBytes);
+    }
     for (const epoll_event& event : ready_events) {
       was_active = true;
       if (auto* watcher = static_cast<Watcher*>(event.data.ptr)) {

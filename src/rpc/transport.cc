@@ -30,6 +30,7 @@ Result<> Transport::start_handshake(std::unique_ptr<TlsHandshake> handshake) {
 
 Result<size_t> Transport::receive() {
   thread_local std::vector<char> ciphertext(kMaxRecordBytes + kChunkBytes);
+  if (cipher_) cipher_->prefetch_keys();  // They arrive during the system call.
   const size_t prefix_size = partial_record_.get_size();
   const ssize_t size = recv(socket_.get(), ciphertext.data() + prefix_size, kChunkBytes, 0);
   if (size == 0) return make_error(ErrorCode::kUnavailable, "the peer closed the connection");

@@ -8,6 +8,8 @@
 #include <mutex>
 #include <optional>
 
+#include "base/prefetch.h"
+
 namespace cellfs::store {
 
 // A thread-safe map that keeps the sum of its charges within a capacity, by second-chance eviction.
@@ -23,9 +25,13 @@ class Cache {
     const std::lock_guard lock(shard.mutex);
     const auto entry = shard.entries.find(key);
     if (entry == shard.entries.end() || !entry->second.has_value) return std::nullopt;
-    entry->second.is_referenced = true;
+    // A needless store would take the cache line from other CPUs.
+    if (!entry->second.is_referenced) entry->second.is_referenced = true;
     return entry->second.value;
   }
+
+  // Lets a later `find` overlap its first CPU cache miss with the caller's.
+  void prefetch(const Key& key) { prefetch_memory(&get_shard(key), 2 * kCacheLineBytes); }
 
   // Replaces an existing value.
   void insert(const Key& key, Value value, size_t charge) {
@@ -73,7 +79,7 @@ class Cache {
     bool is_referenced = false;
   };
 
-  struct Shard {
+  struct alignas(64) Shard {
     void set_charge(Entry& entry, size_t entry_charge) {
       charge.store(charge + entry_charge - entry.charge, std::memory_order_relaxed);
       entry.charge = entry_charge;

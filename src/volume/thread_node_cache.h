@@ -42,7 +42,7 @@ class ThreadNodeCache {
   // An occasional miss shows the shared cache that the node is still in use.
   static constexpr uint32_t kMaxHitCount = 256;
 
-  struct Slot {
+  struct alignas(64) Slot {
     Key key;
     NodePtr node;
     uint32_t remaining_hit_count = 0;

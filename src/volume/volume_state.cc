@@ -52,6 +52,9 @@ Result<> VolumeState::check_view_locked(SnapshotId snapshot) const {
 Result<NodePtr> VolumeState::get_node(NodeKey key, SnapshotId snapshot, ReadMode mode) {
   if (mode == ReadMode::kBlocking || is_removed)
     return resolve_node(key, snapshot, mode, Visibility::kDurable);
+  // Most lookups go on to the shared cache, and these misses would otherwise follow one another.
+  prefetch_memory(&mutex_, sizeof(mutex_) + sizeof(durable_info_) + sizeof(pending_nodes_));
+  context_.node_cache.prefetch({id_, key});
   thread_local ThreadNodeCache cache;
   const ThreadNodeCache::Key cache_key{serial_, key, snapshot, get_stamp(key)};
   if (NodePtr node = cache.find_node(cache_key)) return node;

@@ -61,10 +61,11 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   bool try_retire_snapshot(SnapshotId snapshot);
   bool is_pinned(SnapshotId snapshot) const;
 
-  std::atomic<bool> is_removed = false;
   std::atomic<bool> needs_collection =
       true;  // May have a snapshot to delete or a stream to discard.
   std::atomic<uint64_t> staging_generation = 0;  // Fences earlier receivers.
+  // Starts the cache line that every read needs, and that rarely changes.
+  alignas(64) std::atomic<bool> is_removed = false;
 
  private:
   enum class Visibility { kDurable, kLatest };
@@ -104,7 +105,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   const StorageId id_;
   // For ThreadNodeCache. Stamps are by hash of the key, and change only under mutex_.
   static inline std::atomic<uint64_t> last_serial_ = 0;
-  alignas(64) const uint64_t serial_ = ++last_serial_;
+  const uint64_t serial_ = ++last_serial_;
   std::atomic<uint64_t> acl_stamp_ = serial_;  // For AclPathCache. Changes after `stamps_`.
   std::atomic<size_t> pending_acl_change_count_ = 0;
   alignas(64) std::array<std::atomic<uint64_t>, 32> stamps_{};
