@@ -12,8 +12,9 @@ namespace {
 constexpr size_t kTargetFrameBytes = 4 * kMiB;
 constexpr size_t kMaxFreeFrameCount = 8;
 // A sync costs as much CPU as several commits, so a busy log syncs less often than it could.
-constexpr size_t kBusyCommitCount = 8;
-constexpr Duration kBusyFrameInterval = 1ms;
+constexpr int64_t kBusyCommitCount = 8;
+constexpr Duration kFrameIntervalPerCommit = 125us;
+constexpr Duration kMaxFrameInterval = 2500us;
 constexpr size_t kMaxSmallFrameBytes = 32 * kKiB;
 constexpr size_t kZeroFillBytes = 512 * kKiB;
 constexpr Duration kConfirmationDelay = 100ms;
@@ -104,7 +105,7 @@ void SegmentWriter::run() {
   bool needs_confirmation = false;
   while (std::unique_ptr<PendingFrame> frame = wait_for_frame(needs_confirmation)) {
     const TimePoint start_time = Clock::now();
-    const bool is_busy = frame->commits.size() >= kBusyCommitCount;
+    const int64_t commit_count = std::ssize(frame->commits);
     if (status) status = write_frame(frame->builder);
     options_.on_frame_done(frame->builder, status);
     Result<uint64_t> position = frame->builder.get_address().position;
@@ -113,9 +114,10 @@ void SegmentWriter::run() {
     needs_confirmation = !frame->builder.get_operations().empty();
     frame->commits.clear();
     frame->pin.reset();
-    if (is_busy) {
+    if (commit_count >= kBusyCommitCount) {
       rotate_thread_cpu();
-      std::this_thread::sleep_for(start_time + kBusyFrameInterval - Clock::now());
+      const Duration interval = std::min(commit_count * kFrameIntervalPerCommit, kMaxFrameInterval);
+      std::this_thread::sleep_for(start_time + interval - Clock::now());
     }
 
     const std::lock_guard lock(mutex_);
