@@ -11,6 +11,7 @@ constexpr int kMaxDebtInBursts = 25;
 constexpr Duration kRecentCostWindow = 500ms;
 constexpr int kSimilarCostRatio = 2;
 constexpr int kMaxOvertakeBursts = 3;
+constexpr int kMaxSkippedEntryCount = 8;
 
 Duration scale_duration(Duration duration, double factor) {
   return std::chrono::duration_cast<Duration>(duration * factor);
@@ -92,13 +93,17 @@ FairQueue::Entry& FairQueue::peek_next() {
   // Bounds the delay of light flows when an overload starts, and heavy ones still look similar.
   if (entries_.rbegin()->expiry_time_ - kMaxOvertakeBursts * burst_ > fair_entry.expiry_time_)
     return fair_entry;
-  Flow& oldest_flow = *entries_.begin()->flow_;
-  const bool is_similar = oldest_flow.is_linked() && oldest_flow.share_ == 0 &&
-                          fair_flow.share_ == 0 &&
-                          oldest_flow.virtual_time_ < fair_flow.virtual_time_ + burst_ &&
-                          get_recent_cost(oldest_flow.recent_) <
-                              kSimilarCostRatio * get_recent_cost(fair_flow.recent_) + burst_ / 8;
-  return is_similar ? oldest_flow.entries_.front() : fair_entry;
+  const Duration max_similar_cost = kSimilarCostRatio * get_recent_cost(fair_flow.recent_) + burst_;
+  auto entry = entries_.begin();
+  for (int count = 0; count < kMaxSkippedEntryCount && *entry < fair_entry; ++count, ++entry) {
+    Flow& flow = *entry->flow_;
+    if (flow.is_linked() && flow.share_ == 0 && fair_flow.share_ == 0 &&
+        flow.virtual_time_ < fair_flow.virtual_time_ + burst_ &&
+        get_recent_cost(flow.recent_) < max_similar_cost) {
+      return flow.entries_.front();
+    }
+  }
+  return fair_entry;
 }
 
 FairQueue::Entry& FairQueue::pop_next() {
