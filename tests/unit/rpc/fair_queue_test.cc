@@ -57,7 +57,7 @@ TEST_F(FairQueueTest, FixedShareDoesNotDependOnTheNumberOfUsers) {
 }
 
 TEST_F(FairQueueTest, OldEntryPrecedesNewOneOnlyIfTheirFlowsAreSimilar) {
-  for (const auto& [cost, is_old_expected] : {std::pair(100us, true), std::pair(1500us, false)}) {
+  for (const auto& [cost, is_old_expected] : {std::pair(100us, true), std::pair(2500us, false)}) {
     Source old_source(cost, 0);
     Source new_source(cost, 0);
     FairQueue queue(2ms);
@@ -66,6 +66,17 @@ TEST_F(FairQueueTest, OldEntryPrecedesNewOneOnlyIfTheirFlowsAreSimilar) {
     queue.push(new_source.flow, new_source, TimePoint(50ms));
     EXPECT_EQ(&queue.pop_next(), is_old_expected ? &old_source : &new_source);
   }
+}
+
+TEST_F(FairQueueTest, SimilarFlowsKeepTheirOrderBehindAHeavyOne) {
+  FairQueue queue(2ms);
+  TimePoint expiry_time(40ms);
+  for (const Duration cost : {10'000us, 500us, 0us}) {
+    Source& source = sources_.emplace_back(cost, 0);
+    queue.charge(source.flow, cost);
+    queue.push(source.flow, source, expiry_time += 3ms);
+  }
+  EXPECT_EQ(&queue.pop_next(), &*std::next(sources_.begin()));
 }
 
 TEST_F(FairQueueTest, LightFlowPrecedesEveryBackloggedFlow) {
