@@ -2,11 +2,23 @@
 # misses its atomic operations. A data race is omitted only if RocksDB itself made both accesses.
 BEGIN { RS = "==================\n" }
 
-/SUMMARY: |runtime error:/ {
-  report = $0
-  access_count = gsub(/ of size [0-9]+ at [^\n]*\n +#0 [^\n]*\n +#1 [^\n]*librocksdb\.so/, "")
-  if (report ~ /ThreadSanitizer: data race/ && access_count == 2) next
-  print report
+# The first frame outside the sanitizer and the standard library says whose access it is.
+function count_rocksdb_accesses(report, lines, line_count, line_index, line, is_in_access, count) {
+  line_count = split(report, lines, "\n")
+  for (line_index = 1; line_index <= line_count; line_index++) {
+    line = lines[line_index]
+    if (line ~ /([Rr]ead|[Ww]rite) of size/) {
+      is_in_access = 1
+    } else if (is_in_access && line !~ /#0 .* <null> \(cellfs|\/include\/c\+\+\//) {
+      count += line ~ /librocksdb\.so/
+      is_in_access = 0
+    }
+  }
+  return count
+}
+
+/SUMMARY: |runtime error:/ && !(/data race/ && count_rocksdb_accesses($0) == 2) {
+  print
   has_report = 1
 }
 

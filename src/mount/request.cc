@@ -33,7 +33,7 @@ bool has_termination_signal(pid_t thread_id) {
 // Whether the errno alone does not tell the user what happened.
 bool needs_log_record(const Error& error, int error_number) {
   return error_number == EIO || error_number == ETIMEDOUT || error_number == ENODEV ||
-         error.code == ErrorCode::kUnauthenticated;
+         error_number == ENOSPC || error.code == ErrorCode::kUnauthenticated;
 }
 
 }  // namespace

@@ -63,6 +63,11 @@ def main():
         sys.exit("cannot create network and PID namespaces: run as root")
     if not (BIN_DIRECTORY / "cellfs-rpc-bridge").exists():
         sys.exit(f"{BIN_DIRECTORY} lacks the test programs: run `scripts/build.sh release all`")
+    # The load is open loop, so without these CPUs its backlog starves every program of the round.
+    required_cpu_count = options.jobs * (1 + 3 * options.rate_scale)
+    if options.jobs > 1 and required_cpu_count > len(os.sched_getaffinity(0)):
+        sys.exit(f"--jobs {options.jobs} at --rate-scale {options.rate_scale} requires "
+                 f"{required_cpu_count:.0f} CPUs")
     round_indexes, end_time = itertools.count(), time.monotonic() + options.duration
     with ThreadPoolExecutor(options.jobs) as executor:
         futures = [executor.submit(run_rounds, options, round_indexes, end_time)

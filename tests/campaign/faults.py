@@ -2,12 +2,14 @@
 
 import contextlib
 import errno
+import functools
 import os
 import shutil
 import signal
 import tempfile
 import time
 
+from campaign.mount import Mount
 from campaign.testbed import CLIENTS, FILE_SERVERS, HOSTS
 from support.cell import wait_until
 
@@ -182,9 +184,16 @@ def fail_disk_calls(testbed, host, generator):
 
 
 @contextlib.contextmanager
-def fail_disk(testbed, host, generator):
+def fail_some_disk_calls(testbed, host, generator):
+    with (override_setting(testbed, host, "error_period", generator.randint(2, 40)),
+          fail_disk_calls(testbed, host, generator)):
+        yield
+
+
+@contextlib.contextmanager
+def fail_disk(testbed, host, generator, failure=fail_disk_calls):
     """An I/O error stops the partition, so the repair ends with a restart."""
-    with fail_disk_calls(testbed, host, generator):
+    with failure(testbed, host, generator):
         yield
     with generator.choice([kill_node, cut_power])(testbed, host, generator):
         pass
@@ -193,8 +202,7 @@ def fail_disk(testbed, host, generator):
 @contextlib.contextmanager
 def fail_disk_intermittently(testbed, host, generator):
     """Most calls succeed, so a start gets partway before it meets an error."""
-    with (override_setting(testbed, host, "error_period", generator.randint(2, 40)),
-          fail_disk(testbed, host, generator)):
+    with fail_disk(testbed, host, generator, fail_some_disk_calls):
         if generator.random() < 0.7:
             testbed.signal_server(host, signal.SIGKILL)
         yield
@@ -250,6 +258,31 @@ def replace_member(testbed, host, generator):
     with empty_disk(testbed, host, generator):
         yield
     run_until_done("add", host, "{}:{}".format(*testbed.get_address(host)))
+
+
+@contextlib.contextmanager
+def restore_volume(testbed, host, generator):
+    """Loses a disk after a backup and a later write. The volume must not answer without that write
+    until an operator has restored it. Then no mount may answer with it."""
+    run_command = functools.partial(testbed.run_until_success, CLIENTS[0])
+    volume, saved_text = f"ready.{host}", str(generator.random())
+    repository_options = ["--repository", testbed.directory.parent / "repository-restores"]
+    mount = Mount(testbed, CLIENTS[2], volume)
+    mount.start()
+    (mount.path / "file").write_text(saved_text)
+    run_command("backup", "run", "--volume", volume, *repository_options)
+    recoveries = [["backup", "restore", volume, *repository_options]]
+    with roll_back_disk(testbed, host, generator):
+        (mount.path / "file").write_text("lost")
+        yield
+    if generator.random() < 0.5:
+        recoveries.append(["volume", "accept-loss", volume])
+    else:
+        with empty_disk(testbed, host, generator):
+            pass
+    assert testbed.run("file", "get", f"{volume}:/file", "-", status=None).returncode != 0
+    run_command(*generator.choice(recoveries))
+    assert (mount.path / "file").read_text() == saved_text
 
 
 # A mount reports ETIMEDOUT if the error follows an attempt whose outcome is unknown.

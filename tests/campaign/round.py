@@ -49,7 +49,7 @@ def check_disk_errors(findings, disk_faults):
 
 def run_scenario(options, findings):
     scenario = SCENARIOS[options.scenario]
-    testbed = Testbed(options.directory / "cell")
+    testbed = Testbed(options.directory / "cell", scenario.partitions)
     load = Load(testbed, scenario, options)
     actors = [make_actor(testbed, options.seed) for make_actor in scenario.actors
               if options.only_actors is None or make_actor.__name__ in options.only_actors]

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from campaign import faults
 from campaign.actors.access import AccessActor
+from campaign.actors.administration import DirectoryActor, PlacementActor
 from campaign.actors.claims import ClaimActor
 from campaign.actors.locations import LocationActor
 from campaign.actors.mounts import MountActor
@@ -35,6 +36,7 @@ class Scenario:
     workloads: tuple = ("shared",)
     load_options: tuple = ("--faulted-node", "all")
     check_load_result: Callable = lambda result, findings: None
+    partitions: tuple = ("data",)  # Of each file server, all on its one disk.
     min_duration_s: int = 0
     # The load outlasts the faults. Its verification restores dumps, which needs every server.
     load_extension_s: int = 3
@@ -124,6 +126,27 @@ SCENARIOS = {
         FaultSequence(faults.CRASH_FAULTS, SERVERS, (0.05, 1), (1, 4)),
     ], actors=(LocationActor, ReleaseMountActor),
         load_options=("--faulted-node", "all", "--lost-server", LOST_SERVER)),
+    "restores": Scenario([
+        FaultSequence([faults.restore_volume], [LOST_SERVER], (0.1, 2), (1, 4)),
+        FaultSequence([faults.crash_server, *faults.NETWORK_FAULTS], SERVERS, (0.1, 3)),
+        FaultSequence([faults.crash_server, *faults.NETWORK_FAULTS], [SYNC_SITE, LOST_SERVER],
+                      (0.1, 3)),
+    ], actors=(ReleaseMountActor,),
+        load_options=("--faulted-node", "all", "--lost-server", LOST_SERVER)),
+    "administration": Scenario([
+        FaultSequence(faults.SERVER_FAULTS, FILE_SERVERS, (0.1, 4)),
+        FaultSequence(faults.CRASH_FAULTS, FILE_SERVERS, (0.05, 1), (1, 4)),
+        FaultSequence([*faults.CRASH_FAULTS, faults.cut_power_at_directory_change],
+                      LOCATION_SERVERS, (0.1, 3), (1, 4)),
+        FaultSequence(faults.DATA_LOSS_FAULTS, LOCATION_SERVERS[:1], (0.5, 6)),
+    ], actors=(MountActor, TreeActor, ReleaseMountActor, SnapshotActor, PlacementActor,
+               DirectoryActor), partitions=("data/a", "data/b")),
+    "storm_with_crashes": Scenario([
+        FaultSequence([*faults.CRASH_FAULTS, *RESTARTS], FILE_SERVERS, (0.05, 1), (1, 4)),
+        FaultSequence([faults.drop_replies, faults.stop_server, faults.lose_packets,
+                       faults.slow_disk], FILE_SERVERS, (0.1, 3)),
+    ], actors=(MountActor, TreeActor, ToolActor),
+        workloads=("shared", "retry_storm", "bulk", "bulk_storm")),
     "long_outages": Scenario([
         FaultSequence([faults.isolate_host], CLIENTS[1:], (22, 26), (2, 5)),
         FaultSequence(OUTAGES, FILE_SERVERS[2:], (21, 26), (2, 5)),

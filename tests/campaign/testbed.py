@@ -17,8 +17,8 @@ LOCATION_SERVERS = [f"location-{index}" for index in range(5)]
 SERVERS = FILE_SERVERS + LOCATION_SERVERS
 CLIENTS = [f"client-{index}" for index in range(3)]
 HOSTS = SERVERS + CLIENTS
-FILE_SERVER_SECTION = """file_server = { data_directories = ["data"], thread_count = 2, \
-cache_size = "16M", allow_damage_injection = true }"""
+FILE_SERVER_SECTION = """file_server = {{ data_directories = {}, thread_count = 2, \
+cache_size = "16M", allow_damage_injection = true }}"""
 LOCATION_SERVER_SECTION = 'location_server = { data_directory = "data" }'
 
 
@@ -35,8 +35,9 @@ def list_thread_states(pid):
 class Testbed(Cell):
     """Needs private network, mount and PID namespaces, whose end cleans up everything."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, partitions):
         super().__init__(directory)
+        self.file_server_section = FILE_SERVER_SECTION.format(list(partitions))
         self.network = Network()
         self.supervisors = {}
         for host in HOSTS:
@@ -61,7 +62,7 @@ class Testbed(Cell):
             host = "{self.network.addresses[node]}"
             runtime_directory = "run"
             supervisor = {{ log_directory = "log" }}
-            {FILE_SERVER_SECTION if node in FILE_SERVERS else LOCATION_SERVER_SECTION}
+            {self.file_server_section if node in FILE_SERVERS else LOCATION_SERVER_SECTION}
         """
 
     def start_program(self, host, program, *arguments, token_file=None, **options):

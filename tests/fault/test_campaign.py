@@ -7,31 +7,31 @@ import pytest
 from campaign.runner import can_create_namespaces, run_round
 from campaign.scenarios import OVERLOAD_SCENARIOS, SCENARIOS
 
-# Twelve hosts share them. With fewer, the flood's generators take the CPU time of the servers.
-MIN_OVERLOAD_CPU_COUNT = 16
+# Twelve hosts share the CPUs, and P5 assumes that each gets CPU time. On two CPUs, the wait for one
+# exceeds the limit on busy replies by itself.
+CPU_COUNT = len(os.sched_getaffinity(0))
+BUSY_LIMIT_CPU_COUNT = 8
+FULL_RATE_CPU_COUNT = 16
 
 pytestmark = pytest.mark.skipif(not can_create_namespaces(), reason="requires root")
 
 
-def list_violations(scenario, rate_scale, output_directory):
+def check_round(scenario, rate_scale, output_directory):
     findings = run_round(scenario, 1, 20, rate_scale, output_directory)
-    print(f"logs: {output_directory}")
-    assert findings.violations or (findings.fault_counts and findings.operation_counts["file"] > 0)
-    return findings.violations
+    violations = [violation for violation in findings.violations
+                  if CPU_COUNT >= BUSY_LIMIT_CPU_COUNT or "busy_reply_ms" not in violation]
+    assert not violations, "\n".join([str(output_directory), *violations[:10]])
+    assert findings.fault_counts and findings.operation_counts["file"] > 0
 
 
-@pytest.mark.parametrize("scenario", SCENARIOS)
+@pytest.mark.parametrize("scenario", [name for name in SCENARIOS if name not in OVERLOAD_SCENARIOS])
 def test_scenario_has_no_violation(scenario, tmp_path):
-    """Runs beside other tests, so an overload's time limits are left to the next test."""
-    violations = [violation for violation in list_violations(scenario, 0.3, tmp_path)
-                  if not (scenario in OVERLOAD_SCENARIOS and violation.startswith("time_limit"))]
-    assert not violations, "\n".join(violations[:10])
+    check_round(scenario, 0.3, tmp_path)
 
 
 @pytest.mark.time_limit
-@pytest.mark.skipif(len(os.sched_getaffinity(0)) < MIN_OVERLOAD_CPU_COUNT,
-                    reason=f"requires {MIN_OVERLOAD_CPU_COUNT} CPUs")
 @pytest.mark.parametrize("scenario", OVERLOAD_SCENARIOS)
 def test_overload_keeps_the_time_limits(scenario, tmp_path):
-    violations = list_violations(scenario, 1, tmp_path)
-    assert not violations, "\n".join(violations[:10])
+    if scenario == "retry_storm" and CPU_COUNT < FULL_RATE_CPU_COUNT:
+        pytest.skip(f"requires {FULL_RATE_CPU_COUNT} CPUs")
+    check_round(scenario, 1 if CPU_COUNT >= FULL_RATE_CPU_COUNT else 0.3, tmp_path)

@@ -47,7 +47,8 @@ class Operations:
                 stack.callback(os.close, descriptor)
 
     def has_unlinked_file(self):
-        return any(os.fstat(descriptor).st_nlink == 0 for descriptor in set(self.descriptors) - {-1})
+        return any(os.fstat(descriptor).st_nlink == 0
+                   for descriptor in set(self.descriptors) - {-1})
 
     def choose_relative_path(self):
         return "/".join(self.generator.choices("abcde", k=self.generator.choice([1, 1, 1, 2, 3])))

@@ -90,6 +90,10 @@ void FileService::recall_callbacks() {
   state_->horizon.retract();
 }
 
+TimePoint FileService::get_inherited_lease_end() const {
+  return state_->start_time + state_->lease_duration;
+}
+
 void FileService::start_grace_period(VolumeId volume) {
   state_->holds.start_grace_period(volume, Clock::now());
 }

@@ -52,6 +52,8 @@ class FileService {
   // callbacks on read-write volumes and grants no more. Blocks until every client has confirmed
   // that or lost its lease. Calls are still served.
   void recall_callbacks();
+  // When every lease of an earlier process has ended, even one of which no record remains.
+  TimePoint get_inherited_lease_end() const;
   // For a volume that an earlier process served. See HoldTable::start_grace_period.
   void start_grace_period(VolumeId volume);
 

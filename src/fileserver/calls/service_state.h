@@ -41,6 +41,7 @@ struct ServiceState {
   PartitionQueues& get_queues(const ResolvedView& view);
 
   const Duration lease_duration;
+  const TimePoint start_time = Clock::now();
   VolumeTable& volumes;
   LeaseHorizon horizon;
   std::atomic<bool> are_callbacks_recalled = false;  // Leases then cover no read-write volume.

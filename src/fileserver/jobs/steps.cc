@@ -185,6 +185,8 @@ Task<StepResult> run_step(Context& context, LocalVolume& local, Step step, Volum
     case Step::kFailJob:
       co_return make_completion(*entry, explain_failure(context, local));
     case Step::kCompleteJob: {
+      // The job's end acknowledges a restore, also to a tool that got no reply to its commit.
+      if (entry->job().kind() == pb::JOB_KIND_RESTORE) co_await break_callbacks(context, local.id);
       pb::JobCompletion completion = make_completion(*entry);
       completion.set_store_id(facts.read_write->store_id);
       completion.set_incarnation(facts.read_write->get_incarnation());

@@ -40,12 +40,23 @@ Result<> check_job(const Context& context, const LocalVolume& local, uint64_t jo
                     job_id);
 }
 
+// A server that starts with an empty disk and no runtime directory holds no acknowledgements, but
+// clients may still have leases on the volumes that it has lost.
+Task<> wait_for_lost_leases(Context& context, const LocalVolume& local) {
+  if (local.read_write || local.entry->store_id() == 0) co_return;
+  co_await context.loop.sleep_for(context.files.get_inherited_lease_end() - Clock::now());
+}
+
 // The tool can be faster than this server's poll of the database.
 Task<Result<LocalVolume*>> wait_for_job(Context& context, uint64_t volume_id, uint64_t job_id) {
   const TimePoint deadline = Clock::now() + kJobArrivalTimeout;
   while (true) {
     auto local = context.volumes.find_volume(volume_id);
-    if (local && check_job(context, **local, job_id)) co_return local;
+    if (local && check_job(context, **local, job_id)) {
+      co_await wait_for_lost_leases(context, **local);
+      CO_TRY(check_job(context, **local, job_id));
+      co_return local;
+    }
     if (Clock::now() >= deadline) {
       co_return make_error(ErrorCode::kUnavailable, "{} does not know restore job {}",
                            context.self.name, job_id);

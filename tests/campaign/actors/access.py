@@ -27,7 +27,8 @@ class AccessActor(Actor):
     def change_rights(self, generator):
         while self.is_running():
             for rights in ("rl", "l"):
-                self.testbed.run_until_success(CLIENTS[1], "acl", "set", f"{VOLUME}:/", USER, rights)
+                self.testbed.run_until_success(CLIENTS[1], "acl", "set", f"{VOLUME}:/", USER,
+                                               rights)
                 with record_disk_errors([self.mount], self.findings.disk_errors):
                     if self.try_read() != ("r" in rights):
                         self.add_violation("stale_read", f"rights {rights} did not apply at "

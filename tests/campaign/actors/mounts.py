@@ -7,6 +7,7 @@ import functools
 import itertools
 import math
 import os
+import re
 import signal
 import time
 
@@ -86,7 +87,8 @@ class MountActor(Actor):
         self.run_threads(functions)
         for mount, errors in self.lock_errors.items():
             for error in errors:
-                if "lock" in error.message and overlaps_outage(error, self.contacts[mount]):
+                is_lock_error = re.search(r"\blocks?\b", error.message)
+                if is_lock_error and overlaps_outage(error, self.contacts[mount]):
                     self.findings.operation_counts["lost_lock"] += 1
                 else:
                     self.findings.disk_errors.append(error)

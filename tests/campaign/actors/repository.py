@@ -1,10 +1,14 @@
-"""A backup host loses power during backups and pruning, and keeps every backup that succeeded."""
+"""A backup host has disk errors and loses power during backups and pruning, and keeps every backup
+that succeeded."""
 
 import contextlib
 import itertools
+import signal
 import subprocess
 
+from campaign import faults
 from campaign.actors.actor import Actor
+from campaign.actors.tool_runner import ORDERLY_STATUSES
 from campaign.testbed import CLIENTS
 
 HOST = CLIENTS[-1]
@@ -37,11 +41,17 @@ class RepositoryActor(Actor):
 
     def run_until_power_loss(self, generator, *arguments):
         """Returns whether the command had succeeded by then, and met no damage."""
-        tool = self.testbed.start_on_host(HOST, "backup", *arguments, *self.repository_options)
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            tool.wait(0.02 * 30 ** generator.random())
-        tool.kill()
-        output, _ = tool.communicate()
+        with contextlib.ExitStack() as stack:
+            if generator.random() < 0.4:
+                fault = generator.choice([faults.fail_some_disk_calls, faults.fill_disk])
+                stack.enter_context(fault(self.testbed, HOST, generator))
+                self.findings.fault_counts[fault.__name__] += 1
+            tool = self.testbed.start_on_host(HOST, "backup", *arguments, *self.repository_options)
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                tool.wait(0.02 * 30 ** generator.random())
+            tool.kill()
+            output, _ = tool.communicate()
+        assert tool.returncode in (*ORDERLY_STATUSES, -signal.SIGKILL), tool
         self.testbed.disks[HOST].lose_unsynced_changes(generator)
         self.findings.fault_counts["cut_backup_host_power"] += 1
         return tool.returncode == 0 and VOLUME not in output

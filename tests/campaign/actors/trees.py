@@ -35,20 +35,22 @@ class TreeActor(Actor):
 
     def compare_tree(self, seed, roots, local_root):
         """Performs the same operations in `roots` and in `local_root`."""
-        begin = time.monotonic()
         local_root.mkdir()
         roots[0].mkdir()
         expected, actual = Operations(seed, [local_root] * len(roots)), Operations(seed, roots)
         with contextlib.closing(expected), contextlib.closing(actual):
             for index in range(OPERATIONS_PER_TREE):
-                (name, result), (_, expected_result) = actual.perform_next(), expected.perform_next()
+                if not expected.has_unlinked_file():
+                    earliest_unlink_time = time.monotonic()
+                name, result = actual.perform_next()
+                _, expected_result = expected.perform_next()
                 self.findings.operation_counts["mount"] += 1
                 if result != expected_result or not self.is_running():
                     break
                 time.sleep(0.002)
             if result == expected_result or (
                     result == os.strerror(errno.ESTALE) and expected.has_unlinked_file()
-                    and time.monotonic() >= begin + MIN_ORPHAN_LIFETIME_S):
+                    and time.monotonic() >= earliest_unlink_time + MIN_ORPHAN_LIFETIME_S):
                 return
             description = (f"operation {index} of seed {seed}, {name}, gave {result!r:.80} instead "
                            f"of {expected_result!r:.80} at {time.strftime('%T')}")

@@ -54,7 +54,8 @@ int journal_descriptor = -1;
   const std::string journal_path = directory + "/journal-" + std::to_string(Record{}.time_ns);
   journal_descriptor = open(journal_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
   const int descriptor = open((directory + "/settings").c_str(), O_RDWR | O_CLOEXEC);
-  void* mapping = mmap(nullptr, sizeof(Settings), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+  void* mapping =
+      mmap(nullptr, sizeof(Settings), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
   if (mapping == MAP_FAILED || journal_descriptor < 0) abort();
   disk_device = status.st_dev;
   settings = static_cast<Settings*>(mapping);
@@ -81,8 +82,9 @@ uint64_t get_parent_inode(const std::string& path) {
   return status.st_dev == disk_device ? status.st_ino : 0;
 }
 
+// A server has 50 threads that can wait here, so frequent polls would starve the other hosts.
 void wait_while_stuck() {
-  while (settings->is_stuck != 0) usleep(2000);
+  while (settings->is_stuck != 0) usleep(50'000);
 }
 
 // Blocks while the disk is stuck. Returns whether the call fails.
