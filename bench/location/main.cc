@@ -159,7 +159,8 @@ class Benchmark {
     }
     std::ranges::sort(write_durations_);
     fmt::print("{{\"median_write_s\": {:.4f}, \"max_write_s\": {:.3f}}}\n",
-               to_seconds(write_durations_[write_durations_.size() / 2]), to_seconds(write_durations_.back()));
+               to_seconds(write_durations_[write_durations_.size() / 2]),
+               to_seconds(write_durations_.back()));
   }
 
   const Options& options_;

@@ -6,6 +6,7 @@
 #include <boost/algorithm/hex.hpp>
 
 #include "auth/openssl.h"
+#include "base/bytes.h"
 #include "base/checksum.h"
 #include "base/random.h"
 #include "base/units.h"
@@ -19,10 +20,6 @@ constexpr std::string_view kTokenPrefix = "cellfs1.";
 constexpr size_t kMaxTokenBytes = 4096;
 constexpr size_t kPublicKeyBytes = 32;
 constexpr size_t kSignatureBytes = 64;
-
-const unsigned char* get_bytes(const std::string& text) {
-  return reinterpret_cast<const unsigned char*>(text.data());
-}
 
 Result<uint64_t> compute_key_id(const Key& key) {
   unsigned char bytes[kPublicKeyBytes];

@@ -9,6 +9,7 @@ inline constexpr char kBackupLabel[] = "backup";
 // On the snapshot of the last stream that a copy received, which is the base of the next one.
 inline constexpr char kReceivedLabel[] = "received";
 inline constexpr std::string_view kUserLabelPrefix = "user/";
+inline constexpr char kNightlyLabelPrefix[] = "user/nightly-";
 inline constexpr std::string_view kReleaseLabelPrefix = "release/";
 
 }  // namespace cellfs

@@ -75,6 +75,11 @@ class TakeSnapshot : public SnapshotCommand {
     pb::CloneVolumes::Request request;
     request.add_volume_ids(entry.id());
     CO_TRY_ASSIGN(*request.add_labels(), name_ ? make_named_label(*name_) : kBackupLabel);
+    // The nightly run would delete the first, and the second would collide in OldFiles.
+    if (request.labels(0).starts_with(kNightlyLabelPrefix) || name_ == kBackupLabel) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "snapshot names 'nightly-*' and 'backup' are reserved for backups");
+    }
     request.set_requires_new_labels(name_.has_value());
     CO_TRY_ASSIGN(const auto reply, co_await tool.call<pb::CloneVolumes>(entry.server(), request));
     CO_TRY(check_error(reply.results(0).error()));

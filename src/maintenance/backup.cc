@@ -16,7 +16,6 @@ constexpr size_t kDumpConcurrency = 8;  // For each server.
 constexpr Duration kCommitInterval = 2s;
 // Retention keeps chains shorter than this. It bounds those of a repository that is never pruned.
 constexpr size_t kMaxChainLength = 64;
-constexpr char kNightlyLabelPrefix[] = "user/nightly-";
 
 struct PlannedDump {
   pb::DumpEntry entry;

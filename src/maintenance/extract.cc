@@ -90,11 +90,20 @@ mode_t get_archive_type(pb::FileType type) {
   }
 }
 
+// Also reports the write errors that NFS defers until close, whose result libarchive ignores.
+Result<> sync_file_system(const Path& path) {
+  TRY_ASSIGN(const File directory,
+             File::open(std::filesystem::absolute(path).parent_path(), O_RDONLY));
+  if (syncfs(directory.get_descriptor()) == 0) return {};
+  return make_system_error(errno, "cannot sync " + path.string());
+}
+
 // libarchive writes an archive and a directory tree through one interface.
 class ArchiveWriter {
  public:
   Result<> open(const ExtractOptions& options) {
     writes_tar_ = options.writes_tar;
+    output_path_ = options.output_path;
     archive_.reset(writes_tar_ ? archive_write_new() : archive_write_disk_new());
     if (!writes_tar_) {
       return check_status(archive_write_disk_set_options(
@@ -141,7 +150,7 @@ class ArchiveWriter {
   Result<> close() {
     TRY(start_node(nullptr));
     TRY(check_status(archive_write_close(archive_.get())));
-    return file_ ? file_->flush() : Result<>();
+    return writes_tar_ ? file_->flush() : sync_file_system(output_path_);
   }
 
  private:
@@ -201,6 +210,7 @@ class ArchiveWriter {
                              message ? message : "cannot write the output");
   }
 
+  Path output_path_;
   std::optional<File> file_;
   std::unique_ptr<archive, int (*)(archive*)> archive_{nullptr, archive_write_free};
   bool writes_tar_ = false;

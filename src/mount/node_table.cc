@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/bytes.h"
 #include "base/checksum.h"
 
 namespace cellfs::mount {
@@ -33,7 +34,7 @@ uint64_t compute_inode_number(const NodeKey& key) {
   const std::array<uint64_t, 5> fields = {std::to_underlying(key.volume),
                                           static_cast<uint64_t>(key.view_kind), key.snapshot,
                                           static_cast<uint64_t>(key.kind), key.version};
-  const uint64_t hash = compute_checksum({reinterpret_cast<const char*>(&fields), sizeof(fields)});
+  const uint64_t hash = compute_checksum(as_bytes(fields));
   // Adding the inode rules out collisions within a volume. The result fits a signed integer.
   return (hash >> 2) + std::to_underlying(key.inode);
 }

@@ -384,7 +384,7 @@ Result<Credentials> load_credentials(const CellConfig& cell, const Path& token_f
   if (!tls) return add_context(std::move(tls).error(), cell.certificate_authority_file.string());
   Credentials credentials{.tls = *std::move(tls)};
   if (!token_file.empty()) {
-    TRY_ASSIGN(credentials.token, read_file(token_file));
+    TRY_ASSIGN(credentials.token, read_text_file(token_file));
     boost::trim(credentials.token);
   }
   return credentials;

@@ -4,6 +4,8 @@
 #include <openssl/hmac.h>
 #include <openssl/ssl.h>
 
+#include "base/bytes.h"
+
 namespace cellfs::rpc {
 namespace {
 
@@ -13,10 +15,6 @@ constexpr size_t kTagBytes = sizeof(AesGcm::Tag);
 constexpr size_t kRecordOverheadBytes = kRecordHeaderBytes + 1 + kTagBytes;
 constexpr std::string_view kKeyUpdate = "\x18\0\0\1\0"sv;
 constexpr std::string_view kKeyUpdateWithRequest = "\x18\0\0\1\1"sv;
-
-const uint8_t* get_bytes(std::string_view text) {
-  return reinterpret_cast<const uint8_t*>(text.data());
-}
 
 // HKDF-Expand-Label with an empty context. One HMAC block suffices for these sizes.
 template <size_t kSize>

@@ -6,19 +6,12 @@
 #include <string>
 #include <string_view>
 
+#include "base/bytes.h"
 #include "base/result.h"
 
 namespace cellfs::store {
 
 static_assert(std::endian::native == std::endian::little, "stored records are little-endian");
-
-template <typename T>
-concept FixedLayout = std::has_unique_object_representations_v<T>;
-
-template <FixedLayout T>
-std::string_view as_bytes(const T& value) {
-  return {reinterpret_cast<const char*>(&value), sizeof(T)};
-}
 
 // The take_ functions consume a prefix of `input`, which must have passed its checksum.
 inline std::string_view take_bytes(std::string_view& input, size_t size) {

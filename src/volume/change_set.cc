@@ -137,7 +137,7 @@ std::pair<store::Batch, Publication> ChangeSet::finish() {
   if (metadata_)
     batch_.put(make_catalog_key(CatalogTable::kMetadata, id), metadata_->SerializeAsString());
   if (usage_ != initial_info_.usage)
-    batch_.put(make_catalog_key(CatalogTable::kUsage, id), store::as_bytes(usage_));
+    batch_.put(make_catalog_key(CatalogTable::kUsage, id), as_bytes(usage_));
   for (pb::ExecutedRequest& record : request_records_) {
     record.set_storage_id(id);
     record.set_time_ns(time_ns_);

@@ -28,7 +28,7 @@ PackedEntry take_entry(std::string_view& entries) {
 
 std::string encode_entry(const PackedEntry& entry) {
   std::string bytes{static_cast<char>(entry.name.size()), static_cast<char>(entry.type)};
-  bytes.append(store::as_bytes(entry.value)).append(entry.name);
+  bytes.append(as_bytes(entry.value)).append(entry.name);
   return bytes;
 }
 

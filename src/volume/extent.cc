@@ -6,7 +6,7 @@
 
 namespace cellfs::volume {
 
-static_assert(store::FixedLayout<Extent> && sizeof(Extent) == 40);
+static_assert(FixedLayout<Extent> && sizeof(Extent) == 40);
 
 Extents get_extents(const pb::Node* page) {
   if (page == nullptr) return {};

@@ -38,8 +38,8 @@ def run_with_kill(cell, node, delay_s, *arguments):
         assert command.returncode == 0
 
 
-@pytest.mark.parametrize("victim", ["source", "target", "sync-site", "command"])
-def test_move_resumes_after_a_kill(start_cell, tmp_path, victim):
+@pytest.mark.parametrize("killed_role", ["source", "target", "sync-site", "command"])
+def test_move_resumes_after_a_kill(start_cell, tmp_path, killed_role):
     cell = start_cell(file_servers=2)
     source, target = "file-0", "file-1"
     counts = {server: count_stored_copies(cell, server) for server in (source, target)}
@@ -51,7 +51,7 @@ def test_move_resumes_after_a_kill(start_cell, tmp_path, victim):
         for index in range(KILL_POINT_COUNT):
             nodes = {"source": source, "target": target, "sync-site": cell.wait_for_sync_site()}
             delay_s = duration_s * (index + random.random()) / KILL_POINT_COUNT
-            run_with_kill(cell, nodes.get(victim), delay_s, "volume", "move", name, target)
+            run_with_kill(cell, nodes.get(killed_role), delay_s, "volume", "move", name, target)
             assert show_volume(cell, name)["server"] == target
             source, target = target, source
     assert get_tree(cell, f"{name}:/log", tmp_path / "log") == written
@@ -61,8 +61,8 @@ def test_move_resumes_after_a_kill(start_cell, tmp_path, victim):
     assert list_snapshot_names(cell, name) == [f"{name}.backup"]
 
 
-@pytest.mark.parametrize("victim", ["source", "copy", "sync-site"])
-def test_release_resumes_after_a_kill(start_cell, tmp_path, victim):
+@pytest.mark.parametrize("killed_role", ["source", "copy", "sync-site"])
+def test_release_resumes_after_a_kill(start_cell, tmp_path, killed_role):
     cell = start_cell(file_servers=3)
     name = cell.create_volume("--server", "file-0")
     cell.run("volume", "add-replica", name, "file-1", "file-2")
@@ -72,7 +72,7 @@ def test_release_resumes_after_a_kill(start_cell, tmp_path, victim):
         tree = put_random_tree(cell, tmp_path / "tree", f"{name}:/tree", 200)
         nodes = {"source": "file-0", "copy": "file-1", "sync-site": cell.wait_for_sync_site()}
         delay_s = duration_s * (index + random.random()) / KILL_POINT_COUNT
-        run_with_kill(cell, nodes[victim], delay_s, "volume", "release", name)
+        run_with_kill(cell, nodes[killed_role], delay_s, "volume", "release", name)
         wait_for_replicas(cell, name)
         assert show_volume(cell, name)["release"] == index + 2
         assert get_tree(cell, f"{name}.readonly:/tree", tmp_path / "tree") == tree

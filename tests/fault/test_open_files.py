@@ -80,7 +80,7 @@ def test_killed_upload_leaves_no_name_and_frees_its_quota(cell):
 
 def test_move_carries_more_locks_than_one_call_holds(cell, start_mount):
     name = cell.create_volume("--server", "file-0")
-    holder, rival = start_mount(cell, name).path, start_mount(cell, name).path
+    holder, contender = start_mount(cell, name).path, start_mount(cell, name).path
     offsets = range(1 << 62, (1 << 62) + 400, 2)
 
     def lock_ranges(file):
@@ -91,6 +91,6 @@ def test_move_carries_more_locks_than_one_call_holds(cell, start_mount):
         files = [stack.enter_context((holder / str(index)).open("wb")) for index in range(48)]
         list(executor.map(lock_ranges, files))
         cell.run("volume", "move", name, "file-1")
-        for path in rival.iterdir():
+        for path in contender.iterdir():
             with path.open("r+b") as file, pytest.raises(BlockingIOError):
                 fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, offsets[-1], os.SEEK_SET)

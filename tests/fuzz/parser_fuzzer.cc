@@ -130,7 +130,7 @@ void fuzz_checkpoint(const std::string& input) {
   static const TemporaryDirectory directory;
   const Path path = directory.get_path() / "checkpoint";
   for (const std::string& contents :
-       {input, std::string(store::as_bytes(compute_checksum(input))) + input}) {
+       {input, std::string(as_bytes(compute_checksum(input))) + input}) {
     overwrite_file(path, contents);
     if (const auto checkpoint = store::read_checkpoint_file(directory.get_path()))
       CHECK(checkpoint->value().format_version() == store::kFormatVersion);

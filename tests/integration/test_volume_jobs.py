@@ -32,6 +32,8 @@ def test_snapshots_are_refreshed_named_listed_and_deleted(cell):
     cell.run("volume", "snapshot", name, "draft")
     assert b"exists" in cell.run("volume", "snapshot", name, "draft", status=1).stderr
     assert b"letters" in cell.run("volume", "snapshot", name, "a/b", status=1).stderr
+    for reserved_name in ("nightly-1", "backup"):
+        assert b"reserved" in cell.run("volume", "snapshot", name, reserved_name, status=1).stderr
     assert list_snapshot_names(cell, name) == ["draft", f"{name}.backup"]
     cell.run("volume", "delete-snapshot", name, "draft")
     cell.run("volume", "delete-snapshot", name, "draft", status=1)

@@ -203,7 +203,8 @@ std::unexpected<Error> RecordedAccess::finish_failure(Record& record, Error erro
     record.is_outcome_unknown = true;
     finish_record(record);
   } else if (is_disk_error && recorder.plan.allows_io_errors && !record.is_final) {
-    recorder.add_disk_error(is_damage_error(error.code) ? "EIO" : "ENOSPC", error.message, record.begin_ns);
+    recorder.add_disk_error(is_damage_error(error.code) ? "EIO" : "ENOSPC", error.message,
+                            record.begin_ns);
   } else if (is_damage_error(error.code)) {
     record.kind = RecordKind::kIoError;
     finish_record(record);

@@ -16,7 +16,8 @@ namespace cellfs::load {
 class SimulatedClient {
  public:
   SimulatedClient(const ClientGroup& group, uint32_t index, rpc::Credentials credentials,
-                  const std::shared_ptr<client::LocationCache>& locations, ResendQueue& resend_queue, Histogram& busy_replies);
+                  const std::shared_ptr<client::LocationCache>& locations,
+                  ResendQueue& resend_queue, Histogram& busy_replies);
   SimulatedClient(const SimulatedClient&) = delete;
   SimulatedClient& operator=(const SimulatedClient&) = delete;
 

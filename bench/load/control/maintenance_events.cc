@@ -198,13 +198,14 @@ Task<Result<>> MaintenanceEvents::restore_and_read(const Event& event, uint32_t 
     co_return make_error(ErrorCode::kInternal, "{}", result.error);
   }
   CO_TRY_ASSIGN(const client::View view, co_await client_.resolve_volume(copy_name));
-  RecordedAccess access{.recorder = recorder_,
-                        .client = client_,
-                        .view = view.to_current(),
-                        .prototype = {.begin_ns = backups_[&event].complete_run_begin_ns.value_or(0),
-                                      .volume = volume,
-                                      .release = kFirstDumpView + get_event_index(event),
-                                      .is_final = true}};
+  RecordedAccess access{
+      .recorder = recorder_,
+      .client = client_,
+      .view = view.to_current(),
+      .prototype = {.begin_ns = backups_[&event].complete_run_begin_ns.value_or(0),
+                    .volume = volume,
+                    .release = kFirstDumpView + get_event_index(event),
+                    .is_final = true}};
   CO_TRY(co_await access.list_directory(kRootInode));
   co_return co_await read_whole_volume(access);
 }

@@ -41,7 +41,7 @@ class MaintenanceEvents {
   const RunPlan& plan_;
   const Workload& workload_;
   Random random_;
-  std::vector<ToolRunner> runners_;  // Indexed by Action.
+  std::vector<ToolRunner> runners_;         // Indexed by Action.
   std::map<const Event*, Backup> backups_;  // Those that have run to their end.
 };
 

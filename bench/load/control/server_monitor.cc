@@ -21,7 +21,9 @@ void ServerMonitor::set_faulted(const std::string& node, bool is_faulted) {
   const std::scoped_lock lock(mutex_);
   Node& state = nodes_[node];
   if (state.is_faulted == is_faulted) return;
-  state = {.is_faulted = is_faulted, .fault_change_time = Clock::now(), .counters = std::move(state.counters)};
+  state = {.is_faulted = is_faulted,
+           .fault_change_time = Clock::now(),
+           .counters = std::move(state.counters)};
 }
 
 std::optional<std::string> ServerMonitor::find_sync_site() {

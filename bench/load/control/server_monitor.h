@@ -31,7 +31,7 @@ class ServerMonitor {
     TimePoint fault_change_time;
     std::optional<pb::ServerStatus> status;  // The latest since the last fault.
     bool is_responsive = false;
-    TimePoint wait_start_time;  // When the oldest unanswered probe was sent.
+    TimePoint wait_start_time;               // When the oldest unanswered probe was sent.
     std::map<std::string, double> counters;  // Their last values, by metric name.
   };
 

@@ -125,8 +125,10 @@ Json build_result(const Workload& workload, double rate_scale, pb::RunReport rep
 
   Json disk_errors = Json::array();
   for (const pb::RunReport::DiskError& error : report.disk_errors()) {
-    disk_errors.push_back({{"kind", error.kind()}, {"message", error.message()},
-    {"begin_s", error.begin_ns() / 1e9}, {"end_s", error.end_ns() / 1e9}});
+    disk_errors.push_back({{"kind", error.kind()},
+                           {"message", error.message()},
+                           {"begin_s", error.begin_ns() / 1e9},
+                           {"end_s", error.end_ns() / 1e9}});
   }
 
   Json events = Json::array();

@@ -21,7 +21,7 @@ enum class Counter {
   kGood,  // Correct within kLatencyLimit.
   kLeaseWaits,
   kDamagedData,
-  kPaused,  // Outstanding while their own client was paused. They have no latency.
+  kPaused,     // Outstanding while their own client was paused. They have no latency.
   kCompleted,  // Correct results, in the second in which they arrived.
 };
 inline constexpr auto kCounterNames =

@@ -25,12 +25,13 @@ std::string summarize_stores(const pb::ServerEntry& server) {
   return summary;
 }
 
-// Both have the same stores. Small changes of space are ignored, so that an idle cell writes nothing
-// when a partition shares its file system with log files.
+// Both have the same stores. Small changes of space are ignored, so that an idle cell writes
+// nothing when a partition shares its file system with log files.
 bool has_usage_changed(const pb::ServerEntry& current, const pb::ServerEntry& registered) {
   return !std::equal(current.stores().begin(), current.stores().end(), registered.stores().begin(),
                      [](const pb::StoreEntry& left, const pb::StoreEntry& right) {
-                       const auto [low, high] = std::minmax({left.used_bytes(), right.used_bytes()});
+                       const auto [low, high] =
+                           std::minmax({left.used_bytes(), right.used_bytes()});
                        return left.durable_position() == right.durable_position() &&
                               left.capacity_bytes() == right.capacity_bytes() &&
                               high - low <= left.capacity_bytes() / kSpaceResolutionDivisor;
@@ -165,9 +166,8 @@ Task<> LocationLink::register_server() {
     // A database that was initialized again answers no poll, and does not know this server.
     if (Clock::now() >= std::max(next_time, contact_time_ + kRegistrationInterval))
       registered.reset();
-    const bool is_due =
-        !registered || summarize_stores(entry) != summarize_stores(*registered) ||
-        (Clock::now() >= next_time && has_usage_changed(entry, *registered));
+    const bool is_due = !registered || summarize_stores(entry) != summarize_stores(*registered) ||
+                        (Clock::now() >= next_time && has_usage_changed(entry, *registered));
     if (is_due) {
       request.set_last_volume_id(find_last_volume_id(context_.volumes));
       const auto reply =

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <optional>
 
+#include "base/bytes.h"
 #include "base/checksum.h"
 
 namespace cellfs::location {
@@ -54,7 +55,7 @@ void append_record(std::string& data, const google::protobuf::MessageLite& messa
   const std::string payload = message.SerializeAsString();
   const RecordHeader header{kRecordMarker, static_cast<uint32_t>(payload.size()),
                             compute_checksum(payload)};
-  data.append(reinterpret_cast<const char*>(&header), sizeof(header)).append(payload);
+  data.append(as_bytes(header)).append(payload);
 }
 
 bool take_record(std::string_view& data, google::protobuf::MessageLite& message) {

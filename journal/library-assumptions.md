@@ -1,0 +1,63 @@
+# What we assume of libraries and the kernel
+
+Earlier reviews checked these assumptions from memory and by experiment. This time a model that had not written the
+code read it beside Debian 12's source packages: RocksDB 7.8.3, OpenSSL 3.0.22, intel-ipsec-mb 1.3, libfuse 3.14.0,
+MIT Kerberos 1.20.1, libarchive, Linux 6.1 and man-pages 6.03, and beside the text of RFC 8446. "Reproduced" means that a
+test failed before the fix. The other mismatches were found and fixed by reading alone.
+
+## Mismatches
+
+| We assumed | The source says | Consequence | Fix |
+|---|---|---|---|
+| After `EMFILE`, `ENFILE`, `ENOMEM` or `EDQUOT`, RocksDB can be retried | `db/error_handler.cc`: in a manifest write or a compaction they are fatal, and every later ingestion returns the same status | The store took that for a full disk and retried for ever, without another checkpoint | A stopped database is replaced from the mirror. Reproduced: `IngestsAgainAfterALackOfDescriptors` |
+| Only RocksDB's own errors can name an exhausted resource | The same test: our `remove_all` failed with `EMFILE` | It counted as damage, and disabled recovery until a restart | One check for every error of the tables. Reproduced |
+| Freeing the 16 MiB ballast lets RocksDB resume after `ENOSPC` | `SstFileManagerImpl::ClearError` waits for `write_buffer_size`, 64 MiB | No checkpoint, and so no removal of a segment, until a restart | `write_buffer_size` is 64 KiB; we use no memtable |
+| `EnableFileDeletions` undoes one `DisableFileDeletions` | `db.h`: `force` defaults to true. RocksDB disables deletions itself after a failed manifest write | Updating the mirror cancelled that protection | `force = false` |
+| A successful `write` means that the output is complete | `close(2)`: network file systems report errors at `close`. Our own mount does | `file get`, `volume dump` and `backup export` exited with 0 although the output was lost | `File::flush`. Reproduced for all three |
+| `archive_write_header` reports the previous entry's errors | `archive_write_disk_posix.c` drops all but fatal ones, and ignores `close` | `backup extract` into a mount could leave a short file | We end each entry ourselves. Our mount reports the error when the times are set. NFS reports it to a final `syncfs` (`fs/nfs/write.c`) |
+| An exclusive `flock` works on a read-only descriptor | `flock(2)`: not on NFS | Pruning failed on such a repository | Opened for writing if possible. Not tested on NFS |
+| The acceptor reports an anonymous ticket in `GSS_C_ANON_FLAG` | `accept_sec_context.c` never sets it | The check did nothing. Harmless unless the user `WELLKNOWN/ANONYMOUS` exists | The name is checked |
+| `PEM_read_bio_*` only parses | Without a passphrase argument, it prompts on the terminal for encrypted input | A command or server could block | An empty passphrase |
+| With wildcards off, a host name matches only itself | `X509_check_host(3)`: a leading dot matches every subdomain | None, because no node has such a name | Such a name matches nothing |
+| Our record layer enforces RFC 8446's sizes | Section 5.4 limits the plaintext to 2^14 + 1 bytes | We accepted 239 more | Refused |
+
+Reading missed a worse one, which the [fault campaign](fault-campaign.md) found: RocksDB ignores a read error while it
+finds an ingested table's key range. We had read only the part of that file that syncs.
+
+## Deliberate deviations
+
+| Source | Deviation | Why it is safe |
+|---|---|---|
+| RFC 8446, sections 5.2 and 6.1 | After the handshake we close without an alert or `close_notify` | Frames have lengths, and the end of a connection never means success |
+| `open(2)` advises against mixing `O_DIRECT` and buffered I/O | Segments are written directly and read through the page cache | `iomap_dio_complete` invalidates the range after the write, and every read is checksummed |
+| `accept(2)` advises an immediate retry after a network error | We pause accepting briefly | It only delays |
+| The kernel asks to clear set-ID bits unless the caller has `CAP_FSETID` | We clear them unless the caller is root; libfuse 3.14 hides the flag | Mounts are `nosuid` |
+
+## Confirmed
+
+| Subject | Assumption | Source |
+|---|---|---|
+| RocksDB | Ingestion syncs the linked table and its directory | `external_sst_file_ingestion_job.cc` |
+| | `GetLiveFilesStorageInfo` reads the tables and the manifest's number and size under one lock, and can skip the flush | `db_filesnapshot.cc` |
+| | A table's `name` starts with a slash; only `ENOSPC` is `IsNoSpace` | `metadata.h`, `io_posix.cc` |
+| OpenSSL | The key log gets both traffic secrets. With 0 tickets, no record uses them during the handshake | `tls13_enc.c`, `statem_srvr.c` |
+| | An exporter without a context equals one with an empty context | `tls13_enc.c` |
+| | An empty host name turns the check off; GCM's final call writes no output | `X509_VERIFY_PARAM_set_flags(3)`, `ciphercommon_gcm.c` |
+| RFC 8446 | Nonce, associated data, padding, labels, the order of a key update, and 2^23 records for each key | Sections 4.6.3, 5.2 to 5.5, 7.1 to 7.3 |
+| intel-ipsec-mb | It needs SSE 4.2, AES-NI and PCLMULQDQ. Each GCM call stores to the global `imb_errno`, which we do not read afterwards | `intel-ipsec-mb.h`, `error.inc` |
+| GSSAPI | A client without a binding is accepted, and cannot set `GSS_C_CHANNEL_BOUND_FLAG`; the store's `rcache` key applies | `accept_sec_context.c`, `acquire_cred.c` |
+| libfuse | It never sends `FUSE_PARALLEL_DIROPS`; the reply to `INIT` follows the callback; its buffer holds a 1 MiB write | `fuse_lowlevel.c` |
+| | A read returns 0 after an unmount and `-EAGAIN` when idle; the interrupt callback holds the request's mutex | `fuse_lowlevel.c` |
+| Kernel | Invalidating attributes locks no page, and gives `ENOENT` for an unknown inode; invalidating an entry locks its directory | `fs/fuse/inode.c`, `dir.c` |
+| | A direct `O_DSYNC` write is followed by no `FSYNC`; a missing `fsyncdir` is remembered | `fs/fuse/file.c`, `dir.c` |
+| | `F_SETFL` gives `EINVAL` without direct I/O | `fs/fcntl.c` |
+| | Accepted sockets inherit keepalive; an unread timerfd wakes epoll at each expiry | `tcp_minisocks.c`, `timerfd.c` |
+| | A short read has drained a stream socket; the parent-death signal follows the creating thread, which is the supervisor's main thread | `epoll(7)`, `prctl(2)` |
+
+The kernel that runs the tests is newer than the source that was read.
+
+## The linker
+
+A clean build once failed because lld 19 aborted in `realloc`. Its set of CPUs was being changed at the time. With the
+affinity switched between 3 and 10 CPUs every 3 ms, 15 of 60 links failed; with `--threads=8`, which the presets now pass, 0 of
+60. A first attempt that switched every 20 ms had shown nothing.
