@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from support.cell import Cell
+from support.client_network import client_network  # noqa: F401
 from support.load_process import start_load  # noqa: F401
 from support.mount import mount_pair, start_mount  # noqa: F401
 

@@ -55,14 +55,11 @@ def test_frozen_mount_loses_its_lock_and_serves_nothing_stale(cell, volume, star
     with open(frozen.path / "file", "r+b", buffering=0) as holder:
         fcntl.lockf(holder, fcntl.LOCK_EX)
         assert holder.read() == b"old" and not (frozen.path / "added").exists()
-        frozen.pause()
-        try:
+        with frozen.freeze():
             with open(other.path / "file", "r+b", buffering=0) as successor:
                 fcntl.lockf(successor, fcntl.LOCK_EX)
                 successor.write(b"new")
             (other.path / "added").touch()
-        finally:
-            frozen.resume()
         assert (frozen.path / "added").exists()
         with expect_errno(errno.EIO), holder:
             os.pwrite(holder.fileno(), b"bad", 0)
@@ -80,7 +77,7 @@ def test_calls_wait_out_an_outage_and_can_be_interrupted(cell, volume, start_mou
         assert read.result() == b"old"
 
 
-def test_cut_off_mount_times_out_instead_of_serving_its_cache(cell, volume, start_mount):
+def test_read_times_out_instead_of_using_the_cache_of_a_frozen_server(cell, volume, start_mount):
     root = start_mount(cell, volume, "--outage-timeout", 1).path
     with open(root / "file", "rb", buffering=0) as file:
         assert file.read() == b"old"

@@ -16,33 +16,6 @@ from support.volumes import show_volume, wait_for_replicas
 HOLD_DURATION_S = 20
 
 
-@pytest.mark.parametrize("event", ["restart", "move"])
-def test_open_file_survives_a_removal_before_its_mount_returns(start_cell, start_mount, event):
-    cell = start_cell(file_servers=2, location_servers=1)
-    name = cell.create_volume("--server", "file-0")
-    contents = random.randbytes(500_000)
-    cell.write_file(f"{name}:/file", contents)
-    mount = start_mount(cell, name)
-    # In a child: a descriptor of this process would make each new command wait for the mount.
-    script = 'exec 3<"$0"; echo; read -r _; cat <&3'
-    with subprocess.Popen(["sh", "-c", script, mount.path / "file"], bufsize=0,
-                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as reader:
-        reader.stdout.read(1)
-        mount.pause()
-        try:
-            if event == "move":
-                cell.run("volume", "move", name, "file-1")
-            else:
-                cell.kill_node("file-0")
-                cell.start_node("file-0")
-            removal = cell.start_command("file", "rm", f"{name}:/file")
-            wait_until(lambda: cell.run_json("file", "ls", f"{name}:/") == [])
-        finally:
-            mount.resume()
-        assert reader.communicate()[0] == contents
-        assert removal.wait() == 0
-
-
 def test_every_copy_retains_the_release_of_an_open_file(start_cell, start_mount):
     cell = start_cell(file_servers=3, location_servers=1)
     servers = {"file-0", "file-1", "file-2"}

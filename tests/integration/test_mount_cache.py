@@ -1,8 +1,12 @@
-"""The default cache directories of mounts."""
+"""The disk caches of mounts."""
 
+import os
 import random
 
+import pytest
+
 from support.cell import run_cellfs
+from support.mount import run_program
 
 MIB = 1 << 20
 
@@ -33,3 +37,40 @@ def test_unused_default_caches_are_pruned(start_cell, start_mount, tmp_path):
 
     assert count_bytes("used") == len(contents)
     assert 3 * MIB < count_bytes("[0-9a-f]*") <= 4 * MIB + len(contents)
+
+
+def test_disk_cache_survives_a_remount_and_is_revalidated(cell, start_mount):
+    volume = cell.create_volume()
+    contents = {name: random.randbytes(8 * MIB) for name in ("unchanged", "changed")}
+    mount = start_mount(cell, volume)
+    for name, data in contents.items():
+        cell.write_file(f"{volume}:/{name}", data)
+        assert (mount.path / name).read_bytes() == data
+    mount.stop()
+    with open(start_mount(cell, volume).path / "changed", "r+b") as file:
+        file.write(b"new")
+
+    mount.start()
+    assert (mount.path / "unchanged").read_bytes() == contents["unchanged"]
+    assert mount.count_received_bytes() < MIB
+    assert (mount.path / "changed").read_bytes() == b"new" + contents["changed"][3:]
+    assert mount.count_received_bytes() > 8 * MIB
+
+
+def test_full_cache_disk_costs_only_time(cell, start_mount):
+    if os.geteuid() != 0:
+        pytest.skip("requires root")
+    volume = cell.create_volume()
+    contents = random.randbytes(8 * MIB)
+    cell.write_file(f"{volume}:/file", contents)
+    mount = start_mount(cell, volume)
+    mount.stop()
+    run_program("mount", "-t", "tmpfs", "-o", "size=1m", "cache", mount.cache_directory)
+    try:
+        for _ in range(2):
+            mount.start()
+            assert (mount.path / "file").read_bytes() == contents
+            mount.stop()
+    finally:
+        run_program("umount", "--lazy", mount.cache_directory)
+    assert "cannot write to the disk cache" in mount.log_path.read_text()

@@ -221,6 +221,7 @@ def test_quota_is_reported_at_write_and_by_statfs(cell, start_mount):
     status = os.statvfs(root)
     assert (status.f_blocks * status.f_frsize, status.f_files) == (4 * MIB, 5)
     assert status.f_bavail * status.f_frsize < 65536
+    assert cell.run_json("quota", root)["quota_bytes"] == 4 * MIB
     (root / "file").write_bytes(b"fits")
     for index in range(status.f_ffree):
         (root / str(index)).touch()

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import fcntl
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -89,12 +90,25 @@ class Mount:
         self.process.kill()
         self.process.wait()
 
+    def count_received_bytes(self):
+        """Over the daemon's open connections."""
+        sockets = run_program("ss", "--tcp", "--info", "--processes", "--oneline", "--numeric")
+        return sum(map(int, re.findall(rf"pid={self.process.pid},.*bytes_received:(\d+)", sockets)))
+
     def pause(self):
         self.process.send_signal(signal.SIGSTOP)
         os.waitid(os.P_PID, self.process.pid, os.WSTOPPED)
 
     def resume(self):
         self.process.send_signal(signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def freeze(self):
+        self.pause()
+        try:
+            yield
+        finally:
+            self.resume()
 
 
 @pytest.fixture

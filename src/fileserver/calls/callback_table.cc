@@ -13,8 +13,11 @@ constexpr Duration kChangeWeight = 250ms;
 constexpr Duration kVolatileLevel = (CallbackTable::kVolatileChangeCount - 1) * kChangeWeight;
 constexpr Duration kMaxLevel = 2 * kVolatileLevel;
 
-// A mount asks for the callbacks of its open files at least once in this time.
-constexpr Duration kMountUseDuration = 10s;
+// A mount with open files renews its lease, so one whose lease has lapsed is idle or unreachable.
+bool may_have_open_files(const Session& session, TimePoint now) {
+  return session.tracks_names() &&
+         session.has_valid_lease(now - CallbackTable::kMaxAbsenceDuration);
+}
 
 // Mounts that may have a file open without its callback.
 class UnnotifiedMounts {
@@ -23,7 +26,7 @@ class UnnotifiedMounts {
     if (!session.tracks_names()) return;
     const SessionId id = session.get_key().session;
     sole_session_ = now >= expiry_ || sole_session_ == id ? std::optional(id) : std::nullopt;
-    expiry_ = now + kMountUseDuration;
+    expiry_ = now + CallbackTable::kMaxAbsenceDuration;
   }
 
   bool has_other_than(const Session* session, TimePoint now) const {
@@ -178,7 +181,9 @@ CallbackTable::BreakResult CallbackTable::break_callbacks(ObjectKey key,
     if (!holder.has_callback || holder.session.get() == writer || holder.session->is_ended())
       continue;
     holder.invalidate(make_invalidation(key, details), now);
-    if (key.inode != kWholeVolume && !details.is_orphan() && holder.session->has_valid_lease(now)) {
+    const bool learns_of_orphan = details.is_orphan() && holder.session->has_valid_lease(now);
+    if (key.inode != kWholeVolume && !learns_of_orphan &&
+        may_have_open_files(*holder.session, now)) {
       entry.unnotified_mounts.add_session(*holder.session, now);
     }
     ++result.invalidation_count;
@@ -213,12 +218,11 @@ bool CallbackTable::begin_deletion(ObjectKey file, const Session* writer, TimePo
   Shard& shard = get_shard(file);
   std::unique_lock lock(shard.mutex);
   Entry& entry = shard.entries[file];
-  // A mount with a lapsed lease could renew it before the commit, and open the file from its cache.
   for (Holder& holder : entry.holders) {
     if (holder.session.get() == writer || !holder.session->tracks_names()) continue;
-    if (holder.has_callback && !holder.session->has_valid_lease(now))
-      holder.invalidate(make_invalidation(file, {}), now);
-    if (holder.session->has_valid_lease(now)) return false;
+    if (may_have_open_files(*holder.session, now)) return false;
+    // The mount could renew its lease before the commit, and open the file from its cache.
+    if (holder.has_callback) holder.invalidate(make_invalidation(file, {}), now);
   }
   ++entry.deletion_count;
   lock.unlock();

@@ -40,6 +40,8 @@ class CallbackTable {
   static constexpr int kVolatileChangeCount = 5;
   // For this long after a directory's first change, a session that tracks names keeps its callback.
   static constexpr Duration kNameTrackingDuration = 2s;
+  // A mount that is unreachable for at most this long keeps its open files.
+  static constexpr Duration kMaxAbsenceDuration = 20s;
 
   // One call's permission to add callbacks.
   struct Grant {

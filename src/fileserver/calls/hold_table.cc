@@ -76,7 +76,7 @@ std::vector<ObjectKey> HoldTable::take_unheld_orphans(size_t max_count, TimePoin
 
 void HoldTable::start_grace_period(VolumeId volume, TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  last_volume_grace_end_ = volume_grace_ends_[volume] = now + kGraceDuration;
+  last_volume_grace_end_ = volume_grace_ends_[volume] = now + kHoldDuration;
 }
 
 Duration HoldTable::get_remaining_grace(VolumeId volume, TimePoint now) const {

@@ -14,8 +14,7 @@ namespace cellfs::fileserver {
 
 class HoldTable {
  public:
-  static constexpr Duration kHoldDuration = 20s;
-  static constexpr Duration kGraceDuration = 10s;
+  static constexpr Duration kHoldDuration = CallbackTable::kMaxAbsenceDuration;
   // Stands for the clients that may have an orphan open, but have not said so yet.
   static constexpr SessionKey kUnknownSession{};
 
