@@ -94,7 +94,9 @@ Result<> ClientConnection::receive_frames() {
 Result<> ClientConnection::send_frames() {
   TRY_ASSIGN(const size_t size, transport_->send());
   // On a slow link a ping waits behind a long upload, whose progress must count instead.
-  if (size > 0 && transport_->get_unsent_size() > 0) activity_time_ = Clock::now();
+  // The first send shows that the peer has accepted the connection, perhaps after many lost SYNs.
+  if (size > 0 && (transport_->get_unsent_size() > 0 || !has_received_))
+    activity_time_ = Clock::now();
   return {};
 }
 
