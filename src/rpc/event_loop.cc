@@ -13,6 +13,7 @@
 #include <unordered_map>
 
 #include "base/file.h"
+#include "base/poll_window.h"
 #include "base/prefetch.h"
 
 namespace cellfs::rpc {
@@ -70,13 +71,13 @@ struct EventLoop::State {
     CHECK(timerfd_settime(kernel_timer.get(), TFD_TIMER_ABSTIME, &value, nullptr) == 0);
   }
 
-  void poll_until(TimePoint time) { busy_poll_end = std::max(busy_poll_end, time); }
-
   void wait_for_events() {
     const TimePoint now = Clock::now();
-    if (std::exchange(was_active, false)) poll_until(now + busy_poll_duration);
-    bool should_sleep = deferred.empty() && expensive.empty() && now >= busy_poll_end &&
-                        (timers.empty() || timers.begin()->time_ > now);
+    const bool starts_polling = std::exchange(was_active, false) && busy_poll_duration > 0ns;
+    if (starts_polling) poll_window.extend_until(now + busy_poll_duration);
+    bool should_sleep = deferred.empty() && expensive.empty() &&
+                        (timers.empty() || timers.begin()->time_ > now) && !starts_polling &&
+                        !poll_window.continue_polling(now);
     if (should_sleep) {
       arm_kernel_timer(now);
       is_sleeping = true;
@@ -149,7 +150,7 @@ struct EventLoop::State {
   std::span<epoll_event> ready_events;
 
   Duration busy_poll_duration{0};
-  TimePoint busy_poll_end;
+  PollWindow poll_window;
   bool was_active = false;
 
   std::vector<Callback> deferred;
@@ -218,7 +219,7 @@ void EventLoop::defer_expensive(Callback callback) {
 
 void EventLoop::set_busy_poll(Duration duration) { state_->busy_poll_duration = duration; }
 
-void EventLoop::poll_until(TimePoint time) { state_->poll_until(time); }
+void EventLoop::poll_until(TimePoint time) { state_->poll_window.extend_until(time); }
 
 Task<> EventLoop::sleep_for(Duration duration) {
   const Completion<> expiry;

@@ -55,7 +55,7 @@ void SegmentWriter::append_commit(std::string_view operations, std::vector<Segme
   PendingFrame& frame = get_open_frame();
   frame.builder.add_operations(operations);
   frame.commits.push_back({std::move(pins), std::move(callback)});
-  if (std::exchange(is_flush_requested_, true)) return;
+  if (is_flush_requested_.exchange(true)) return;
   lock.unlock();
   has_work_.notify_one();
 }
@@ -132,6 +132,8 @@ std::unique_ptr<SegmentWriter::PendingFrame> SegmentWriter::wait_for_frame(
   const auto is_ready = [this] {
     return is_flush_requested_ || !closed_frames_.empty() || is_stopping_;
   };
+  while (!is_flush_requested_ && poll_window_.continue_polling(Clock::now())) {
+  }
   std::unique_lock lock(mutex_);
   if (needs_confirmation && !has_work_.wait_for(lock, kConfirmationDelay, is_ready)) {
     get_open_frame();

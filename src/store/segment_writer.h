@@ -5,6 +5,7 @@
 #include <functional>
 #include <thread>
 
+#include "base/poll_window.h"
 #include "store/disk_space.h"
 #include "store/frame.h"
 #include "store/segment_set.h"
@@ -46,6 +47,9 @@ class SegmentWriter {
   // Continues in a new segment, so that the current one can be cleaned.
   void rotate_segment();
 
+  // After each commit until `time`, the thread polls for the next one.
+  void poll_until(TimePoint time) { poll_window_.extend_until(time); }
+
  private:
   struct PendingCommit {
     std::vector<SegmentPin> pins;
@@ -80,8 +84,9 @@ class SegmentWriter {
   std::unique_ptr<PendingFrame> open_frame_;
   std::deque<std::unique_ptr<PendingFrame>> closed_frames_;
   std::vector<std::unique_ptr<PendingFrame>> free_frames_;
-  bool is_flush_requested_ = false;
+  std::atomic<bool> is_flush_requested_ = false;
   std::atomic<bool> is_stopping_ = false;
+  PollWindow poll_window_;
 
   // Used only by thread_.
   std::optional<File> file_;

@@ -49,6 +49,7 @@ class Store {
     tables_->set_cache_bytes(options.get_table_cache_bytes());
   }
   void collect_status(pb::ServerStatus& status) const;
+  void poll_until(TimePoint time) { log_writer_->poll_until(time); }
 
   // The rest block.
 

@@ -52,6 +52,8 @@ uint64_t Partition::get_durable_position() const {
 
 Result<> Partition::check_health() const { return implementation_->context.store->check_health(); }
 
+void Partition::poll_until(TimePoint time) { implementation_->context.store->poll_until(time); }
+
 SpaceUsage Partition::get_space_usage() const {
   return implementation_->context.store->get_space_usage();
 }

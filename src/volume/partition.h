@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/clock.h"
 #include "proto/control.pb.h"
 #include "store/options.h"
 #include "volume/volume.h"
@@ -34,6 +35,8 @@ class Partition {
   SpaceUsage get_space_usage() const;
   void set_cache_bytes(size_t cache_bytes);             // Blocks while it evicts.
   void collect_status(pb::ServerStatus& status) const;  // A StatusCollector.
+  // Until `time`, the commit thread polls for the next mutation instead of sleeping.
+  void poll_until(TimePoint time);
 
   // Blocks until deleted snapshots, removed volumes and dead segment space are reclaimed. The same
   // happens in the background without this call.

@@ -10,6 +10,31 @@ constexpr size_t kCommitUnitBytes = 16 * kKiB;
 constexpr Duration kCommitUnitCost = 20us;    // CPU time in the commit and compaction threads.
 constexpr Duration kInvalidationCost = 25us;  // A notification, and the call that confirms it.
 constexpr Duration kOrphanNoticeDuration = 2s;
+constexpr uint64_t kMaxSerialUnitCount = 8;
+constexpr Duration kMaxSerialGap = 1ms;
+constexpr Duration kSerialPollDuration = 2ms;
+
+// Recognizes a client that has this loop to itself and sends each mutation right after the last
+// reply, as tar and rm do. Wake-ups are a large part of its time, so the server polls for it.
+class SerialClientDetector {
+ public:
+  void record_commit(SessionId session) {
+    session_ = session;
+    commit_time_ = Clock::now();
+  }
+
+  // Returns whether the mutation continues a series.
+  bool record_mutation(SessionId session) {
+    return std::exchange(session_, std::nullopt) == session &&
+           Clock::now() - commit_time_ < kMaxSerialGap;
+  }
+
+ private:
+  std::optional<SessionId> session_;
+  TimePoint commit_time_;
+};
+
+thread_local SerialClientDetector serial_client_detector;
 
 class TransactionSource : public InodeSource {
  public:
@@ -96,6 +121,12 @@ void MutationCall::request_permit() {
     grant_ = state_.begin_call(session_, header_.view(), access, Clock::now());
   }
   state_.orphans.track_volume(get_volume());
+  if (serial_client_detector.record_mutation(get_session_key(call_).session) &&
+      unit_count_ <= kMaxSerialUnitCount) {
+    const TimePoint poll_end_time = Clock::now() + kSerialPollDuration;
+    loop_.poll_until(poll_end_time);
+    view_.copy->partition->get_storage().poll_until(poll_end_time);
+  }
   state_.get_queues(view_).commits.acquire(
       rpc::Demand::from_call(call_, unit_count_),
       [self = shared_from_this()](Result<rpc::FairSemaphore::Permit> permit) {
@@ -181,6 +212,7 @@ void MutationCall::handle_failure(const Error& error) {
 void MutationCall::finish_commit(const volume::Commit& commit) {
   end_deletion();
   release_request();
+  serial_client_detector.record_commit(get_session_key(call_).session);
   if (commit.is_duplicate) {
     if (const Result<> result = restore_result(commit.result); !result)
       return call_.send_error(result.error());
