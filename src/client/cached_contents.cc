@@ -30,14 +30,14 @@ std::optional<std::string> CachedData::read_range(uint64_t offset, size_t length
   return data;
 }
 
-void CachedData::write_range(uint64_t offset, std::string_view data) {
+void CachedData::write_range(uint64_t offset, std::string_view data, bool adds_blocks) {
   while (!data.empty() && offset < file_size_) {
     const uint64_t block_offset = get_block_offset(offset);
     const size_t block_size = std::min<uint64_t>(kBlockBytes, file_size_ - block_offset);
     const std::string_view part = data.substr(0, block_offset + block_size - offset);
     if (const auto block = blocks_.find(block_offset); block != blocks_.end()) {
       block->second.replace(offset - block_offset, part.size(), part);
-    } else if (part.size() == block_size) {
+    } else if (adds_blocks && part.size() == block_size) {
       blocks_.emplace(block_offset, part);
       byte_count_ += kMapNodeBytes + block_size;
     }

@@ -23,8 +23,8 @@ class CachedData {
   // Both clamp the range to the end of the file.
   bool has_range(uint64_t offset, size_t length) const;
   std::optional<std::string> read_range(uint64_t offset, size_t length) const;
-  // The file has `data` at `offset`. Updates the cached blocks, and adds those that it covers.
-  void write_range(uint64_t offset, std::string_view data);
+  // The file has `data` at `offset`. Updates the cached blocks, and can add those that it covers.
+  void write_range(uint64_t offset, std::string_view data, bool adds_blocks = true);
   // Truncates the file, or extends it with zeros.
   void resize_file(uint64_t file_size);
   // Evicts the blocks that are farthest from `offset`.

@@ -175,6 +175,10 @@ Task<Result<>> call_server(ClientState& client, ServerState& server, const Call&
   };
   const auto exchange = std::make_shared<Exchange>(client.loop, options.cancellation);
   exchange->reply = &call.reply;
+  const bool can_poll =
+      client.options.reply_poll_duration > 0ns && call.method.call_class() == pb::CALL_CLASS_USER;
+  const TimePoint poll_end_time = Clock::now() + client.options.reply_poll_duration;
+  if (can_poll && server.is_worth_polling) client.loop.poll_until(poll_end_time);
   start_attempt(client, server, call.method, call.request, options,
                 [weak_exchange = std::weak_ptr(exchange)](Result<std::string_view> payload) {
                   const auto exchange = weak_exchange.lock();
@@ -184,6 +188,7 @@ Task<Result<>> call_server(ClientState& client, ServerState& server, const Call&
                 });
   co_await exchange->wait_until(TimePoint::max());  // The channel enforces the deadline.
   exchange->reply = nullptr;
+  if (can_poll) server.is_worth_polling = Clock::now() < poll_end_time;
   if (!exchange->result) co_return make_error(ErrorCode::kOutcomeUnknown, "interrupted");
   co_return *std::move(exchange->result);
 }

@@ -30,6 +30,8 @@ struct ClientOptions {
   bool waits_for_offline_volumes = false;
   // Read-ahead, and the attributes and small files of directories that are in use.
   bool prefetches = false;
+  // How long the loop polls for the reply to a file call before it sleeps.
+  Duration reply_poll_duration{};
   // Keeps data and the minimum releases across restarts (client/disk_cache.h).
   std::shared_ptr<DiskCache> disk_cache;
   Path token_file;                    // If it is set, a new token in this file is adopted.
@@ -91,7 +93,13 @@ class Client {
   // reply_when_durable, and updates its cache from the reply.
   template <typename Method>
   Task<Result<typename Method::Reply>> mutate(View view, Method::Request request,
-                                              CallOptions options = {});
+                                              CallOptions options = {}) {
+    co_return co_await mutate_in_place<Method>(view, request, options);
+  }
+  // The same, for a caller that keeps `request`. Only its header is modified.
+  template <typename Method>
+  Task<Result<typename Method::Reply>> mutate_in_place(View view, Method::Request& request,
+                                                       CallOptions options = {});
   // Completes mutations of `inodes` whose replies lacked is_acknowledged.
   Task<Result<>> await_acknowledgement(View view, std::vector<InodeId> inodes,
                                        CallOptions options = {});

@@ -24,7 +24,10 @@ Task<> notify_observer(ClientState& client, pb::Invalidation invalidation) {
 Task<> end_server_callbacks(ClientState& client, const ServerState& server) {
   std::vector<Task<>> notifications;
   for (VolumeState* volume : list_volumes(client)) {
-    if (volume->callback_server == &server) notifications.push_back(end_callbacks(client, *volume));
+    // The reply that brings a volume's first callbacks may still be in flight.
+    if (volume->callback_server == &server || volume->primary_server == &server) {
+      notifications.push_back(end_callbacks(client, *volume));
+    }
   }
   return wait_for_all(std::move(notifications));
 }

@@ -102,13 +102,19 @@ class SegmentCache : public DiskCache {
 
   void store_data(const View& view, const pb::Attributes& file, uint64_t offset,
                   std::string_view data) override {
-    if (offset % kBlockBytes != 0) return;
+    if (offset % kBlockBytes != 0 || queued_bytes_ > kMaxQueuedBytes) return;
+    // A sequential read of such a file would evict most of the cache.
+    if (file.size() > max_bytes_ / 2 && data.size() == kMaxIoBytes) return;
     for (size_t start = 0; start < data.size(); start += kBlockBytes) {
       const std::string_view block = data.substr(start, kBlockBytes);
-      if (block.size() == kBlockBytes || offset + data.size() == file.size()) {
-        store_block(make_block_key(view, file, offset + start), block);
-      }
+      const BlockKey key = make_block_key(view, file, offset + start);
+      const bool is_whole = block.size() == kBlockBytes || offset + data.size() == file.size();
+      if (!is_whole || !needs_block(key)) continue;
+      batch_.data.reserve(data.size() - start);
+      store_block(key, block);
     }
+    submit_batch();
+    evict_segments();
   }
 
   uint64_t get_minimum_release(const View& view) const override {
@@ -137,6 +143,12 @@ class SegmentCache : public DiskCache {
   struct Segment {
     uint64_t charged_bytes = 0;
     std::vector<uint64_t> keys;
+  };
+
+  // Consecutive blocks of the current segment, which are written together.
+  struct Batch {
+    std::vector<IndexRecord> records;
+    std::string data;
   };
 
   Path get_path(uint64_t number, std::string_view extension) const {
@@ -214,38 +226,45 @@ class SegmentCache : public DiskCache {
            segment < segments_.begin()->first + segments_.size() / 4;
   }
 
-  void store_block(BlockKey key, std::string_view data) {
+  bool needs_block(BlockKey key) const {
     const auto known = blocks_.find(key.low64);
-    if (known != blocks_.end() && !is_near_eviction(known->second.segment)) return;
-    if (queued_bytes_ > kMaxQueuedBytes) return;
+    return known == blocks_.end() || is_near_eviction(known->second.segment);
+  }
+
+  void store_block(BlockKey key, std::string_view data) {
     if (segments_[current_segment_].charged_bytes >=
         std::min(max_bytes_ / kSegmentCount, kMaxSegmentBytes)) {
+      submit_batch();
       start_segment();
     }
-    const BlockLocation location{current_segment_,
-                                 {key.low64, compute_checksum(data, key.high64), append_offset_,
-                                  static_cast<uint32_t>(data.size())}};
+    const IndexRecord record{key.low64, compute_checksum(data, key.high64), append_offset_,
+                             static_cast<uint32_t>(data.size())};
     append_offset_ += data.size();
-    add_block(location);
-    evict_segments();
-    queued_bytes_ += data.size();
-    writer_.post([this, location, data = std::string(data)] {
-      const Result<> result = write_block(location, data);
+    add_block({current_segment_, record});
+    batch_.records.push_back(record);
+    batch_.data.append(data);
+  }
+
+  void submit_batch() {
+    if (batch_.records.empty()) return;
+    queued_bytes_ += batch_.data.size();
+    writer_.post([this, segment = current_segment_, batch = std::exchange(batch_, {})] {
+      const Result<> result = write_batch(segment, batch);
       if (!result && !std::exchange(has_logged_write_error_, true)) {
         log_warning("cannot write to the disk cache: {}", result.error().message);
       }
-      queued_bytes_ -= data.size();
+      queued_bytes_ -= batch.data.size();
     });
   }
 
   // Runs on writer_.
-  Result<> write_block(const BlockLocation& location, std::string_view data) const {
-    TRY_ASSIGN(const File data_file,
-               File::open(get_path(location.segment, ".data"), O_WRONLY | O_CREAT));
-    TRY(data_file.write_at(location.record.offset, data));
+  Result<> write_batch(uint64_t segment, const Batch& batch) const {
+    TRY_ASSIGN(const File data_file, File::open(get_path(segment, ".data"), O_WRONLY | O_CREAT));
+    TRY(data_file.write_at(batch.records.front().offset, batch.data));
     TRY_ASSIGN(const File index_file,
-               File::open(get_path(location.segment, ".index"), O_WRONLY | O_CREAT | O_APPEND));
-    return index_file.write(view_bytes(location.record));
+               File::open(get_path(segment, ".index"), O_WRONLY | O_CREAT | O_APPEND));
+    return index_file.write({reinterpret_cast<const char*>(batch.records.data()),
+                             std::span(batch.records).size_bytes()});
   }
 
   // Runs on readers_. Stops at the first block that is unreadable or damaged.
@@ -276,6 +295,7 @@ class SegmentCache : public DiskCache {
   uint64_t charged_bytes_ = 0;
   uint64_t current_segment_ = 0;
   uint32_t append_offset_ = 0;
+  Batch batch_;
   std::map<uint64_t, uint64_t> minimum_releases_;
 
   std::atomic<size_t> queued_bytes_ = 0;

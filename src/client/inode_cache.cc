@@ -84,9 +84,17 @@ void InodeCache::store_data(const CachedVolume& volume, const pb::Attributes& at
   CachedInode* inode = find_version(volume, attributes);
   if (inode == nullptr) return;
   inode->data.write_range(offset, data);
-  // One large file must not evict everything else.
-  inode->data.shrink_to(max_bytes_ / 4, offset);
+  inode->data.shrink_to(get_max_file_bytes(), offset);
   charge_inode(*inode);
+}
+
+void InodeCache::store_written_data(const CachedVolume& volume, const pb::Attributes& attributes,
+                                    uint64_t offset, std::string_view data) {
+  if (attributes.size() <= get_max_file_bytes())
+    return store_data(volume, attributes, offset, data);
+  if (CachedInode* inode = find_version(volume, attributes)) {
+    inode->data.write_range(offset, data, /*adds_blocks=*/false);
+  }
 }
 
 void InodeCache::erase_volume(CachedVolume& volume, TimePoint now) {

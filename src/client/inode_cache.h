@@ -75,9 +75,12 @@ class InodeCache {
 
   // Stores a status from a read, with any data in it.
   void store_status(CachedVolume& volume, const pb::FileStatus& status, CallInterval call);
-  // Both do nothing unless the inode is cached at the data_version of `attributes`.
+  // These do nothing unless the inode is cached at the data_version of `attributes`.
   void store_data(const CachedVolume& volume, const pb::Attributes& attributes, uint64_t offset,
                   std::string_view data);
+  // Adds no blocks to a file that is too large to stay cached, which saves its writer a copy.
+  void store_written_data(const CachedVolume& volume, const pb::Attributes& attributes,
+                          uint64_t offset, std::string_view data);
   template <typename Change>
   void store_entries(const CachedVolume& volume, const pb::Attributes& attributes, Change change) {
     if (CachedInode* inode = find_version(volume, attributes)) {
@@ -95,6 +98,8 @@ class InodeCache {
   size_t get_byte_count() const { return byte_count_; }
 
  private:
+  // One large file must not evict everything else.
+  size_t get_max_file_bytes() const { return max_bytes_ / 4; }
   CachedInode* find_version(const CachedVolume& volume, const pb::Attributes& attributes);
   void update_inode(CachedVolume& volume, const pb::FileStatus& status, CallInterval call,
                     bool is_mutation);

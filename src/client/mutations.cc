@@ -32,7 +32,7 @@ class CacheUpdate {
 
   void apply(const pb::WriteFile::Request& request, const pb::WriteFile::Reply& reply) {
     cache_.apply_mutation(volume_, reply.status(), interval_);
-    cache_.store_data(volume_, reply.status().attributes(), reply.offset(), request.data());
+    cache_.store_written_data(volume_, reply.status().attributes(), reply.offset(), request.data());
   }
 
   void apply(const pb::SetAttributes::Request&, const pb::SetAttributes::Reply& reply) {
@@ -178,8 +178,8 @@ constexpr bool kIsFencedByLocks =
 }  // namespace
 
 template <typename Method>
-Task<Result<typename Method::Reply>> Client::mutate(View view, Method::Request request,
-                                                    CallOptions options) {
+Task<Result<typename Method::Reply>> Client::mutate_in_place(View view, Method::Request& request,
+                                                             CallOptions options) {
   if (view.kind != pb::VIEW_KIND_READ_WRITE) {
     co_return make_error(ErrorCode::kReadOnly, "releases and snapshots are read-only");
   }
@@ -218,9 +218,9 @@ Task<Result<typename Method::Reply>> Client::mutate(View view, Method::Request r
   co_return reply;
 }
 
-#define INSTANTIATE_MUTATION(Method)                                                             \
-  template Task<Result<pb::Method::Reply>> Client::mutate<pb::Method>(View, pb::Method::Request, \
-                                                                      CallOptions)
+#define INSTANTIATE_MUTATION(Method)                                            \
+  template Task<Result<pb::Method::Reply>> Client::mutate_in_place<pb::Method>( \
+      View, pb::Method::Request&, CallOptions)
 INSTANTIATE_MUTATION(CreateFile);
 INSTANTIATE_MUTATION(LinkFile);
 INSTANTIATE_MUTATION(PunchHole);

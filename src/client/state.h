@@ -32,6 +32,7 @@ struct ServerState {
   // needs few connections and leases, and differs between clients, so that the load spreads.
   uint64_t preference;
   size_t pending_call_count = 0;
+  bool is_worth_polling = false;  // The last reply came within ClientOptions::reply_poll_duration.
   // Separate, so that a disk that refuses mutations does not delay reads.
   BusyQueue read_queue;
   BusyQueue mutation_queue;

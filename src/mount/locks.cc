@@ -9,6 +9,9 @@ namespace cellfs::mount {
 namespace {
 
 constexpr Duration kReleaseGracePeriod = 100ms;
+// Mapping locks are released at multiples of this interval, so that they share a commit. A lone
+// release would delay the program's next change by one sync.
+constexpr Duration kMappingUnlockInterval = 10ms;
 
 pb::FileLock make_lock(pb::LockKind kind, pb::LockMode mode, uint64_t owner) {
   pb::FileLock lock;
@@ -65,6 +68,15 @@ Task<Result<>> change_lock(OpenState& state, pb::FileLock lock, bool waits,
   co_return co_await state.mount.client->set_lock(state.file, std::move(lock), waits, options);
 }
 
+Task<Result<>> release_mapping_lock(OpenState& state) {
+  co_await state.mount.loop.sleep_for(kMappingUnlockInterval -
+                                      Clock::now().time_since_epoch() % kMappingUnlockInterval);
+  if (state.mapping_handle_count > 0 || !std::exchange(state.has_mapping_lock, false)) co_return {};
+  // Nothing suspends before this call is queued, so it precedes the next open's lock.
+  co_return co_await state.mount.client->set_lock(state.file,
+                                                  make_mapping_lock(pb::LOCK_MODE_UNLOCKED), false);
+}
+
 }  // namespace
 
 pb::FileLock make_mapping_lock(pb::LockMode mode) {
@@ -106,12 +118,7 @@ Task<Result<>> release_handle_locks(const FileHandle& handle, uint64_t handle_id
     CO_TRY(co_await change_lock(
         state, make_lock(pb::LOCK_KIND_FLOCK, pb::LOCK_MODE_UNLOCKED, handle_id), false, {}));
   }
-  if (is_last_mapping && state.mapping_handle_count == 0) {
-    state.has_mapping_lock = false;
-    // Nothing suspends before this call is queued, so it precedes the next open's lock.
-    CO_TRY(co_await state.mount.client->set_lock(state.file,
-                                                 make_mapping_lock(pb::LOCK_MODE_UNLOCKED), false));
-  }
+  if (is_last_mapping) CO_TRY(co_await release_mapping_lock(state));
   co_return {};
 }
 

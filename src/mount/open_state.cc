@@ -63,17 +63,18 @@ Task<Result<>> OpenState::write_data(std::optional<uint64_t> offset, std::string
 Task<Result<>> OpenState::write_through(std::optional<uint64_t> offset, std::string data,
                                         client::CallOptions options) {
   CO_TRY(co_await drain_writes(options));
-  const Result<> result = co_await send_write(make_write_request(offset, std::move(data)), options);
+  pb::WriteFile::Request request = make_write_request(offset, std::move(data));
+  const Result<> result = co_await send_write(request, options);
   node->page_version = 0;
   co_return result;
 }
 
-Task<Result<>> OpenState::send_write(pb::WriteFile::Request request, client::CallOptions options) {
+Task<Result<>> OpenState::send_write(pb::WriteFile::Request& request, client::CallOptions options) {
   request.set_inode(std::to_underlying(node->inode));
   // The writer may hold a page lock that another client's acknowledgement waits for.
   request.mutable_header()->set_reply_when_durable(true);
-  CO_TRY_ASSIGN(const auto reply, co_await mount.client->mutate<pb::WriteFile>(
-                                      node->view, std::move(request), options));
+  CO_TRY_ASSIGN(const auto reply, co_await mount.client->mutate_in_place<pb::WriteFile>(
+                                      node->view, request, options));
   mount.write_budget.volumes[node->view.volume].quota_check_time = Clock::now();
   if (!reply.header().is_acknowledged()) ++durable_count_;
   if (!has_uncached_writes && node->page_version == reply.status().previous_data_version()) {
@@ -83,7 +84,7 @@ Task<Result<>> OpenState::send_write(pb::WriteFile::Request request, client::Cal
 }
 
 Task<> OpenState::run_call(std::shared_ptr<OpenState> /*owner*/, WriteQueue::Call call) {
-  const Result<> result = co_await send_write(std::move(call.request), {});
+  const Result<> result = co_await send_write(*call.request, {});
   writes.finish_call(call.sequence);
   if (!result) {
     log_warning("cannot write inode {} of volume {}: {}", std::to_underlying(node->inode),

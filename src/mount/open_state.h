@@ -65,7 +65,7 @@ struct OpenState : std::enable_shared_from_this<OpenState> {
   Task<Result<bool>> is_within_quota(size_t byte_count, client::CallOptions options);
   Task<Result<>> write_through(std::optional<uint64_t> offset, std::string data,
                                client::CallOptions options);
-  Task<Result<>> send_write(pb::WriteFile::Request request, client::CallOptions options);
+  Task<Result<>> send_write(pb::WriteFile::Request& request, client::CallOptions options);
   Task<> run_call(std::shared_ptr<OpenState> owner, WriteQueue::Call call);
   void start_calls();
   void update_budget();

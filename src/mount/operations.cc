@@ -119,7 +119,9 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   };
   operations.write = [](fuse_req_t request, NodeId node, const char* data, size_t size,
                         off_t offset, fuse_file_info* info) {
-    serve(request, node, handle_write, *info, offset, std::string(data, size));
+    std::string copy;
+    append_write_data(copy, {data, size});
+    serve(request, node, handle_write, *info, offset, std::move(copy));
   };
   operations.flush = [](fuse_req_t request, NodeId node, fuse_file_info* info) {
     serve(request, node, handle_flush, *info);

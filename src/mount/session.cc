@@ -23,6 +23,7 @@ constexpr Duration kUpkeepInterval = 1s;
 constexpr Duration kTokenCheckInterval = 60s;
 constexpr Duration kTokenRenewalTimeout = 5s;
 constexpr Duration kMinSuspendDuration = 100ms;
+constexpr Duration kReplyPollDuration = 3ms;
 constexpr Duration kShutdownPollInterval = 1ms;
 
 using FuseSession = std::unique_ptr<fuse_session, void (*)(fuse_session*)>;
@@ -71,13 +72,15 @@ Result<> create_client(MountState& mount, const CellConfig& cell,
   mount.client = std::make_unique<client::Client>(
       mount.loop, credentials,
       std::make_shared<client::LocationCache>(mount.loop, credentials, cell.location_servers),
-      client::ClientOptions{.timeout = options.outage_timeout,
-                            .cache_bytes = options.memory_cache_bytes,
-                            .waits_for_offline_volumes = true,
-                            .prefetches = true,
-                            .disk_cache = std::move(disk_cache),
-                            .token_file = options.token_file,
-                            .observer = &mount.kernel_cache});
+      client::ClientOptions{
+          .timeout = options.outage_timeout,
+          .cache_bytes = options.memory_cache_bytes,
+          .waits_for_offline_volumes = true,
+          .prefetches = true,
+          .reply_poll_duration = options.busy_poll_duration > 0ns ? kReplyPollDuration : 0ns,
+          .disk_cache = std::move(disk_cache),
+          .token_file = options.token_file,
+          .observer = &mount.kernel_cache});
   return {};
 }
 

@@ -14,35 +14,42 @@ pb::WriteFile::Request make_write_request(std::optional<uint64_t> offset, std::s
   return request;
 }
 
+void append_write_data(std::string& data, std::string_view suffix) {
+  if (data.size() + suffix.size() >= kMaxIoBytes / 8) data.reserve(kMaxIoBytes);
+  data.append(suffix);
+}
+
 void WriteOverlay::apply_to(std::string& data) const {
   if (data.size() < min_length) data.resize(min_length);
   for (const Patch& patch : patches) data.replace(patch.offset, patch.data.size(), patch.data);
 }
 
 bool WriteQueue::Write::commutes_with(const Write& other) const {
-  if (!offset || !other.offset || changes || other.changes) return false;
-  return get_end_offset() <= *other.offset || other.get_end_offset() <= *offset;
+  if (request.is_append() || other.request.is_append()) return false;
+  if (request.has_attributes() || other.request.has_attributes()) return false;
+  return get_end_offset() <= other.request.offset() || other.get_end_offset() <= request.offset();
 }
 
 WriteQueue::Write* WriteQueue::find_extensible_write() {
-  if (writes_.empty() || writes_.back().is_sent || writes_.back().changes) return nullptr;
-  return &writes_.back();
+  if (writes_.empty()) return nullptr;
+  Write& last = writes_.back();
+  return last.is_sent || last.request.has_attributes() ? nullptr : &last;
 }
 
 void WriteQueue::add_write(std::optional<uint64_t> offset, std::string data) {
   byte_count_ += data.size();
   Write* last = find_extensible_write();
-  if (last != nullptr && last->data.size() + data.size() <= kMaxIoBytes &&
-      (last->offset ? offset == last->get_end_offset() : !offset)) {
-    last->data.append(data);
+  if (last != nullptr && last->get_length() + data.size() <= kMaxIoBytes &&
+      (last->request.is_append() ? !offset : offset == last->get_end_offset())) {
+    append_write_data(*last->request.mutable_data(), data);
   } else {
-    writes_.push_back({.sequence = ++last_sequence_, .offset = offset, .data = std::move(data)});
+    writes_.push_back({++last_sequence_, make_write_request(offset, std::move(data))});
   }
 }
 
 bool WriteQueue::attach_changes(const pb::AttributeChanges& changes) {
   Write* last = find_extensible_write();
-  if (last != nullptr) last->changes = changes;
+  if (last != nullptr) *last->request.mutable_attributes() = changes;
   return last != nullptr;
 }
 
@@ -54,25 +61,23 @@ std::optional<WriteQueue::Call> WriteQueue::take_next_call() {
     return std::nullopt;
   }
   const bool can_grow = next->sequence == last_sequence_ && next->sequence > sealed_sequence_ &&
-                        next->data.size() < kMaxIoBytes;
+                        next->get_length() < kMaxIoBytes;
   const auto commutes = [&](const Write& sent) { return sent.commutes_with(*next); };
   if (can_grow || !std::all_of(writes_.begin(), next, commutes)) return std::nullopt;
 
   next->is_sent = true;
-  Call call{next->sequence, make_write_request(next->offset, next->data)};
-  if (next->changes) *call.request.mutable_attributes() = *next->changes;
-  return call;
+  return Call{next->sequence, &next->request};
 }
 
 void WriteQueue::finish_call(uint64_t sequence) {
   const auto write = std::ranges::find(writes_, sequence, &Write::sequence);
-  byte_count_ -= write->data.size();
+  byte_count_ -= write->get_length();
   writes_.erase(write);
 }
 
 void WriteQueue::discard_unsent_writes() {
   while (!writes_.empty() && !writes_.back().is_sent) {
-    byte_count_ -= writes_.back().data.size();
+    byte_count_ -= writes_.back().get_length();
     writes_.pop_back();
   }
 }
@@ -82,7 +87,7 @@ bool WriteQueue::is_finished_through(uint64_t sequence) const {
 }
 
 bool WriteQueue::has_appends() const {
-  return std::ranges::any_of(writes_, [](const Write& write) { return !write.offset; });
+  return std::ranges::any_of(writes_, [](const Write& write) { return write.request.is_append(); });
 }
 
 uint64_t WriteQueue::get_end_offset() const {
@@ -95,12 +100,11 @@ WriteOverlay WriteQueue::make_overlay(uint64_t offset, size_t length) const {
   WriteOverlay overlay{.min_length =
                            std::clamp(get_end_offset(), offset, offset + length) - offset};
   for (const Write& write : writes_) {
-    if (!write.offset) continue;
-    const uint64_t start = std::max(offset, *write.offset);
+    const uint64_t start = std::max(offset, write.request.offset());
     const uint64_t end = std::min(offset + length, write.get_end_offset());
     if (start >= end) continue;
     overlay.patches.push_back(
-        {start - offset, write.data.substr(start - *write.offset, end - start)});
+        {start - offset, write.request.data().substr(start - write.request.offset(), end - start)});
   }
   return overlay;
 }

@@ -13,6 +13,9 @@ namespace cellfs::mount {
 // An empty `offset` appends.
 pb::WriteFile::Request make_write_request(std::optional<uint64_t> offset, std::string data);
 
+// Long data gets the capacity of a whole call, so that merging later writes does not copy it again.
+void append_write_data(std::string& data, std::string_view suffix);
+
 // The effect of queued writes on one range of a file.
 struct WriteOverlay {
   struct Patch {
@@ -35,7 +38,8 @@ class WriteQueue {
 
   struct Call {
     uint64_t sequence = 0;
-    pb::WriteFile::Request request;  // Without header and inode.
+    // Without header and inode, which the sender may set. Valid until finish_call.
+    pb::WriteFile::Request* request = nullptr;
   };
 
   // An empty `offset` appends.
@@ -61,13 +65,14 @@ class WriteQueue {
 
  private:
   struct Write {
-    uint64_t get_end_offset() const { return offset ? *offset + data.size() : 0; }
+    size_t get_length() const { return request.data().size(); }
+    uint64_t get_end_offset() const {
+      return request.is_append() ? 0 : request.offset() + get_length();
+    }
     bool commutes_with(const Write& other) const;
 
     uint64_t sequence = 0;
-    std::optional<uint64_t> offset;
-    std::string data;
-    std::optional<pb::AttributeChanges> changes;
+    pb::WriteFile::Request request;
     bool is_sent = false;
   };
 

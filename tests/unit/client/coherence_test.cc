@@ -78,6 +78,23 @@ TEST_F(CoherenceTest, ServerRestartEndsCallbacksAndOneCallRevalidatesTheVolume) 
   EXPECT_THAT(receive_call<pb::GetManyAttributes>().request.inodes(), testing::ElementsAre(2, 3));
 }
 
+TEST_F(CoherenceTest, InvalidationOfAllVolumesCoversAFirstReplyInFlight) {
+  const auto status = start_operation(client_->get_status(kReadWrite, kFile));
+  auto overtaken_call = receive_call<pb::GetAttributes>();
+  pb::LookupVolume::Reply other_volume;
+  other_volume.mutable_volume()->set_id(std::to_underlying(kReadWrite.volume) + 1);
+  other_volume.mutable_volume()->set_name("other");
+  other_volume.mutable_volume()->set_incarnation(1);
+  other_volume.mutable_volume()->set_server(overtaken_call.server);
+  locations_->add_location(other_volume);
+  lease_.set_invalidation_sequence(1);
+  fetch_status({VolumeId{other_volume.volume().id()}}, kFile, 1);
+  send_invalidation({}, InodeId{});
+  send_status(std::move(overtaken_call), 1);
+  EXPECT_OK(wait_for_result(status));
+  EXPECT_FALSE(is_cached(kReadWrite, kFile));
+}
+
 TEST_F(CoherenceTest, AbandonedMutationEndsCallbacksAndIsReportedToTheServer) {
   fetch_status(kReadWrite, kFile, 1);
   Cancellation cancellation;

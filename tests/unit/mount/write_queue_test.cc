@@ -24,7 +24,7 @@ TEST(WriteQueue, MergesConsecutiveWritesAndAttributeChanges) {
   changes.set_mode(0600);
   EXPECT_TRUE(queue.attach_changes(changes));
   queue.seal_writes();
-  const pb::WriteFile::Request request = queue.take_next_call().value().request;
+  const pb::WriteFile::Request request = *queue.take_next_call().value().request;
   EXPECT_EQ(request.offset(), 10);
   EXPECT_EQ(request.data(), "abcd");
   EXPECT_EQ(request.attributes().mode(), 0600);
@@ -39,7 +39,7 @@ TEST(WriteQueue, NeverSplitsAnAppend) {
   const uint64_t first_sequence = queue.take_next_call().value().sequence;
   EXPECT_FALSE(queue.take_next_call());
   queue.finish_call(first_sequence);
-  EXPECT_EQ(queue.take_next_call().value().request.data(), "bb");
+  EXPECT_EQ(queue.take_next_call().value().request->data(), "bb");
 }
 
 TEST(WriteQueue, AnyExecutionOrderGivesTheSameFile) {
@@ -56,7 +56,7 @@ TEST(WriteQueue, AnyExecutionOrderGivesTheSameFile) {
       queue.add_write(offset, data);
     } else if (!calls.empty() && random() % 4 != 0) {
       const auto call = calls.begin() + random() % calls.size();
-      apply_write(stored, call->request);
+      apply_write(stored, *call->request);
       queue.finish_call(call->sequence);
       calls.erase(call);
     } else {
