@@ -13,5 +13,11 @@ written those changes read them against the promises. It found seven weaker than
 | TSan ignored any race with a RocksDB frame | Races on our buffers that RocksDB reads | Only a race in which RocksDB made both accesses is ignored | Accepted |
 | No majority freeze started in a round's last 10 s | Half of a 20 s round's window | The load runs 10 s longer instead | Accepted |
 
+The second model asked for three corrections, which were made: `hardest_case` had stopped checking its limits below 16 CPUs,
+one actor measured an orphan's lifetime from before its unlink, and a search for "lock" also matched "block". One
+relaxation remains. Below 8 CPUs, `hardest_case` does not assert the 200 ms busy reply: with 12 hosts on 2 CPUs it took 473 ms.
+That is outside P5's stated assumption that server and client get CPU time, but it means that a small machine does not
+check that limit. The control and failover limits are asserted everywhere.
+
 The first model accepted the others: exit status 3 for deliberately damaged data, running the tests with time limits alone, the
 libfuse and protobuf suppressions, and removing the network split that cut clients off while their reply times were checked.

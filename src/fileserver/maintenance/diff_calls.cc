@@ -160,7 +160,7 @@ Result<> check_maintainer(Context& context, const auth::Identity& caller,
 
 ReplyTask<pb::DiffVolume> diff_volume(Context& context, rpc::Call& call,
                                       pb::DiffVolume::Request request) {
-  const auth::Identity caller = call.get_identity();
+  const auth::Identity& caller = call.get_identity();
   const bool is_privileged = caller.has_role(pb::ROLE_OPERATOR) || caller.has_role(pb::ROLE_BACKUP);
   if (!is_privileged) CO_TRY(check_maintainer(context, caller, request));
   CO_TRY_ASSIGN(const StoredCopy copy, find_online_copy(context, request.volume_id()));
