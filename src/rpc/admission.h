@@ -70,9 +70,9 @@ class CreditWindow {
 class ConcurrencyLimit {
  public:
   void add_credits(int32_t change) { credit_count_ += change; }
-  void record_refusal() { limit_ = std::max(0.9 * limit_, 1.0); }
+  void record_refusal() { limit_ = std::max(0.9 * std::min<double>(limit_, credit_count_), 1.0); }
   void record_success(TimePoint now) {
-    limit_ = std::min(1.01 * limit_, kMaxLimit);
+    limit_ = std::min(1.01 * limit_ + 0.05, kMaxLimit);
     success_time_ = now;
   }
 

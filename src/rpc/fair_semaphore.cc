@@ -70,7 +70,8 @@ struct FairSemaphore::State : std::enable_shared_from_this<State> {
   }
 
   Duration get_queue_timeout(const Holder& holder) const {
-    const bool is_light = holder.held_unit_count + holder.flow.get_entry_count() < kMaxLightDemand;
+    const bool is_light = holder.held_unit_count + holder.flow.get_entry_count() < kMaxLightDemand &&
+      queue.is_light(holder.flow);
     return is_light ? kLightResourceQueueTimeout : kResourceQueueTimeout;
   }
 
@@ -96,34 +97,40 @@ struct FairSemaphore::State : std::enable_shared_from_this<State> {
 
   void run_dispatcher() {
     std::unique_lock lock(mutex);
-    bool is_granting = false;
-    while (!is_stopping || !queue.is_empty()) {
-      const bool has_expired =
-          !queue.is_empty() && (is_stopping || queue.get_next_expiry_time() <= Clock::now());
-      // Grants and refusals alternate, so that neither can starve the other.
-      is_granting = can_grant_next() && !is_stopping && !(has_expired && is_granting);
-      if (is_granting) {
+    while (!is_stopping) {
+      // Refusals are cheap, so all that are due precede each grant. Neither starves the other.
+      refuse_waiters(lock, Clock::now());
+      if (can_grant_next()) {
         auto& waiter = static_cast<Waiter&>(queue.pop_next());
         notify_waiter(lock, waiter,
                       grant_permit(*waiter.holder, waiter.unit_count, !has_shared_capacity()));
-      } else if (has_expired) {
-        ++refusal_count;
-        notify_waiter(lock, *queue.pop_expired(TimePoint::max()), std::unexpected(busy_error));
+      } else if (is_stopping) {
+        break;
       } else if (queue.is_empty()) {
         wakeup.wait(lock);
       } else {
         wakeup.wait_for(lock, queue.get_next_expiry_time() - Clock::now());
       }
-      if (!lock) lock.lock();
+    }
+    while (!queue.is_empty()) refuse_waiters(lock, TimePoint::max());
+  }
+
+  void refuse_waiters(std::unique_lock<std::mutex>& lock, TimePoint now) {
+    for (size_t count = queue.get_entry_count(); count > 0; --count) {
+      FairQueue::Entry* entry = queue.pop_expired(now);
+      if (entry == nullptr) return;
+      ++refusal_count;
+      notify_waiter(lock, *entry, std::unexpected(busy_error));
     }
   }
 
-  // Releases `lock`.
+  // Releases `lock` during the callback.
   void notify_waiter(std::unique_lock<std::mutex>& lock, FairQueue::Entry& entry,
                      Result<Permit> permit) {
     --waiting_count;
     lock.unlock();
     std::unique_ptr<Waiter>(&static_cast<Waiter&>(entry))->on_permit(std::move(permit));
+    lock.lock();
   }
 
   std::string name;

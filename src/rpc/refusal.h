@@ -8,6 +8,8 @@ namespace cellfs::rpc {
 
 // These timeouts run from a call's arrival, and leave slack within the promised 200 ms.
 inline constexpr Duration kSocketQueueTimeout = 40ms;
+// A refusal that is this late precedes light users' calls, and resets a connection with a backlog.
+inline constexpr Duration kMaxSheddingDelay = 25ms;
 inline constexpr Duration kResourceQueueTimeout = 70ms;
 // For a user who asks for little, so that a short stall of the disk refuses only heavy users.
 inline constexpr Duration kLightResourceQueueTimeout = 140ms;

@@ -110,7 +110,7 @@ void ServerConnection::execute_call(const ServerContext::Method& method, const F
       payload);
 }
 
-void ServerConnection::release_credits(const Call::State& call) {
+void ServerConnection::release_credits(const Call::State& call, TimePoint now) {
   const int32_t credit_cost = get_credit_cost(call.call_class, call.header.payload_size);
   if (call.is_parked) {
     parked_credit_count_ -= credit_cost;
@@ -123,19 +123,19 @@ void ServerConnection::release_credits(const Call::State& call) {
     throttle_token();
   }
   if (is_in_turn_) return;  // The call was answered from memory.
-  const TimePoint now = Clock::now();
   if (!call.is_refused) account_->concurrency.record_success(now);
   apply_backpressure(now);
 }
 
 void ServerConnection::finish_call(const Call::State& call, Buffer frame) {
   const size_t byte_count = sizeof(FrameHeader) + call.header.payload_size + frame.get_size();
-  release_credits(call);
+  const TimePoint now = Clock::now();
+  release_credits(call, now);
   if (call.call_class == pb::CALL_CLASS_USER && !call.is_parked && !call.is_refused) {
-    shard_->get_metrics().user_waits.record_duration(Clock::now() - call.arrival_time);
+    shard_->get_metrics().user_waits.record_duration(now - call.arrival_time);
   }
   if (call.added_cost > 0s) shard_->get_scheduler().charge(get_call_flow(), call.added_cost);
-  if (account_->cap) account_->cap->consume_bytes(frame.get_size(), Clock::now());
+  if (account_->cap) account_->cap->consume_bytes(frame.get_size(), now);
 
   const Usage usage{
       .call_count = !call.is_refused, .byte_count = byte_count, .cost = call.added_cost};
@@ -143,6 +143,7 @@ void ServerConnection::finish_call(const Call::State& call, Buffer frame) {
   record_volume_usage(call.volume, usage);
   if (is_in_turn_) last_volume_ = call.volume;
 
+  wait_clock_.record_reply(call.arrival_time, now);
   queue_frame(std::move(frame));
   shard_->add_memory_usage(*account_, -get_memory_size(call.header));
 }

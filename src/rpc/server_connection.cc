@@ -100,9 +100,11 @@ Result<> ServerConnection::transfer_frames(const Turn& turn) {
   if (!transport_->has_started_handshake()) {
     TRY(transport_->start_handshake(std::make_unique<TlsHandshake>(shard_->get_context().tls)));
   }
-  if (turn.is_overdue && should_reset()) {
+  const Duration input_age =
+      wait_clock_.get_input_age(transport_->peek_payload().has_value(), turn.start_time);
+  if (turn.is_shedding && input_age >= kSocketQueueTimeout + kMaxSheddingDelay && should_reset()) {
     refuse_unread_calls();
-  } else {
+  } else if (!turn.is_shedding || input_age >= kSocketQueueTimeout) {
     TRY(receive_frames(turn.start_time));
     TRY(process_frames(turn));
   }

@@ -110,7 +110,7 @@ class ServerConnection : public Peer,
   // Refuses every call that the client has started and the server has not, wherever its bytes are.
   void refuse_unread_calls();
   bool is_exempt_from_shedding(pb::CallClass call_class) const;
-  void release_credits(const Call::State& call);
+  void release_credits(const Call::State& call, TimePoint now);
   void throttle_token();
   void record_refusal(pb::RefusalReason reason);
   void record_usage(const Usage& usage);

@@ -1,6 +1,7 @@
 #include "rpc/turn_scheduler.h"
 
 #include "base/cpu_time.h"
+#include "rpc/refusal.h"
 
 namespace cellfs::rpc {
 namespace {
@@ -12,8 +13,6 @@ constexpr Duration kMaxSheddingAllowance = 200us;
 constexpr Duration kShortTurnDuration = 200us;
 constexpr Duration kBurstCost = 2ms;
 constexpr size_t kYieldBacklogSize = 8;
-// How long refusals wait for the calls of users who are under their share.
-constexpr Duration kMaxSheddingDelay = 25ms;
 constexpr double kConsensusShare = 0.9;
 constexpr double kClosingShare = 0.2;
 constexpr double kDiscardShare = 0.2;
@@ -29,9 +28,7 @@ TurnScheduler::TurnScheduler(EventLoop& loop)
       queue_(kBurstCost) {}
 
 void TurnScheduler::schedule(FairQueue::Flow& flow, Client& client, TimePoint expiry_time) {
-  const bool gains_expiry =
-      client.get_expiry_time() == TimePoint::max() && expiry_time != TimePoint::max();
-  if (client.is_queued() && !gains_expiry) return;
+  if (client.is_queued() && client.get_expiry_time() <= expiry_time) return;
   queue_.remove(client);
   queue_.push(flow, client, expiry_time);
   schedule_slice();
@@ -72,10 +69,7 @@ void TurnScheduler::run_slice() {
   const auto has_work = [&] { return queue_.has_next() || queue_.get_next_expiry_time() <= now; };
   while (has_work() && now < end_time) {
     FairQueue::Entry* expired = may_shed(now) ? queue_.pop_expired(now) : nullptr;
-    const Turn turn{
-        .start_time = now,
-        .is_shedding = expired != nullptr,
-        .is_overdue = expired != nullptr && expired->get_expiry_time() <= now - kMaxSheddingDelay};
+    const Turn turn{.start_time = now, .is_shedding = expired != nullptr};
     static_cast<Client&>(turn.is_shedding ? *expired : queue_.pop_next()).run_turn(turn);
     now = Clock::now();
     update_shedding_allowance(turn, now);

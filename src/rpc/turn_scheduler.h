@@ -10,10 +10,9 @@ namespace cellfs::rpc {
 // One bounded period of work on a connection.
 struct Turn {
   TimePoint start_time;
-  // The connection has not earned the turn. It gets it to refuse calls that have waited too long.
+  // The connection has not earned the turn. It gets it to refuse calls, or to send replies, that
+  // have waited too long.
   bool is_shedding = false;
-  // Shedding itself is behind, so the turn must be as short as possible.
-  bool is_overdue = false;
 };
 
 // Divides one thread's time among connections, by the flows that they are charged to. A ready
@@ -31,7 +30,7 @@ class TurnScheduler {
   explicit TurnScheduler(EventLoop& loop);
 
   // Gives `client` one turn: a fair one, or a shedding one at `expiry_time`. A client that is
-  // already queued keeps its position, unless it had no expiry time.
+  // already queued keeps its position, unless `expiry_time` is earlier than before.
   void schedule(FairQueue::Flow& flow, Client& client, TimePoint expiry_time);
   void cancel(Client& client) { queue_.remove(client); }
   // A suspended flow gets only shedding turns.

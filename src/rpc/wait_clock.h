@@ -38,6 +38,13 @@ class WaitClock {
   }
   void record_send(bool has_backlog, TimePoint now) { unsent_.record_transfer(has_backlog, now); }
 
+  // A reply is as old as its call, so it is sent before newer calls add more output.
+  void record_reply(TimePoint arrival_time, TimePoint now) { unsent_.start_before(arrival_time, now); }
+
+  // Of the frames that were received last, or of the unread ones if those are all processed.
+  Duration get_input_age(bool has_received_frame, TimePoint now) const {
+    return (has_received_frame ? received_ : unread_).get_elapsed(now);
+  }
   // Of the frames that were received last.
   TimePoint get_arrival_time(TimePoint now) const { return now - received_.get_elapsed(now); }
 
@@ -53,6 +60,10 @@ class WaitClock {
       elapsed_ = get_elapsed(now);
       start_time_ = is_running ? std::optional(now - elapsed_) : std::nullopt;
       return start_time_.value_or(TimePoint::max());
+    }
+
+    void start_before(TimePoint time, TimePoint now) {
+      start_time_ = std::min(time, now - get_elapsed(now));
     }
 
     void record_transfer(bool has_backlog, TimePoint now) {

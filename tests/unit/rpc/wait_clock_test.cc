@@ -45,5 +45,13 @@ TEST(WaitClockTest, OutputAgesOverItsTransfersExceptWhileItWaitsForTheClient) {
             kStart + 1s + WaitClock::kTimePerTransfer);
 }
 
+TEST(WaitClockTest, ReplyIsAsOldAsItsCallAndLeavesNewInputYoung) {
+  WaitClock clock;
+  clock.record_reply(kStart, kStart + 50ms);
+  clock.record_reply(kStart + 10ms, kStart + 50ms);
+  EXPECT_EQ(clock.update_work({.can_receive = true, .can_send = true}, kStart + 50ms), kStart);
+  EXPECT_EQ(clock.get_input_age(false, kStart + 51ms), 1ms);
+}
+
 }  // namespace
 }  // namespace cellfs::rpc
