@@ -19,8 +19,6 @@ constexpr size_t kMaxWaiterCount = 4096;
 // up to this fraction of the capacity.
 constexpr double kContendedUserShare = 1.0 / 6;
 constexpr Duration kContentionDuration = 100ms;
-// Held units plus waiters. Costs alone would not do, because a stuck disk charges none.
-constexpr size_t kMaxLightDemand = 8;
 
 struct Holder {
   FairQueue::Flow flow;
@@ -67,12 +65,6 @@ struct FairSemaphore::State : std::enable_shared_from_this<State> {
   }
   void update_suspension(Holder& holder) {
     queue.set_suspended(holder.flow, is_at_user_limit(holder));
-  }
-
-  Duration get_queue_timeout(const Holder& holder) const {
-    const bool is_light = holder.held_unit_count + holder.flow.get_entry_count() < kMaxLightDemand &&
-      queue.is_light(holder.flow);
-    return is_light ? kLightResourceQueueTimeout : kResourceQueueTimeout;
   }
 
   void record_demand(const Holder& holder, TimePoint time) {
@@ -210,7 +202,7 @@ void FairSemaphore::acquire(const Demand& demand, PermitCallback on_permit) {
     ++state_->refusal_count;
     return on_permit(std::unexpected(state_->busy_error));
   }
-  const TimePoint expiry_time = demand.arrival_time + state_->get_queue_timeout(holder);
+  const TimePoint expiry_time = demand.arrival_time + kResourceQueueTimeout;
   auto* waiter = new Waiter{{}, &holder, demand.unit_count, std::move(on_permit)};
   state_->update_suspension(holder);
   state_->queue.push(holder.flow, *waiter, expiry_time);

@@ -10,9 +10,7 @@ namespace cellfs::rpc {
 inline constexpr Duration kSocketQueueTimeout = 40ms;
 // A refusal that is this late precedes light users' calls, and resets a connection with a backlog.
 inline constexpr Duration kMaxSheddingDelay = 25ms;
-inline constexpr Duration kResourceQueueTimeout = 70ms;
-// For a user who asks for little, so that a short stall of the disk refuses only heavy users.
-inline constexpr Duration kLightResourceQueueTimeout = 140ms;
+inline constexpr Duration kResourceQueueTimeout = 75ms;
 // Clients wait between one and two times this long.
 inline constexpr std::chrono::milliseconds kBusyRetryDelay = 25ms;
 

@@ -57,6 +57,49 @@ rate = [[0, 800]]
 mix = {{ write = 1 }}
 """
 
+FLOOD_WORKLOAD = """
+seed = 1
+warmup_s = 1
+duration_s = 3
+
+[cell]
+file_servers = 1
+location_servers = 1
+
+[[volume_groups]]
+name = "home"
+count = 4
+files_per_volume = {{ distribution = "fixed", value = 20 }}
+files_per_directory = {{ distribution = "fixed", value = 10 }}
+file_size_bytes = {{ distribution = "fixed", value = 4096 }}
+
+[[volume_groups]]
+name = "project"
+count = 1
+files_per_volume = {{ distribution = "fixed", value = 16 }}
+files_per_directory = {{ distribution = "fixed", value = 16 }}
+file_size_bytes = {{ distribution = "fixed", value = 2097152 }}
+
+[[client_groups]]
+name = "others"
+count = 20
+volume_group = "home"
+cache = false
+rate = [[0, 500]]
+mix = {{ stat = 4, read = 4, write = 1 }}
+
+[[client_groups]]
+name = "flood"
+count = 30
+users = 1
+behavior = "{behavior}"
+volume_group = "project"
+cache = false
+io_size_bytes = {{ distribution = "fixed", value = {io_size_bytes} }}
+rate = [[0, 50], [0.1, {rate}], [1, {rate}], [1.1, 0]]
+mix = {{ {operation} = 1 }}
+"""
+
 
 @contextlib.contextmanager
 def freeze_threads(pid, name_prefix, system_call=None):
@@ -115,6 +158,26 @@ def test_stuck_disk_gives_busy_replies_and_loses_nothing(start_cell, tmp_path, b
     assert result["busy_reply_max_ms"] < BUSY_REPLY_LIMIT_MS
     assert result["control_reply_max_ms"] < CONTROL_REPLY_LIMIT_MS
     assert [group["failed_count"] for group in result["groups"].values()] == [0, 0]
+
+
+@pytest.mark.time_limit
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="the server needs its own CPU")
+@pytest.mark.parametrize("behavior", ["normal", "storm"])
+@pytest.mark.parametrize(("operation", "io_size_bytes", "rate"), [
+    ("read", 1 << 20, 3000), ("write", 1 << 20, 700), ("write", 4096, 25_000)])
+def test_flood_is_refused_in_time_and_spares_other_users(
+        start_load, tmp_path, behavior, operation, io_size_bytes, rate):
+    workload_path = tmp_path / "workload.toml"
+    workload_path.write_text(FLOOD_WORKLOAD.format(
+        behavior=behavior, operation=operation, io_size_bytes=io_size_bytes, rate=rate))
+    result = start_load("run", workload_path, tmp_path, "--server-cpus", 1).wait_for_result()
+
+    others = result["groups"]["others"]
+    print("RES", behavior, operation, io_size_bytes, result["busy_reply_count"], result["busy_reply_max_ms"], result["control_reply_max_ms"], others["read"], others["mutation"]["p99_ms"], result["groups"]["flood"]["generator_lag"]["max_ms"]) #DBG
+    assert result["busy_reply_count"] > 0
+    assert result["busy_reply_max_ms"] < BUSY_REPLY_LIMIT_MS
+    assert result["control_reply_max_ms"] < CONTROL_REPLY_LIMIT_MS
+    assert others["failed_count"] == 0
 
 
 def test_control_channel_answers_while_every_data_thread_is_stuck(start_cell):

@@ -15,7 +15,7 @@ namespace {
 // An arrival that the worker reaches later than this is not offered.
 constexpr Duration kMaxGeneratorLag = 1s;
 // Between two polls of the sockets.
-constexpr int kMaxArrivalsPerBatch = 8192;
+constexpr Duration kMaxBatchDuration = 10ms;
 // Bounds on a group's outstanding operations, which keep its memory flat under overload. An
 // operation beyond them fails at once.
 constexpr size_t kMaxOutstandingPerGroup = 262'144;
@@ -78,14 +78,12 @@ class Worker {
   Task<> generate_arrivals() {
     ArrivalProcess arrivals(group_.rate, plan_.rate_scale * clients_.size() / group_.count,
                             -plan_.workload.warmup_s, plan_.workload.duration_s);
-    int batch_size = 0;
     TimePoint batch_time;
     while (const std::optional<double> time_s = arrivals.draw_next_time(random_)) {
       const TimePoint scheduled_time = plan_.to_time_point(*time_s);
-      if (scheduled_time > batch_time || ++batch_size == kMaxArrivalsPerBatch) {
+      if (scheduled_time > batch_time || Clock::now() - batch_time > kMaxBatchDuration) {
         // Never a timer that is already due, so that the loop sends and receives in between.
         co_await loop_.sleep_for(std::max<Duration>(scheduled_time - Clock::now(), 20us));
-        batch_size = 0;
         batch_time = Clock::now();
       }
       SimulatedClient& client = clients_[random_.draw_index(clients_.size())];

@@ -71,7 +71,7 @@ TEST(FairExecutorTest, RefusesByTimerWhileEveryThreadIsStuck) {
   release.set_value();
   ASSERT_EQ(get_error_code(result), ErrorCode::kBusy);
   EXPECT_GT(result.error().retry_delay, 0ms);
-  EXPECT_GE(Clock::now(), demand.arrival_time + kLightResourceQueueTimeout);
+  EXPECT_GE(Clock::now(), demand.arrival_time + kResourceQueueTimeout);
 }
 
 }  // namespace
