@@ -158,17 +158,18 @@ void ServerConnection::refuse_call(uint32_t call_id, pb::RefusalReason reason,
   throttle_token();
 }
 
-bool ServerConnection::should_reset() const {
+bool ServerConnection::should_reset(Duration input_age) const {
+  const bool is_overdue = input_age >= kSocketQueueTimeout + kMaxSheddingDelay;
+  const size_t max_read_size = is_overdue ? kMaxOverdueReadBytes : Transport::kChunkBytes;
   return protocol_version_ >= kFirstVersionWithReset && !is_discarding_ &&
          last_call_class_ != pb::CALL_CLASS_CONTROL &&
-         get_unread_size(transport_->get_socket()) > kMaxOverdueReadBytes &&
+         get_unread_size(transport_->get_socket()) > max_read_size &&
          !shard_->get_scheduler().is_light(get_call_flow());
 }
 
 void ServerConnection::refuse_unread_calls() {
   ++shard_->get_metrics().reset_count;
   is_discarding_ = true;
-  admitted_method_ = nullptr;
   pb::Busy refusal;
   refusal.set_retry_delay_ms(kBusyRetryDelay.count());
   send_frame(FrameType::kReset, &refusal, last_call_id_);

@@ -100,14 +100,7 @@ Result<> ServerConnection::transfer_frames(const Turn& turn) {
   if (!transport_->has_started_handshake()) {
     TRY(transport_->start_handshake(std::make_unique<TlsHandshake>(shard_->get_context().tls)));
   }
-  const Duration input_age =
-      wait_clock_.get_input_age(transport_->peek_payload().has_value(), turn.start_time);
-  if (turn.is_shedding && input_age >= kSocketQueueTimeout + kMaxSheddingDelay && should_reset()) {
-    refuse_unread_calls();
-  } else if (!turn.is_shedding || input_age >= kSocketQueueTimeout) {
-    TRY(receive_frames(turn.start_time));
-    TRY(process_frames(turn));
-  }
+  TRY(handle_input(turn));
   if (refusals_) send_frame(FrameType::kBusy, std::exchange(refusals_, nullptr).get());
   // While other connections wait, short replies are sent together after the slice of turns, which
   // takes less CPU time than alternating between the handlers and the kernel.
@@ -118,6 +111,20 @@ Result<> ServerConnection::transfer_frames(const Turn& turn) {
     return {};
   }
   return send_output(turn.start_time);
+}
+
+Result<> ServerConnection::handle_input(const Turn& turn) {
+  if (turn.is_shedding) {
+    const Duration age =
+        wait_clock_.get_input_age(transport_->peek_payload().has_value(), turn.start_time);
+    if (age < kSocketQueueTimeout) return {};  // The turn is for the output.
+    if (should_reset(age)) {
+      refuse_unread_calls();
+      return {};
+    }
+  }
+  TRY(receive_frames(turn.start_time));
+  return process_frames(turn);
 }
 
 Result<> ServerConnection::receive_frames(TimePoint now) {
@@ -147,7 +154,6 @@ Result<> ServerConnection::process_frames(const Turn& turn) {
     TRY_ASSIGN(const bool is_processed, process_frame(*header, turn.is_shedding, now));
     if (!is_processed) break;
     transport_->discard_frame();
-    if (header->type == FrameType::kCall) last_call_id_ = header->call_id;
     const TimePoint frame_start_time = std::exchange(now, Clock::now());
     record_volume_usage(std::exchange(last_volume_, {}), {.cost = now - frame_start_time});
     if (!turn.is_shedding && !is_discarding_ && account_->concurrency.is_exceeded(now)) break;
@@ -165,6 +171,7 @@ Result<bool> ServerConnection::process_frame(const FrameHeader& header, bool sho
   }
   // A call is admitted by its header, so the payload of a refused call is never stored.
   if (is_call && admitted_method_ == nullptr) {
+    last_call_id_ = header.call_id;
     admitted_method_ = admit_call(header, should_shed, now);
     if (admitted_method_ == nullptr) return true;
   }

@@ -67,6 +67,7 @@ class ServerConnection : public Peer,
   void charge_cost(FairQueue::Flow& flow, Duration cost);
   void apply_backpressure(TimePoint now);
   Result<> transfer_frames(const Turn& turn);
+  Result<> handle_input(const Turn& turn);
   Result<> receive_frames(TimePoint now);
   Result<> send_output(TimePoint now);
   Result<> process_frames(const Turn& turn);
@@ -83,7 +84,7 @@ class ServerConnection : public Peer,
   bool is_closing() const {
     return phase_ == Phase::kRefused || (transport_ && transport_->is_closed_by_peer());
   }
-  bool is_only_discarding() const { return is_discarding_ && !transport_->can_send(); }
+  bool is_only_discarding() const { return is_discarding_ && admitted_method_ == nullptr && !transport_->can_send(); }
   uint16_t get_credit_count() const;
   FairQueue::Flow& get_flow() const;       // Pays for the next turn.
   FairQueue::Flow& get_call_flow() const;  // Pays for the connection's calls.
@@ -105,8 +106,8 @@ class ServerConnection : public Peer,
   void execute_call(const ServerContext::Method& method, const FrameHeader& header,
                     std::string_view payload, TimePoint now);
   void refuse_call(uint32_t call_id, pb::RefusalReason reason, Duration retry_delay);
-  // Whether an overdue turn refuses the input without reading it.
-  bool should_reset() const;
+  // Whether a shedding turn refuses the input without reading it.
+  bool should_reset(Duration input_age) const;
   // Refuses every call that the client has started and the server has not, wherever its bytes are.
   void refuse_unread_calls();
   bool is_exempt_from_shedding(pb::CallClass call_class) const;
@@ -128,7 +129,7 @@ class ServerConnection : public Peer,
   bool is_discarding_ = false;        // From a reset frame to the client's resume frame.
   uint32_t executed_call_count_ = 0;  // Of the last read.
   pb::CallClass last_call_class_ = pb::CALL_CLASS_USER;
-  uint32_t last_call_id_ = 0;  // Of the last call that was executed or answered.
+  uint32_t last_call_id_ = 0;  // Of the last call that was admitted or refused.
   WaitClock wait_clock_;
   std::atomic<TimePoint> receive_time_ = Clock::now();
   // Set from the admission of the first input frame until its payload is complete.

@@ -25,6 +25,11 @@ class Settings(ctypes.Structure):
         "error_period", "stall_countdown")]
 
 
+def get_layer_environment(disk_path, state_directory):
+    return {"LD_PRELOAD": BIN_DIRECTORY / "libcellfs_fault_layer.so",
+            "CELLFS_FAULT_DISK": disk_path, "CELLFS_FAULT_DIRECTORY": state_directory}
+
+
 def read_journal(path):
     """Skips an incomplete last record, whose operation never began."""
     data, offset = path.read_bytes(), 0
@@ -83,8 +88,7 @@ class Disk:
         self.settings.sync_delay_us = SYNC_DELAY_US
 
     def get_environment(self):
-        return {"LD_PRELOAD": BIN_DIRECTORY / "libcellfs_fault_layer.so",
-                "CELLFS_FAULT_DISK": self.path, "CELLFS_FAULT_DIRECTORY": self.state_directory}
+        return get_layer_environment(self.path, self.state_directory)
 
     def fill(self):
         """Shrinks the file system to its contents. Retries if they grow meanwhile."""

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 
+from campaign.disk import Settings, get_layer_environment
 from support.cell import BIN_DIRECTORY, wait_until
 
 BUSY_REPLY_LIMIT_MS = 200
@@ -60,7 +61,7 @@ mix = {{ write = 1 }}
 FLOOD_WORKLOAD = """
 seed = 1
 warmup_s = 1
-duration_s = 3
+duration_s = 2
 
 [cell]
 file_servers = 1
@@ -90,15 +91,24 @@ mix = {{ stat = 4, read = 4, write = 1 }}
 
 [[client_groups]]
 name = "flood"
-count = 30
+count = 12
 users = 1
 behavior = "{behavior}"
 volume_group = "project"
 cache = false
 io_size_bytes = {{ distribution = "fixed", value = {io_size_bytes} }}
-rate = [[0, 50], [0.1, {rate}], [1, {rate}], [1.1, 0]]
+rate = {rate}
 mix = {{ {operation} = 1 }}
 """
+FLOODS = {
+    name: {"operation": operation, "io_size_bytes": io_size_bytes,
+           "rate": [[0, 20], [0.01, rate], [duration_s, rate], [duration_s + 0.01, 0]]}
+    for name, operation, io_size_bytes, rate, duration_s in [
+        ("bulk_reads", "read", 1 << 20, 2000, 0.5),
+        ("bulk_writes", "write", 1 << 20, 150, 0.3),
+        ("small_writes", "write", 4096, 8000, 0.7),
+    ]
+}
 
 
 @contextlib.contextmanager
@@ -121,6 +131,15 @@ def freeze_threads(pid, name_prefix, system_call=None):
                 libc.ptrace(PTRACE_SYSCALL, thread_id, None, None)
                 os.waitpid(thread_id, WAIT_FOR_THREADS)
         yield
+
+
+def delay_syncs(monkeypatch, directory, delay_us):
+    """Slows the disk of `directory` for the programs that the test starts from now on."""
+    state_directory = directory / "fault-layer"
+    state_directory.mkdir()
+    (state_directory / "settings").write_bytes(Settings(sync_delay_us=delay_us))
+    for name, value in get_layer_environment(directory, state_directory).items():
+        monkeypatch.setenv(name, str(value))
 
 
 def get_status(cell):
@@ -163,13 +182,13 @@ def test_stuck_disk_gives_busy_replies_and_loses_nothing(start_cell, tmp_path, b
 @pytest.mark.time_limit
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="the server needs its own CPU")
 @pytest.mark.parametrize("behavior", ["normal", "storm"])
-@pytest.mark.parametrize(("operation", "io_size_bytes", "rate"), [
-    ("read", 1 << 20, 3000), ("write", 1 << 20, 700), ("write", 4096, 25_000)])
+@pytest.mark.parametrize("flood", FLOODS)
 def test_flood_is_refused_in_time_and_spares_other_users(
-        start_load, tmp_path, behavior, operation, io_size_bytes, rate):
+        start_load, monkeypatch, tmp_path, behavior, flood):
     workload_path = tmp_path / "workload.toml"
-    workload_path.write_text(FLOOD_WORKLOAD.format(
-        behavior=behavior, operation=operation, io_size_bytes=io_size_bytes, rate=rate))
+    workload_path.write_text(FLOOD_WORKLOAD.format(behavior=behavior, **FLOODS[flood]))
+    # Otherwise writers with one CPU would be saturated before the server.
+    delay_syncs(monkeypatch, tmp_path, delay_us=15_000)
     result = start_load("run", workload_path, tmp_path, "--server-cpus", 1).wait_for_result()
 
     others = result["groups"]["others"]
