@@ -174,6 +174,8 @@ FairSemaphore::FairSemaphore(std::string name, uint64_t capacity)
   state_->capacity = capacity;
   dispatcher_ = std::jthread([state = state_] {
     set_thread_name("q-" + state->name);
+    // Admitted calls must not wait for a CPU behind the loops, which only add more of them.
+    set_thread_priority(ThreadPriority::kHigh);
     state->run_dispatcher();
   });
 }
@@ -219,13 +221,13 @@ void FairSemaphore::collect_status(pb::ServerStatus& status) const {
   add_metric(status, "cellfs_queue_refusals_total", state_->refusal_count, labels);
 }
 
-FairExecutor::FairExecutor(const std::string& name, size_t thread_count)
-    : pool_(name, thread_count), semaphore_(name, thread_count) {}
+FairExecutor::FairExecutor(const std::string& name, size_t thread_count, std::optional<ThreadPriority> priority)
+    : priority_(priority), pool_(name, thread_count), semaphore_(name, thread_count) {}
 
 void FairExecutor::submit(const Demand& demand, std::move_only_function<void(Result<>)> work) {
   semaphore_.acquire(demand, [this, work = std::move(work)](auto permit) mutable {
     if (!permit) return work(std::unexpected(std::move(permit).error()));
-    pool_.post([work = std::move(work), permit = *std::move(permit)]() mutable { work({}); });
+    pool_.post([this, work = std::move(work), permit = *std::move(permit)]() mutable { if (priority_) set_thread_priority(*priority_); work({}); });
   });
 }
 

@@ -4,9 +4,11 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/metrics.h"
+#include "base/thread_priority.h"
 #include "rpc/server.h"
 
 namespace cellfs::rpc {
@@ -64,7 +66,7 @@ class FairSemaphore {
 // Threads for blocking work behind a FairSemaphore. The destructor waits for the running work.
 class FairExecutor {
  public:
-  FairExecutor(const std::string& name, size_t thread_count);
+  FairExecutor(const std::string& name, size_t thread_count, std::optional<ThreadPriority> priority = {});
 
   // `work` runs once: with success on a worker thread, where it may block, or else with kBusy on
   // any thread, where it must not.
@@ -73,6 +75,7 @@ class FairExecutor {
   void collect_status(pb::ServerStatus& status) const { semaphore_.collect_status(status); }
 
  private:
+  std::optional<ThreadPriority> priority_;
   ThreadPool pool_;
   FairSemaphore semaphore_;
 };

@@ -84,7 +84,9 @@ class ServerConnection : public Peer,
   bool is_closing() const {
     return phase_ == Phase::kRefused || (transport_ && transport_->is_closed_by_peer());
   }
-  bool is_only_discarding() const { return is_discarding_ && admitted_method_ == nullptr && !transport_->can_send(); }
+  bool is_only_discarding() const {
+    return is_discarding_ && admitted_method_ == nullptr && !transport_->can_send();
+  }
   uint16_t get_credit_count() const;
   FairQueue::Flow& get_flow() const;       // Pays for the next turn.
   FairQueue::Flow& get_call_flow() const;  // Pays for the connection's calls.

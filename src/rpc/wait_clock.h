@@ -39,7 +39,9 @@ class WaitClock {
   void record_send(bool has_backlog, TimePoint now) { unsent_.record_transfer(has_backlog, now); }
 
   // A reply is as old as its call, so it is sent before newer calls add more output.
-  void record_reply(TimePoint arrival_time, TimePoint now) { unsent_.start_before(arrival_time, now); }
+  void record_reply(TimePoint arrival_time, TimePoint now) {
+    unsent_.start_before(arrival_time, now);
+  }
 
   // Of the frames that were received last, or of the unread ones if those are all processed.
   Duration get_input_age(bool has_received_frame, TimePoint now) const {

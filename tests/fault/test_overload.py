@@ -192,7 +192,6 @@ def test_flood_is_refused_in_time_and_spares_other_users(
     result = start_load("run", workload_path, tmp_path, "--server-cpus", 1).wait_for_result()
 
     others = result["groups"]["others"]
-    print("RES", behavior, operation, io_size_bytes, result["busy_reply_count"], result["busy_reply_max_ms"], result["control_reply_max_ms"], others["read"], others["mutation"]["p99_ms"], result["groups"]["flood"]["generator_lag"]["max_ms"]) #DBG
     assert result["busy_reply_count"] > 0
     assert result["busy_reply_max_ms"] < BUSY_REPLY_LIMIT_MS
     assert result["control_reply_max_ms"] < CONTROL_REPLY_LIMIT_MS

@@ -169,7 +169,8 @@ class Worker {
   Task<> drain_clients() {
     for (SimulatedClient& client : clients_) client.apply_action(Action::kResumeClients);
     for (const SimulatedClient& client : clients_) {
-      while (client.outstanding_count > 0 || !resend_queue_.is_empty()) co_await loop_.sleep_for(5ms);
+      while (client.outstanding_count > 0 || !resend_queue_.is_empty())
+        co_await loop_.sleep_for(5ms);
     }
   }
 
@@ -194,7 +195,8 @@ Result<RunPlan> load_plan(const pb::WorkerTask& task) {
                .rate_scale = task.rate_scale(),
                .shard_index = task.shard_index(),
                .shard_count = task.shard_count(),
-               .tool_shard_count = task.tool_shard_count(), .allows_io_errors = task.allows_io_errors()};
+               .tool_shard_count = task.tool_shard_count(),
+               .allows_io_errors = task.allows_io_errors()};
   if (task.has_injected_fault()) plan.injected_fault = Violation(task.injected_fault());
   TRY(plan.load_cell_config(task.config_file()));
   TRY_ASSIGN(plan.workload, load_workload(task.workload_file()));

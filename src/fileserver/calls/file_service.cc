@@ -55,6 +55,7 @@ void FileService::collect_status(pb::ServerStatus& status) const {
   for (const ServiceState::QueueSlot& slot : state_->queue_slots) {
     if (!slot.is_ready) continue;
     slot.queues->disk_reads.collect_status(status);
+    slot.queues->bulk_reads.collect_status(status);
     slot.queues->commits.collect_status(status);
   }
 }

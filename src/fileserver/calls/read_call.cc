@@ -7,13 +7,10 @@ namespace cellfs::fileserver {
 namespace {
 
 constexpr Duration kDiskReadCost = 40us;  // The CPU time of two thread switches and a read.
-constexpr size_t kReadUnitBytes = 256 * kKiB;
+constexpr size_t kMinBulkReadBytes = 256 * kKiB;
 
-// A large read counts as several, so that few of them compete with the event loops for the CPUs.
-uint64_t count_read_units(const pb::ReadFile::Request& request) {
-  return 1 + request.length() / kReadUnitBytes;
-}
-uint64_t count_read_units(const rpc::Message&) { return 1; }
+bool is_bulk_read(const pb::ReadFile::Request& request) { return request.length() >= kMinBulkReadBytes; }
+bool is_bulk_read(const rpc::Message&) { return false; }
 
 // Lives on the stack, and moves to the heap only when it has to wait.
 template <typename Method>
@@ -65,8 +62,9 @@ class ReadCall {
 
   void read_from_disk(const ResolvedView& view) {
     call_.add_cost(kDiskReadCost);
-    const auto demand = rpc::Demand::from_call(call_, count_read_units(request_));
-    rpc::FairExecutor& executor = state_->get_queues(view).disk_reads;
+    const auto demand = rpc::Demand::from_call(call_);
+    PartitionQueues& queues = state_->get_queues(view);
+    rpc::FairExecutor& executor = is_bulk_read(request_) ? queues.bulk_reads : queues.disk_reads;
     executor.submit(demand, suspend_call(volume::ReadMode::kBlocking));
   }
 

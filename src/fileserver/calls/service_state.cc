@@ -9,6 +9,7 @@ namespace cellfs::fileserver {
 namespace {
 
 constexpr size_t kDiskThreadCount = 32;
+constexpr size_t kBulkReadThreadCount = 8;
 constexpr uint64_t kCommitUnitCount = 512;
 
 struct ConnectionState {
@@ -46,6 +47,7 @@ void bind_session(ConnectionState& connection, const rpc::Call& call,
 
 PartitionQueues::PartitionQueues(size_t index)
     : disk_reads(fmt::format("read-{}", index), kDiskThreadCount),
+ bulk_reads(fmt::format("bulk-read-{}", index), kBulkReadThreadCount, ThreadPriority::kLow),
       commits(fmt::format("commit-{}", index), kCommitUnitCount) {}
 
 ServiceState::ServiceState(const FileServiceOptions& options, VolumeTable& volume_table,

@@ -18,6 +18,8 @@ struct PartitionQueues {
   explicit PartitionQueues(size_t index);
 
   rpc::FairExecutor disk_reads;
+  // Large reads are mostly CPU time, so their threads must not crowd out an event loop.
+  rpc::FairExecutor bulk_reads;
   rpc::FairSemaphore commits;
 };
 

@@ -16,6 +16,21 @@ void consume_cpu(Duration duration) {
   }
 }
 
+// Reads the replies or refusals of `call_count` calls. Returns false at a reset.
+bool read_answers(RawClient& client, size_t call_count) {
+  for (size_t answer_count = 0; answer_count < call_count;) {
+    const RawClient::Frame frame = client.read_frame();
+    if (frame.header.type == FrameType::kReset) return false;
+    if (frame.header.type == FrameType::kBusy) {
+      answer_count += get_value(Channel::parse_payload<pb::Busy>(frame.payload)).call_ids_size();
+    } else {
+      EXPECT_EQ(frame.header.type, FrameType::kReply);
+      ++answer_count;
+    }
+  }
+  return true;
+}
+
 class OverloadTest : public RpcTest {
  protected:
   OverloadTest() {
@@ -146,15 +161,7 @@ TEST_F(OverloadTest, ClientOfVersion1GetsAnAnswerToEachCallInsteadOfAReset) {
     for (size_t index = 0; index < kCallCount; ++index) {
       client.send_call(kCustom, std::string(16 * kKiB, 'x'));
     }
-    for (size_t answer_count = 0; answer_count < kCallCount;) {
-      const RawClient::Frame frame = client.read_frame();
-      if (frame.header.type == FrameType::kReset) return false;
-      answer_count +=
-          frame.header.type == FrameType::kBusy
-              ? get_value(Channel::parse_payload<pb::Busy>(frame.payload)).call_ids_size()
-              : 1;
-    }
-    return true;
+    return read_answers(client, kCallCount);
   };
   EXPECT_TRUE(send_backlog(1));
   wait_until([&] { return !send_backlog(kFirstVersionWithReset); });
@@ -237,7 +244,9 @@ TEST_F(OverloadTest, ClientThatNeverReadsStopsBeingServed) {
   run_loop_for(500ms);
   EXPECT_OK(call_method(*open_channel()));
   EXPECT_LT(served_count, 50);  // The kernel's socket buffers hold the rest.
-  for (int index = 0; index < 100; ++index) EXPECT_GT(client.read_frame().payload.size(), kMiB);
+  EXPECT_TRUE(read_answers(client, 100));
+  client.send_call(method);
+  EXPECT_GT(client.read_frame().payload.size(), kMiB);
 }
 
 TEST_F(OverloadTest, UnreadRepliesBeyondTheBudgetCloseTheirConnection) {
