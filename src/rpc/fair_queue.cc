@@ -10,6 +10,7 @@ constexpr int kMaxDebtInBursts = 25;
 // A flow's recent cost halves while the queue serves this much.
 constexpr Duration kRecentCostWindow = 500ms;
 constexpr int kSimilarCostRatio = 2;
+constexpr int kTypicalCostSampleCount = 64;
 constexpr int kMaxOvertakeBursts = 3;
 constexpr int kMaxSkippedEntryCount = 8;
 
@@ -80,6 +81,9 @@ void FairQueue::charge(Flow& flow, Duration cost) {
                                 virtual_time_ + kMaxDebtInBursts * burst_);
   flow.recent_ = {get_recent_cost(flow.recent_) + cost, total_cost_};
   if (flow.recent_.cost > get_recent_cost(heaviest_)) heaviest_ = flow.recent_;
+  if (flow.share_ == 0 && flow.recent_.cost < kSimilarCostRatio * burst_) {
+    typical_cost_ += (flow.recent_.cost - typical_cost_) / kTypicalCostSampleCount;
+  }
   total_cost_ += cost;
   if (is_backlogged) flows_.insert(flow);
 }
@@ -93,7 +97,9 @@ FairQueue::Entry& FairQueue::peek_next() {
   // Bounds the delay of light flows when an overload starts, and heavy ones still look similar.
   if (entries_.rbegin()->expiry_time_ - kMaxOvertakeBursts * burst_ > fair_entry.expiry_time_)
     return fair_entry;
-  const Duration max_similar_cost = kSimilarCostRatio * get_recent_cost(fair_flow.recent_) + burst_;
+  const Duration fair_cost = get_recent_cost(fair_flow.recent_);
+  if (kSimilarCostRatio * fair_cost < typical_cost_) return fair_entry;
+  const Duration max_similar_cost = kSimilarCostRatio * fair_cost + burst_;
   auto entry = entries_.begin();
   for (int count = 0; count < kMaxSkippedEntryCount && *entry < fair_entry; ++count, ++entry) {
     Flow& flow = *entry->flow_;

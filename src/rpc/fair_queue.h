@@ -103,6 +103,8 @@ class FairQueue {
   Duration burst_;
   Duration virtual_time_{0};
   Duration total_cost_{0};
+  // A moving average, over charges, of the recent cost of the flows that are not heavy.
+  Duration typical_cost_{0};
   RecentCost heaviest_;                     // Over all flows.
   boost::intrusive::multiset<Flow> flows_;  // Those that have entries and are not suspended.
   boost::intrusive::multiset<Entry> entries_;

@@ -79,6 +79,19 @@ TEST_F(FairQueueTest, SimilarFlowsKeepTheirOrderBehindAHeavyOne) {
   EXPECT_EQ(&queue.pop_next(), &*std::next(sources_.begin()));
 }
 
+TEST_F(FairQueueTest, FlowFarBelowTheTypicalCostOvertakesOlderEntries) {
+  FairQueue queue(2ms);
+  for (int index = 0; index < 200; ++index) {
+    Source& source = sources_.emplace_back(1ms, 0);
+    queue.charge(source.flow, source.cost);
+    queue.push(source.flow, source, TimePoint(40ms));
+  }
+  Source& light = sources_.emplace_back(200us, 0);
+  queue.charge(light.flow, light.cost);
+  queue.push(light.flow, light, TimePoint(60ms));
+  EXPECT_EQ(&queue.pop_next(), &light);
+}
+
 TEST_F(FairQueueTest, LightFlowPrecedesEveryBackloggedFlow) {
   for (int index = 0; index < 200; ++index) add_source(100us);
   serve_for(1s);
