@@ -9,19 +9,18 @@ namespace {
 
 constexpr Duration kMaxRetryDelay = 1s;
 constexpr Duration kRetryDelayPerMiB = 50ms;
+constexpr Duration kRetryDelayPerConnection = 200us;
+constexpr int64_t kMaxRetryDelayConnectionCount = 1000;
 // Of one overdue read. Anyone may send lease calls, so a flood of them is shed like any other.
 constexpr uint32_t kMaxExemptLeaseCallCount = 8;
 constexpr uint32_t kMaxExemptLightCallCount = 4;
+// Beyond this age only one call is exempt, because thousands of light users are an overload too.
+constexpr Duration kMaxExemptLightCallAge = 90ms;
 // Reading this much costs little more than refusing it unread.
 constexpr size_t kMaxOverdueReadBytes = 16 * kKiB;
 
 // An estimate of what a call occupies while its handler works on it.
 int64_t get_memory_size(const FrameHeader& header) { return header.payload_size + 4 * kKiB; }
-
-// A refused request is uploaded again, so a large one waits longer.
-Duration get_retry_delay(const FrameHeader& header) {
-  return kBusyRetryDelay + kRetryDelayPerMiB * header.payload_size / static_cast<int64_t>(kMiB);
-}
 
 std::string format_roles(uint32_t role_mask) {
   std::string text;
@@ -72,14 +71,14 @@ const ServerContext::Method* ServerConnection::admit_call(const FrameHeader& hea
   }
   if (call_class != pb::CALL_CLASS_LEASE) last_call_class_ = call_class;
   const auto refuse = [&](pb::RefusalReason reason, Duration minimum_delay = 0s) {
-    refuse_call(header.call_id, reason, std::max(minimum_delay, get_retry_delay(header)));
+    refuse_call(header.call_id, reason, std::max(minimum_delay, get_retry_delay(header.payload_size)));
     return nullptr;
   };
   const int64_t user_bytes = account_->memory_bytes + get_memory_size(header);
   if (!shard_->get_memory_budget().can_admit(user_bytes, call_class)) {
     return refuse(pb::REFUSAL_REASON_MEMORY_SHARE);
   }
-  if (should_shed && !is_exempt_from_shedding(call_class))
+  if (should_shed && !is_exempt_from_shedding(call_class, now))
     return refuse(pb::REFUSAL_REASON_FAIR_SHARE);
   if (is_priority_class(call_class)) return *method;
   if (const Duration delay = account_->cap ? account_->cap->try_admit_call(now) : 0s; delay > 0s) {
@@ -89,9 +88,17 @@ const ServerContext::Method* ServerConnection::admit_call(const FrameHeader& hea
   return *method;
 }
 
-bool ServerConnection::is_exempt_from_shedding(pb::CallClass call_class) const {
+// A large request is uploaded again, and many connections would fill the thread with retries.
+Duration ServerConnection::get_retry_delay(int64_t request_size) const {
+  const int64_t connection_count = std::min<int64_t>(shard_->get_scheduler().get_waiting_count(), kMaxRetryDelayConnectionCount);
+  return kBusyRetryDelay + kRetryDelayPerMiB * request_size / static_cast<int64_t>(kMiB) +
+         kRetryDelayPerConnection * connection_count;
+}
+
+bool ServerConnection::is_exempt_from_shedding(pb::CallClass call_class, TimePoint now) const {
   // Refusing a light user's few calls would save little, and their retries would double the load.
-  if (executed_call_count_ < kMaxExemptLightCallCount &&
+  const bool is_old = now - wait_clock_.get_arrival_time(now) > kMaxExemptLightCallAge;
+  if (executed_call_count_ < (is_old ? 1 : kMaxExemptLightCallCount) &&
       shard_->get_scheduler().is_light(get_call_flow()))
     return true;
   if (call_class != pb::CALL_CLASS_LEASE) return call_class == pb::CALL_CLASS_CONTROL;
@@ -171,7 +178,7 @@ void ServerConnection::refuse_unread_calls() {
   ++shard_->get_metrics().reset_count;
   is_discarding_ = true;
   pb::Busy refusal;
-  refusal.set_retry_delay_ms(kBusyRetryDelay.count());
+  refusal.set_retry_delay_ms(to_milliseconds(get_retry_delay(Transport::kChunkBytes)));
   send_frame(FrameType::kReset, &refusal, last_call_id_);
   throttle_token();
 }

@@ -112,7 +112,8 @@ class ServerConnection : public Peer,
   bool should_reset(Duration input_age) const;
   // Refuses every call that the client has started and the server has not, wherever its bytes are.
   void refuse_unread_calls();
-  bool is_exempt_from_shedding(pb::CallClass call_class) const;
+  Duration get_retry_delay(int64_t request_size) const;
+  bool is_exempt_from_shedding(pb::CallClass call_class, TimePoint now) const;
   void release_credits(const Call::State& call, TimePoint now);
   void throttle_token();
   void record_refusal(pb::RefusalReason reason);

@@ -43,20 +43,21 @@ void TurnScheduler::schedule_slice() {
   if (!std::exchange(is_slice_scheduled_, true)) loop_.defer([this] { run_slice(); });
 }
 
-bool TurnScheduler::is_shedding_urgent(TimePoint now) const {
-  return queue_.get_next_expiry_time() <= now - kMaxSheddingDelay;
+// 0 if no refusal is late, and 1 if the oldest is kMaxSheddingDelay late.
+double TurnScheduler::get_shedding_urgency(TimePoint now) const {
+  return to_seconds(now - std::min(queue_.get_next_expiry_time(), now)) / to_seconds(kMaxSheddingDelay);
 }
 
-// Shedding takes at most half of the time, so that refusals cannot displace all useful work. It
-// takes three quarters when it is urgent and only heavy users wait.
 bool TurnScheduler::may_shed(TimePoint now) const {
   if (!queue_.has_next()) return true;
-  return shedding_allowance_ >= 0s && (is_shedding_urgent(now) || !queue_.is_next_light());
+  return shedding_allowance_ >= 0s && (get_shedding_urgency(now) >= 1 || !queue_.is_next_light());
 }
 
+// Shedding takes at most half of the time while it is punctual, and more the later it is, but it
+// never displaces all useful work.
 void TurnScheduler::update_shedding_allowance(const Turn& turn, TimePoint now) {
   Duration change = now - turn.start_time;
-  if (turn.is_shedding) change /= is_shedding_urgent(now) && !queue_.is_next_light() ? -3 : -1;
+  if (turn.is_shedding) change /= -1 - static_cast<int>(2 * get_shedding_urgency(now));
   shedding_allowance_ =
       std::clamp(shedding_allowance_ + change, -kMaxSheddingAllowance, kMaxSheddingAllowance);
 }

@@ -54,7 +54,7 @@ class TurnScheduler {
  private:
   void schedule_slice();
   void run_slice();
-  bool is_shedding_urgent(TimePoint now) const;
+  double get_shedding_urgency(TimePoint now) const;
   bool may_shed(TimePoint now) const;
   void update_shedding_allowance(const Turn& turn, TimePoint now);
   void yield_cpu(TimePoint now);
