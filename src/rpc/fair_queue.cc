@@ -98,7 +98,7 @@ FairQueue::Entry& FairQueue::peek_next() {
   if (entries_.rbegin()->expiry_time_ - kMaxOvertakeBursts * burst_ > fair_entry.expiry_time_)
     return fair_entry;
   const Duration fair_cost = get_recent_cost(fair_flow.recent_);
-  if (kSimilarCostRatio * fair_cost < typical_cost_) return fair_entry;
+  if (kSimilarCostRatio * fair_cost + burst_ / 16 < typical_cost_) return fair_entry;
   const Duration max_similar_cost = kSimilarCostRatio * fair_cost + burst_;
   auto entry = entries_.begin();
   for (int count = 0; count < kMaxSkippedEntryCount && *entry < fair_entry; ++count, ++entry) {

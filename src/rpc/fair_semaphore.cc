@@ -221,13 +221,17 @@ void FairSemaphore::collect_status(pb::ServerStatus& status) const {
   add_metric(status, "cellfs_queue_refusals_total", state_->refusal_count, labels);
 }
 
-FairExecutor::FairExecutor(const std::string& name, size_t thread_count, std::optional<ThreadPriority> priority)
+FairExecutor::FairExecutor(const std::string& name, size_t thread_count,
+                           std::optional<ThreadPriority> priority)
     : priority_(priority), pool_(name, thread_count), semaphore_(name, thread_count) {}
 
 void FairExecutor::submit(const Demand& demand, std::move_only_function<void(Result<>)> work) {
   semaphore_.acquire(demand, [this, work = std::move(work)](auto permit) mutable {
     if (!permit) return work(std::unexpected(std::move(permit).error()));
-    pool_.post([this, work = std::move(work), permit = *std::move(permit)]() mutable { if (priority_) set_thread_priority(*priority_); work({}); });
+    pool_.post([this, work = std::move(work), permit = *std::move(permit)]() mutable {
+      if (priority_) set_thread_priority(*priority_);
+      work({});
+    });
   });
 }
 

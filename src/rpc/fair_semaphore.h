@@ -66,7 +66,8 @@ class FairSemaphore {
 // Threads for blocking work behind a FairSemaphore. The destructor waits for the running work.
 class FairExecutor {
  public:
-  FairExecutor(const std::string& name, size_t thread_count, std::optional<ThreadPriority> priority = {});
+  FairExecutor(const std::string& name, size_t thread_count,
+               std::optional<ThreadPriority> priority = {});
 
   // `work` runs once: with success on a worker thread, where it may block, or else with kBusy on
   // any thread, where it must not.

@@ -71,7 +71,8 @@ const ServerContext::Method* ServerConnection::admit_call(const FrameHeader& hea
   }
   if (call_class != pb::CALL_CLASS_LEASE) last_call_class_ = call_class;
   const auto refuse = [&](pb::RefusalReason reason, Duration minimum_delay = 0s) {
-    refuse_call(header.call_id, reason, std::max(minimum_delay, get_retry_delay(header.payload_size)));
+    refuse_call(header.call_id, reason,
+                std::max(minimum_delay, get_retry_delay(header.payload_size)));
     return nullptr;
   };
   const int64_t user_bytes = account_->memory_bytes + get_memory_size(header);
@@ -90,7 +91,8 @@ const ServerContext::Method* ServerConnection::admit_call(const FrameHeader& hea
 
 // A large request is uploaded again, and many connections would fill the thread with retries.
 Duration ServerConnection::get_retry_delay(int64_t request_size) const {
-  const int64_t connection_count = std::min<int64_t>(shard_->get_scheduler().get_waiting_count(), kMaxRetryDelayConnectionCount);
+  const int64_t connection_count =
+      std::min<int64_t>(shard_->get_scheduler().get_waiting_count(), kMaxRetryDelayConnectionCount);
   return kBusyRetryDelay + kRetryDelayPerMiB * request_size / static_cast<int64_t>(kMiB) +
          kRetryDelayPerConnection * connection_count;
 }

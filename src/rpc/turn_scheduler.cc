@@ -45,7 +45,8 @@ void TurnScheduler::schedule_slice() {
 
 // 0 if no refusal is late, and 1 if the oldest is kMaxSheddingDelay late.
 double TurnScheduler::get_shedding_urgency(TimePoint now) const {
-  return to_seconds(now - std::min(queue_.get_next_expiry_time(), now)) / to_seconds(kMaxSheddingDelay);
+  return to_seconds(now - std::min(queue_.get_next_expiry_time(), now)) /
+         to_seconds(kMaxSheddingDelay);
 }
 
 bool TurnScheduler::may_shed(TimePoint now) const {

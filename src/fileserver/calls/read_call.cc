@@ -9,7 +9,9 @@ namespace {
 constexpr Duration kDiskReadCost = 40us;  // The CPU time of two thread switches and a read.
 constexpr size_t kMinBulkReadBytes = 256 * kKiB;
 
-bool is_bulk_read(const pb::ReadFile::Request& request) { return request.length() >= kMinBulkReadBytes; }
+bool is_bulk_read(const pb::ReadFile::Request& request) {
+  return request.length() >= kMinBulkReadBytes;
+}
 bool is_bulk_read(const rpc::Message&) { return false; }
 
 // Lives on the stack, and moves to the heap only when it has to wait.

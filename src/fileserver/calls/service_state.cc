@@ -47,7 +47,7 @@ void bind_session(ConnectionState& connection, const rpc::Call& call,
 
 PartitionQueues::PartitionQueues(size_t index)
     : disk_reads(fmt::format("read-{}", index), kDiskThreadCount),
- bulk_reads(fmt::format("bulk-read-{}", index), kBulkReadThreadCount, ThreadPriority::kLow),
+      bulk_reads(fmt::format("bulk-read-{}", index), kBulkReadThreadCount, ThreadPriority::kLow),
       commits(fmt::format("commit-{}", index), kCommitUnitCount) {}
 
 ServiceState::ServiceState(const FileServiceOptions& options, VolumeTable& volume_table,
