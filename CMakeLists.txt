@@ -12,7 +12,7 @@ enable_testing()
 
 add_subdirectory(proto)
 # In dependency order: a library links only libraries that precede it.
-foreach(library base auth rpc stream raft store volume client location fileserver mount
+foreach(library heap base auth rpc stream raft store volume client location fileserver mount
                 maintenance supervisor cli)
   add_subdirectory(src/${library})
 endforeach()

@@ -21,9 +21,9 @@ function(cellfs_add_program name)
   cellfs_enable_warnings(${name})
 endfunction()
 
-function(cellfs_link_jemalloc program)
+function(cellfs_link_heap program)
   # Sanitizers need their own allocator.
   if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
-    target_link_libraries(${program} PRIVATE PkgConfig::jemalloc)
+    target_link_libraries(${program} PRIVATE cellfs_heap)
   endif()
 endfunction()

@@ -9,4 +9,4 @@ target_link_libraries(cellfs_load_proto PUBLIC protobuf::libprotobuf)
 cellfs_add_library(load cellfs_load_proto cellfs_client cellfs_supervisor
                    nlohmann_json::nlohmann_json)
 cellfs_add_program(cellfs-load cellfs_load CLI11::CLI11)
-cellfs_link_jemalloc(cellfs-load)
+cellfs_link_heap(cellfs-load)

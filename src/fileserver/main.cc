@@ -4,12 +4,6 @@
 #include "base/daemon.h"
 #include "fileserver/file_server.h"
 
-// jemalloc's options. Calls are bound by cache and TLB misses, so the heap uses huge pages. Each
-// arena then holds at least one, so their number is limited.
-extern "C" {
-const char* malloc_conf = "thp:always,metadata_thp:auto,narenas:8";
-}
-
 namespace cellfs::fileserver {
 namespace {
 

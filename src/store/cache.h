@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <boost/align/aligned_allocator.hpp>
 #include <boost/container_hash/hash.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
@@ -97,7 +98,11 @@ class Cache {
     }
 
     std::mutex mutex;
-    boost::unordered_flat_map<Key, Entry> entries;
+    // Over-aligned to get huge pages: see heap/heap.cc.
+    boost::unordered_flat_map<
+        Key, Entry, boost::hash<Key>, std::equal_to<Key>,
+        boost::alignment::aligned_allocator<std::pair<const Key, Entry>, kCacheLineBytes>>
+        entries;
     std::deque<Key> queue;  // Every key of `entries`, once.
     std::atomic<size_t> charge = 0;
   };
