@@ -37,6 +37,13 @@ def time_listing(directory: Path, option: str, name_prefix: str, expected_count:
     print(f"ls {option} {directory.name} ({expected_count} entries): {elapsed_s:.2f} s", flush=True)
 
 
+def time_disk_usage(directory: Path) -> None:
+    """du lists the directory first, and then looks the names up in inode order."""
+    start_time = time.monotonic()
+    subprocess.check_output(["du", "--summarize", directory])
+    print(f"du {directory.name}: {time.monotonic() - start_time:.2f} s", flush=True)
+
+
 def time_changes(directory: Path, change_count: int = 200) -> None:
     start_time = time.monotonic()
     for index in range(change_count):
@@ -59,6 +66,7 @@ def main() -> None:
             for option in ("-f", "-f", "-lnU"):
                 time_listing(root / "users", option, "user", options.mount_points)
                 time_listing(root / "files", option, "file", options.entries)
+            time_disk_usage(root / "files")
             time_changes(root / "files")
         finally:
             cell.run("unmount", root, "--force")

@@ -48,6 +48,8 @@ class CachedEntries {
   std::optional<InodeId> find_name(std::string_view name) const;
   // Null unless every entry is known.
   std::shared_ptr<const std::vector<DirectoryEntry>> find_listing();
+  // The same without the latest changes, which take time to merge.
+  const std::vector<DirectoryEntry>* find_unmerged_listing() const { return listing_.get(); }
 
   // An entry with InodeId{} records a missing name.
   void set_entry(const DirectoryEntry& entry);

@@ -36,6 +36,7 @@ struct CachedInode
   // Access patterns, for prefetching.
   uint32_t lookup_miss_count = 0;
   uint32_t child_read_miss_count = 0;
+  size_t next_child_index = 0;  // In the listing: where the last prefetch ended.
   uint64_t sequential_bytes = 0;
   uint64_t next_read_offset = 0;
   uint64_t read_ahead_offset = 0;
@@ -96,10 +97,10 @@ class InodeCache {
   void erase_volume(CachedVolume& volume, TimePoint now);
 
   size_t get_byte_count() const { return byte_count_; }
-
- private:
   // One large file must not evict everything else.
   size_t get_max_file_bytes() const { return max_bytes_ / 4; }
+
+ private:
   CachedInode* find_version(const CachedVolume& volume, const pb::Attributes& attributes);
   void update_inode(CachedVolume& volume, const pb::FileStatus& status, CallInterval call,
                     bool is_mutation);

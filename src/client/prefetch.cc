@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 #include <span>
 
 #include "client/disk_cache.h"
@@ -15,8 +16,10 @@ constexpr size_t kMaxReadAheadBytes = 16 * kMiB;
 constexpr size_t kMaxPrefetchedEntries = 1024;
 constexpr size_t kEntriesPerLookupMiss = 64;
 constexpr size_t kInodesPerCall = 256;
+constexpr size_t kLookupsPerBatchCost = 8;  // They take as long as a call for kInodesPerCall.
 constexpr size_t kMaxRevalidatedInodes = 64 * 1024;
 constexpr size_t kMaxSiblingScanCount = 4096;
+constexpr uint32_t kFullScanInterval = 64;  // In misses.
 
 using PrefetchKey = std::pair<InodeId, uint64_t>;
 
@@ -41,6 +44,43 @@ Task<> fetch_directory(ClientState& client, VolumeState& volume, InodeId directo
                        size_t max_entries) {
   std::ignore = co_await fetch_listing(client, volume, volume.view, directory, max_entries,
                                        client.make_background_options(kPrefetchTimeout));
+}
+
+// One miss is a path that passes through. Doubling the threshold bounds the waste on a directory
+// that is huge or keeps changing.
+void start_listing_prefetch(ClientState& client, VolumeState& volume,
+                            const CachedInode& directory) {
+  const uint32_t miss_count = directory.lookup_miss_count;
+  if (miss_count < 2 || !std::has_single_bit(miss_count)) return;
+  const InodeId id{directory.attributes.inode()};
+  const size_t max_entries = std::max(kMaxPrefetchedEntries, miss_count * kEntriesPerLookupMiss);
+  client.spawn_background(
+      run_prefetch(volume, {{id, 0}}, fetch_directory(client, volume, id, max_entries)));
+}
+
+// A large listing lacks statuses, and du and rm look its names up in an order of their own. Once
+// single lookups have cost as much as fetching every status would, each miss fetches the batch
+// around `name`, until there were enough batches for the whole directory. Then the cycle repeats,
+// so lookups that never hit take at most twice as long.
+void start_status_prefetch(ClientState& client, VolumeState& volume, const CachedInode& directory,
+                           std::string_view name) {
+  const std::span listing(*directory.entries.find_unmerged_listing());
+  if (listing.size() <= kMaxPrefetchedEntries) return;
+  const size_t batch_count = listing.size() / kInodesPerCall + 1;
+  if (directory.lookup_miss_count / batch_count % (kLookupsPerBatchCost + 1) <
+      kLookupsPerBatchCost) {
+    return;
+  }
+  const size_t index =
+      std::ranges::lower_bound(listing, name, {}, &DirectoryEntry::name) - listing.begin();
+  std::vector<InodeId> inodes;
+  for (const DirectoryEntry& entry :
+       listing.subspan(index - index % kInodesPerCall) | std::views::take(kInodesPerCall)) {
+    const CachedInode* child = volume.cache.peek_inode(entry.inode);
+    if (child == nullptr || !child->has_callback()) inodes.push_back(entry.inode);
+  }
+  client.spawn_background(run_prefetch(volume, {{InodeId{directory.attributes.inode()}, 0}},
+                                       fetch_statuses(client, volume, std::move(inodes), 0)));
 }
 
 bool is_on_disk(const ClientState& client, const VolumeState& volume, const CachedInode& file,
@@ -101,6 +141,16 @@ bool is_missing_small_file(const ClientState& client, const VolumeState& volume,
          !is_on_disk(client, volume, *file, 0);
 }
 
+// Searches `scan_count` entries, cyclically from `first_index`.
+std::optional<size_t> find_entry_index(std::span<const DirectoryEntry> listing, InodeId inode,
+                                       size_t first_index, size_t scan_count) {
+  for (size_t step = 0; step < scan_count; ++step) {
+    const size_t index = (first_index + step) % listing.size();
+    if (listing[index].inode == inode) return index;
+  }
+  return std::nullopt;
+}
+
 // From the second miss in a directory, fetches `file` with other small files there. Each further
 // miss quadruples the batch, which bounds what is wasted on a reader of only a few files.
 void start_sibling_prefetch(ClientState& client, VolumeState& volume, const CachedInode& file) {
@@ -108,18 +158,22 @@ void start_sibling_prefetch(ClientState& client, VolumeState& volume, const Cach
   CachedInode* directory = volume.cache.peek_inode(InodeId{file.attributes.parent()});
   if (directory == nullptr || !is_missing_small_file(client, volume, file_id)) return;
   const uint32_t miss_count = ++directory->child_read_miss_count;
-  const auto listing = miss_count < 2 ? nullptr : directory->entries.find_listing();
-  if (!listing) return;
+  const auto* listing = directory->entries.find_unmerged_listing();
+  if (miss_count < 2 || listing == nullptr) return;
+  // In a large directory, only a reader that continues near the last batch benefits from another.
+  const size_t scan_count = std::min(listing->size(), kMaxSiblingScanCount);
+  const std::optional<size_t> file_index =
+      find_entry_index(*listing, file_id, directory->next_child_index,
+                       miss_count % kFullScanInterval == 2 ? listing->size() : scan_count);
+  if (!file_index) return;
 
   const size_t max_bytes = miss_count == 2 ? kMaxIoBytes / 4 : kMaxIoBytes;
   std::vector<InodeId> inodes = {file_id};
   std::vector<PrefetchKey> keys = {{file_id, 0}};
   size_t byte_count = file.attributes.size();
-  const size_t file_index =
-      std::ranges::find(*listing, file_id, &DirectoryEntry::inode) - listing->begin();
-  const size_t scan_count = std::min(listing->size(), kMaxSiblingScanCount);
   for (size_t step = 1; step < scan_count && inodes.size() < kInodesPerCall; ++step) {
-    const InodeId sibling = (*listing)[(file_index + step) % listing->size()].inode;
+    directory->next_child_index = (*file_index + step) % listing->size();
+    const InodeId sibling = (*listing)[directory->next_child_index].inode;
     if (!is_missing_small_file(client, volume, sibling)) continue;
     byte_count += volume.cache.peek_inode(sibling)->attributes.size();
     if (byte_count > max_bytes) break;
@@ -162,20 +216,14 @@ void start_revalidation(ClientState& client, VolumeState& volume) {
   client.spawn_background(fetch_statuses(client, volume, std::move(inodes), 0));
 }
 
-Task<> prefetch_directory(ClientState& client, VolumeState& volume, InodeId directory,
-                          const CallOptions& options) {
+Task<> prefetch_for_lookup(ClientState& client, VolumeState& volume, InodeId directory,
+                           std::string_view name, const CallOptions& options) {
   const PrefetchKey key{directory, 0};
-  CachedInode* cached = find_valid_inode(client, volume, directory);
-  const bool is_miss = cached != nullptr && !volume.prefetches.contains(key);
-  if (is_miss) ++cached->lookup_miss_count;
-  // One miss is a path that passes through. Doubling the threshold bounds the waste on a directory
-  // that is huge or keeps changing.
-  if (is_miss && cached->lookup_miss_count >= 2 && std::has_single_bit(cached->lookup_miss_count) &&
-      !cached->entries.is_complete()) {
-    const size_t max_entries =
-        std::max(kMaxPrefetchedEntries, cached->lookup_miss_count * kEntriesPerLookupMiss);
-    client.spawn_background(
-        run_prefetch(volume, {key}, fetch_directory(client, volume, directory, max_entries)));
+  if (CachedInode* cached = find_valid_inode(client, volume, directory);
+      cached != nullptr && !volume.prefetches.contains(key)) {
+    ++cached->lookup_miss_count;
+    cached->entries.is_complete() ? start_status_prefetch(client, volume, *cached, name)
+                                  : start_listing_prefetch(client, volume, *cached);
   }
   return await_prefetch(client, volume, key, options);
 }

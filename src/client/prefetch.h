@@ -13,9 +13,10 @@ Task<> fetch_statuses(ClientState& client, VolumeState& volume, std::vector<Inod
 // After all of a volume's callbacks have ended, gets them back in bulk.
 void start_revalidation(ClientState& client, VolumeState& volume);
 
-// After a lookup missed the cache: lists a directory with repeated misses.
-Task<> prefetch_directory(ClientState& client, VolumeState& volume, InodeId directory,
-                          const CallOptions& options);
+// After a lookup missed the cache: lists a directory with repeated misses, or fetches the statuses
+// that its listing lacks.
+Task<> prefetch_for_lookup(ClientState& client, VolumeState& volume, InodeId directory,
+                           std::string_view name, const CallOptions& options);
 
 // Before every read: keeps calls in flight ahead of a sequential reader.
 void start_read_ahead(ClientState& client, VolumeState& volume, InodeId inode, uint64_t offset,

@@ -115,13 +115,22 @@ bool is_worth_revalidating(const VolumeState& volume, InodeId id, uint64_t offse
   return file != nullptr && file->is_probably_current() && file->data.has_range(offset, length);
 }
 
+// The rest of a block is unlikely to be used before it is evicted or the file changes.
+bool is_random_read_of_large_file(const ClientState& client, const VolumeState& volume,
+                                  InodeId id) {
+  const CachedInode* file = volume.cache.peek_inode(id);
+  return client.options.prefetches && !volume.cache.is_immutable && file != nullptr &&
+         file->sequential_bytes == 0 && file->attributes.size() > client.cache.get_max_file_bytes();
+}
+
 Task<Result<ReadResult>> fetch_data(ClientState& client, VolumeState& volume, View view,
                                     InodeId inode, uint64_t offset, size_t length,
                                     const CallOptions& options) {
   // Only whole blocks are cached.
   size_t prefix_length = offset % kBlockBytes;
   size_t fetch_length = (prefix_length + length + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
-  if (!client.has_cache() || fetch_length > kMaxIoBytes) {
+  if (!client.has_cache() || fetch_length > kMaxIoBytes ||
+      is_random_read_of_large_file(client, volume, inode)) {
     prefix_length = 0;
     fetch_length = length;
   }
@@ -305,7 +314,7 @@ Task<Result<LookupResult>> Client::lookup_name(View view, InodeId directory, std
   CO_TRY_ASSIGN(const auto volume, co_await prepare_volume(*state_, view, options));
   auto cached = find_cached_name(*state_, *volume, view, directory, name);
   if (!cached && state_->options.prefetches) {
-    co_await prefetch_directory(*state_, *volume, directory, options);
+    co_await prefetch_for_lookup(*state_, *volume, directory, name, options);
     cached = find_cached_name(*state_, *volume, view, directory, name);
   }
   if (cached) co_return *std::move(cached);

@@ -134,6 +134,7 @@ Task<Result<>> handle_readdirplus(Request& request, uint64_t handle_id, uint64_t
   if (!handle.listing.entries || (offset == 0 && !handle.is_fixed)) {
     CO_TRY_ASSIGN(handle.listing, co_await fetch_listing(request));
   }
+  if (offset == 0) request.mount.last_lookup_directory.reset();
   if (offset > kDotEntryCount) co_await prefetch_statuses(request, handle, offset - kDotEntryCount);
   const std::string buffer = format_entries(request, handle.listing, offset, max_bytes);
   co_return request.send_reply(fuse_reply_buf, buffer.data(), buffer.size());

@@ -64,7 +64,7 @@ Task<Result<>> handle_read(Request& request, uint64_t handle_id, uint64_t offset
   if (result.data.size() < length && !handle.is_direct && request.node->is_read_write()) {
     co_await prepare_short_read(state, result.status.attributes, queued_end);
   }
-  co_return request.send_reply(fuse_reply_buf, result.data.data(), result.data.size());
+  co_return co_await request.send_data(result.data);
 }
 
 Task<Result<>> handle_write(Request& request, fuse_file_info info, uint64_t offset,

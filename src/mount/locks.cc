@@ -69,8 +69,11 @@ Task<Result<>> change_lock(OpenState& state, pb::FileLock lock, bool waits,
 }
 
 Task<Result<>> release_mapping_lock(OpenState& state) {
-  co_await state.mount.loop.sleep_for(kMappingUnlockInterval -
-                                      Clock::now().time_since_epoch() % kMappingUnlockInterval);
+  // The next open must not inherit a lost lock.
+  if (!client::Client::is_lock_lost(state.file)) {
+    co_await state.mount.loop.sleep_for(kMappingUnlockInterval -
+                                        Clock::now().time_since_epoch() % kMappingUnlockInterval);
+  }
   if (state.mapping_handle_count > 0 || !std::exchange(state.has_mapping_lock, false)) co_return {};
   // Nothing suspends before this call is queued, so it precedes the next open's lock.
   co_return co_await state.mount.client->set_lock(state.file,

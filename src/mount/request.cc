@@ -9,6 +9,8 @@ namespace {
 
 // The kernel sends one interrupt for a request, so later signals are found by polling.
 constexpr Duration kSignalPollInterval = 100ms;
+// The kernel's read-ahead has this size. Copying it would take a third of the loop's time.
+constexpr size_t kMinThreadedReplyBytes = 128 * kKiB;
 
 constexpr uint64_t get_signal_bit(int signal_number) { return uint64_t{1} << (signal_number - 1); }
 
@@ -63,6 +65,18 @@ void Request::handle_interrupt() {
   } else {
     interrupt_timer_.start_at(Clock::now() + kSignalPollInterval, [this] { handle_interrupt(); });
   }
+}
+
+Task<Result<>> Request::send_data(std::string_view data) {
+  const auto send = [request = std::exchange(request_, nullptr), data] {
+    return fuse_reply_buf(request, data.data(), data.size());
+  };
+  if (data.size() < kMinThreadedReplyBytes) {
+    send();
+  } else {
+    co_await rpc::run_on_pool(mount.loop, mount.reply_threads, send);
+  }
+  co_return {};
 }
 
 void Request::finish(const Result<>& result) {

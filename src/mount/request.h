@@ -31,6 +31,7 @@ class Request {
     function(std::exchange(request_, nullptr), arguments...);
     return {};
   }
+  Task<Result<>> send_data(std::string_view data);
   // Replies with the errno of `result`, or with 0, unless there was a reply.
   void finish(const Result<>& result);
 

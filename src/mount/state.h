@@ -43,6 +43,7 @@ struct MountState {
   NodeTable nodes;
   KernelCache kernel_cache;
   SizeProbes size_probes{*this};
+  ThreadPool reply_threads{"reply", 2};
 
   std::weak_ptr<Node> last_lookup_directory;
   uint64_t last_handle_id = 0;

@@ -15,7 +15,7 @@ pb::WriteFile::Request make_write_request(std::optional<uint64_t> offset, std::s
 }
 
 void append_write_data(std::string& data, std::string_view suffix) {
-  if (data.size() + suffix.size() >= kMaxIoBytes / 8) data.reserve(kMaxIoBytes);
+  if (data.size() + suffix.size() >= kMaxIoBytes / 4) data.reserve(kMaxIoBytes);
   data.append(suffix);
 }
 
