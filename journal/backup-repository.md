@@ -47,3 +47,23 @@ The three changes were made together. What remains is fixed cost: 19 ms to start
 Refusing is safe but surprises operators, and replacing destroys acknowledged writes by default. The
 restore therefore first copies the readable volume to a removed one that can be undeleted. It doubles the
 time of an in-place restore, and costs nothing for lost volumes.
+
+## Later corrections
+
+These options were reasoned about, not measured.
+
+**An unmounted disk.** The nightly run took an empty mount point for a new repository, wrote full dumps to the root disk and
+reported success. Testing for a mount point would refuse a repository in a subdirectory, and a marker outside the repository
+would need a durable place on the host. So creation became an explicit step, as for a cell. `backup run` still creates one,
+because an operator names its directory and the interface requires it.
+
+**An interrupted prune.** Removing the newest packs first cannot work for a pack that mixes nights. Copying all survivors
+before removing any pack needs unbounded space. Marking dumps in the catalog is not durable, and a rebuilt catalog forgets it.
+A file of tombstones, replaced atomically, removes all expired dumps at once; packs then go one by one, in any order.
+
+**Snapshots after a restore in place.** They stayed with the removed volume, and so vanished after 7 days. Applying the dump
+to the existing volume would copy nothing, but would leave no separate copy to undelete, and would build on a volume that may
+be damaged. Instead the server pulls its own snapshots into the new copy, as a move does, and applies the dump as one more
+difference. That costs a second copy of their data. The dump's versions are raised above theirs, because clients take equal
+versions for equal contents. We first also wrote a check of an incremental dump's base, then found that no command writes such
+a dump, and deleted it.

@@ -1,1 +1,1 @@
-cellfs_add_library(volume cellfs_auth cellfs_auth cellfs_store cellfs_stream)
+cellfs_add_library(volume cellfs_auth cellfs_store cellfs_stream)
