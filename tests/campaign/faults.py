@@ -173,9 +173,7 @@ def fill_disk(testbed, host, generator):
     yield
     assert testbed.disks[host].try_resize()
     if host in FILE_SERVERS:
-        wait_until(lambda: b"is full" not in testbed.run("server", "status", host, "--timeout", 2,
-                                                         status=None).stdout,
-                   timeout_s=10, description=f"{host} noticing its free space")
+        time.sleep(1)  # It must have noticed by then: it measures its free space every 100 ms.
 
 
 def fail_disk_calls(testbed, host, generator):

@@ -37,6 +37,7 @@ class Mount:
         """Nothing else may be using the host's disk."""
         self.daemon.kill()
         self.daemon.wait()
+        assert self.testbed.disks[self.host].try_resize()  # Undoing a write can take space.
         self.testbed.disks[self.host].lose_unsynced_changes(generator)
         self.testbed.run("unmount", self.path)
 

@@ -18,8 +18,8 @@ from support.cell import wait_until
 
 MOUNT_HOSTS = CLIENTS[1:]
 MOUNTED_VOLUME = "mounted"
-MIN_LOCK_LOSS_OUTAGE_S = 14  # A lock lasts 20 s from its renewal, which is at most 6 s old.
-MIN_ORPHAN_LIFETIME_S = 2  # For a file that is open on a mount that cannot say so.
+# Locks and removed open files last 20 s from their renewal, which is at most 6 s old.
+MIN_HOLD_DURATION_S = 14
 NUMBER_BYTES = 8
 PAGE_BYTES = 4096
 
@@ -40,7 +40,7 @@ def increment_under_lock(directory, hold_duration_s=0):
 def overlaps_outage(error, contacts):
     """`contacts` holds the (begin, end) times of a mount's successive acknowledged calls."""
     bounds = [(-math.inf, -math.inf), *contacts, (math.inf, math.inf)]
-    return any(min(end, error.end) - max(begin, error.begin) >= MIN_LOCK_LOSS_OUTAGE_S
+    return any(min(end, error.end) - max(begin, error.begin) >= MIN_HOLD_DURATION_S
                for (begin, _), (_, end) in itertools.pairwise(bounds))
 
 
@@ -117,7 +117,7 @@ class MountActor(Actor):
                     self.read_pages(register, mount, generator.randint(1, 50))
             except OSError as error:
                 if not (error.errno == errno.ESTALE and register.is_replaced
-                        and time.monotonic() >= begin + MIN_ORPHAN_LIFETIME_S):
+                        and time.monotonic() >= begin + MIN_HOLD_DURATION_S):
                     raise
 
     def read_pages(self, register, mount, read_count):

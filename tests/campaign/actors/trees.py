@@ -8,7 +8,7 @@ import shutil
 import time
 
 from campaign.actors.actor import Actor
-from campaign.actors.mounts import MIN_ORPHAN_LIFETIME_S, MOUNT_HOSTS, MOUNTED_VOLUME
+from campaign.actors.mounts import MIN_HOLD_DURATION_S, MOUNT_HOSTS, MOUNTED_VOLUME
 from campaign.mount import Mount, record_disk_errors
 from support.random_operations import Operations
 
@@ -50,7 +50,7 @@ class TreeActor(Actor):
                 time.sleep(0.002)
             if result == expected_result or (
                     result == os.strerror(errno.ESTALE) and expected.has_unlinked_file()
-                    and time.monotonic() >= earliest_unlink_time + MIN_ORPHAN_LIFETIME_S):
+                    and time.monotonic() >= earliest_unlink_time + MIN_HOLD_DURATION_S):
                 return
             description = (f"operation {index} of seed {seed}, {name}, gave {result!r:.80} instead "
                            f"of {expected_result!r:.80} at {time.strftime('%T')}")

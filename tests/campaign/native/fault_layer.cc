@@ -82,15 +82,11 @@ uint64_t get_parent_inode(const std::string& path) {
   return status.st_dev == disk_device ? status.st_ino : 0;
 }
 
-// A server has 50 threads that can wait here, so frequent polls would starve the other hosts.
-void wait_while_stuck() {
-  while (settings->is_stuck != 0) usleep(50'000);
-}
-
 // Blocks while the disk is stuck. Returns whether the call fails.
 bool inject_fault(const std::atomic<int64_t>& error_number) {
   static std::atomic<int64_t> call_count = 0;
-  wait_while_stuck();
+  // A server has 50 threads that can wait here, so frequent polls would starve the other hosts.
+  while (settings->is_stuck != 0) usleep(50'000);
   const int injected_errno = static_cast<int>(error_number);
   const int64_t period = std::max<int64_t>(settings->error_period, 1);
   if (injected_errno == 0 || ++call_count % period != 0) return false;
@@ -98,9 +94,10 @@ bool inject_fault(const std::atomic<int64_t>& error_number) {
   return true;
 }
 
-void prepare_directory_change() {
+// Returns false if the change fails.
+bool prepare_directory_change() {
   if (settings->stall_countdown-- == 1) settings->is_stuck = 1;
-  wait_while_stuck();
+  return !inject_fault(settings->write_errno);
 }
 
 std::string read_range(const std::string& path, int64_t offset, int64_t size) {
@@ -131,11 +128,13 @@ bool prepare_write(int descriptor, int64_t size, int64_t offset) {
   return true;
 }
 
-void record_creation(const char* path) {
+// Returns false if the creation fails.
+bool prepare_creation(const char* path) {
   const uint64_t parent = get_parent_inode(path);
-  if (parent == 0 || access(path, F_OK) == 0) return;
-  prepare_directory_change();
+  if (parent == 0 || access(path, F_OK) == 0) return true;
+  if (!prepare_directory_change()) return false;
   append_record({Kind::kCreate, parent}, path);
+  return true;
 }
 
 }  // namespace
@@ -180,15 +179,23 @@ int open(const char* path, int flags, ...) {
   va_start(arguments, flags);
   const mode_t mode = (flags & (O_CREAT | O_TMPFILE)) != 0 ? va_arg(arguments, mode_t) : 0;
   va_end(arguments);
-  if ((flags & O_CREAT) != 0) record_creation(path);
+  if ((flags & O_CREAT) != 0 && !prepare_creation(path)) return -1;
   return CALL_NEXT(open, path, flags, mode);
 }
 
 [[gnu::alias("open")]] int open64(const char* path, int flags, ...);
 
+int mkdir(const char* path, mode_t mode) noexcept {
+  return prepare_creation(path) ? CALL_NEXT(mkdir, path, mode) : -1;
+}
+
+int link(const char* source, const char* target) noexcept {
+  return prepare_creation(target) ? CALL_NEXT(link, source, target) : -1;
+}
+
 int rename(const char* source, const char* target) noexcept {
   if (const uint64_t parent = get_parent_inode(target)) {
-    prepare_directory_change();
+    if (!prepare_directory_change()) return -1;
     struct stat status{};
     const int64_t size =
         stat(target, &status) == 0 && S_ISREG(status.st_mode) ? status.st_size : -1;
@@ -203,7 +210,7 @@ int rename(const char* source, const char* target) noexcept {
 int unlink(const char* path) noexcept {
   const uint64_t parent = get_parent_inode(path);
   if (parent != 0 && access(path, F_OK) == 0) {
-    prepare_directory_change();
+    if (!prepare_directory_change()) return -1;
     append_record({Kind::kSync, parent});
   }
   return CALL_NEXT(unlink, path);
