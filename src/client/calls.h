@@ -15,6 +15,9 @@ struct Call {
   // The caller can switch to a newer release. It gets kReleaseMissing instead of a kStale that may
   // only mean that the copies that answer have dropped this one.
   bool follows_releases = false;
+  // Has reported the release during this operation, so its kStale is about an inode. A callback
+  // proves less: within one lease, a server can restart with an empty disk and refill it.
+  const ServerState* server_with_release = nullptr;
   // The only copy that retains an open file's release may be slow or restarting, so kStale needs
   // the answers of all.
   bool is_for_open_file = false;

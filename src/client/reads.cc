@@ -176,6 +176,7 @@ Task<Result<ReadOrigin>> send_read(ClientState& client, VolumeState& volume, Vie
     if (follows_releases && client.has_cache() && !attempt &&
         attempt.error().code == ErrorCode::kReleaseMissing && origin.view == volume.view) {
       CO_TRY(co_await await_current_release(client, volume, options));
+      read.call.server_with_release = volume.callback_server;
       continue;
     }
     if (origin.view.incarnation != volume.view.incarnation) continue;

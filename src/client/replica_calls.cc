@@ -132,7 +132,7 @@ class ReplicaCall : public Waiter {
       read_.delay_copy(index, schedule_.record_error(server, std::move(error), now));
     } else if (client_.reload_token_after(error)) {
       read_.delay_copy(index, now);
-    } else if (may_differ_between_copies(server, error.code, now)) {
+    } else if (may_differ_between_copies(server, error.code)) {
       read_.delay_copy(index, TimePoint::max());
       if (error.code != ErrorCode::kStale) {
         copy_error_deadline_ = std::min(copy_error_deadline_, now + kDamageFailoverTimeout);
@@ -147,10 +147,9 @@ class ReplicaCall : public Waiter {
   }
 
   // Another copy may have undamaged data, or retain a release that this one has dropped.
-  bool may_differ_between_copies(const ServerState& server, ErrorCode code, TimePoint now) const {
+  bool may_differ_between_copies(const ServerState& server, ErrorCode code) const {
     if (code != ErrorCode::kStale) return code == ErrorCode::kIo || code == ErrorCode::kCorrupt;
-    if (call_.is_for_open_file) return true;
-    return !call_.accepts_newer_release && !has_confirmed_release(volume_, server, now);
+    return !call_.accepts_newer_release && &server != call_.server_with_release;
   }
 
   Error get_copy_error() const {

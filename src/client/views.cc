@@ -258,12 +258,6 @@ bool is_release_current(const VolumeState& volume, TimePoint now) {
          volume.callback_server->lease.get_expiry() > now;
 }
 
-bool has_confirmed_release(const VolumeState& volume, const ServerState& server, TimePoint now) {
-  if (!volume.release_watch || volume.callback_server != &server) return false;
-  const ReleaseWatch& watch = *volume.release_watch;
-  return is_release_current(volume, now) || (!watch.is_disconnected && now < watch.next_check_time);
-}
-
 void end_release_callback(VolumeState& volume) {
   ReleaseWatch& watch = *volume.release_watch;
   watch.has_callback = false;

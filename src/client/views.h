@@ -26,8 +26,6 @@ void follow_location(ClientState& client, VolumeState& volume);
 
 // Whether a callback says that the volume's callback_server has no newer release.
 bool is_release_current(const VolumeState& volume, TimePoint now);
-// Whether `server` holds the callback on the current release, or has just reported that release.
-bool has_confirmed_release(const VolumeState& volume, const ServerState& server, TimePoint now);
 void end_release_callback(VolumeState& volume);
 // Looks for a new release in the background, and switches to it.
 void start_release_check(ClientState& client, VolumeState& volume);

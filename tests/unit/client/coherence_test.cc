@@ -169,6 +169,17 @@ TEST_F(CoherenceTest, SwitchesReleaseWhenOnlyASilentCopyRetainsTheCurrentOne) {
   EXPECT_EQ(get_value(wait_for_result(status)).view.number, 9U);
 }
 
+TEST_F(CoherenceTest, InodeIsStaleOnlyAfterItsServerHasReportedTheRelease) {
+  fetch_first_release();
+  const auto status = start_operation(client_->get_status(kReadOnly, kOtherFile));
+  for (int index = 0; index < 3; ++index)
+    receive_call<pb::GetAttributes>().send_error(ErrorCode::kStale);
+  ASSERT_FALSE(status->has_value());
+  send_release(1);
+  while (!status->has_value()) receive_call<pb::GetAttributes>().send_error(ErrorCode::kStale);
+  EXPECT_EQ(get_error_code(wait_for_result(status)), ErrorCode::kStale);
+}
+
 TEST_F(CoherenceTest, OpenFileWaitsForTheOnlyCopyThatRetainsItsRelease) {
   fetch_first_release();
   const View view = client_->find_status(kReadOnly, kFile).value().view;
