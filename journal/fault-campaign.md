@@ -46,7 +46,9 @@ campaign found nothing there. Six of the eleven were in what happens after a *di
   and `EIO` for a lock after 20 s without progress. Each was seen once, and the logs could not prove that the
   condition held then.
 
-## Open
+## Open at the time
+
+Both are settled in `fault-campaign-second-pass.md`.
 
 - **Busy replies.** At `--rate-scale 0.3` on eight idle cores, the slowest took 153 ms in 20 rounds of `hardest_case`
   and 147 ms in 4 of `retry_storm`. At scale 1, where the cell and its clients saturate those cores, they took up to
@@ -80,7 +82,7 @@ Most operations are cache hits, which is where a stale answer would come from.
 Real power cuts, on 11 servers on separate machines, before the fixes of bugs 7 to 11: 150 cuts and 6 partitions in
 170 s, 4.4 million checked results, no violation.
 
-## The check on the final code (b0ffe0d)
+## The check on version 0.1.0 (b0ffe0d)
 
 | Run | Result |
 |---|---|

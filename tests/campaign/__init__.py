@@ -1,1 +1,1 @@
-"""The fault campaign: see docs/guarantees.md."""
+"""The fault campaign: see docs/fault-campaign.md."""
