@@ -20,3 +20,10 @@ for 20 s fails.
 
 **A move sent all locks in one call.** With 320,000 byte-range locks from a mount (9.6 MB), it failed on the 8 MiB frame
 limit. In parts of 256 KiB, the same move took 0.5 s and kept the locks (one run each, shared machine).
+
+**A mount kept its locks through an absence of 20 s, but its open files only through 5 s.** The known case was an absence of
+over 12 s after a restart. A test for it also failed without any restart: a removal treated a mount whose lease had lapsed as
+idle, and deleted the file at once. The reader got an error, never wrong data, but a short network outage is common. The server cannot
+tell an idle mount from an unreachable one, so it now keeps the file for either until 20 s after the lease, and the grace period is
+20 s too. The price is that quota can return 20 s late if another mount used the file just before. Crediting those orphans to the quota
+was rejected, because a user with two mounts could then hold any amount of data. `tests/fault/test_absent_mounts.py` has the cases.

@@ -79,15 +79,8 @@ syncs nothing, and neither it nor GlusterFS 10 (cache options on) encrypts.
 With `busy_poll = 0`, warm reads took 0.20 to 0.72 s and first failed lookups ran at 4,800 to 11,700 a second.
 Polling made no clear difference to the phases that wait for the server.
 
-The aim of twice the better system is met for small reads and metadata, and missed for changes and large
-transfers. Not tried yet:
-
-- A serial change takes about 0.6 ms, of which the commit is about 0.2 ms. The rest is presumably wake-ups in
-  the server and the mount, which polling during a call would remove. The mount's half
-  is in `alternatives/mount-poll-during-calls.patch`. Two runs on a loaded machine showed nothing (untar 4.3 and
-  1.1 s with it, 1.5 and 1.3 s without), so it was not adopted.
-- A sequential transfer passes through one thread that also does TLS, and each written byte is copied twice
-  before it is serialized. The 30 MiB write with 2 ms has not been profiled.
+The aim of twice the better system was met for small reads and metadata, and missed for changes and large
+transfers. `serial-mutations.md` and `mount-data-path.md` continue from here.
 
 ## Large directories
 

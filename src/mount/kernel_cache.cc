@@ -50,6 +50,7 @@ double KernelCache::grant_entry(Node& directory, const std::string& name, Node* 
   const KernelTime kernel_now = KernelClock::now();
   const KernelTime expiry = kernel_now + timeout + kReplyDelayMargin;
   directory.entries.extend_expiry(name, expiry, kernel_now);
+  latest_entry_expiry_ = std::max(latest_entry_expiry_, expiry);
   if (child != nullptr) child->name_expiry = std::max(child->name_expiry, expiry);
   return to_seconds(timeout);
 }
@@ -58,17 +59,12 @@ void KernelCache::mark_contended(Node& node) {
   node.contention_end = Clock::now() + kContentionDuration;
 }
 
-void KernelCache::record_request() {
-  last_request_time_ = Clock::now();
-  idle_invalidation_count_ = 0;
-}
-
 // Each invalidation costs its writer a round trip. A mount that nobody uses gives up its callbacks
 // instead, and revalidates in bulk later. Its entries have expired by then, so that takes no time.
 void KernelCache::surrender_if_idle() {
   const auto needs_callback = [](const OpenState* state) { return state->node->is_read_write(); };
   if (++idle_invalidation_count_ < kMaxIdleInvalidationCount ||
-      Clock::now() < last_request_time_ + kMaxEntryTimeout + kReplyDelayMargin ||
+      KernelClock::now() < latest_entry_expiry_ ||
       std::ranges::any_of(mount_.open_states, needs_callback)) {
     return;
   }

@@ -24,12 +24,11 @@ class KernelCache : public client::CacheObserver {
   // Both return the timeout in seconds for a reply that is sent before the next suspension.
   static double grant_attributes(Node& node, TimePoint cache_expiry);
   // `child` is null for a missing name.
-  static double grant_entry(Node& directory, const std::string& name, Node* child,
-                            TimePoint cache_expiry);
+  double grant_entry(Node& directory, const std::string& name, Node* child, TimePoint cache_expiry);
   // Stops caching the node's entries for a while.
   static void mark_contended(Node& node);
 
-  void record_request();
+  void record_request() { idle_invalidation_count_ = 0; }
 
   // Ends when the kernel no longer uses what `invalidation` covers.
   Task<> invalidate_node(NodePointer node, pb::Invalidation invalidation);
@@ -51,7 +50,7 @@ class KernelCache : public client::CacheObserver {
 
   MountState& mount_;
   fuse_session* session_;
-  TimePoint last_request_time_;
+  KernelTime latest_entry_expiry_;
   size_t idle_invalidation_count_ = 0;
   ThreadPool entry_threads_;
   ThreadPool page_threads_;

@@ -77,8 +77,8 @@ Task<Result<fuse_entry_param>> look_up_missing_name(Request& request, const std:
     co_return make_synthetic_entry(request, NodeKind::kMountPoint,
                                    std::string("%") + kRootVolumeName);
   }
-  co_return fuse_entry_param{.entry_timeout =
-                                 KernelCache::grant_entry(directory, name, nullptr, cache_expiry)};
+  co_return fuse_entry_param{.entry_timeout = request.mount.kernel_cache.grant_entry(
+                                 directory, name, nullptr, cache_expiry)};
 }
 
 Task<Result<fuse_entry_param>> look_up_entry(Request& request, const std::string& name) {
@@ -169,7 +169,7 @@ fuse_entry_param make_entry(MountState& mount, Node& directory, const std::strin
     entry_expiry = std::min(entry_expiry, child.cache_expiry);
   }
   entry.attr = node->attributes;
-  entry.entry_timeout = KernelCache::grant_entry(directory, name, node.get(), entry_expiry);
+  entry.entry_timeout = mount.kernel_cache.grant_entry(directory, name, node.get(), entry_expiry);
   return entry;
 }
 

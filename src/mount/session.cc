@@ -23,7 +23,7 @@ constexpr Duration kUpkeepInterval = 1s;
 constexpr Duration kTokenCheckInterval = 60s;
 constexpr Duration kTokenRenewalTimeout = 5s;
 constexpr Duration kMinSuspendDuration = 100ms;
-constexpr Duration kReplyPollDuration = 3ms;
+constexpr Duration kReplyPollDuration = 5ms;
 constexpr Duration kShutdownPollInterval = 1ms;
 
 using FuseSession = std::unique_ptr<fuse_session, void (*)(fuse_session*)>;

@@ -11,8 +11,8 @@ constexpr Duration kCommitUnitCost = 20us;    // CPU time in the commit and comp
 constexpr Duration kInvalidationCost = 25us;  // A notification, and the call that confirms it.
 constexpr Duration kOrphanNoticeDuration = 2s;
 constexpr uint64_t kMaxSerialUnitCount = 8;
-constexpr Duration kMaxSerialGap = 1ms;
-constexpr Duration kSerialPollDuration = 2ms;
+constexpr Duration kMaxSerialGap = 4ms;
+constexpr Duration kSerialPollDuration = 5ms;
 
 // Recognizes a client that has this loop to itself and sends each mutation right after the last
 // reply, as tar and rm do. Wake-ups are a large part of its time, so the server polls for it.

@@ -1,0 +1,56 @@
+# Serial changes through a mount
+
+**Problem.** `tar`, `git` and `rm` make one change at a time, and each is durable when it returns. They ran at 0.5 to
+1.25 times the speed of MooseFS, which syncs nothing. The aim is twice its speed.
+
+## Roofline
+
+A direct write of 4 KiB and its `fdatasync` take 0.21 ms on the test disk (`fio`). The disk has no FUA, so `O_DSYNC`
+takes as long. In a trace of the server, the pair took 0.3 ms.
+
+| Phase, 2,000 files | Commits | Their syncs alone, s | Half of MooseFS's time, s | 1.3 times the FUSE floor, s |
+|---|--:|--:|--:|--:|
+| Untar | 4,200 | 0.9 to 1.3 | 1.57 | 1.47 |
+| `rm -rf` | about 2,600 | 0.55 to 0.8 | 0.40 | 0.51 |
+
+So a durable `rm -rf` cannot meet the aim on this disk. Untar could only if six upcalls, two calls and `tar` itself took
+0.15 to 0.3 ms for a file.
+
+## Polling
+
+A change passes from the program to the mount, the server's loop, its log thread and the disk, and back. Each of them
+slept in between. `alternatives/serial-polling-variants.patch` has the server's variants. An idle machine, medians and
+ranges of three alternating runs:
+
+| Variant | Untar, s | git commit, s | fsync/s | `rm -rf`, s |
+|---|---|---|---|---|
+| None | 2.66 (2.46–2.82) | 0.79 (0.78–0.94) | 1,750 (1,480–1,870) | 1.90 (1.88–2.01) |
+| 1. The mount polls for the reply | 2.60 (2.36–2.96) | 0.81 (0.68–0.86) | 1,560 (1,410–1,800) | 1.65 (1.65–1.97) |
+| 2. And the server's loop polls | 2.36 (2.35–2.39) | 0.69 (0.66–0.69) | 1,990 (1,910–2,230) | 1.59 (1.33–1.72) |
+| **2, and the log thread polls** | 2.13 (1.89–2.20) | 0.59 (0.58–0.62) | 2,090 (1,880–2,420) | 1.52 (1.47–1.52) |
+| 2, and the log thread runs on the loop's CPU | 2.03 (2.02–2.04) | 0.64 (0.56–0.69) | 2,090 (1,820–2,220) | 1.60 (1.57–1.64) |
+
+I expected the last to win clearly, because the disk's completions then wake no idle CPU. It did not, and it would have to
+change the thread's affinity with the load. The first step alone is within the noise, except for `rm`.
+
+The server polls only while consecutive mutations on a loop come from one session, each within 4 ms of the last commit,
+so a loop that many clients write to does not. With a limit of 1 ms, a client 2 ms away got no polling: its `fsync` took 3.5 to
+4.3 ms, against 3.0 to 3.7 with a limit of 3 ms (four alternating runs, shared machine). Every poll yields, and polling stops for 50 ms
+when another thread has kept the CPU; that rule was reasoned, not timed.
+
+**The cost** is up to two otherwise idle server cores. The maintenance pacer counts them as users' time, so by its formula
+one such client lowers the share of maintenance on four cores from about 2.2 cores to about 0.6.
+
+## Fewer commits
+
+`git` opens each object read-write, which takes the mapping lock. Its release after `close` was a commit of its own, and the
+`link` that follows waited for that sync. Releases now happen every 10 ms, together, and a reopen in between needs no call.
+This was not timed alone. The first version also kept a lost lock for those 10 ms, so the next open got `EIO`; a fault test caught it.
+
+## Not built
+
+| Design | Why not |
+|---|---|
+| Return from `create` or `unlink` before the commit, under a directory delegation | It would meet every aim, but a client crash would lose a change that had returned |
+| Reply before the sync, and replay after a server crash | Another client could take the name first, so `O_EXCL` could have two winners |
+| Keep byte-range locks for a while after an unlock. They are about half of the calls of an SQLite transaction | Another machine's `F_SETLK` would fail on a lock that nobody holds |
