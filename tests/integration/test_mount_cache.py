@@ -2,6 +2,7 @@
 
 import os
 import random
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -74,3 +75,40 @@ def test_full_cache_disk_costs_only_time(cell, start_mount):
     finally:
         run_program("umount", "--lazy", mount.cache_directory)
     assert "cannot write to the disk cache" in mount.log_path.read_text()
+
+
+@pytest.fixture
+def small_cache_mounts(start_cell, start_mount):
+    cell = start_cell(location_servers=1)
+    with cell.config_path.open("a") as config:
+        config.write('\n[mount]\nmemory_cache_size = "4M"\n')
+    volume = cell.create_volume()
+    return start_mount(cell, volume).path, start_mount(cell, volume).path
+
+
+def test_random_io_on_a_file_larger_than_the_memory_cache(small_cache_mounts):
+    generator = random.Random(1)
+    paths = [root / "file" for root in small_cache_mounts]
+    expected = bytearray(generator.randbytes(6 * MIB))
+    paths[0].write_bytes(expected)
+    for _ in range(200):
+        length = generator.choice([100, 5000, 300_000])
+        offset = generator.randrange(len(expected) - length)
+        path = generator.choice(paths)
+        for data in [generator.randbytes(length), b""]:
+            with open(path, "rb") as reader, open(os.open(path, os.O_WRONLY), "wb") as writer:
+                assert os.pread(reader.fileno(), length, offset) == expected[offset:offset + length]
+                os.pwrite(writer.fileno(), data, offset)
+            expected[offset:offset + len(data)] = data
+    assert all(path.read_bytes() == expected for path in paths)
+
+
+def test_large_directory_is_read_correctly_in_any_order(mount_pair):
+    names = [str(index) for index in range(5000)]
+    first, second = mount_pair
+    for suffix in ("old", "newer"):
+        with ThreadPoolExecutor(8) as executor:
+            list(executor.map(lambda name: (first / name).write_text(name + suffix), names))
+        assert sorted(os.listdir(second)) == sorted(names)
+        assert all((second / name).read_text() == name + suffix for name in names)
+        random.Random(1).shuffle(names)
