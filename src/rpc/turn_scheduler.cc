@@ -8,11 +8,12 @@ namespace {
 
 // The loop polls for newly ready connections at least this often.
 constexpr Duration kSliceDuration = 600us;
+constexpr Duration kOverloadSliceDuration = 150us;
+constexpr Duration kOverloadWait = 10ms;
 constexpr Duration kMaxSheddingAllowance = 200us;
 // A longer turn may include time for which the thread was preempted.
 constexpr Duration kShortTurnDuration = 200us;
 constexpr Duration kBurstCost = 2ms;
-constexpr size_t kYieldBacklogSize = 8;
 constexpr double kConsensusShare = 0.9;
 constexpr double kClosingShare = 0.2;
 constexpr double kDiscardShare = 0.2;
@@ -67,9 +68,9 @@ void TurnScheduler::run_slice() {
   slice_start_cpu_time_ = read_cpu_time(CLOCK_THREAD_CPUTIME_ID);
   TimePoint now = Clock::now();
   queue_.record_idle_time(now - std::exchange(idle_start_time_, std::nullopt).value_or(now));
-  const TimePoint end_time = now + kSliceDuration;
+  const TimePoint start_time = now;
   const auto has_work = [&] { return queue_.has_next() || queue_.get_next_expiry_time() <= now; };
-  while (has_work() && now < end_time) {
+  while (has_work() && now - start_time < get_slice_duration(now)) {
     FairQueue::Entry* expired = may_shed(now) ? queue_.pop_expired(now) : nullptr;
     const Turn turn{.start_time = now, .is_shedding = expired != nullptr};
     static_cast<Client&>(turn.is_shedding ? *expired : queue_.pop_next()).run_turn(turn);
@@ -77,9 +78,6 @@ void TurnScheduler::run_slice() {
     update_shedding_allowance(turn, now);
   }
   is_slice_scheduled_ = false;
-  if (has_work() && queue_.get_entry_count() >= kYieldBacklogSize && !queue_.is_next_light()) {
-    yield_cpu(now);
-  }
   if (has_work()) return schedule_slice();
   idle_start_time_ = now;
   if (queue_.get_next_expiry_time() < expiry_timer_.get_expiry_time()) {
@@ -87,13 +85,11 @@ void TurnScheduler::run_slice() {
   }
 }
 
-// A saturated thread never sleeps. It yields where it holds no lock, so that the commit threads
-// neither wait for a CPU nor preempt it inside a critical section.
-void TurnScheduler::yield_cpu(TimePoint now) {
-  if (now < next_yield_time_) return;
-  std::this_thread::yield();
-  // Bounds what a CPU-bound neighbor can take this way to a quarter of the time.
-  next_yield_time_ = now + 4 * (Clock::now() - now);
+// A long slice saves CPU time, because it sends its replies together. Under overload that would only
+// give heavy users more, while light users wait for each slice twice.
+Duration TurnScheduler::get_slice_duration(TimePoint now) const {
+  const bool is_overloaded = queue_.get_next_expiry_time() < now + kSocketQueueTimeout - kOverloadWait;
+  return is_overloaded && !queue_.is_next_light() ? kOverloadSliceDuration : kSliceDuration;
 }
 
 Duration TurnScheduler::measure_turn(const Turn& turn) const {

@@ -57,7 +57,7 @@ class TurnScheduler {
   double get_shedding_urgency(TimePoint now) const;
   bool may_shed(TimePoint now) const;
   void update_shedding_allowance(const Turn& turn, TimePoint now);
-  void yield_cpu(TimePoint now);
+  Duration get_slice_duration(TimePoint now) const;
 
   EventLoop& loop_;
   FairQueue::Flow consensus_flow_;
@@ -68,7 +68,6 @@ class TurnScheduler {
   Timer expiry_timer_{loop_};
   bool is_slice_scheduled_ = false;
   Duration slice_start_cpu_time_{0};
-  TimePoint next_yield_time_;
   std::optional<TimePoint> idle_start_time_;
   // Fair turns add their time and shedding turns subtract theirs.
   Duration shedding_allowance_{0};
