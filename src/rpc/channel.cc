@@ -101,7 +101,7 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
   }
 
   bool is_queue_full(TimePoint now) const {
-    const bool awaits_credits = is_established && !is_paused && !queue.empty();
+    const bool awaits_credits = is_established && !is_paused && !ignores_credits && !queue.empty();
     return queue.size() >= kMaxQueuedCallCount ||
            (awaits_credits && now - queue.front().queue_time > kMaxQueueWait);
   }

@@ -8,8 +8,6 @@ namespace cellfs::rpc {
 
 // These timeouts run from a call's arrival, and leave slack within the promised 200 ms.
 inline constexpr Duration kSocketQueueTimeout = 40ms;
-// A refusal that is this late precedes light users' calls, and resets a connection with a backlog.
-inline constexpr Duration kMaxSheddingDelay = 25ms;
 inline constexpr Duration kResourceQueueTimeout = 75ms;
 // Clients wait between one and two times this long.
 inline constexpr std::chrono::milliseconds kBusyRetryDelay = 25ms;

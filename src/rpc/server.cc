@@ -49,13 +49,24 @@ struct Server::State {
         if (errno != EAGAIN && errno != ECONNABORTED) pause_accepting();
         return;
       }
-      const bool is_over_limit = ++context->connection_count > limit;
-      if (is_over_limit) ++over_limit_count;
-      Shard& shard = *shards[next_shard_index++ % shards.size()];
-      shard.post([&shard, socket = std::move(socket), is_over_limit]() mutable {
-        shard.add_connection(std::move(socket), is_over_limit);
-      });
+      admit_connection(std::move(socket));
     }
+  }
+
+  // A surplus connection is refused by its ClientHello, so it costs no shard anything.
+  void admit_connection(FileDescriptor socket) {
+    const auto digests = ClientDigests::extract(peek_input(socket.get()));
+    if (const auto refusal = context->clients.check_client(digests)) {
+      ++context->accepted_count;
+      ++shards.front()->get_metrics().refusal_counts[*refusal];
+      return send_last_bytes(socket.get(), kBusyAlert);
+    }
+    const bool is_over_limit = ++context->connection_count > context->options.max_connection_count;
+    if (is_over_limit) ++over_limit_count;
+    Shard& shard = *shards[next_shard_index++ % shards.size()];
+    shard.post([&shard, socket = std::move(socket), digests, is_over_limit]() mutable {
+      shard.add_connection(std::move(socket), digests, is_over_limit);
+    });
   }
 
   template <typename Projection>
@@ -123,6 +134,7 @@ Result<> Server::start() {
   const ServerOptions& options = state_->context->options;
   TRY_ASSIGN(state_->context->tls, ServerTlsContext::create(options.certificate));
   TRY_ASSIGN(state_->listener, open_listener(options.listen_address));
+  defer_accept(state_->listener);
   grow_descriptor_table(state_->listener, options.max_connection_count);
   state_->port = get_local_port(state_->listener.get());
   state_->accept_timer.emplace(state_->accept_loop);

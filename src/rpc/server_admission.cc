@@ -17,7 +17,7 @@ constexpr uint32_t kMaxExemptLightCallCount = 4;
 // Beyond this age only one call is exempt, because thousands of light users are an overload too.
 constexpr Duration kMaxExemptLightCallAge = 90ms;
 // Reading this much costs little more than refusing it unread.
-constexpr size_t kMaxOverdueReadBytes = 16 * kKiB;
+constexpr size_t kMaxSheddingReadBytes = 16 * kKiB;
 
 // An estimate of what a call occupies while its handler works on it.
 int64_t get_memory_size(const FrameHeader& header) { return header.payload_size + 4 * kKiB; }
@@ -167,12 +167,10 @@ void ServerConnection::refuse_call(uint32_t call_id, pb::RefusalReason reason,
   throttle_token();
 }
 
-bool ServerConnection::should_reset(Duration input_age) const {
-  const bool is_overdue = input_age >= kSocketQueueTimeout + kMaxSheddingDelay;
-  const size_t max_read_size = is_overdue ? kMaxOverdueReadBytes : Transport::kChunkBytes;
+bool ServerConnection::should_reset() const {
   return protocol_version_ >= kFirstVersionWithReset && !is_discarding_ &&
          last_call_class_ != pb::CALL_CLASS_CONTROL &&
-         get_unread_size(transport_->get_socket()) > max_read_size &&
+         get_unread_size(transport_->get_socket()) > kMaxSheddingReadBytes &&
          !shard_->get_scheduler().is_light(get_call_flow());
 }
 

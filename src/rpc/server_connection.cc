@@ -11,6 +11,7 @@ namespace {
 
 // A turn starts no more calls after this long.
 constexpr Duration kTurnQuantum = 100us;
+constexpr int kRefusalsPerClockRead = 16;
 // A connection that holds a handshake slot for which others wait has the shorter timeout.
 constexpr Duration kHandshakeTimeout = 10s;
 constexpr Duration kContendedHandshakeTimeout = 2s;
@@ -22,19 +23,22 @@ constexpr Duration kResponsiveInterval = 2s;
 }  // namespace
 
 ServerConnection::ServerConnection(std::shared_ptr<Shard> shard, std::shared_ptr<Account> account,
-                                   FileDescriptor socket)
+                                   FileDescriptor socket, const ClientDigests& digests)
     : shard_(std::move(shard)),
       account_(std::move(account)),
       transport_(std::in_place, shard_->get_loop(), std::move(socket), [this] { handle_ready(); }),
       timer_(shard_->get_loop()),
-      id_(++shard_->get_context().accepted_count) {
+      id_(++shard_->get_context().accepted_count), digests_(digests) {
   timer_.start_at(Clock::now() + kContendedHandshakeTimeout, [this] { check_progress(); });
 }
 
 void ServerConnection::handle_ready() {
   // A client that has given up costs no key exchange.
   if (phase_ < Phase::kEstablished && transport_->is_closed_by_peer()) return close();
-  if (phase_ == Phase::kAccepted && transport_->can_receive()) check_client_hello();
+  if (phase_ == Phase::kAccepted && transport_->can_receive()) {
+    phase_ = Phase::kAwaitingSlot;
+    shard_->get_handshakes().request_slot(weak_from_this(), Clock::now());
+  }
   if (phase_ != Phase::kAwaitingSlot) schedule_turn();
 }
 
@@ -47,13 +51,13 @@ void ServerConnection::schedule_turn() {
                                .can_send = !is_flush_scheduled_ && transport_->can_send()},
                               Clock::now());
   if (!ready_time) return;
-  const bool can_shed = phase_ == Phase::kEstablished && !is_closing() && !is_only_discarding();
+  const bool can_shed = phase_ == Phase::kEstablished && !transport_->is_closed_by_peer() && !is_only_discarding();
   shard_->get_scheduler().schedule(get_flow(), *this,
                                    can_shed ? *ready_time + kSocketQueueTimeout : TimePoint::max());
 }
 
 FairQueue::Flow& ServerConnection::get_flow() const {
-  if (is_closing()) return shard_->get_scheduler().get_closing_flow();
+  if (transport_->is_closed_by_peer()) return shard_->get_scheduler().get_closing_flow();
   if (is_only_discarding()) return shard_->get_scheduler().get_discard_flow();
   return get_call_flow();
 }
@@ -69,7 +73,7 @@ void ServerConnection::run_turn(const Turn& turn) {
   const auto self = shared_from_this();
   // A handshake is charged to the handshake budget, although it ends in the user's account.
   FairQueue::Flow& flow = get_flow();
-  phase_ == Phase::kRefused ? refuse_client() : serve_client(turn);
+  serve_client(turn);
   charge_cost(flow, shard_->get_scheduler().measure_turn(turn));
 }
 
@@ -118,7 +122,7 @@ Result<> ServerConnection::handle_input(const Turn& turn) {
     const Duration age =
         wait_clock_.get_input_age(transport_->peek_payload().has_value(), turn.start_time);
     if (age < kSocketQueueTimeout) return {};  // The turn is for the output.
-    if (should_reset(age)) {
+    if (should_reset()) {
       refuse_unread_calls();
       return {};
     }
@@ -148,12 +152,15 @@ Result<> ServerConnection::send_output(TimePoint now) {
 
 Result<> ServerConnection::process_frames(const Turn& turn) {
   TimePoint now = turn.start_time;
-  while (now < turn.start_time + kTurnQuantum && !is_output_full()) {
+  for (int frame_count = 1; now < turn.start_time + kTurnQuantum && !is_output_full(); ++frame_count) {
+    const uint32_t previous_call_count = executed_call_count_;
     const auto header = transport_->peek_header();
     if (!header) break;
     TRY_ASSIGN(const bool is_processed, process_frame(*header, turn.is_shedding, now));
     if (!is_processed) break;
     transport_->discard_frame();
+    // Reading the clock would cost as much as the refusal.
+    if (executed_call_count_ == previous_call_count && frame_count % kRefusalsPerClockRead != 0) continue;
     const TimePoint frame_start_time = std::exchange(now, Clock::now());
     record_volume_usage(std::exchange(last_volume_, {}), {.cost = now - frame_start_time});
     if (!turn.is_shedding && !is_discarding_ && account_->concurrency.is_exceeded(now)) break;

@@ -24,8 +24,9 @@ class ServerConnection : public Peer,
                          public TurnScheduler::Client,
                          public std::enable_shared_from_this<ServerConnection> {
  public:
+  // `digests` are those of the ClientHello that the ClientTable has admitted, or zero.
   ServerConnection(std::shared_ptr<Shard> shard, std::shared_ptr<Account> account,
-                   FileDescriptor socket);
+                   FileDescriptor socket, const ClientDigests& digests);
 
   SessionId get_session() const override { return session_; }
   std::string get_channel_binding() const override { return channel_binding_; }
@@ -52,7 +53,6 @@ class ServerConnection : public Peer,
  private:
   enum class Phase : uint8_t {
     kAccepted,
-    kRefused,
     kAwaitingSlot,
     kHandshaking,
     kEstablished,
@@ -81,9 +81,6 @@ class ServerConnection : public Peer,
   void update_buffer_size();
   void check_progress();
   bool is_output_full() const;
-  bool is_closing() const {
-    return phase_ == Phase::kRefused || (transport_ && transport_->is_closed_by_peer());
-  }
   bool is_only_discarding() const {
     return is_discarding_ && admitted_method_ == nullptr && !transport_->can_send();
   }
@@ -92,10 +89,6 @@ class ServerConnection : public Peer,
   FairQueue::Flow& get_call_flow() const;  // Pays for the connection's calls.
 
   // In server_handshake.cc.
-  // Marks a surplus connection as refused by its ClientHello, or else requests a handshake slot.
-  // It needs no turn, so that no handshake waits behind connections that will be refused.
-  void check_client_hello();
-  void refuse_client();
   Result<> handle_hello(std::string_view payload);
   Result<> register_session(SessionId session);
   Result<> authenticate(TimePoint now);
@@ -109,7 +102,7 @@ class ServerConnection : public Peer,
                     std::string_view payload, TimePoint now);
   void refuse_call(uint32_t call_id, pb::RefusalReason reason, Duration retry_delay);
   // Whether a shedding turn refuses the input without reading it.
-  bool should_reset(Duration input_age) const;
+  bool should_reset() const;
   // Refuses every call that the client has started and the server has not, wherever its bytes are.
   void refuse_unread_calls();
   Duration get_retry_delay(int64_t request_size) const;

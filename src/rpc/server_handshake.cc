@@ -1,7 +1,6 @@
 // A connection's way from its ClientHello to an authenticated session.
 #include "rpc/refusal.h"
 #include "rpc/server_connection.h"
-#include "rpc/socket.h"
 
 namespace cellfs::rpc {
 namespace {
@@ -10,22 +9,6 @@ namespace {
 constexpr Duration kMaxAuthenticationAge = 1h;
 
 }  // namespace
-
-void ServerConnection::check_client_hello() {
-  digests_ = ClientDigests::extract(peek_input(transport_->get_socket()));
-  if (const auto refusal = shard_->get_context().clients.check_client(digests_)) {
-    record_refusal(*refusal);
-    phase_ = Phase::kRefused;
-    return;
-  }
-  phase_ = Phase::kAwaitingSlot;
-  shard_->get_handshakes().request_slot(weak_from_this(), Clock::now());
-}
-
-void ServerConnection::refuse_client() {
-  send_last_bytes(transport_->get_socket(), kBusyAlert);
-  close();
-}
 
 bool ServerConnection::begin_handshake() {
   if (phase_ == Phase::kClosed) return false;

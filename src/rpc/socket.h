@@ -41,6 +41,8 @@ Result<FileDescriptor> start_connecting(SocketAddress address);
 // Blocks while it resolves `address`, which is HOST:PORT.
 Result<FileDescriptor> open_listener(const std::string& address);
 
+// Makes a connection acceptable only when it has input, or else after a second.
+void defer_accept(const FileDescriptor& listener);
 uint16_t get_local_port(int socket);
 // The peer's HOST:PORT.
 std::string format_peer_address(int socket);

@@ -14,9 +14,11 @@ constexpr Duration kMaxSheddingAllowance = 200us;
 // A longer turn may include time for which the thread was preempted.
 constexpr Duration kShortTurnDuration = 200us;
 constexpr Duration kBurstCost = 2ms;
+// How long refusals wait for the calls of users who are under their share.
+constexpr Duration kMaxSheddingDelay = 25ms;
 constexpr double kConsensusShare = 0.9;
-constexpr double kClosingShare = 0.2;
-constexpr double kDiscardShare = 0.2;
+constexpr double kClosingShare = 0.1;
+constexpr double kDiscardShare = 0.15;
 
 }  // namespace
 
@@ -55,11 +57,11 @@ bool TurnScheduler::may_shed(TimePoint now) const {
   return shedding_allowance_ >= 0s && (get_shedding_urgency(now) >= 1 || !queue_.is_next_light());
 }
 
-// Shedding takes at most half of the time while it is punctual, and more the later it is, but it
+// Shedding takes at most a third of the time while it is punctual, and more the later it is, but it
 // never displaces all useful work.
 void TurnScheduler::update_shedding_allowance(const Turn& turn, TimePoint now) {
   Duration change = now - turn.start_time;
-  if (turn.is_shedding) change /= -1 - static_cast<int>(2 * get_shedding_urgency(now));
+  if (turn.is_shedding) change /= -2 - static_cast<int>(get_shedding_urgency(now));
   shedding_allowance_ =
       std::clamp(shedding_allowance_ + change, -kMaxSheddingAllowance, kMaxSheddingAllowance);
 }

@@ -46,7 +46,7 @@ class TurnScheduler {
   // For connections that carry consensus or maintenance calls, whoever their user is.
   FairQueue::Flow& get_consensus_flow() { return consensus_flow_; }
   FairQueue::Flow& get_maintenance_flow() { return maintenance_flow_; }
-  // For closing and refusing connections, which can be as sudden and numerous as handshakes.
+  // For closing connections, which can be as sudden and numerous as handshakes.
   FairQueue::Flow& get_closing_flow() { return closing_flow_; }
   // For discarding calls that were refused before they were read.
   FairQueue::Flow& get_discard_flow() { return discard_flow_; }
