@@ -28,7 +28,8 @@ ServerConnection::ServerConnection(std::shared_ptr<Shard> shard, std::shared_ptr
       account_(std::move(account)),
       transport_(std::in_place, shard_->get_loop(), std::move(socket), [this] { handle_ready(); }),
       timer_(shard_->get_loop()),
-      id_(++shard_->get_context().accepted_count), digests_(digests) {
+      id_(++shard_->get_context().accepted_count),
+      digests_(digests) {
   timer_.start_at(Clock::now() + kContendedHandshakeTimeout, [this] { check_progress(); });
 }
 
@@ -51,7 +52,8 @@ void ServerConnection::schedule_turn() {
                                .can_send = !is_flush_scheduled_ && transport_->can_send()},
                               Clock::now());
   if (!ready_time) return;
-  const bool can_shed = phase_ == Phase::kEstablished && !transport_->is_closed_by_peer() && !is_only_discarding();
+  const bool can_shed =
+      phase_ == Phase::kEstablished && !transport_->is_closed_by_peer() && !is_only_discarding();
   shard_->get_scheduler().schedule(get_flow(), *this,
                                    can_shed ? *ready_time + kSocketQueueTimeout : TimePoint::max());
 }
@@ -152,7 +154,8 @@ Result<> ServerConnection::send_output(TimePoint now) {
 
 Result<> ServerConnection::process_frames(const Turn& turn) {
   TimePoint now = turn.start_time;
-  for (int frame_count = 1; now < turn.start_time + kTurnQuantum && !is_output_full(); ++frame_count) {
+  for (int frame_count = 1; now < turn.start_time + kTurnQuantum && !is_output_full();
+       ++frame_count) {
     const uint32_t previous_call_count = executed_call_count_;
     const auto header = transport_->peek_header();
     if (!header) break;
@@ -160,7 +163,8 @@ Result<> ServerConnection::process_frames(const Turn& turn) {
     if (!is_processed) break;
     transport_->discard_frame();
     // Reading the clock would cost as much as the refusal.
-    if (executed_call_count_ == previous_call_count && frame_count % kRefusalsPerClockRead != 0) continue;
+    if (executed_call_count_ == previous_call_count && frame_count % kRefusalsPerClockRead != 0)
+      continue;
     const TimePoint frame_start_time = std::exchange(now, Clock::now());
     record_volume_usage(std::exchange(last_volume_, {}), {.cost = now - frame_start_time});
     if (!turn.is_shedding && !is_discarding_ && account_->concurrency.is_exceeded(now)) break;

@@ -51,13 +51,7 @@ class ServerConnection : public Peer,
   size_t get_buffer_size() const { return buffer_size_; }
 
  private:
-  enum class Phase : uint8_t {
-    kAccepted,
-    kAwaitingSlot,
-    kHandshaking,
-    kEstablished,
-    kClosed
-  };
+  enum class Phase : uint8_t { kAccepted, kAwaitingSlot, kHandshaking, kEstablished, kClosed };
 
   // Scheduling and I/O, in server_connection.cc.
   void handle_ready();

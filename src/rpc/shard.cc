@@ -64,9 +64,10 @@ void Shard::publish_heartbeat() {
   heartbeat_timer_.start_at(metrics_.next_heartbeat_time, [this] { publish_heartbeat(); });
 }
 
-void Shard::add_connection(FileDescriptor socket, const ClientDigests& digests, bool is_over_limit) {
-  const auto connection =
-      std::make_shared<ServerConnection>(shared_from_this(), handshake_account_, std::move(socket), digests);
+void Shard::add_connection(FileDescriptor socket, const ClientDigests& digests,
+                           bool is_over_limit) {
+  const auto connection = std::make_shared<ServerConnection>(shared_from_this(), handshake_account_,
+                                                             std::move(socket), digests);
   handshake_account_->connections.insert(connection);
   if (is_over_limit && !evict_within_budget()) {
     connection->evict(pb::REFUSAL_REASON_CONNECTION_LIMIT);

@@ -107,7 +107,9 @@ Result<FileDescriptor> open_listener(const std::string& address) {
   return socket;
 }
 
-void defer_accept(const FileDescriptor& listener) { set_option(listener, IPPROTO_TCP, TCP_DEFER_ACCEPT, 1); }
+void defer_accept(const FileDescriptor& listener) {
+  set_option(listener, IPPROTO_TCP, TCP_DEFER_ACCEPT, 1);
+}
 
 uint16_t get_local_port(int socket) {
   SocketAddress address;

@@ -87,10 +87,11 @@ void TurnScheduler::run_slice() {
   }
 }
 
-// A long slice saves CPU time, because it sends its replies together. Under overload that would only
-// give heavy users more, while light users wait for each slice twice.
+// A long slice saves CPU time, because it sends its replies together. Under overload that would
+// only give heavy users more, while light users wait for each slice twice.
 Duration TurnScheduler::get_slice_duration(TimePoint now) const {
-  const bool is_overloaded = queue_.get_next_expiry_time() < now + kSocketQueueTimeout - kOverloadWait;
+  const bool is_overloaded =
+      queue_.get_next_expiry_time() < now + kSocketQueueTimeout - kOverloadWait;
   return is_overloaded && !queue_.is_next_light() ? kOverloadSliceDuration : kSliceDuration;
 }
 
