@@ -67,3 +67,12 @@ be damaged. Instead the server pulls its own snapshots into the new copy, as a m
 difference. That costs a second copy of their data. The dump's versions are raised above theirs, because clients take equal
 versions for equal contents. We first also wrote a check of an incremental dump's base, then found that no command writes such
 a dump, and deleted it.
+
+**The nightly run of a rebuilt cell.** The manual has the operator start every node of a new cell, and then restore it. The
+backup host catches up on its missed night first, and so stored the empty database as the newest backup, which the restore
+then took. A database ID would detect that exactly, but members upgraded from 0.1.0 could not agree on one. Instead a backup
+is refused if the cell has only its root volume, and has fewer principals or a lower generation than the stored export.
+
+**Manual runs and nightly snapshots.** `backup run` applied the default of 14 snapshots, and so deleted those that a larger
+`snapshot_count` retains. Never pruning would make a cell that runs it from cron reach the limit of 1,024. It now keeps as
+many as the volumes already have.

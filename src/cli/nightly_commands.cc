@@ -98,9 +98,9 @@ class RunBackup : public ToolCommand {
   Task<Result<>> run_tool(Context& context, Tool& tool) override {
     CO_TRY_ASSIGN(const VolumeSelection selection, selection_.load_selection());
     CO_TRY_ASSIGN(const auto repository, Repository::open(directory_, /*may_create=*/true));
-    CO_TRY_ASSIGN(
-        const BackupReport report,
-        co_await run_backup(tool, *repository, {selection}, make_progress_callback("Volumes")));
+    CO_TRY_ASSIGN(const BackupReport report,
+                  co_await run_backup(tool, *repository, {.selection = selection},
+                                      make_progress_callback("Volumes")));
     print_result(to_json(report), context.options.prints_json);
     co_return check_no_problems(report.sweep.failures.size() + report.damaged_volumes.size(),
                                 "volumes that are not completely backed up");

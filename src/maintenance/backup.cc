@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/snapshot_labels.h"
+#include "client/identity_calls.h"
 #include "maintenance/prune.h"
 #include "maintenance/recovery.h"
 
@@ -61,9 +62,24 @@ class DumpReceiver {
   bool has_damage_ = false;
 };
 
+// A manual run does not know [nightly], and must not delete the snapshots that it retains.
+uint64_t infer_snapshot_count(std::span<const pb::LocalVolume> volumes) {
+  uint64_t max_count = NightlyConfig().snapshot_count;
+  for (const pb::LocalVolume& volume : volumes) {
+    uint64_t count = 0;
+    for (const pb::Snapshot& snapshot : volume.snapshots()) {
+      for (const std::string& label : snapshot.labels())
+        count += label.starts_with(kNightlyLabelPrefix);
+    }
+    max_count = std::max(max_count, count);
+  }
+  return max_count;
+}
+
 class Backup : public VolumeVisitor {
  public:
-  Backup(Tool& tool, const Repository& repository, uint64_t snapshot_count, BackupReport& report)
+  Backup(Tool& tool, const Repository& repository, std::optional<uint64_t> snapshot_count,
+         BackupReport& report)
       : tool_(tool),
         repository_(repository),
         batcher_(repository),
@@ -120,7 +136,8 @@ class Backup : public VolumeVisitor {
     // Keeps the snapshot until it is dumped, whoever moves the other labels.
     request.add_labels(get_base_label() + "/pending");
     request.set_pruned_label_prefix(kNightlyLabelPrefix);
-    request.set_retained_label_count(snapshot_count_);
+    request.set_retained_label_count(snapshot_count_ ? *snapshot_count_
+                                                     : infer_snapshot_count(volumes));
 
     const auto reply = co_await tool_.call<pb::CloneVolumes>(visit.server, request);
     for (size_t index = 0; index < volumes.size(); ++index) {
@@ -260,7 +277,7 @@ class Backup : public VolumeVisitor {
   Tool& tool_;
   const Repository& repository_;
   PackBatcher batcher_;
-  uint64_t snapshot_count_;
+  std::optional<uint64_t> snapshot_count_;
   BackupReport& report_;
 };
 
@@ -271,11 +288,16 @@ Task<Result<BackupReport>> run_backup(Tool& tool, const Repository& repository,
   const TimePoint start_time = Clock::now();
   BackupReport report;
   Backup backup(tool, repository, options.snapshot_count, report);
-  std::optional<Completion<Result<uint64_t>>> database_backup;
-  if (!options.selection.names) database_backup = start_task(back_up_database(tool, repository));
-  auto sweep = co_await sweep_volumes(tool, options.selection, backup, std::move(on_progress));
-  const Result<uint64_t> written = database_backup ? co_await *database_backup : 0;
-  CO_TRY_ASSIGN(report.sweep, std::move(sweep));
+  Result<uint64_t> written = 0;
+  if (!options.selection.names) {
+    const auto database =
+        co_await client::export_database(tool.get_location(), tool.get_deadline(10min));
+    if (database) CO_TRY(co_await check_not_awaiting_restore(tool, repository, *database));
+    written = database ? co_await back_up_database(tool, repository, *database)
+                       : std::unexpected(database.error());
+  }
+  CO_TRY_ASSIGN(report.sweep,
+                co_await sweep_volumes(tool, options.selection, backup, std::move(on_progress)));
   if (!written) report.sweep.failures.push_back({"(location database)", written.error().message});
   report.bytes_written += written.value_or(0);
   report.total_duration = Clock::now() - start_time;

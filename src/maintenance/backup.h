@@ -8,7 +8,8 @@ namespace cellfs::maintenance {
 
 struct BackupOptions {
   VolumeSelection selection;
-  uint64_t snapshot_count = NightlyConfig().snapshot_count;
+  // Of nightly snapshots. Without it, a volume keeps as many as it has, or else the default.
+  std::optional<uint64_t> snapshot_count;
 };
 
 struct BackupReport {

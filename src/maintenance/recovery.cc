@@ -148,9 +148,29 @@ class ServerRecovery {
 
 }  // namespace
 
-Task<Result<uint64_t>> back_up_database(Tool& tool, const Repository& repository) {
-  CO_TRY_ASSIGN(const auto database,
-                co_await client::export_database(tool.get_location(), tool.get_deadline(10min)));
+Task<Result<>> check_not_awaiting_restore(Tool& tool, const Repository& repository,
+                                          const pb::DatabaseExport& database) {
+  if (database.volumes_size() > 1) co_return {};  // A new cell has only its root volume.
+  const auto stored =
+      co_await tool.run_on_worker([&] { return read_database(repository, INT64_MAX); });
+  if (!stored || stored->cell_incarnation() < database.cell_incarnation()) co_return {};
+  CO_TRY_ASSIGN(const auto listing, co_await tool.get_location().list_servers(
+                                        client::Consistency::kAnyMember, tool.get_deadline()));
+  // Within one database, generations only rise and principals are never erased.
+  const auto has_later_generation = [&](const pb::VolumeEntry& entry) {
+    return entry.generation() > listing.freshness().applied_index();
+  };
+  if (stored->principals_size() <= database.principals_size() &&
+      std::none_of(stored->volumes().begin(), stored->volumes().end(), has_later_generation)) {
+    co_return {};
+  }
+  co_return make_error(ErrorCode::kConflict,
+                       "this cell is new, but the repository holds an earlier cell: run `cellfs "
+                       "backup restore-cell`, or use another repository");
+}
+
+Task<Result<uint64_t>> back_up_database(Tool& tool, const Repository& repository,
+                                        const pb::DatabaseExport& database) {
   co_return co_await tool.run_on_worker(
       [&] { return write_database(repository, database.SerializeAsString()); });
 }

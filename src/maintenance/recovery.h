@@ -3,12 +3,19 @@
 
 #include "maintenance/repository.h"
 #include "maintenance/restore.h"
+#include "proto/location_admin.pb.h"
 
 namespace cellfs::maintenance {
 
 // Adds the volume entries, users and groups to the repository, if they have changed. Returns the
 // bytes written.
-Task<Result<uint64_t>> back_up_database(Tool& tool, const Repository& repository);
+Task<Result<uint64_t>> back_up_database(Tool& tool, const Repository& repository,
+                                        const pb::DatabaseExport& database);
+
+// kConflict if `database` is that of a new cell, and the repository has an earlier one. The empty
+// cell would become the newest backup, which a restore takes and pruning prefers.
+Task<Result<>> check_not_awaiting_restore(Tool& tool, const Repository& repository,
+                                          const pb::DatabaseExport& database);
 // Fills the location database of a newly initialized cell.
 Task<Result<>> restore_database(Tool& tool, const Repository& repository, int64_t time_ns);
 

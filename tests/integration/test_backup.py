@@ -62,28 +62,24 @@ def test_chain_stays_bounded_and_survives_pruning_and_catalog_loss(volume):
     assert volume.read_backup() == volume.files
 
 
-def test_incomplete_prune_leaves_no_dump_without_its_base(cell, tmp_path):
-    volume = BackedUpVolume(cell, tmp_path, "--server", "file-0")
-    other_name = cell.create_volume("--server", "file-0")
-    packs = []
-    for index in range(4):
-        volume.write_file("small", str(index).encode())
-        volume.run_backup("run", "--volume", volume.name, *[other_name] * (index == 2))
-        packs += set((volume.repository / "packs").iterdir()) - set(packs)
-    volume_id = volume.run_backup("list", volume.name)[0]["id"]
-    # The third night's pack outlives its bases, because the other volume's dump cannot be copied.
-    shared_pack, contents = packs[-2], packs[-2].read_bytes()
-    shared_pack.write_bytes(b"")
-    volume.run_backup("prune", "--forget", volume_id, status=3)
-    shared_pack.write_bytes(contents)
+def test_incomplete_prune_leaves_no_dump_without_its_base(volume):
+    pack_directory = volume.repository / "packs"
+    volume.back_up()
+    base_packs = set(pack_directory.iterdir())
+    volume.write_file("small", b"changed")
+    volume.back_up()
+    (pack,) = set(pack_directory.iterdir()) - base_packs
+    saved_pack = pack.rename(volume.directory / "saved")
+    pack.mkdir()  # So that it cannot be unlinked, and outlives its base.
+    volume.run_backup("prune", "--forget", volume.run_backup("list")[0]["id"], status=3)
+    pack.rmdir()
+    saved_pack.rename(pack)
 
     assert volume.run_backup("verify")["problems"] == []
     (volume.repository / "catalog.sqlite").unlink()
-    assert volume.run_backup("verify")["problems"] == []
+    assert volume.run_backup("list") == []
     assert volume.run_backup("prune")["removed_count"] == 1
-    assert not shared_pack.exists()
-    assert [(row["name"], row["state"]) for row in volume.run_backup("list")] == [
-        (other_name, "ok")]
+    assert list(pack_directory.iterdir()) == []
 
 
 def test_renamed_volume_is_found_under_its_new_name(volume):
@@ -263,6 +259,8 @@ def test_lost_cell_is_restored_under_a_running_mount(start_cell, start_mount, tm
         for node in cell.get_nodes():
             supervisors.enter_context(run_supervisor(cell.get_node_config_path(node)))
         wait_until(lambda: all(node["is_ready"] for node in cell.get_nodes().values()))
+        refusal = cell.run("backup", "run", "--repository", volume.repository, status=1)
+        assert b"restore-cell" in refusal.stderr
         assert volume.run_backup("restore-cell")["restored_count"] == 2
         assert cell.read_file(f"{volume.name}.readonly:/small",
                               token_file=tmp_path / "token") == volume.files["small"]

@@ -1,0 +1,23 @@
+#include "base/snapshot_labels.h"
+#include "proto/maintenance.pb.h"
+#include "protocol/fixture.h"
+
+namespace cellfs {
+namespace {
+
+using SnapshotTest = ProtocolTest;
+
+TEST_F(SnapshotTest, ManualBackupKeepsMoreNightlySnapshotsThanTheDefault) {
+  RawClient admin(issue_token("admin"), view_);
+  for (int day = 1; day <= 20; ++day) {
+    admin.call<pb::CloneVolumes>("volume_ids: {} labels: '{}2000-01-{:02}'", view_.volume_id(),
+                                 kNightlyLabelPrefix, day);
+  }
+  const TemporaryDirectory repository;
+  run_cellfs({"backup", "run", "--repository", repository.get_path(), "--volume", volume_name_});
+  EXPECT_ANY_THROW(run_cellfs({"volume", "delete-snapshot", volume_name_, "nightly-2000-01-01"}));
+  EXPECT_NO_THROW(run_cellfs({"volume", "delete-snapshot", volume_name_, "nightly-2000-01-02"}));
+}
+
+}  // namespace
+}  // namespace cellfs
