@@ -48,6 +48,11 @@ SCENARIOS = {
     "cheap_calls_10x": compose_scenario("cheap_calls", peak_multiple=("peak_one_user", 10)),
     **{name: compose_scenario(name) for name in
        ["bulk_reads", "bulk_writes", "small_writes", "huge_directory", "shared_directory"]},
+    # Short enough for the clients' backlog to be served before the run ends.
+    "bulk_burst": compose_scenario(
+        "bulk_writes", overload_seconds=range(1), end_second=1, group_overrides={
+            "rate": [[0, 50], [0.01, 4500], [0.99, 4500], [1, 50]],
+            "mix": {"read": 2, "write": 1}}),
     "cache_misses": compose_scenario(
         "cache_misses", load_options=("--server-setting", 'cache_size = "256M"')),
     "peak_many_users": compose_scenario("many_users", **RAMP),
@@ -89,15 +94,26 @@ def count_replies(result: Table, scenario: Scenario) -> list[int]:
                 for group in result["groups"].values()) for second in scenario.overload_seconds]
 
 
-def get_p99_ms(seconds: list[Table]) -> float | None:
-    return max((second[kind]["p99_ms"] for second in seconds for kind in ("read", "mutation")),
-               default=None)
+def get_p99_ms(group: Table, second: int) -> float | None:
+    if second >= len(group["by_second"]):
+        return None
+    return float(max(group["by_second"][second][kind]["p99_ms"] for kind in ("read", "mutation")))
+
+
+def find_backlog_end(group: Table, end_second: int) -> int | None:
+    """Returns the first second after the overload with about as many replies as arrivals."""
+    for index, second in enumerate(group["by_second"][end_second:], end_second):
+        if abs(second["completed_count"] - second["operation_count"]) <= (
+                0.1 * second["operation_count"]):
+            return index
+    return None
 
 
 def summarize_result(result: Table, scenario: Scenario, peak: int) -> dict[str, float | None]:
     others, batch = result["groups"].values()
     server = result["servers"]["file-0"]
-    recovery = slice(scenario.end_second + 1, scenario.end_second + 2)
+    backlog_end = find_backlog_end(batch, scenario.end_second)
+    rss_bytes = [server["by_second"][index]["max_rss_bytes"] for index in scenario.overload_seconds]
     reply_rate = statistics.mean(count_replies(result, scenario))
 
     def get_overload_mean(source: Table, key: str) -> float:
@@ -116,10 +132,12 @@ def summarize_result(result: Table, scenario: Scenario, peak: int) -> dict[str, 
         "replies_k": reply_rate / 1000,
         "best_k": max(count_replies(result, scenario)) / 1000,
         "peak_%": 100 * reply_rate / peak if peak else None,
-        "after_ms": get_p99_ms(others["by_second"][recovery]),
-        "own_after": get_p99_ms(batch["by_second"][recovery]),
+        "after_ms": get_p99_ms(others, scenario.end_second + 1),
+        "backlog_s": backlog_end and backlog_end - scenario.end_second,
+        "own_after": backlog_end and get_p99_ms(batch, backlog_end),
         "own_max": max(batch[kind]["max_ms"] for kind in ("read", "mutation")),
         "rss_mib": server["max_rss_bytes"] >> 20,
+        "growth": (rss_bytes[-1] - rss_bytes[0]) >> 20,
         "sockets": server["max_connections"],
     }
 

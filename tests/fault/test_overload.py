@@ -196,6 +196,9 @@ def test_flood_is_refused_in_time_and_spares_other_users(
     assert result["busy_reply_max_ms"] < BUSY_REPLY_LIMIT_MS
     assert result["control_reply_max_ms"] < CONTROL_REPLY_LIMIT_MS
     assert others["failed_count"] == 0
+    # Within 20 ms. The p99 of so short a run would be that of the machine's longest stall.
+    reads = others["by_operation"]["read"]
+    assert reads["good_count"] >= 0.9 * reads["operation_count"]
 
 
 def test_control_channel_answers_while_every_data_thread_is_stuck(start_cell):
