@@ -137,7 +137,7 @@ class RestoreBackup : public RepositoryRestoreCommand {
   void add_arguments(Arguments& arguments) override {
     RepositoryRestoreCommand::add_arguments(arguments);
     arguments.add_required("NAME", name_, "The volume's name in the repository");
-    arguments.add_optional("--as", target_.name, "Restore under this name instead");
+    arguments.add_optional("--as", target_.name, "Restore into a new volume of this name");
     arguments.add_optional("--server", target_.server, kServerHelp);
     arguments.add_flag("--discard-current", target_.discards_current, kDiscardHelp);
   }
@@ -145,6 +145,7 @@ class RestoreBackup : public RepositoryRestoreCommand {
   Task<Result<>> run_restore(Tool& tool, const Repository& repository, int64_t time_ns,
                              bool prints_json) override {
     if (target_.name.empty()) target_.name = name_;
+    target_.must_be_new = target_.name != name_;
     CO_TRY_ASSIGN(const Chain chain, repository.find_chain_by_name(name_, time_ns));
     CO_TRY_ASSIGN(const RestoreReport report,
                   co_await restore_chain(tool, repository, chain, target_));

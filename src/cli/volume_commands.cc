@@ -239,7 +239,7 @@ class RemoveVolume : public VolumeCommand {
   bool purges_ = false;
 };
 
-// The removed volumes that have `name` as their name or ID, in the order of their removal.
+// The removed volumes that have `name` as their name or ID, in the order of their creation.
 Task<Result<std::vector<pb::VolumeEntry>>> find_removed_volumes(Context& context,
                                                                 const std::string& name) {
   pb::ListVolumes::Request request;
@@ -253,13 +253,13 @@ Task<Result<std::vector<pb::VolumeEntry>>> find_removed_volumes(Context& context
   if (volumes.empty()) {
     co_return make_error(ErrorCode::kNoSuchVolume, "no removed volume {} is retained", name);
   }
-  std::ranges::sort(volumes, {}, &pb::VolumeEntry::generation);
+  std::ranges::sort(volumes, {}, &pb::VolumeEntry::id);
   co_return volumes;
 }
 
 class UndeleteVolume : public CellCommand {
   void add_arguments(Arguments& arguments) override {
-    arguments.add_required("NAME", name_, "An ID, or a name: the volume that was removed last");
+    arguments.add_required("NAME", name_, "An ID, or a name: the newest volume of that name");
     arguments.add_optional("--as", new_name_, "Another name");
   }
 

@@ -114,6 +114,10 @@ Task<Result<RestoreReport>> restore_volume(Tool& tool, RestoreTarget target,
       target.name, client::Consistency::kLinearizable, tool.get_deadline());
   pb::VolumeEntry entry;
   if (existing) {
+    if (target.must_be_new) {
+      co_return make_error(ErrorCode::kExists, "volume {} exists: choose another name",
+                           target.name);
+    }
     CO_TRY_ASSIGN(
         entry, co_await location.start_job(VolumeId{existing->volume().id()}, pb::JOB_KIND_RESTORE,
                                            target.server, tool.get_deadline()));

@@ -10,6 +10,7 @@ struct RestoreTarget {
   std::string name;    // Created if it does not exist, and replaced otherwise.
   std::string server;  // Empty: the volume's own, or automatic placement.
   bool discards_current = false;
+  bool must_be_new = false;  // Fails with kExists instead of replacing a volume.
 };
 
 struct RestoreReport {

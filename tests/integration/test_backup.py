@@ -426,3 +426,12 @@ def test_repository_on_read_only_storage_is_readable(volume, tmp_path):
         "--repository", volume.repository, "--output", tmp_path / "output",
     ], check=True)
     assert read_tree(tmp_path / "output") == volume.files
+
+
+def test_restore_under_another_name_replaces_no_volume(volume):
+    volume.back_up()
+    other_name = volume.cell.create_volume()
+    volume.cell.write_file(f"{other_name}:/file", b"contents")
+    volume.cell.run("backup", "restore", volume.name, "--as", other_name,
+                    "--repository", volume.repository, status=1)
+    assert volume.read_volume(other_name) == {"file": b"contents"}

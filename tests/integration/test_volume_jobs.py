@@ -185,3 +185,14 @@ def test_drain_moves_removed_volumes_without_serving_them(start_cell, tmp_path):
     wait_for_replicas(cell, name)
     assert cell.read_file(f"{name}:/file") == b"contents"
     assert cell.read_file(f"{name}.readonly:/file") == b"contents"
+
+
+def test_undelete_by_name_selects_the_newest_volume_after_a_drain(start_cell):
+    cell = start_cell(file_servers=2, location_servers=1)
+    for server in "file-0", "file-1":
+        cell.run("volume", "create", "project", "--server", server)
+        cell.write_file("project:/file", server.encode())
+        cell.run("volume", "remove", "project")
+    cell.run("server", "drain", "file-0")
+    cell.run("volume", "undelete", "project")
+    assert cell.read_file("project:/file") == b"file-1"
