@@ -1,12 +1,19 @@
 """The campaign's own checkers, on histories with a known verdict."""
 
+import subprocess
+
 import pytest
 
 from campaign.actors.claims import Call, find_claim_violations
+from campaign.actors.mounts import overlaps_outage
+from campaign.disk_errors import DiskError, DiskFault, find_spurious_errors
 from campaign.linearizability import ABSENT, Command, Entry, is_linearizable
+from support.cell import REPOSITORY_ROOT
 
 ENTRY = Entry(id=7, server="a", quota_bytes=1, release=0)
 MOVED = ENTRY._replace(server="b")
+ROCKSDB_FRAME = "<null> <null> (librocksdb.so.7.8+0x79af10)"
+OWN_FRAME = "cellfs::store::KeyIndex::get src/store/key_index.cc:64:18 (cellfs-fileserver+0x5e67c1)"
 
 
 def make_show(begin, result):
@@ -43,3 +50,40 @@ def test_linearizability_verdict(commands, is_expected_linearizable):
 def test_claim_verdict(calls, expected_kinds):
     history = [Call(*call, has_succeeded=True) for call in [(0, 1, "AcquireClaim", 5), *calls]]
     assert {kind for kind, _ in find_claim_violations(history)} == expected_kinds
+
+
+@pytest.mark.parametrize("error, is_expected_spurious", [
+    (DiskError("EIO", "file-1: cannot read", 4, 5.5), False),
+    (DiskError("damaged_dump", "home.1", 4, 7), False),
+    (DiskError("EIO", "file-2: cannot read", 5, 6), True),
+    (DiskError("EIO", "file-1: cannot read", 6.1, 7), True),
+    (DiskError("EIO", "", 5, 6), True),
+    (DiskError("ENOSPC", "file-1: full", 5, 6), True),
+])
+def test_disk_error_verdict(error, is_expected_spurious):
+    fault = DiskFault(["EIO", "damaged_dump"], "file-1", 5, 6)
+    assert bool(find_spurious_errors([error], [fault])) == is_expected_spurious
+
+
+def test_lost_lock_needs_an_outage_of_its_mount():
+    error = DiskError("EIO", "the lock was lost", 0, 30)
+    assert overlaps_outage(error, [(1, 2), (3, 25)])
+    assert not overlaps_outage(error, [(second, second + 1) for second in range(0, 30, 5)])
+
+
+@pytest.mark.parametrize("frame, expected_status", [(ROCKSDB_FRAME, 0), (OWN_FRAME, 1)])
+def test_race_is_ignored_only_inside_rocksdb(frame, expected_status):
+    report = f"""WARNING: ThreadSanitizer: data race (pid=165)
+  Write of size 8 at 0x7284 by thread T40:
+    #0 memcpy <null> (cellfs-fileserver+0x295578)
+    #1 {frame}
+
+  Previous read of size 4 at 0x7284 by thread T37:
+    #0 memcmp <null> (cellfs-fileserver+0x21d620)
+    #1 {ROCKSDB_FRAME}
+    #2 {OWN_FRAME}
+
+SUMMARY: ThreadSanitizer: data race
+"""
+    command = ["awk", "-f", REPOSITORY_ROOT / "tests/sanitizer_reports.awk"]
+    assert subprocess.run(command, input=report, text=True).returncode == expected_status
