@@ -77,7 +77,9 @@ AddressResolver::AddressResolver(EventLoop& loop, const std::string& address,
     state_->post_result(std::move(addresses));
     return;
   }
-  // getaddrinfo cannot be interrupted, so nothing may wait for this thread.
+  // getaddrinfo cannot be interrupted, so nothing may wait for this thread. The lock keeps it
+  // from exiting during pthread_detach, which in glibc 2.36 would then read its unmapped stack.
+  const std::scoped_lock lock(state_->mutex);
   std::thread([state = state_, address] {
     state->post_result(resolve_address(address, 0));
   }).detach();
