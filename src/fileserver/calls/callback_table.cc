@@ -65,13 +65,13 @@ struct CallbackTable::Holder {
   bool has_callback = false;
   bool may_read = false;
 
-  void invalidate(pb::Invalidation invalidation, TimePoint now) {
+  void invalidate(pb::Invalidation invalidation, TimePoint now, bool notifies = true) {
     if (!may_read) invalidation.clear_names();
     tracking_end = std::min(tracking_end, now + kNameTrackingDuration);
     has_callback = !invalidation.names().empty() && session->tracks_names() && now < tracking_end;
     invalidation.set_keeps_callback(has_callback);
     invalidation_sequence =
-        session->issue_invalidation(std::move(invalidation), grant_sequence, now);
+        session->issue_invalidation(std::move(invalidation), grant_sequence, now, notifies);
   }
 };
 
@@ -177,10 +177,12 @@ CallbackTable::BreakResult CallbackTable::break_callbacks(ObjectKey key,
   if (iterator == shard.entries.end()) return result;
 
   Entry& entry = iterator->second;
+  const bool notifies =
+      key.inode != kCurrentRelease || entry.holders.size() <= kMaxNotifiedReaderCount;
   for (Holder& holder : entry.holders) {
     if (!holder.has_callback || holder.session.get() == writer || holder.session->is_ended())
       continue;
-    holder.invalidate(make_invalidation(key, details), now);
+    holder.invalidate(make_invalidation(key, details), now, notifies);
     const bool learns_of_orphan = details.is_orphan() && holder.session->has_valid_lease(now);
     if (key.inode != kWholeVolume && !learns_of_orphan &&
         may_have_open_files(*holder.session, now)) {

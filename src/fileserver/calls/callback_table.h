@@ -42,6 +42,9 @@ class CallbackTable {
   static constexpr Duration kNameTrackingDuration = 2s;
   // A mount that is unreachable for at most this long keeps its open files.
   static constexpr Duration kMaxAbsenceDuration = 20s;
+  // More readers of a release would all call at once if notified. They learn of a new release from
+  // their next call or renewal instead, so within one lease.
+  static constexpr size_t kMaxNotifiedReaderCount = 256;
 
   // One call's permission to add callbacks.
   struct Grant {

@@ -82,7 +82,7 @@ bool Session::add_volume_callback(VolumeId volume) {
 }
 
 uint64_t Session::issue_invalidation(pb::Invalidation invalidation, uint64_t grant_sequence,
-                                     TimePoint now) {
+                                     TimePoint now, bool notifies) {
   const std::scoped_lock lock(mutex_);
   if (invalidation.volume_id() == 0) {
     identity_sequence_ = issued_sequence_ + 1;
@@ -102,7 +102,7 @@ uint64_t Session::issue_invalidation(pb::Invalidation invalidation, uint64_t gra
     end_if_overflowed(now);
     return issued_sequence_;
   }
-  if (now < lease_expiry_ && notifier_) {
+  if (notifies && now < lease_expiry_ && notifier_) {
     pb::Invalidate::Request notification;
     notification.set_callback_epoch(epoch_);
     *notification.add_invalidations() = invalidation;

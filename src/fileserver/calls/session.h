@@ -85,11 +85,11 @@ class Session {
   // Whether the client may ever have cached part of a read-write volume.
   bool is_caching_mutable_data() const { return is_caching_mutable_data_; }
 
-  // Queues `invalidation`, sends it if the lease is valid, and returns its sequence. If a wider
-  // invalidation has ended the callback since `grant_sequence`, returns that one's sequence
-  // instead.
-  uint64_t issue_invalidation(pb::Invalidation invalidation, uint64_t grant_sequence,
-                              TimePoint now);
+  // Queues `invalidation`, sends it if `notifies` and the lease is valid, and returns its sequence.
+  // If a wider invalidation has ended the callback since `grant_sequence`, returns that one's
+  // sequence instead.
+  uint64_t issue_invalidation(pb::Invalidation invalidation, uint64_t grant_sequence, TimePoint now,
+                              bool notifies = true);
   // Whether the client may still use what invalidation `sequence` covers.
   bool is_outstanding(uint64_t sequence, TimePoint now) const;
   // Holds `barrier` while invalidation `sequence` is outstanding. Returns whether it is.

@@ -62,6 +62,22 @@ TEST_F(CallbackTableTest, LaterMutationsWaitForAnEarlierInvalidation) {
   EXPECT_EQ(acknowledged_count_, 2);
 }
 
+TEST_F(CallbackTableTest, ManyReadersCollectAReleaseInvalidationWithoutNotification) {
+  constexpr ObjectKey kRelease{kVolume, kCurrentRelease};
+  constexpr size_t kLimit = CallbackTable::kMaxNotifiedReaderCount;
+  size_t notification_count = 0;
+  for (const size_t reader_count : {kLimit, kLimit + 1}) {
+    for (size_t user = 1; user <= reader_count; ++user) {
+      open_session(user)->set_notifier([&](const auto&) { ++notification_count; });
+      ASSERT_TRUE(cache_object(open_session(user), kRelease));
+    }
+    EXPECT_EQ(change_object(nullptr, kRelease), reader_count);
+    EXPECT_EQ(notification_count, kLimit);
+    EXPECT_EQ(reader_->begin_call(kVolume, now_).lease.lease_ms(), 0);
+    EXPECT_EQ(confirm_invalidations(*reader_).size(), 1);
+  }
+}
+
 TEST_F(CallbackTableTest, OneObjectMayHaveMoreHoldersThanItsShardsShare) {
   constexpr int32_t kSessionCount = kCapacity / 4;
   CallbackTable table({.max_callback_count = kCapacity, .shard_count = 64});
