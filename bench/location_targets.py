@@ -118,7 +118,7 @@ def measure_recovery(cell: BenchCell, volume_count: int) -> None:
     print("database alone:", wait_for_result(creation))
     print("elections under load:", get_metric(cell, sync_site, "cellfs_location_term") - term)
     print(f"memory: {get_metric(cell, sync_site, 'process_resident_memory_bytes') / 1e6:.0f} MB")
-    log = cell.run("server", "logs", sync_site["name"]).decode()
+    log = cell.run("server", "logs", sync_site["name"], "--lines", 10000).decode()
     print(*[line for line in log.splitlines() if "encoded a snapshot" in line][-1:])
     for disk in ("current", "empty"):
         follower = wait_for_members(cell)[1]

@@ -43,8 +43,9 @@ ServerState::ServerState(ClientState& client, const Endpoint& server)
     health.record_connect(Clock::now());
     present_receipts(*this);
   });
-  channel.set_disconnect_handler([this] {
-    health.record_disconnect();
+  channel.set_disconnect_handler([&client, this] {
+    std::uniform_int_distribution<Duration::rep> delays(0, kMaxReconnectDelay.count());
+    health.record_disconnect(Clock::now() + Duration(delays(client.random)));
     lease.record_disconnect();
   });
 }

@@ -21,8 +21,18 @@ void ServerHealth::record_attempt(TimePoint now, AttemptOutcome outcome, Duratio
   }
 }
 
+void ServerHealth::record_disconnect(TimePoint reconnect_time) {
+  connect_time_ = TimePoint::max();
+  reconnect_time_ = reconnect_time;
+}
+
+void ServerHealth::record_connect(TimePoint now) {
+  connect_time_ = now;
+  reconnect_time_ = {};
+}
+
 bool ServerHealth::try_start_probe(TimePoint now) {
-  if (!is_suspect_ || now < next_probe_time_) return false;
+  if (!is_suspect_ || now < std::max(next_probe_time_, reconnect_time_)) return false;
   next_probe_time_ = TimePoint::max();
   return true;
 }
@@ -53,6 +63,8 @@ TimePoint HedgedRead::get_start_time(const Copy& target, bool uses_budget) const
   for (const Copy& copy : copies_) {
     if (!copy.send_time) continue;
     time = std::max(time, *copy.send_time + copy.health->get_hedge_delay());
+    time = std::max(time, std::min(target.health->get_reconnect_time(),
+                                   *copy.send_time + kReconnectHedgeDelay));
     if (uses_budget) continue;
     time = std::max(time, is_healthy ? *reroute_time_ : *copy.send_time + kUnhealthyRerouteDelay);
   }
@@ -64,9 +76,9 @@ std::optional<size_t> HedgedRead::start_attempt(TimePoint now) {
   mark_overdue_attempts(now);
 
   // A copy that has failed this read comes last, so that it cannot starve the untried ones.
-  const auto get_rank = [](const Copy& copy) {
+  const auto get_rank = [now](const Copy& copy) {
     return std::tuple(copy.retry_time, !copy.health->is_responsive(), copy.is_last_resort,
-                      !copy.health->is_healthy());
+                      now < copy.health->get_reconnect_time(), !copy.health->is_healthy());
   };
   Copy* best = nullptr;
   for (Copy& copy : copies_) {

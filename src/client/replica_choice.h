@@ -17,6 +17,10 @@ inline constexpr Duration kRerouteDelay = 300ms;
 inline constexpr Duration kUnhealthyRerouteDelay = 1500ms;
 inline constexpr Duration kSuspectDelay = 150ms;  // A slower read makes its server suspect.
 inline constexpr Duration kProbeInterval = 1s;
+// After a disconnect, a copy is avoided for a random part of this time. A restarted server thus
+// spends its first handshakes on the clients that have no alternative.
+inline constexpr Duration kMaxReconnectDelay = 30s;
+inline constexpr Duration kReconnectHedgeDelay = 800ms;  // Before a hedge to an avoided copy.
 
 enum class AttemptOutcome {
   kServed,    // Also with an error that answers the read.
@@ -37,8 +41,10 @@ class ServerHealth {
 
   void record_attempt(TimePoint now, AttemptOutcome outcome, Duration latency);
   // A handshake is no sign of a slow server, and a hedge would only start another one.
-  void record_disconnect() { connect_time_ = TimePoint::max(); }
-  void record_connect(TimePoint now) { connect_time_ = now; }
+  void record_disconnect(TimePoint reconnect_time = {});
+  void record_connect(TimePoint now);
+  // Until then, only a read that no connected copy serves in time goes to this server.
+  TimePoint get_reconnect_time() const { return reconnect_time_; }
   void add_overdue_read() { ++overdue_count_; }
   void remove_overdue_read() { --overdue_count_; }
 
@@ -49,6 +55,7 @@ class ServerHealth {
  private:
   Duration mean_latency_ = kMaxHedgeDelay / 4;
   TimePoint connect_time_;
+  TimePoint reconnect_time_;
   TimePoint next_probe_time_;
   int overdue_count_ = 0;
   bool is_suspect_ = false;

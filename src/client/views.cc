@@ -141,7 +141,8 @@ bool needs_release_check(ClientState& client, VolumeState& volume) {
   if (volume.view.number == 0) return true;
   const TimePoint now = Clock::now();
   if (!is_release_current(volume, now)) return now >= volume.release_watch->next_check_time;
-  maintain_lease(client, *volume.callback_server, now);
+  ServerState& server = *volume.callback_server;
+  if (now >= server.health.get_reconnect_time()) maintain_lease(client, server, now);
   return false;
 }
 

@@ -142,6 +142,25 @@ TEST(ReplicaOverloadTest, ReadsDoNotMultiplyWhenEveryCopyIsSlow) {
   EXPECT_LT(outcome.attempt_count, outcome.read_count * 11 / 10);
 }
 
+TEST(ReplicaReconnectTest, DisconnectedCopyIsOnlyAFallbackUntilItsReconnectTime) {
+  constexpr TimePoint kStart(1s);
+  constexpr TimePoint kReconnectTime = kStart + kMaxReconnectDelay;
+  std::array<ServerHealth, 2> copies;
+  copies[0].record_disconnect(kReconnectTime);
+  AttemptBudget budget;
+  HedgedRead early_read(budget);
+  HedgedRead late_read(budget);
+  for (ServerHealth& copy : copies) {
+    early_read.add_copy(copy, /*is_last_resort=*/false);
+    late_read.add_copy(copy, /*is_last_resort=*/false);
+  }
+  EXPECT_EQ(early_read.start_attempt(kStart), 1);
+  EXPECT_EQ(early_read.start_attempt(kStart + kRerouteDelay), std::nullopt);
+  EXPECT_EQ(early_read.start_attempt(kStart + kReconnectHedgeDelay), 0);
+  early_read.finish_attempt(1, AttemptOutcome::kDeclined, kStart + kReconnectHedgeDelay);
+  EXPECT_EQ(late_read.start_attempt(kReconnectTime), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Faults, ReplicaChoiceTest,
                          testing::Combine(testing::Values(Fault::kKilled, Fault::kSilent,
                                                           Fault::kBusy, Fault::kSlow,
