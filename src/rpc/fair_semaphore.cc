@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <mutex>
 #include <unordered_map>
+#include <vector>
 
 #include "rpc/fair_queue.h"
 #include "rpc/refusal.h"
@@ -89,39 +90,40 @@ struct FairSemaphore::State : std::enable_shared_from_this<State> {
 
   void run_dispatcher() {
     std::unique_lock lock(mutex);
-    while (!is_stopping) {
-      // Refusals are cheap, so all that are due precede each grant. Neither starves the other.
-      refuse_waiters(lock, Clock::now());
-      if (can_grant_next()) {
-        auto& waiter = static_cast<Waiter&>(queue.pop_next());
-        notify_waiter(lock, waiter,
-                      grant_permit(*waiter.holder, waiter.unit_count, !has_shared_capacity()));
-      } else if (is_stopping) {
-        break;
-      } else if (queue.is_empty()) {
+    while (!is_stopping || !queue.is_empty()) {
+      const TimePoint now = is_stopping ? TimePoint::max() : Clock::now();
+      if (queue.is_empty()) {
         wakeup.wait(lock);
+      } else if (queue.get_next_expiry_time() > now && !can_grant_next()) {
+        wakeup.wait_for(lock, queue.get_next_expiry_time() - now);
       } else {
-        wakeup.wait_for(lock, queue.get_next_expiry_time() - Clock::now());
+        // Refusals are cheap, so all that are due precede each grant. Neither starves the other.
+        refuse_expired_waiters(lock, now);
+        if (can_grant_next()) grant_next_waiter(lock);
       }
     }
-    while (!queue.is_empty()) refuse_waiters(lock, TimePoint::max());
   }
 
-  void refuse_waiters(std::unique_lock<std::mutex>& lock, TimePoint now) {
-    for (size_t count = queue.get_entry_count(); count > 0; --count) {
-      FairQueue::Entry* entry = queue.pop_expired(now);
-      if (entry == nullptr) return;
-      ++refusal_count;
-      notify_waiter(lock, *entry, std::unexpected(busy_error));
-    }
+  // These two release `lock` during the callbacks.
+  void refuse_expired_waiters(std::unique_lock<std::mutex>& lock, TimePoint now) {
+    std::vector<std::unique_ptr<Waiter>> waiters;
+    while (FairQueue::Entry* entry = queue.pop_expired(now))
+      waiters.emplace_back(static_cast<Waiter*>(entry));
+    if (waiters.empty()) return;
+    waiting_count -= waiters.size();
+    refusal_count += waiters.size();
+    lock.unlock();
+    for (auto& waiter : waiters)
+      std::exchange(waiter, nullptr)->on_permit(std::unexpected(busy_error));
+    lock.lock();
   }
 
-  // Releases `lock` during the callback.
-  void notify_waiter(std::unique_lock<std::mutex>& lock, FairQueue::Entry& entry,
-                     Result<Permit> permit) {
+  void grant_next_waiter(std::unique_lock<std::mutex>& lock) {
+    auto* waiter = &static_cast<Waiter&>(queue.pop_next());
+    Permit permit = grant_permit(*waiter->holder, waiter->unit_count, !has_shared_capacity());
     --waiting_count;
     lock.unlock();
-    std::unique_ptr<Waiter>(&static_cast<Waiter&>(entry))->on_permit(std::move(permit));
+    std::unique_ptr<Waiter>(waiter)->on_permit(std::move(permit));
     lock.lock();
   }
 
