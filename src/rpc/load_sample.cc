@@ -34,6 +34,10 @@ Usage& Usage::operator+=(const Usage& other) {
   return *this;
 }
 
+Usage& LoadSample::get_handshake_usage() {
+  return clients.try_emplace(0, Client{.user = "(handshakes)"}).first->second.usage;
+}
+
 void LoadSample::merge_sample(LoadSample other) {
   clients.merge(other.clients);
   for (const auto& [id, client] : other.clients) clients[id].usage += client.usage;

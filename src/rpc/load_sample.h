@@ -29,6 +29,8 @@ struct LoadSample {
   };
 
   // Adds the sample of another thread.
+  // Connections that are not yet authenticated share one row.
+  Usage& get_handshake_usage();
   void merge_sample(LoadSample other);
   pb::LoadReport build_report(size_t max_row_count) const;
 

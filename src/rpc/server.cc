@@ -53,12 +53,13 @@ struct Server::State {
     }
   }
 
-  // A surplus connection is refused by its ClientHello, so it costs no shard anything.
+  // A surplus connection is refused by its ClientHello, before any shard sees it.
   void admit_connection(FileDescriptor socket) {
     const auto digests = ClientDigests::extract(peek_input(socket.get()));
     if (const auto refusal = context->clients.check_client(digests)) {
       ++context->accepted_count;
-      ++shards.front()->get_metrics().refusal_counts[*refusal];
+      shards.front()->post(
+          [&shard = *shards.front(), refusal] { shard.record_connection_refusal(*refusal); });
       return send_last_bytes(socket.get(), kBusyAlert);
     }
     const bool is_over_limit = ++context->connection_count > context->options.max_connection_count;

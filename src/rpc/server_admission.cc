@@ -201,12 +201,14 @@ void ServerConnection::record_refusal(pb::RefusalReason reason) {
 void ServerConnection::record_usage(const Usage& usage) {
   for (const auto& sample : shard_->get_samples()) {
     if (phase_ == Phase::kClosed) return;
-    // All handshakes share one row.
-    const bool is_established = phase_ == Phase::kEstablished;
-    LoadSample::Client& client = sample->clients[is_established ? id_ : 0];
+    if (phase_ != Phase::kEstablished) {
+      sample->get_handshake_usage() += usage;
+      continue;
+    }
+    LoadSample::Client& client = sample->clients[id_];
     if (client.user.empty()) {
-      client.user = is_established ? identity_->name : "(handshakes)";
-      if (is_established) client.address = format_peer_address(transport_->get_socket());
+      client.user = identity_->name;
+      client.address = format_peer_address(transport_->get_socket());
     }
     client.usage += usage;
   }

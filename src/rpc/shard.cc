@@ -74,6 +74,11 @@ void Shard::add_connection(FileDescriptor socket, const ClientDigests& digests,
   }
 }
 
+void Shard::record_connection_refusal(pb::RefusalReason reason) {
+  ++metrics_.refusal_counts[reason];
+  for (const auto& sample : samples_) ++sample->get_handshake_usage().refusal_counts[reason];
+}
+
 bool Shard::evict_within_budget() {
   const TimePoint now = Clock::now();
   if (eviction_paid_time_ > now + kEvictionBurst) return false;

@@ -48,7 +48,7 @@ struct Account {
 
 using RateCapsByUser = std::map<std::string, std::shared_ptr<RateCap>>;
 
-// Written by the shard's thread and the accepting thread, and read by the control thread.
+// Written by the shard's thread, and read by the control thread.
 struct ShardMetrics {
   std::atomic<uint64_t> received_call_count = 0;
   std::atomic<uint64_t> handshake_count = 0;
@@ -76,6 +76,8 @@ class Shard : public std::enable_shared_from_this<Shard> {
 
   // If `is_over_limit`, one connection of the user who has most is closed, or else this one.
   void add_connection(FileDescriptor socket, const ClientDigests& digests, bool is_over_limit);
+  // For a connection that was refused before it was added.
+  void record_connection_refusal(pb::RefusalReason reason);
   // Moves an authenticated connection to its user's account, and returns that.
   std::shared_ptr<Account> assign_account(ServerConnection& connection,
                                           const auth::Identity& identity);

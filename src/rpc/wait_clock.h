@@ -43,7 +43,7 @@ class WaitClock {
     unsent_.start_before(arrival_time, now);
   }
 
-  // Of the frames that were received last, or of the unread ones if those are all processed.
+  // Of the next frame to process, which is still unread unless `has_received_frame`.
   Duration get_input_age(bool has_received_frame, TimePoint now) const {
     return (has_received_frame ? received_ : unread_).get_elapsed(now);
   }
