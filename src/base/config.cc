@@ -128,12 +128,6 @@ Result<ConfigTable> ConfigTable::load_file(const Path& path) {
 
 bool ConfigTable::has_key(std::string_view key) const { return state_->table->contains(key); }
 
-std::vector<std::string> ConfigTable::list_keys() const {
-  std::vector<std::string> keys;
-  for (const auto& [key, node] : *state_->table) keys.emplace_back(key.str());
-  return keys;
-}
-
 std::string ConfigTable::get_string(std::string_view key,
                                     std::optional<std::string> fallback) const {
   return state_->read_value(key, std::move(fallback), "a string", convert_string);

@@ -22,7 +22,6 @@ class ConfigTable {
   static Result<ConfigTable> load_file(const Path& path);
 
   bool has_key(std::string_view key) const;
-  std::vector<std::string> list_keys() const;
 
   std::string get_string(std::string_view key, std::optional<std::string> fallback = {}) const;
   bool get_bool(std::string_view key, bool fallback) const;

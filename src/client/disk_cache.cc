@@ -6,6 +6,7 @@
 #include <cstring>
 #include <map>
 
+#include "base/bytes.h"
 #include "base/checksum.h"
 #include "base/log.h"
 #include "client/cached_contents.h"
@@ -37,11 +38,6 @@ struct BlockLocation {
   uint64_t segment;
   IndexRecord record;
 };
-
-template <typename T>
-std::string_view view_bytes(const T& value) {
-  return {reinterpret_cast<const char*>(&value), sizeof(value)};
-}
 
 // Ignores an unreadable file and a torn last record.
 template <typename Record>
@@ -161,7 +157,7 @@ class SegmentCache : public DiskCache {
 
   uint64_t make_volume_key(const View& view) const {
     const std::array fields = {std::to_underlying(view.volume), view.incarnation};
-    return compute_checksum(view_bytes(fields), cell_seed_);
+    return compute_checksum(as_bytes(fields), cell_seed_);
   }
 
   BlockKey make_block_key(const View& view, const pb::Attributes& file, uint64_t offset) const {

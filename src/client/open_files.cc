@@ -24,7 +24,7 @@ struct OpenInode : std::enable_shared_from_this<OpenInode> {
 
 namespace {
 
-constexpr Duration kUpkeepInterval = 1s;
+constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kHoldRenewalInterval = 5s;
 constexpr Duration kInitialHoldDuration = 20s;
 constexpr size_t kMaxClosedOrphansPerCall = 16384;
@@ -122,7 +122,7 @@ TimePoint maintain_volume(ClientState& client, VolumeState& volume, TimePoint no
 }
 
 Task<> maintain_held_volumes(ClientState& client) {
-  TimePoint next_time = Clock::now() + kUpkeepInterval;
+  TimePoint next_time = Clock::now() + kMaintenanceInterval;
   while (!client.held_volumes.empty()) {
     co_await sleep_until(client.loop, next_time, &client.shutdown);
     if (client.is_closed()) break;
@@ -130,7 +130,7 @@ Task<> maintain_held_volumes(ClientState& client) {
       return volume->open_files.empty() && volume->closed_orphans.empty();
     });
     const TimePoint now = Clock::now();
-    next_time = now + kUpkeepInterval;
+    next_time = now + kMaintenanceInterval;
     for (VolumeState* volume : client.held_volumes) {
       next_time = std::min(next_time, maintain_volume(client, *volume, now));
     }

@@ -19,7 +19,7 @@
 namespace cellfs::mount {
 namespace {
 
-constexpr Duration kUpkeepInterval = 1s;
+constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kTokenCheckInterval = 60s;
 constexpr Duration kTokenRenewalTimeout = 5s;
 constexpr Duration kMinSuspendDuration = 100ms;
@@ -93,7 +93,7 @@ Task<> revalidate_open_files(MountState& mount) {
       nodes.push_back(node);
     }
   }
-  const client::CallOptions options{.deadline = Clock::now() + kUpkeepInterval,
+  const client::CallOptions options{.deadline = Clock::now() + kMaintenanceInterval,
                                     .cancellation = &mount.shutdown};
   for (const NodePointer& node : nodes)
     std::ignore = co_await revalidate_pages(mount, node, options);
@@ -103,12 +103,12 @@ Duration get_total_suspend_time() {
   return Clock::now().time_since_epoch() - KernelClock::now().time_since_epoch();
 }
 
-Task<> run_upkeep(MountState& mount) {
+Task<> run_maintenance(MountState& mount) {
   while (!mount.shutdown.is_cancelled()) {
     const Duration suspend_time = get_total_suspend_time();
     mount.update_owners();
     mount.spawn(revalidate_open_files(mount));
-    co_await client::sleep_until(mount.loop, Clock::now() + kUpkeepInterval, &mount.shutdown);
+    co_await client::sleep_until(mount.loop, Clock::now() + kMaintenanceInterval, &mount.shutdown);
     if (get_total_suspend_time() - suspend_time >= kMinSuspendDuration) {
       mount.spawn(mount.kernel_cache.invalidate_all());
     }
@@ -170,7 +170,7 @@ void serve_requests(MountState& mount, fuse_session* session) {
   loop.watch_descriptor(signals.get(), [&] { loop.stop(); });
   loop.set_busy_poll(mount.options.busy_poll_duration);
   mount.size_probes.cache_directory();
-  mount.spawn(run_upkeep(mount));
+  mount.spawn(run_maintenance(mount));
   mount.spawn(run_token_renewal(mount));
   loop.run();
 

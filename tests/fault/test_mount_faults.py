@@ -149,16 +149,16 @@ def test_mount_of_a_killed_daemon_can_be_removed_or_replaced(cell, start_mount, 
 
 
 def test_daemon_killed_inside_a_notification_exits(cell, volume, start_mount):
-    victim, frozen, writer = (start_mount(cell, volume) for _ in range(3))
+    killed, frozen, writer = (start_mount(cell, volume) for _ in range(3))
     assert os.listdir(frozen.path) == ["file"]
     frozen.pause()
-    # The victim's mkdir holds the directory's lock while it waits for the frozen mount. The
-    # writer's mkdir then makes the victim notify the kernel of a cached name, which needs the lock.
-    script = (f"import os, threading; os.path.exists('{victim.path}/remote'); "
+    # The killed mount's mkdir holds the directory's lock while it waits for the frozen mount. The
+    # writer's mkdir then invalidates a name that the killed mount caches, which needs the lock.
+    script = (f"import os, threading; os.path.exists('{killed.path}/remote'); "
               f"threading.Timer(0.2, os.mkdir, ['{writer.path}/remote']).start(); "
-              f"os.mkdir('{victim.path}/local')")
+              f"os.mkdir('{killed.path}/local')")
     with subprocess.Popen([sys.executable, "-c", script], stderr=subprocess.DEVNULL):
         wait_until(lambda: b"remote" in cell.run("file", "ls", f"{volume}:/").stdout)
-        victim.process.kill()
-        assert victim.process.wait(timeout=60) == -signal.SIGKILL
+        killed.process.kill()
+        assert killed.process.wait(timeout=60) == -signal.SIGKILL
         frozen.resume()

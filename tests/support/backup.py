@@ -1,6 +1,13 @@
 """Volumes with known contents and a backup repository."""
 
 import random
+import resource
+import signal
+
+
+def limit_file_size():
+    signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
 
 
 def read_tree(directory):
