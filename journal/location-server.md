@@ -66,3 +66,37 @@ since its last one, on its monotonic clock.
 The server with the fewest volumes is likely to be one that is down. Replicated heartbeats would make an idle
 cell write, so members instead tell each other once a second which file servers poll them. The receiving member
 puts the silent ones into the command, which keeps the state machine deterministic.
+
+## Snapshots without a pause
+
+| Option | Verdict |
+|---|---|
+| Encode in a forked process | Not built. Unsafe with threads, and it can double the memory. |
+| A table of shared, immutable entries, copied for the encoder | Not built. Copying 3 million pointers is itself a pause, and callers rely on entries that change in place. |
+| **Scan by ID in steps, and save an entry's old value if it changes before the scan reaches it** | Chosen. Generations tell old from new, and the format is unchanged. |
+
+The other tables are still copied at once. They are bounded, except for principals and the records of volumes that left a
+server. `recovery --volume-count 3000000`, both versions on each of three 8-core machines:
+
+| | Before | After |
+|---|---|---|
+| Slowest write of 1,000 volumes | 3.07; 4.56; 3.34 s | 0.42; 0.60; 0.54 s |
+| Creations per second | 47,000; 22,000; 34,000 | 40,000; 19,000; 28,000 |
+| Memory at the end | 1,700 MB | 1,920 MB |
+| Restart at the end | 9.6; 10.8; 9.8 s | 15.2; 22.7; 14.2 s |
+
+While creations saturate the thread, a snapshot now takes 13 to 26 s. The last one was therefore unfinished when the member
+was killed, which explains the longer replay and probably the memory. The lower creation rate was not investigated.
+
+## The idle sync site
+
+I had blamed the long polls. A count by thread, on one machine with 60 file servers, showed a log writer at work: the idle
+cell committed 12 changes a second. A file server registered every change of its free space, and its own logs changed that.
+It now ignores changes under 0.1% of the capacity. The sync site fell from 4.6 and 4.9% of a core to 2.6%. The earlier
+benchmark had missed this because it simulated the file servers; it now starts real ones.
+
+## Reads without a majority
+
+A member that refused a linearizable read moved to the end of the client's order, behind the silent ones, so the fallback read
+tried those first. With the silent ones last, `volume show` with three of five members frozen takes 1.86 s in place of 2.20
+(three runs each). Of that, 1.4 s is the wait for an election.
