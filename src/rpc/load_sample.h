@@ -28,9 +28,9 @@ struct LoadSample {
     Usage usage;
   };
 
-  // Adds the sample of another thread.
   // Connections that are not yet authenticated share one row.
   Usage& get_handshake_usage();
+  // Adds the sample of another thread.
   void merge_sample(LoadSample other);
   pb::LoadReport build_report(size_t max_row_count) const;
 
