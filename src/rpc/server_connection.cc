@@ -12,6 +12,8 @@ namespace {
 // A turn starts no more calls after this long.
 constexpr Duration kTurnQuantum = 100us;
 constexpr int kRefusalsPerClockRead = 16;
+// An endless backlog would otherwise always be the oldest, and get every shedding turn.
+constexpr Duration kMaxScheduledAge = 75ms;
 // A connection that holds a handshake slot for which others wait has the shorter timeout.
 constexpr Duration kHandshakeTimeout = 10s;
 constexpr Duration kContendedHandshakeTimeout = 2s;
@@ -45,17 +47,18 @@ void ServerConnection::handle_ready() {
 
 void ServerConnection::schedule_turn() {
   if (is_in_turn_) return;
+  const TimePoint now = Clock::now();
   const bool awaits_client = is_output_full() && !transport_->can_send();
   const std::optional<TimePoint> ready_time =
       wait_clock_.update_work({.can_receive = !awaits_client && transport_->can_receive(),
                                .can_process = !awaits_client && transport_->peek_payload(),
                                .can_send = !is_flush_scheduled_ && transport_->can_send()},
-                              Clock::now());
+now);
   if (!ready_time) return;
   const bool can_shed =
       phase_ == Phase::kEstablished && !transport_->is_closed_by_peer() && !is_only_discarding();
-  shard_->get_scheduler().schedule(get_flow(), *this,
-                                   can_shed ? *ready_time + kSocketQueueTimeout : TimePoint::max());
+  const TimePoint expiry_time = std::max(*ready_time, now - kMaxScheduledAge) + kSocketQueueTimeout;
+  shard_->get_scheduler().schedule(get_flow(), *this, can_shed ? expiry_time : TimePoint::max());
 }
 
 FairQueue::Flow& ServerConnection::get_flow() const {
