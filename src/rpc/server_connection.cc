@@ -53,7 +53,7 @@ void ServerConnection::schedule_turn() {
       wait_clock_.update_work({.can_receive = !awaits_client && transport_->can_receive(),
                                .can_process = !awaits_client && transport_->peek_payload(),
                                .can_send = !is_flush_scheduled_ && transport_->can_send()},
-now);
+                              now);
   if (!ready_time) return;
   const bool can_shed =
       phase_ == Phase::kEstablished && !transport_->is_closed_by_peer() && !is_only_discarding();
