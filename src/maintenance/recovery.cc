@@ -62,6 +62,13 @@ Task<std::set<uint64_t>> list_surviving_volumes(Tool& tool) {
   co_return ids;
 }
 
+bool is_lost(const pb::VolumeEntry& entry, const pb::LocalVolume& copy) {
+  // A new cell's empty root volume stays online until its server has read the imported entry.
+  const bool is_superseded = !entry.has_job() && entry.exported_incarnation() == 0 &&
+                             copy.incarnation() != 0 && copy.incarnation() < entry.incarnation();
+  return is_superseded || copy.state() == pb::VOLUME_STATE_OFFLINE;
+}
+
 // The recovery of one server's volumes.
 class ServerRecovery {
  public:
@@ -94,8 +101,7 @@ class ServerRecovery {
     next_update_time_ = Clock::now() + kDemandInterval;
     CO_TRY(volumes);
     std::erase_if(pending_, [&](const pb::VolumeEntry& entry) {
-      return volumes->contains(entry.id()) &&
-             volumes->at(entry.id()).state() != pb::VOLUME_STATE_OFFLINE;
+      return volumes->contains(entry.id()) && !is_lost(entry, volumes->at(entry.id()));
     });
     std::ranges::sort(pending_, {}, [&](const pb::VolumeEntry& entry) {
       return (*volumes)[entry.id()].refused_call_count();

@@ -2,15 +2,17 @@
 
 import collections
 import concurrent.futures
+import contextlib
 import itertools
 import os
 import shutil
+import subprocess
 import threading
 import time
 
 import pytest
 
-from support.cell import wait_until
+from support.cell import Cell, wait_until
 from support.identity import run_enrolled_node
 
 
@@ -106,8 +108,22 @@ def test_member_with_a_lost_disk_does_not_outvote_a_committed_change(start_cell,
     assert {volume, cell.create_volume()} <= list_volume_names(cell)
 
 
-def test_idle_cell_writes_nothing_while_its_disk_usage_drifts(start_cell):
-    cell = start_cell()
+@pytest.fixture
+def isolated_cell(tmp_path):
+    """A cell on its own file system, whose free space no other test changes."""
+    if os.geteuid() != 0:
+        pytest.skip("requires root")
+    with contextlib.ExitStack() as stack:
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8g", "cell", tmp_path], check=True)
+        stack.callback(subprocess.run, ["umount", "--lazy", tmp_path], check=True)
+        cell = Cell(tmp_path / "cell")
+        cell.start()
+        stack.callback(cell.stop)
+        yield cell
+
+
+def test_idle_cell_writes_nothing_while_its_disk_usage_drifts(isolated_cell):
+    cell = isolated_cell
     log_path = cell.get_data_directory("file-0").parent / "growing.log"
     # Longer than the 5 s between a file server's registrations.
     indexes = collections.deque(maxlen=12)

@@ -135,6 +135,7 @@ def test_lost_cell_is_restored_under_a_running_mount(start_cell, start_mount, tm
         for node in cell.get_nodes():
             supervisors.enter_context(run_supervisor(cell.get_node_config_path(node)))
         wait_until(lambda: all(node["is_ready"] for node in cell.get_nodes().values()))
+        wait_until(lambda: cell.run("file", "ls", "root.cell:/", status=None).returncode == 0)
         refusal = cell.run("backup", "run", "--repository", volume.repository, status=1)
         assert b"restore-cell" in refusal.stderr
         assert volume.run_backup("restore-cell")["restored_count"] == 2
