@@ -11,10 +11,10 @@ I listed what the manual promises and no scenario exercised, and which code runs
 |---|---|---|
 | `crash_points` | Disks that fail one call in N, also during a start; power loss at the Nth directory change; enough overwrites to run the cleaner | 13, 14 |
 | `restores` | A restore or an accepted loss under faults, watched by a mount | 17 |
-| No `ESTALE` from a release; every other error must be a timeout, or match a disk fault's server and time | | 15, 16, 18 |
+| No `ESTALE` from a release; every other error must be a timeout, or match a disk fault's server and time | | 15, 16, 18, 19 |
 | `restarts` | Planned stops, killed supervisors, slow links, failing cache disks, ACL changes, named snapshots | None |
 | `administration` | Drains, balancing, changing copies, two partitions a server, enough users for snapshots of the location database | None |
-| `bit_rot`, `long_outages`, `storm_with_crashes` | Inverted bytes; outages longer than a lock; crashes during floods | None |
+| `bit_rot`, `long_outages`, `storm_with_crashes` | Inverted bytes; outages longer than a lock; crashes during floods | 19 |
 | Random system calls through two mounts; disk errors on backup hosts | | None |
 
 ## Bugs found
@@ -29,6 +29,7 @@ All were in version 0.1.0.
 | 16 | `ESTALE` for a listing or an open file of a release, although the client could have switched or waited. | "No such release" and "no such inode" have one error code, and the client guessed. | Reading; probably the `ESTALE` that the old check excused | `SwitchesReleaseWhenOnlyASilentCopyRetainsTheCurrentOne`, `OpenFileWaitsForTheOnlyCopyThatRetainsItsRelease` |
 | 17 | **Stale read.** A mount showed the replaced contents after a restore had returned. | A server without a disk and a runtime directory took itself for new, and waited for no lease. By reading: the job's end also did not wait for invalidations. | `restores` seeds 310 and 313 | `restores` |
 | 18 | Bug 16 again, about once in several rounds. | My fix trusted a callback as proof that its server has the release. A copy was emptied and refilled within one lease. | `lost_disks` seeds 1 and 502 | `InodeIsStaleOnlyAfterItsServerHasReportedTheRelease` |
+| 19 | **Wrong answer.** "No such volume" for a volume that had only moved. Mounts got it only after their timeout. | The old server had restarted and forgotten its redirect. After 3 s the client took its word, without the location database's. | `storm_with_crashes` seed 1 on two CPUs | `ServerWithoutTheVolumeDoesNotProveItsRemoval` |
 
 A disk that fails *every* call is easy, because nothing can be overwritten. The first campaign had only that kind.
 

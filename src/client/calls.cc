@@ -7,7 +7,7 @@
 namespace cellfs::client {
 namespace {
 
-// How long a volume may be missing or offline before that is the answer. It covers a handoff.
+// How long a volume may be offline before that is the answer. It covers a handoff.
 constexpr Duration kOfflineTimeout = 3s;
 // The least time between location lookups that errors cause.
 constexpr Duration kMisroutedLookupInterval = 100ms;
@@ -89,9 +89,13 @@ Result<> RetrySchedule::check_progress(TimePoint now) {
       (last_error_ && last_error_->code == ErrorCode::kNoSuchVolume &&
        volume_.location->is_removed);
   if (now < options_.deadline && !is_volume_gone) return {};
-  return add_context(last_error_.value_or(Error{.code = ErrorCode::kTimeout,
-                                                .message = "no server answered in time"}),
-                     "volume " + volume_.location->name);
+  Error error = last_error_.value_or(
+      Error{.code = ErrorCode::kTimeout, .message = "no server answered in time"});
+  // Only the location database can say that a volume does not exist.
+  const bool is_wrong_server =
+      error.code == ErrorCode::kNoSuchVolume || error.code == ErrorCode::kMoved;
+  if (is_wrong_server && !is_volume_gone) error.code = ErrorCode::kTimeout;
+  return add_context(std::move(error), "volume " + volume_.location->name);
 }
 
 void RetrySchedule::extend_deadline(TimePoint now) {
@@ -112,9 +116,8 @@ TimePoint RetrySchedule::record_error(ServerState& server, Error error, TimePoin
     client_.locations->start_refresh(volume_.view.volume, kUnreachableLookupInterval);
   }
 
-  const bool is_offline = error.code == ErrorCode::kOffline ||
-                          error.code == ErrorCode::kNeedsRepair ||
-                          error.code == ErrorCode::kNoSuchVolume;
+  const bool is_offline =
+      error.code == ErrorCode::kOffline || error.code == ErrorCode::kNeedsRepair;
   if (is_offline && !client_.options.waits_for_offline_volumes &&
       volume_.view.kind != pb::VIEW_KIND_RELEASE) {
     first_offline_time_ = first_offline_time_.value_or(now);

@@ -39,7 +39,9 @@ class Mount:
         self.daemon.wait()
         assert self.testbed.disks[self.host].try_resize()  # Undoing a write can take space.
         self.testbed.disks[self.host].lose_unsynced_changes(generator)
-        self.testbed.run("unmount", self.path)
+        # The daemon's watchdog has already removed the mount if the exit took over a second.
+        result = self.testbed.run("unmount", self.path, status=None)
+        assert not is_mounted(self.path), result
 
     def read_failure_causes(self, log_offset):
         """Returns those of the calling thread's requests."""

@@ -34,6 +34,15 @@ TEST_F(CallsTest, RetryKeepsItsRequestIdAcrossALostReplyAndAMove) {
   EXPECT_EQ(locations_->find_location(kReadWrite.volume)->server.name, "file-3");
 }
 
+TEST_F(CallsTest, ServerWithoutTheVolumeDoesNotProveItsRemoval) {
+  const auto status = start_operation(client_->get_status(kReadWrite, kFile, {Clock::now() + 1h}));
+  receive_call<pb::GetAttributes>().send_error(ErrorCode::kNoSuchVolume);
+  run_to_completion(loop_, loop_.sleep_for(3100ms));
+  receive_call<pb::GetAttributes>().send_error(ErrorCode::kNoSuchVolume);
+  send_status(receive_call<pb::GetAttributes>(), 1);
+  EXPECT_OK(wait_for_result(status));
+}
+
 TEST_F(CallsTest, LockKeepsItsRequestIdThroughALongOutage) {
   pb::FileLock lock;
   lock.set_mode(pb::LOCK_MODE_EXCLUSIVE);
