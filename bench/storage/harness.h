@@ -18,6 +18,7 @@ struct Options {
   size_t median_file_bytes = 3000;
   size_t stream_mib = 1024;
   double duration_s = 10;
+  double write_duration_s = 10;
   double rate = 150'000;
   size_t thread_count = 2;
   bool runs_maintenance = false;

@@ -23,7 +23,9 @@ int main(int argc, char** argv) {
   parser.add_option("--median-file-bytes", options.median_file_bytes)->check(CLI::PositiveNumber);
   parser.add_option("--stream-mib", options.stream_mib)->check(CLI::PositiveNumber);
   parser.add_option("--seconds", options.duration_s)->check(CLI::PositiveNumber);
-  parser.add_option("--rate", options.rate, "Operations per second of mix")
+  parser.add_option("--write-seconds", options.write_duration_s, "Of scale's overwrites")
+      ->check(CLI::PositiveNumber);
+  parser.add_option("--rate", options.rate, "Operations per second of mix, or overwrites of scale")
       ->check(CLI::PositiveNumber);
   parser.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
   parser.add_flag("--maintenance", options.runs_maintenance, "Clone, dump and check during mix");

@@ -1,4 +1,5 @@
-// Many files: write stalls while they are created, restart after SIGKILL, cloning and random reads.
+// Many files: restart after SIGKILL, random reads, cloning, and write stalls while they are created
+// and overwritten.
 #include <sys/resource.h>
 #include <sys/wait.h>
 
@@ -68,6 +69,45 @@ void read_random_files(const Options& options, const Volumes& volumes) {
   print_figure("random_reads_per_s", static_cast<double>(read_count) / get_elapsed_s(start));
 }
 
+// Writes a file's initial data again, so that verify_file still applies.
+void overwrite_file(const Options& options, const Volumes& volumes, load::Random& random) {
+  const size_t volume_index = random.draw_index(volumes.size());
+  const size_t file_index = random.draw_index(options.files_per_volume);
+  CHECK(volumes[volume_index]->mutate_and_wait([&](Transaction& transaction) {
+    return transaction.write_file(get_file_inode(file_index), 0,
+                                  get_initial_data(options, volume_index, file_index));
+  }));
+}
+
+// Uniform writes and a new snapshot every minute keep compaction and both reclaimers at work.
+Result<> overwrite_random_files(const Options& options, const Volumes& volumes) {
+  const TimePoint start = Clock::now();
+  Latencies latencies;
+  std::vector<std::jthread> threads(options.thread_count);
+  std::atomic<size_t> write_count = 0;
+  for (size_t index = 0; index < threads.size(); ++index) {
+    threads[index] = std::jthread([&, index] {
+      for (load::Random random(~index); get_elapsed_s(start) < options.write_duration_s;) {
+        const double due_s = static_cast<double>(write_count++) / options.rate;
+        std::this_thread::sleep_for((due_s - get_elapsed_s(start)) * 1s);
+        const TimePoint write_time = Clock::now();
+        overwrite_file(options, volumes, random);
+        latencies.add_since(write_time);
+      }
+    });
+  }
+  while (get_elapsed_s(start) + 60 < options.write_duration_s) {
+    std::this_thread::sleep_for(1min);
+    TRY(snapshot_volumes(volumes, "backup"));
+  }
+  threads.clear();
+  print_figure("overwrites_per_s", static_cast<double>(write_count) / get_elapsed_s(start));
+  latencies.print("overwrite");
+  load::Random random(0);
+  for (int count = 0; count < 10'000; ++count) verify_file(options, volumes, random);
+  return {};
+}
+
 Result<> evict_from_page_cache(const Path& directory) {
   for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
     TRY_ASSIGN(const File file, File::open(entry.path(), O_RDONLY));
@@ -102,6 +142,7 @@ Result<> run_scale(const Options& options) {
   start = Clock::now();
   TRY(write_first_file(*volumes[0]));
   print_figure("first_write_after_clone_ms", get_elapsed_s(start) * 1000);
+  TRY(overwrite_random_files(options, volumes));
   print_max_memory("max_rss_mib");
   return {};
 }
