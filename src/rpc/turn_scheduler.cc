@@ -1,5 +1,6 @@
 #include "rpc/turn_scheduler.h"
 
+#include "base/cpu_affinity.h"
 #include "base/cpu_time.h"
 #include "rpc/refusal.h"
 
@@ -80,6 +81,7 @@ void TurnScheduler::run_slice() {
     update_shedding_allowance(turn, now);
   }
   is_slice_scheduled_ = false;
+  report_backlog(queue_.get_entry_count());
   if (has_work()) return schedule_slice();
   idle_start_time_ = now;
   if (queue_.get_next_expiry_time() < expiry_timer_.get_expiry_time()) {
