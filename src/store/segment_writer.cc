@@ -14,7 +14,7 @@ constexpr size_t kMaxFreeFrameCount = 8;
 // A sync costs as much CPU as several commits, so a busy log syncs less often than it could.
 constexpr int64_t kBusyCommitCount = 8;
 constexpr Duration kFrameIntervalPerCommit = 125us;
-constexpr Duration kMaxFrameInterval = 2500us;
+constexpr Duration kMaxFrameInterval = 2ms;
 constexpr size_t kMaxSmallFrameBytes = 32 * kKiB;
 constexpr size_t kZeroFillBytes = 512 * kKiB;
 constexpr Duration kConfirmationDelay = 100ms;

@@ -11,7 +11,7 @@ namespace cellfs::fileserver {
 // thread-safe. Priorities would not do: maintenance takes locks that users' calls need.
 class Pacer {
  public:
-  static constexpr double kMinShare = 0.07;          // Of all CPUs.
+  static constexpr double kMinShare = 0.04;          // Of all CPUs.
   static constexpr double kTargetUtilization = 0.6;  // Above it, users' calls queue for a CPU.
   static constexpr double kIdleCallRate = 500;       // File calls per second.
   static constexpr Duration kBurst = 2ms;
