@@ -16,7 +16,7 @@ from bench_cell import BIN_DIRECTORY
 Workload = dict[str, Any]
 
 LATENCY_LIMIT_MS = 20
-SEARCH_STEP = 1.4
+SEARCH_STEP = 1.15
 
 
 def load_workload(name: str) -> Workload:
@@ -107,7 +107,7 @@ def find_capacity(workload: Workload, rate_per_s: float, trial_count: int,
 
 
 def add_search_options(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--rate", type=float, default=150_000,
+    parser.add_argument("--rate", type=float, default=100_000,
                         help="calls per second in the first trial of a capacity search")
     parser.add_argument("--trial-count", type=int, choices=range(1, 13), default=4, metavar="N",
                         help="runs in each capacity search")

@@ -91,13 +91,14 @@ def measure_stream(_: Options) -> str:
 
 
 def measure_many_files(options: Options) -> str:
-    """The storage layer alone, with caches of a tenth of the data's size."""
+    """The storage layer alone, with caches for a memory limit of a tenth of the data's size."""
     with tempfile.TemporaryDirectory(prefix="cellfs-bench-") as directory:
         output = subprocess.check_output(
             [BIN_DIRECTORY / "cellfs-storage-bench", "scale", "--directory", Path(directory, "p"),
              f"--volumes={options.file_count // 1000}", "--files-per-volume=1000",
-             "--median-file-bytes=400", f"--cache={options.file_count * 100}",
-             f"--threads={READ_THREAD_COUNT}", "--seconds=1"], text=True)
+             "--median-file-bytes=400", f"--cache={options.file_count * 40}",
+             f"--threads={READ_THREAD_COUNT}", "--seconds=10", "--rate=3000",
+             f"--write-seconds={options.write_seconds}"], text=True)
         fio_output = subprocess.check_output(
             ["fio", "--name=disk", f"--filename={directory}/disk", "--size=1G", "--rw=randread",
              "--direct=1", f"--numjobs={READ_THREAD_COUNT}", "--runtime=3", "--group_reporting",
@@ -105,7 +106,7 @@ def measure_many_files(options: Options) -> str:
     figures = {name: float(value) for name, value in map(str.split, output.splitlines())}
     disk_rate = json.loads(fio_output)["jobs"][0]["read"]["iops"]
     return (f"{figures['random_reads_per_s']:.0f} reads/s, disk {disk_rate:.0f}/s, "
-            f"longest write {figures['commit_during_fill_p100_ms']:.0f} ms")
+            f"longest write {figures['overwrite_p100_ms']:.0f} ms")
 
 
 ROWS: dict[str, Callable[[Options], str]] = {
@@ -120,6 +121,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rows", nargs="+", choices=ROWS, default=list(ROWS))
     parser.add_argument("--file-count", type=int, default=10_000_000, help="for many_files")
+    parser.add_argument("--write-seconds", type=int, default=1800, help="for many_files")
     add_search_options(parser)
     options = parser.parse_args()
     for name in options.rows:

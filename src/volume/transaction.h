@@ -47,8 +47,8 @@ class Transaction {
     credit_.byte_count += credit.byte_count;
     credit_.file_count += credit.file_count;
   }
-  Result<InodePtr> get_inode(InodeId inode);
-  Result<AclPath> get_acl_path(InodeId directory);  // kStale if it does not exist.
+  Result<InodePtr> get_inode(InodeId inode);  // kStale if it does not exist.
+  Result<AclPath> get_acl_path(InodeId directory);
   Result<LookupResult> lookup(InodeId directory, std::string_view name);
 
   // Creates the root directory of a new volume.
