@@ -8,16 +8,26 @@ storage layer alone takes 8 µs for each operation of the mix (`storage-log.md`)
 That is 23 µs, or 174,000 calls a second, before access checks, before the layers evict each other from the CPU's
 caches, and with all four cores full.
 
-We reach 110,000 on `peer_mix.toml`, which is 35 µs a call. **The targets are missed.** The profile of
-`night_capacity.toml` at saturation, with jemalloc:
+**The targets of 150,000 and of twice Ganesha are missed** (`docs/performance.md` has the figures). The profile of
+`night_capacity.toml` at about 95,000 calls a second, which is 42 µs a call, shows why:
 
 | Part | Share of samples |
 |---|--:|
-| Kernel: waking threads (inferred from the unlock that follows), and switching | 17% |
-| Kernel: the rest, mostly TCP for both ends of loopback | 31% |
-| Finding nodes and evaluating ACLs | 10% |
-| The rest of our code, where no function has over 1.2% | 23% |
-| libc, jemalloc, AES-GCM, protobuf | 7%, 4%, 2.5%, 2% |
+| Kernel: `send`, which on loopback also runs the client's TCP receive path | 19% |
+| Kernel: waking the client, which is an interprocessor interrupt through the hypervisor | 12% |
+| Kernel: `recv`, `epoll` and other system calls | 10% |
+| Read handlers | 13% |
+| Mutation handlers | 10% |
+| RPC, scheduling and AES-GCM | 10% |
+| Libraries: allocation, protobuf, copies | 6% |
+| The log's thread | 7% |
+| Maintenance (at a minimum share of 7%), checkpoints and reclaiming | 8% |
+
+The kernel's 41% is 17 µs of the 26.7, with 5,000 connections whose state is never in a CPU's cache. Everything else would
+have to shrink from 25 µs to under 10. The estimate above was wrong because it added up costs that were measured with
+warm caches. Nearly all samples in our own code are on loads that miss.
+
+This file has the first steps, to 110,000 on `peer_mix.toml`. `tail-latency.md` has the later ones.
 
 ## Each change alone
 
@@ -78,10 +88,6 @@ rule. The single runs above used the first version.
   readahead, that lowered the p99 of a sync from 2.0 to 1.2 ms; neither was measured alone. Readahead stayed, because its
   value for recovery and for backups of an idle server was not measured.
 - jemalloc had halved bulk writes in the echo benchmark. With huge pages, the real server wrote 845 MiB/s.
-- The two fixes for the tail did nothing for `night_capacity.toml`: on a rising rate, goodput went from 77,000 to 71,000,
-  and p99 passed 20 ms at about 85,000 either way. Maintenance workers rotate too, with no proven gain. One loop
-  encrypts all dumps, which is the next suspect.
-- At a constant 75,000 that workload fails, although the rising rate passes 80,000. The suspect is the backlog from
-  5,000 handshakes, which get a fifth of the CPU during a warm-up of 3 s. A share of 0.6 gave many more failures, in one
-  run that the host disturbed.
-- Not tried: moving connections between loops, nodes in one allocation, profile-guided builds and compound calls.
+- The two fixes for the tail did nothing for `night_capacity.toml`: on a rising rate, goodput went from 77,000 to 71,000.
+  We suspected that one loop encrypts all dumps. The real causes are in `tail-latency.md`.
+- Not tried: moving connections between loops, nodes in one allocation, profile-guided builds, io_uring and compound calls.

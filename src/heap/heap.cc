@@ -1,5 +1,5 @@
 // The heap of a program that serves or makes many calls: jemalloc, with huge pages for small
-// objects and ordinary pages for buffers (journal/roofline.md).
+// objects and ordinary pages for buffers (journal/tail-latency.md).
 //
 // Calls are bound by TLB misses on small objects. But buffers are most of the heap's growth, and on
 // a virtual machine the first access to a huge page can stall a thread for 8 ms. An over-aligned
