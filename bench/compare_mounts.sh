@@ -15,7 +15,8 @@ readonly benchmark=$1 scale=$2 round_trip_ms=$3
 measure_system() (
     script=$1
     directory=$(mktemp -d)
-    trap '"$script" down "$directory/state" >&2; jobs -p | xargs -r kill; rm -rf "$directory"' EXIT
+    trap '"$script" down "$directory/state" >&2; jobs -p | xargs -r kill 2>/dev/null || true
+           rm -rf "$directory"' EXIT
     "$script" up "$directory/state" >&2
     if [[ $round_trip_ms != 0 ]]; then
         mkfifo "$directory/ready"

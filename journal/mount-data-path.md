@@ -18,7 +18,8 @@ direction, and the mount's loop was the bottleneck in both.
 - The memory cache copied every block of a file of which it could keep only the end.
 
 Before: 584, 607 and 759 MiB/s. After: 756, 781 and 876. I had suspected the 16 MiB window for the poor result with a
-2 ms round trip, but the same window gives 721 to 782 MiB/s there. That result came from a file of 30 MiB.
+2 ms round trip, but the same window gives 721 to 782 MiB/s there. That result came from a file of 30 MiB. A file of 102 MiB is still
+written at only 470 MiB/s and read at 377; that was not profiled.
 
 ## Reading
 
@@ -35,7 +36,9 @@ The last two are in `alternatives/mount-read-variants.patch`.
 
 `bench/mount_workloads.py` showed one clear loss: random reads and writes of 4 KiB took 1.25 s, against 0.74 s on GlusterFS.
 Each read fetched a block of 64 KiB, of a file too large to stay cached. Such a read now fetches only its own bytes. With a
-file of 512 MiB, a cold read fell from 522–705 to 386–495 µs, and a mixed operation from 256–409 to 220–286 µs.
+file of 512 MiB, a cold read fell from 522–705 to 386–495 µs, and a mixed operation from 256–409 to 220–286 µs. On the idle machine
+the mixed phase still takes twice as long as on GlusterFS. My untested guess is that GlusterFS reads the pages that writing the file left
+in the kernel, which our write-only descriptors bypass.
 
 A directory of 300,000 small files showed larger ones. One run each:
 
