@@ -90,3 +90,5 @@ One run each, with jemalloc and the other speed changes of the same day. The sha
 the generator itself lagged by up to 247 ms. For bulk writes the suspected cause is that credits regrow to 28 MiB within seven calls.
 The other users' p99 in `bulk_reads` was 22 to 44 ms in every shared run, also before these changes, against 3.6 ms on the
 quiet machine before them. Its cause is unknown.
+
+`overload-resets.md` continues from here.
