@@ -32,21 +32,30 @@ def measure_night(options: Options) -> str:
     return format_capacity(load_workload("night_capacity"), options)
 
 
+def load_connected_night() -> Workload:
+    """The example's warm-up ends before all handshakes have, which limits its capacity."""
+    return load_workload("night_capacity") | {"warmup_s": 10}
+
+
+def measure_night_connected(options: Options) -> str:
+    return format_capacity(load_connected_night(), options)
+
+
 def measure_no_maintenance(options: Options) -> str:
-    workload = load_workload("night_capacity")
+    workload = load_connected_night()
     workload["events"] = [event for event in workload["events"] if "repeat" not in event]
     return format_capacity(workload, options)
 
 
 def measure_many_clients(options: Options) -> str:
-    workload = load_workload("night_capacity")
+    workload = load_connected_night()
     workload["client_groups"][0]["count"] = 18_900  # With the tools, under 19,000 connections.
-    workload["warmup_s"] = 10
+    workload["warmup_s"] = 20
     return format_capacity(workload, options)
 
 
 def measure_one_volume(options: Options) -> str:
-    workload = load_workload("night_capacity")
+    workload = load_connected_night()
     workload["volume_groups"][0].update(
         count=1, files_per_volume={"distribution": "fixed", "value": 50_000})
     return format_capacity(workload, options)
@@ -111,9 +120,9 @@ def measure_many_files(options: Options) -> str:
 
 ROWS: dict[str, Callable[[Options], str]] = {
     function.__name__.removeprefix("measure_"): function for function in (
-        measure_night, measure_no_maintenance, measure_many_clients, measure_one_volume,
-        measure_eight_cores, measure_campus, measure_campus_kill, measure_campus_small_cache,
-        measure_stream, measure_many_files)
+        measure_night, measure_night_connected, measure_no_maintenance, measure_many_clients,
+        measure_one_volume, measure_eight_cores, measure_campus, measure_campus_kill,
+        measure_campus_small_cache, measure_stream, measure_many_files)
 }
 
 

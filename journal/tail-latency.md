@@ -41,7 +41,9 @@ chance, and the rule looked only at the oldest entry. It now tolerates more and 
 tolerance delayed light users when 1,000 users began to overload together, so flows under half the typical cost are exempt.
 
 **5. A handshake costs about 0.8 ms with cold caches,** so 5,000 of them could not finish in the 3 s warm-up on a fifth of
-the loops' time. They now get half.
+the loops' time. They now get half, which helped only in part: thousands of light users still precede them, on purpose
+(`restarts.md`). At a constant 85,000 calls a second they got about 13%, and the last clients connected after 6 s. So
+handshakes, not calls, still limit this workload, and we also measure it with a warm-up of 10 s.
 
 ## Each alone
 
