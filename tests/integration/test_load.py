@@ -131,13 +131,14 @@ def test_shards_divide_the_fill_and_the_backup(start_load, start_cell, tmp_path)
         start_load("run", workload, tmp_path / str(index), "--config", cell.config_path,
                    "--token-key-file", cell.directory / "secrets/token-signing.key",
                    "--run-name", "first", "--shard-index", index, "--shard-count", 4,
-                   "--tool-shard-count", 2)
+                   "--tool-shard-count", 3)
         for index in range(4)
     ]
     result, *_ = [shard.wait_for_result() for shard in shards]
     assert result["groups"]["writer"]["operation_count"] == pytest.approx(600, rel=0.2)
-    names = [(tmp_path / f"{index}/load/volumes-0").read_text().split() for index in range(2)]
-    assert all(names) and set(names[0]).isdisjoint(names[1])
+    names = [(tmp_path / f"{index}/load/volumes-0").read_text().split() for index in range(3)]
+    assert sorted(map(len, names)) == [0, 1, 1] and len(set().union(*names)) == 2
+    assert result["events"][0]["succeeded"]
     assert result["events"][0]["last_tool_result"]["volume_count"] == 2
 
 

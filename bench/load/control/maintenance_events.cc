@@ -54,6 +54,10 @@ Task<Result<>> MaintenanceEvents::run_event(const Event& event, pb::RunReport::E
 Task<Result<>> MaintenanceEvents::run_batch_tool(const Event& event,
                                                  pb::RunReport::Event& outcome) {
   CO_TRY_ASSIGN(const Path volume_list, write_volume_list(event));
+  if (std::filesystem::is_empty(volume_list)) {  // Other shards have all the volumes.
+    if (event.repeats) co_await client_.get_loop().sleep_for(plan_.get_end_time() - Clock::now());
+    co_return Result<>{};
+  }
   std::vector<std::string> arguments = {std::string(kActionNames[std::to_underlying(event.action)]),
                                         "run", "--json", "--volumes-from", volume_list};
   const Event* backup_event = &event;
