@@ -9,7 +9,7 @@
 namespace cellfs::location {
 
 // Coroutines of one thread that wait for conditions. The owner calls notify after each change that
-// can satisfy one, and periodically for the deadlines.
+// can satisfy one, and expire_waiters periodically.
 class ConditionQueue {
  public:
   // Returns whether `condition` holds.
@@ -21,16 +21,8 @@ class ConditionQueue {
     co_return condition();
   }
 
-  void notify() {
-    const TimePoint now = Clock::now();
-    std::vector<Completion<>> wakeups;
-    std::erase_if(waiters_, [&](const Waiter& waiter) {
-      if (now < waiter.deadline && !(*waiter.condition)()) return false;
-      wakeups.push_back(waiter.wakeup);
-      return true;
-    });
-    for (const Completion<>& wakeup : wakeups) wakeup.set_value();
-  }
+  void notify() { resume_waiters(/*checks_conditions=*/true); }
+  void expire_waiters() { resume_waiters(/*checks_conditions=*/false); }
 
   size_t get_waiter_count() const { return waiters_.size(); }
 
@@ -40,6 +32,17 @@ class ConditionQueue {
     TimePoint deadline;
     Completion<> wakeup;
   };
+
+  void resume_waiters(bool checks_conditions) {
+    const TimePoint now = Clock::now();
+    std::vector<Completion<>> wakeups;
+    std::erase_if(waiters_, [&](const Waiter& waiter) {
+      if (now < waiter.deadline && !(checks_conditions && (*waiter.condition)())) return false;
+      wakeups.push_back(waiter.wakeup);
+      return true;
+    });
+    for (const Completion<>& wakeup : wakeups) wakeup.set_value();
+  }
 
   std::list<Waiter> waiters_;
 };

@@ -9,7 +9,6 @@ namespace {
 
 constexpr Duration kPeriodicWorkInterval = 1s;
 constexpr Duration kMaxPollDuration = 30s;
-constexpr Duration kMaxLeaderContactAge = 1500ms;
 constexpr size_t kCallOverheadBytes = 256;
 constexpr size_t kMaxWaitingBytesPerUser = 256 * kKiB;
 constexpr size_t kMaxCommandBytes = 2 * kMiB;
@@ -83,17 +82,14 @@ Task<Reply<Method>> DatabaseService::wait_and_answer(rpc::Call& call, Method::Re
   if (requires_linearizable(request)) CO_TRY(co_await replica_.synchronize(call.get_deadline()));
   if constexpr (LongPoll<typename Method::Request>) {
     call.mark_parked();
-    const auto is_isolated = [&] {
-      return consensus_.get_leader_contact_age() > kMaxLeaderContactAge;
-    };
     const auto is_ready = [&] {
       return request.max_wait_ms() == 0 || has_event(replica_.get_database(), request);
     };
     co_await replica_.wait_until(
-        [&] { return is_ready() || is_isolated(); },
+        [&] { return is_ready() || replica_.is_isolated(); },
         Clock::now() + std::min<Duration>(request.max_wait_ms() * 1ms, kMaxPollDuration));
     // No event can arrive here, so the caller must turn to another member.
-    if (!is_ready() && is_isolated()) {
+    if (!is_ready() && replica_.is_isolated()) {
       co_return make_error(ErrorCode::kNoMajority, "the member reaches no sync site");
     }
   }
@@ -167,9 +163,7 @@ std::vector<std::string> DatabaseService::list_unresponsive_servers() {
 
 Task<> DatabaseService::run_periodic_work(NodeConfig node, auth::Identity identity) {
   while (true) {
-    co_await replica_.wait_until(
-        [this] { return consensus_.get_leader_contact_age() < kMaxLeaderContactAge; },
-        TimePoint::max());
+    co_await replica_.wait_until([this] { return !replica_.is_isolated(); }, TimePoint::max());
     list_unresponsive_servers();  // Starts the timeouts of servers that have never polled.
     co_await publish_addresses(node, identity);
     const Database& database = replica_.get_database();

@@ -10,6 +10,7 @@ namespace cellfs::location {
 namespace {
 
 constexpr Duration kTickInterval = 50ms;
+constexpr Duration kMaxLeaderContactAge = 1500ms;
 constexpr Duration kSnapshotChunkTimeout = 10s;
 constexpr size_t kMaxLoggedRequestBytes = kKiB;
 constexpr size_t kMinLogBytesPerSnapshot = 4 * kMiB;
@@ -34,7 +35,9 @@ void Replica::start() {
 }
 
 void Replica::tick() {
-  conditions_.notify();
+  const bool is_isolated = consensus_.get_leader_contact_age() > kMaxLeaderContactAge;
+  if (std::exchange(is_isolated_, is_isolated) != is_isolated) conditions_.notify();
+  conditions_.expire_waiters();
   tick_timer_.start_at(Clock::now() + kTickInterval, [this] { tick(); });
 }
 

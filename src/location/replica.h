@@ -31,6 +31,9 @@ class Replica : public ConsensusObserver {
 
   // These are for its loop only.
   const Database& get_database() const { return database_; }
+  // Whether the member has lost contact with the sync site.
+  bool is_isolated() const { return is_isolated_; }
+  // `condition` may depend on the database and on is_isolated.
   Task<bool> wait_until(std::function<bool()> condition, TimePoint deadline) {
     return conditions_.wait_until(std::move(condition), deadline);
   }
@@ -70,6 +73,7 @@ class Replica : public ConsensusObserver {
   pb::FollowPrincipals::Request authenticator_position_;
   // Reads share one confirmation, which must start after they arrive.
   std::vector<Completion<Result<uint64_t>>> unconfirmed_reads_;
+  bool is_isolated_ = true;
   bool is_confirming_ = false;
   bool is_snapshot_in_progress_ = false;
   uint64_t logged_audit_sequence_ = 0;

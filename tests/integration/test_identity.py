@@ -186,7 +186,8 @@ def test_signing_key_and_authority_rotate_while_the_cell_serves(start_cell, tmp_
     assert b"server renew" in cell.run("key", "retire", old_key["id"], status=1).stderr
     restart_servers(
         lambda node: run_cellfs("server", "renew", "--config", cell.get_node_config_path(node)))
-    cell.run("key", "retire", old_key["id"])
+    # A restarted server registers its new token in the background.
+    wait_until(lambda: cell.run("key", "retire", old_key["id"], status=None).returncode == 0)
     wait_for_access(cell, path, old_token, False)
     cell.stop()
     for authority_path in authority_paths:
