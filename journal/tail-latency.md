@@ -45,6 +45,10 @@ the loops' time. They now get half, which helped only in part: thousands of ligh
 (`restarts.md`). At a constant 85,000 calls a second they got about 13%, and the last clients connected after 6 s. So
 handshakes, not calls, still limit this workload, and we also measure it with a warm-up of 10 s.
 
+We tried running handshakes first, in batches of 2 ms, while no call has waited 10 ms
+(`alternatives/handshake-batches.patch`). The guess was that both would then run with warmer caches. At 80,000 the first
+second's p99 was 664 and 336 ms with it, and 201 and 32 ms without (alternating, on a shared machine), so it was rejected.
+
 ## Each alone
 
 `night_capacity.toml` with a rate that rises from 75,000 to 135,000 in 8 s, so 105,000 is the most that can be reached.
