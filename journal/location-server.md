@@ -95,8 +95,14 @@ cell committed 12 changes a second. A file server registered every change of its
 It now ignores changes under 0.1% of the capacity. The sync site fell from 4.6 and 4.9% of a core to 2.6%. The earlier
 benchmark had missed this because it simulated the file servers; it now starts real ones.
 
+That did not carry over to separate machines, whose logs are on another disk: the sync site still used 5.0% and 4.4%, and a
+follower 6.4%. There the polls were the cause after all. The database thread evaluated each waiting poll on every 50 ms tick, and now does so only after
+a change. On the sync site that thread fell from 1.2 and 1.7% to 0.7%, and the process to 4.1%. The restart also moved the sync site and its pollers, so
+the comparison is rough. Pollers stay with the members that answered first, which spreads them unevenly and leaves little margin.
+
 ## Reads without a majority
 
 A member that refused a linearizable read moved to the end of the client's order, behind the silent ones, so the fallback read
 tried those first. With the silent ones last, `volume show` with three of five members frozen takes 1.86 s in place of 2.20
-(three runs each). Of that, 1.4 s is the wait for an election.
+(three runs each). Of that, 1.4 s is the wait for an election. In a partition that also cuts off the volume's server, whose
+timeout is 2 s, it takes 3.85 s in place of 4.2. Overlapping the two waits was not built: by calculation it saves 1.3 s there, and costs 0.3 s otherwise.

@@ -69,7 +69,9 @@ retry delay, and with many clients that minimum dominates.
 
 After two pairs I believed in it. The third reversed the result, so it was not kept.
 
-## Found and not fixed
+## Found in the first runs
+
+`restarts.md` and `location-server.md` follow up all but the last of these.
 
 - After the power cut of the whole cell, `file-4` stayed overloaded. It has copies of the four most popular volumes, and
   its host withheld 16% of its time. It accepted 31,895 connections and completed 10,135 handshakes. The likely cause is that
@@ -81,6 +83,34 @@ After two pairs I believed in it. The third reversed the result, so it was not k
 - Without a majority, `volume show` took 4.2 s.
 - With 3 million volumes, changes wait 2.9 s for a snapshot. Encoding on another thread needs a copy-on-write table.
 - Backup hosts divide volumes by ID, so with 60 servers and 4 hosts, one host held all of a server's volumes.
+
+## Releases without notifications
+
+The release still decided the p99 of the whole run. `bench/network_probe.py` showed why: on the six-server model of
+`restarts.md`, the p99 of bare TCP rose from 8 to 15 ms to between 220 and 660 ms, with up to 4,800 retransmissions a second. Thousands
+of notifications and confirmations left at once. Nobody waits for those confirmations, and a lease already bounds how stale
+a reader can be. A copy with over 256 readers now only queues the invalidation, and each reader finds it in its next reply.
+
+| Worst second's uncached p99 during the release | Notified | Queued |
+|---|--:|--:|
+| Six servers, the same machines: reads; mutations | 631; 934 ms | 38; 76 ms, and 45; 89 ms |
+| The campus cell, with every other change between its runs | 1,507; 3,899 ms | 56; 76 ms |
+
+The price is that such readers see a release up to 5 s later. Spreading the breaks over time was not built, because it would
+add to that bound.
+
+## What is the network's
+
+I had attributed the median server's p99 of 22 and 35 ms to the network. Part of it was the release. It is now 13 and 22 ms, beside
+15 ms for bare TCP in the same run; the machines and the data path also changed in between.
+
+The overloaded server's p99 got worse, from 184 and 266 ms to 393 and 504. Nearly all of that comes from 5 s at the burst's start. The server received
+32,000 to 43,000 calls a second, refused almost none and held 99% under 50 ms, while bare TCP took 900 ms. Later the same tunnel carried
+130,000 calls a second at a p99 of 81 ms, presumably because backlogged clients send several calls in a packet.
+
+So the server admits what it can serve, and that is more than this link can carry. To do better it would have to limit the heaviest user
+by the delay that it sees in the network. That was not built: the kernel's round-trip estimate includes delayed acknowledgements
+and each client's own link. A trial of `cellfs user cap` failed, because the generator's users are not in the database.
 
 ## Two mistakes
 
