@@ -75,3 +75,13 @@ disk every 2 ms in the fault library.
 
 Polling every 50 ms did not cure it (41 s). The campaign now refuses more jobs than its CPUs allow. At rate scale 0.3 the same
 seed takes 2.3 s. No server was changed.
+
+## Mistakes in the harness
+
+- A server measures its free space every 100 ms, so `ENOSPC` outlasted the fault by up to 140 ms. Asking the server did not help,
+  because its status is up to 1 s old. The fault now ends 1 s after the space has returned.
+- The load restored its dumps 3 s after the faults were due to end, and once met a server that was still starting. It now
+  waits, for up to 30 s, until every server that is not lost answers.
+- `cellfs unmount` failed once because the killed daemon's watchdog had already removed the mount, as designed. The check is
+  now that no mount remains.
+- The load cannot follow a restore of its own volumes, since names that it created vanish. `restores` uses another volume.

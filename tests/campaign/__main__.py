@@ -14,6 +14,9 @@ from campaign.runner import can_create_namespaces, run_round
 from campaign.scenarios import OVERLOAD_SCENARIOS, SCENARIOS
 from support.cell import BIN_DIRECTORY, REPOSITORY_ROOT
 
+# They would take the CPU time of concurrent rounds.
+EXCLUSIVE_SCENARIOS = ["storm_with_crashes", *OVERLOAD_SCENARIOS]
+
 
 def parse_options():
     parser = argparse.ArgumentParser(prog="scripts/fault_campaign.sh", description=__doc__,
@@ -43,7 +46,7 @@ def run_and_print_round(options, scenario, index):
 
 
 def run_rounds(options, round_indexes, end_time):
-    scenarios = options.scenario or [name for name in SCENARIOS if name not in OVERLOAD_SCENARIOS]
+    scenarios = options.scenario or [name for name in SCENARIOS if name not in EXCLUSIVE_SCENARIOS]
     totals = Findings()
     for index in round_indexes:
         totals.merge(run_and_print_round(options, scenarios[index % len(scenarios)], index))
@@ -75,7 +78,7 @@ def main():
     totals = Findings()
     for future in futures:
         totals.merge(future.result())
-    for scenario in [] if options.scenario else OVERLOAD_SCENARIOS:
+    for scenario in [] if options.scenario else EXCLUSIVE_SCENARIOS:
         totals.merge(run_and_print_round(options, scenario, next(round_indexes)))
     for title, values in [("Faults", totals.fault_counts), ("Maxima", totals.maxima),
                           ("Checked operations", totals.operation_counts)]:

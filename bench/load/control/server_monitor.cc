@@ -37,8 +37,8 @@ std::optional<std::string> ServerMonitor::find_sync_site() {
 
 bool ServerMonitor::are_all_responsive() {
   const std::scoped_lock lock(mutex_);
-  return std::ranges::all_of(nodes_, [](const auto& entry) {
-    return entry.second.is_faulted || entry.second.is_responsive;
+  return std::ranges::all_of(nodes_, [this](const auto& entry) {
+    return entry.second.has_answered_last_probe || plan_.lost_servers.contains(entry.first);
   });
 }
 
@@ -92,6 +92,7 @@ void ServerMonitor::record_probe(const std::string& name, TimePoint send_time,
   const std::scoped_lock lock(mutex_);
   Node& node = nodes_[name];
   if (status) record_metrics(name, *status, now);
+  node.has_answered_last_probe = status != nullptr;
   if (node.is_faulted || send_time < node.fault_change_time) return;
 
   if (node.is_responsive) node.wait_start_time = send_time;

@@ -20,7 +20,7 @@ class ServerMonitor {
   void set_faulted(const std::string& node, bool is_faulted);
   // The one node that reports being the sync site now.
   std::optional<std::string> find_sync_site();
-  // Whether every node that is not faulted answers now.
+  // Whether every node that is not lost answers now, even if it is faulted from outside.
   bool are_all_responsive();
   // Stops probing. A node that is not responsive has exited unexpectedly.
   pb::RunReport finish();
@@ -30,6 +30,7 @@ class ServerMonitor {
     bool is_faulted = false;
     TimePoint fault_change_time;
     std::optional<pb::ServerStatus> status;  // The latest since the last fault.
+    bool has_answered_last_probe = false;
     bool is_responsive = false;
     TimePoint wait_start_time;               // When the oldest unanswered probe was sent.
     std::map<std::string, double> counters;  // Their last values, by metric name.
