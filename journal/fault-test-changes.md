@@ -21,3 +21,7 @@ check that limit. The control and failover limits are asserted everywhere.
 
 The first model accepted the others: exit status 3 for deliberately damaged data, running the tests with time limits alone, the
 libfuse and protobuf suppressions, and removing the network split that cut clients off while their reply times were checked.
+
+The second model also accepted three [later changes](fault-campaign-second-pass.md#mistakes-in-the-harness). `ENOSPC` is allowed
+for 1 s after space returns, which relaxes the check but no promise. "No mount remains" checks the result instead of an exit status.
+The wait for restarting servers is bounded, and every restore is still verified after it.
