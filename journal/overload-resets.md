@@ -91,7 +91,9 @@ One is switched off at a time, with `alternatives/overload-switches.patch`. `ove
 | | Resets, after overdue connections began to share the shedding turns | 6.2 | 12.3 | 379 | 1,947 | 133 |
 
 - **Credits** protect nobody. They halve the calls that reach the server and spare it half of a bulk writer's uploads, which
-  matters on a real network. They cost the heavy user 30%, because fewer calls share a read.
+  matters on a real network. They cost the heavy user 30%, because fewer calls share a read. The minimum was therefore raised
+  from four to eight: `cheap_calls` went from 192,000 to 236,000 replies a second (quiet, one run each), and `many_users` did not
+  change in three alternating runs.
 - **The storm throttle** holds the connections at 2,460 instead of 17,300, and nearly doubles the replies.
 - **Backpressure** halves the other users' read p99 when the heavy user's mutations exceed the commit queue.
 - **Resets** decide the busy limit once a storm's backlog is mostly writes. This ablation also found the starvation in the last row.
@@ -104,6 +106,10 @@ sync by 15 ms instead, and their slowest busy replies take 80 to 123 ms.
 
 ## Still missed
 
+- In the final quiet run, one scenario of 18 broke the busy limit: `connection_storm_one_user`, with 206 ms and a p99 of 67. The run
+  beside it, which differed only in the minimum credits, had 164. That tail was not traced.
+- `many_users` got 83% of its peak in both runs, and `storm_one_user` 53% and 63%. The peak is the best second of a ramp, and the
+  best second of `many_users` equals it.
 - A client that cannot upload as fast as it calls gets late busy replies: 2 s for storm clients with 7 GB of 1 MiB writes
   outstanding. The server had held those calls for under 80 ms.
 - With 8,000 overloading users, an equal share is 18 calls a second. Users who make 10 are then hardly lighter, and their p99 is 470 ms.
