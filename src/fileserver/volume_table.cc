@@ -14,6 +14,7 @@ namespace cellfs::fileserver {
 // Lives as long as its table, so that threads can keep pointers to it.
 struct RouteSlot {
   std::atomic<uint64_t> version = 0;
+  std::atomic<const volume::Volume*> served_volume = nullptr;  // The read-write copy.
   // The volume and incarnation that accept mutations now. The incarnation is stored first.
   std::atomic<const volume::Volume*> writable_volume = nullptr;
   std::atomic<uint64_t> writable_incarnation = 0;
@@ -147,6 +148,8 @@ struct VolumeTable::State {
   std::map<uint64_t, std::pair<uint64_t, uint64_t>> early_receipts;
 };
 
+bool ResolvedView::is_still_served() const { return slot->served_volume == copy->volume.get(); }
+
 Result<> ResolvedView::check_writable() const {
   if (slot->writable_volume == copy->volume.get() &&
       slot->writable_incarnation == copy->incarnation) {
@@ -218,6 +221,7 @@ void VolumeTable::publish_route(VolumeId volume, VolumeRoute route, bool is_writ
     std::swap(slot.route, route);
     ++slot.version;
     const Result<ServedCopy>& copy = slot.route.read_write;
+    slot.served_volume = copy ? copy->volume.get() : nullptr;
     if (copy) slot.writable_incarnation = copy->incarnation;
     slot.writable_volume = copy && is_writable ? copy->volume.get() : nullptr;
     slot.blocks_calls = copy ? !is_writable : copy.error().code == ErrorCode::kClaimed;

@@ -41,6 +41,8 @@ struct ResolvedView {
   // Call first in every Mutation::body. kClaimed if the volume was claimed, moved or replaced
   // since it was resolved. A mutation that passes is ordered before the claim holder's work.
   Result<> check_writable() const;
+  // For a read-write view: false once its copy was handed off, replaced or taken offline.
+  bool is_still_served() const;
 };
 
 // Thread-safe.

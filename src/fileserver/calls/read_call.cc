@@ -48,6 +48,9 @@ class ReadCall {
     }
     if (context.awaited_file)
       return wait_for_change(context.make_key(*context.awaited_file), change_count);
+    // Callbacks are allowed again after a handoff, but nothing would break one on the old copy.
+    if (session_ && header.view().kind() == pb::VIEW_KIND_READ_WRITE && !view->is_still_served())
+      return std::move(*this).run(mode);
     if (session_ || view->release != 0) context.fill_header(*reply.mutable_header());
     call_.send_reply(reply);
   }

@@ -124,13 +124,17 @@ class MoveSender {
     state.mutable_handed_off_to()->set_server(target->get_endpoint().name);
     state.mutable_handed_off_to()->set_address(target->get_endpoint().address);
     state.mutable_handed_off_to()->set_generation(entry_.generation() + 1);
-    co_return co_await context_.volumes.commit(
+    Result<> committed = co_await context_.volumes.commit(
         copy_,
         context_.claims.make_guard(*claim, [&](volume::Transaction& transaction) -> Result<> {
           TRY(copy_.partition->check_usable());
           edit_state(transaction, [&](pb::CopyState& stored) { stored.MergeFrom(state); });
           return {};
         }));
+    if (!committed && committed.error().code == ErrorCode::kOutcomeUnknown) {
+      local_.uncertain_handoff_job_id = entry_.job().id();
+    }
+    co_return committed;
   }
 
   Result<rpc::Channel*> get_target() {
@@ -170,6 +174,11 @@ Task<StepResult> copy_to_target(Context& context, LocalVolume& local,
 
 Task<StepResult> send_move_decision(Context& context, LocalVolume& local,
                                     const pb::VolumeEntry& entry) {
+  // Aborting the move would take the volume offline if the next start finds the handoff stored.
+  if (local.uncertain_handoff_job_id == entry.job().id() && !entry.job().is_cancel_requested()) {
+    co_return make_error(ErrorCode::kOffline, "the move continues when {} restarts",
+                         context.self.name);
+  }
   const pb::CopyState state = local.read_write ? local.read_write.get_state() : pb::CopyState();
   const pb::DecideMove::Request decision = make_decision(entry, state);
   if (decision.fencing_number() != 0 && context.peers.is_retired(state.target_store_id())) {

@@ -41,13 +41,14 @@ struct LocalVolume {
 
   // The latest known location entry. Null if it is unknown or does not name this server.
   std::shared_ptr<const pb::VolumeEntry> entry;
-  std::optional<pb::Redirect> moved_to;  // Outlives the copy that was handed off.
-  TimePoint listing_expiry_time{};       // Until when tools are told of `moved_to`.
-  TimePoint restore_deadline{};          // When a restore job without a claim is abandoned.
-  uint64_t sent_bytes = 0;               // To other file servers, for the current job.
-  uint64_t transfer_count = 0;           // Rises whenever another server starts to stage data.
-  uint64_t last_release_job_id = 0;      // That staged data here.
-  uint64_t repair_count = 0;             // Rises when a repair starts or ends.
+  std::optional<pb::Redirect> moved_to;   // Outlives the copy that was handed off.
+  TimePoint listing_expiry_time{};        // Until when tools are told of `moved_to`.
+  TimePoint restore_deadline{};           // When a restore job without a claim is abandoned.
+  uint64_t sent_bytes = 0;                // To other file servers, for the current job.
+  uint64_t transfer_count = 0;            // Rises whenever another server starts to stage data.
+  uint64_t last_release_job_id = 0;       // That staged data here.
+  uint64_t repair_count = 0;              // Rises when a repair starts or ends.
+  uint64_t uncertain_handoff_job_id = 0;  // Whose handoff commit had a failed write or sync.
   size_t write_block_count = 0;
   // When a copy stopped serving a release as its current one, by (is_replica, release).
   std::map<std::pair<bool, uint64_t>, TimePoint> supersession_times;

@@ -102,8 +102,10 @@ TEST_F(VolumeTableTest, MutationsWaitOutAShortClaimAndAreRefusedDuringALongOne) 
   table_.publish_route(kVolume, route, true);
   EXPECT_THAT(outcomes, ::testing::ElementsAre(ErrorCode::kBusy, std::nullopt));
   EXPECT_OK(view.check_writable());
+  EXPECT_TRUE(view.is_still_served());
 
   table_.publish_route(kVolume, {create_copy(), no_replica_}, true);
+  EXPECT_FALSE(view.is_still_served());
   EXPECT_EQ(get_error_code(view.check_writable()), ErrorCode::kClaimed);
 }
 
