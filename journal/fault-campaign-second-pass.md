@@ -19,7 +19,7 @@ I listed what the manual promises and no scenario exercised, and which code runs
 
 ## Bugs found
 
-All were in version 0.1.0.
+All come from code that version 0.1.0 had.
 
 | # | Effect | Cause | Found by | Test |
 |---|---|---|---|---|
@@ -30,6 +30,8 @@ All were in version 0.1.0.
 | 17 | **Stale read.** A mount showed the replaced contents after a restore had returned. | A server without a disk and a runtime directory took itself for new, and waited for no lease. By reading: the job's end also did not wait for invalidations. | `restores` seeds 310 and 313 | `restores` |
 | 18 | Bug 16 again, about once in several rounds. | My fix trusted a callback as proof that its server has the release. A copy was emptied and refilled within one lease. | `lost_disks` seeds 1 and 502 | `InodeIsStaleOnlyAfterItsServerHasReportedTheRelease` |
 | 19 | **Wrong answer.** "No such volume" for a volume that had only moved. Mounts got it only after their timeout. | The old server had restarted and forgotten its redirect. After 3 s the client took its word, without the location database's. | `storm_with_crashes` seed 1 on two CPUs | `ServerWithoutTheVolumeDoesNotProveItsRemoval` |
+| 20 | A volume went offline, with its data intact, after a failed sync during its move. | The source aborted the move, but the next start found the handoff on the disk. | `mixed` seed 1, once, in CI | `test_failed_handoff.py`, which fails without the fix |
+| 21 | **Stale read.** A client's cache served a file 11 to 15 ms after another's write was acknowledged, during a move. | By reading: a read that is preempted across the handoff gets a callback from the old server. **Not reproduced:** three rounds with a 5 ms delay at that point and without the fix passed. | `racing_tools` seed 21716 | Only `racing_tools`, and a unit test of `is_still_served` |
 
 A disk that fails *every* call is easy, because nothing can be overwritten. The first campaign had only that kind.
 
@@ -85,3 +87,18 @@ seed takes 2.3 s. No server was changed.
 - `cellfs unmount` failed once because the killed daemon's watchdog had already removed the mount, as designed. The check is
   now that no mount remains.
 - The load cannot follow a restore of its own volumes, since names that it created vanish. `restores` uses another volume.
+
+## The final check (8a8302f, before the fixes of bugs 20 and 21)
+
+| Run | Result |
+|---|---|
+| 264 rounds of 16 scenarios on 14 machines: 22,733 faults, 214 million checked operations, mostly cache hits | **One round failed, with three stale reads: bug 21.** Slowest life cycle 4.2 s, slowest replicated read 0.8 s |
+| 140 real power cuts and 5 partitions in 180 s, 11 servers on separate machines | 4,484,896 checked results, no violation, no failed operation. Those cuts keep `O_DIRECT` writes, so only the fault library tests the log's syncs |
+| 100,000 seeds each of Raft, claims, leases, moves and releases | No failure |
+| The five mutations | All caught. `no_majority_check` needed a third seed to show as a non-linearizable history |
+| `hardest_case`, `storm_with_crashes` and `retry_storm`, seed 77, 30 s, 16 CPUs | The first two passed; `hardest_case` had a busy reply of 191 ms. **`retry_storm` missed the limit with 221 ms**, among 22 million busy replies |
+
+A build was running on the same CPUs during those three rounds. A second run of that `retry_storm` seed, on f9876ad, gave 212 ms, and I
+could not exclude other load then either. So the miss stands. Seed 1, with 1.1 million busy replies, had given 108 ms an hour earlier.
+
+After the two fixes (f9876ad), only five rounds ran, without a violation. That is far too few to show that bug 21 is gone.
