@@ -33,7 +33,7 @@ def measure_night(options: Options) -> str:
 
 
 def load_connected_night() -> Workload:
-    """The example's warm-up ends before all handshakes have, which limits its capacity."""
+    """Near capacity, the example's warm-up can end before all handshakes have."""
     return load_workload("night_capacity") | {"warmup_s": 10}
 
 

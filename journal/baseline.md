@@ -34,3 +34,15 @@ Three alternating runs on an otherwise idle machine. Each commit ran its own loa
 | One stream, write, MiB/s | 905; 713; 832 | 824; 1,043; 1,116 |
 
 The gain is in the tail. The ranges for streams overlap.
+
+## After the work on the tail
+
+Commit 8a8302f (`tail-latency.md`) against the baseline, in three alternating runs. Each used its own load generator. The
+host was contended during the second run of both.
+
+| Figure | Baseline | 8a8302f |
+|---|---|---|
+| `peer_mix.toml` at 130,000, goodput | 47,274; 23,675; 63,836 | 129,962; 91,575; 129,956 |
+| `night_capacity.toml` at 72,000, mutation p99 in ms | 215; 786; 4,915 | 5.3; 11.1; 4.7 |
+| `campus_night.toml`, `interactive`, read p99 in ms | 43; 2,294; 67 | 2.8; 35; 2.4 |
+| The same, mutation p99 | 77; 2,294; 89 | 7.7; 54; 6.8 |

@@ -43,7 +43,8 @@ tolerance delayed light users when 1,000 users began to overload together, so fl
 **5. A handshake costs about 0.8 ms with cold caches,** so 5,000 of them could not finish in the 3 s warm-up on a fifth of
 the loops' time. They now get half, which helped only in part: thousands of light users still precede them, on purpose
 (`restarts.md`). At a constant 85,000 calls a second they got about 13%, and the last clients connected after 6 s. So
-handshakes, not calls, still limit this workload, and we also measure it with a warm-up of 10 s.
+we guessed that handshakes limit this workload. On a quiet machine they do not: its capacity was 77,900, and 81,500 with
+a warm-up of 10 s. The short rising loads below pass higher rates than 15 s at a constant one.
 
 We tried running handshakes first, in batches of 2 ms, while no call has waited 10 ms
 (`alternatives/handshake-batches.patch`). The guess was that both would then run with warmer caches. At 80,000 the first
