@@ -102,3 +102,6 @@ A build was running on the same CPUs during those three rounds. A second run of 
 could not exclude other load then either. So the miss stands. Seed 1, with 1.1 million busy replies, had given 108 ms an hour earlier.
 
 After the two fixes (f9876ad), only five rounds ran, without a violation. That is far too few to show that bug 21 is gone.
+
+Afterwards, 226 rounds of `racing_tools` ran on f9876ad on 16 machines, seed 21716 among them. They checked 190 million
+operations with no violation. That supports the fix, but the stale read had occurred only once, so it does not prove it.
