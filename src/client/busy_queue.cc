@@ -16,12 +16,13 @@ bool BusyQueue::try_pass(TimePoint now) {
   return true;
 }
 
-Task<> BusyQueue::wait_for_turn(const CallOptions& options, bool is_retry) {
+Task<bool> BusyQueue::wait_for_turn(const CallOptions& options, bool is_retry) {
   const auto waiter = std::make_shared<Waiter>(loop_, options.cancellation);
   const auto position = waiters_.insert(is_retry ? waiters_.begin() : waiters_.end(), waiter);
   start_timer();
   co_await waiter->wait_until(options.deadline);
   waiters_.erase(position);
+  co_return Clock::now() < options.deadline && !is_cancelled(options);
 }
 
 void BusyQueue::record_refusal(TimePoint now, Duration retry_delay) {

@@ -18,8 +18,10 @@ class BusyQueue {
 
   // False if the call must await wait_for_turn.
   bool try_pass(TimePoint now);
-  // Also ends at the deadline or cancellation. A retry precedes the calls that were never sent.
-  Task<> wait_for_turn(const CallOptions& options, bool is_retry);
+  // False at the deadline or cancellation. A retry precedes the calls that were never sent.
+  Task<bool> wait_for_turn(const CallOptions& options, bool is_retry);
+  // A call that got its turn but does not go to this server passes it on, before it suspends.
+  void yield_turn() { ++permit_count_; }
 
   void record_refusal(TimePoint now, Duration retry_delay);
   // Any other end of an attempt. Resumes waiting calls inline.

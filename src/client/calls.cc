@@ -203,7 +203,7 @@ Task<Result<Attempt>> call_primary(ClientState& client, VolumeState& volume, con
   const uint32_t user_change_count = client.user_change_count;
   bool may_have_executed = false;
   bool is_retry = false;
-  bool has_turn = false;
+  BusyQueue* releasing_queue = nullptr;  // Has just given this call its turn.
   Result<> result;
   while (true) {
     const TimePoint send_time = Clock::now();
@@ -215,14 +215,16 @@ Task<Result<Attempt>> call_primary(ClientState& client, VolumeState& volume, con
     ServerState& server = get_primary_server(client, volume);
     const PendingCall pending_call(server.pending_call_count);
     if (result) result = pending_call.check_limit(client);
+    BusyQueue& queue = call.is_mutation ? server.mutation_queue : server.read_queue;
+    const bool has_turn = result && releasing_queue == &queue;
+    if (releasing_queue != nullptr && !has_turn) releasing_queue->yield_turn();
+    releasing_queue = nullptr;
     if (!result) break;
 
-    BusyQueue& queue = call.is_mutation ? server.mutation_queue : server.read_queue;
-    if (!std::exchange(has_turn, false) && call.method.call_class() == pb::CALL_CLASS_USER &&
+    if (!has_turn && call.method.call_class() == pb::CALL_CLASS_USER &&
         !queue.try_pass(send_time)) {
-      co_await queue.wait_for_turn(options, is_retry);
+      if (co_await queue.wait_for_turn(options, is_retry)) releasing_queue = &queue;
       schedule.extend_deadline(Clock::now());
-      has_turn = true;
       continue;
     }
     result = co_await call_server(client, server, call, options);

@@ -115,6 +115,22 @@ TEST_F(CallsTest, ObeysTheRetryDelay) {
   EXPECT_GE(Clock::now() - start_time, 100ms);
 }
 
+TEST_F(CallsTest, ReleasesAllHeldCallsAtOnceAfterTheirVolumeHasMoved) {
+  create_client({.cache_bytes = 0});
+  start_write();
+  start_write();
+  receive_call<pb::WriteFile>().on_reply(
+      std::unexpected(Error{.code = ErrorCode::kBusy, .retry_delay = 1h}));
+  for (int count = 0; count < 100; ++count) start_write();
+  pb::Redirect redirect;
+  redirect.set_server("file-3");
+  redirect.set_address("unused");
+  redirect.set_generation(2);
+  locations_->apply_redirect(kReadWrite.volume, redirect);
+  receive_call<pb::WriteFile>().send_reply();
+  EXPECT_EQ(std::ranges::count(attempts_, "file-3", &Attempt::server), 100);
+}
+
 TEST_F(CallsTest, HoldsCallsBackAfterABusyReplyAndReleasesThemAsOthersAreAnswered) {
   create_client({.cache_bytes = 0});
   Cancellation cancellation;
