@@ -14,7 +14,7 @@ namespace cellfs::fileserver {
 // Lives as long as its table, so that threads can keep pointers to it.
 struct RouteSlot {
   std::atomic<uint64_t> version = 0;
-  std::atomic<const volume::Volume*> served_volume = nullptr;  // The read-write copy.
+  std::atomic<uint64_t> copy_version = 0;  // Rises when the read-write copy is not the same.
   // The volume and incarnation that accept mutations now. The incarnation is stored first.
   std::atomic<const volume::Volume*> writable_volume = nullptr;
   std::atomic<uint64_t> writable_incarnation = 0;
@@ -32,6 +32,7 @@ constexpr uint64_t kCallCountBatch = 16;
 struct CachedRoute {
   const RouteSlot* slot = nullptr;
   uint64_t version = 0;
+  uint64_t copy_version = 0;
   std::shared_ptr<const VolumeRoute> route;
 };
 
@@ -50,6 +51,12 @@ struct Waiter {
 std::unexpected<Error> make_claimed_error(VolumeId volume) {
   return make_busy_error(
       20ms, fmt::format("volume {} is claimed for maintenance", std::to_underlying(volume)));
+}
+
+bool is_same_copy(const Result<ServedCopy>& left, const Result<ServedCopy>& right) {
+  if (!left || !right) return !left && !right;
+  return left->volume == right->volume && left->incarnation == right->incarnation &&
+         left->owner == right->owner;
 }
 
 Result<ResolvedView> resolve_in_copy(const CachedRoute& cached, const Result<ServedCopy>& copy,
@@ -71,7 +78,10 @@ Result<ResolvedView> resolve_in_copy(const CachedRoute& cached, const Result<Ser
   }
   const SnapshotId snapshot =
       view.kind() == pb::VIEW_KIND_SNAPSHOT ? SnapshotId{view.number()} : volume::kLiveView;
-  return ResolvedView{.copy = {cached.route, &*copy}, .snapshot = snapshot, .slot = cached.slot};
+  return ResolvedView{.copy = {cached.route, &*copy},
+                      .snapshot = snapshot,
+                      .slot = cached.slot,
+                      .copy_version = cached.copy_version};
 }
 
 Result<ResolvedView> resolve_release(const CachedRoute& cached, const Result<ServedCopy>& copy,
@@ -121,8 +131,8 @@ struct VolumeTable::State {
     const auto found = slots.find(VolumeId{volume_id});
     if (found == slots.end()) return nullptr;
     const RouteSlot& slot = found->second;
-    return &(
-        cache.routes[volume_id] = {&slot, slot.version, std::make_shared<VolumeRoute>(slot.route)});
+    return &(cache.routes[volume_id] = {&slot, slot.version, slot.copy_version,
+                                        std::make_shared<VolumeRoute>(slot.route)});
   }
 
   // Requires `mutex`.
@@ -148,7 +158,7 @@ struct VolumeTable::State {
   std::map<uint64_t, std::pair<uint64_t, uint64_t>> early_receipts;
 };
 
-bool ResolvedView::is_still_served() const { return slot->served_volume == copy->volume.get(); }
+bool ResolvedView::is_still_served() const { return slot->copy_version == copy_version; }
 
 Result<> ResolvedView::check_writable() const {
   if (slot->writable_volume == copy->volume.get() &&
@@ -221,7 +231,7 @@ void VolumeTable::publish_route(VolumeId volume, VolumeRoute route, bool is_writ
     std::swap(slot.route, route);
     ++slot.version;
     const Result<ServedCopy>& copy = slot.route.read_write;
-    slot.served_volume = copy ? copy->volume.get() : nullptr;
+    if (!is_same_copy(copy, route.read_write)) ++slot.copy_version;
     if (copy) slot.writable_incarnation = copy->incarnation;
     slot.writable_volume = copy && is_writable ? copy->volume.get() : nullptr;
     slot.blocks_calls = copy ? !is_writable : copy.error().code == ErrorCode::kClaimed;

@@ -34,6 +34,7 @@ struct ResolvedView {
   SnapshotId snapshot = volume::kLiveView;
   uint64_t release = 0;  // Of a release view: the one served.
   const RouteSlot* slot = nullptr;
+  uint64_t copy_version = 0;
 
   volume::Reader get_reader(volume::ReadMode mode) const {
     return copy->volume->get_reader(mode, snapshot);
@@ -41,7 +42,8 @@ struct ResolvedView {
   // Call first in every Mutation::body. kClaimed if the volume was claimed, moved or replaced
   // since it was resolved. A mutation that passes is ordered before the claim holder's work.
   Result<> check_writable() const;
-  // For a read-write view: false once its copy was handed off, replaced or taken offline.
+  // Call last in every read. False if the read-write copy was handed off, replaced, taken offline
+  // or given another owner since the view was resolved.
   bool is_still_served() const;
 };
 

@@ -117,7 +117,7 @@ void MutationCall::request_permit() {
   view_ = *std::move(view);
   if (header_.requests_callback()) {
     ReaderSource source(*view_.copy, volume::ReadMode::kMemoryOnly, volume::kLiveView);
-    AccessChecker access(call_.get_identity(), source);
+    const AccessChecker access(call_.get_identity(), source);
     grant_ = state_.begin_call(session_, header_.view(), access, Clock::now());
   }
   state_.orphans.track_volume(get_volume());

@@ -42,15 +42,15 @@ class ReadCall {
     const uint64_t change_count = state_->file_waiters.get_change_count();
     ReadContext context(*state_, call_, header, *view, session_, mode);
     typename Method::Reply reply;
-    if (const Result<> result = execute_call(context, request_, reply); !result) {
+    const Result<> result = execute_call(context, request_, reply);
+    // Whatever replaced the copy has broken only the callbacks that existed by then.
+    if (!view->is_still_served()) return std::move(*this).run(mode);
+    if (!result) {
       const Error error = context.access.redact_error(result.error());
       return error.code == ErrorCode::kWouldBlock ? read_from_disk(*view) : call_.send_error(error);
     }
     if (context.awaited_file)
       return wait_for_change(context.make_key(*context.awaited_file), change_count);
-    // Callbacks are allowed again after a handoff, but nothing would break one on the old copy.
-    if (session_ && header.view().kind() == pb::VIEW_KIND_READ_WRITE && !view->is_still_served())
-      return std::move(*this).run(mode);
     if (session_ || view->release != 0) context.fill_header(*reply.mutable_header());
     call_.send_reply(reply);
   }

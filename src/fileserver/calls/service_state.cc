@@ -77,12 +77,17 @@ std::shared_ptr<Session> ServiceState::find_session(const rpc::Call& call) {
 }
 
 CallbackTable::Grant ServiceState::begin_call(std::shared_ptr<Session> session,
-                                              const pb::VolumeView& view, AccessChecker& access,
-                                              TimePoint now) {
+                                              const pb::VolumeView& view,
+                                              const AccessChecker& access, TimePoint now) {
   CallbackTable::Grant grant;
   if (view.kind() == pb::VIEW_KIND_READ_WRITE) {
-    grant = callbacks.begin_call(std::move(session), VolumeId{view.volume_id()}, now,
-                                 [&] { return access.require_volume_access().has_value(); });
+    // A copy, because no invalidation covers the rights that it memoizes before the callback
+    // exists.
+    const auto is_authorized = [&] {
+      return AccessChecker(access).require_volume_access().has_value();
+    };
+    grant =
+        callbacks.begin_call(std::move(session), VolumeId{view.volume_id()}, now, is_authorized);
   } else {
     grant.lease = session->begin_call(VolumeId{view.volume_id()}, now).lease;
     grant.session = std::move(session);

@@ -33,7 +33,7 @@ struct ServiceState {
 
   // Renews the lease. The grant allows callbacks on inodes only in a read-write view.
   CallbackTable::Grant begin_call(std::shared_ptr<Session> session, const pb::VolumeView& view,
-                                  AccessChecker& access, TimePoint now);
+                                  const AccessChecker& access, TimePoint now);
   // Call it before sending a reply that may have renewed the lease at `now`.
   void record_lease(const Session& session, TimePoint now);
   // Sets status.has_callback, unless the callback is refused or `status` is no longer current.
