@@ -105,4 +105,8 @@ the comparison is rough. Pollers stay with the members that answered first, whic
 A member that refused a linearizable read moved to the end of the client's order, behind the silent ones, so the fallback read
 tried those first. With the silent ones last, `volume show` with three of five members frozen takes 1.86 s in place of 2.20
 (three runs each). Of that, 1.4 s is the wait for an election. In a partition that also cuts off the volume's server, whose
-timeout is 2 s, it takes 3.85 s in place of 4.2. Overlapping the two waits was not built: by calculation it saves 1.3 s there, and costs 0.3 s otherwise.
+timeout is 2 s, it takes 3.85 s in place of 4.2.
+
+`volume show` now runs its fallback beside the linearizable read: 1.44-1.49 s in place of 1.84-1.93, and 2.43-2.81 s in place of 3.84
+with the volume's server frozen too (three runs each, loaded machine). It costs one more lookup and connection. A shorter wait for an
+election was rejected by reasoning: it would refuse changes when one member is isolated and the majority is merely slow.

@@ -38,8 +38,11 @@ so a loop that many clients write to does not. With a limit of 1 ms, a client 2 
 4.3 ms, against 3.0 to 3.7 with a limit of 3 ms (four alternating runs, shared machine). Every poll yields, and polling stops for 50 ms
 when another thread has kept the CPU; that rule was reasoned, not timed.
 
-**The cost** is up to two otherwise idle server cores. The maintenance pacer counts them as users' time, so by its formula
-one such client lowers the share of maintenance on four cores from about 2.2 cores to about 0.6.
+**The cost** is up to two otherwise idle server cores. The maintenance pacer first counted them as users' time, so by its
+formula one such client lowered the share of maintenance on four cores from about 2.2 cores to about 0.6. Now the time between
+two polls that are at most 4 µs apart counts as idle. In one run of 4,640 serial `mkdir` calls in 2 s, the server used 3.1 s of CPU,
+of which the pacer saw 0.65 s. Leaving serial calls out of the pacer's call count was rejected by reasoning: it helps only while
+no other user is active.
 
 ## Fewer commits
 

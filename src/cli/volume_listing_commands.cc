@@ -64,10 +64,23 @@ class ShowVolume : public CellCommand {
   }
 
   Task<Result<>> run(Context& context) override {
+    // The fallback starts at once, so that its timeouts overlap with the wait for a majority.
+    const auto fallback_task = start_task(describe_volume(context, Consistency::kAnyMember));
+    Result<Json> description = co_await describe_volume(context, Consistency::kLinearizable);
+    Result<Json> fallback = co_await fallback_task;
+    if (!description && description.error().code == ErrorCode::kNoMajority) {
+      warn_of_stale_read(description.error());
+      description = std::move(fallback);
+    }
+    CO_TRY_ASSIGN(const Json result, std::move(description));
+    print_result(result, context.options.prints_json);
+    co_return {};
+  }
+
+  Task<Result<Json>> describe_volume(Context& context, Consistency consistency) const {
     const TimePoint deadline = context.get_deadline();
-    CO_TRY_ASSIGN(const auto location, co_await read_with_fallback([&](Consistency consistency) {
-                    return context.location.lookup_volume(name_, consistency, deadline);
-                  }));
+    CO_TRY_ASSIGN(const auto location,
+                  co_await context.location.lookup_volume(name_, consistency, deadline));
     const pb::VolumeEntry& entry = location.volume();
     const Result<pb::LocalVolume> local = co_await get_local_volume(context, location);
     std::vector<int32_t> ids(entry.maintainers().begin(), entry.maintainers().end());
@@ -90,8 +103,7 @@ class ShowVolume : public CellCommand {
     for (const pb::ReplicaEntry& replica : entry.replicas()) {
       replicas.push_back({{"server", replica.server()}, {"release", replica.release()}});
     }
-    print_result(result, context.options.prints_json);
-    co_return {};
+    co_return result;
   }
 
   std::string name_;

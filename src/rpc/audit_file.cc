@@ -8,7 +8,12 @@
 namespace cellfs::rpc {
 namespace {
 
-std::optional<File> audit_file;
+Path audit_path;
+
+Result<> append_text(std::string_view text) {
+  TRY_ASSIGN(const File file, File::open(audit_path, O_WRONLY | O_CREAT | O_APPEND));
+  return file.write(text);
+}
 
 }  // namespace
 
@@ -17,16 +22,16 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditEntry, time_ns, user, method, request)
 Result<Path> open_audit_file(const Config& config) {
   TRY_ASSIGN(const SupervisorConfig settings, read_supervisor_config(config.root));
   TRY(make_directories(settings.log_directory));
-  TRY_ASSIGN(audit_file, File::open(settings.log_directory / (config.node.name + "-audit.jsonl"),
-                                    O_WRONLY | O_CREAT | O_APPEND));
-  return audit_file->get_path();
+  audit_path = settings.log_directory / (config.node.name + "-audit.jsonl");
+  TRY(append_text(""));
+  return audit_path;
 }
 
 void append_audit_entry(const AuditEntry& entry) {
-  if (!audit_file) return;
+  if (audit_path.empty()) return;
   const std::string line =
       nlohmann::json(entry).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  if (const Result<> written = audit_file->write(line + "\n"); !written)
+  if (const Result<> written = append_text(line + "\n"); !written)
     log_error("{}", written.error().message);
 }
 

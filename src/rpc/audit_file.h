@@ -14,11 +14,12 @@ struct AuditEntry {
   std::string request;
 };
 
-// Opens the node's file for the rest of the process's life, and returns its path. Call it before
-// any server starts.
+// Creates the node's file, directs this process's entries to it, and returns its path. Call it
+// before any server starts.
 Result<Path> open_audit_file(const Config& config);
 
-// Thread-safe. Does nothing unless the file is open, and logs a failure.
+// Thread-safe. Does nothing before open_audit_file, and logs a failure. Reopens the file for each
+// entry, so renaming the file rotates it without a loss.
 void append_audit_entry(const AuditEntry& entry);
 
 // Nothing for an incomplete line.

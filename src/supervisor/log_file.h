@@ -8,7 +8,7 @@
 
 namespace cellfs::supervisor {
 
-// The last `line_count` lines, from within the last 1 MiB.
+// The last `line_count` lines, from within the last 1 MiB of PATH.1 followed by PATH.
 Result<std::vector<std::string>> read_last_lines(const Path& path, size_t line_count);
 
 // Once the log exceeds 64 MiB, moves its contents to PATH.1. The writer keeps its descriptor.

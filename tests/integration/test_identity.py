@@ -72,8 +72,11 @@ def test_file_servers_and_supervisors_log_administrative_calls(start_cell, tmp_p
     cell.run("volume", "damage", volume)
     cell.run("check", "run", "--repository", cell.directory / "repository")
     cell.run("partition", "add", "file-0", tmp_path)
+    audit_path = cell.directory / "nodes/file-0/log/file-0-audit.jsonl"
+    audit_path.rename(f"{audit_path}.1")  # As logrotate does.
     cell.run("user", "uncap", "admin")
     cell.run("server", "restart", "file-0")
+    assert len(audit_path.read_text().splitlines()) == 2
     log_text = "\n".join(cell.read_log_lines())
     for method in ("DamageVolume", "RepairVolume", "AddPartition", "SetUserCap", "ControlServer"):
         assert f"audit: admin called {method}" in log_text

@@ -1,6 +1,7 @@
 #include "fileserver/volumes/workers.h"
 
 #include "base/cpu_time.h"
+#include "base/poll_window.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -31,7 +32,10 @@ void Workers::charge_transport(size_t byte_count) {
 void Workers::sample_load(uint64_t call_count) {
   const TimePoint now = Clock::now();
   if (now - last_sample_.time < kSampleInterval) return;
-  const LoadSample sample{now, read_cpu_time(CLOCK_PROCESS_CPUTIME_ID), call_count};
+  // A polling thread yields its CPU on demand, so that time is available to maintenance.
+  const Duration busy_time =
+      read_cpu_time(CLOCK_PROCESS_CPUTIME_ID) - PollWindow::get_total_idle_time();
+  const LoadSample sample{now, busy_time, call_count};
   const LoadSample previous = std::exchange(last_sample_, sample);
   const std::scoped_lock lock(mutex_);
   pacer_.observe_load(now - previous.time, sample.cpu_time - previous.cpu_time,
