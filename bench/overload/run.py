@@ -48,6 +48,8 @@ SCENARIOS = {
     "cheap_calls_10x": compose_scenario("cheap_calls", peak_multiple=("peak_one_user", 10)),
     **{name: compose_scenario(name) for name in
        ["bulk_reads", "bulk_writes", "small_writes", "huge_directory", "shared_directory"]},
+        **{f"storm_{name}": compose_scenario(name, group_overrides={"behavior": "storm"})
+       for name in ["bulk_reads", "bulk_writes", "small_writes"]},
     # Short enough for the clients' backlog to be served before the run ends.
     "bulk_burst": compose_scenario(
         "bulk_writes", overload_seconds=range(1), end_second=1, group_overrides={

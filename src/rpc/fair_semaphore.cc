@@ -6,6 +6,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/cpu_affinity.h"
 #include "rpc/fair_queue.h"
 #include "rpc/refusal.h"
 
@@ -124,6 +125,8 @@ struct FairSemaphore::State : std::enable_shared_from_this<State> {
     --waiting_count;
     lock.unlock();
     std::unique_ptr<Waiter>(waiter)->on_permit(std::move(permit));
+    // The callbacks can fill a CPU, of which its pinned loop would then get only a tenth.
+    rotate_thread_cpu();
     lock.lock();
   }
 

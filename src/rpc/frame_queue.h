@@ -12,6 +12,8 @@ class FrameQueue {
  public:
   bool is_empty() const { return size_ == 0; }
   size_t get_size() const { return size_; }
+  // The bytes up to the end of the last frame that has overtaken others.
+  size_t get_urgent_size() const { return urgent_size_; }
   size_t get_memory_size() const { return size_ - first_.get_size() + first_.get_capacity(); }
   // The contiguous bytes at the front.
   std::string_view peek_bytes() const { return first_.get_view(); }
@@ -28,11 +30,24 @@ class FrameQueue {
     }
   }
 
+  // Overtakes every frame that is not partly consumed, unless all of them fit in one record.
+  void push_urgent(Buffer frame) {
+    if (size_ <= kMaxJoinedBytes) return push(std::move(frame));
+    size_ += frame.get_size();
+    urgent_size_ = std::max(urgent_size_, is_first_partial_ ? first_.get_size() : 0);
+    urgent_size_ += frame.get_size();
+    if (!is_first_partial_) std::swap(first_, frame);
+    others_.push_front(std::move(frame));
+  }
+
   // `size` is at most that of peek_bytes.
   void consume(size_t size) {
     size_ -= size;
+    urgent_size_ -= std::min(urgent_size_, size);
     first_.consume(size);
-    if (!first_.is_empty() || others_.empty()) return;
+    is_first_partial_ = !first_.is_empty();
+    if (is_first_partial_ || others_.empty()) return;
+
     first_ = std::move(others_.front());
     others_.pop_front();
   }
@@ -57,6 +72,8 @@ class FrameQueue {
   Buffer first_;  // Apart from the list, so that a single frame needs no list node.
   std::list<Buffer> others_;
   size_t size_ = 0;
+  size_t urgent_size_ = 0;
+  bool is_first_partial_ = false;
 };
 
 }  // namespace cellfs::rpc

@@ -153,7 +153,7 @@ void ServerConnection::finish_call(const Call::State& call, Buffer frame) {
   if (is_in_turn_) last_volume_ = call.volume;
 
   wait_clock_.record_reply(call.arrival_time, now);
-  queue_frame(std::move(frame));
+  queue_frame(std::move(frame), call.is_refused);
   shard_->add_memory_usage(*account_, -get_memory_size(call.header));
 }
 

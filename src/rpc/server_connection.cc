@@ -55,6 +55,9 @@ void ServerConnection::schedule_turn() {
                                .can_send = !is_flush_scheduled_ && transport_->can_send()},
                               now);
   if (!ready_time) return;
+  if (transport_->has_urgent_frame() && transport_->can_send())
+    return shard_->get_scheduler().schedule_first(get_flow(), *this, now);
+
   const bool can_shed =
       phase_ == Phase::kEstablished && !transport_->is_closed_by_peer() && !is_only_discarding();
   const TimePoint expiry_time = std::max(*ready_time, now - kMaxScheduledAge) + kSocketQueueTimeout;
@@ -132,12 +135,14 @@ Result<> ServerConnection::handle_input(const Turn& turn) {
       return {};
     }
   }
-  TRY(receive_frames(turn.start_time));
+  TRY(receive_frames(turn));
   return process_frames(turn);
 }
 
-Result<> ServerConnection::receive_frames(TimePoint now) {
-  if (!transport_->can_receive() || transport_->peek_payload() || is_output_full()) return {};
+Result<> ServerConnection::receive_frames(const Turn& turn) {
+  if (!transport_->can_receive() || transport_->peek_payload() || is_input_blocked(turn)) return {};
+  const TimePoint now = turn.start_time;
+
   TRY_ASSIGN(const size_t received_size, transport_->receive());
   transferred_bytes_ += received_size;
   receive_time_.store(now, std::memory_order_relaxed);
@@ -157,7 +162,7 @@ Result<> ServerConnection::send_output(TimePoint now) {
 
 Result<> ServerConnection::process_frames(const Turn& turn) {
   TimePoint now = turn.start_time;
-  for (int frame_count = 1; now < turn.start_time + kTurnQuantum && !is_output_full();
+  for (int frame_count = 1; now < turn.start_time + kTurnQuantum && !is_input_blocked(turn);
        ++frame_count) {
     const uint32_t previous_call_count = executed_call_count_;
     const auto header = transport_->peek_header();
@@ -225,19 +230,25 @@ void ServerConnection::send_notification(const pb::MethodDeclaration& method,
 }
 
 void ServerConnection::send_frame(FrameType type, const Message* payload, uint32_t call_id) {
-  queue_frame(encode_frame({.type = type, .call_id = call_id}, payload).value());
+  queue_frame(encode_frame({.type = type, .call_id = call_id}, payload).value(),
+              type == FrameType::kBusy || type == FrameType::kReset);
 }
 
-void ServerConnection::queue_frame(Buffer frame) {
+void ServerConnection::queue_frame(Buffer frame, bool is_refusal) {
   if (phase_ == Phase::kClosed) return;
-  granted_credit_count_ = get_credit_count();
-  std::memcpy(frame.get_data() + offsetof(FrameHeader, credit_count), &granted_credit_count_,
-              sizeof(granted_credit_count_));
+  const uint16_t credit_count = get_credit_count();
+  std::memcpy(frame.get_data() + offsetof(FrameHeader, credit_count), &credit_count,
+              sizeof(credit_count));
+  // The client ends up with the count of the frames that a refusal overtakes, if there are any.
+  granted_credit_count_ = is_refusal ? std::min(granted_credit_count_, credit_count) : credit_count;
+
   const bool was_idle = transport_->get_unsent_size() == 0;
-  transport_->queue_frame(std::move(frame));
+  is_refusal ? transport_->queue_urgent_frame(std::move(frame))
+             : transport_->queue_frame(std::move(frame));
   if (is_in_turn_) return;
   update_buffer_size();
   if (was_idle) schedule_flush();
+  if (is_refusal && transport_->has_urgent_frame()) schedule_turn();
 }
 
 void ServerConnection::schedule_flush() {
@@ -279,6 +290,13 @@ void ServerConnection::apply_backpressure(TimePoint now) {
 
 bool ServerConnection::is_output_full() const {
   return transport_->get_unsent_size() >= Transport::kChunkBytes;
+}
+
+// Refusals add almost no output, so they go on while the output waits for the server. Otherwise
+// each large reply would postpone the refusal of all the calls behind it.
+bool ServerConnection::is_input_blocked(const Turn& turn) const {
+  return is_output_full() && (!turn.is_shedding || !transport_->can_send() ||
+                              shard_->get_scheduler().is_light(get_call_flow()));
 }
 
 void ServerConnection::update_buffer_size() {

@@ -62,19 +62,22 @@ class ServerConnection : public Peer,
   void apply_backpressure(TimePoint now);
   Result<> transfer_frames(const Turn& turn);
   Result<> handle_input(const Turn& turn);
-  Result<> receive_frames(TimePoint now);
+  Result<> receive_frames(const Turn& turn);
   Result<> send_output(TimePoint now);
   Result<> process_frames(const Turn& turn);
   // Returns false if the rest of the frame has yet to arrive.
   Result<bool> process_frame(const FrameHeader& header, bool should_shed, TimePoint now);
   Result<> handle_connection_frame(const FrameHeader& header, std::string_view payload);
   void send_frame(FrameType type, const Message* payload = nullptr, uint32_t call_id = 0);
-  void queue_frame(Buffer frame);
+  // A refusal overtakes the unsent replies.
+  void queue_frame(Buffer frame, bool is_refusal = false);
   void flush_output();
   void schedule_flush();
   void update_buffer_size();
   void check_progress();
   bool is_output_full() const;
+  bool is_input_blocked(const Turn& turn) const;
+
   bool is_only_discarding() const {
     return is_discarding_ && admitted_method_ == nullptr && !transport_->can_send();
   }

@@ -44,6 +44,9 @@ class Transport : private Watcher {
   bool has_partial_frame() const;
 
   void queue_frame(Buffer frame) { output_.push(std::move(frame)); }
+  // See FrameQueue::push_urgent.
+  void queue_urgent_frame(Buffer frame) { output_.push_urgent(std::move(frame)); }
+  bool has_urgent_frame() const { return output_.get_urgent_size() > 0; }
   void remove_unsent_frames(const auto& is_obsolete) { output_.remove_frames(is_obsolete); }
   size_t get_unsent_size() const { return output_.get_size() + sealed_output_.get_size(); }
   bool can_send() const;

@@ -32,6 +32,10 @@ class TurnScheduler {
   // Gives `client` one turn: a fair one, or a shedding one at `expiry_time`. A client that is
   // already queued keeps its position, unless `expiry_time` is earlier than before.
   void schedule(FairQueue::Flow& flow, Client& client, TimePoint expiry_time);
+  // Gives `client` the next shedding turn, or the next fair turn of `flow`.
+  void schedule_first(FairQueue::Flow& flow, Client& client, TimePoint now) {
+    schedule(flow, client, std::min(queue_.get_next_expiry_time(), now) - 1ns);
+  }
   void cancel(Client& client) { queue_.remove(client); }
   // A suspended flow gets only shedding turns.
   void set_suspended(FairQueue::Flow& flow, bool is_suspended);

@@ -249,6 +249,27 @@ TEST_F(OverloadTest, ClientThatNeverReadsStopsBeingServed) {
   EXPECT_GT(client.read_frame().payload.size(), kMiB);
 }
 
+TEST_F(OverloadTest, BusyReplyOvertakesUnsentReplies) {
+  constexpr size_t kCallCount = 30;
+  start_server();
+  RawClient client(*server_);
+  client.log_in();
+  for (size_t count = 1; count <= kCallCount; ++count) {
+    client.send_call(kHold);
+    wait_until([&] { return get_held_count() + get_refusal_count("fair_share") == count; });
+  }
+  std::vector<Call> calls = take_held_calls(2);
+  const size_t reply_count = calls.size() - 1;
+  for (Call& call : std::span(calls).first(reply_count))
+    call.send_reply(make_payload(std::string(kMiB, 'x')));
+  calls.back().send_error({.code = ErrorCode::kBusy});
+  wait_until([&] { return get_refusal_count("resource_queue") == 1; });
+  size_t earlier_reply_count = 0;
+  for (FrameType type{}; type != FrameType::kError; type = client.read_frame().header.type)
+    earlier_reply_count += type == FrameType::kReply ? 1 : 0;
+  EXPECT_LT(earlier_reply_count, reply_count);  // Those in the kernel's socket buffers.
+}
+
 TEST_F(OverloadTest, UnreadRepliesBeyondTheBudgetCloseTheirConnection) {
   start_server();
   const auto other_channel = open_channel();
