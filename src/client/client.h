@@ -80,6 +80,7 @@ class Client {
   // What the cache holds now, without waiting.
   std::optional<Status> find_status(const View& view, InodeId inode);
   TimePoint get_cache_expiry(const View& view, InodeId inode);
+  TimePoint get_lease_expiry(VolumeId volume) const;  // With the server of the read-write volume.
   // What the quota allowed at the last mutation or GetVolumeInfo: UINT64_MAX without a quota, and
   // empty before the first such call.
   std::optional<uint64_t> find_available_bytes(VolumeId volume) const;

@@ -174,6 +174,12 @@ void handle_notification(ClientState& client, ServerState& server, uint32_t meth
   }
 }
 
+TimePoint Client::get_lease_expiry(VolumeId volume) const {
+  const VolumeState* state = find_volume(*state_, {volume});
+  if (state == nullptr || state->callback_server == nullptr) return {};
+  return state->callback_server->lease.get_expiry();
+}
+
 Task<> Client::surrender_leases() {
   std::vector<Task<>> surrenders;
   for (const auto& server : state_->servers) {

@@ -5,6 +5,7 @@
 #include <deque>
 #include <ranges>
 
+#include "base/file_types.h"
 #include "client/transfer.h"
 
 namespace cellfs::client {
@@ -82,6 +83,8 @@ Result<> write_small_file(const pb::FileStatus& status, const Path& target) {
     TRY(file.flush());
   } else if (attributes.type() == pb::FILE_TYPE_SYMLINK) {
     TRY(check_system_call(symlink(attributes.target().c_str(), temporary.get_name()), target));
+  } else if (is_device(attributes.type())) {
+    return make_error(ErrorCode::kUnsupported, "a device file cannot be copied");
   } else {
     const mode_t type = attributes.type() == pb::FILE_TYPE_FIFO ? S_IFIFO : S_IFSOCK;
     TRY(check_system_call(mknod(temporary.get_name(), type, 0), target));

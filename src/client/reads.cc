@@ -162,6 +162,7 @@ Task<Result<ReadOrigin>> send_read(ClientState& client, VolumeState& volume, Vie
       view.kind == pb::VIEW_KIND_RELEASE && !follows_releases && has_open_files(client, view);
   read.header.set_accepts_newer_release(read.call.accepts_newer_release);
   read.header.set_requests_callback(requests_callback);
+  read.header.set_requires_callback(options.requires_callback);
   read.header.set_tracks_names(client.options.observer != nullptr);
   while (true) {
     CO_TRY(check_incarnation(volume, view.incarnation));

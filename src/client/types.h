@@ -99,6 +99,7 @@ struct CallOptions {
   CallTrace* trace = nullptr;
   Cancellation* cancellation = nullptr;
   bool extends_deadline_while_busy = false;
+  bool requires_callback = false;  // See pb::ReadHeader.
 };
 
 }  // namespace cellfs::client

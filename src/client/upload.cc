@@ -37,7 +37,7 @@ Result<LocalEntry> inspect_entry(const Path& path, size_t parent_index, bool is_
   } else if (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode)) {
     entry.type = S_ISFIFO(status.st_mode) ? pb::FILE_TYPE_FIFO : pb::FILE_TYPE_SOCKET;
   } else if (!S_ISREG(status.st_mode)) {
-    return make_error(ErrorCode::kUnsupported, "{} is a device file, which a volume cannot hold",
+    return make_error(ErrorCode::kUnsupported, "{} is a device file, which cannot be copied",
                       path.native());
   }
   entry.mode = status.st_mode & (ACCESSPERMS | S_ISVTX);

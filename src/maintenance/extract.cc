@@ -8,6 +8,7 @@
 #include <map>
 
 #include "base/clock.h"
+#include "base/file_types.h"
 #include "base/ids.h"
 #include "base/limits.h"
 
@@ -238,7 +239,8 @@ Result<std::vector<std::string>> write_tree(ArchiveWriter& writer, Tree& tree, u
     if (node.is_damaged)
       damaged_paths.insert(damaged_paths.end(), node.paths.begin(), node.paths.end());
     const bool is_written = !node.paths.empty() && !node.is_damaged &&
-                            type != pb::FILE_TYPE_DIRECTORY && type != pb::FILE_TYPE_SOCKET;
+                            type != pb::FILE_TYPE_DIRECTORY && type != pb::FILE_TYPE_SOCKET &&
+                            !is_device(type);
     return writer.start_node(is_written ? &node : nullptr);
   }));
   TRY(writer.close());

@@ -53,7 +53,7 @@ Task<Result<pb::Attributes>> change_attributes(Request& request, NodePointer nod
   }
   CO_TRY_ASSIGN(const client::Status status,
                 co_await send_changes(request, node, std::move(changes)));
-  if (is_truncation) node->size_bound = 0;  // The kernel always adopts the result.
+  if (is_truncation) node->max_kernel_size = 0;  // The kernel always adopts the result.
   update_attributes(request.mount, *node, status);
   co_return status.attributes;
 }

@@ -19,9 +19,10 @@ struct TypeMapping {
 };
 
 constexpr TypeMapping kTypeMappings[] = {
-    {pb::FILE_TYPE_REGULAR, S_IFREG}, {pb::FILE_TYPE_DIRECTORY, S_IFDIR},
-    {pb::FILE_TYPE_SYMLINK, S_IFLNK}, {pb::FILE_TYPE_MOUNT_POINT, S_IFDIR},
-    {pb::FILE_TYPE_FIFO, S_IFIFO},    {pb::FILE_TYPE_SOCKET, S_IFSOCK}};
+    {pb::FILE_TYPE_REGULAR, S_IFREG},      {pb::FILE_TYPE_DIRECTORY, S_IFDIR},
+    {pb::FILE_TYPE_SYMLINK, S_IFLNK},      {pb::FILE_TYPE_MOUNT_POINT, S_IFDIR},
+    {pb::FILE_TYPE_FIFO, S_IFIFO},         {pb::FILE_TYPE_SOCKET, S_IFSOCK},
+    {pb::FILE_TYPE_BLOCK_DEVICE, S_IFBLK}, {pb::FILE_TYPE_CHARACTER_DEVICE, S_IFCHR}};
 
 timespec to_timespec(int64_t time_ns) {
   constexpr int64_t kSecond = std::nano::den;
@@ -63,6 +64,7 @@ struct stat make_stat(const pb::Attributes& attributes, uint64_t inode_number,
   result.st_nlink = attributes.link_count();
   result.st_uid = owners.map_owner(attributes.owner());
   result.st_gid = attributes.group();
+  result.st_rdev = attributes.device_number();
   result.st_size =
       attributes.type() == pb::FILE_TYPE_SYMLINK ? attributes.target().size() : attributes.size();
   result.st_blksize = kPreferredIoBytes;

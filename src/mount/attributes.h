@@ -20,7 +20,6 @@ struct OwnerMap {
 };
 
 mode_t to_type_bits(pb::FileType type);
-// FILE_TYPE_UNSPECIFIED for a device.
 pb::FileType to_file_type(mode_t mode);
 // Saturates outside the years 1678 to 2261.
 int64_t to_nanoseconds(const timespec& time);

@@ -108,13 +108,12 @@ Task<> cover_moved_entry(Request& request, NodePointer old_directory, NodePointe
 
 }  // namespace
 
-Task<Result<>> handle_mknod(Request& request, std::string name, mode_t mode, std::string target) {
-  if (to_file_type(mode) == pb::FILE_TYPE_UNSPECIFIED) {
-    co_return make_error(ErrorCode::kNotPermitted, "device files are not supported");
-  }
+Task<Result<>> handle_mknod(Request& request, std::string name, mode_t mode, std::string target,
+                            dev_t device_number) {
   CO_TRY_ASSIGN(const client::Status directory, co_await prepare_directory(request, request.node));
   pb::CreateFile::Request message = make_create_message(request, directory.attributes, name, mode);
   message.set_target(std::move(target));
+  message.set_device_number(device_number);
   CO_TRY_ASSIGN(const auto reply, co_await request.mutate<pb::CreateFile>(std::move(message)));
   co_await invalidate_aliases(request.mount, request.node, name);
   const fuse_entry_param entry = make_new_entry(request, directory.view, name, reply);

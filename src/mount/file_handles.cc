@@ -21,9 +21,10 @@ int get_required_access(int flags) {
 void add_handle(MountState& mount, FileHandle handle, fuse_file_info& info) {
   OpenState& state = *handle.state;
   handle.is_writable = (info.flags & O_ACCMODE) != O_RDONLY;
-  if (handle.is_writable) handle.is_direct = !handle.uses_mapping_lock;
-  handle.known_failure_count = state.failure_count;
-  if (!handle.is_direct) ++state.cached_handle_count;
+  handle.is_readable = (info.flags & O_ACCMODE) != O_WRONLY;
+  handle.is_direct = handle.is_writable && !handle.uses_mapping_lock;
+  if (handle.is_readable) ++state.cached_handle_count;
+  mount.update_page_expiry(*state.node);
   info.direct_io = handle.is_direct;
   // Closing any descriptor releases the process's locks on the file, which takes a FLUSH.
   info.noflush = !handle.is_writable && state.lock_handles_by_owner.empty();
@@ -55,12 +56,9 @@ Task<Result<>> open_existing_file(Request& request, NodePointer node, fuse_file_
     info.keep_cache = current && node->page_version >= current->attributes.data_version();
   } else {
     info.keep_cache = !node->is_read_write() || node->page_version >= data_version;
-    // Pages without a callback would have to be checked at every read.
-    const TimePoint now = Clock::now();
-    handle.is_direct = status.cache_expiry <= now && now < node->contention_end;
   }
   add_handle(request.mount, std::move(handle), info);
-  if (info.direct_io != 0) {
+  if ((info.flags & O_ACCMODE) == O_WRONLY) {
     info.keep_cache = true;
   } else if (info.keep_cache == 0) {
     request.mount.file_handles.at(info.fh).purged_version = data_version;
@@ -83,7 +81,8 @@ void open_new_file(MountState& mount, const NodePointer& node, const pb::CreateF
 Task<> close_file_handle(MountState& mount, uint64_t handle_id) {
   const FileHandle handle = std::move(get_file_handle(mount, handle_id));
   mount.file_handles.erase(handle_id);
-  if (!handle.is_direct) --handle.state->cached_handle_count;
+  if (handle.is_readable) --handle.state->cached_handle_count;
+  mount.update_page_expiry(*handle.state->node);
   // Stores to a shared mapping arrive after FLUSH.
   Result<> result;
   if (handle.is_writable)
@@ -94,6 +93,11 @@ Task<> close_file_handle(MountState& mount, uint64_t handle_id) {
     log_warning("cannot close inode {}: {}", std::to_underlying(handle.state->node->inode),
                 result.error().message);
   }
+}
+
+Task<> abandon_file_handle(MountState& mount, uint64_t handle_id) {
+  mount.file_handles.at(handle_id).purged_version = 0;
+  return close_file_handle(mount, handle_id);
 }
 
 }  // namespace cellfs::mount

@@ -16,5 +16,7 @@ void open_new_file(MountState& mount, const NodePointer& node, const pb::CreateF
 
 // Flushes the handle's writes and releases its locks. Failures can only be logged.
 Task<> close_file_handle(MountState& mount, uint64_t handle_id);
+// The same for a handle that the kernel never received.
+Task<> abandon_file_handle(MountState& mount, uint64_t handle_id);
 
 }  // namespace cellfs::mount

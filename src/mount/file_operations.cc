@@ -25,7 +25,7 @@ Task<Result<>> check_quota(Request& request, uint64_t length) {
 }
 
 Task<Result<>> extend_file(Request& request, uint64_t size) {
-  request.node->raise_size_bound(size);
+  request.node->record_reported_size(size);
   pb::SetAttributes::Request message;
   message.set_inode(std::to_underlying(request.node->inode));
   message.mutable_changes()->set_size(size);
@@ -40,20 +40,36 @@ Task<> prepare_short_read(OpenState& state, const pb::Attributes& attributes, ui
   std::map<uint64_t, uint64_t>& read_ends = state.read_ends_by_version;
   read_ends.erase(read_ends.begin(), read_ends.upper_bound(state.node->page_version));
   read_ends[attributes.data_version()] = end;
-  if (end < state.node->size_bound) co_await state.mount.size_probes.lower_size(state, end);
+  if (end < state.node->max_kernel_size) co_await state.mount.size_probes.lower_size(state, end);
+}
+
+// sendfile, splice and copy_file_range use the kernel's size and pages without a request. So a
+// cached descriptor needs the current size, and a callback, from the start.
+Task<Result<>> prepare_cached_reads(Request& request) {
+  const Node& node = *request.node;
+  const auto status = request.client.find_status(node.view, node.inode);
+  if (status && status->attributes.size() <= node.min_kernel_size) co_return {};
+  CO_TRY(co_await revalidate_pages(request.mount, request.node, request.get_call_options()));
+  co_return {};
 }
 
 }  // namespace
 
 Task<Result<>> handle_open(Request& request, fuse_file_info info) {
   CO_TRY(co_await open_existing_file(request, request.node, info));
+  if (request.mount.file_handles.at(info.fh).is_readable && request.node->is_read_write()) {
+    const Result<> result = co_await prepare_cached_reads(request);
+    if (!result) request.mount.spawn(abandon_file_handle(request.mount, info.fh));
+    CO_TRY(result);
+  }
   co_return request.send_reply(fuse_reply_open, &info);
 }
 
 Task<Result<>> handle_read(Request& request, uint64_t handle_id, uint64_t offset, size_t length) {
   const FileHandle& handle = get_file_handle(request.mount, handle_id);
   OpenState& state = *handle.state;
-  const client::CallOptions options = request.get_call_options();
+  client::CallOptions options = request.get_call_options();
+  options.requires_callback = true;
   if (state.writes.has_appends()) CO_TRY(co_await state.drain_writes(options));
   const uint64_t queued_end = state.writes.get_end_offset();
   const WriteOverlay overlay = state.writes.make_overlay(offset, length);
@@ -61,7 +77,7 @@ Task<Result<>> handle_read(Request& request, uint64_t handle_id, uint64_t offset
                 co_await request.client.read_file(request.node->view, request.node->inode, offset,
                                                   length, options));
   overlay.apply_to(result.data);
-  if (result.data.size() < length && !handle.is_direct && request.node->is_read_write()) {
+  if (result.data.size() < length && request.node->is_read_write()) {
     co_await prepare_short_read(state, result.status.attributes, queued_end);
   }
   co_return co_await request.send_data(result.data);
@@ -90,7 +106,7 @@ Task<Result<>> handle_write(Request& request, fuse_file_info info, uint64_t offs
   // The kernel follows only a cached synchronous write with FSYNC.
   if (handle.is_direct && (info.flags & O_DSYNC) != 0)
     CO_TRY(co_await handle_fsync(request, info.fh));
-  request.node->raise_size_bound(offset + length);
+  request.node->record_write_end(offset + length);
   co_return request.send_reply(fuse_reply_write, length);
 }
 

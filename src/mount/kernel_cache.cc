@@ -2,6 +2,7 @@
 
 #include <fuse_lowlevel.h>
 
+#include "base/log.h"
 #include "mount/state.h"
 
 namespace cellfs::mount {
@@ -18,10 +19,6 @@ constexpr size_t kMaxIdleInvalidationCount = 64;
 // If all are blocked, confirmations are late and the lease lapses, which is slow but correct.
 constexpr size_t kNotificationThreadCount = 8;
 
-Duration compute_timeout(TimePoint cache_expiry, TimePoint now) {
-  return std::max(cache_expiry - now - kReplyDelayMargin, 0ns);
-}
-
 Task<> surrender_leases_later(MountState& mount) {
   co_await mount.loop.sleep_for(0ns);
   co_await mount.client->surrender_leases();
@@ -35,7 +32,11 @@ KernelCache::KernelCache(MountState& mount, fuse_session* session)
       entry_threads_("notify-entry", kNotificationThreadCount),
       page_threads_("notify-pages", kNotificationThreadCount) {}
 
-double KernelCache::grant_attributes(Node& node, TimePoint cache_expiry) {
+Duration KernelCache::compute_timeout(TimePoint cache_expiry, TimePoint now) const {
+  return is_suspend_pending_ ? 0ns : std::max(cache_expiry - now - kReplyDelayMargin, 0ns);
+}
+
+double KernelCache::grant_attributes(Node& node, TimePoint cache_expiry) const {
   const Duration timeout = compute_timeout(cache_expiry, Clock::now());
   node.attribute_expiry =
       std::max(node.attribute_expiry, KernelClock::now() + timeout + kReplyDelayMargin);
@@ -138,6 +139,26 @@ Task<> KernelCache::invalidate_all() {
     tasks.push_back(invalidate_node(node, std::move(invalidation)));
   }
   return wait_for_all(std::move(tasks));
+}
+
+void KernelCache::set_suspend_pending(bool is_pending) {
+  if (std::exchange(is_suspend_pending_, is_pending) || !is_pending) return;
+  mount_.spawn(prepare_suspend());
+}
+
+// Entries are left to expire, because a notification would break getcwd.
+Task<> KernelCache::prepare_suspend() {
+  std::vector<Task<>> tasks;
+  tasks.push_back(wait_until(latest_entry_expiry_));
+  for (const NodePointer& node : mount_.nodes.list_all_nodes()) {
+    if (node->is_read_write() && has_cached_handles(*node)) {
+      tasks.push_back(purge_pages(node));
+    } else if (KernelClock::now() < node->attribute_expiry) {
+      tasks.push_back(invalidate_attributes(node));
+    }
+  }
+  co_await wait_for_all(std::move(tasks));
+  log_info("the kernel's caches are ready for a suspend");
 }
 
 Task<> KernelCache::invalidate(pb::Invalidation invalidation) {

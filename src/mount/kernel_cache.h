@@ -22,7 +22,7 @@ class KernelCache : public client::CacheObserver {
   KernelCache(MountState& mount, fuse_session* session);
 
   // Both return the timeout in seconds for a reply that is sent before the next suspension.
-  static double grant_attributes(Node& node, TimePoint cache_expiry);
+  double grant_attributes(Node& node, TimePoint cache_expiry) const;
   // `child` is null for a missing name.
   double grant_entry(Node& directory, const std::string& name, Node* child, TimePoint cache_expiry);
   // Stops caching the node's entries for a while.
@@ -36,6 +36,9 @@ class KernelCache : public client::CacheObserver {
   Task<> purge_pages(NodePointer node);
   // After a suspend, during which the leases ran out but the kernel's timeouts did not.
   Task<> invalidate_all();
+  // While a suspend is pending, the kernel caches no attributes or entries. Programs could
+  // otherwise use them after the resume, before the daemon runs.
+  void set_suspend_pending(bool is_pending);
 
   Task<> invalidate(pb::Invalidation invalidation) override;
   void handle_lease_expiry(VolumeId volume) override;
@@ -43,15 +46,18 @@ class KernelCache : public client::CacheObserver {
   void commit_release_switch(const client::ReleaseSwitch& change) override;
 
  private:
+  Duration compute_timeout(TimePoint cache_expiry, TimePoint now) const;
   Task<> invalidate_attributes(NodePointer node);
   Task<> invalidate_entry(NodePointer directory, std::string name);
   Task<> wait_until(KernelTime time);
+  Task<> prepare_suspend();
   void surrender_if_idle();
 
   MountState& mount_;
   fuse_session* session_;
   KernelTime latest_entry_expiry_;
   size_t idle_invalidation_count_ = 0;
+  bool is_suspend_pending_ = false;
   ThreadPool entry_threads_;
   ThreadPool page_threads_;
 };

@@ -1,14 +1,9 @@
 #include "mount/mount_table.h"
 
 #include <mntent.h>
-#include <poll.h>
 #include <sys/mount.h>
-#include <sys/prctl.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <unistd.h>
-
-#include <csignal>
 
 #include "base/log.h"
 #include "base/process.h"
@@ -17,7 +12,6 @@ namespace cellfs::mount {
 namespace {
 
 constexpr Duration kHelperTimeout = 30s;
-constexpr Duration kExitGracePeriod = 1s;
 constexpr int kMaxSymlinkCount = 40;
 
 Result<> remove_mount(const Path& directory, bool is_forced) {
@@ -40,26 +34,6 @@ Result<> abort_connection(const Path& directory) {
   const Path path = fmt::format("/sys/fs/fuse/connections/{}/abort", status.stx_dev_minor);
   TRY_ASSIGN(const File file, File::open(path, O_WRONLY));
   return file.write("1");
-}
-
-void watch_daemon(const Path& directory, pid_t daemon_pid, int daemon_handle) {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGUSR1);
-  sigprocmask(SIG_BLOCK, &signals, nullptr);
-  // A caller that captures the mount command's output waits until these are closed.
-  close_range(STDIN_FILENO, STDERR_FILENO, 0);
-  setsid();
-  std::ignore = chdir("/");
-  // A daemon that gives up root could not signal a watchdog that kept it.
-  CHECK(setresuid(geteuid(), geteuid(), geteuid()) == 0);
-  prctl(PR_SET_NAME, "cellfs-watchdog");
-  prctl(PR_SET_PDEATHSIG, SIGUSR1);
-  if (getppid() == daemon_pid) sigwaitinfo(&signals, nullptr);
-  pollfd exit_event{.fd = daemon_handle, .events = POLLIN};
-  if (poll(&exit_event, 1, to_milliseconds(kExitGracePeriod)) != 0) return;
-  if (is_daemon_running(daemon_pid) || find_mount_daemon(directory) != daemon_pid) return;
-  std::ignore = force_unmount(directory);
 }
 
 }  // namespace
@@ -113,16 +87,6 @@ Result<> force_unmount(const Path& directory) {
     }
   }
   return remove_mount(directory, true);
-}
-
-Result<> start_watchdog(const Path& directory) {
-  const pid_t daemon_pid = getpid();
-  const FileDescriptor daemon_handle(syscall(SYS_pidfd_open, daemon_pid, 0));
-  const pid_t pid = daemon_handle.is_open() ? fork() : -1;
-  if (pid < 0) return make_system_error(errno, "cannot start the watchdog");
-  if (pid > 0) return {};
-  watch_daemon(directory, daemon_pid, daemon_handle.get());
-  _exit(0);
 }
 
 }  // namespace cellfs::mount

@@ -24,9 +24,4 @@ Result<> unmount(const Path& directory);
 // Aborts the connection, so that open files fail with ENOTCONN, and detaches the mount.
 Result<> force_unmount(const Path& directory);
 
-// Forks a process that calls force_unmount if the calling thread dies but its process does not. A
-// thread in a notification survives SIGKILL until the connection is aborted. Call it before
-// starting any thread.
-Result<> start_watchdog(const Path& directory);
-
 }  // namespace cellfs::mount

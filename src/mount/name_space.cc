@@ -141,10 +141,11 @@ Task<Result<std::map<std::string, uint64_t>>> list_snapshots(MountState& mount, 
 
 double update_attributes(MountState& mount, Node& node, const client::Status& status) {
   node.attributes = make_stat(status.attributes, compute_inode_number(node.key), mount.owners);
-  node.raise_size_bound(status.attributes.size());
+  node.record_reported_size(status.attributes.size());
   // Without valid attributes, each read asks GETATTR, which purges stale pages.
   const bool is_cacheable = is_settled(node, status.attributes);
-  return KernelCache::grant_attributes(node, is_cacheable ? status.cache_expiry : TimePoint{});
+  return mount.kernel_cache.grant_attributes(node,
+                                             is_cacheable ? status.cache_expiry : TimePoint{});
 }
 
 fuse_entry_param make_entry(MountState& mount, Node& directory, const std::string& name,

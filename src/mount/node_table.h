@@ -52,7 +52,16 @@ struct Node : std::enable_shared_from_this<Node> {
   // False for a synthetic node and for an unresolved mount point.
   bool has_inode() const { return inode != InodeId{}; }
   bool is_read_write() const { return view.kind == pb::VIEW_KIND_READ_WRITE; }
-  void raise_size_bound(uint64_t size) { size_bound = std::max(size_bound, size); }
+  // The kernel may adopt or ignore a size in a reply.
+  void record_reported_size(uint64_t size) {
+    min_kernel_size = std::min(min_kernel_size, size);
+    max_kernel_size = std::max(max_kernel_size, size);
+  }
+  // The kernel always extends the file to the end of a write.
+  void record_write_end(uint64_t end_offset) {
+    min_kernel_size = std::max(min_kernel_size, end_offset);
+    max_kernel_size = std::max(max_kernel_size, end_offset);
+  }
 
   NodeId id = 0;
   NodeKey key;
@@ -68,7 +77,8 @@ struct Node : std::enable_shared_from_this<Node> {
 
   // The state of the kernel's caches.
   struct stat attributes = {};
-  uint64_t size_bound = 0;  // The kernel's file size is at most this.
+  uint64_t min_kernel_size = UINT64_MAX;
+  uint64_t max_kernel_size = 0;
   KernelTime attribute_expiry;
   KernelTime name_expiry;  // Of the entries that lead to this node.
   EntryExpiries entries;

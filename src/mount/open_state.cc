@@ -192,6 +192,7 @@ Task<Result<client::Status>> revalidate_pages(MountState& mount, NodePointer nod
                                               client::CallOptions options) {
   auto state = node->open_state.lock();
   const uint64_t queued_end = state ? state->writes.get_end_offset() : 0;
+  options.requires_callback = has_cached_handles(*node);
   CO_TRY_ASSIGN(client::Status status,
                 co_await mount.client->get_status(node->view, node->inode, options));
   status.attributes.set_size(std::max(status.attributes.size(), queued_end));

@@ -45,6 +45,7 @@ struct OpenState : std::enable_shared_from_this<OpenState> {
   MountState& mount;
   const NodePointer node;
   client::OpenFile file;
+  // The readable handles. Even a direct one uses the page cache for sendfile and private mappings.
   size_t cached_handle_count = 0;
   // The newest state for which the pages have been purged.
   uint64_t purged_version = 0;
@@ -82,6 +83,7 @@ struct OpenState : std::enable_shared_from_this<OpenState> {
 
 struct FileHandle {
   std::shared_ptr<OpenState> state;
+  bool is_readable = false;
   bool is_writable = false;
   bool is_direct = false;
   bool uses_mapping_lock = false;

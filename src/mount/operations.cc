@@ -68,13 +68,15 @@ void add_entry_operations(fuse_lowlevel_ops& operations) {
     fuse_reply_none(request);
   };
   operations.mknod = [](fuse_req_t request, NodeId directory, const char* name, mode_t mode,
-                        dev_t) { serve(request, directory, handle_mknod, name, mode, ""); };
+                        dev_t device_number) {
+    serve(request, directory, handle_mknod, name, mode, "", device_number);
+  };
   operations.mkdir = [](fuse_req_t request, NodeId directory, const char* name, mode_t mode) {
-    serve(request, directory, handle_mknod, name, S_IFDIR | mode, "");
+    serve(request, directory, handle_mknod, name, S_IFDIR | mode, "", 0);
   };
   operations.symlink = [](fuse_req_t request, const char* target, NodeId directory,
                           const char* name) {
-    serve(request, directory, handle_mknod, name, S_IFLNK | ACCESSPERMS, target);
+    serve(request, directory, handle_mknod, name, S_IFLNK | ACCESSPERMS, target, 0);
   };
   operations.create = [](fuse_req_t request, NodeId directory, const char* name, mode_t mode,
                          fuse_file_info* info) {

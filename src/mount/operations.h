@@ -29,7 +29,8 @@ Task<Result<>> handle_setxattr(Request& request, std::string name, std::optional
                                int flags);
 
 // entry_operations.cc
-Task<Result<>> handle_mknod(Request& request, std::string name, mode_t mode, std::string target);
+Task<Result<>> handle_mknod(Request& request, std::string name, mode_t mode, std::string target,
+                            dev_t device_number);
 Task<Result<>> handle_create(Request& request, std::string name, mode_t mode, fuse_file_info info);
 Task<Result<>> handle_link(Request& request, std::string name, NodeId source_id);
 Task<Result<>> handle_unlink(Request& request, std::string name, bool is_directory);

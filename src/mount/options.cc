@@ -36,6 +36,7 @@ Result<MountOptions> read_mount_options(const Config& config) {
       .disk_cache_bytes = table.get_size("disk_cache_size", kGiB),
       .outage_timeout = table.get_duration("outage_timeout", 120s),
       .busy_poll_duration = table.get_duration("busy_poll", get_cpu_count() > 1 ? 100us : 0us),
+      .suspend_marker = table.get_string("suspend_marker", "/run/cellfs-sleep"),
       .platform_names = table.get_strings("platform_names")};
   if (options.memory_cache_bytes < 4 * kMiB) {
     table.reject_value("memory_cache_size", "must be at least 4 MiB");

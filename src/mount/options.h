@@ -19,6 +19,7 @@ struct MountOptions {
   uint64_t disk_cache_bytes = 0;
   Duration outage_timeout{};
   Duration busy_poll_duration{};
+  Path suspend_marker;  // Exists from shortly before a suspend until after the resume.
   std::vector<std::string> platform_names;  // What @sys stands for, in order of preference.
 };
 

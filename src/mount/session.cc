@@ -15,6 +15,7 @@
 #include "mount/mount_table.h"
 #include "mount/name_space.h"
 #include "mount/operations.h"
+#include "mount/watchdog.h"
 
 namespace cellfs::mount {
 namespace {
@@ -89,6 +90,7 @@ Task<> revalidate_open_files(MountState& mount) {
   std::vector<NodePointer> nodes;
   for (const OpenState* state : mount.open_states) {
     const NodePointer& node = state->node;
+    mount.update_page_expiry(*node);
     if (node->is_read_write() && state->cached_handle_count > 0 && state->writes.is_empty()) {
       nodes.push_back(node);
     }
@@ -107,6 +109,7 @@ Task<> run_maintenance(MountState& mount) {
   while (!mount.shutdown.is_cancelled()) {
     const Duration suspend_time = get_total_suspend_time();
     mount.update_owners();
+    mount.kernel_cache.set_suspend_pending(access(mount.options.suspend_marker.c_str(), F_OK) == 0);
     mount.spawn(revalidate_open_files(mount));
     co_await client::sleep_until(mount.loop, Clock::now() + kMaintenanceInterval, &mount.shutdown);
     if (get_total_suspend_time() - suspend_time >= kMinSuspendDuration) {
@@ -193,16 +196,18 @@ Result<> serve_mount(const CellConfig& cell, const rpc::Credentials& credentials
                      const std::function<void()>& on_mounted) {
   prepare_daemon();
   retain_freed_buffers();
-  TRY(start_watchdog(options.directory));
+  PageExpiries page_expiries;
+  TRY_ASSIGN(const Watchdog watchdog, Watchdog::start(options.directory, page_expiries));
   rpc::EventLoop loop;
   MountState* user_data = nullptr;
   TRY_ASSIGN(const FuseSession session, create_fuse_session(options, &user_data));
-  MountState mount(loop, session.get(), options);
+  MountState mount(loop, session.get(), options, page_expiries);
   user_data = &mount;
   TRY(create_client(mount, cell, credentials));
   TRY(run_to_completion(loop, resolve_mount_point(mount, mount.nodes.find_node(kRootNodeId),
                                                   {.deadline = mount_deadline})));
   TRY(attach_session(session.get(), options));
+  TRY(watchdog.attach_device(fuse_session_fd(session.get())));
   on_mounted();
   serve_requests(mount, session.get());
   // The connection has ended, so this only frees memory.

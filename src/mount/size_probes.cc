@@ -58,7 +58,7 @@ Task<> SizeProbes::lower_size(OpenState& file, uint64_t size) {
   const bool is_done = co_await run_probe({.file = file, .max_size = size});
   if (is_done && std::cmp_less_equal(file.node->attributes.st_size, size) &&
       file.writes.is_empty()) {
-    file.node->size_bound = size;
+    file.node->max_kernel_size = size;
   }
 }
 
@@ -66,7 +66,9 @@ Task<bool> SizeProbes::raise_size(OpenState& file) {
   while (true) {
     const uint64_t size = file.get_visible_size();
     if (size > 0 && !co_await run_probe({.file = file, .min_size = size})) co_return false;
-    if (file.get_visible_size() >= size) co_return true;
+    if (file.get_visible_size() < size) continue;
+    file.node->min_kernel_size = std::min<uint64_t>(size, file.node->attributes.st_size);
+    co_return true;
   }
 }
 
@@ -99,7 +101,7 @@ std::optional<fuse_entry_param> SizeProbes::look_up_probe(const Node& directory,
   if (!size || !has_cached_handles(*probe->second.file.node)) return fuse_entry_param{};
   const NodePointer node = mount_.nodes.add_lookup(probe->second.file.node->key);
   node->attributes.st_size = *size;
-  node->raise_size_bound(*size);
+  node->record_reported_size(*size);
   return fuse_entry_param{.ino = node->id, .attr = node->attributes};
 }
 

@@ -10,6 +10,7 @@
 #include "mount/node_table.h"
 #include "mount/open_state.h"
 #include "mount/options.h"
+#include "mount/page_expiries.h"
 #include "mount/size_probes.h"
 
 namespace cellfs::mount {
@@ -22,15 +23,19 @@ struct DirectoryHandle {
 };
 
 struct MountState {
-  MountState(rpc::EventLoop& loop, fuse_session* session, MountOptions options);
+  MountState(rpc::EventLoop& loop, fuse_session* session, MountOptions options,
+             PageExpiries& page_expiries);
 
   // Runs `task`. Shutdown waits for it.
   void spawn(Task<> task);
   // Reads the cell user from the token file, because the user can log in after mounting.
   void update_owners();
+  // Tells the watchdog until when descriptors may read the node's pages.
+  void update_page_expiry(const Node& node);
 
   rpc::EventLoop& loop;
   const MountOptions options;
+  PageExpiries& page_expiries;
   std::unique_ptr<client::Client> client;
   OwnerMap owners;
 

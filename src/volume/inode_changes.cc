@@ -45,6 +45,7 @@ Result<pb::Node*> add_inode(ChangeSet& changes, InodeId inode, InodeId parent,
   attributes.set_mode(description.mode & ALLPERMS);
   attributes.set_owner(description.owner);
   attributes.set_group(description.group);
+  attributes.set_device_number(description.device_number);
   attributes.set_link_count(description.type == pb::FILE_TYPE_DIRECTORY ? 2 : 1);
   attributes.set_access_time_ns(changes.get_time_ns());
   attributes.set_parent(std::to_underlying(parent));

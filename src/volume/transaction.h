@@ -14,6 +14,7 @@ struct NewInode {
   int32_t owner = 0;
   int32_t group = 0;
   std::string_view target;  // Of a symlink or mount point.
+  uint32_t device_number = 0;
 };
 
 // Usage that does not count against the quotas.

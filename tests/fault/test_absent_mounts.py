@@ -13,8 +13,8 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from support.cell import BIN_DIRECTORY
-from support.mount import expect_errno
+from support.cell import BIN_DIRECTORY, wait_until
+from support.mount import expect_errno, read_with_sendfile
 
 # Longer than a lease, and shorter than a hold.
 ABSENCE_DURATION_S = 12
@@ -83,6 +83,19 @@ def test_frozen_mount_serves_nothing_stale(start_cell, start_mount):
     check_reads_wait_for_return(frozen.path, start_mount(cell, volume).path, frozen.freeze())
 
 
+def test_frozen_mount_serves_no_stale_pages_to_sendfile(start_cell, start_mount):
+    cell, volume = start_cell_with_file(start_cell)
+    frozen, other = start_mount(cell, volume), start_mount(cell, volume)
+    with ThreadPoolExecutor() as executor, open(frozen.path / "file", "rb") as file:
+        assert read_with_sendfile(file.fileno(), 3, 0) == b"old"
+        with frozen.freeze():
+            (other.path / "file").write_bytes(b"new")
+            time.sleep(1)  # A loaded machine can delay the watchdog.
+            read = executor.submit(read_with_sendfile, file.fileno(), 3, 0)
+            assert not wait([read], timeout=1).done
+        assert read.result() == b"new"
+
+
 def test_partitioned_mount_serves_nothing_stale(client_network, start_cell, start_mount):
     cell, volume = start_cell_with_file(start_cell)
     with client_network.enter_client_machine():
@@ -121,19 +134,44 @@ def test_partitioned_mount_loses_its_lock_and_its_write(client_network, start_ce
     assert cell.read_file(f"{volume}:/file") == b"new"
 
 
-def test_resumed_mount_drops_what_the_kernel_caches(start_cell, start_mount, monkeypatch, tmp_path):
-    """Every process sees the time pass, while the kernel's attributes and entries stay valid."""
+@pytest.fixture
+def imitate_suspend(monkeypatch, tmp_path):
+    """A function that advances the clock of every process, but not the kernel's timeouts."""
     with open(tmp_path / "suspend", "w+b", buffering=0) as suspend_file:
         suspend_file.write(struct.pack("q", 0))
         suspend_duration = mmap.mmap(suspend_file.fileno(), 0)
     monkeypatch.setenv("CELLFS_SUSPEND_FILE", str(tmp_path / "suspend"))
     monkeypatch.setenv("LD_PRELOAD", str(BIN_DIRECTORY / "libcellfs_suspend_layer.so"))
+    return lambda: struct.pack_into("q", suspend_duration, 0, ABSENCE_DURATION_S)
+
+
+def test_nothing_is_stale_after_an_announced_suspend(start_cell, start_mount, imitate_suspend,
+                                                     tmp_path):
+    cell, volume = start_cell_with_file(start_cell)
+    other = start_mount(cell, volume)
+    with cell.config_path.open("a") as config:
+        config.write(f'\n[mount]\nsuspend_marker = "{tmp_path / "marker"}"\n')
+    suspended = start_mount(cell, volume)
+
+    @contextlib.contextmanager
+    def suspend_machine():
+        (tmp_path / "marker").mkdir()
+        wait_until(lambda: "ready for a suspend" in suspended.log_path.read_text())
+        assert [read() for read in make_readers(suspended.path)] == OLD_RESULTS
+        with suspended.freeze():  # Programs resume before the daemon does.
+            imitate_suspend()
+            yield
+
+    check_reads_wait_for_return(suspended.path, other.path, suspend_machine())
+
+
+def test_resumed_mount_drops_what_the_kernel_caches(start_cell, start_mount, imitate_suspend):
     cell, volume = start_cell_with_file(start_cell)
     suspended, other = start_mount(cell, volume), start_mount(cell, volume)
     readers = make_readers(suspended.path)
     assert [read() for read in 2 * readers] == 2 * OLD_RESULTS
     with suspended.freeze():
-        struct.pack_into("q", suspend_duration, 0, ABSENCE_DURATION_S)
+        imitate_suspend()
         change_every_result(other.path)
     # A real resume fires the daemon's timers. These requests wake it, and need no server.
     for _ in range(2):

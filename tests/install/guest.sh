@@ -21,7 +21,7 @@ test_installation() {
   expect_output --quota man cellfs-volume-create
   expect_output --new-cell man cellfs-supervisor
   test -s /usr/share/bash-completion/completions/cellfs
-  systemd-analyze verify cellfs-node@fs1.service cellfs-mount@srv-cell.service
+  systemd-analyze verify cellfs-node@fs1.service cellfs-mount@srv-cell.service cellfs-sleep.service
 }
 
 test_deployment() {

@@ -7,6 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from support.mount import read_with_sendfile
+
 CHANGE_COUNT = int(os.environ.get("CELLFS_MOUNT_CHANGE_COUNT", 300))
 
 
@@ -33,6 +35,18 @@ def test_overwrite_with_equal_size_and_time(mount_pair):
                 writer.write(b"%d" % version)
                 os.utime(writer.fileno(), (0, 0))
             assert os.pread(reader.fileno(), 10, 0) == second.read_bytes() == b"%d" % version
+
+
+@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_RDWR, os.O_RDWR | os.O_APPEND])
+def test_sendfile_right_after_open_reads_the_current_file(mount_pair, flags):
+    first, second = (path / "file" for path in mount_pair)
+    for version in range(30):
+        expected = b"%02d" % version * (1 + version * 700 % 5000)
+        first.write_bytes(expected)
+        descriptor = os.open(second, flags)  # open() would call fstat, which updates the size.
+        actual = read_with_sendfile(descriptor, 20000, 0)
+        os.close(descriptor)
+        assert actual == expected
 
 
 def test_adjacent_bytes_from_two_mounts_survive(mount_pair):
@@ -72,7 +86,8 @@ def check_versions_during_changes(publish_version, read_version, reader_count=2)
 
 
 @pytest.mark.parametrize("change", ["overwrite", "grow", "shrink"])
-def test_cached_descriptor_during_changes(mount_pair, change):
+@pytest.mark.parametrize("read_range", [os.pread, read_with_sendfile])
+def test_cached_descriptor_during_changes(mount_pair, change, read_range):
     def publish_version(version):
         if change == "overwrite":
             os.pwrite(writer.fileno(), b"%08d" % version, 0)
@@ -83,7 +98,7 @@ def test_cached_descriptor_during_changes(mount_pair, change):
         os.fsync(writer.fileno())
 
     def read_version():
-        data = os.pread(reader.fileno(), CHANGE_COUNT + 8, 0)
+        data = read_range(reader.fileno(), CHANGE_COUNT + 8, 0)
         assert b"\0" not in data
         if change == "overwrite":
             return int(data)

@@ -162,7 +162,7 @@ def test_extended_attributes(mount_pair):
         os.setxattr(first, "user.key", b"", os.XATTR_REPLACE)
 
 
-def test_fifos_and_sockets_work_and_devices_do_not(mount_pair):
+def test_fifos_and_sockets(mount_pair):
     first, second = mount_pair
     os.mkfifo(first / "fifo")
     with open(second / "fifo", "r+b", buffering=0) as fifo:
@@ -175,8 +175,18 @@ def test_fifos_and_sockets_work_and_devices_do_not(mount_pair):
         server.listen()
         client.connect(str(first / "socket"))
         assert (second / "socket").is_socket()
-    with expect_errno(errno.EPERM):
-        os.mknod(first / "device", stat.S_IFCHR | 0o600, os.makedev(1, 3))
+
+
+@pytest.mark.parametrize("file_type", [stat.S_IFCHR, stat.S_IFBLK])
+@pytest.mark.skipif(os.geteuid() != 0, reason="mknod requires root")
+def test_device_files_are_stored_but_cannot_be_opened(mount_pair, file_type):
+    first, second = mount_pair
+    device_number = os.makedev(4000, 1_000_000)
+    os.mknod(first / "device", file_type | 0o600, device_number)
+    status = (second / "device").stat()
+    assert (status.st_mode, status.st_rdev) == (file_type | 0o600, device_number)
+    with expect_errno(errno.EACCES):
+        (second / "device").read_bytes()
     expected_flags = os.ST_NOSUID | os.ST_NODEV
     assert os.statvfs(first).f_flag & expected_flags == expected_flags
 

@@ -38,6 +38,13 @@ def try_lock(file, lock=fcntl.flock, operation=fcntl.LOCK_EX):
     return True
 
 
+def read_with_sendfile(descriptor, length, offset):
+    """Like os.pread, but the kernel does not check the file's attributes first."""
+    read_end, write_end = os.pipe()
+    with open(read_end, "rb") as reader, open(write_end, "wb"):
+        return reader.read(os.sendfile(write_end, descriptor, offset, length))
+
+
 def is_mounted(path):
     """Reads the mount table, so it sends no request to a daemon."""
     return f" {path} fuse.cellfs " in Path("/proc/self/mounts").read_text()

@@ -91,10 +91,11 @@ struct CallbackTable::Entry {
   }
 
   // A session's own changes do not break its callback, so a sole writer may always have one.
-  bool accepts_callback(const Session& session, TimePoint now) const {
-    const bool is_sole_writer = session.get_key().session == last_writer &&
+  bool accepts_callback(const Grant& grant, TimePoint now) const {
+    const bool is_sole_writer = grant.session->get_key().session == last_writer &&
                                 last_writer_change_count == kVolatileChangeCount;
-    return !is_withdrawn && (!is_volatile(now) || is_sole_writer);
+    return !is_withdrawn &&
+           (!is_volatile(now) || is_sole_writer || grant.includes_volatile_objects);
   }
 
   void record_change(const Session* writer, bool broke_callback, TimePoint now) {
@@ -141,7 +142,7 @@ bool CallbackTable::add_callback(const Grant& grant, ObjectKey key, bool may_rea
   Shard& shard = get_shard(key);
   std::unique_lock lock(shard.mutex);
   Entry& entry = shard.entries[key];
-  if (!entry.accepts_callback(*session, now)) {
+  if (!entry.accepts_callback(grant, now)) {
     entry.unnotified_mounts.add_session(*session, now);
     return false;
   }

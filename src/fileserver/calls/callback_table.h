@@ -51,6 +51,7 @@ class CallbackTable {
     std::shared_ptr<Session> session;
     pb::LeaseState lease;
     bool allows_callbacks = false;
+    bool includes_volatile_objects = false;
   };
 
   struct BreakResult {

@@ -1,4 +1,5 @@
 // Mutations that add, remove or move names.
+#include "base/file_types.h"
 #include "fileserver/calls/hard_links.h"
 #include "fileserver/calls/mutations.h"
 
@@ -110,11 +111,18 @@ uint32_t get_default_mode(pb::FileType type) {
 
 Result<> create_child(MutationContext& context, const Name& name,
                       const pb::CreateFile::Request& request, pb::CreateFile::Reply& reply) {
-  const volume::NewInode new_inode{.type = request.type(),
-                                   .mode = get_default_mode(request.type()),
-                                   .owner = std::to_underlying(context.identity.user),
-                                   .group = name.directory.group(),
-                                   .target = request.target()};
+  // A copy that root makes of the tree would give the file's owner access to the device.
+  if (is_device(request.type()) && !context.identity.has_role(pb::ROLE_ADMINISTRATOR)) {
+    return make_error(ErrorCode::kNotPermitted,
+                      "only an administrator can create the device file '{}'", name.text);
+  }
+  const volume::NewInode new_inode{
+      .type = request.type(),
+      .mode = get_default_mode(request.type()),
+      .owner = std::to_underlying(context.identity.user),
+      .group = name.directory.group(),
+      .target = request.target(),
+      .device_number = is_device(request.type()) ? request.device_number() : 0};
   TRY_ASSIGN(const InodeId child,
              context.transaction.create_inode(name.get_directory_id(), name.text, new_inode));
   pb::Attributes initial;

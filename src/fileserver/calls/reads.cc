@@ -62,6 +62,7 @@ ReadContext::ReadContext(ServiceState& state, const rpc::Call& call, const pb::R
   if (!session) return;
   grant_time_ = Clock::now();
   grant_ = state.begin_call(std::move(session), header.view(), access, grant_time_);
+  grant_.includes_volatile_objects = header.requires_callback();
 }
 
 void ReadContext::fill_header(pb::ReadReplyHeader& reply_header) const {

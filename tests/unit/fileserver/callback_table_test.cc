@@ -116,7 +116,7 @@ TEST_F(CallbackTableTest, ALapsedOrSurrenderedLeaseDelaysNobody) {
   EXPECT_EQ(confirm_invalidations(*reader_).size(), 1);
 }
 
-TEST_F(CallbackTableTest, AVolatileObjectIsCachedOnlyByItsSoleWriter) {
+TEST_F(CallbackTableTest, AVolatileObjectIsCachedOnlyByItsSoleWriterOrIfRequired) {
   for (int index = 0; index < CallbackTable::kVolatileChangeCount; ++index) {
     ASSERT_TRUE(cache_object(reader_));
     change_object(writer_.get());
@@ -124,6 +124,9 @@ TEST_F(CallbackTableTest, AVolatileObjectIsCachedOnlyByItsSoleWriter) {
   }
   EXPECT_FALSE(cache_object(reader_));
   EXPECT_TRUE(cache_object(writer_));
+  CallbackTable::Grant grant = table_.begin_call(open_session(3), kVolume, now_);
+  grant.includes_volatile_objects = true;
+  EXPECT_TRUE(table_.add_callback(grant, kObject, true, now_));
   advance_time(1s);
   EXPECT_TRUE(cache_object(reader_));
 }

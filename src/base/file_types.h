@@ -1,0 +1,11 @@
+#pragma once
+
+#include "proto/common.pb.h"
+
+namespace cellfs {
+
+inline bool is_device(pb::FileType type) {
+  return type == pb::FILE_TYPE_BLOCK_DEVICE || type == pb::FILE_TYPE_CHARACTER_DEVICE;
+}
+
+}  // namespace cellfs

@@ -1,0 +1,143 @@
+#include "mount/watchdog.h"
+
+#include <linux/fuse.h>
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <csignal>
+#include <cstring>
+
+#include "base/thread_pool.h"
+#include "mount/mount_table.h"
+
+namespace cellfs::mount {
+namespace {
+
+constexpr Duration kScanInterval = 200ms;
+// Exceeds kScanInterval, and is below the 450 ms that a running daemon's entries have left at
+// least.
+constexpr Duration kPurgeLeadTime = 400ms;
+constexpr Duration kExitGracePeriod = 1s;
+// A purge blocks its thread while a request of the frozen daemon holds one of the file's pages.
+constexpr size_t kPurgeThreadCount = 16;
+constexpr int kDaemonExitSignal = SIGUSR1;
+
+// One byte with one descriptor.
+class DescriptorMessage {
+ public:
+  explicit DescriptorMessage(int descriptor = -1) {
+    *CMSG_FIRSTHDR(&header_) = {CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS};
+    std::memcpy(&control_[CMSG_LEN(0)], &descriptor, sizeof(int));
+  }
+  DescriptorMessage(const DescriptorMessage&) = delete;
+
+  msghdr* get_header() { return &header_; }
+  int get_descriptor() const {
+    int descriptor = -1;
+    std::memcpy(&descriptor, &control_[CMSG_LEN(0)], sizeof(int));
+    return descriptor;
+  }
+
+ private:
+  char byte_ = 0;
+  iovec payload_{&byte_, 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control_{};
+  msghdr header_{.msg_iov = &payload_,
+                 .msg_iovlen = 1,
+                 .msg_control = control_.data(),
+                 .msg_controllen = control_.size()};
+};
+
+sigset_t make_exit_signal_set() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, kDaemonExitSignal);
+  return signals;
+}
+
+void detach_process() {
+  const sigset_t signals = make_exit_signal_set();
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  // A caller that captures the mount command's output waits until these are closed.
+  close_range(STDIN_FILENO, STDERR_FILENO, 0);
+  setsid();
+  std::ignore = chdir("/");
+  // A daemon that gives up root could not signal a watchdog that kept it.
+  CHECK(setresuid(geteuid(), geteuid(), geteuid()) == 0);
+  prctl(PR_SET_NAME, "cellfs-watchdog");
+  prctl(PR_SET_PDEATHSIG, kDaemonExitSignal);
+}
+
+bool wait_for_daemon_exit(Duration timeout) {
+  const sigset_t signals = make_exit_signal_set();
+  const timespec duration{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+  return sigtimedwait(&signals, nullptr, &duration) == kDaemonExitSignal;
+}
+
+// A failure means that the kernel has no such node.
+void purge_pages(int device, NodeId node) {
+  const struct {
+    fuse_out_header header;
+    fuse_notify_inval_inode_out body;
+  } message{{.len = sizeof(message), .error = FUSE_NOTIFY_INVAL_INODE}, {.ino = node}};
+  std::ignore = write(device, &message, sizeof(message));
+}
+
+[[noreturn]] void watch_daemon(const Path& directory, const PageExpiries& page_expiries,
+                               pid_t daemon_pid, int daemon_handle, int device) {
+  ThreadPool threads("purge-pages", kPurgeThreadCount);
+  std::atomic<size_t> pending_purge_count = 0;
+  std::set<PageExpiries::Entry> purged_entries;
+  while (getppid() == daemon_pid && !wait_for_daemon_exit(kScanInterval)) {
+    auto entries = page_expiries.list_entries_before(Clock::now() + kPurgeLeadTime);
+    for (const PageExpiries::Entry& entry : entries) {
+      if (purged_entries.contains(entry)) continue;
+      ++pending_purge_count;
+      threads.post([&, node = entry.first] {
+        purge_pages(device, node);
+        --pending_purge_count;
+      });
+    }
+    purged_entries = std::move(entries);
+  }
+  close(device);  // Ends the connection, unless a notification of either process is blocked.
+  pollfd exit_event{.fd = daemon_handle, .events = POLLIN};
+  const bool has_exited = poll(&exit_event, 1, to_milliseconds(kExitGracePeriod)) != 0;
+  if ((!has_exited || pending_purge_count > 0) && !is_daemon_running(daemon_pid) &&
+      find_mount_daemon(directory) == daemon_pid) {
+    std::ignore = force_unmount(directory);
+  }
+  _exit(0);
+}
+
+}  // namespace
+
+Result<Watchdog> Watchdog::start(const Path& directory, const PageExpiries& page_expiries) {
+  const pid_t daemon_pid = getpid();
+  const FileDescriptor daemon_handle(syscall(SYS_pidfd_open, daemon_pid, 0));
+  std::array<int, 2> sockets{-1, -1};
+  const bool can_fork = daemon_handle.is_open() &&
+                        socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) == 0;
+  FileDescriptor daemon_socket(sockets[0]);
+  const FileDescriptor watchdog_socket(sockets[1]);
+  const pid_t pid = can_fork ? fork() : -1;
+  if (pid < 0) return make_system_error(errno, "cannot start the watchdog");
+  if (pid > 0) return Watchdog(std::move(daemon_socket));
+  daemon_socket = {};
+  detach_process();
+  DescriptorMessage message;
+  if (recvmsg(watchdog_socket.get(), message.get_header(), MSG_CMSG_CLOEXEC) != 1) _exit(0);
+  watch_daemon(directory, page_expiries, daemon_pid, daemon_handle.get(), message.get_descriptor());
+}
+
+Result<> Watchdog::attach_device(int device) const {
+  if (sendmsg(socket_.get(), DescriptorMessage(device).get_header(), 0) == 1) return {};
+  return make_system_error(errno, "cannot pass the FUSE device to the watchdog");
+}
+
+}  // namespace cellfs::mount
