@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "store/encoding.h"
+#include "store/read_retry.h"
 
 namespace cellfs::store {
 namespace {
@@ -78,22 +79,36 @@ std::string_view FrameBuilder::finish(uint64_t salt) {
 }
 
 Result<std::optional<Frame>> FrameReader::read_frame() {
-  for (;; offset_ += kBlockBytes, has_skipped_bytes_ = true) {
-    FrameHeader header;
-    TRY_ASSIGN(const size_t header_size,
-               file_->read_at(offset_, {reinterpret_cast<char*>(&header), sizeof(header)}));
-    if (header_size == 0) return std::nullopt;
-    if (header.header_checksum != compute_header_checksum(header, salt_, segment_, offset_))
-      continue;
-
-    const uint64_t trailer_offset = offset_ + sizeof(header) + header.data_size;
-    std::string trailer(header.descriptions_size + header.operations_size, '\0');
-    TRY_ASSIGN(const size_t trailer_size, file_->read_at(trailer_offset, trailer));
-    if (trailer_size < trailer.size() || compute_checksum(trailer) != header.trailer_checksum)
-      continue;
-    offset_ = round_up_to_block(trailer_offset + trailer_size);
-    return parse_trailer(header, trailer);
+  for (;; skip_block()) {
+    TRY_ASSIGN(Candidate candidate, read_candidate());
+    if (candidate.frame) offset_ = candidate.end_offset;
+    if (candidate.frame || candidate.is_end_of_file) return std::move(candidate.frame);
   }
+}
+
+void FrameReader::skip_block() {
+  offset_ += kBlockBytes;
+  has_skipped_bytes_ = true;
+}
+
+Result<FrameReader::Candidate> FrameReader::read_candidate() const {
+  const auto read_at = [this](uint64_t offset, std::span<char> buffer) {
+    return retry_read([&] { return file_->read_at(offset, buffer); });
+  };
+  FrameHeader header;
+  TRY_ASSIGN(const size_t header_size,
+             read_at(offset_, {reinterpret_cast<char*>(&header), sizeof(header)}));
+  if (header_size == 0) return Candidate{.is_end_of_file = true};
+  if (header.header_checksum != compute_header_checksum(header, salt_, segment_, offset_))
+    return Candidate{};
+
+  const uint64_t trailer_offset = offset_ + sizeof(header) + header.data_size;
+  std::string trailer(header.descriptions_size + header.operations_size, '\0');
+  TRY_ASSIGN(const size_t trailer_size, read_at(trailer_offset, trailer));
+  if (trailer_size < trailer.size() || compute_checksum(trailer) != header.trailer_checksum)
+    return Candidate{};
+  return Candidate{.frame = parse_trailer(header, trailer),
+                   .end_offset = round_up_to_block(trailer_offset + trailer_size)};
 }
 
 }  // namespace cellfs::store

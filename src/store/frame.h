@@ -56,11 +56,22 @@ class FrameReader {
   FrameReader(std::shared_ptr<const File> file, uint64_t salt, SegmentId segment, uint64_t offset)
       : file_(std::move(file)), salt_(salt), segment_(segment), offset_(offset) {}
 
-  // Returns the next valid frame, or nothing at the end of the file.
+  // Returns the next valid frame, or nothing at the end of the file. After an error, the reader is
+  // at the block or frame that it cannot read.
   Result<std::optional<Frame>> read_frame();
+  bool is_readable() const { return read_candidate().has_value(); }
+  void skip_block();
   bool has_skipped_bytes() const { return has_skipped_bytes_; }
 
  private:
+  struct Candidate {
+    bool is_end_of_file = false;
+    std::optional<Frame> frame;  // If a valid one starts at offset_.
+    uint64_t end_offset = 0;     // Of that frame.
+  };
+
+  Result<Candidate> read_candidate() const;
+
   std::shared_ptr<const File> file_;
   uint64_t salt_;
   SegmentId segment_;

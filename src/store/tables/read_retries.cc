@@ -5,12 +5,10 @@
 #include <atomic>
 #include <thread>
 
-#include "base/clock.h"
+#include "store/read_retry.h"
 
 namespace cellfs::store {
 namespace {
-
-constexpr Duration kMaxRetryDelay = 128ms;
 
 class RetryingFile : public rocksdb::FSRandomAccessFile {
  public:
@@ -23,7 +21,7 @@ class RetryingFile : public rocksdb::FSRandomAccessFile {
     for (Duration delay = 1ms;; delay *= 2) {
       rocksdb::IOStatus status = file_->Read(offset, size, options, result, scratch, context);
       if (status.ok()) return status;
-      if (delay > kMaxRetryDelay) unreadable_offset_ = offset;
+      if (delay > kMaxReadRetryDelay) unreadable_offset_ = offset;
       if (offset == unreadable_offset_) return status;
       std::this_thread::sleep_for(delay);
     }

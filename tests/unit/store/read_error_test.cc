@@ -1,4 +1,5 @@
-// Read errors that come and go, as from a loose cable. The data on the disk stays intact.
+// Read errors that come and go, as from a loose cable. And bad sectors.
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -8,13 +9,23 @@ namespace {
 
 std::atomic<int64_t> reads_until_error = 0;
 std::atomic<int64_t> error_period = 0;  // 0: the error does not recur.
+std::atomic<ino_t> bad_inode = 0;
+std::atomic<off_t> bad_offset = 0;
+std::atomic<int64_t> remaining_bad_read_count = 0;
+
+bool meets_bad_sector(int descriptor, off_t begin, off_t end) {
+  struct stat status{};
+  return begin <= bad_offset && bad_offset < end && fstat(descriptor, &status) == 0 &&
+         status.st_ino == bad_inode && remaining_bad_read_count-- > 0;
+}
 
 }  // namespace
 
 // Replaces the C library's function in this program, also for RocksDB.
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" ssize_t pread(int descriptor, void* data, size_t size, off_t offset) {
-  if (--reads_until_error != 0) return syscall(SYS_pread64, descriptor, data, size, offset);
+  if (--reads_until_error != 0 && !meets_bad_sector(descriptor, offset, offset + size))
+    return syscall(SYS_pread64, descriptor, data, size, offset);
   reads_until_error = error_period.load();
   errno = EIO;
   return -1;
@@ -89,6 +100,74 @@ TEST(ReadErrorTest, IntermittentErrorsLoseNothing) {
     TableWorkload().run();
   }
   reads_until_error = error_period = 0;
+}
+
+constexpr int64_t kPermanent = INT64_MAX;
+
+// The log has two commits after its checkpoint, each with a blob of several blocks.
+class BadLogSectorTest : public StoreFixture {
+ protected:
+  BadLogSectorTest() {
+    crash_store();
+    std::filesystem::resize_file(segment_, get_end_offset());  // Drops a confirmation frame.
+  }
+  ~BadLogSectorTest() override { bad_inode = 0; }
+
+  uint64_t get_end_offset() const { return get_frame_offset(last_) + 4 * kBlockBytes; }
+  static uint64_t get_frame_offset(const BlobPointer& blob) {
+    return blob.offset / kBlockBytes * kBlockBytes;
+  }
+
+  Result<> open_with_bad_sector(uint64_t offset, int64_t failure_count) {
+    struct stat status{};
+    CHECK(stat(segment_.c_str(), &status) == 0);
+    bad_inode = status.st_ino;
+    bad_offset = offset;
+    remaining_bad_read_count = failure_count;
+    store_.reset();
+    TRY_ASSIGN(store_, Store::open(options_));
+    return {};
+  }
+
+  void expect_outcome(size_t commit_count, bool is_rolled_back) {
+    EXPECT_EQ(read_contents().size(), commit_count);
+    EXPECT_EQ(store_->get_identity().is_rolled_back, is_rolled_back);
+  }
+
+  const std::string data_ = std::string(3 * kBlockBytes, 'x');
+  const BlobPointer first_ = put_blob(1, Stream::kLog, data_);
+  const BlobPointer last_ = put_blob(2, Stream::kLog, data_);
+  const Path segment_ = store_->get_segment_path(last_.segment);
+};
+
+TEST_F(BadLogSectorTest, IsARollbackInTheMiddleOfTheLog) {
+  ASSERT_OK(open_with_bad_sector(get_frame_offset(first_), kPermanent));
+  expect_outcome(0, /*is_rolled_back=*/true);
+}
+
+TEST_F(BadLogSectorTest, IsARollbackInTheLastFrameEvenIfItLaterBecomesReadable) {
+  for (const int64_t failure_count : {kPermanent, int64_t{0}}) {
+    ASSERT_OK(open_with_bad_sector(get_frame_offset(last_), failure_count));
+    expect_outcome(1, /*is_rolled_back=*/true);
+    crash_store();
+  }
+}
+
+TEST_F(BadLogSectorTest, IsARollbackInABlobOfTheLastFrame) {
+  ASSERT_OK(open_with_bad_sector(last_.offset + kBlockBytes, kPermanent));
+  expect_outcome(1, /*is_rolled_back=*/true);
+}
+
+TEST_F(BadLogSectorTest, CostsNothingInUnusedSpace) {
+  std::filesystem::resize_file(segment_, get_end_offset() + 3 * kBlockBytes);
+  ASSERT_OK(open_with_bad_sector(get_end_offset() + kBlockBytes, kPermanent));
+  expect_outcome(2, /*is_rolled_back=*/false);
+}
+
+TEST_F(BadLogSectorTest, CostsNothingIfItBecomesReadableDuringTheReplay) {
+  EXPECT_EQ(get_error_code(open_with_bad_sector(get_frame_offset(first_), 12)), ErrorCode::kIo);
+  ASSERT_OK(open_with_bad_sector(get_frame_offset(first_), 3));
+  expect_outcome(2, /*is_rolled_back=*/false);
 }
 
 }  // namespace
