@@ -207,6 +207,7 @@ bool PartitionSet::needs_verification() const {
 void PartitionSet::start(Context& context) {
   for (ServedPartition* partition : list_open_partitions()) serve_partition(context, *partition);
   for (size_t index = 0; index < members_.size(); ++index) {
+    if (!members_[index].partition) ++context.closed_partition_count;
     if (members_[index].opening.valid()) spawn_task(serve_when_open(context, index));
   }
 }
@@ -218,6 +219,7 @@ Task<> PartitionSet::serve_when_open(Context& context, size_t index) {
   --context.opening_partition_count;
   if (const auto& partition = members_[index].partition) {
     resize_caches({partition->get()}, settings_.cache_bytes / members_.size());
+    --context.closed_partition_count;
     serve_partition(context, **partition);
   } else {
     log_error("{}", partition.error().message);

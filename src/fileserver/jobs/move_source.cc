@@ -60,7 +60,7 @@ class MoveSender {
                       return copy_.volume->export_records();
                     }));
       last_request.set_fencing_number(fencing_number);
-      last_request.set_is_rolled_back(copy_.get_state().phase() == pb::COPY_PHASE_HANDED_OFF);
+      last_request.set_is_rolled_back(copy_.is_handed_off());
       last_request.set_is_removed(entry_.purge_time_ns() != 0);
       const std::string bytes = records.SerializeAsString();
       set_next_records_part(last_request, bytes);
@@ -175,7 +175,8 @@ Task<StepResult> copy_to_target(Context& context, LocalVolume& local,
 Task<StepResult> send_move_decision(Context& context, LocalVolume& local,
                                     const pb::VolumeEntry& entry) {
   // Aborting the move would take the volume offline if the next start finds the handoff stored.
-  if (local.uncertain_handoff_job_id == entry.job().id() && !entry.job().is_cancel_requested()) {
+  if (local.uncertain_handoff_job_id == entry.job().id() &&
+      !context.peers.is_retired(entry.store_id())) {
     co_return make_error(ErrorCode::kOffline, "the move continues when {} restarts",
                          context.self.name);
   }

@@ -94,9 +94,9 @@ ReplyTask<pb::DecideMove> decide_move(Context& context, rpc::Call& call,
   pb::DecideMove::Reply reply;
   switch (plan_target_action(local.get_facts(), decision)) {
     case TargetAction::kRefuse:
-      if (decision.fencing_number() != 0 && context.opening_partition_count > 0) {
+      if (decision.fencing_number() != 0 && context.closed_partition_count > 0) {
         co_return make_error(ErrorCode::kUnavailable,
-                             "the copy may be on a partition that {} is still opening",
+                             "the copy may be on a partition that {} has not opened",
                              context.self.name);
       }
       co_return reply;

@@ -73,7 +73,7 @@ Task<Result<Reply>> read_chunk(Dumps& dumps, Context& context, uint64_t dump_id,
   Result<stream::Chunk> chunk = co_await Completion(dump->next_chunk);
   dump->has_reader = false;
   const auto& entry = dump->local->entry;
-  if (entry && entry->job().id() == dump->job_id && entry->job().is_cancel_requested()) {
+  if (entry && entry->job().id() == dump->job_id && !dump->local->is_job_active(dump->job_id)) {
     chunk = make_error(ErrorCode::kCancelled, "job {} was cancelled", dump->job_id);
   }
   if (!chunk || chunk->is_last) {

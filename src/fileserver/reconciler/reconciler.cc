@@ -203,9 +203,12 @@ Step Reconciler::plan_step(const LocalVolume& local, bool is_replica) const {
 
 // An earlier process may have done the job's work on a partition that is not open yet.
 bool Reconciler::is_awaiting_partition(const LocalVolume& local) const {
-  if (context_.opening_partition_count == 0 || local.read_write || !local.entry) return false;
+  if (context_.closed_partition_count == 0 || local.read_write || !local.entry) return false;
   const pb::Job& job = local.entry->job();
-  return job.id() != 0 && job.id() <= last_inherited_job_id_ && !job.is_cancel_requested();
+  if (job.id() == 0 || job.id() > last_inherited_job_id_) return false;
+  // Aborting a move would take the volume offline if its partition returns with the handoff stored.
+  if (job.kind() == pb::JOB_KIND_MOVE) return !context_.peers.is_retired(local.entry->store_id());
+  return context_.opening_partition_count > 0 && !job.is_cancel_requested();
 }
 
 VolumeFacts Reconciler::collect_facts(const LocalVolume& local) const {

@@ -54,6 +54,7 @@ struct Context {
   TaskSemaphore move_permits{8};
   TaskSemaphore catch_up_permits{16};
   size_t opening_partition_count = 0;  // Their volumes are not known yet.
+  size_t closed_partition_count = 0;   // Those, and the ones that failed to open.
 };
 
 // Registers a coroutine, handler(context, call, request), that runs on the manager's loop.

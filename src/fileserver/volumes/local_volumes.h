@@ -21,6 +21,7 @@ struct StoredCopy {
   pb::CopyState get_state() const;
   CopyFacts get_facts() const;
   bool is_usable() const { return volume && partition->check_usable(); }
+  bool is_handed_off() const { return volume && get_state().phase() == pb::COPY_PHASE_HANDED_OFF; }
 };
 
 // Changes the CopyState of the transaction's volume.
@@ -59,8 +60,10 @@ struct LocalVolume {
   uint64_t get_replica_release() const {
     return replica ? get_current_release(*replica.get_metadata()) : 0;
   }
+  // False once the job is cancelled. A move cannot be cancelled after its handoff.
   bool is_job_active(uint64_t job_id) const {
-    return entry && entry->job().id() == job_id && !entry->job().is_cancel_requested();
+    return entry && entry->job().id() == job_id &&
+           (!entry->job().is_cancel_requested() || read_write.is_handed_off());
   }
 };
 
