@@ -1,6 +1,12 @@
 #include "rpc/client_connection.h"
 
 namespace cellfs::rpc {
+namespace {
+
+// With one chunk in each iteration, a busy loop would create large calls faster than it sends them.
+constexpr int kMaxChunksPerTransfer = 16;
+
+}  // namespace
 
 ClientConnection::ClientConnection(EventLoop& loop, std::shared_ptr<ClientTlsContext> tls,
                                    const Endpoint& endpoint, const ClientDigests& digests,
@@ -59,10 +65,13 @@ void ClientConnection::schedule_transfer() {
 void ClientConnection::transfer_chunks() {
   if (!is_active() || !transport_) return;
   const auto self = shared_from_this();
-  Result<> result = receive_frames();
-  if (result && is_active()) result = send_frames();
-  if (!result) return handle_error(std::move(result).error());
-  if (transport_->can_receive() || transport_->can_send()) schedule_transfer();
+  for (int count = 0; count < kMaxChunksPerTransfer; ++count) {
+    Result<> result = receive_frames();
+    if (result && is_active()) result = send_frames();
+    if (!result) return handle_error(std::move(result).error());
+    if (!is_active() || !(transport_->can_receive() || transport_->can_send())) return;
+  }
+  schedule_transfer();
 }
 
 Result<> ClientConnection::receive_frames() {

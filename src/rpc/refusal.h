@@ -8,7 +8,7 @@ namespace cellfs::rpc {
 
 // These timeouts run from a call's arrival, and leave slack within the promised 200 ms.
 inline constexpr Duration kSocketQueueTimeout = 40ms;
-inline constexpr Duration kResourceQueueTimeout = 75ms;
+inline constexpr Duration kResourceQueueTimeout = 60ms;
 // Clients wait between one and two times this long.
 inline constexpr std::chrono::milliseconds kBusyRetryDelay = 25ms;
 

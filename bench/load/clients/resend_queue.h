@@ -21,11 +21,12 @@ class ResendQueue {
   bool is_empty() const { return waiters_.empty(); }
 
  private:
-  static constexpr size_t kBatchSize = 512;
+  static constexpr Duration kBatchDuration = 500us;
 
   void schedule_batch() {
     loop_.defer([this] {
-      for (size_t count = std::min(kBatchSize, waiters_.size()); count > 0; --count) {
+      const TimePoint end_time = Clock::now() + kBatchDuration;
+      while (!waiters_.empty() && Clock::now() < end_time) {
         waiters_.front().set_value();
         waiters_.pop_front();
       }
