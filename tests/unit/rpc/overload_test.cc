@@ -207,8 +207,17 @@ TEST_F(OverloadTest, StuckHandlersHoldBoundedMemory) {
   start_server();
   const auto channel = open_channel("1");
   channel->ignore_credits();
-  start_calls(*channel, 64, kHold, std::string(kMiB, 'x'));
-  wait_until([&] { return get_metric("cellfs_rpc_received_calls_total") == 64; });
+  // A reset drops the calls that the client has not uploaded yet, so one batch may not be enough.
+  wait_until([&] {
+    const size_t expected_count = get_held_count() + 64;
+    const auto replies = start_calls(*channel, 64, kHold, std::string(kMiB, 'x'));
+    const auto is_answered = [](const PendingReply& reply) { return reply->has_value(); };
+    wait_until([&] {
+      return get_held_count() + std::ranges::count_if(replies, is_answered) == expected_count;
+    });
+    return get_metric("cellfs_rpc_received_calls_total") >= 64;
+  });
+
   EXPECT_LE(get_held_count() * kMiB, kMemoryBudget / 2);
   EXPECT_GT(get_refusal_count("memory_share"), 0);
   EXPECT_OK(call_method(*open_channel("2"), kEcho, std::string(kMiB, 'x')));
