@@ -25,3 +25,10 @@ libfuse and protobuf suppressions, and removing the network split that cut clien
 The second model also accepted three [later changes](fault-campaign-second-pass.md#mistakes-in-the-harness). `ENOSPC` is allowed
 for 1 s after space returns, which relaxes the check but no promise. "No mount remains" checks the result instead of an exit status.
 The wait for restarting servers is bounded, and every restore is still verified after it.
+
+## A short read is an error report
+
+`disk_errors` seed 100006 reported wrong data from a `pread` of 127,742 bytes, with the expected beginning. The mount had logged two
+`EIO` replies for that thread, from a disk that was failing its reads. The same calls on a local cell return 94,523 correct bytes:
+the kernel returns the cached pages before a failed one, and drops the error. The check was wrong. A correct prefix now counts as
+`EIO`, so it passes only if the mount logged a failure for that thread, naming a server whose disk was failing at that time.

@@ -16,6 +16,11 @@ OPERATIONS_PER_TREE = 200
 ERRNOS_BY_TEXT = {os.strerror(number): number for number in errno.errorcode}
 
 
+def is_prefix(result, expected_result):
+    return (isinstance(result, bytes) and isinstance(expected_result, bytes)
+            and len(result) > 0 and expected_result.startswith(result))
+
+
 class TreeActor(Actor):
     """Alternates between the mounts of a MountActor, which must precede it."""
 
@@ -56,6 +61,9 @@ class TreeActor(Actor):
                            f"of {expected_result!r:.80} at {time.strftime('%T')}")
             if isinstance(result, str) and result in ERRNOS_BY_TEXT:
                 raise OSError(ERRNOS_BY_TEXT[result], description)
+            # If a later page fails, the kernel returns the pages before it instead of the error.
+            if name == "read_data" and is_prefix(result, expected_result):
+                raise OSError(errno.EIO, description)
             self.add_violation("wrong_data", description)
 
     def transfer_files(self, generator):
