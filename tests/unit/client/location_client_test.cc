@@ -82,10 +82,16 @@ TEST_F(LocationClientTest, RetriesKeepTheRequestIdAndPassSilentMembers) {
 }
 
 TEST_F(LocationClientTest, LookupPassesOverAnIsolatedMember) {
-  const std::string preferred = client_->get_members().front().name;
-  const auto reply = run_to_completion(
-      loop_, client_->lookup_volume(preferred, Consistency::kAnyMember, Clock::now() + 60s));
-  EXPECT_NE(get_value(reply).volume().server(), preferred);
+  // Only a lookup that waited 200 ms for another member may return the isolated member's reply.
+  const TimePoint deadline = Clock::now() + 60s;
+  while (true) {
+    const TimePoint start_time = Clock::now();
+    const std::string preferred = client_->get_members().front().name;
+    const auto reply = run_to_completion(
+        loop_, client_->lookup_volume(preferred, Consistency::kAnyMember, deadline));
+    if (get_value(reply).volume().server() != preferred) return;
+    ASSERT_GE(Clock::now() - start_time, 200ms);
+  }
 }
 
 TEST_F(LocationClientTest, RefusalNamesTheMembersThatAnswer) {
