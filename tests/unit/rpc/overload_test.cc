@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "base/cpu_time.h"
 #include "rpc/refusal.h"
 #include "unit/rpc/raw_client.h"
 
@@ -12,7 +13,8 @@ namespace {
 constexpr size_t kMemoryBudget = 32 * kMiB;
 
 void consume_cpu(Duration duration) {
-  for (const auto end = std::clock() + CLOCKS_PER_SEC * duration / 1s; std::clock() < end;) {
+  const Duration end_time = read_cpu_time(CLOCK_THREAD_CPUTIME_ID) + duration;
+  while (read_cpu_time(CLOCK_THREAD_CPUTIME_ID) < end_time) {
   }
 }
 
@@ -184,8 +186,14 @@ TEST_F(OverloadTest, CreditsHoldCallsInTheClientExceptParkedAndLeaseCalls) {
   start_server();
   const auto channel = open_channel();
   wait_until([&] {
-    if (channel->get_sent_call_count() < kMaxCreditCount) start_call(*channel, kHold);
-    return channel->get_sent_call_count() == kMaxCreditCount;
+    const size_t previous_count = get_held_count();
+    const PendingReply reply = start_call(*channel, kHold);
+    wait_until([&] {
+      // A stall of the server shrinks the window, which only further input widens again.
+      EXPECT_OK(call_method(*channel, kLeaseEcho));
+      return reply->has_value() || get_held_count() > previous_count;
+    });
+    return get_held_count() == kMaxCreditCount;
   });
   const PendingReply queued_reply = start_call(*channel, kEcho);
   EXPECT_OK(call_method(*channel, kLeaseEcho));
