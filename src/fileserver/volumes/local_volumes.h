@@ -62,8 +62,9 @@ struct LocalVolume {
   }
   // False once the job is cancelled. A move cannot be cancelled after its handoff.
   bool is_job_active(uint64_t job_id) const {
-    return entry && entry->job().id() == job_id &&
-           (!entry->job().is_cancel_requested() || read_write.is_handed_off());
+    if (!entry || entry->job().id() != job_id) return false;
+    return !entry->job().is_cancel_requested() ||
+           (entry->job().kind() == pb::JOB_KIND_MOVE && read_write.is_handed_off());
   }
 };
 
