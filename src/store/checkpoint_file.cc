@@ -1,5 +1,7 @@
 #include "store/checkpoint_file.h"
 
+#include <fcntl.h>
+
 #include "base/checksum.h"
 #include "store/encoding.h"
 
@@ -42,6 +44,15 @@ Result<> write_checkpoint_file(const Path& directory, const pb::StoreCheckpoint&
   const std::string message = checkpoint.SerializeAsString();
   const std::string contents = std::string(as_bytes(compute_checksum(message))) + message;
   for (const char* name : kFileNames) TRY(write_file_atomically(directory / name, contents));
+  return {};
+}
+
+Result<> check_disk_is_readable(const Path& directory) {
+  for (const char* name : kFileNames) {
+    if (const Result<File> file = File::open(directory / name, O_RDONLY))
+      posix_fadvise(file->get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+  TRY(read_checkpoint_file(directory));
   return {};
 }
 

@@ -14,5 +14,7 @@ inline constexpr uint32_t kFormatVersion = 1;
 // Returns nothing if neither copy exists.
 Result<std::optional<pb::StoreCheckpoint>> read_checkpoint_file(const Path& directory);
 Result<> write_checkpoint_file(const Path& directory, const pb::StoreCheckpoint& checkpoint);
+// Reads the checkpoint from the disk, not from the page cache.
+Result<> check_disk_is_readable(const Path& directory);
 
 }  // namespace cellfs::store

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/log.h"
+#include "store/checkpoint_file.h"
 #include "store/frame.h"
 #include "store/read_retry.h"
 
@@ -9,7 +10,7 @@ namespace cellfs::store {
 namespace {
 
 // More than this many suggest that the whole disk is failing, which may pass.
-constexpr size_t kMaxUnreadableCount = 32;
+constexpr size_t kMaxFailedReadCount = 32;
 
 Result<bool> has_intact_blobs(const Frame& frame, BlobReader& blobs) {
   for (const BlobDescription& blob : frame.blobs) {
@@ -20,93 +21,104 @@ Result<bool> has_intact_blobs(const Frame& frame, BlobReader& blobs) {
   return true;
 }
 
-// The reads that a replay takes for bad sectors.
-class UnreadableSectors {
+class LogReplay {
  public:
+  LogReplay(uint64_t position, const std::function<void(std::string_view)>& apply_operations)
+      : apply_operations_(apply_operations), result_{.position = position} {}
+
+  const ReplayResult& get_result() const { return result_; }
+
+  Result<> replay_segment(FrameReader reader) {
+    while (!result_.is_rolled_back) {
+      Result<std::optional<Frame>> frame = reader.read_frame();
+      if (!frame) {
+        TRY(add_failed_read(frame.error(), [reader] { return reader.is_readable(); }));
+        // Behind an invalid block, a segment has only unused space.
+        may_lack_next_frame_ |= !reader.has_skipped_bytes();
+        reader.skip_block();
+      } else if (*frame) {
+        add_frame(**std::move(frame));
+      } else {
+        break;
+      }
+    }
+    return {};
+  }
+
+  // Only the last frame can be torn. A damaged blob of an earlier frame costs only its own file.
+  Result<> verify_last_frame(BlobReader& blobs) {
+    if (may_lack_next_frame_) mark_rolled_back();
+    if (!last_frame_) return {};
+    const auto check_blobs = std::bind_front(has_intact_blobs, *last_frame_, std::ref(blobs));
+    const Result<bool> is_complete = check_blobs();
+    if (!is_complete) {
+      mark_rolled_back();
+      return add_failed_read(is_complete.error(), [=] { return check_blobs().has_value(); });
+    }
+    if (*is_complete) apply_last_frame();
+    result_.has_rejected_frame |= !*is_complete;
+    return {};
+  }
+
+  // Succeeds only if every failed read keeps failing while the disk serves other reads.
+  Result<> confirm_bad_sectors(const StoreOptions& options) const {
+    if (probes_.empty()) return {};
+    const TimePoint end_time = Clock::now() + options.bad_sector_timeout;
+    do {
+      if (std::ranges::any_of(probes_, [](const auto& is_readable) { return is_readable(); }))
+        return make_error(ErrorCode::kIo, "part of the log was temporarily unreadable");
+      TRY(check_disk_is_readable(options.directory));
+    } while (Clock::now() < end_time);
+    return {};
+  }
+
+ private:
+  void add_frame(Frame frame) {
+    if (last_frame_) apply_last_frame();
+    if (frame.position != result_.position + 1) return mark_rolled_back();
+    last_frame_ = std::move(frame);
+    may_lack_next_frame_ = false;
+  }
+
+  void apply_last_frame() {
+    apply_operations_(std::exchange(last_frame_, std::nullopt)->operations);
+    ++result_.position;
+  }
+
+  void mark_rolled_back() { result_.is_rolled_back = result_.has_rejected_frame = true; }
+
   // Returns `error` if it is no sign of a bad sector. `is_readable` repeats the read.
-  Result<> add_failure(const Error& error, std::function<bool()> is_readable) {
-    if (error.code != ErrorCode::kIo || probes_.size() == kMaxUnreadableCount)
+  Result<> add_failed_read(const Error& error, std::function<bool()> is_readable) {
+    if (error.code != ErrorCode::kIo || probes_.size() == kMaxFailedReadCount)
       return std::unexpected(error);
-    log_warning("skipping part of the log: {}", error.message);
+    log_warning("the log may have a bad sector: {}", error.message);
     probes_.push_back(std::move(is_readable));
     return {};
   }
 
-  // Fails if an error has passed while the rest of the log was read.
-  Result<> confirm_failures() const {
-    if (std::ranges::none_of(probes_, [](const auto& probe) { return probe(); })) return {};
-    return make_error(ErrorCode::kIo, "part of the log was temporarily unreadable");
-  }
-
- private:
+  const std::function<void(std::string_view)>& apply_operations_;
+  ReplayResult result_;
+  std::optional<Frame> last_frame_;  // Not applied yet.
+  bool may_lack_next_frame_ = false;
   std::vector<std::function<bool()>> probes_;
 };
 
-Result<ReplayResult> replay_frames(const pb::StoreCheckpoint& checkpoint, SegmentSet& segments,
-                                   BlobReader& blobs, UnreadableSectors& unreadable,
-                                   const std::function<void(std::string_view)>& apply_operations) {
-  uint64_t position = checkpoint.position();
-  const auto make_rollback = [&] {
-    return ReplayResult{.position = position, .is_rolled_back = true, .has_rejected_frame = true};
-  };
-  // Only the last frame can be torn. A damaged blob of an earlier frame costs only its own file.
-  std::optional<Frame> last_frame;
-  bool may_lack_next_frame = false;
+}  // namespace
+
+Result<ReplayResult> replay_log(const StoreOptions& options, const pb::StoreCheckpoint& checkpoint,
+                                SegmentSet& segments, BlobReader& blobs,
+                                const std::function<void(std::string_view)>& apply_operations) {
+  LogReplay replay(checkpoint.position(), apply_operations);
   for (const SegmentUsage& segment : segments.list_segments()) {
     if (get_stream(segment.id) != Stream::kLog || segment.id < checkpoint.log_segment()) continue;
     TRY_ASSIGN(const auto file, segments.open_file(segment.id));
     TRY(file->sync_data());  // The process may have died between a write and its sync.
     const uint64_t offset = segment.id == checkpoint.log_segment() ? checkpoint.log_offset() : 0;
-    FrameReader reader(file, checkpoint.frame_salt(), segment.id, offset);
-    while (true) {
-      Result<std::optional<Frame>> frame = reader.read_frame();
-      if (!frame) {
-        TRY(unreadable.add_failure(frame.error(), [reader] { return reader.is_readable(); }));
-        // Behind an invalid block, a segment has only unused space.
-        may_lack_next_frame |= !reader.has_skipped_bytes();
-        reader.skip_block();
-        continue;
-      }
-      if (!*frame) break;
-      if (last_frame) {
-        apply_operations(last_frame->operations);
-        ++position;
-      }
-      if ((*frame)->position != position + 1) return make_rollback();
-      last_frame = *std::move(frame);
-      may_lack_next_frame = false;
-    }
+    TRY(replay.replay_segment(FrameReader(file, checkpoint.frame_salt(), segment.id, offset)));
   }
-  bool is_torn = false;
-  if (last_frame) {
-    const auto check_blobs = [frame = *last_frame, &blobs] {
-      return has_intact_blobs(frame, blobs);
-    };
-    const Result<bool> is_complete = check_blobs();
-    if (!is_complete) {
-      TRY(unreadable.add_failure(is_complete.error(), [=] { return check_blobs().has_value(); }));
-      return make_rollback();
-    }
-    is_torn = !*is_complete;
-    if (!is_torn) {
-      apply_operations(last_frame->operations);
-      ++position;
-    }
-  }
-  if (may_lack_next_frame) return make_rollback();
-  return ReplayResult{.position = position, .has_rejected_frame = is_torn};
-}
-
-}  // namespace
-
-Result<ReplayResult> replay_log(const pb::StoreCheckpoint& checkpoint, SegmentSet& segments,
-                                BlobReader& blobs,
-                                const std::function<void(std::string_view)>& apply_operations) {
-  UnreadableSectors unreadable;
-  TRY_ASSIGN(const ReplayResult result,
-             replay_frames(checkpoint, segments, blobs, unreadable, apply_operations));
-  TRY(unreadable.confirm_failures());
-  return result;
+  TRY(replay.verify_last_frame(blobs));
+  TRY(replay.confirm_bad_sectors(options));
+  return replay.get_result();
 }
 
 }  // namespace cellfs::store

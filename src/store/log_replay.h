@@ -4,6 +4,7 @@
 
 #include "proto/store.pb.h"
 #include "store/blob_reader.h"
+#include "store/options.h"
 
 namespace cellfs::store {
 
@@ -18,8 +19,8 @@ struct ReplayResult {
 
 // Passes the operations of each complete frame after `checkpoint` to `apply_operations`, up to the
 // first gap. Fails if a read error may be temporary.
-Result<ReplayResult> replay_log(const pb::StoreCheckpoint& checkpoint, SegmentSet& segments,
-                                BlobReader& blobs,
+Result<ReplayResult> replay_log(const StoreOptions& options, const pb::StoreCheckpoint& checkpoint,
+                                SegmentSet& segments, BlobReader& blobs,
                                 const std::function<void(std::string_view)>& apply_operations);
 
 }  // namespace cellfs::store

@@ -17,6 +17,8 @@ struct StoreOptions {
   std::optional<uint64_t> reserved_bytes;
   size_t segment_bytes = 64 * kMiB;
   Duration checkpoint_interval = 10s;
+  // How long part of the log must stay unreadable before recovery gives up its commits.
+  Duration bad_sector_timeout = 30s;
 
   size_t get_blob_cache_bytes() const { return cache_bytes / 10 * 6; }
   size_t get_node_cache_bytes() const { return cache_bytes / 10 * 3; }

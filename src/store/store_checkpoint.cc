@@ -41,11 +41,12 @@ Result<> Store::load_checkpoint() {
 Result<> Store::recover() {
   disk_space_.release_ballast();  // Recovery must succeed on a full disk.
   TRY(load_checkpoint());
-  TRY_ASSIGN(const ReplayResult replay,
-             replay_log(checkpoint_, segments_, blob_reader_, [this](std::string_view operations) {
-               apply_operations(operations, /*is_replay=*/true);
-               replay_bytes_ += operations.size();
-             }));
+  TRY_ASSIGN(const ReplayResult replay, replay_log(options_, checkpoint_, segments_, blob_reader_,
+                                                   [this](std::string_view operations) {
+                                                     apply_operations(operations,
+                                                                      /*is_replay=*/true);
+                                                     replay_bytes_ += operations.size();
+                                                   }));
   if (replay.is_rolled_back) {
     log_error("the log of partition {} is damaged: the commits after position {} are lost",
               options_.directory.string(), replay.position);

@@ -12,11 +12,14 @@ std::atomic<int64_t> error_period = 0;  // 0: the error does not recur.
 std::atomic<ino_t> bad_inode = 0;
 std::atomic<off_t> bad_offset = 0;
 std::atomic<int64_t> remaining_bad_read_count = 0;
+std::function<void()> on_bad_read;
 
 bool meets_bad_sector(int descriptor, off_t begin, off_t end) {
   struct stat status{};
-  return begin <= bad_offset && bad_offset < end && fstat(descriptor, &status) == 0 &&
-         status.st_ino == bad_inode && remaining_bad_read_count-- > 0;
+  const bool is_bad = begin <= bad_offset && bad_offset < end && fstat(descriptor, &status) == 0 &&
+                      status.st_ino == bad_inode && remaining_bad_read_count-- > 0;
+  if (is_bad && on_bad_read) on_bad_read();
+  return is_bad;
 }
 
 }  // namespace
@@ -108,10 +111,14 @@ constexpr int64_t kPermanent = INT64_MAX;
 class BadLogSectorTest : public StoreFixture {
  protected:
   BadLogSectorTest() {
+    options_.bad_sector_timeout = 0s;
     crash_store();
     std::filesystem::resize_file(segment_, get_end_offset());  // Drops a confirmation frame.
   }
-  ~BadLogSectorTest() override { bad_inode = 0; }
+  ~BadLogSectorTest() override {
+    bad_inode = 0;
+    on_bad_read = nullptr;
+  }
 
   uint64_t get_end_offset() const { return get_frame_offset(last_) + 4 * kBlockBytes; }
   static uint64_t get_frame_offset(const BlobPointer& blob) {
@@ -164,9 +171,25 @@ TEST_F(BadLogSectorTest, CostsNothingInUnusedSpace) {
   expect_outcome(2, /*is_rolled_back=*/false);
 }
 
-TEST_F(BadLogSectorTest, CostsNothingIfItBecomesReadableDuringTheReplay) {
-  EXPECT_EQ(get_error_code(open_with_bad_sector(get_frame_offset(first_), 12)), ErrorCode::kIo);
+TEST_F(BadLogSectorTest, CostsNothingIfItBecomesReadableWithinTheTimeout) {
+  options_.bad_sector_timeout = 1h;
+  EXPECT_EQ(get_error_code(open_with_bad_sector(get_frame_offset(first_), 30)), ErrorCode::kIo);
   ASSERT_OK(open_with_bad_sector(get_frame_offset(first_), 3));
+  expect_outcome(2, /*is_rolled_back=*/false);
+}
+
+TEST_F(BadLogSectorTest, CostsNothingIfTheCheckpointIsUnreadableToo) {
+  const Path detached = directory_.get_path() / "detached";
+  on_bad_read = [&] {
+    if (!std::filesystem::exists(detached)) std::filesystem::copy(options_.directory, detached);
+    for (const char* name : {"checkpoint", "checkpoint.copy"})
+      std::filesystem::resize_file(options_.directory / name, 1);
+  };
+  EXPECT_FALSE(open_with_bad_sector(get_frame_offset(last_), kPermanent));
+  std::filesystem::copy(
+      detached, options_.directory,
+      std::filesystem::copy_options::overwrite_existing | std::filesystem::copy_options::recursive);
+  ASSERT_OK(open_with_bad_sector(0, 0));
   expect_outcome(2, /*is_rolled_back=*/false);
 }
 
