@@ -7,6 +7,7 @@ import os
 import subprocess
 import tempfile
 import tomllib
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -58,15 +59,15 @@ class LoadResult:
         return summary if self.meets_latency_limit() else f"{summary}, FAILED"
 
 
-def run_workload(workload: Workload, *options: object) -> LoadResult:
-    """Passes `options` to `cellfs-load run`. Raises RuntimeError on a violation or a failure."""
+def run_workload(workload: Workload, *options: object, launcher: Sequence[str] = ()) -> LoadResult:
+    """Runs `launcher cellfs-load run options`. Raises RuntimeError on a violation or a failure."""
     with tempfile.TemporaryDirectory(prefix="cellfs-bench-") as directory:
         workload_path = Path(directory, "workload.toml")
         workload_path.write_text(format_toml_pairs(workload, "\n"))
         result_path = Path(directory, "result.json")
         process = subprocess.run(
-            [BIN_DIRECTORY / "cellfs-load", "run", workload_path, "--directory", directory,
-             "--output", result_path, *map(str, options)],
+            [*launcher, BIN_DIRECTORY / "cellfs-load", "run", workload_path,
+             "--directory", directory, "--output", result_path, *map(str, options)],
             capture_output=True, text=True, env={**os.environ, "SPDLOG_LEVEL": "warn"},
         )
         if not result_path.exists():

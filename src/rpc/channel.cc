@@ -120,7 +120,8 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
     } while (sent_calls.contains(header.call_id));
     header.timeout_ms = std::clamp<int64_t>((queued.call.deadline - now) / 1ms + 1, 0, UINT32_MAX);
     std::memcpy(queued.frame.get_data(), &header, sizeof(header));
-    connection->send_frame(std::move(queued.frame));
+    const bool may_wait = queued.call.credit_cost > 0 && used_credit_count > 0;
+    connection->send_frame(std::move(queued.frame), may_wait);
     queued.call.send_time = now;
     queued.call.sequence = last_sequence;
     used_credit_count += queued.call.credit_cost;
@@ -164,6 +165,7 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
   void handle_frame(const FrameHeader& header, std::string_view payload) override {
     const auto self = shared_from_this();
     credit_count = std::max<uint32_t>(header.credit_count, 1);
+    connection->set_send_interval(header.timeout_ms * 1ms);
     switch (header.type) {
       case FrameType::kReply:
         complete_call(header.call_id, payload);
@@ -179,6 +181,9 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
         break;
       case FrameType::kResume:
         awaits_resume = false;
+        break;
+      case FrameType::kProbe:
+        connection->send_frame(*encode_frame({.type = FrameType::kProbe}));
         break;
       case FrameType::kNotification:
         if (on_notification) on_notification(header.method_id, payload);

@@ -27,10 +27,11 @@ ClientConnection::ClientConnection(EventLoop& loop, std::shared_ptr<ClientTlsCon
   });
 }
 
-void ClientConnection::send_frame(Buffer frame) {
+void ClientConnection::send_frame(Buffer frame, bool may_wait) {
   if (!has_received_) return early_output_.append(frame.get_view());
   transport_->queue_frame(std::move(frame));
-  schedule_transfer();
+  if (!may_wait || send_interval_ == 0s) return schedule_transfer();
+  send_timer_.start_at(next_send_time_, [this] { schedule_transfer(); });
 }
 
 void ClientConnection::set_paused(bool is_paused) {
@@ -102,6 +103,7 @@ Result<> ClientConnection::receive_frames() {
 
 Result<> ClientConnection::send_frames() {
   TRY_ASSIGN(const size_t size, transport_->send());
+  if (size > 0 && send_interval_ > 0s) next_send_time_ = Clock::now() + send_interval_;
   // On a slow link a ping waits behind a long upload, whose progress must count instead.
   // The first send shows that the peer has accepted the connection, perhaps after many lost SYNs.
   if (size > 0 && (transport_->get_unsent_size() > 0 || !has_received_))

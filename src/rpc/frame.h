@@ -32,6 +32,7 @@ enum class FrameType : uint16_t {
   kCredit = 10,
   kReset = 11,
   kResume = 12,
+  kProbe = 13,
 };
 
 struct FrameHeader {
@@ -40,6 +41,7 @@ struct FrameHeader {
   uint16_t credit_count = 0;  // In every frame from the server.
   uint32_t call_id = 0;
   uint32_t method_id = 0;
+  // In a call, the time until its deadline. From the server, the send interval.
   uint32_t timeout_ms = 0;
 };
 static_assert(sizeof(FrameHeader) == 20 && std::endian::native == std::endian::little);

@@ -183,6 +183,9 @@ void Server::collect_status(pb::ServerStatus& status) const {
   add_metric(status, "cellfs_rpc_memory_bytes", state_->sum_metric(&ShardMetrics::memory_bytes));
   add_metric(status, "cellfs_rpc_waiting_connections",
              state_->sum_metric(&ShardMetrics::waiting_connection_count));
+  add_metric(status, "cellfs_rpc_link_delay_seconds", to_seconds(context.link.get_delay()));
+  const double rate_limit = context.link.get_user_rate_limit();
+  add_metric(status, "cellfs_rpc_link_user_limit_bytes_per_second", rate_limit == kUnlimitedRate ? 0 : rate_limit);
   for (int reason = 0; reason < pb::RefusalReason_ARRAYSIZE; ++reason) {
     const double count = state_->sum_metric(
         [reason](ShardMetrics& metrics) -> auto& { return metrics.refusal_counts[reason]; });

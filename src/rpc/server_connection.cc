@@ -48,6 +48,9 @@ void ServerConnection::handle_ready() {
 void ServerConnection::schedule_turn() {
   if (is_in_turn_) return;
   const TimePoint now = Clock::now();
+  if (pacer_ && !is_flush_scheduled_ && last_call_class_ != pb::CALL_CLASS_CONTROL) {
+    pacer_->request_grant(now);
+  }
   const bool awaits_client = is_output_full() && !transport_->can_send();
   const std::optional<TimePoint> ready_time =
       wait_clock_.update_work({.can_receive = !awaits_client && transport_->can_receive(),
@@ -104,6 +107,7 @@ void ServerConnection::serve_client(const Turn& turn) {
     return close();
   }
   apply_backpressure(turn.start_time);
+  if (pacer_ && !is_flush_scheduled_) pacer_->finish_transfers(turn.start_time);
   update_buffer_size();
   schedule_turn();
 }
@@ -148,13 +152,19 @@ Result<> ServerConnection::receive_frames(const Turn& turn) {
   receive_time_.store(now, std::memory_order_relaxed);
   executed_call_count_ = 0;
   const bool has_backlog = transport_->can_receive() || transport_->has_partial_frame();
-  const Duration wait = wait_clock_.record_receive(has_backlog, now);
+  Duration wait = wait_clock_.record_receive(has_backlog, now);
+  if (pacer_) {
+    pacer_->record_receive(received_size);
+    wait += pacer_->get_pause_duration();
+  }
   if (phase_ == Phase::kEstablished) credit_window_.record_wait(wait, has_backlog);
   return {};
 }
 
 Result<> ServerConnection::send_output(TimePoint now) {
+  if (pacer_ && pacer_->try_start_probe(now)) send_frame(FrameType::kProbe);
   TRY_ASSIGN(const size_t sent_size, transport_->send());
+  if (pacer_) pacer_->record_send(sent_size, now);
   transferred_bytes_ += sent_size;
   wait_clock_.record_send(transport_->get_unsent_size() > 0, now);
   return {};
@@ -212,6 +222,8 @@ Result<> ServerConnection::handle_connection_frame(const FrameHeader& header,
     send_frame(FrameType::kCredit);
   } else if (header.type == FrameType::kResume && std::exchange(is_discarding_, false)) {
     send_frame(FrameType::kResume);
+  } else if (header.type == FrameType::kProbe && pacer_) {
+    pacer_->record_probe_reply(wait_clock_.get_arrival_time(Clock::now()));
   } else {
     return make_error(ErrorCode::kInvalidArgument, "unexpected frame type {}",
                       std::to_underlying(header.type));
@@ -241,7 +253,11 @@ void ServerConnection::queue_frame(Buffer frame, bool is_refusal) {
               sizeof(credit_count));
   // The client ends up with the count of the frames that a refusal overtakes, if there are any.
   granted_credit_count_ = is_refusal ? std::min(granted_credit_count_, credit_count) : credit_count;
-
+  if (pacer_) {
+    const uint32_t send_interval_ms = to_milliseconds(pacer_->get_pause_duration());
+    std::memcpy(frame.get_data() + offsetof(FrameHeader, timeout_ms), &send_interval_ms,
+                sizeof(send_interval_ms));
+  }
   const bool was_idle = transport_->get_unsent_size() == 0;
   is_refusal ? transport_->queue_urgent_frame(std::move(frame))
              : transport_->queue_frame(std::move(frame));
@@ -263,6 +279,7 @@ void ServerConnection::flush_output() {
   if (transport_->get_unsent_size() <= kMaxRecordContentBytes) {
     const TimePoint start_time = Clock::now();
     if (!send_output(start_time)) return close();
+    if (pacer_) pacer_->finish_transfers(start_time);
     update_buffer_size();
     const Duration cost = std::min(Clock::now() - start_time, kTurnQuantum);
     charge_cost(get_flow(), cost);
@@ -347,6 +364,7 @@ void ServerConnection::close() {
   if (phase == Phase::kEstablished) shard_->get_context().clients.remove_client(digests_, *this);
   shard_->get_scheduler().cancel(*this);
   timer_.cancel();
+  pacer_.reset();
   transport_.reset();
   update_buffer_size();
   shard_->remove_connection(*this, *account_);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "rpc/link_pacer.h"
 #include "rpc/shard.h"
 #include "rpc/transport.h"
 #include "rpc/wait_clock.h"
@@ -137,6 +138,7 @@ class ServerConnection : public Peer,
   size_t buffer_size_ = 0;        // As charged to the account.
   size_t transferred_bytes_ = 0;  // Since the last check of progress.
   std::optional<Transport> transport_;
+  std::unique_ptr<LinkPacer> pacer_;  // Only while established with another machine.
   Timer timer_;
 
   const uint64_t id_;

@@ -1,6 +1,7 @@
 // A connection's way from its ClientHello to an authenticated session.
 #include "rpc/refusal.h"
 #include "rpc/server_connection.h"
+#include "rpc/socket.h"
 
 namespace cellfs::rpc {
 namespace {
@@ -55,6 +56,10 @@ Result<> ServerConnection::register_session(SessionId session) {
   account_ = shard_->assign_account(*this, *identity_);
   phase_ = Phase::kEstablished;
   timer_.cancel();
+  if (!is_peer_local(transport_->get_socket())) {
+    pacer_ = std::make_unique<LinkPacer>(*account_->link_queue, *transport_,
+                                         [this] { schedule_turn(); });
+  }
   ++shard_->get_metrics().handshake_count;
   shard_->get_handshakes().release_slot(Clock::now());
   return {};

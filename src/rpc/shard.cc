@@ -60,6 +60,7 @@ bool Shard::is_current_thread() const { return current_shard == this; }
 void Shard::publish_heartbeat() {
   metrics_.memory_bytes = memory_budget_.get_used_bytes();
   metrics_.waiting_connection_count = scheduler_.get_waiting_count();
+  context_->link.update_limit(Clock::now());
   metrics_.next_heartbeat_time = Clock::now() + kHeartbeatInterval;
   heartbeat_timer_.start_at(metrics_.next_heartbeat_time, [this] { publish_heartbeat(); });
 }
@@ -107,6 +108,7 @@ std::shared_ptr<Account> Shard::assign_account(ServerConnection& connection,
     account = std::make_shared<Account>();
     account->user = identity.user;
     account->name = identity.name;
+    account->link_queue = std::make_unique<LinkQueue>(loop_, context_->link, traffic_counter_, identity.user);
     apply_cap(*account);
   }
   account->connections.insert(

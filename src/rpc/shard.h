@@ -11,13 +11,14 @@
 #include "rpc/admission.h"
 #include "rpc/client_table.h"
 #include "rpc/handshake_queue.h"
+#include "rpc/link_pacer.h"
 #include "rpc/load_sample.h"
 #include "rpc/server.h"
 #include "rpc/turn_scheduler.h"
 
 namespace cellfs::rpc {
 
-// Shared by all threads. Only the last three members change after Server::start.
+// Shared by all threads. Only the last four members change after Server::start.
 struct ServerContext {
   struct Method {
     pb::CallClass call_class;
@@ -31,6 +32,7 @@ struct ServerContext {
   std::vector<std::function<void(const std::shared_ptr<Peer>&)>> disconnect_handlers;
 
   ClientTable clients;
+  LinkMonitor link;
   std::atomic<size_t> connection_count = 0;
   std::atomic<uint64_t> accepted_count = 0;
 };
@@ -41,6 +43,7 @@ struct Account {
   ConcurrencyLimit concurrency;
   int64_t memory_bytes = 0;
   std::shared_ptr<RateCap> cap;
+  std::unique_ptr<LinkQueue> link_queue;  // Null for the unauthenticated.
   PrincipalId user{};
   std::string name;
   std::unordered_set<std::shared_ptr<ServerConnection>> connections;  // The open ones.
@@ -111,6 +114,7 @@ class Shard : public std::enable_shared_from_this<Shard> {
   TimePoint eviction_paid_time_;  // When the budget will have covered all past evictions.
   std::vector<std::shared_ptr<LoadSample>> samples_;
   ShardMetrics metrics_;
+  TrafficCounter traffic_counter_{context_->link};
   Timer heartbeat_timer_{loop_};
 
   // Connections that are not yet authenticated share one account, which is also in accounts_.

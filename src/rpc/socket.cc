@@ -1,8 +1,9 @@
 #include "rpc/socket.h"
 
+#include <linux/sockios.h>
+#include <linux/tcp.h>
 #include <netdb.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 
@@ -36,6 +37,11 @@ Result<AddressList> resolve_address(const std::string& address, int flags) {
   }
   freeaddrinfo(entries);
   return addresses;
+}
+
+// The port has the same offset in IPv4 and IPv6 addresses.
+in_port_t& get_port_field(SocketAddress& address) {
+  return reinterpret_cast<sockaddr_in*>(&address.storage)->sin_port;
 }
 
 void set_option(const FileDescriptor& socket, int level, int name, int value) {
@@ -116,8 +122,7 @@ void defer_accept(const FileDescriptor& listener) {
 uint16_t get_local_port(int socket) {
   SocketAddress address;
   CHECK(getsockname(socket, address.get_pointer(), &address.size) == 0);
-  // The port has the same offset in IPv4 and IPv6 addresses.
-  return ntohs(reinterpret_cast<const sockaddr_in*>(&address.storage)->sin_port);
+  return ntohs(get_port_field(address));
 }
 
 std::string format_peer_address(int socket) {
@@ -133,6 +138,15 @@ std::string format_peer_address(int socket) {
                                                : fmt::format("{}:{}", host.data(), port.data());
 }
 
+bool is_peer_local(int socket) {
+  SocketAddress local;
+  SocketAddress peer;
+  getsockname(socket, local.get_pointer(), &local.size);
+  getpeername(socket, peer.get_pointer(), &peer.size);
+  get_port_field(peer) = get_port_field(local);
+  return std::memcmp(local.get_pointer(), peer.get_pointer(), local.size) == 0;
+}
+
 std::string peek_input(int socket) {
   std::string bytes(kPeekBytes, '\0');
   bytes.resize(std::max<ssize_t>(recv(socket, bytes.data(), bytes.size(), MSG_PEEK), 0));
@@ -143,6 +157,28 @@ size_t get_unread_size(int socket) {
   int size = 0;
   ioctl(socket, FIONREAD, &size);
   return size;
+}
+
+size_t get_unacknowledged_size(int socket) {
+  int size = 0;
+  ioctl(socket, SIOCOUTQ, &size);
+  return size;
+}
+
+RoundTripTimes get_round_trip_times(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return {.minimum = info.tcpi_min_rtt * 1us, .average = info.tcpi_rtt * 1us};
+}
+
+void limit_receive_window(int socket, size_t size) {
+  int segment_size = 0;
+  socklen_t option_size = sizeof(segment_size);
+  getsockopt(socket, IPPROTO_TCP, TCP_MAXSEG, &segment_size, &option_size);
+  // A smaller window would wait for delayed ACKs and window probes.
+  const int value = std::clamp<size_t>(size, 4 * segment_size, INT_MAX);
+  setsockopt(socket, IPPROTO_TCP, TCP_WINDOW_CLAMP, &value, sizeof(value));
 }
 
 void send_last_bytes(int socket, std::string_view bytes) {

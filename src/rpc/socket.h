@@ -19,6 +19,12 @@ struct SocketAddress {
 
 using AddressList = std::vector<SocketAddress>;
 
+// The kernel's measurements of a connection.
+struct RoundTripTimes {
+  Duration minimum;  // Of the last minutes.
+  Duration average;
+};
+
 // Resolves one HOST:PORT without blocking the loop. Destroying it cancels the callback, which
 // otherwise runs on the loop, never inside the constructor.
 class AddressResolver {
@@ -46,11 +52,17 @@ void defer_accept(const FileDescriptor& listener);
 uint16_t get_local_port(int socket);
 // The peer's HOST:PORT.
 std::string format_peer_address(int socket);
+// Whether the peer is on this machine.
+bool is_peer_local(int socket);
 bool is_closed_by_peer(int socket);
 // The first bytes that have arrived. They stay in the socket.
 std::string peek_input(int socket);
 // The bytes in the kernel's receive buffer.
 size_t get_unread_size(int socket);
+// The bytes in the kernel's send buffer.
+size_t get_unacknowledged_size(int socket);
+RoundTripTimes get_round_trip_times(int socket);
+void limit_receive_window(int socket, size_t size);
 // Best effort, for a socket that is about to be closed.
 void send_last_bytes(int socket, std::string_view bytes);
 

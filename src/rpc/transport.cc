@@ -32,11 +32,11 @@ Result<size_t> Transport::receive() {
   thread_local std::vector<char> ciphertext(kMaxRecordBytes + kChunkBytes);
   if (cipher_) cipher_->prefetch_keys();  // They arrive during the system call.
   const size_t prefix_size = partial_record_.get_size();
-  const ssize_t size = recv(socket_.get(), ciphertext.data() + prefix_size, kChunkBytes, 0);
+  const ssize_t size = recv(socket_.get(), ciphertext.data() + prefix_size, transfer_limit_, 0);
   if (size == 0) return make_error(ErrorCode::kUnavailable, "the peer closed the connection");
   if (size < 0 && errno != EAGAIN) return make_system_error(errno, "receive");
   // A short read has drained the socket, which saves the read that would return EAGAIN.
-  is_readable_ = size == kChunkBytes || (size > 0 && is_closed_by_peer_);
+  is_readable_ = std::cmp_equal(size, transfer_limit_) || (size > 0 && is_closed_by_peer_);
   if (size < 0) return 0;
 
   partial_record_.get_view().copy(ciphertext.data(), prefix_size);
@@ -107,7 +107,7 @@ void Transport::drop_discarded_input() {
 }
 
 bool Transport::can_send() const {
-  return is_writable_ && (!sealed_output_.is_empty() || (cipher_ && !output_.is_empty()));
+  return is_writable_ && transfer_limit_ > 0 && (!sealed_output_.is_empty() || (cipher_ && !output_.is_empty()));
 }
 
 void Transport::seal_next_chunk() {
@@ -127,7 +127,7 @@ void Transport::seal_next_chunk() {
 Result<size_t> Transport::send() {
   if (!can_send()) return 0;
   if (cipher_ && sealed_output_.get_size() < kMaxRecordBytes) seal_next_chunk();
-  const std::string_view bytes = sealed_output_.get_view();
+  const std::string_view bytes = sealed_output_.get_view().substr(0, transfer_limit_);
   const ssize_t result = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (result < 0 && errno != EAGAIN) return make_system_error(errno, "send");
   const size_t size = std::max<ssize_t>(result, 0);

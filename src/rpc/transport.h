@@ -28,7 +28,10 @@ class Transport : private Watcher {
   bool has_started_handshake() const { return handshake_ || cipher_; }
   const std::string& get_channel_binding() const { return channel_binding_; }
 
-  bool can_receive() const { return is_readable_; }
+  // Lowers the most that one `receive` or `send` transfers. At 0, neither is possible.
+  void set_transfer_limit(size_t size) { transfer_limit_ = std::min(size, kChunkBytes); }
+
+  bool can_receive() const { return is_readable_ && transfer_limit_ > 0; }
   bool is_closed_by_peer() const { return is_closed_by_peer_; }
   // Returns the number of bytes that it read.
   Result<size_t> receive();
@@ -64,6 +67,7 @@ class Transport : private Watcher {
 
   EventLoop& loop_;
   FileDescriptor socket_;
+  size_t transfer_limit_ = kChunkBytes;
   bool is_readable_ = false;
   bool is_writable_ = false;
   bool is_closed_by_peer_ = false;
