@@ -103,18 +103,21 @@ void LinkController::update_rates(Duration interval) {
 
 Duration LinkController::estimate_delay() const {
   const Duration delay = find_quantile(samples_, kProbe, kProbeQuantile).value_or(0s);
-  if (count_users(samples_ | std::views::filter(is_probe)) >= kMinUnconfirmedUserCount) return delay;
+  if (count_users(samples_ | std::views::filter(is_probe)) >= kMinUnconfirmedUserCount)
+    return delay;
   return std::min(find_quantile(samples_, kProbe, 0).value_or(0s),
                   find_quantile(samples_, kTcp, 0).value_or(delay));
 }
 
 // Wireless clients, for example, always show some delay. It is not the link's if it is there while
-// nobody is limited, if it survives the lowest limit, or if the heaviest connections do not have it.
+// nobody is limited, if it survives the lowest limit, or if the heaviest connections do not have
+// it.
 void LinkController::update_baseline_delay() {
-  const bool is_regulated =
-      user_rate_limit_ < 2 * max_user_rate_ && user_rate_limit_ > 2 * kMinUserRateLimit &&
-      total_rate_ >= kMinTotalRate;
-  const Duration link_delay = is_regulated ? find_quantile(samples_, kTcp, 0.5).value_or(delay_) : 0s;
+  const bool is_regulated = user_rate_limit_ < 2 * max_user_rate_ &&
+                            user_rate_limit_ > 2 * kMinUserRateLimit &&
+                            total_rate_ >= kMinTotalRate;
+  const Duration link_delay =
+      is_regulated ? find_quantile(samples_, kTcp, 0.5).value_or(delay_) : 0s;
   // The TCP samples lag behind a growing queue, so only a large difference counts.
   if (!is_regulated || 4 * link_delay < std::min(delay_, mean_delay_)) {
     const Duration error = delay_ - link_delay - baseline_delay_;
@@ -128,7 +131,8 @@ void LinkController::adjust_limit(Duration previous_delay, Duration interval) {
   const Duration target_delay = get_target_delay();
   const bool is_idle = 2 * delay_ < baseline_delay_ + target_delay || total_rate_ < kMinTotalRate;
   const bool is_congested = !is_idle && delay_ > std::max(kMinOnsetDelay, 5 * baseline_delay_);
-  idle_interval_count_ = std::clamp(idle_interval_count_ + (is_idle ? 1 : -1), 0, kMaxIdleIntervalCount);
+  idle_interval_count_ =
+      std::clamp(idle_interval_count_ + (is_idle ? 1 : -1), 0, kMaxIdleIntervalCount);
   if (is_congested) idle_interval_count_ = 0;
 
   // The queue grows by the fraction by which the traffic exceeds the link's capacity.

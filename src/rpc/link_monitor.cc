@@ -31,8 +31,7 @@ void LinkMonitor::record_traffic(PrincipalId user, size_t byte_count) {
 
 // Threads that race here start a probe each, which is harmless.
 bool LinkMonitor::try_start_probe(LinkShare& share, TimePoint now) {
-  if (now < next_probe_time_.load() || !has_unprobed_traffic_ ||
-      !share.try_start_probe(now)) {
+  if (now < next_probe_time_.load() || !has_unprobed_traffic_ || !share.try_start_probe(now)) {
     return false;
   }
   next_probe_time_ = now + kSampleInterval;

@@ -41,7 +41,8 @@ void LinkPacer::start_grant(size_t reserved_cost, Duration pause_duration) {
 
 void LinkPacer::record_receive(size_t byte_count) {
   record_transfer(byte_count);
-  if (is_window_limited_ && (byte_count > kMinUploadBytes || queue_.get_rate_limit() == kUnlimitedRate)) {
+  if (is_window_limited_ &&
+      (byte_count > kMinUploadBytes || queue_.get_rate_limit() == kUnlimitedRate)) {
     update_receive_window();
   }
 }
@@ -99,12 +100,17 @@ void LinkPacer::record_probe_reply(TimePoint arrival_time) {
   const std::optional<Probe> probe = std::exchange(probe_, std::nullopt);
   if (!probe || probe->was_paused || probe->byte_count > kLargeTransferBytes) return;
   const Duration min_round_trip_time = get_round_trip_times(transport_.get_socket()).minimum;
-  queue_.record_sample(DelaySample::Source::kProbe, arrival_time - probe->send_time - min_round_trip_time);
+  queue_.record_sample(DelaySample::Source::kProbe,
+                       arrival_time - probe->send_time - min_round_trip_time);
 }
 
 LinkQueue::LinkQueue(EventLoop& loop, LinkMonitor& monitor, TrafficCounter& traffic_counter,
                      PrincipalId user)
-    : monitor_(monitor), traffic_counter_(traffic_counter), user_(user), share_(monitor.get_share(user)), timer_(loop) {}
+    : monitor_(monitor),
+      traffic_counter_(traffic_counter),
+      user_(user),
+      share_(monitor.get_share(user)),
+      timer_(loop) {}
 
 void LinkQueue::add_pacer(LinkPacer& pacer, TimePoint now) {
   pacers_.push_back(pacer);

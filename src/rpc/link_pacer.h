@@ -61,7 +61,8 @@ class LinkPacer : public boost::intrusive::list_base_hook<> {
   std::function<void()> on_resume_;
 };
 
-// One user's paused connections on one loop. They resume in order, as fast as the rate limit allows.
+// One user's paused connections on one loop. They resume in order, as fast as the rate limit
+// allows.
 class LinkQueue {
  public:
   LinkQueue(EventLoop& loop, LinkMonitor& monitor, TrafficCounter& traffic_counter,

@@ -185,7 +185,8 @@ void Server::collect_status(pb::ServerStatus& status) const {
              state_->sum_metric(&ShardMetrics::waiting_connection_count));
   add_metric(status, "cellfs_rpc_link_delay_seconds", to_seconds(context.link.get_delay()));
   const double rate_limit = context.link.get_user_rate_limit();
-  add_metric(status, "cellfs_rpc_link_user_limit_bytes_per_second", rate_limit == kUnlimitedRate ? 0 : rate_limit);
+  add_metric(status, "cellfs_rpc_link_user_limit_bytes_per_second",
+             rate_limit == kUnlimitedRate ? 0 : rate_limit);
   for (int reason = 0; reason < pb::RefusalReason_ARRAYSIZE; ++reason) {
     const double count = state_->sum_metric(
         [reason](ShardMetrics& metrics) -> auto& { return metrics.refusal_counts[reason]; });

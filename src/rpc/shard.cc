@@ -108,7 +108,8 @@ std::shared_ptr<Account> Shard::assign_account(ServerConnection& connection,
     account = std::make_shared<Account>();
     account->user = identity.user;
     account->name = identity.name;
-    account->link_queue = std::make_unique<LinkQueue>(loop_, context_->link, traffic_counter_, identity.user);
+    account->link_queue =
+        std::make_unique<LinkQueue>(loop_, context_->link, traffic_counter_, identity.user);
     apply_cap(*account);
   }
   account->connections.insert(

@@ -107,7 +107,8 @@ void Transport::drop_discarded_input() {
 }
 
 bool Transport::can_send() const {
-  return is_writable_ && transfer_limit_ > 0 && (!sealed_output_.is_empty() || (cipher_ && !output_.is_empty()));
+  return is_writable_ && transfer_limit_ > 0 &&
+         (!sealed_output_.is_empty() || (cipher_ && !output_.is_empty()));
 }
 
 void Transport::seal_next_chunk() {

@@ -95,7 +95,8 @@ class Simulation {
     const Duration mean_noise = user < scenario.distant_user_count ? scenario.distant_delay : 100us;
     const auto delay = std::chrono::duration_cast<Duration>(
         queue_delay_ + mean_noise * std::exponential_distribution()(random_));
-    probes_.emplace(now_ + delay, DelaySample{PrincipalId(user), DelaySample::Source::kProbe, delay});
+    probes_.emplace(now_ + delay,
+                    DelaySample{PrincipalId(user), DelaySample::Source::kProbe, delay});
     while (!probes_.empty() && probes_.begin()->first <= now_) {
       controller_.record_sample(probes_.extract(probes_.begin()).mapped());
     }
