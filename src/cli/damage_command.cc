@@ -29,7 +29,7 @@ class DamageVolume : public ToolCommand {
     const std::string& server = request.is_replica() ? replica_server_ : lookup.volume().server();
     CO_TRY_ASSIGN(const auto reply, co_await tool.call<pb::DamageVolume>(server, request));
     print_result(describe_ranges(reply.ranges()), context.options.prints_json);
-    co_return Result<>();
+    co_return {};
   }
 
   std::string name_;

@@ -47,7 +47,7 @@ class ImportVolume : public ImportCommand {
                  {"access_changes", Json::array()}};
     append_access_changes(target_.name, report, json["access_changes"]);
     print_result(json, context.options.prints_json);
-    co_return Result<>();
+    co_return {};
   }
 
   ImportTarget target_;

@@ -30,7 +30,7 @@ class ControlCommand : public CellCommand {
     if (!server_name_.empty()) {
       CO_TRY_ASSIGN(const auto server, co_await context.find_server(server_name_));
       endpoints_.push_back({server.name(), server.control_address()});
-      co_return Result<>();
+      co_return {};
     }
     CO_TRY_ASSIGN(const auto reply, co_await context.location.list_servers(
                                         client::Consistency::kAnyMember, context.get_deadline()));
@@ -38,7 +38,7 @@ class ControlCommand : public CellCommand {
       if (server.kind() != pb::SERVER_KIND_FILE) continue;
       endpoints_.push_back({server.name(), server.control_address()});
     }
-    co_return Result<>();
+    co_return {};
   }
 
   template <typename Method>
@@ -86,7 +86,7 @@ class ShowTop : public ControlCommand {
       print_result(report, context.options.prints_json);
       std::fflush(stdout);
     }
-    co_return Result<>();
+    co_return {};
   }
 
   Task<Result<Json>> take_sample(Context& context) {
@@ -237,7 +237,7 @@ class CapUser : public SetUserCap {
     if (reply && reply->principals_size() == 1 && reply->principals(0).id() == 0) {
       co_return make_error(ErrorCode::kNotFound, "no user '{}'", request_.user());
     }
-    co_return Result<>();
+    co_return {};
   }
 
   uint64_t calls_per_second_ = 0;

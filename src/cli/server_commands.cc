@@ -60,7 +60,7 @@ class ShowServer : public ServerCommand {
       json["metrics"].push_back({{"name", format_metric_name(metric)}, {"value", metric.value()}});
     }
     print_result(json, context.options.prints_json);
-    co_return Result<>();
+    co_return {};
   }
 
   Task<Result<>> explain_failure(Context& context, Error error) {
@@ -87,7 +87,7 @@ class ControlServer : public ServerCommand {
     request.set_is_forced(is_forced_);
     CO_TRY(
         co_await call_supervisor<pb::ControlServer>(context, request, context.get_deadline(2min)));
-    co_return Result<>();
+    co_return {};
   }
 
   bool is_forced_ = false;
@@ -106,7 +106,7 @@ class ShowLogs : public ServerCommand {
                                         context, request, context.get_deadline()));
     print_result(std::vector(reply.lines().begin(), reply.lines().end()),
                  context.options.prints_json);
-    co_return Result<>();
+    co_return {};
   }
 
   uint64_t line_count_ = 100;

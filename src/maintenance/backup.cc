@@ -214,7 +214,7 @@ class Backup : public VolumeVisitor {
     } else if (plan.is_needed) {
       CO_TRY(co_await tool_.run_on_worker([&] { return batcher_.add_dump(plan.entry, {}); }));
     }
-    co_return Result<>();
+    co_return {};
   }
 
   Task<> back_up_volume(Visit& visit, PlannedDump plan) {

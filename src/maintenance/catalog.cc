@@ -16,9 +16,8 @@ Result<std::unique_ptr<Catalog>> Catalog::open(const Path& path) {
            "PRAGMA busy_timeout = 60000",
            "PRAGMA journal_mode = WAL",
            "PRAGMA synchronous = NORMAL",
-           ("CREATE TABLE IF NOT EXISTS dumps (pack_id INTEGER, position INTEGER, volume_id "
-            "INTEGER, "
-            "volume_name BLOB, time_ns INTEGER, entry BLOB, checksum INTEGER, "
+           ("CREATE TABLE IF NOT EXISTS dumps (pack_id INTEGER, position INTEGER, "
+            "volume_id INTEGER, volume_name BLOB, time_ns INTEGER, entry BLOB, checksum INTEGER, "
             "PRIMARY KEY (pack_id, position))"),
            "CREATE INDEX IF NOT EXISTS dumps_by_volume ON dumps (volume_id, time_ns)",
            "CREATE INDEX IF NOT EXISTS dumps_by_name ON dumps (volume_name, time_ns)",

@@ -91,20 +91,20 @@ class Check : public VolumeVisitor {
       problems = {"marked for repair"};
 
     const std::string name = describe_copy(volume, server);
-    if (problems.empty() && !report_.damaged_volumes.contains(name)) co_return Result<>();
+    if (problems.empty() && !report_.damaged_volumes.contains(name)) co_return {};
     DamagedVolume& damage =
         report_.damaged_volumes.try_emplace(name, server, problems).first->second;
     damage.remaining_problems = problems;
-    if (problems.empty()) co_return Result<>();
+    if (problems.empty()) co_return {};
     if (volume.is_replica()) {
       damage.actions = {"the server fetches the release again"};
-      co_return Result<>();
+      co_return {};
     }
     CO_TRY_ASSIGN(const RepairReport repair,
                   co_await repair_volume(tool_, options_.repository, server, volume, result));
     damage.actions.insert(damage.actions.end(), repair.actions.begin(), repair.actions.end());
     damage.remaining_problems = list_problems(repair.remaining_damage);
-    co_return Result<>();
+    co_return {};
   }
 
   Tool& tool_;

@@ -106,7 +106,7 @@ class ServerRecovery {
     std::ranges::sort(pending_, {}, [&](const pb::VolumeEntry& entry) {
       return (*volumes)[entry.id()].refused_call_count();
     });
-    co_return Result<>();
+    co_return {};
   }
 
   Result<> select_retired_volumes() {
@@ -140,7 +140,7 @@ class ServerRecovery {
                   co_await restore_chain(tool_, repository_, std::move(chain),
                                          {entry.name(), options_.target_server}));
     CO_TRY(check_no_damage(report.damaged_bytes));
-    if (!options_.releases_volumes || entry.replicas().empty()) co_return Result<>();
+    if (!options_.releases_volumes || entry.replicas().empty()) co_return {};
     co_return co_await tool_.release_volume(VolumeId{entry.id()});
   }
 

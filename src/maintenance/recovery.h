@@ -24,8 +24,8 @@ Task<Result<RestoreReport>> restore_chain(Tool& tool, const Repository& reposito
 
 struct RecoveryOptions {
   std::string server;  // Empty: every server.
-  std::string
-      target_server;  // Empty: each volume's own. Another requires that its store is retired.
+  // Empty: each volume's own. Another requires that its store is retired.
+  std::string target_server;
   Shard shard;
   int64_t time_ns = INT64_MAX;
   bool releases_volumes = false;  // For read-only copies that were lost too.

@@ -105,7 +105,7 @@ class Repair {
         return read_replica(replica.server(), collector);
       }));
     }
-    co_return Result<>();
+    co_return {};
   }
 
   Task<Result<>> read_replica(std::string server, ReplacementCollector& collector) {
@@ -132,7 +132,7 @@ class Repair {
       auto replacements = collector.take_replacements();
       if (!replacements.empty()) CO_TRY(co_await apply_repair(std::move(replacements)));
     }
-    co_return Result<>();
+    co_return {};
   }
 
   // Without replacements, rebuilds the structure. Then checks the volume again.
@@ -155,7 +155,7 @@ class Repair {
     const pb::CheckResult& result = reply.results().at(0);
     if (result.error().code() != 0) co_return std::unexpected(from_proto(result.error()));
     report_.remaining_damage = result;
-    co_return Result<>();
+    co_return {};
   }
 
   Task<Result<>> send_repair(pb::Claim claim, std::vector<pb::ReplacementData> replacements) {
@@ -176,7 +176,7 @@ class Repair {
       if (reply.replaced_count() > 0)
         report_.actions.push_back(fmt::format("replaced {} ranges", reply.replaced_count()));
     } while (!replacements.empty());
-    co_return Result<>();
+    co_return {};
   }
 
   Tool& tool_;

@@ -11,7 +11,7 @@ constexpr Duration kRestoreCallTimeout = 24h;
 Task<Result<>> send_chunk(Tool& tool, std::string server, pb::WriteRestore::Request request) {
   CO_TRY(co_await tool.call<pb::WriteRestore>(std::move(server), std::move(request),
                                               kRestoreCallTimeout));
-  co_return Result<>();
+  co_return {};
 }
 
 Task<Result<>> send_stream(Tool& tool, std::string server, pb::Claim claim,
@@ -31,7 +31,7 @@ Task<Result<>> send_stream(Tool& tool, std::string server, pb::Claim claim,
                 co_await tool.call<pb::CommitRestore>(
                     server, make_claimed_request<pb::CommitRestore>(claim), kRestoreCallTimeout));
   report.snapshot_problem = reply.snapshot_problem();
-  co_return Result<>();
+  co_return {};
 }
 
 Task<Result<pb::VolumeEntry>> create_empty_volume(Tool& tool, std::string name, std::string server,

@@ -127,7 +127,7 @@ class Sweep {
       return !result && result.error().code == ErrorCode::kNoSuchVolume &&
              !existing_ids.contains(item.first);
     });
-    co_return Result<>();
+    co_return {};
   }
 
   const Error& get_error(const VolumeProgress& progress) const {

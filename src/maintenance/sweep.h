@@ -1,6 +1,6 @@
 // Visits every selected volume once, on all file servers in parallel. It asks the servers for their
 // volumes, follows volumes that move meanwhile, and retries failures that may pass. It needs one
-// location member and no majority.
+// location member and no majority. Everything runs on the tool's loop.
 #pragma once
 
 #include <optional>

@@ -31,7 +31,7 @@ Task<Result<>> Tool::load_servers() {
   for (const pb::ServerEntry& server : reply.servers()) {
     if (server.kind() == pb::SERVER_KIND_FILE) servers_[server.name()] = server;
   }
-  co_return Result<>();
+  co_return {};
 }
 
 Result<const pb::ServerEntry*> Tool::find_server(const std::string& name) const {
@@ -65,7 +65,7 @@ Task<Result<>> Tool::release_volume(VolumeId id) {
   CO_TRY_ASSIGN(const auto entry,
                 co_await location_.start_job(id, pb::JOB_KIND_RELEASE, "", get_deadline()));
   CO_TRY(co_await location_.wait_for_job(entry.job().id(), get_deadline(24h)));
-  co_return Result<>();
+  co_return {};
 }
 
 Task<Result<>> Tool::fetch_dump(std::string server, pb::OpenDump::Request request,

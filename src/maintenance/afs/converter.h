@@ -1,4 +1,5 @@
-// Turns one volume section of an OpenAFS dump into a change stream.
+// Turns one volume section of an OpenAFS dump into a change stream. Blocking, for one thread at a
+// time.
 #pragma once
 
 #include <map>
@@ -68,8 +69,8 @@ class Converter : public stream::RecordSource {
   std::map<uint64_t, Directory> directories_;
   std::map<uint64_t, Link> links_;  // Empty until all directories are read.
   uint64_t data_offset_ = 0;
-  std::optional<std::map<uint64_t, Directory>::iterator>
-      next_directory_;  // Set after the last vnode.
+  // Set after the last vnode.
+  std::optional<std::map<uint64_t, Directory>::iterator> next_directory_;
   std::vector<AccessChange> access_changes_;
 };
 

@@ -61,8 +61,8 @@ Result<std::optional<Vnode>> DumpReader::read_vnode() {
   section_tag_ = 0;
   Vnode vnode;
   TRY_ASSIGN(vnode.number, read_integer(4));
-  TRY(skip_bytes(
-      4));  // The uniquifier. A number that is reused always comes with its new contents.
+  // The uniquifier. A number that is reused always comes with its new contents.
+  TRY(skip_bytes(4));
   while (true) {
     TRY_ASSIGN(const char tag, read_field_tag());
     if (tag != 0) TRY(read_vnode_field(tag, vnode));

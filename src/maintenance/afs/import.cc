@@ -138,7 +138,7 @@ Task<Result<>> import_section(Tool& tool, const ImportTarget& target, DumpReader
   if (volume.afs_volume_id == header.read_write_id && volume.afs_volume_id != 0 &&
       !may_hold_changes) {
     ++report.skipped_count;
-    co_return Result<>();
+    co_return {};
   }
   CO_TRY(check_applicable(volume, header, target.name));
 
@@ -154,13 +154,13 @@ Task<Result<>> import_section(Tool& tool, const ImportTarget& target, DumpReader
   report.access_changes = converter.get_access_changes();
   if (is_new ||
       volume.entry.settings().SerializeAsString() == get_settings(header).SerializeAsString())
-    co_return Result<>();
+    co_return {};
 
   pb::UpdateVolume::Request request;
   request.set_volume_id(volume.entry.id());
   *request.mutable_settings() = get_settings(header);
   CO_TRY(co_await tool.get_location().write<pb::UpdateVolume>(request, tool.get_deadline()));
-  co_return Result<>();
+  co_return {};
 }
 
 }  // namespace
@@ -171,7 +171,7 @@ Task<Result<>> import_dump(Tool& tool, ImportTarget target, const File& dump,
   while (true) {
     CO_TRY_ASSIGN(const auto header,
                   co_await tool.run_on_worker([&] { return reader.read_volume_header(); }));
-    if (!header) co_return Result<>();
+    if (!header) co_return {};
     CO_TRY(co_await import_section(tool, target, reader, *header, report));
   }
 }

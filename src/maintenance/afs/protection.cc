@@ -31,12 +31,12 @@ Task<Result<>> fill_group(Tool& tool, const ProtectionDatabase& database, int32_
     CO_TRY(
         co_await tool.get_location().write<pb::ChangeGroupMembers>(request, tool.get_deadline()));
   }
-  if (is_built_in(id) || !database.contains(group.owner)) co_return Result<>();
+  if (is_built_in(id) || !database.contains(group.owner)) co_return {};
   pb::UpdatePrincipal::Request request;
   request.set_name(group.name);
   request.set_owner(database.at(group.owner).name);
   CO_TRY(co_await tool.get_location().write<pb::UpdatePrincipal>(request, tool.get_deadline()));
-  co_return Result<>();
+  co_return {};
 }
 
 Task<> fill_group_or_report(Tool& tool, const ProtectionDatabase& database, int32_t id,
@@ -56,6 +56,20 @@ std::vector<std::string> describe_unlisted_members(const ProtectionDatabase& dat
     }
   }
   return problems;
+}
+
+void map_system_entries(ProtectionDatabase& database) {
+  // cellfs has no such role, which matters only if somebody had it.
+  std::erase_if(database, [](const auto& item) {
+    return item.second.name == "system:ptsviewers" && item.second.members.empty();
+  });
+  // The first user of most OpenAFS cells is their administrator too, under whatever name.
+  const int32_t first_user = std::to_underlying(auth::kInitialAdministrator);
+  const auto administrators = database.find(std::to_underlying(auth::kAdministratorsGroup));
+  if (administrators != database.end() &&
+      std::erase(administrators->second.members, first_user) > 0) {
+    database[first_user].name = "admin";
+  }
 }
 
 }  // namespace
@@ -95,17 +109,7 @@ Result<ProtectionDatabase> parse_protection_database(const std::string& text) {
 }
 
 Task<Result<ProtectionReport>> import_protection_database(Tool& tool, ProtectionDatabase database) {
-  // cellfs has no such role, which matters only if somebody had it.
-  std::erase_if(database, [](const auto& item) {
-    return item.second.name == "system:ptsviewers" && item.second.members.empty();
-  });
-  // The first user of most OpenAFS cells is their administrator too, under whatever name.
-  const int32_t first_user = std::to_underlying(auth::kInitialAdministrator);
-  const auto administrators = database.find(std::to_underlying(auth::kAdministratorsGroup));
-  if (administrators != database.end() &&
-      std::erase(administrators->second.members, first_user) > 0) {
-    database[first_user].name = "admin";
-  }
+  map_system_entries(database);
   std::vector<pb::NewPrincipal> principals;
   for (const auto& [id, entry] : database) {
     if (is_built_in(id)) continue;
