@@ -49,7 +49,7 @@ class MemoryBudget {
 class CreditWindow {
  public:
   static constexpr Duration kTargetWait = 10ms;
-  static constexpr uint32_t kMinimumCreditCount = 8;
+  static constexpr uint32_t kMinimumCreditCount = 16;
 
   // A client that has sent more than the server has read (`has_backlog`) needs no more credits.
   void record_wait(Duration wait, bool has_backlog) {

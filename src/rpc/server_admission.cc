@@ -100,9 +100,7 @@ Duration ServerConnection::get_retry_delay(int64_t request_size) const {
 bool ServerConnection::is_exempt_from_shedding(pb::CallClass call_class, TimePoint now) const {
   // Refusing a light user's few calls would save little, and their retries would double the load.
   const bool is_old = now - wait_clock_.get_arrival_time(now) > kMaxExemptLightCallAge;
-  if (executed_call_count_ < (is_old ? 1 : kMaxExemptLightCallCount) &&
-      shard_->get_scheduler().is_light(get_call_flow()))
-    return true;
+  if (executed_call_count_ < (is_old ? 1 : kMaxExemptLightCallCount) && is_light()) return true;
   if (call_class != pb::CALL_CLASS_LEASE) return call_class == pb::CALL_CLASS_CONTROL;
   return account_->user == auth::kServerUser || executed_call_count_ < kMaxExemptLeaseCallCount;
 }
@@ -153,7 +151,9 @@ void ServerConnection::finish_call(const Call::State& call, Buffer frame) {
   if (is_in_turn_) last_volume_ = call.volume;
 
   wait_clock_.record_reply(call.arrival_time, now);
-  queue_frame(std::move(frame), call.is_refused);
+  const OutputKind reply_kind =
+      call.call_class == pb::CALL_CLASS_USER ? OutputKind::kUserReply : OutputKind::kOther;
+  queue_frame(std::move(frame), call.is_refused ? OutputKind::kRefusal : reply_kind);
   shard_->add_memory_usage(*account_, -get_memory_size(call.header));
 }
 
@@ -170,8 +170,7 @@ void ServerConnection::refuse_call(uint32_t call_id, pb::RefusalReason reason,
 bool ServerConnection::should_reset() const {
   return protocol_version_ >= kFirstVersionWithReset && !is_discarding_ &&
          last_call_class_ != pb::CALL_CLASS_CONTROL &&
-         get_unread_size(transport_->get_socket()) > kMaxSheddingReadBytes &&
-         !shard_->get_scheduler().is_light(get_call_flow());
+         get_unread_size(transport_->get_socket()) > kMaxSheddingReadBytes && !is_light();
 }
 
 void ServerConnection::refuse_unread_calls() {

@@ -12,6 +12,8 @@ namespace {
 // A turn starts no more calls after this long.
 constexpr Duration kTurnQuantum = 100us;
 constexpr int kRefusalsPerClockRead = 16;
+// Leaves room in a record for an invalidation, which must not wait for a turn.
+constexpr size_t kMaxPostponedBytes = 4 * kKiB;
 // An endless backlog would otherwise always be the oldest, and get every shedding turn.
 constexpr Duration kMaxScheduledAge = 75ms;
 // A connection that holds a handshake slot for which others wait has the shorter timeout.
@@ -237,17 +239,20 @@ void ServerConnection::send_notification(const pb::MethodDeclaration& method,
       encode_frame({.type = FrameType::kNotification, .method_id = method.id()}, &message).value();
   // Posted even on the shard's thread, to stay behind replies that other threads have posted.
   shard_->post([self = shared_from_this(), frame = std::move(frame)]() mutable {
-    self->queue_frame(std::move(frame));
+    self->queue_frame(std::move(frame), OutputKind::kOther);
   });
 }
 
 void ServerConnection::send_frame(FrameType type, const Message* payload, uint32_t call_id) {
+  const bool is_refusal = type == FrameType::kBusy || type == FrameType::kReset;
   queue_frame(encode_frame({.type = type, .call_id = call_id}, payload).value(),
-              type == FrameType::kBusy || type == FrameType::kReset);
+              is_refusal ? OutputKind::kRefusal : OutputKind::kOther);
 }
 
-void ServerConnection::queue_frame(Buffer frame, bool is_refusal) {
+void ServerConnection::queue_frame(Buffer frame, OutputKind kind) {
   if (phase_ == Phase::kClosed) return;
+  const bool is_refusal = kind == OutputKind::kRefusal;
+
   const uint16_t credit_count = get_credit_count();
   std::memcpy(frame.get_data() + offsetof(FrameHeader, credit_count), &credit_count,
               sizeof(credit_count));
@@ -263,7 +268,12 @@ void ServerConnection::queue_frame(Buffer frame, bool is_refusal) {
              : transport_->queue_frame(std::move(frame));
   if (is_in_turn_) return;
   update_buffer_size();
-  if (was_idle) schedule_flush();
+  const size_t unsent_size = transport_->get_unsent_size();
+  // A heavy user's reply shares the send of the turn that its connection is waiting for.
+  if (kind == OutputKind::kUserReply && unsent_size <= kMaxPostponedBytes && is_queued() &&
+      !is_light())
+    return;
+  if (was_idle || unsent_size <= kMaxRecordContentBytes) schedule_flush();
   if (is_refusal && transport_->has_urgent_frame()) schedule_turn();
 }
 
@@ -312,8 +322,7 @@ bool ServerConnection::is_output_full() const {
 // Refusals add almost no output, so they go on while the output waits for the server. Otherwise
 // each large reply would postpone the refusal of all the calls behind it.
 bool ServerConnection::is_input_blocked(const Turn& turn) const {
-  return is_output_full() && (!turn.is_shedding || !transport_->can_send() ||
-                              shard_->get_scheduler().is_light(get_call_flow()));
+  return is_output_full() && (!turn.is_shedding || !transport_->can_send() || is_light());
 }
 
 void ServerConnection::update_buffer_size() {

@@ -53,6 +53,7 @@ class ServerConnection : public Peer,
 
  private:
   enum class Phase : uint8_t { kAccepted, kAwaitingSlot, kHandshaking, kEstablished, kClosed };
+  enum class OutputKind : uint8_t { kRefusal, kUserReply, kOther };
 
   // Scheduling and I/O, in server_connection.cc.
   void handle_ready();
@@ -71,7 +72,7 @@ class ServerConnection : public Peer,
   Result<> handle_connection_frame(const FrameHeader& header, std::string_view payload);
   void send_frame(FrameType type, const Message* payload = nullptr, uint32_t call_id = 0);
   // A refusal overtakes the unsent replies.
-  void queue_frame(Buffer frame, bool is_refusal = false);
+  void queue_frame(Buffer frame, OutputKind kind);
   void flush_output();
   void schedule_flush();
   void update_buffer_size();
@@ -85,6 +86,7 @@ class ServerConnection : public Peer,
   uint16_t get_credit_count() const;
   FairQueue::Flow& get_flow() const;       // Pays for the next turn.
   FairQueue::Flow& get_call_flow() const;  // Pays for the connection's calls.
+  bool is_light() const { return shard_->get_scheduler().is_light(get_call_flow()); }
 
   // In server_handshake.cc.
   Result<> handle_hello(std::string_view payload);
