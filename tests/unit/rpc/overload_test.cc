@@ -61,6 +61,11 @@ TEST_F(OverloadTest, LightUserOvertakesAUserWithManyConnections) {
     consume_cpu(500us);
     call.send_reply(Payload());
   });
+  const auto costly_method = declare_method(9);
+  server_->add_raw_handler(costly_method, [](Call call, auto) {
+    consume_cpu(200ms);
+    call.send_reply(Payload());
+  });
   start_server();
   light_client.emplace(*server_).log_in("2");
   std::vector<std::unique_ptr<Channel>> heavy_channels(50);
@@ -69,6 +74,8 @@ TEST_F(OverloadTest, LightUserOvertakesAUserWithManyConnections) {
     heavy_channel->ignore_credits();
     ASSERT_OK(call_method(*heavy_channel));
   }
+  // A user counts as light until its cost is comparable to that of the handshakes.
+  ASSERT_OK(call_method(*heavy_channels.front(), costly_method));
 
   std::vector<PendingReply> replies;
   for (const auto& heavy_channel : heavy_channels) {

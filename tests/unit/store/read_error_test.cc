@@ -141,8 +141,16 @@ class BadLogSectorTest : public StoreFixture {
     EXPECT_EQ(store_->get_identity().is_rolled_back, is_rolled_back);
   }
 
+  // A pending confirmation frame could separate the next blob from its commit.
+  BlobPointer put_confirmed_blob() {
+    const uint64_t confirmed_position = store_->get_durable_position() + 2;
+    const BlobPointer blob = put_blob(1, Stream::kLog, data_);
+    while (store_->get_durable_position() < confirmed_position) std::this_thread::sleep_for(10ms);
+    return blob;
+  }
+
   const std::string data_ = std::string(3 * kBlockBytes, 'x');
-  const BlobPointer first_ = put_blob(1, Stream::kLog, data_);
+  const BlobPointer first_ = put_confirmed_blob();
   const BlobPointer last_ = put_blob(2, Stream::kLog, data_);
   const Path segment_ = store_->get_segment_path(last_.segment);
 };

@@ -1,0 +1,21 @@
+# Finding intermittent test failures
+
+A test that fails once in a hundred runs blocks a change as surely as a bug does. Whole runs of the suites on a loaded
+machine found nothing, because each gives a test only one chance. Two cheaper methods did:
+
+1. Many copies of one test program at once, for minutes, at a load average of 100 on 32 cores.
+2. The same while a parent process stops each copy with `SIGSTOP` for 20 to 250 ms, on average after every 40 ms.
+
+| Test | Failures | Wrong assumption | Replacement |
+|---|---|---|---|
+| `StuckHandlersHoldBoundedMemory` | 11 of 37 (method 1) | The server receives every call, although a reset drops unsent ones | Sends batches until 64 have arrived |
+| `LookupPassesOverAnIsolatedMember` | 1 of 118 (1) | A second member answers within the client's 200 ms | A stale reply before 200 ms fails, and so does never getting a fresh one |
+| `CreditsHoldCallsInTheClient...` | 1 of 36 (2) | The window stays at 256, although a stall of 10 ms halves it | Lease calls widen it again; the server must hold exactly 256 calls |
+| `LightUserOvertakes...` | 8 of 395 (2) | Ten calls make a user heavy. Beside 50 handshakes it is still light, so its overdue calls are executed | The user first consumes 200 ms. No failure in 474 runs |
+| `BadLogSectorTest` | 1 of 2 (2) | A blob and its commit share a frame, although the previous commit's confirmation can close the frame between them (inferred from the code) | Waits for that confirmation first. No failure in 16 runs |
+
+No limit changed. My first guess for `LightUserOvertakes...` was wrong: its handler measured the CPU time of the process and
+not of its thread. That was a defect too, and 120 runs passed after its fix, but then the test failed again. Printing the
+time between handler calls showed that most failures followed a stall.
+
+Stalls should not be injected into the tests that check a promised time limit: those assume that the server gets CPU time.
