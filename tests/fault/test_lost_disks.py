@@ -11,7 +11,8 @@ import pytest
 from support.cell import BIN_DIRECTORY, wait_until
 from support.monitoring import fetch_metrics
 from support.volumes import (
-    get_tree, put_random_tree, replace_disk, save_disk, show_volume, wait_for_state,
+    get_tree, put_random_tree, replace_disk, save_disk, show_volume, wait_for_replicas,
+    wait_for_state,
 )
 
 
@@ -187,6 +188,26 @@ def test_move_to_a_store_that_is_retired_meanwhile_leaves_the_volume_serving(sta
     assert move.returncode == 1
     assert show_volume(cell, name)["server"] == "file-0"
     assert cell.read_file(f"{name}:/file") == b"contents"
+
+
+def test_server_survives_the_retirement_of_a_store_that_is_catching_up(start_cell):
+    cell = start_cell(file_servers=3, location_servers=1)
+    name = cell.create_volume("--server", "file-0")
+    cell.run("volume", "add-replica", name, "file-1", "file-2")
+    cell.run("volume", "release", name)
+    wait_for_replicas(cell, name)
+    store = find_store(cell, "file-1", "online")
+    cell.kill_node("file-1")
+    cell.write_file(f"{name}:/file", b"contents")
+    cell.run("volume", "release", name)
+    cell.pause_node("file-0")
+    cell.start_node("file-1")
+    pid = cell.get_pid("file-1")
+    cell.run("partition", "retire", "file-1", store, "--force")
+    wait_until(lambda: "retired" in cell.run_json("partition", "list", "file-1")[0]["problem"])
+    cell.resume_node("file-0")
+    wait_until(lambda: any("no usable partition" in line for line in cell.read_log_lines()))
+    assert cell.get_pid("file-1") == pid
 
 
 def test_added_partition_shares_the_cache_size(start_cell, tmp_path):

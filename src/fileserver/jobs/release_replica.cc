@@ -69,7 +69,7 @@ pb::SnapshotSource describe_release(const pb::VolumeEntry& entry) {
   return source;
 }
 
-// Requires that the release is staged. One commit, so readers see the old release or the new one.
+// Follows the staging of the release. One commit, so readers see the old release or the new one.
 Task<Result<>> switch_release(Context& context, LocalVolume& local, const pb::VolumeEntry& entry) {
   const pb::SnapshotSource source = describe_release(entry);
   const std::string label = make_release_label(entry.release());
@@ -81,9 +81,12 @@ Task<Result<>> switch_release(Context& context, LocalVolume& local, const pb::Vo
     CO_TRY(co_await publish_received(context, local.replica, label));
   } else if (has_published(local.replica, source)) {
     CO_TRY(co_await context.volumes.commit(local.replica, add_label));
-  } else {
+  } else if (has_published(local.staged_replica, source)) {
     CO_TRY(co_await context.volumes.activate_copy(local, local.staged_replica, local.replica,
                                                   add_label));
+  } else {
+    co_return make_error(ErrorCode::kOffline, "the copy that staged release {} is no longer intact",
+                         entry.release());
   }
   context.volumes.publish_volume(local);
   context.files.break_release_callbacks(local.id);

@@ -204,6 +204,8 @@ ScopeGuard LocalVolumes::block_writes(LocalVolume& local) {
 }
 
 Task<Result<>> LocalVolumes::commit(StoredCopy copy, volume::TransactionHook body) {
+  // Another task can empty a slot of a LocalVolume while the caller is suspended.
+  if (!copy) co_return make_error(ErrorCode::kOffline, "the copy is no longer on {}", server_name_);
   const Completion<Result<volume::Commit>> completion;
   const auto run_body = [&body](volume::Transaction& transaction) -> Result<std::string> {
     TRY(body(transaction));
