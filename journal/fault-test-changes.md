@@ -32,3 +32,9 @@ The wait for restarting servers is bounded, and every restore is still verified 
 `EIO` replies for that thread, from a disk that was failing its reads. The same calls on a local cell return 94,523 correct bytes:
 the kernel returns the cached pages before a failed one, and drops the error. The check was wrong. A correct prefix now counts as
 `EIO`, so it passes only if the mount logged a failure for that thread, naming a server whose disk was failing at that time.
+
+## Dumps are restored on a server that keeps its disk
+
+In `restores` seed 210014, a fault outlasted the load and rolled back the disk on which the load had just restored a dump. The restore
+reported its failure, correctly, and the load called that a lost write. If some servers are declared lost, the load now restores on
+another. Every sampled dump must still be restored and read back.

@@ -194,6 +194,14 @@ Task<Result<>> MaintenanceEvents::restore_and_read(const Event& event, uint32_t 
   const std::string copy_name = fmt::format("{}.restored{}", name, get_event_index(event));
   std::vector<std::string> arguments = {"backup", "restore", name, "--as", copy_name};
   arguments.insert(arguments.end(), {"--repository", get_event_path(event, "repository")});
+  if (!plan_.lost_servers.empty()) {
+    // Such a server may lose the restored volume too, before it is read.
+    auto survivors = plan_.dataset.service_volumes | std::views::keys |
+                     std::views::filter([&](const std::string& server) {
+                       return !plan_.lost_servers.contains(server);
+                     });
+    if (!survivors.empty()) arguments.insert(arguments.end(), {"--server", survivors.front()});
+  }
   CO_TRY_ASSIGN(const ToolResult result, co_await runners_.front().run_tool(std::move(arguments)));
   // The history then decides whether each unreadable file was damaged on purpose.
   const bool is_expected_damage =
