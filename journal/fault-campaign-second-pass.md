@@ -105,3 +105,4 @@ After the two fixes (f9876ad), only five rounds ran, without a violation. That i
 
 Afterwards, 226 rounds of `racing_tools` ran on f9876ad on 16 machines, seed 21716 among them. They checked 190 million
 operations with no violation. That supports the fix, but the stale read had occurred only once, so it does not prove it.
+It was reproduced later: see `fault-stale-read.md`.

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import functools
+import json
 import os
 import shutil
 import signal
@@ -12,6 +13,8 @@ import time
 from campaign.mount import Mount
 from campaign.testbed import CLIENTS, FILE_SERVERS, HOSTS
 from support.cell import wait_until
+
+LEASE_S = 5
 
 
 @contextlib.contextmanager
@@ -281,6 +284,52 @@ def restore_volume(testbed, host, generator):
     assert testbed.run("file", "get", f"{volume}:/file", "-", status=None).returncode != 0
     run_command(*generator.choice(recoveries))
     assert (mount.path / "file").read_text() == saved_text
+
+
+@contextlib.contextmanager
+def promote_copy(testbed, host, generator):
+    """Retires the disk of a server that is down, and promotes a copy of one of its volumes. When
+    the server returns with that disk, no mount may see its unreleased write."""
+    run_command = functools.partial(testbed.run_until_success, CLIENTS[0])
+
+    def wait_for_store(predicate):
+        def list_stores():
+            rows = json.loads(run_command("partition", "list", host, "--json").stdout)
+            return [row["store"] for row in rows if predicate(row)]
+
+        return wait_until(list_stores, timeout_s=200, description=f"a store of {host}")[0]
+
+    def place_volume(server, *arguments):
+        """The command fails if an attempt with an unknown outcome has succeeded."""
+        def try_command():
+            testbed.run_on_host(CLIENTS[0], "volume", *arguments)
+            shown = testbed.run_on_host(CLIENTS[0], "volume", "show", volume, "--json")
+            expected = {"server": server, "state": "online", "job": None}
+            return shown.returncode == 0 and expected.items() <= json.loads(shown.stdout).items()
+
+        wait_until(try_command, timeout_s=200, description=arguments)
+
+    volume = f"promoted.{generator.getrandbits(32)}"
+    successor = generator.choice([node for node in FILE_SERVERS if node != host])
+    place_volume(host, "create", volume, "--server", host)
+    run_command("volume", "add-replica", volume, successor)
+    mount = Mount(testbed, CLIENTS[2], volume)
+    mount.start()
+    (mount.path / "file").write_text("released")
+    run_command("volume", "release", volume)
+    (mount.path / "file").write_text("lost")
+    store = wait_for_store(lambda row: row["state"] == "online")
+    with kill_node(testbed, host, generator):
+        time.sleep(LEASE_S)
+        run_command("partition", "retire", host, store, "--force")
+        place_volume(successor, "promote", volume, successor)
+        assert (mount.path / "file").read_text() == "released"
+    yield
+    wait_for_store(lambda row: "retired" in (row["problem"] or ""))
+    testbed.run_until_success(CLIENTS[0], "file", "put", "-", f"{volume}:/file", stdin="continued")
+    assert (mount.path / "file").read_text() == "continued"
+    with empty_disk(testbed, host, generator):
+        pass
 
 
 # A mount reports ETIMEDOUT if the error follows an attempt whose outcome is unknown.

@@ -13,6 +13,7 @@ from campaign.actors.progress import MajorityActor, ProgressActor
 from campaign.actors.remounts import CacheActor, ReleaseMountActor
 from campaign.actors.repository import RepositoryActor
 from campaign.actors.rewrites import RepairActor, RestoreActor
+from campaign.actors.rollbacks import RollbackActor
 from campaign.actors.snapshots import SnapshotActor
 from campaign.actors.tools import StrictToolActor, ToolActor
 from campaign.actors.trees import TreeActor
@@ -45,6 +46,11 @@ class Scenario:
 def check_failover(result, findings):
     for name in ("cached_lab", "uncached_lab"):
         findings.check_limit("replicated_read_ms", result["groups"][name]["read"]["max_ms"], 10_000)
+
+
+def report_failed_operations(result, findings):
+    findings.maxima["failed_operations_without_server_faults"] = sum(
+        count for group in result["groups"].values() for count in group["failures"].values())
 
 
 def check_overload_limits(result, findings):
@@ -100,7 +106,7 @@ SCENARIOS = {
         FaultSequence(faults.SERVER_FAULTS, SERVERS, (0.1, 3)),
     ], actors=(RepairActor, RestoreActor, RepositoryActor)),
     "racing_tools": Scenario([], actors=(ClaimActor, MountActor, TreeActor, StrictToolActor),
-                             load_options=()),
+                             load_options=(), check_load_result=report_failed_operations),
     "broken_minority": Scenario([
         FaultSequence([*OUTAGES, faults.stall_disk], [target], WHOLE_ROUND_S, (1, 1))
         for target in (SYNC_SITE, FOLLOWERS[0], LOST_SERVER)
@@ -132,6 +138,12 @@ SCENARIOS = {
         FaultSequence([faults.crash_server, *faults.NETWORK_FAULTS], [SYNC_SITE, LOST_SERVER],
                       (0.1, 3)),
     ], actors=(ReleaseMountActor,),
+        load_options=("--faulted-node", "all", "--lost-server", LOST_SERVER)),
+    "promotions": Scenario([
+        FaultSequence([faults.promote_copy], [LOST_SERVER], (8, 10)),
+        *[FaultSequence([faults.crash_server, *faults.NETWORK_FAULTS], targets, (0.1, 2))
+          for targets in (FILE_SERVERS[:-1], [SYNC_SITE])],
+    ], actors=(ReleaseMountActor, RollbackActor),
         load_options=("--faulted-node", "all", "--lost-server", LOST_SERVER)),
     "administration": Scenario([
         FaultSequence(faults.SERVER_FAULTS, FILE_SERVERS, (0.1, 4)),

@@ -82,8 +82,11 @@ class Testbed(Cell):
         return subprocess.CompletedProcess(arguments, process.returncode, *outputs)
 
     def run_until_success(self, host, *arguments, stdin=""):
-        wait_until(lambda: self.run_on_host(host, *arguments, stdin=stdin).returncode == 0,
-                   timeout_s=200, description=arguments)
+        def try_command():
+            result = self.run_on_host(host, *arguments, stdin=stdin)
+            return result if result.returncode == 0 else None
+
+        return wait_until(try_command, timeout_s=200, description=arguments)
 
     def power_on(self, node, *options):
         log_path = self.directory / f"nodes/{node}/log/supervisor.log"
