@@ -173,8 +173,8 @@ def main() -> None:
     options = parser.parse_args()
     for name in options.scenario:
         result = run_scenario(SCENARIOS[name], options)
-        print(f"{name:12}", *(f"{key} {value:7}" for key, value in summarize_result(result).items()),
-              flush=True)
+        figures = (f"{key} {value:7}" for key, value in summarize_result(result).items())
+        print(f"{name:12}", *figures, flush=True)
 
 
 if __name__ == "__main__":

@@ -88,7 +88,7 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
     start_timer(std::min(queued.call.deadline, now + kPingDelay));
 
     const bool has_priority = queued.call.credit_cost == 0 || bypasses_queue;
-    if ((has_priority || queue.empty()) && can_send(queued.call)) {
+    if ((has_priority || (queue.empty() && send_interval == 0s)) && can_send(queued.call)) {
       send_call(std::move(queued), now);
       return {};
     }
@@ -97,6 +97,7 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
     }
     queued.queue_time = now;
     queue.push_back(std::move(queued));
+    if (send_interval > 0s) send_queued_calls();
     return {};
   }
 
@@ -120,8 +121,7 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
     } while (sent_calls.contains(header.call_id));
     header.timeout_ms = std::clamp<int64_t>((queued.call.deadline - now) / 1ms + 1, 0, UINT32_MAX);
     std::memcpy(queued.frame.get_data(), &header, sizeof(header));
-    const bool may_wait = queued.call.credit_cost > 0 && used_credit_count > 0;
-    connection->send_frame(std::move(queued.frame), may_wait);
+    connection->send_frame(std::move(queued.frame));
     queued.call.send_time = now;
     queued.call.sequence = last_sequence;
     used_credit_count += queued.call.credit_cost;
@@ -130,6 +130,15 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
   }
 
   void send_queued_calls() {
+    if (send_interval == 0s) return send_batch();
+    if (queue.empty() || !can_send(queue.front().call)) return;
+    batch_timer.start_at(batch_time + send_interval, [this] {
+      batch_time = Clock::now();
+      send_batch();
+    });
+  }
+
+  void send_batch() {
     while (!queue.empty() && can_send(queue.front().call)) {
       send_call(std::move(queue.front()), Clock::now());
       queue.pop_front();
@@ -147,6 +156,7 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
         std::make_shared<ClientConnection>(loop, credentials.tls, endpoint, digests, *this);
     connection->set_paused(is_paused);
     credit_count = kMaxCreditCount;
+    send_interval = 0s;
     last_sequence = 0;
     awaits_resume = false;
     send_hello();
@@ -165,7 +175,7 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
   void handle_frame(const FrameHeader& header, std::string_view payload) override {
     const auto self = shared_from_this();
     credit_count = std::max<uint32_t>(header.credit_count, 1);
-    connection->set_send_interval(header.timeout_ms * 1ms);
+    if (!ignores_credits) send_interval = std::min<Duration>(header.timeout_ms * 1ms, kMaxSendInterval);
     switch (header.type) {
       case FrameType::kReply:
         complete_call(header.call_id, payload);
@@ -183,7 +193,7 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
         awaits_resume = false;
         break;
       case FrameType::kProbe:
-        connection->send_frame(*encode_frame({.type = FrameType::kProbe}));
+        connection->answer_probe();
         break;
       case FrameType::kNotification:
         if (on_notification) on_notification(header.method_id, payload);
@@ -364,6 +374,11 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
   uint32_t credit_count = kMaxCreditCount;
   uint32_t used_credit_count = 0;
   uint64_t sent_call_count = 0;
+
+  // A server with a congested link asks for calls in batches, which take fewer packets.
+  Duration send_interval{0};
+  TimePoint batch_time;  // Of the last one.
+  Timer batch_timer{loop};
 
   Timer timer{loop};
   TimePoint wait_start_time;  // When the channel last stopped being idle.

@@ -27,11 +27,15 @@ ClientConnection::ClientConnection(EventLoop& loop, std::shared_ptr<ClientTlsCon
   });
 }
 
-void ClientConnection::send_frame(Buffer frame, bool may_wait) {
+void ClientConnection::send_frame(Buffer frame) {
   if (!has_received_) return early_output_.append(frame.get_view());
   transport_->queue_frame(std::move(frame));
-  if (!may_wait || send_interval_ == 0s) return schedule_transfer();
-  send_timer_.start_at(next_send_time_, [this] { schedule_transfer(); });
+  schedule_transfer();
+}
+
+void ClientConnection::answer_probe() {
+  const uint32_t wait_ms = to_milliseconds(get_tcp_times(transport_->get_socket()).input_age);
+  send_frame(*encode_frame({.type = FrameType::kProbe, .timeout_ms = wait_ms}));
 }
 
 void ClientConnection::set_paused(bool is_paused) {
@@ -103,7 +107,6 @@ Result<> ClientConnection::receive_frames() {
 
 Result<> ClientConnection::send_frames() {
   TRY_ASSIGN(const size_t size, transport_->send());
-  if (size > 0 && send_interval_ > 0s) next_send_time_ = Clock::now() + send_interval_;
   // On a slow link a ping waits behind a long upload, whose progress must count instead.
   // The first send shows that the peer has accepted the connection, perhaps after many lost SYNs.
   if (size > 0 && (transport_->get_unsent_size() > 0 || !has_received_))

@@ -26,10 +26,9 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
                    const ClientDigests& digests, Listener& listener);
 
   // Frames of one iteration of the loop share a system call.
-  // A frame that `may_wait` is sent with the next transfer, or at the end of the send interval.
-  void send_frame(Buffer frame, bool may_wait = false);
-  // A server with a congested link reads only this often, so sending sooner would waste packets.
-  void set_send_interval(Duration interval) { send_interval_ = interval; }
+  void send_frame(Buffer frame);
+  // Tells the server how long its probe has waited for this process, which is no network delay.
+  void answer_probe();
   // See FrameQueue::remove_frames. Needs an established connection.
   void remove_unsent_frames(const auto& is_obsolete) {
     transport_->remove_unsent_frames(is_obsolete);
@@ -52,9 +51,6 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   bool is_active() const { return listener_ != nullptr && !is_paused_; }
 
   EventLoop& loop_;
-  Timer send_timer_{loop_};
-  Duration send_interval_{0};
-  TimePoint next_send_time_;
   Listener* listener_;
   std::shared_ptr<ClientTlsContext> tls_;
   std::string server_name_;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <cstring>
 
+#include "base/clock.h"
 #include "base/limits.h"
 #include "base/result.h"
 #include "proto/rpc.pb.h"
@@ -18,6 +19,7 @@ inline constexpr uint32_t kMaximumProtocolVersion = 2;
 inline constexpr uint32_t kFirstVersionWithReset = 2;
 inline constexpr size_t kMaxHelloBytes = 16 * kKiB;
 inline constexpr uint16_t kMaxCreditCount = 256;
+inline constexpr Duration kMaxSendInterval = 500ms;
 
 enum class FrameType : uint16_t {
   kHello = 1,
@@ -41,7 +43,7 @@ struct FrameHeader {
   uint16_t credit_count = 0;  // In every frame from the server.
   uint32_t call_id = 0;
   uint32_t method_id = 0;
-  // In a call, the time until its deadline. From the server, the send interval.
+  // A call's time until its deadline, a probe's wait in the client, or the server's send interval.
   uint32_t timeout_ms = 0;
 };
 static_assert(sizeof(FrameHeader) == 20 && std::endian::native == std::endian::little);

@@ -37,15 +37,17 @@ constexpr int kMaxIdleIntervalCount = 75;
 // Less traffic cannot fill even 100 Mbit/s, so any delay has another cause.
 constexpr double kMinTotalRate = 8 * kMiB;
 constexpr double kMinUserRateLimit = 512 * kKiB;
+// Users with less than kMinTotalRate each are not limited for a delay this short.
+constexpr Duration kMaxUnverifiedBaselineDelay = 1500us;
 constexpr double kNegligibleRate = 16 * kKiB;
 // A limit ends when it reaches this multiple of all traffic.
 constexpr double kMaxLimitRatio = 4;
 
 // What a user who has been under the limit may transfer without a pause, and the largest grant.
 constexpr size_t kBurstBytes = 256 * kKiB;
-constexpr size_t kMinGrantBytes = 8 * kKiB;
+constexpr size_t kMinGrantBytes = 2 * kKiB;
 constexpr Duration kMaxGrantDuration = 1ms;
-constexpr Duration kTargetPause = 50ms;
+constexpr Duration kTargetPause = 35ms;
 
 bool is_probe(const DelaySample& sample) { return sample.source == kProbe; }
 
@@ -109,17 +111,19 @@ Duration LinkController::estimate_delay() const {
                   find_quantile(samples_, kTcp, 0).value_or(delay));
 }
 
-// Wireless clients, for example, always show some delay. It is not the link's if it is there while
-// nobody is limited, if it survives the lowest limit, or if the heaviest connections do not have
-// it.
+// Whether the traffic may be the cause of the delay, so that a lower limit could shorten it.
+bool LinkController::may_cause_delay() const {
+  if (total_rate_ < kMinTotalRate || user_rate_limit_ < 2 * kMinUserRateLimit) return false;
+  return max_user_rate_ > kMinTotalRate ||
+         (2 * max_user_rate_ > user_rate_limit_ && baseline_delay_ > kMaxUnverifiedBaselineDelay);
+}
+
+// Wireless clients, for example, always show some delay. It is not the link's if the traffic cannot
+// cause it, or if the heaviest connections do not have it.
 void LinkController::update_baseline_delay() {
-  const bool is_regulated = user_rate_limit_ < 2 * max_user_rate_ &&
-                            user_rate_limit_ > 2 * kMinUserRateLimit &&
-                            total_rate_ >= kMinTotalRate;
-  const Duration link_delay =
-      is_regulated ? find_quantile(samples_, kTcp, 0.5).value_or(delay_) : 0s;
+  const Duration link_delay = may_cause_delay() ? find_quantile(samples_, kTcp, 0.5).value_or(delay_) : 0s;
   // The TCP samples lag behind a growing queue, so only a large difference counts.
-  if (!is_regulated || 4 * link_delay < std::min(delay_, mean_delay_)) {
+  if (!may_cause_delay() || 4 * link_delay < std::min(delay_, mean_delay_)) {
     const Duration error = delay_ - link_delay - baseline_delay_;
     baseline_delay_ += std::min(error, 2 * get_target_delay()) / kBaselineIntervalCount;
   }

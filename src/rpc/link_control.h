@@ -31,7 +31,7 @@ struct DelaySample {
 // Not thread-safe.
 class LinkController {
  public:
-  static constexpr Duration kMinTargetDelay = 2ms;
+  static constexpr Duration kMinTargetDelay = 1ms;
   // The limit ends when fewer than two users have supplied samples for this long.
   static constexpr Duration kSampleTimeout = 1s;
 
@@ -53,6 +53,7 @@ class LinkController {
 
   void update_rates(Duration interval);
   Duration estimate_delay() const;
+  bool may_cause_delay() const;
   void update_baseline_delay();
   Duration get_target_delay() const { return std::max(kMinTargetDelay, 2 * baseline_delay_); }
   void adjust_limit(Duration previous_delay, Duration interval);
@@ -73,8 +74,8 @@ class LinkController {
 // One user's use of the link under a rate limit. Thread-safe.
 class LinkShare {
  public:
-  // Less than the silence after which a client pings the server or suspects it.
-  static constexpr Duration kMaxPause = 500ms;
+  // Leaves time for a busy reply within the promised 200 ms.
+  static constexpr Duration kMaxPause = 50ms;
 
   // False if the user has had a probe recently, or has paused connections.
   bool try_start_probe(TimePoint now);

@@ -21,6 +21,9 @@ class LinkMonitor {
   // Must be called periodically, so that a limit ends when the samples do.
   void update_limit(TimePoint now);
 
+  void record_pause() { ++pause_count_; }
+
+  uint64_t get_pause_count() const { return pause_count_; }
   double get_user_rate_limit() const { return user_rate_limit_; }
   Duration get_delay() const { return delay_; }
 
@@ -29,6 +32,7 @@ class LinkMonitor {
   LinkController controller_;
   std::unordered_map<PrincipalId, std::weak_ptr<LinkShare>> shares_;
   size_t cleanup_share_count_ = 0;  // Expired shares are removed when there are more than this.
+  std::atomic<uint64_t> pause_count_ = 0;
 
   // Read at each transfer, without the lock.
   alignas(64) std::atomic<double> user_rate_limit_ = kUnlimitedRate;

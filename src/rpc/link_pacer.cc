@@ -8,9 +8,16 @@ namespace {
 // Some links are limited in packets, so a transfer costs more than its bytes.
 constexpr size_t kTransferOverheadBytes = 1000;
 constexpr size_t kLargeTransferBytes = 32 * kKiB;
-constexpr size_t kMinUploadBytes = 4 * kKiB;
+constexpr size_t kMinBulkBytes = 4 * kKiB;
 // Grants that are due within this time share a timer event.
 constexpr Duration kResumeTolerance = 200us;
+constexpr Duration kSteadyPause = 20ms;
+
+// Moves any wait beyond kSteadyPause into the client, so that the server reads every call soon.
+Duration adjust_send_interval(Duration interval, Duration pause_duration) {
+  if (pause_duration == 0s) return interval * 7 / 8;
+  return std::min(std::max(interval + (pause_duration - kSteadyPause) / 2, pause_duration), kMaxSendInterval);
+}
 
 }  // namespace
 
@@ -35,14 +42,20 @@ void LinkPacer::request_grant(TimePoint now) {
 void LinkPacer::start_grant(size_t reserved_cost, Duration pause_duration) {
   reserved_cost_ = reserved_cost;
   pause_duration_ = pause_duration;
+  send_interval_ = adjust_send_interval(send_interval_, pause_duration);
   grant_size_ = queue_.share_->get_grant_size(queue_.get_rate_limit());
   transport_.set_transfer_limit(grant_size_);
+}
+
+void LinkPacer::write_send_interval(Buffer& frame) const {
+  const uint32_t interval_ms = to_milliseconds(send_interval_);
+  std::memcpy(frame.get_data() + offsetof(FrameHeader, timeout_ms), &interval_ms, sizeof(interval_ms));
 }
 
 void LinkPacer::record_receive(size_t byte_count) {
   record_transfer(byte_count);
   if (is_window_limited_ &&
-      (byte_count > kMinUploadBytes || queue_.get_rate_limit() == kUnlimitedRate)) {
+      (byte_count > kMinBulkBytes || queue_.get_rate_limit() == kUnlimitedRate)) {
     update_receive_window();
   }
 }
@@ -50,10 +63,10 @@ void LinkPacer::record_receive(size_t byte_count) {
 void LinkPacer::record_send(size_t byte_count, TimePoint now) {
   record_transfer(byte_count);
   // Smaller sends are acknowledged late, which inflates the kernel's average.
-  const bool is_large = byte_count >= (grant_size_ > 0 ? grant_size_ : kLargeTransferBytes);
+  const bool is_large = byte_count >= (grant_size_ > 0 ? std::max(grant_size_, kMinBulkBytes) : kLargeTransferBytes);
   if (is_large && queue_.monitor_.try_start_tcp_sample(now)) {
-    const RoundTripTimes times = get_round_trip_times(transport_.get_socket());
-    queue_.record_sample(DelaySample::Source::kTcp, times.average - times.minimum);
+    const TcpTimes times = get_tcp_times(transport_.get_socket());
+    queue_.record_sample(DelaySample::Source::kTcp, times.mean_round_trip - times.min_round_trip);
   }
 }
 
@@ -68,6 +81,8 @@ void LinkPacer::finish_transfers(TimePoint now) {
   if (cost_ == 0 || is_linked() || (cost_ < grant_size_ && transport_.peek_payload())) return;
   if (const double rate_limit = queue_.get_rate_limit(); rate_limit != kUnlimitedRate) {
     queue_.share_->charge_cost(static_cast<int64_t>(cost_ - reserved_cost_), rate_limit, now);
+  } else {
+    send_interval_ = 0s;
   }
   previous_cost_ = cost_;
   cost_ = grant_size_ = reserved_cost_ = 0;
@@ -80,7 +95,7 @@ void LinkPacer::finish_transfers(TimePoint now) {
 void LinkPacer::update_receive_window() {
   const double rate = queue_.share_->get_connection_rate(queue_.get_rate_limit());
   const Duration round_trip_time =
-      get_round_trip_times(transport_.get_socket()).minimum + LinkController::kMinTargetDelay;
+      get_tcp_times(transport_.get_socket()).min_round_trip + 2 * LinkController::kMinTargetDelay;
   const double size = 2 * rate * to_seconds(round_trip_time);
   limit_receive_window(transport_.get_socket(), static_cast<size_t>(std::min<double>(size, kGiB)));
   is_window_limited_ = rate != kUnlimitedRate;
@@ -96,12 +111,12 @@ bool LinkPacer::try_start_probe(TimePoint now) {
   return true;
 }
 
-void LinkPacer::record_probe_reply(TimePoint arrival_time) {
+void LinkPacer::record_probe_reply(TimePoint ready_time, Duration client_wait) {
   const std::optional<Probe> probe = std::exchange(probe_, std::nullopt);
   if (!probe || probe->was_paused || probe->byte_count > kLargeTransferBytes) return;
-  const Duration min_round_trip_time = get_round_trip_times(transport_.get_socket()).minimum;
-  queue_.record_sample(DelaySample::Source::kProbe,
-                       arrival_time - probe->send_time - min_round_trip_time);
+  const TcpTimes times = get_tcp_times(transport_.get_socket());
+  const TimePoint arrival_time = std::min(ready_time, Clock::now() - times.input_age);
+  queue_.record_sample(DelaySample::Source::kProbe, arrival_time - probe->send_time - client_wait - times.min_round_trip);
 }
 
 LinkQueue::LinkQueue(EventLoop& loop, LinkMonitor& monitor, TrafficCounter& traffic_counter,
@@ -113,6 +128,7 @@ LinkQueue::LinkQueue(EventLoop& loop, LinkMonitor& monitor, TrafficCounter& traf
       timer_(loop) {}
 
 void LinkQueue::add_pacer(LinkPacer& pacer, TimePoint now) {
+  monitor_.record_pause();
   pacers_.push_back(pacer);
   share_->add_paused_connections(1);
   if (pacers_.size() == 1) timer_.start_at(reserve_first_grant(now), [this] { resume_pacers(); });

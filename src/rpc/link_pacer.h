@@ -10,8 +10,8 @@ namespace cellfs::rpc {
 class LinkQueue;
 
 // One connection's part in sharing the server's link. It samples the link's delay, and pauses the
-// transport while its user is over the rate limit. A pause counts as time in the network, so no
-// call is refused for it: retries would only load the link more. Used on its loop's thread.
+// transport while its user is over the rate limit. A pause is short, and no call is
+// refused for it: retries would only load the link more. Used on its loop's thread.
 class LinkPacer : public boost::intrusive::list_base_hook<> {
  public:
   // `queue` and `transport` must outlive the pacer. `on_resume` runs at the end of each pause.
@@ -28,10 +28,11 @@ class LinkPacer : public boost::intrusive::list_base_hook<> {
   void finish_transfers(TimePoint now);
   // Of the pause before the current grant.
   Duration get_pause_duration() const { return pause_duration_; }
+  void write_send_interval(Buffer& frame) const;
 
   // If it returns true, the caller must add a probe frame to the output that it is about to send.
   bool try_start_probe(TimePoint now);
-  void record_probe_reply(TimePoint arrival_time);
+  void record_probe_reply(TimePoint ready_time, Duration client_wait);
 
  private:
   friend class LinkQueue;
@@ -56,6 +57,7 @@ class LinkPacer : public boost::intrusive::list_base_hook<> {
   size_t reserved_cost_ = 0;  // Charged in advance for the grant.
   bool is_window_limited_ = false;
   Duration pause_duration_{0};
+  Duration send_interval_{0};  // Between the client's batches of calls.
   TimePoint pause_start_time_;
   std::optional<Probe> probe_;  // Until it is answered.
   std::function<void()> on_resume_;

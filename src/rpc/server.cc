@@ -184,6 +184,7 @@ void Server::collect_status(pb::ServerStatus& status) const {
   add_metric(status, "cellfs_rpc_waiting_connections",
              state_->sum_metric(&ShardMetrics::waiting_connection_count));
   add_metric(status, "cellfs_rpc_link_delay_seconds", to_seconds(context.link.get_delay()));
+  add_metric(status, "cellfs_rpc_link_pauses_total", context.link.get_pause_count());
   const double rate_limit = context.link.get_user_rate_limit();
   add_metric(status, "cellfs_rpc_link_user_limit_bytes_per_second",
              rate_limit == kUnlimitedRate ? 0 : rate_limit);

@@ -225,7 +225,7 @@ Result<> ServerConnection::handle_connection_frame(const FrameHeader& header,
   } else if (header.type == FrameType::kResume && std::exchange(is_discarding_, false)) {
     send_frame(FrameType::kResume);
   } else if (header.type == FrameType::kProbe && pacer_) {
-    pacer_->record_probe_reply(wait_clock_.get_arrival_time(Clock::now()));
+    pacer_->record_probe_reply(wait_clock_.get_arrival_time(Clock::now()), header.timeout_ms * 1ms);
   } else {
     return make_error(ErrorCode::kInvalidArgument, "unexpected frame type {}",
                       std::to_underlying(header.type));
@@ -258,11 +258,7 @@ void ServerConnection::queue_frame(Buffer frame, OutputKind kind) {
               sizeof(credit_count));
   // The client ends up with the count of the frames that a refusal overtakes, if there are any.
   granted_credit_count_ = is_refusal ? std::min(granted_credit_count_, credit_count) : credit_count;
-  if (pacer_) {
-    const uint32_t send_interval_ms = to_milliseconds(pacer_->get_pause_duration());
-    std::memcpy(frame.get_data() + offsetof(FrameHeader, timeout_ms), &send_interval_ms,
-                sizeof(send_interval_ms));
-  }
+  if (pacer_) pacer_->write_send_interval(frame);
   const bool was_idle = transport_->get_unsent_size() == 0;
   is_refusal ? transport_->queue_urgent_frame(std::move(frame))
              : transport_->queue_frame(std::move(frame));

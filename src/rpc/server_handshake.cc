@@ -56,7 +56,7 @@ Result<> ServerConnection::register_session(SessionId session) {
   account_ = shard_->assign_account(*this, *identity_);
   phase_ = Phase::kEstablished;
   timer_.cancel();
-  if (!is_peer_local(transport_->get_socket())) {
+  if (shard_->get_context().paces_local_peers || !is_peer_local(transport_->get_socket())) {
     pacer_ = std::make_unique<LinkPacer>(*account_->link_queue, *transport_,
                                          [this] { schedule_turn(); });
   }

@@ -28,6 +28,7 @@ struct ServerContext {
 
   ServerOptions options;
   ServerTlsContext tls;
+  bool paces_local_peers = false;  // For tests. Such peers do not use the link.
   boost::unordered_flat_map<uint32_t, Method> methods;
   std::vector<std::function<void(const std::shared_ptr<Peer>&)>> disconnect_handlers;
 

@@ -139,6 +139,8 @@ std::string format_peer_address(int socket) {
 }
 
 bool is_peer_local(int socket) {
+  const std::string address = format_peer_address(socket);
+  if (address.starts_with("127.") || address.starts_with("[::ffff:127.")) return true;
   SocketAddress local;
   SocketAddress peer;
   getsockname(socket, local.get_pointer(), &local.size);
@@ -165,11 +167,11 @@ size_t get_unacknowledged_size(int socket) {
   return size;
 }
 
-RoundTripTimes get_round_trip_times(int socket) {
+TcpTimes get_tcp_times(int socket) {
   tcp_info info{};
   socklen_t size = sizeof(info);
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return {.minimum = info.tcpi_min_rtt * 1us, .average = info.tcpi_rtt * 1us};
+  return {.min_round_trip = info.tcpi_min_rtt * 1us, .mean_round_trip = info.tcpi_rtt * 1us, .input_age = info.tcpi_last_data_recv * 1ms};
 }
 
 void limit_receive_window(int socket, size_t size) {

@@ -20,9 +20,10 @@ struct SocketAddress {
 using AddressList = std::vector<SocketAddress>;
 
 // The kernel's measurements of a connection.
-struct RoundTripTimes {
-  Duration minimum;  // Of the last minutes.
-  Duration average;
+struct TcpTimes {
+  Duration min_round_trip;  // Of the last minutes.
+  Duration mean_round_trip;
+  Duration input_age;  // Since data last arrived, in whole timer ticks.
 };
 
 // Resolves one HOST:PORT without blocking the loop. Destroying it cancels the callback, which
@@ -52,7 +53,7 @@ void defer_accept(const FileDescriptor& listener);
 uint16_t get_local_port(int socket);
 // The peer's HOST:PORT.
 std::string format_peer_address(int socket);
-// Whether the peer is on this machine.
+// Whether the peer has a loopback address, or that of `socket` itself.
 bool is_peer_local(int socket);
 bool is_closed_by_peer(int socket);
 // The first bytes that have arrived. They stay in the socket.
@@ -61,7 +62,7 @@ std::string peek_input(int socket);
 size_t get_unread_size(int socket);
 // The bytes in the kernel's send buffer.
 size_t get_unacknowledged_size(int socket);
-RoundTripTimes get_round_trip_times(int socket);
+TcpTimes get_tcp_times(int socket);
 void limit_receive_window(int socket, size_t size);
 // Best effort, for a socket that is about to be closed.
 void send_last_bytes(int socket, std::string_view bytes);

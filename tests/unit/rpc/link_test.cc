@@ -7,8 +7,6 @@
 namespace cellfs::rpc {
 namespace {
 
-// Clients connect to it from 127.0.0.1, so the server takes them for another machine.
-constexpr std::string_view kRemoteHost = "127.0.0.2";
 constexpr double kRate = 100 * kMiB;
 
 // Reports a long queue in one interval that ends at `time`.
@@ -56,9 +54,9 @@ TEST(LinkShareTest, AllowsABurstAndThenTheRate) {
   const TimePoint now(1h);
   share.charge_cost(256 * kKiB, kRate, now);
   EXPECT_FALSE(share.is_over_limit(now));
-  share.charge_cost(10 * kMiB, kRate, now);
-  EXPECT_TRUE(share.is_over_limit(now + 98ms));
-  EXPECT_FALSE(share.is_over_limit(now + 100ms));
+  share.charge_cost(4 * kMiB, kRate, now);
+  EXPECT_TRUE(share.is_over_limit(now + 38ms));
+  EXPECT_FALSE(share.is_over_limit(now + 40ms));
   share.charge_cost(kGiB, kRate, now);
   EXPECT_FALSE(share.is_over_limit(now + LinkShare::kMaxPause));
 }
@@ -68,35 +66,21 @@ TEST(LinkShareTest, ShrinksGrantsWhenManyConnectionsWait) {
   EXPECT_EQ(share.get_grant_size(kUnlimitedRate), 256 * kKiB);
   EXPECT_NEAR(share.get_grant_size(kRate), kRate / 1000, 1);
   share.add_paused_connections(10'000);
-  EXPECT_EQ(share.get_grant_size(kRate), 8 * kKiB);
+  EXPECT_EQ(share.get_grant_size(kRate), 2 * kKiB);
 }
 
-TEST_F(RpcTest, ClientsAnswerLinkProbes) {
-  options_.listen_address = fmt::format("{}:0", kRemoteHost);
-  create_server();
-  start_server();
-  endpoint_.address = fmt::format("{}:{}", kRemoteHost, server_->get_port());
-  const std::array channels{open_channel("7"), open_channel("8")};
-  wait_until([&] {
-    for (const auto& channel : channels) {
-      EXPECT_OK(call_method(*channel, kEcho, std::string(8 * kKiB, 'x')));
-    }
-    return get_metric("cellfs_rpc_link_delay_seconds") > 0;
-  });
-}
-
-// One server thread, whose limit stays constant because the monitor's interval begins tomorrow.
-class CongestedLinkTest : public RpcTest {
+// One server thread that treats its clients as other machines.
+class LinkTest : public RpcTest {
  protected:
-  CongestedLinkTest() {
+  LinkTest() {
     const auto context = std::make_shared<ServerContext>();
     context->options = options_;
     context->tls = get_value(ServerTlsContext::create(options_.certificate));
     context->methods[kEcho.id()] = {pb::CALL_CLASS_USER, ~0U, handle_echo};
-    report_congestion(context->link, Clock::now() + 24h, 2);
+    context->paces_local_peers = true;
     shard_ = std::make_shared<Shard>(context);
     thread_ = std::jthread([this] { shard_->run(); });
-    endpoint_.address = fmt::format("{}:{}", kRemoteHost, get_local_port(listener_.get()));
+    endpoint_.address = fmt::format("127.0.0.1:{}", get_local_port(listener_.get()));
     loop_.watch_descriptor(listener_.get(), [this] {
       FileDescriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK));
       shard_->post([this, socket = std::move(socket)]() mutable {
@@ -105,7 +89,7 @@ class CongestedLinkTest : public RpcTest {
     });
   }
 
-  ~CongestedLinkTest() override {
+  ~LinkTest() override {
     loop_.unwatch_descriptor(listener_.get());
     shard_->stop();
   }
@@ -129,9 +113,23 @@ class CongestedLinkTest : public RpcTest {
 
   LinkMonitor& get_monitor() { return shard_->get_context().link; }
 
-  FileDescriptor listener_ = get_value(open_listener(fmt::format("{}:0", kRemoteHost)));
+  FileDescriptor listener_ = get_value(open_listener("127.0.0.1:0"));
   std::shared_ptr<Shard> shard_;
   std::jthread thread_;
+};
+
+TEST_F(LinkTest, ClientsAnswerProbes) {
+  const std::array channels{open_channel("7"), open_channel("8")};
+  wait_until([&] {
+    expect_echoes(channels, 1, 8 * kKiB);
+    return get_monitor().get_delay() > 0s;
+  });
+}
+
+// Its limit stays constant, because the monitor's interval begins tomorrow.
+class CongestedLinkTest : public LinkTest {
+ protected:
+  CongestedLinkTest() { report_congestion(get_monitor(), Clock::now() + 24h, 2); }
 };
 
 TEST_F(CongestedLinkTest, LimitsAllConnectionsOfAUserTogether) {
