@@ -175,7 +175,8 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
   void handle_frame(const FrameHeader& header, std::string_view payload) override {
     const auto self = shared_from_this();
     credit_count = std::max<uint32_t>(header.credit_count, 1);
-    if (!ignores_credits) send_interval = std::min<Duration>(header.timeout_ms * 1ms, kMaxSendInterval);
+    if (!ignores_credits)
+      send_interval = std::min<Duration>(header.timeout_ms * 1ms, kMaxSendInterval);
     switch (header.type) {
       case FrameType::kReply:
         complete_call(header.call_id, payload);

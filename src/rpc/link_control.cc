@@ -121,7 +121,8 @@ bool LinkController::may_cause_delay() const {
 // Wireless clients, for example, always show some delay. It is not the link's if the traffic cannot
 // cause it, or if the heaviest connections do not have it.
 void LinkController::update_baseline_delay() {
-  const Duration link_delay = may_cause_delay() ? find_quantile(samples_, kTcp, 0.5).value_or(delay_) : 0s;
+  const Duration link_delay =
+      may_cause_delay() ? find_quantile(samples_, kTcp, 0.5).value_or(delay_) : 0s;
   // The TCP samples lag behind a growing queue, so only a large difference counts.
   if (!may_cause_delay() || 4 * link_delay < std::min(delay_, mean_delay_)) {
     const Duration error = delay_ - link_delay - baseline_delay_;

@@ -16,7 +16,8 @@ constexpr Duration kSteadyPause = 20ms;
 // Moves any wait beyond kSteadyPause into the client, so that the server reads every call soon.
 Duration adjust_send_interval(Duration interval, Duration pause_duration) {
   if (pause_duration == 0s) return interval * 7 / 8;
-  return std::min(std::max(interval + (pause_duration - kSteadyPause) / 2, pause_duration), kMaxSendInterval);
+  return std::min(std::max(interval + (pause_duration - kSteadyPause) / 2, pause_duration),
+                  kMaxSendInterval);
 }
 
 }  // namespace
@@ -49,7 +50,8 @@ void LinkPacer::start_grant(size_t reserved_cost, Duration pause_duration) {
 
 void LinkPacer::write_send_interval(Buffer& frame) const {
   const uint32_t interval_ms = to_milliseconds(send_interval_);
-  std::memcpy(frame.get_data() + offsetof(FrameHeader, timeout_ms), &interval_ms, sizeof(interval_ms));
+  std::memcpy(frame.get_data() + offsetof(FrameHeader, timeout_ms), &interval_ms,
+              sizeof(interval_ms));
 }
 
 void LinkPacer::record_receive(size_t byte_count) {
@@ -63,7 +65,8 @@ void LinkPacer::record_receive(size_t byte_count) {
 void LinkPacer::record_send(size_t byte_count, TimePoint now) {
   record_transfer(byte_count);
   // Smaller sends are acknowledged late, which inflates the kernel's average.
-  const bool is_large = byte_count >= (grant_size_ > 0 ? std::max(grant_size_, kMinBulkBytes) : kLargeTransferBytes);
+  const bool is_large =
+      byte_count >= (grant_size_ > 0 ? std::max(grant_size_, kMinBulkBytes) : kLargeTransferBytes);
   if (is_large && queue_.monitor_.try_start_tcp_sample(now)) {
     const TcpTimes times = get_tcp_times(transport_.get_socket());
     queue_.record_sample(DelaySample::Source::kTcp, times.mean_round_trip - times.min_round_trip);
@@ -116,7 +119,8 @@ void LinkPacer::record_probe_reply(TimePoint ready_time, Duration client_wait) {
   if (!probe || probe->was_paused || probe->byte_count > kLargeTransferBytes) return;
   const TcpTimes times = get_tcp_times(transport_.get_socket());
   const TimePoint arrival_time = std::min(ready_time, Clock::now() - times.input_age);
-  queue_.record_sample(DelaySample::Source::kProbe, arrival_time - probe->send_time - client_wait - times.min_round_trip);
+  queue_.record_sample(DelaySample::Source::kProbe,
+                       arrival_time - probe->send_time - client_wait - times.min_round_trip);
 }
 
 LinkQueue::LinkQueue(EventLoop& loop, LinkMonitor& monitor, TrafficCounter& traffic_counter,

@@ -171,7 +171,9 @@ TcpTimes get_tcp_times(int socket) {
   tcp_info info{};
   socklen_t size = sizeof(info);
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return {.min_round_trip = info.tcpi_min_rtt * 1us, .mean_round_trip = info.tcpi_rtt * 1us, .input_age = info.tcpi_last_data_recv * 1ms};
+  return {.min_round_trip = info.tcpi_min_rtt * 1us,
+          .mean_round_trip = info.tcpi_rtt * 1us,
+          .input_age = info.tcpi_last_data_recv * 1ms};
 }
 
 void limit_receive_window(int socket, size_t size) {
