@@ -106,6 +106,9 @@ sync by 15 ms instead, and their slowest busy replies take 80 to 123 ms.
 
 ## Still missed
 
+`overload-late-refusals.md` later traced the first and third of these, and improved the second.
+
+
 - In the final quiet run, one scenario of 18 broke the busy limit: `connection_storm_one_user`, with 206 ms and a p99 of 67. The run
   beside it, which differed only in the minimum credits, had 164. That tail was not traced.
 - `many_users` got 83% of its peak in both runs, and `storm_one_user` 53% and 63%. The peak is the best second of a ramp, and the

@@ -47,7 +47,8 @@ SCENARIOS = {
     "cheap_calls": compose_scenario("cheap_calls", peak_multiple=("peak_one_user", 3)),
     "cheap_calls_10x": compose_scenario("cheap_calls", peak_multiple=("peak_one_user", 10)),
     **{name: compose_scenario(name) for name in
-       ["bulk_reads", "bulk_writes", "small_writes", "huge_directory", "shared_directory"]},
+       ["bulk_reads", "bulk_writes", "small_writes", "huge_directory", "shared_directory",
+        "shared_files"]},
         **{f"storm_{name}": compose_scenario(name, group_overrides={"behavior": "storm"})
        for name in ["bulk_reads", "bulk_writes", "small_writes"]},
     # Short enough for the clients' backlog to be served before the run ends.

@@ -60,6 +60,9 @@ class CreditWindow {
     }
   }
   uint32_t get_credit_count() const { return count_; }
+  
+  bool is_minimal() const { return count_ == kMinimumCreditCount; }
+
 
  private:
   uint32_t count_ = kMaxCreditCount;

@@ -52,6 +52,8 @@ TimePoint Call::get_arrival_time() const { return state_->arrival_time; }
 TimePoint Call::get_deadline() const { return state_->deadline; }
 EventLoop& Call::get_loop() const { return get_connection(*state_).get_shard().get_loop(); }
 
+bool Call::is_user_heavy() const { return state_->is_user_heavy; }
+
 void Call::add_cost(Duration cost) { state_->added_cost += cost; }
 void Call::set_volume(VolumeId volume) { state_->volume = volume; }
 

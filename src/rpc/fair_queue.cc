@@ -31,6 +31,10 @@ bool FairQueue::is_light(const Flow& flow) const {
   return get_recent_cost(flow.recent_) < std::max(burst_, share) / 2;
 }
 
+bool FairQueue::is_dominant(const Flow& flow) const {
+  return get_recent_cost(flow.recent_) > kRecentCostWindow / 10;
+}
+
 // One idle moment lets the virtual time overtake every flow. The burst shrinks with recent cost, so
 // that light flows still precede heavy ones afterwards.
 Duration FairQueue::get_start_time(const Flow& flow) const {

@@ -14,6 +14,8 @@ constexpr Duration kTurnQuantum = 100us;
 constexpr int kRefusalsPerClockRead = 16;
 // Leaves room in a record for an invalidation, which must not wait for a turn.
 constexpr size_t kMaxPostponedBytes = 4 * kKiB;
+// Bounds the turns that a client gains by withholding a lease call.
+constexpr Duration kMaxAwaitedDuration = 100ms;
 // An endless backlog would otherwise always be the oldest, and get every shedding turn.
 constexpr Duration kMaxScheduledAge = 75ms;
 // A connection that holds a handshake slot for which others wait has the shorter timeout.
@@ -60,7 +62,8 @@ void ServerConnection::schedule_turn() {
                                .can_send = !is_flush_scheduled_ && transport_->can_send()},
                               now);
   if (!ready_time) return;
-  if (transport_->has_urgent_frame() && transport_->can_send())
+    if ((transport_->has_urgent_frame() && transport_->can_send()) || is_expedited(now))
+
     return shard_->get_scheduler().schedule_first(get_flow(), *this, now);
 
   const bool can_shed =
@@ -132,7 +135,8 @@ Result<> ServerConnection::transfer_frames(const Turn& turn) {
 }
 
 Result<> ServerConnection::handle_input(const Turn& turn) {
-  if (turn.is_shedding) {
+    if (turn.is_shedding && !is_expedited(turn.start_time)) {
+
     const Duration age =
         wait_clock_.get_input_age(transport_->peek_payload().has_value(), turn.start_time);
     if (age < kSocketQueueTimeout) return {};  // The turn is for the output.
@@ -152,7 +156,7 @@ Result<> ServerConnection::receive_frames(const Turn& turn) {
   TRY_ASSIGN(const size_t received_size, transport_->receive());
   transferred_bytes_ += received_size;
   receive_time_.store(now, std::memory_order_relaxed);
-  executed_call_count_ = 0;
+    executed_call_count_ = lease_call_count_ = 0;
   const bool has_backlog = transport_->can_receive() || transport_->has_partial_frame();
   Duration wait = wait_clock_.record_receive(has_backlog, now);
   if (pacer_) {
@@ -241,6 +245,19 @@ void ServerConnection::send_notification(const pb::MethodDeclaration& method,
   shard_->post([self = shared_from_this(), frame = std::move(frame)]() mutable {
     self->queue_frame(std::move(frame), OutputKind::kOther);
   });
+}
+
+void ServerConnection::set_awaited(bool is_awaited) {
+  const TimePoint now = Clock::now();
+  const TimePoint end_time = is_awaited ? now + kMaxAwaitedDuration : TimePoint();
+  const bool was_awaited = awaited_end_time_.exchange(end_time) > now;
+  // The lease call may be in the socket already.
+  if (is_awaited && !was_awaited)
+    shard_->post([self = shared_from_this()] { if (self->is_queued()) self->schedule_turn(); });
+}
+
+bool ServerConnection::is_expedited(TimePoint now) const {
+  return now < account_->overload_end_time && now < awaited_end_time_.load();
 }
 
 void ServerConnection::send_frame(FrameType type, const Message* payload, uint32_t call_id) {

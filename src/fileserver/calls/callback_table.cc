@@ -91,11 +91,11 @@ struct CallbackTable::Entry {
   }
 
   // A session's own changes do not break its callback, so a sole writer may always have one.
-  bool accepts_callback(const Grant& grant, TimePoint now) const {
+  bool accepts_callback(const Grant& grant, bool is_contended, TimePoint now) const {
     const bool is_sole_writer = grant.session->get_key().session == last_writer &&
                                 last_writer_change_count == kVolatileChangeCount;
-    return !is_withdrawn &&
-           (!is_volatile(now) || is_sole_writer || grant.includes_volatile_objects);
+        const bool is_unstable = is_contended || (is_volatile(now) && !is_sole_writer);
+    return !is_withdrawn && (!is_unstable || grant.includes_volatile_objects);
   }
 
   void record_change(const Session* writer, bool broke_callback, TimePoint now) {
@@ -133,7 +133,7 @@ CallbackTable::Grant CallbackTable::begin_call(std::shared_ptr<Session> session,
   return grant;
 }
 
-bool CallbackTable::add_callback(const Grant& grant, ObjectKey key, bool may_read, TimePoint now) {
+bool CallbackTable::add_callback(const Grant& grant, ObjectKey key, bool may_read, TimePoint now, bool is_contended) {
   const std::shared_ptr<Session>& session = grant.session;
   if (!grant.allows_callbacks) {
     if (session) record_refusal(*session, key.volume, now);
@@ -142,7 +142,7 @@ bool CallbackTable::add_callback(const Grant& grant, ObjectKey key, bool may_rea
   Shard& shard = get_shard(key);
   std::unique_lock lock(shard.mutex);
   Entry& entry = shard.entries[key];
-  if (!entry.accepts_callback(grant, now)) {
+  if (!entry.accepts_callback(grant, is_contended, now)) {
     entry.unnotified_mounts.add_session(*session, now);
     return false;
   }

@@ -61,7 +61,7 @@ ReadContext::ReadContext(ServiceState& state, const rpc::Call& call, const pb::R
              header.view().kind() == pb::VIEW_KIND_SNAPSHOT ? &live_access_ : nullptr) {
   if (!session) return;
   grant_time_ = Clock::now();
-  grant_ = state.begin_call(std::move(session), header.view(), access, grant_time_);
+  grant_ = state.begin_call(call, std::move(session), header.view(), access, grant_time_);
   grant_.includes_volatile_objects = header.requires_callback();
 }
 

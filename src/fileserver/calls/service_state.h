@@ -8,6 +8,7 @@
 #include "fileserver/calls/file_waiters.h"
 #include "fileserver/calls/lease_horizon.h"
 #include "fileserver/calls/orphan_collector.h"
+#include "fileserver/calls/recent_writers.h"
 #include "fileserver/calls/session_table.h"
 #include "rpc/fair_semaphore.h"
 
@@ -32,7 +33,7 @@ struct ServiceState {
   std::shared_ptr<Session> find_session(const rpc::Call& call);  // Null if there is none.
 
   // Renews the lease. The grant allows callbacks on inodes only in a read-write view.
-  CallbackTable::Grant begin_call(std::shared_ptr<Session> session, const pb::VolumeView& view,
+  CallbackTable::Grant begin_call(const rpc::Call& call, std::shared_ptr<Session> session, const pb::VolumeView& view,
                                   const AccessChecker& access, TimePoint now);
   // Call it before sending a reply that may have renewed the lease at `now`.
   void record_lease(const Session& session, TimePoint now);
@@ -49,7 +50,9 @@ struct ServiceState {
   std::atomic<bool> are_callbacks_recalled = false;  // Leases then cover no read-write volume.
   SessionTable sessions;
   HoldTable holds;
-  CallbackTable callbacks;
+    CallbackTable callbacks;
+  RecentWriters writers;
+
   OrphanCollector orphans{volumes, holds};
 
   FileWaiters file_waiters;

@@ -27,6 +27,11 @@ void Session::set_notifier(Notifier notifier) {
   notifier_ = std::move(notifier);
 }
 
+void Session::set_wait_observer(WaitObserver observer) {
+  const std::scoped_lock lock(mutex_);
+  wait_observer_ = std::move(observer);
+}
+
 void Session::update_options(bool tracks_names, uint64_t abandoned_sequence) {
   if (tracks_names && !tracks_names_) tracks_names_ = true;
   if (abandoned_sequence <= abandoned_sequence_) return;
@@ -61,6 +66,8 @@ pb::RenewLease::Reply Session::renew_lease(const pb::RenewLease::Request& reques
     confirmed_sequence_ = sequence;
     released =
         extract_if(waiters_, [&](const Waiter& waiter) { return waiter.sequence <= sequence; });
+    if (wait_observer_ && has_other_user(released)) wait_observer_(has_other_user(waiters_));
+
   }
   pb::RenewLease::Reply reply;
   bool is_overdue = false;
@@ -122,7 +129,9 @@ bool Session::hold_barrier(uint64_t sequence, const std::shared_ptr<Barrier>& ba
   const std::scoped_lock lock(mutex_);
   const TimePoint deadline = get_deadline(sequence);
   if (now >= deadline) return false;
-  waiters_.push_back({sequence, deadline, barrier});
+    waiters_.push_back({sequence, deadline, barrier});
+  if (wait_observer_ && barrier->get_user() != key_.user) wait_observer_(true);
+
   return true;
 }
 
@@ -195,6 +204,10 @@ bool Session::has_overflowed() const {
 
 void Session::end_if_overflowed(TimePoint now) {
   if (has_overflowed() && lease_expiry_ <= now) mark_ended();
+}
+
+bool Session::has_other_user(std::span<const Waiter> waiters) const {
+  return std::ranges::any_of(waiters, [&](const Waiter& waiter) { return waiter.barrier->get_user() != key_.user; });
 }
 
 void Session::mark_ended() {

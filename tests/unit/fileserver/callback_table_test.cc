@@ -2,6 +2,7 @@
 
 #include "fileserver/calls/hold_table.h"
 #include "fileserver/calls/lease_horizon.h"
+#include "fileserver/calls/recent_writers.h"
 #include "fileserver/calls/session_table.h"
 #include "support/testing.h"
 
@@ -114,6 +115,39 @@ TEST_F(CallbackTableTest, ALapsedOrSurrenderedLeaseDelaysNobody) {
   writer_->surrender_lease();
   EXPECT_EQ(acknowledged_count_, 1);
   EXPECT_EQ(confirm_invalidations(*reader_).size(), 1);
+}
+
+TEST_F(CallbackTableTest, ASessionIsAwaitedOnlyWhileAnotherUserWaitsForIt) {
+  std::vector<bool> states;
+  reader_->set_wait_observer([&](bool is_awaited) { states.push_back(is_awaited); });
+  for (const auto& waiter : {reader_, writer_}) {
+    ASSERT_TRUE(cache_object(reader_));
+    const auto barrier = std::make_shared<Barrier>([](bool) {}, waiter->get_key().user);
+    table_.break_callbacks(kObject, {}, nullptr, barrier, now_);
+    confirm_invalidations(*reader_);
+  }
+  EXPECT_THAT(states, ElementsAre(true, false));
+}
+
+TEST_F(CallbackTableTest, AContendedObjectIsCachedOnlyIfRequired) {
+  CallbackTable::Grant grant = table_.begin_call(reader_, kVolume, now_);
+  EXPECT_FALSE(table_.add_callback(grant, kObject, true, now_, /*is_contended=*/true));
+  grant.includes_volatile_objects = true;
+  EXPECT_TRUE(table_.add_callback(grant, kObject, true, now_, /*is_contended=*/true));
+}
+
+TEST(RecentWritersTest, RemembersAnotherWriterForALimitedTime) {
+  constexpr PrincipalId kFirstUser{1};
+  constexpr PrincipalId kSecondUser{2};
+  const TimePoint now{1h};
+  RecentWriters writers;
+  writers.record_mutation(kVolume, kFirstUser, now);
+  EXPECT_FALSE(writers.has_other_writer(kVolume, kFirstUser, now));
+  EXPECT_TRUE(writers.has_other_writer(kVolume, kSecondUser, now));
+  EXPECT_FALSE(writers.has_other_writer(VolumeId{2}, kSecondUser, now));
+  for (const Duration delay : {1s, 2s}) writers.record_mutation(kVolume, kSecondUser, now + delay);
+  EXPECT_TRUE(writers.has_other_writer(kVolume, kSecondUser, now + 2s));
+  EXPECT_FALSE(writers.has_other_writer(kVolume, kSecondUser, now + RecentWriters::kDuration));
 }
 
 TEST_F(CallbackTableTest, AVolatileObjectIsCachedOnlyByItsSoleWriterOrIfRequired) {

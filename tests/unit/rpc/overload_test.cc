@@ -88,6 +88,17 @@ TEST_F(OverloadTest, LightUserOvertakesAUserWithManyConnections) {
   EXPECT_LE(std::ranges::find(served_users, 2) - served_users.begin(), 12);
 }
 
+TEST_F(OverloadTest, OnlyAUserWhoLoadsTheServerIsHeavy) {
+  server_->add_raw_handler(kCustom, [](Call call, auto) {
+    consume_cpu(10ms);
+    call.send_reply(make_payload(call.is_user_heavy() ? "heavy" : "light"));
+  });
+  start_server();
+  const auto channel = open_channel("1");
+  wait_until([&] { return get_value(call_method(*channel, kCustom)) == "heavy"; });
+  EXPECT_EQ(get_value(call_method(*open_channel("2"), kCustom)), "light");
+}
+
 TEST_F(OverloadTest, ShedsFloodsOfEveryClassButConsensus) {
   std::vector<pb::MethodDeclaration> methods;
   for (const auto call_class : {pb::CALL_CLASS_USER, pb::CALL_CLASS_LEASE,
