@@ -1,7 +1,7 @@
 # An overloading user who caches other users' files
 
 **Problem.** In all our overload scenarios, the heavy user either had no cache or had volumes of its own. We tried ten workloads that
-we had not tuned to. Seven kept the others' p99 under 20 ms. In the three where the heavy user's 400 clients cached the files that the
+we had not tuned to. Seven kept the others' p99 under 20 ms (one of them offered only 84% of its schedule). In the three where the heavy user's 400 clients cached the files that the
 others change, the others' mutation p99 was 324 to 1,212 ms. Real batch jobs run on mounts, so they do cache.
 
 It is a priority inversion. A mutation is acknowledged when every caching client has confirmed, and the heavy user's confirmations

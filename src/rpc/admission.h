@@ -60,9 +60,8 @@ class CreditWindow {
     }
   }
   uint32_t get_credit_count() const { return count_; }
-  
-  bool is_minimal() const { return count_ == kMinimumCreditCount; }
 
+  bool is_minimal() const { return count_ == kMinimumCreditCount; }
 
  private:
   uint32_t count_ = kMaxCreditCount;

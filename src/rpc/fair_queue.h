@@ -85,7 +85,7 @@ class FairQueue {
   // Whether the recent cost of `flow` is negligible, or well under both an equal share among the
   // backlogged flows and the cost of the heaviest flow.
   bool is_light(const Flow& flow) const;
-    // Whether `flow` has recently used a tenth of the capacity.
+  // Whether `flow` has recently used a tenth of the capacity.
   bool is_dominant(const Flow& flow) const;
   bool is_next_light() const { return has_next() && is_light(*flows_.begin()); }
   // These two need has_next.

@@ -27,7 +27,7 @@ class Peer {
   virtual SessionId get_session() const = 0;
   // Never overtakes an earlier reply or notification. Dropped if the connection has ended.
   virtual void send_notification(const pb::MethodDeclaration& method, const Message& message) = 0;
-    // While another user waits for a lease call of this client, an overloaded server reads that call
+  // While another user waits for a lease call of this client, an overloaded server reads that call
   // at once, and refuses the calls before it if their user is heavy. It lapses after 100 ms.
   virtual void set_awaited(bool is_awaited) = 0;
   // The tls-exporter value (RFC 9266) of the connection.
@@ -57,7 +57,6 @@ class Call {
   EventLoop& get_loop() const;  // The connection's loop.
   // Whether the user takes a tenth of the loop's time, or is among the causes of an overload.
   bool is_user_heavy() const;
-
 
   // Charges the user for work that the RPC layer cannot see: disk, other threads, invalidations.
   void add_cost(Duration cost);

@@ -109,23 +109,25 @@ bool ServerConnection::is_exempt_from_shedding(pb::CallClass call_class, TimePoi
 bool ServerConnection::update_user_load(TimePoint now) {
   const bool is_dominant = shard_->get_scheduler().is_dominant(account_->flow);
   // Without a dominant user, one long wait may be only a stall.
-  if (is_dominant ? now - wait_clock_.get_arrival_time(now) > CreditWindow::kTargetWait : credit_window_.is_minimal() && !is_light())
+  if (is_dominant ? now - wait_clock_.get_arrival_time(now) > CreditWindow::kTargetWait
+                  : credit_window_.is_minimal() && !is_light())
     account_->overload_end_time = now + kOverloadDuration;
   return is_dominant || now < account_->overload_end_time;
 }
 
 void ServerConnection::execute_call(const ServerContext::Method& method, const FrameHeader& header,
                                     std::string_view payload, TimePoint now) {
-    ++executed_call_count_;
+  ++executed_call_count_;
   if (method.call_class == pb::CALL_CLASS_LEASE) ++lease_call_count_;
 
   shard_->add_memory_usage(*account_, get_memory_size(header));
   account_->concurrency.add_credits(get_credit_cost(method.call_class, header.payload_size));
-    method.handler(
+  method.handler(
 
       Call(std::make_unique<Call::State>(shared_from_this(), identity_, header, method.call_class,
                                          wait_clock_.get_arrival_time(now),
-                                         get_receive_time() + header.timeout_ms * 1ms, update_user_load(now))),
+                                         get_receive_time() + header.timeout_ms * 1ms,
+                                         update_user_load(now))),
       payload);
 }
 

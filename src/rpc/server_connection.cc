@@ -62,7 +62,7 @@ void ServerConnection::schedule_turn() {
                                .can_send = !is_flush_scheduled_ && transport_->can_send()},
                               now);
   if (!ready_time) return;
-    if ((transport_->has_urgent_frame() && transport_->can_send()) || is_expedited(now))
+  if ((transport_->has_urgent_frame() && transport_->can_send()) || is_expedited(now))
 
     return shard_->get_scheduler().schedule_first(get_flow(), *this, now);
 
@@ -135,8 +135,7 @@ Result<> ServerConnection::transfer_frames(const Turn& turn) {
 }
 
 Result<> ServerConnection::handle_input(const Turn& turn) {
-    if (turn.is_shedding && !is_expedited(turn.start_time)) {
-
+  if (turn.is_shedding && !is_expedited(turn.start_time)) {
     const Duration age =
         wait_clock_.get_input_age(transport_->peek_payload().has_value(), turn.start_time);
     if (age < kSocketQueueTimeout) return {};  // The turn is for the output.
@@ -156,7 +155,7 @@ Result<> ServerConnection::receive_frames(const Turn& turn) {
   TRY_ASSIGN(const size_t received_size, transport_->receive());
   transferred_bytes_ += received_size;
   receive_time_.store(now, std::memory_order_relaxed);
-    executed_call_count_ = lease_call_count_ = 0;
+  executed_call_count_ = lease_call_count_ = 0;
   const bool has_backlog = transport_->can_receive() || transport_->has_partial_frame();
   Duration wait = wait_clock_.record_receive(has_backlog, now);
   if (pacer_) {
@@ -253,7 +252,9 @@ void ServerConnection::set_awaited(bool is_awaited) {
   const bool was_awaited = awaited_end_time_.exchange(end_time) > now;
   // The lease call may be in the socket already.
   if (is_awaited && !was_awaited)
-    shard_->post([self = shared_from_this()] { if (self->is_queued()) self->schedule_turn(); });
+    shard_->post([self = shared_from_this()] {
+      if (self->is_queued()) self->schedule_turn();
+    });
 }
 
 bool ServerConnection::is_expedited(TimePoint now) const {

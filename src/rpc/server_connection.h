@@ -13,7 +13,7 @@ struct Call::State {
   FrameHeader header;
   pb::CallClass call_class;
   TimePoint arrival_time;
-    TimePoint deadline;
+  TimePoint deadline;
   bool is_user_heavy;
 
   Duration added_cost{0};
@@ -35,7 +35,6 @@ class ServerConnection : public Peer,
   std::string get_channel_binding() const override { return channel_binding_; }
   void send_notification(const pb::MethodDeclaration& method, const Message& message) override;
   void set_awaited(bool is_awaited) override;
-
 
   // Takes a handshake slot. Returns false if the connection has ended.
   bool begin_handshake();
@@ -81,7 +80,7 @@ class ServerConnection : public Peer,
   void schedule_flush();
   void update_buffer_size();
   void check_progress();
-    bool is_expedited(TimePoint now) const;  // See Peer::set_awaited.
+  bool is_expedited(TimePoint now) const;  // See Peer::set_awaited.
   bool is_output_full() const;
 
   bool is_input_blocked(const Turn& turn) const;
@@ -104,7 +103,7 @@ class ServerConnection : public Peer,
   const ServerContext::Method* admit_call(const FrameHeader& header, bool should_shed,
                                           TimePoint now);
   Result<const ServerContext::Method*> authorize_call(const FrameHeader& header, TimePoint now);
-    // Returns the value of Call::is_user_heavy.
+  // Returns the value of Call::is_user_heavy.
   bool update_user_load(TimePoint now);
   void execute_call(const ServerContext::Method& method, const FrameHeader& header,
                     std::string_view payload, TimePoint now);
@@ -132,13 +131,13 @@ class ServerConnection : public Peer,
   bool is_in_turn_ = false;
   bool is_discarding_ = false;        // From a reset frame to the client's resume frame.
   uint32_t executed_call_count_ = 0;  // Of the last read.
-  uint32_t lease_call_count_ = 0;  // Among those.
+  uint32_t lease_call_count_ = 0;     // Among those.
 
   pb::CallClass last_call_class_ = pb::CALL_CLASS_USER;
   uint32_t last_call_id_ = 0;  // Of the last call that was admitted or refused.
   WaitClock wait_clock_;
   std::atomic<TimePoint> receive_time_ = Clock::now();
-    std::atomic<TimePoint> awaited_end_time_{};
+  std::atomic<TimePoint> awaited_end_time_{};
   // Set from the admission of the first input frame until its payload is complete.
   const ServerContext::Method* admitted_method_ = nullptr;
   VolumeId last_volume_{};

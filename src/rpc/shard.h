@@ -42,7 +42,7 @@ struct ServerContext {
 struct Account {
   FairQueue::Flow flow;
   ConcurrencyLimit concurrency;
-    int64_t memory_bytes = 0;
+  int64_t memory_bytes = 0;
   TimePoint overload_end_time;  // Until then, the user counts as a cause of overload.
   std::shared_ptr<RateCap> cap;
   std::unique_ptr<LinkQueue> link_queue;  // Null for the unauthenticated.

@@ -45,7 +45,7 @@ class TurnScheduler {
   Duration measure_turn(const Turn& turn) const;
 
   bool is_light(const FairQueue::Flow& flow) const { return queue_.is_light(flow); }
-    bool is_dominant(const FairQueue::Flow& flow) const { return queue_.is_dominant(flow); }
+  bool is_dominant(const FairQueue::Flow& flow) const { return queue_.is_dominant(flow); }
   size_t get_waiting_count() const { return queue_.get_entry_count(); }
 
   // For connections that carry consensus or maintenance calls, whoever their user is.

@@ -94,7 +94,7 @@ struct CallbackTable::Entry {
   bool accepts_callback(const Grant& grant, bool is_contended, TimePoint now) const {
     const bool is_sole_writer = grant.session->get_key().session == last_writer &&
                                 last_writer_change_count == kVolatileChangeCount;
-        const bool is_unstable = is_contended || (is_volatile(now) && !is_sole_writer);
+    const bool is_unstable = is_contended || (is_volatile(now) && !is_sole_writer);
     return !is_withdrawn && (!is_unstable || grant.includes_volatile_objects);
   }
 
@@ -133,7 +133,8 @@ CallbackTable::Grant CallbackTable::begin_call(std::shared_ptr<Session> session,
   return grant;
 }
 
-bool CallbackTable::add_callback(const Grant& grant, ObjectKey key, bool may_read, TimePoint now, bool is_contended) {
+bool CallbackTable::add_callback(const Grant& grant, ObjectKey key, bool may_read, TimePoint now,
+                                 bool is_contended) {
   const std::shared_ptr<Session>& session = grant.session;
   if (!grant.allows_callbacks) {
     if (session) record_refusal(*session, key.volume, now);

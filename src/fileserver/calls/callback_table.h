@@ -51,10 +51,9 @@ class CallbackTable {
     std::shared_ptr<Session> session;
     pb::LeaseState lease;
     bool allows_callbacks = false;
-        bool includes_volatile_objects = false;
+    bool includes_volatile_objects = false;
     // The user is heavy, so its confirmations could delay the volume's other writers.
     bool delays_other_writers = false;
-
   };
 
   struct BreakResult {
@@ -70,8 +69,10 @@ class CallbackTable {
   Grant begin_call(
       std::shared_ptr<Session> session, VolumeId volume, TimePoint now,
       const std::function<bool()>& is_authorized = [] { return true; });
-    // Returns false if the table is full, or the object changes often or `is_contended`. Only a holder that `may_read` is told names in the invalidation.
-  bool add_callback(const Grant& grant, ObjectKey key, bool may_read, TimePoint now, bool is_contended = false);
+  // Returns false if the table is full, or the object changes often or `is_contended`. Only a
+  // holder that `may_read` is told names in the invalidation.
+  bool add_callback(const Grant& grant, ObjectKey key, bool may_read, TimePoint now,
+                    bool is_contended = false);
 
   // Sends `details`, completed with `key`, to every holder but `writer`. `barrier` is held until no
   // invalidation of `key` is outstanding, earlier ones included. Both may be null.

@@ -31,12 +31,14 @@ void await_acknowledgement(ServiceState& state, rpc::Call call,
   if (!view && view.error().code != ErrorCode::kClaimed) return call.send_error(view.error());
   const VolumeId volume{request.view().volume_id()};
   call.set_volume(volume);
-    call.mark_parked();
+  call.mark_parked();
   const PrincipalId user = call.get_identity().user;
 
-  const auto barrier = std::make_shared<Barrier>([call = std::move(call)](bool) mutable {
-    call.send_reply(pb::AwaitAcknowledgement::Reply());
-  }, user);
+  const auto barrier = std::make_shared<Barrier>(
+      [call = std::move(call)](bool) mutable {
+        call.send_reply(pb::AwaitAcknowledgement::Reply());
+      },
+      user);
   const TimePoint now = Clock::now();
   for (const uint64_t inode : std::set(request.inodes().begin(), request.inodes().end())) {
     state.callbacks.await_invalidations({volume, InodeId{inode}}, barrier, now);

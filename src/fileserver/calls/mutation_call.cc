@@ -118,7 +118,8 @@ void MutationCall::request_permit() {
   if (header_.requests_callback()) {
     ReaderSource source(*view_.copy, volume::ReadMode::kMemoryOnly, volume::kLiveView);
     const AccessChecker access(call_.get_identity(), source);
-    grant_ = state_.begin_call(call_, session_, header_.view(), access, Clock::now());
+    grant_ = state_.begin_call(session_, header_.view(), access, Clock::now());
+    grant_.delays_other_writers = state_.delays_other_writers(call_, get_volume());
   }
   state_.orphans.track_volume(get_volume());
   if (serial_client_detector.record_mutation(get_session_key(call_).session) &&
@@ -262,14 +263,15 @@ void MutationCall::hold_orphans(const SessionKey& session, Duration duration) {
 void MutationCall::break_callbacks() {
   const PrincipalId user = call_.get_identity().user;
 
-  const auto barrier =
-      std::make_shared<Barrier>([self = shared_from_this()](bool waited_for_expiry) {
-                self->handle_acknowledgement(waited_for_expiry);
-      }, user);
+  const auto barrier = std::make_shared<Barrier>(
+      [self = shared_from_this()](bool waited_for_expiry) {
+        self->handle_acknowledgement(waited_for_expiry);
+      },
+      user);
   const Session* writer =
       session_ && !session_->has_abandoned(header_.sequence()) ? session_.get() : nullptr;
   const TimePoint now = Clock::now();
-    state_.writers.record_mutation(get_volume(), user, now);
+  state_.writers.record_mutation(get_volume(), user, now);
   bool is_outstanding = false;
 
   for (pb::Invalidation& change : effects_.changes) {

@@ -61,8 +61,10 @@ ReadContext::ReadContext(ServiceState& state, const rpc::Call& call, const pb::R
              header.view().kind() == pb::VIEW_KIND_SNAPSHOT ? &live_access_ : nullptr) {
   if (!session) return;
   grant_time_ = Clock::now();
-  grant_ = state.begin_call(call, std::move(session), header.view(), access, grant_time_);
+  grant_ = state.begin_call(std::move(session), header.view(), access, grant_time_);
   grant_.includes_volatile_objects = header.requires_callback();
+  grant_.delays_other_writers =
+      state.delays_other_writers(call, VolumeId{header.view().volume_id()});
 }
 
 void ReadContext::fill_header(pb::ReadReplyHeader& reply_header) const {

@@ -38,9 +38,10 @@ void bind_session(ConnectionState& connection, const rpc::Call& call,
           peer->send_notification(rpc::get_declaration<pb::Invalidate>(), request);
         }
       });
-    connection.session->set_wait_observer([weak_peer = std::weak_ptr(call.get_peer())](bool is_awaited) {
-    if (const auto peer = weak_peer.lock()) peer->set_awaited(is_awaited);
-  });
+  connection.session->set_wait_observer(
+      [weak_peer = std::weak_ptr(call.get_peer())](bool is_awaited) {
+        if (const auto peer = weak_peer.lock()) peer->set_awaited(is_awaited);
+      });
   const auth::Identity& identity = call.get_identity();
   connection.session->update_identity(
       boost::hash_value(std::tie(identity.groups, identity.role_mask)), Clock::now());
@@ -79,7 +80,7 @@ std::shared_ptr<Session> ServiceState::find_session(const rpc::Call& call) {
   return connection.session;
 }
 
-CallbackTable::Grant ServiceState::begin_call(const rpc::Call& call, std::shared_ptr<Session> session,
+CallbackTable::Grant ServiceState::begin_call(std::shared_ptr<Session> session,
                                               const pb::VolumeView& view,
                                               const AccessChecker& access, TimePoint now) {
   CallbackTable::Grant grant;
@@ -91,14 +92,17 @@ CallbackTable::Grant ServiceState::begin_call(const rpc::Call& call, std::shared
     };
     grant =
         callbacks.begin_call(std::move(session), VolumeId{view.volume_id()}, now, is_authorized);
-    grant.delays_other_writers = call.is_user_heavy() && writers.has_other_writer(VolumeId{view.volume_id()}, call.get_identity().user, now);
-
   } else {
     grant.lease = session->begin_call(VolumeId{view.volume_id()}, now).lease;
     grant.session = std::move(session);
   }
   record_lease(*grant.session, now);
   return grant;
+}
+
+bool ServiceState::delays_other_writers(const rpc::Call& call, VolumeId volume) const {
+  return call.is_user_heavy() &&
+         writers.has_other_writer(volume, call.get_identity().user, Clock::now());
 }
 
 void ServiceState::record_lease(const Session& session, TimePoint now) {
@@ -114,8 +118,10 @@ void ServiceState::grant_callback(const CallbackTable::Grant& grant, VolumeId vo
   const InodeId inode{attributes.inode()};
   const auth::Rights read_right =
       attributes.type() == pb::FILE_TYPE_DIRECTORY ? auth::kLookupRight : auth::kReadRight;
-    // Stable objects are always cached, or else cache misses could keep an overload going.
-  const bool is_contended = grant.delays_other_writers && Duration(get_wall_time_ns() - attributes.change_time_ns()) < RecentWriters::kDuration;
+  // Stable objects are always cached, or else cache misses could keep an overload going.
+  const bool is_contended =
+      grant.delays_other_writers &&
+      Duration(get_wall_time_ns() - attributes.change_time_ns()) < RecentWriters::kDuration;
   const bool may_read = (status.rights() & read_right) != 0;
   if (!callbacks.add_callback(grant, {volume, inode}, may_read, now, is_contended)) return;
   const Result<volume::InodePtr> current = reader.get_inode(inode);

@@ -33,8 +33,11 @@ struct ServiceState {
   std::shared_ptr<Session> find_session(const rpc::Call& call);  // Null if there is none.
 
   // Renews the lease. The grant allows callbacks on inodes only in a read-write view.
-  CallbackTable::Grant begin_call(const rpc::Call& call, std::shared_ptr<Session> session, const pb::VolumeView& view,
+  CallbackTable::Grant begin_call(std::shared_ptr<Session> session, const pb::VolumeView& view,
                                   const AccessChecker& access, TimePoint now);
+  // The value of Grant::delays_other_writers.
+  bool delays_other_writers(const rpc::Call& call, VolumeId volume) const;
+
   // Call it before sending a reply that may have renewed the lease at `now`.
   void record_lease(const Session& session, TimePoint now);
   // Sets status.has_callback, unless the callback is refused or `status` is no longer current.
@@ -50,7 +53,7 @@ struct ServiceState {
   std::atomic<bool> are_callbacks_recalled = false;  // Leases then cover no read-write volume.
   SessionTable sessions;
   HoldTable holds;
-    CallbackTable callbacks;
+  CallbackTable callbacks;
   RecentWriters writers;
 
   OrphanCollector orphans{volumes, holds};

@@ -67,7 +67,6 @@ pb::RenewLease::Reply Session::renew_lease(const pb::RenewLease::Request& reques
     released =
         extract_if(waiters_, [&](const Waiter& waiter) { return waiter.sequence <= sequence; });
     if (wait_observer_ && has_other_user(released)) wait_observer_(has_other_user(waiters_));
-
   }
   pb::RenewLease::Reply reply;
   bool is_overdue = false;
@@ -129,7 +128,7 @@ bool Session::hold_barrier(uint64_t sequence, const std::shared_ptr<Barrier>& ba
   const std::scoped_lock lock(mutex_);
   const TimePoint deadline = get_deadline(sequence);
   if (now >= deadline) return false;
-    waiters_.push_back({sequence, deadline, barrier});
+  waiters_.push_back({sequence, deadline, barrier});
   if (wait_observer_ && barrier->get_user() != key_.user) wait_observer_(true);
 
   return true;
@@ -207,7 +206,8 @@ void Session::end_if_overflowed(TimePoint now) {
 }
 
 bool Session::has_other_user(std::span<const Waiter> waiters) const {
-  return std::ranges::any_of(waiters, [&](const Waiter& waiter) { return waiter.barrier->get_user() != key_.user; });
+  return std::ranges::any_of(
+      waiters, [&](const Waiter& waiter) { return waiter.barrier->get_user() != key_.user; });
 }
 
 void Session::mark_ended() {

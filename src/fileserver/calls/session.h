@@ -30,8 +30,9 @@ class Barrier {
  public:
   using Callback = std::move_only_function<void(bool waited_for_expiry)>;
 
-    // `user` is the one who waits.
-  explicit Barrier(Callback on_release, PrincipalId user = {}) : on_release_(std::move(on_release)), user_(user) {}
+  // `user` is the one who waits.
+  explicit Barrier(Callback on_release, PrincipalId user = {})
+      : on_release_(std::move(on_release)), user_(user) {}
   ~Barrier() { on_release_(waited_for_expiry_); }
 
   void mark_expired() { waited_for_expiry_ = true; }
@@ -58,7 +59,6 @@ class Session {
   // Learns whether another user waits for a confirmation. Runs under the session's lock.
   using WaitObserver = std::function<void(bool is_awaited)>;
 
-
   struct Sample {
     pb::LeaseState lease;
     bool accepts_callbacks = false;
@@ -69,9 +69,8 @@ class Session {
 
   const SessionKey& get_key() const { return key_; }
   bool is_ended() const { return is_ended_; }
-    void set_notifier(Notifier notifier);
+  void set_notifier(Notifier notifier);
   void set_wait_observer(WaitObserver observer);
-
 
   // Records the header fields of a call. It must precede the call's callbacks.
   void update_options(bool tracks_names, uint64_t abandoned_sequence);
@@ -130,8 +129,7 @@ class Session {
   struct Waiter {
     uint64_t sequence;
     TimePoint deadline;
-        std::shared_ptr<Barrier> barrier;
-
+    std::shared_ptr<Barrier> barrier;
   };
 
   struct VolumeCallback {
@@ -144,9 +142,8 @@ class Session {
   TimePoint get_deadline(uint64_t sequence) const;
   bool has_overflowed() const;
   void end_if_overflowed(TimePoint now);
-    void mark_ended();
+  void mark_ended();
   bool has_other_user(std::span<const Waiter> waiters) const;
-
 
   const SessionKey key_;
   const uint64_t epoch_;
@@ -158,7 +155,7 @@ class Session {
   std::atomic<uint64_t> identity_digest_ = 0;
 
   mutable std::mutex mutex_;
-    Notifier notifier_;
+  Notifier notifier_;
   WaitObserver wait_observer_;
 
   bool is_recalled_ = false;
