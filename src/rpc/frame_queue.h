@@ -47,7 +47,6 @@ class FrameQueue {
     first_.consume(size);
     is_first_partial_ = !first_.is_empty();
     if (is_first_partial_ || others_.empty()) return;
-
     first_ = std::move(others_.front());
     others_.pop_front();
   }

@@ -119,16 +119,13 @@ void ServerConnection::execute_call(const ServerContext::Method& method, const F
                                     std::string_view payload, TimePoint now) {
   ++executed_call_count_;
   if (method.call_class == pb::CALL_CLASS_LEASE) ++lease_call_count_;
-
   shard_->add_memory_usage(*account_, get_memory_size(header));
   account_->concurrency.add_credits(get_credit_cost(method.call_class, header.payload_size));
-  method.handler(
-
-      Call(std::make_unique<Call::State>(shared_from_this(), identity_, header, method.call_class,
-                                         wait_clock_.get_arrival_time(now),
-                                         get_receive_time() + header.timeout_ms * 1ms,
-                                         update_user_load(now))),
-      payload);
+  method.handler(Call(std::make_unique<Call::State>(
+                     shared_from_this(), identity_, header, method.call_class,
+                     wait_clock_.get_arrival_time(now),
+                     get_receive_time() + header.timeout_ms * 1ms, update_user_load(now))),
+                 payload);
 }
 
 void ServerConnection::release_credits(const Call::State& call, TimePoint now) {

@@ -63,9 +63,7 @@ void ServerConnection::schedule_turn() {
                               now);
   if (!ready_time) return;
   if ((transport_->has_urgent_frame() && transport_->can_send()) || is_expedited(now))
-
     return shard_->get_scheduler().schedule_first(get_flow(), *this, now);
-
   const bool can_shed =
       phase_ == Phase::kEstablished && !transport_->is_closed_by_peer() && !is_only_discarding();
   const TimePoint expiry_time = std::max(*ready_time, now - kMaxScheduledAge) + kSocketQueueTimeout;
@@ -151,7 +149,6 @@ Result<> ServerConnection::handle_input(const Turn& turn) {
 Result<> ServerConnection::receive_frames(const Turn& turn) {
   if (!transport_->can_receive() || transport_->peek_payload() || is_input_blocked(turn)) return {};
   const TimePoint now = turn.start_time;
-
   TRY_ASSIGN(const size_t received_size, transport_->receive());
   transferred_bytes_ += received_size;
   receive_time_.store(now, std::memory_order_relaxed);
@@ -270,7 +267,6 @@ void ServerConnection::send_frame(FrameType type, const Message* payload, uint32
 void ServerConnection::queue_frame(Buffer frame, OutputKind kind) {
   if (phase_ == Phase::kClosed) return;
   const bool is_refusal = kind == OutputKind::kRefusal;
-
   const uint16_t credit_count = get_credit_count();
   std::memcpy(frame.get_data() + offsetof(FrameHeader, credit_count), &credit_count,
               sizeof(credit_count));

@@ -15,7 +15,6 @@ struct Call::State {
   TimePoint arrival_time;
   TimePoint deadline;
   bool is_user_heavy;
-
   Duration added_cost{0};
   VolumeId volume{};
   bool is_parked = false;
@@ -82,9 +81,7 @@ class ServerConnection : public Peer,
   void check_progress();
   bool is_expedited(TimePoint now) const;  // See Peer::set_awaited.
   bool is_output_full() const;
-
   bool is_input_blocked(const Turn& turn) const;
-
   bool is_only_discarding() const {
     return is_discarding_ && admitted_method_ == nullptr && !transport_->can_send();
   }
@@ -132,7 +129,6 @@ class ServerConnection : public Peer,
   bool is_discarding_ = false;        // From a reset frame to the client's resume frame.
   uint32_t executed_call_count_ = 0;  // Of the last read.
   uint32_t lease_call_count_ = 0;     // Among those.
-
   pb::CallClass last_call_class_ = pb::CALL_CLASS_USER;
   uint32_t last_call_id_ = 0;  // Of the last call that was admitted or refused.
   WaitClock wait_clock_;

@@ -115,7 +115,6 @@ void Transport::seal_next_chunk() {
   // Starting a large frame behind an urgent one would delay the next urgent one.
   size_t remaining_size =
       std::min(has_urgent_frame() ? output_.get_urgent_size() : output_.get_size(), kChunkBytes);
-
   sealed_output_.reserve(remaining_size + remaining_size / 64 + 64);  // With the records' overhead.
   while (remaining_size > 0) {
     const std::string_view plaintext = output_.peek_bytes().substr(0, remaining_size);

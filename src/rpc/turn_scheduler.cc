@@ -19,7 +19,7 @@ constexpr Duration kBurstCost = 2ms;
 constexpr Duration kMaxSheddingDelay = 25ms;
 constexpr double kConsensusShare = 0.9;
 constexpr double kClosingShare = 0.1;
-constexpr double kDiscardShare = 0.15;
+constexpr double kDiscardShare = 0.07;
 
 }  // namespace
 

@@ -33,7 +33,6 @@ void await_acknowledgement(ServiceState& state, rpc::Call call,
   call.set_volume(volume);
   call.mark_parked();
   const PrincipalId user = call.get_identity().user;
-
   const auto barrier = std::make_shared<Barrier>(
       [call = std::move(call)](bool) mutable {
         call.send_reply(pb::AwaitAcknowledgement::Reply());

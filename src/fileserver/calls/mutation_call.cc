@@ -119,7 +119,9 @@ void MutationCall::request_permit() {
     ReaderSource source(*view_.copy, volume::ReadMode::kMemoryOnly, volume::kLiveView);
     const AccessChecker access(call_.get_identity(), source);
     grant_ = state_.begin_call(session_, header_.view(), access, Clock::now());
-    grant_.delays_other_writers = state_.delays_other_writers(call_, get_volume());
+    // A mount's kernel caches a new file without asking for its callback again.
+    grant_.delays_other_writers =
+        !header_.tracks_names() && state_.delays_other_writers(call_, get_volume());
   }
   state_.orphans.track_volume(get_volume());
   if (serial_client_detector.record_mutation(get_session_key(call_).session) &&
@@ -262,7 +264,6 @@ void MutationCall::hold_orphans(const SessionKey& session, Duration duration) {
 
 void MutationCall::break_callbacks() {
   const PrincipalId user = call_.get_identity().user;
-
   const auto barrier = std::make_shared<Barrier>(
       [self = shared_from_this()](bool waited_for_expiry) {
         self->handle_acknowledgement(waited_for_expiry);
@@ -273,7 +274,6 @@ void MutationCall::break_callbacks() {
   const TimePoint now = Clock::now();
   state_.writers.record_mutation(get_volume(), user, now);
   bool is_outstanding = false;
-
   for (pb::Invalidation& change : effects_.changes) {
     const auto result = state_.callbacks.break_callbacks(make_key(InodeId{change.inode()}), change,
                                                          writer, barrier, now);

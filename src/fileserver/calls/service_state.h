@@ -55,7 +55,6 @@ struct ServiceState {
   HoldTable holds;
   CallbackTable callbacks;
   RecentWriters writers;
-
   OrphanCollector orphans{volumes, holds};
 
   FileWaiters file_waiters;

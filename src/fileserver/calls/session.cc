@@ -130,7 +130,6 @@ bool Session::hold_barrier(uint64_t sequence, const std::shared_ptr<Barrier>& ba
   if (now >= deadline) return false;
   waiters_.push_back({sequence, deadline, barrier});
   if (wait_observer_ && barrier->get_user() != key_.user) wait_observer_(true);
-
   return true;
 }
 

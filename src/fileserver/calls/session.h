@@ -41,7 +41,6 @@ class Barrier {
  private:
   Callback on_release_;
   PrincipalId user_;
-
   std::atomic<bool> waited_for_expiry_ = false;
 };
 
@@ -157,7 +156,6 @@ class Session {
   mutable std::mutex mutex_;
   Notifier notifier_;
   WaitObserver wait_observer_;
-
   bool is_recalled_ = false;
   TimePoint lease_expiry_;
   uint64_t issued_sequence_ = 0;
