@@ -1,7 +1,7 @@
 # Finding intermittent test failures
 
 A test that fails once in a hundred runs blocks a change as surely as a bug does. Whole runs of the suites on a loaded
-machine found nothing, because each gives a test only one chance. Two cheaper methods did:
+machine found little, because each gives a test only one chance. Two cheaper methods did:
 
 1. Many copies of one test program at once, for minutes, at a load average of 100 on 32 cores.
 2. The same while a parent process stops each copy with `SIGSTOP` for 20 to 250 ms, on average after every 40 ms.
@@ -17,5 +17,9 @@ machine found nothing, because each gives a test only one chance. Two cheaper me
 No limit changed. My first guess for `LightUserOvertakes...` was wrong: its handler measured the CPU time of the process and
 not of its thread. That was a defect too, and 120 runs passed after its fix, but then the test failed again. Printing the
 time between handler calls showed that most failures followed a stall.
+
+One of four runs of the integration tests on ten workers and a saturated disk failed: `cellfs-load` took 3.6 s to publish a start
+time that was 3 s ahead, and rightly declared the run invalid. It synced a scratch file and its directory on that path, and no longer
+does. The two commits that remain could still be that slow; the effect of the change was not measured.
 
 Stalls should not be injected into the tests that check a promised time limit: those assume that the server gets CPU time.

@@ -52,8 +52,10 @@ Result<Path> ShardExchange::fetch_path(const std::string& name) {
 }
 
 Result<> ShardExchange::publish_text(const std::string& name, std::string_view text) {
-  TRY(write_file_atomically(plan_.directory / name, text));
-  return publish_path(name, plan_.directory / name);
+  // Not synced: on a busy disk, that would make the start time arrive late.
+  TRY_ASSIGN(const File file, File::open(plan_.directory / name, O_WRONLY | O_CREAT | O_TRUNC));
+  TRY(file.write(text));
+  return publish_path(name, file.get_path());
 }
 
 Result<std::string> ShardExchange::fetch_text(const std::string& name) {
