@@ -22,4 +22,8 @@ One of four runs of the integration tests on ten workers and a saturated disk fa
 time that was 3 s ahead, and rightly declared the run invalid. It synced a scratch file and its directory on that path, and no longer
 does. The two commits that remain could still be that slow; the effect of the change was not measured.
 
+One of three ASan runs, the one at the highest load, found a use after free in `cellfs-load`. The losing attempt of a hedged read was
+still pending on a storm's extra connection at exit. Closing that connection retried it on the client's own, which was already
+destroyed. The extra connections now close first, without a retry.
+
 Stalls should not be injected into the tests that check a promised time limit: those assume that the server gets CPU time.

@@ -26,6 +26,12 @@ SimulatedClient::SimulatedClient(const ClientGroup& group, uint32_t index,
       client_(locations->get_location_client().get_loop(), credentials_, locations,
               make_options()) {}
 
+// A hedged read can outlive its operation, and its callback needs client_.
+SimulatedClient::~SimulatedClient() {
+  is_closing_ = true;
+  std::exchange(storm_channels_, {}).clear();
+}
+
 void SimulatedClient::apply_action(Action action) {
   if (action != Action::kReconnectClients) is_paused_ = action == Action::kPauseClients;
   if (is_paused_) ++pause_count_;
@@ -90,7 +96,7 @@ Task<> SimulatedClient::run_storm_call(rpc::Channel& own_channel,
       open_storm_channel(own_channel.get_endpoint());
       uses_any_channel = can_change_session;
       co_await resend_queue_.wait_for_turn();
-    } else if (!reply && &channel != &own_channel) {
+    } else if (!reply && &channel != &own_channel && !is_closing_) {
       uses_any_channel = false;
     } else {
       on_reply(std::move(reply));

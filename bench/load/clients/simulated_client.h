@@ -20,6 +20,7 @@ class SimulatedClient {
                   ResendQueue& resend_queue, Histogram& busy_replies);
   SimulatedClient(const SimulatedClient&) = delete;
   SimulatedClient& operator=(const SimulatedClient&) = delete;
+  ~SimulatedClient();
 
   // `action` satisfies is_client_action.
   void apply_action(Action action);
@@ -48,6 +49,7 @@ class SimulatedClient {
   ResendQueue& resend_queue_;
   Histogram& busy_replies_;
   bool is_paused_ = false;
+  bool is_closing_ = false;
   uint32_t pause_count_ = 0;
   bool was_refused_by_server_ = false;  // Of the reply being delivered.
   std::vector<std::unique_ptr<rpc::Channel>> storm_channels_;
