@@ -105,13 +105,21 @@ def measure_random_io(space: Workspace) -> None:
         expected = contents[offset:offset + PAGE_BYTES]
         check_result(os.pread(file.fileno(), PAGE_BYTES, offset) == expected)
 
+    def time_mixed_io(phase_name: str) -> None:
+        with space.time_phase(phase_name):
+            for offset in draw_offsets():
+                random.choice([check_page, write_page])(offset)
+            os.fsync(file)
+
     with space.time_phase("random_write"), open(space.first / "file", "r+b") as file:
         list(map(write_page, draw_offsets()))
         os.fsync(file)
-    with space.time_phase("random_read_write"), open(space.first / "file", "r+b") as file:
-        for offset in draw_offsets():
-            random.choice([check_page, write_page])(offset)
-        os.fsync(file)
+    with open(space.first / "file", "r+b") as file:
+        time_mixed_io("random_read_write")
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        time_mixed_io("random_read_write_cold")
+        check_result(file.read() == contents)
+        time_mixed_io("random_read_write_warm")
     with open(space.second / "file", "r+b") as file:
         with space.time_phase("random_read"):
             list(map(check_page, draw_offsets()))

@@ -49,6 +49,41 @@ shared mappings. SQLite in WAL mode then reports an I/O error on the second mach
 The price is one commit at such an open (none for a new file) and one in the background after close.
 Moving page ownership between machines would make WAL work, but the daemon sees no write faults.
 
+## Reads that send no request
+
+A review found that `sendfile` could read old pages while the daemon was frozen. The source of Linux 6.12 showed a wider problem.
+`fuse_splice_read` calls `filemap_splice_read`, which uses the inode's size and pages and checks no timeout. `fuse_open` refreshes no
+attributes. `copy_file_range` falls back to the same path, and `sendfile` is what Python's `shutil.copyfile` and web servers use.
+I repeated the coherence tests with `sendfile`, and all five failed **with a running daemon**:
+
+| Case | Cause | Fix |
+|---|---|---|
+| A truncated file right after `open` | Invalidating a closed file's attributes leaves its size, and only `read` and `stat` fetch the new one | The daemon tracks a lower bound of the kernel's size. OPEN runs a probe if the file is larger. |
+| Old data for up to 1 s on an open descriptor | A file that changes often lost its callback, and was only polled | `requires_callback`: a file that is open for reading always gets one |
+| A truncated file on a direct descriptor | I expected `FOPEN_DIRECT_IO` to bypass the page cache, as in the source of 6.12.124. On 7.3 the test still failed at the first direct descriptor. | Every readable descriptor counts as cached. Read-only ones are no longer direct, so they can always be mapped. |
+
+The price is one invalidation for each change and each machine that has a busy file open. It was not timed.
+
+A frozen daemon cannot purge, and FUSE has no timeout for pages. The options, of which only the last was built:
+
+| Option | Verdict |
+|---|---|
+| Direct I/O for every file | No shared mappings, twice the time for a warm read, and no help on 7.3 |
+| The writer waits for the confirmation instead of the lease | One stopped process would block every writer |
+| The watchdog process gets the FUSE descriptor and a shared table of lease expiries, and purges 200 to 400 ms before each | Covers `SIGSTOP`, a debugger and a blocked loop. It cannot set the size, which takes a reply, and a cgroup freezer stops it too. |
+
+**Suspend.** FUSE timeouts count jiffies, which stop during a suspend, and the kernel thaws all processes together. So no daemon
+can act first after a resume, and the caches must be empty before the suspend. A delay inhibitor of logind would add no fixed delay,
+but needs D-Bus in every mount. Signals would make root trust process IDs from the mount table, which users control. So a systemd
+unit creates a directory and waits 2.5 s, and each mount checks for it once a second. The test imitates the clocks;
+the test machines cannot suspend, and the unit has not run under systemd.
+
+## Conformance
+
+pjdfstest failed 1,798 of its 8,798 checks on a `--shared` mount. Its loops over file types include devices, which we refused,
+and that was the only cause: with device files stored, all pass. Mounts are `nodev`, but a copy that root makes is not, so only
+administrators can create them. `test_mount_exerciser.py` is our own test in the style of fsx, through two mounts; fsx itself was not run.
+
 ## Other findings
 
 - libfuse 3.14 accepts `FUSE_CAP_PARALLEL_DIROPS` and does not pass it to the kernel. During an outage a

@@ -63,6 +63,11 @@ void CachedData::resize_file(uint64_t file_size) {
   }
 }
 
+void CachedData::evict_range(uint64_t start_offset, uint64_t end_offset) {
+  auto block = blocks_.lower_bound(start_offset);
+  while (block != blocks_.end() && block->first < end_offset) erase_block(block++);
+}
+
 void CachedData::shrink_to(size_t max_bytes, uint64_t offset) {
   while (byte_count_ > max_bytes) {
     const auto last = std::prev(blocks_.end());

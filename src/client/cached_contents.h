@@ -27,6 +27,8 @@ class CachedData {
   void write_range(uint64_t offset, std::string_view data, bool adds_blocks = true);
   // Truncates the file, or extends it with zeros.
   void resize_file(uint64_t file_size);
+  // Evicts the blocks that start in the range.
+  void evict_range(uint64_t start_offset, uint64_t end_offset);
   // Evicts the blocks that are farthest from `offset`.
   void shrink_to(size_t max_bytes, uint64_t offset);
 

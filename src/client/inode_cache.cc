@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace cellfs::client {
+namespace {
+
+constexpr size_t kMaxCachedWrittenBytes = 16 * kMiB;
+
+}  // namespace
 
 CachedInode* CachedVolume::peek_inode(InodeId inode) const {
   const auto entry = inodes.find(inode);
@@ -63,6 +68,8 @@ void InodeCache::update_inode(CachedVolume& volume, const pb::FileStatus& status
     inode->entries = {};
     inode->read_ahead_offset = 0;
   }
+  // Rule 5. The reply to a pipelined write has no callback if the next one is already committed.
+  const bool has_callback = status.has_callback() || (is_mutation && inode->has_callback());
   inode->attributes = attributes;
   inode->update_time = call.end_time;
   // Rights change without a new version, so they come from the call that started last.
@@ -75,7 +82,7 @@ void InodeCache::update_inode(CachedVolume& volume, const pb::FileStatus& status
     inode->rights = status.rights();
     inode->callback_time = call.start_time;
   }
-  if (!status.has_callback() && !volume.is_immutable) inode->invalidation_time = call.end_time;
+  if (!has_callback && !volume.is_immutable) inode->invalidation_time = call.end_time;
   charge_inode(*inode);
 }
 
@@ -90,11 +97,16 @@ void InodeCache::store_data(const CachedVolume& volume, const pb::Attributes& at
 
 void InodeCache::store_written_data(const CachedVolume& volume, const pb::Attributes& attributes,
                                     uint64_t offset, std::string_view data) {
-  if (attributes.size() <= get_max_file_bytes())
+  if (attributes.size() <= std::min(get_max_file_bytes(), kMaxCachedWrittenBytes))
     return store_data(volume, attributes, offset, data);
   if (CachedInode* inode = find_version(volume, attributes)) {
     inode->data.write_range(offset, data, /*adds_blocks=*/false);
   }
+}
+
+void InodeCache::evict_data(CachedInode& inode, uint64_t start_offset, uint64_t end_offset) {
+  inode.data.evict_range(start_offset, end_offset);
+  charge_inode(inode);
 }
 
 void InodeCache::erase_volume(CachedVolume& volume, TimePoint now) {

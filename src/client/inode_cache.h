@@ -79,7 +79,7 @@ class InodeCache {
   // These do nothing unless the inode is cached at the data_version of `attributes`.
   void store_data(const CachedVolume& volume, const pb::Attributes& attributes, uint64_t offset,
                   std::string_view data);
-  // Adds no blocks to a file that is too large to stay cached, which saves its writer a copy.
+  // Adds no blocks to a large file, which saves its writer a copy into new memory.
   void store_written_data(const CachedVolume& volume, const pb::Attributes& attributes,
                           uint64_t offset, std::string_view data);
   template <typename Change>
@@ -94,6 +94,7 @@ class InodeCache {
   // so the caller must store everything that the mutation wrote before it suspends.
   void apply_mutation(CachedVolume& volume, const pb::FileStatus& status, CallInterval call);
 
+  void evict_data(CachedInode& inode, uint64_t start_offset, uint64_t end_offset);
   void erase_volume(CachedVolume& volume, TimePoint now);
 
   size_t get_byte_count() const { return byte_count_; }

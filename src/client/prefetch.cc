@@ -13,6 +13,9 @@ namespace {
 
 constexpr Duration kPrefetchTimeout = 10s;
 constexpr size_t kMaxReadAheadBytes = 16 * kMiB;
+// A longer sequential read reuses the memory of the blocks that it has passed, because the first
+// access to new memory costs more than the copy into it. The caller's cache has those blocks.
+constexpr size_t kMaxRetainedSequentialBytes = 6 * kMiB;
 constexpr size_t kMaxPrefetchedEntries = 1024;
 constexpr size_t kEntriesPerLookupMiss = 64;
 constexpr size_t kInodesPerCall = 256;
@@ -242,7 +245,13 @@ void start_read_ahead(ClientState& client, VolumeState& volume, InodeId inode, u
     return;
   }
   file->sequential_bytes += length;
-  if (file->sequential_bytes < 2 * kBlockBytes) return;
+  // Two consecutive reads may come from one page fault.
+  if (file->sequential_bytes < 2 * kBlockBytes || (file->sequential_bytes == length && offset > 0))
+    return;
+  if (const uint64_t passed_bytes = std::min(end, file->sequential_bytes);
+      passed_bytes > kMaxRetainedSequentialBytes) {
+    client.cache.evict_data(*file, end - passed_bytes, end - kMaxRetainedSequentialBytes);
+  }
   const uint64_t window =
       std::min({4 * file->sequential_bytes, kMaxReadAheadBytes, client.options.cache_bytes / 16});
   const uint64_t first = std::max(end, file->read_ahead_offset);

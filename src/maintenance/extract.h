@@ -19,8 +19,8 @@ struct ExtractOptions {
   bool writes_tar = false;
 };
 
-// Returns the paths that were left out because their data is damaged. ACLs are not extracted, and a
-// mount point becomes a symlink to its "#NAME" text.
+// Returns the paths that were left out because their data is damaged. ACLs, sockets and device
+// files are not extracted, and a mount point becomes a symlink to its "#NAME" text.
 Result<std::vector<std::string>> extract_files(const SourceOpener& open_source,
                                                const ExtractOptions& options);
 

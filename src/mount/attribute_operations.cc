@@ -7,6 +7,7 @@
 namespace cellfs::mount {
 namespace {
 
+constexpr Duration kWriteActivityDuration = 1s;
 constexpr uint64_t kStatfsBlockBytes = 4096;
 // What df shows as free in a volume without a quota.
 constexpr uint64_t kUnlimitedFreeBytes = uint64_t{1} << 44;
@@ -31,11 +32,17 @@ pb::AttributeChanges make_changes(const struct stat& values, int fields, const O
   return changes;
 }
 
+// The cause may be a local write whose reply has not arrived, which needs no purge.
+bool may_have_stale_pages(Request& request) {
+  const auto status = request.client.find_status(request.node->view, request.node->inode);
+  return !status || has_stale_pages(*request.node, status->attributes);
+}
+
 // The kernel asks with a handle before a read or a seek, which need only the size. stat must show
 // the final times, so it waits for the queued writes.
 Task<Result<client::Status>> get_current_status(Request& request, bool needs_only_size) {
   const auto state = request.node->open_state.lock();
-  if (state && (!needs_only_size || state->has_uncached_writes)) {
+  if (state && (!needs_only_size || state->has_uncached_writes || may_have_stale_pages(request))) {
     CO_TRY(co_await state->drain_writes(request.get_call_options()));
   }
   while (true) {
@@ -45,6 +52,18 @@ Task<Result<client::Status>> get_current_status(Request& request, bool needs_onl
     if (is_cancelled(request.get_call_options()))
       co_return make_error(ErrorCode::kCancelled, "interrupted");
   }
+}
+
+// The kernel drops all pages of a file when it sees a new modification time, even after a local
+// write. So between writes, a read gets the previous time, with a timeout that hides it from stat.
+double update_attributes_for_read(MountState& mount, Node& node, client::Status status) {
+  const int64_t reported_time_ns = to_nanoseconds(node.attributes.st_mtim);
+  if (status.attributes.modification_time_ns() != reported_time_ns &&
+      Clock::now() < node.open_state.lock()->last_write_time + kWriteActivityDuration) {
+    status.attributes.set_modification_time_ns(reported_time_ns);
+    status.cache_expiry = {};
+  }
+  return update_attributes(mount, node, status);
 }
 
 // It keeps its last attributes, so that its directory can still be listed.
@@ -67,7 +86,8 @@ Task<Result<>> handle_getattr(Request& request, std::optional<uint64_t> handle_i
       node.attributes.st_nlink = 0;
     } else if (status || !is_forbidden_mount_point(node, status.error())) {
       CO_TRY(status);
-      timeout = update_attributes(request.mount, node, *status);
+      timeout = handle_id ? update_attributes_for_read(request.mount, node, *status)
+                          : update_attributes(request.mount, node, *status);
     }
   }
   co_return request.send_reply(fuse_reply_attr, &node.attributes, timeout);

@@ -36,6 +36,7 @@ void negotiate_capabilities(void* /*user_data*/, fuse_conn_info* connection) {
                       FUSE_CAP_READDIRPLUS | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
                       FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_ASYNC_DIO);
   connection->max_write = kMaxIoBytes;
+  connection->max_readahead = UINT32_MAX;  // Keeps the value from set_read_ahead.
   connection->max_background = kMaxBackgroundRequests;
   connection->time_gran = 1;
   is_init_reply_next = true;

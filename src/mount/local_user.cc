@@ -25,17 +25,20 @@ Result<> assume_local_user(const std::string& name) {
 
 bool has_assumed_local_user() { return getuid() != geteuid(); }
 
-Result<FileDescriptor> mount_for_assumed_user(const Path& directory, const std::string& source) {
+Result<FileDescriptor> mount_for_assumed_user(const MountOptions& options,
+                                              const std::string& source) {
+  const Path& directory = options.directory;
   const uid_t user = geteuid();
   const std::string type = std::string("fuse.") + kFileSystemSubtype;
   CHECK(seteuid(0) == 0);
   FileDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
-  const std::string options = fmt::format("fd={},rootmode={:o},user_id={},group_id={}",
-                                          device.get(), S_IFDIR, user, getgid());
+  const std::string fuse_options = fmt::format("fd={},rootmode={:o},user_id={},group_id={}",
+                                               device.get(), S_IFDIR, user, getgid());
   const bool is_mounted =
       device.is_open() && ::mount(source.c_str(), directory.c_str(), type.c_str(),
-                                  MS_NOSUID | MS_NODEV | MS_NOATIME, options.c_str()) == 0;
+                                  MS_NOSUID | MS_NODEV | MS_NOATIME, fuse_options.c_str()) == 0;
   const int error_number = errno;
+  if (is_mounted) set_read_ahead(directory, options.read_ahead_bytes);
   CHECK(setuid(user) == 0);
   if (is_mounted) return device;
   return make_system_error(error_number, fmt::format("cannot mount on {}", directory.string()));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/file.h"
+#include "mount/options.h"
 
 namespace cellfs::mount {
 
@@ -10,6 +11,7 @@ Result<> assume_local_user(const std::string& name);
 bool has_assumed_local_user();
 
 // Mounts a FUSE connection for the assumed user, and then gives up root for good.
-Result<FileDescriptor> mount_for_assumed_user(const Path& directory, const std::string& source);
+Result<FileDescriptor> mount_for_assumed_user(const MountOptions& options,
+                                              const std::string& source);
 
 }  // namespace cellfs::mount

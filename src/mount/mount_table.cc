@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/limits.h"
 #include "base/log.h"
 #include "base/process.h"
 
@@ -25,15 +26,21 @@ Result<> remove_mount(const Path& directory, bool is_forced) {
   return make_error(ErrorCode::kIo, "fusermount3 cannot unmount {}", directory.string());
 }
 
-// This is how a user other than root aborts a connection.
-Result<> abort_connection(const Path& directory) {
+// In `path_pattern`, {} stands for the minor device number of the mount on `directory`.
+Result<> write_control_file(const Path& directory, std::string_view path_pattern,
+                            std::string_view value) {
   struct statx status = {};
   if (statx(AT_FDCWD, directory.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0) {
     return make_system_error(errno, directory.string());
   }
-  const Path path = fmt::format("/sys/fs/fuse/connections/{}/abort", status.stx_dev_minor);
+  const Path path = fmt::format(fmt::runtime(path_pattern), status.stx_dev_minor);
   TRY_ASSIGN(const File file, File::open(path, O_WRONLY));
-  return file.write("1");
+  return file.write(value);
+}
+
+// This is how a user other than root aborts a connection.
+Result<> abort_connection(const Path& directory) {
+  return write_control_file(directory, "/sys/fs/fuse/connections/{}/abort", "1");
 }
 
 }  // namespace
@@ -76,6 +83,11 @@ bool is_daemon_running(pid_t pid) {
   std::error_code error;
   std::ignore = std::filesystem::read_symlink(fmt::format("/proc/{}/exe", pid), error);
   return error != std::errc::no_such_file_or_directory;
+}
+
+void set_read_ahead(const Path& directory, uint64_t byte_count) {
+  std::ignore = write_control_file(directory, "/sys/class/bdi/0:{}/read_ahead_kb",
+                                   std::to_string(byte_count / kKiB));
 }
 
 Result<> unmount(const Path& directory) { return remove_mount(directory, false); }

@@ -1,5 +1,5 @@
-// Finding and removing this machine's cellfs mounts. Nothing here sends a request to a mount's
-// daemon, so it also works if that is frozen or dead.
+// Finding, tuning and removing this machine's cellfs mounts. Nothing here sends a request to a
+// mount's daemon, so it also works if that is frozen or dead.
 #pragma once
 
 #include <optional>
@@ -18,6 +18,9 @@ std::string make_mount_source(std::string_view name);
 // The process that serves or served the cellfs mount on the canonical path `directory`.
 std::optional<pid_t> find_mount_daemon(const Path& directory);
 bool is_daemon_running(pid_t pid);
+
+// Without root or a writable /sys, the kernel's default of 128 KiB remains.
+void set_read_ahead(const Path& directory, uint64_t byte_count);
 
 // Fails if the mount is in use.
 Result<> unmount(const Path& directory);

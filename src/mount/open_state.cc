@@ -46,6 +46,7 @@ Task<Result<>> OpenState::write_data(std::optional<uint64_t> offset, std::string
   if (!can_queue || mount.write_budget.byte_count >= kMaxQueuedBytes) {
     co_return co_await write_through(offset, std::move(data), options);
   }
+  last_write_time = Clock::now();
   has_uncached_writes |= bypasses_pages;
   const size_t call_count = writes.get_call_count();
   writes.add_write(offset, std::move(data));
@@ -66,6 +67,7 @@ Task<Result<>> OpenState::write_through(std::optional<uint64_t> offset, std::str
   pb::WriteFile::Request request = make_write_request(offset, std::move(data));
   const Result<> result = co_await send_write(request, options);
   node->page_version = 0;
+  next_versions_.clear();
   co_return result;
 }
 
@@ -77,10 +79,17 @@ Task<Result<>> OpenState::send_write(pb::WriteFile::Request& request, client::Ca
                                       node->view, request, options));
   mount.write_budget.volumes[node->view.volume].quota_check_time = Clock::now();
   if (!reply.header().is_acknowledged()) ++durable_count_;
-  if (!has_uncached_writes && node->page_version == reply.status().previous_data_version()) {
-    node->page_version = reply.status().attributes().data_version();
-  }
+  if (!has_uncached_writes) advance_page_version(reply.status());
   co_return {};
+}
+
+void OpenState::advance_page_version(const pb::FileStatus& written) {
+  next_versions_.emplace(written.previous_data_version(), written.attributes().data_version());
+  while (const auto step = next_versions_.extract(node->page_version)) {
+    node->page_version = step.mapped();
+  }
+  // A gap that lasts this long is another client's change.
+  if (next_versions_.size() > kMaxQueuedCallsPerFile) next_versions_.clear();
 }
 
 Task<> OpenState::run_call(std::shared_ptr<OpenState> /*owner*/, WriteQueue::Call call) {

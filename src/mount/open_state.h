@@ -55,6 +55,7 @@ struct OpenState : std::enable_shared_from_this<OpenState> {
 
   WriteQueue writes;
   bool has_uncached_writes = false;  // `writes` has data that bypassed the kernel's pages.
+  TimePoint last_write_time;
   uint64_t failure_count = 0;
 
   size_t mapping_handle_count = 0;
@@ -68,6 +69,7 @@ struct OpenState : std::enable_shared_from_this<OpenState> {
                                client::CallOptions options);
   Task<Result<>> send_write(pb::WriteFile::Request& request, client::CallOptions options);
   Task<> run_call(std::shared_ptr<OpenState> owner, WriteQueue::Call call);
+  void advance_page_version(const pb::FileStatus& written);
   void start_calls();
   void update_budget();
   Task<Result<>> await_progress(client::CallOptions options);
@@ -76,6 +78,9 @@ struct OpenState : std::enable_shared_from_this<OpenState> {
   client::SharedResult progress_;
   uint64_t budgeted_byte_count_ = 0;
   Error last_failure_;
+  // The data_version after each cached write whose reply overtook another, by the version before
+  // it.
+  std::map<uint64_t, uint64_t> next_versions_;
   // Counts of the writes whose replies came before their acknowledgement.
   uint64_t durable_count_ = 0;
   uint64_t acknowledged_count_ = 0;

@@ -11,6 +11,7 @@ namespace cellfs::mount {
 namespace {
 
 constexpr size_t kMaxPlatformNames = 32;
+constexpr size_t kMaxReadAheadBytes = 2 * kMiB;
 
 // The second name is the one that AFS uses, for imported software trees.
 std::vector<std::string> get_default_platform_names() {
@@ -34,12 +35,16 @@ Result<MountOptions> read_mount_options(const Config& config) {
   MountOptions options{
       .memory_cache_bytes = table.get_size("memory_cache_size", 256 * kMiB),
       .disk_cache_bytes = table.get_size("disk_cache_size", kGiB),
+      .read_ahead_bytes = table.get_size("read_ahead_size", kMaxReadAheadBytes),
       .outage_timeout = table.get_duration("outage_timeout", 120s),
       .busy_poll_duration = table.get_duration("busy_poll", get_cpu_count() > 1 ? 100us : 0us),
       .suspend_marker = table.get_string("suspend_marker", "/run/cellfs-sleep"),
       .platform_names = table.get_strings("platform_names")};
   if (options.memory_cache_bytes < 4 * kMiB) {
     table.reject_value("memory_cache_size", "must be at least 4 MiB");
+  }
+  if (options.read_ahead_bytes > kMaxReadAheadBytes) {
+    table.reject_value("read_ahead_size", "must be at most 2 MiB");
   }
   if (options.platform_names.size() > kMaxPlatformNames ||
       !std::ranges::all_of(options.platform_names, is_valid_name)) {

@@ -17,6 +17,7 @@ struct MountOptions {
 
   uint64_t memory_cache_bytes = 0;
   uint64_t disk_cache_bytes = 0;
+  uint64_t read_ahead_bytes = 0;
   Duration outage_timeout{};
   Duration busy_poll_duration{};
   Path suspend_marker;  // Exists from shortly before a suspend until after the resume.

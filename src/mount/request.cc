@@ -9,7 +9,7 @@ namespace {
 
 // The kernel sends one interrupt for a request, so later signals are found by polling.
 constexpr Duration kSignalPollInterval = 100ms;
-// The kernel's read-ahead has this size. Copying it would take a third of the loop's time.
+// The kernel's default read-ahead has this size. Copying it would take a third of the loop's time.
 constexpr size_t kMinThreadedReplyBytes = 128 * kKiB;
 
 constexpr uint64_t get_signal_bit(int signal_number) { return uint64_t{1} << (signal_number - 1); }

@@ -56,12 +56,14 @@ Result<FuseSession> create_fuse_session(const MountOptions& options, MountState*
 Result<> attach_session(fuse_session* session, const MountOptions& options) {
   std::string target = options.directory;
   if (has_assumed_local_user()) {
-    TRY_ASSIGN(FileDescriptor device,
-               mount_for_assumed_user(options.directory, make_source(options)));
+    TRY_ASSIGN(FileDescriptor device, mount_for_assumed_user(options, make_source(options)));
     target = fmt::format("/dev/fd/{}", device.release());  // libfuse adopts the descriptor.
   }
-  if (fuse_session_mount(session, target.c_str()) == 0) return request_extra_capabilities(session);
-  return make_error(ErrorCode::kIo, "cannot mount on {}", options.directory.string());
+  if (fuse_session_mount(session, target.c_str()) != 0) {
+    return make_error(ErrorCode::kIo, "cannot mount on {}", options.directory.string());
+  }
+  set_read_ahead(options.directory, options.read_ahead_bytes);
+  return request_extra_capabilities(session);
 }
 
 Result<> create_client(MountState& mount, const CellConfig& cell,

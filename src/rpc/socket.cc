@@ -185,6 +185,12 @@ void limit_receive_window(int socket, size_t size) {
   setsockopt(socket, IPPROTO_TCP, TCP_WINDOW_CLAMP, &value, sizeof(value));
 }
 
+// Linux grows the buffer to hold SO_RCVLOWAT. SO_RCVBUF would be capped, and would end autotuning.
+void grow_receive_buffer(const FileDescriptor& socket, size_t size) {
+  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(size));
+  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
+}
+
 void send_last_bytes(int socket, std::string_view bytes) {
   // Unread input would turn the close into a reset, which can overtake `bytes`.
   std::array<char, kPeekBytes> input;

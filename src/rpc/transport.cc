@@ -5,6 +5,8 @@
 
 #include <vector>
 
+#include "rpc/socket.h"
+
 namespace cellfs::rpc {
 
 Transport::Transport(EventLoop& loop, FileDescriptor socket, std::function<void()> on_ready)
@@ -82,8 +84,12 @@ std::optional<std::string_view> Transport::peek_payload() const {
 
 void Transport::reserve_frame() {
   const size_t missing_size = sizeof(FrameHeader) + peek_header()->payload_size - input_.get_size();
+  if (missing_size <= kChunkBytes) return;
+  // With a large MTU, the default buffer can stay at one segment per round trip for 300 ms.
+  if (input_.get_capacity() < peek_header()->payload_size)
+    grow_receive_buffer(socket_, kMaxIoBytes);
   // The read that completes the frame may bring up to a chunk of the following ones.
-  if (missing_size > kChunkBytes) input_.reserve(missing_size + kChunkBytes + kMaxRecordBytes);
+  input_.reserve(missing_size + kChunkBytes + kMaxRecordBytes);
 }
 
 void Transport::discard_frame() {

@@ -112,3 +112,14 @@ def test_large_directory_is_read_correctly_in_any_order(mount_pair):
         assert sorted(os.listdir(second)) == sorted(names)
         assert all((second / name).read_text() == name + suffix for name in names)
         random.Random(1).shuffle(names)
+
+
+def test_stat_shows_the_time_of_a_write_that_a_read_followed(mount_pair):
+    first, second = (root / "file" for root in mount_pair)
+    first.write_bytes(b"old")
+    os.utime(first, (0, 0))
+    with open(first, "r+b", buffering=0) as file:
+        file.write(b"new")
+        os.fsync(file)
+        assert os.pread(file.fileno(), 10, 0) == b"new"
+        assert os.fstat(file.fileno()).st_mtime_ns == second.stat().st_mtime_ns > 0

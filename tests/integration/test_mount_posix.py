@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.cell import wait_until
+from support.identity import create_user
 from support.mount import (
     RENAME_EXCHANGE, RENAME_NOREPLACE, expect_errno, rename_with_flags, run_program,
 )
@@ -189,6 +190,20 @@ def test_device_files_are_stored_but_cannot_be_opened(mount_pair, file_type):
         (second / "device").read_bytes()
     expected_flags = os.ST_NOSUID | os.ST_NODEV
     assert os.statvfs(first).f_flag & expected_flags == expected_flags
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mknod requires root")
+def test_device_files_need_an_administrator_and_survive_a_dump(cell, start_mount, tmp_path):
+    volume = cell.create_volume()
+    copy = f"{volume}-copy"
+    token_file = create_user(cell, "device-user")
+    cell.run("acl", "set", f"{volume}:/", "device-user", "all")
+    with expect_errno(errno.EPERM):
+        os.mknod(start_mount(cell, volume, token_file=token_file).path / "null", stat.S_IFCHR, 259)
+    os.mknod(start_mount(cell, volume).path / "null", stat.S_IFCHR, 259)
+    cell.run("volume", "dump", volume, "--output", tmp_path / "dump")
+    cell.run("volume", "restore", copy, "--input", tmp_path / "dump")
+    assert (start_mount(cell, copy).path / "null").stat().st_rdev == 259
 
 
 def test_times_and_inode_numbers_are_exact_and_stable(mount_pair):

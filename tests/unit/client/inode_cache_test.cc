@@ -85,5 +85,30 @@ TEST_F(InodeCacheTest, MutationKeepsDataOnlyIfItFollowsTheCachedVersion) {
   EXPECT_FALSE(get_file().data.has_range(0, 3));
 }
 
+TEST_F(InodeCacheTest, MutationWithoutACallbackKeepsOnlyAnUnbrokenOne) {
+  cache_.store_status(volume_, make_status(1), make_interval(1, 2));
+  pb::FileStatus status = make_status(2);
+  status.set_has_callback(false);
+  cache_.apply_mutation(volume_, status, make_interval(3, 4));
+  EXPECT_TRUE(get_file().has_callback());
+  volume_.invalidate_inode(kFile, make_time(5));
+  cache_.apply_mutation(volume_, status, make_interval(6, 7));
+  EXPECT_FALSE(get_file().has_callback());
+}
+
+TEST_F(InodeCacheTest, EvictedRangeIsNoLongerCharged) {
+  InodeCache cache(kMiB);
+  CachedVolume volume;
+  pb::FileStatus status = make_status(1, std::string(3 * kBlockBytes, 'x'));
+  status.mutable_attributes()->set_size(3 * kBlockBytes);
+  cache.store_status(volume, status, make_interval(1, 2));
+  CachedInode& file = *volume.peek_inode(kFile);
+  cache.evict_data(file, kBlockBytes, 2 * kBlockBytes);
+  for (const size_t index : {0, 1, 2}) {
+    EXPECT_EQ(file.data.has_range(index * kBlockBytes, 1), index != 1);
+  }
+  EXPECT_LT(cache.get_byte_count(), 3 * kBlockBytes);
+}
+
 }  // namespace
 }  // namespace cellfs::client
