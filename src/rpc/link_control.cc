@@ -157,7 +157,10 @@ void LinkController::adjust_limit(Duration previous_delay, Duration interval) {
   if (std::min(delay_, previous_delay) > 3 * target_delay) {
     user_rate_limit_ = std::min(user_rate_limit_, 1.25 * max_user_rate_);
   }
-  if (is_congested) user_rate_limit_ = std::min(user_rate_limit_, total_rate_);
+  // A stall of a machine can look like a queue, but only for one interval.
+  if (is_congested && previous_delay > kMinOnsetDelay / 2) {
+    user_rate_limit_ = std::min(user_rate_limit_, total_rate_);
+  }
   user_rate_limit_ = std::max(factor * user_rate_limit_, kMinUserRateLimit);
 }
 

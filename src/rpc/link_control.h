@@ -55,7 +55,7 @@ class LinkController {
   Duration estimate_delay() const;
   bool may_cause_delay() const;
   void update_baseline_delay();
-  Duration get_target_delay() const { return std::max(kMinTargetDelay, 2 * baseline_delay_); }
+  Duration get_target_delay() const { return std::max(kMinTargetDelay, 3 * baseline_delay_ / 2); }
   void adjust_limit(Duration previous_delay, Duration interval);
 
   TimePoint start_time_;  // Of the current interval.

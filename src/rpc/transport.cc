@@ -119,8 +119,9 @@ bool Transport::can_send() const {
 
 void Transport::seal_next_chunk() {
   // Starting a large frame behind an urgent one would delay the next urgent one.
-  size_t remaining_size =
-      std::min(has_urgent_frame() ? output_.get_urgent_size() : output_.get_size(), kChunkBytes);
+  size_t remaining_size = std::min(
+      has_urgent_frame() ? output_.get_urgent_size() : output_.get_size(), transfer_limit_);
+
   sealed_output_.reserve(remaining_size + remaining_size / 64 + 64);  // With the records' overhead.
   while (remaining_size > 0) {
     const std::string_view plaintext = output_.peek_bytes().substr(0, remaining_size);
@@ -132,7 +133,8 @@ void Transport::seal_next_chunk() {
 
 Result<size_t> Transport::send() {
   if (!can_send()) return 0;
-  if (cipher_ && sealed_output_.get_size() < kMaxRecordBytes) seal_next_chunk();
+  if (cipher_ && sealed_output_.get_size() < std::min(kMaxRecordBytes, transfer_limit_))
+    seal_next_chunk();
   const std::string_view bytes = sealed_output_.get_view().substr(0, transfer_limit_);
   const ssize_t result = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (result < 0 && errno != EAGAIN) return make_system_error(errno, "send");

@@ -9,14 +9,16 @@ namespace {
 
 constexpr double kRate = 100 * kMiB;
 
-// Reports a long queue in one interval that ends at `time`.
-void report_congestion(LinkMonitor& monitor, TimePoint time, int user_count) {
-  monitor.update_limit(time - 20ms);
-  monitor.record_traffic(PrincipalId{1}, kMiB);
-  for (int user = 1; user <= user_count; ++user) {
-    monitor.record_sample({PrincipalId(user), DelaySample::Source::kProbe, 50ms}, time - 20ms);
+// Reports a long queue in two intervals that end at `end_time`.
+void report_congestion(LinkMonitor& monitor, TimePoint end_time, int user_count) {
+  monitor.update_limit(end_time - 40ms);
+  for (const TimePoint time : {end_time - 20ms, end_time}) {
+    monitor.record_traffic(PrincipalId{1}, kMiB);
+    for (int user = 1; user <= user_count; ++user) {
+      monitor.record_sample({PrincipalId(user), DelaySample::Source::kProbe, 50ms}, time - 20ms);
+    }
+    monitor.update_limit(time);
   }
-  monitor.update_limit(time);
 }
 
 TEST(LinkMonitorTest, NeverLimitsALoneUser) {
