@@ -66,7 +66,7 @@ def create_network() -> Iterator[None]:
     with contextlib.ExitStack() as stack:
         for role in ("router", *SUBNETS):
             subprocess.run(["ip", "netns", "add", get_namespace(role)], check=True)
-            stack.callback(subprocess.run, ["ip", "netns", "delete", get_namespace(role)])
+            stack.callback(subprocess.check_call, ["ip", "netns", "delete", get_namespace(role)])
         for role, subnet in SUBNETS.items():
             run_script("router", f"""
                 sysctl -q net.ipv4.ip_forward=1

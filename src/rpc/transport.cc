@@ -86,7 +86,8 @@ void Transport::reserve_frame() {
   const size_t missing_size = sizeof(FrameHeader) + peek_header()->payload_size - input_.get_size();
   if (missing_size <= kChunkBytes) return;
   // With a large MTU, the default buffer can stay at one segment per round trip for 300 ms.
-  if (input_.get_capacity() < peek_header()->payload_size)
+  // A paced upload must not speed up.
+  if (input_.get_capacity() < peek_header()->payload_size && transfer_limit_ == kChunkBytes)
     grow_receive_buffer(socket_, kMaxIoBytes);
   // The read that completes the frame may bring up to a chunk of the following ones.
   input_.reserve(missing_size + kChunkBytes + kMaxRecordBytes);
