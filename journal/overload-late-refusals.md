@@ -18,6 +18,11 @@ and too short to be the cause. Unless noted, runs had 16 reserved CPUs of a busy
 Normal priority for the commit queue's thread also spares the loops, but cost 11% of the replies, and 29% together with changing CPUs (one run each).
 The timeout of disk queues went from 75 to 60 ms afterwards, for slack.
 
+One more tail hit a single connection in about one storm run of seven, always with 262 to 275 ms. The server had not been late. In the one case
+that we inspected, `TCP_INFO` showed 264 ms limited by a receive window of 75 KiB, with loopback's segments of 60 KiB. We infer that the
+sender waited for its 200 ms probe timer, because Linux announces a window after a read only if it doubles. Segments are now at most 30,000
+bytes, and the next 11 runs had no such tail. That is weak evidence, and a small program without cellfs did not reproduce the stall.
+
 Rejected by reasoning: holding a read's permit until its reply is sent. It would stop replies from piling up, but does nothing when the
 link is what delays them, and would halve the parallelism of a reader who has competition.
 
@@ -34,3 +39,6 @@ alternating runs on a quiet machine, with `alternatives/overload-batching.patch`
 | And turns of 200 µs instead of 100 | 153, 172, 177 | 96, 101, 91 | No: within the noise, and one busy reply took 275 ms |
 
 The others' p99 did not change beyond its noise. A storm gains nothing, because its cost is the 2.6 million calls a second that are refused.
+
+Giving their discarding 7% of a thread instead of 15% raised a storm's replies from 126 and 132 to 146 (single runs, 22 reserved CPUs), and was kept.
+Resetting backlogs over 2 KiB instead of 16 gave 128 alone, and 141 and 118 together with it, so it was not.

@@ -34,3 +34,7 @@ Rejected by reasoning:
 
 **Cost.** A heavy user who shares a volume with another writer reads the files that changed in the last minute from the server.
 Storm clients still cause 24 to 34 ms in the first two seconds.
+Three more workloads, tried afterwards, have the same shape. From the third second on, the others' p99 is 8 to 25 ms. Before, it is 51 ms beside
+400 clients that only read at 900,000 operations a second, up to 63 ms beside 20 heavy users, and 170 ms beside 1,000.
+
+A mount keeps the callbacks on what it changes itself, because its kernel caches a new file without asking again. Review found that.

@@ -19,6 +19,10 @@ namespace {
 constexpr int kListenBacklog = 65535;  // The kernel lowers it to net.core.somaxconn.
 constexpr size_t kPeekBytes = 2048;
 constexpr int kKeepaliveIdleSeconds = 300;
+// The default receive window must hold two segments. Otherwise Linux may omit the window update
+// after a read, and the sender then waits 200 ms for its probe timer. Loopback's segments are
+// larger.
+constexpr int kMaxSegmentBytes = 30'000;
 
 // `flags` are those of getaddrinfo.
 Result<AddressList> resolve_address(const std::string& address, int flags) {
@@ -53,6 +57,7 @@ Result<FileDescriptor> create_socket(int family) {
   FileDescriptor socket(::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket.is_open()) return make_system_error(errno, "create a socket");
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(socket, IPPROTO_TCP, TCP_MAXSEG, kMaxSegmentBytes);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   return socket;
