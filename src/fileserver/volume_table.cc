@@ -7,7 +7,9 @@
 #include <unordered_map>
 
 #include "base/busy_error.h"
+#include "base/prefetch.h"
 #include "base/random.h"
+#include "volume/inode_prefetcher.h"
 
 namespace cellfs::fileserver {
 
@@ -34,6 +36,8 @@ struct CachedRoute {
   uint64_t version = 0;
   uint64_t copy_version = 0;
   std::shared_ptr<const VolumeRoute> route;
+  const volume::Volume* volume = nullptr;  // The read-write copy, or else the replica, or null.
+  std::optional<volume::InodePrefetcher> prefetcher = std::nullopt;  // Of `volume`.
 };
 
 struct ThreadCache {
@@ -47,6 +51,16 @@ struct Waiter {
   TimePoint deadline;
   VolumeTable::Callback on_done;
 };
+
+CachedRoute copy_route(const RouteSlot& slot) {
+  const VolumeRoute& route = slot.route;
+  CachedRoute cached{&slot, slot.version, slot.copy_version, std::make_shared<VolumeRoute>(route)};
+  if (const Result<ServedCopy>& copy = route.read_write ? route.read_write : route.replica) {
+    cached.volume = copy->volume.get();
+    cached.prefetcher.emplace(copy->volume->get_state());
+  }
+  return cached;
+}
 
 std::unexpected<Error> make_claimed_error(VolumeId volume) {
   return make_busy_error(
@@ -118,9 +132,14 @@ Result<ResolvedView> resolve_in_route(const CachedRoute& cached, const pb::Volum
 }  // namespace
 
 struct VolumeTable::State {
-  const CachedRoute* find_route(uint64_t volume_id) {
+  ThreadCache& get_thread_cache() const {
     thread_local ThreadCache cache;
     if (cache.table_id != table_id) cache = {.table_id = table_id};
+    return cache;
+  }
+
+  const CachedRoute* find_route(uint64_t volume_id) {
+    ThreadCache& cache = get_thread_cache();
     if (++cache.call_count % kCallCountBatch == 0) resolved_call_count += kCallCountBatch;
 
     const auto cached = cache.routes.find(volume_id);
@@ -130,9 +149,7 @@ struct VolumeTable::State {
     const std::shared_lock lock(mutex);
     const auto found = slots.find(VolumeId{volume_id});
     if (found == slots.end()) return nullptr;
-    const RouteSlot& slot = found->second;
-    return &(cache.routes[volume_id] = {&slot, slot.version, slot.copy_version,
-                                        std::make_shared<VolumeRoute>(slot.route)});
+    return &(cache.routes[volume_id] = copy_route(found->second));
   }
 
   // Requires `mutex`.
@@ -183,6 +200,17 @@ Result<ResolvedView> VolumeTable::resolve_view(const pb::VolumeView& view,
     ++cached->slot->refused_call_count;
   }
   return resolved;
+}
+
+void VolumeTable::prefetch_inode(VolumeId volume, InodeId inode, bool is_mutation) const {
+  const auto& routes = state_->get_thread_cache().routes;
+  const auto entry = routes.find(std::to_underlying(volume));
+  if (entry == routes.end()) return;
+  const CachedRoute& cached = entry->second;
+  prefetch_object(&cached.slot->version);
+  prefetch_shared_object(&cached.route->read_write);
+  prefetch_shared_object(cached.volume);
+  if (cached.prefetcher) cached.prefetcher->prefetch_inode(inode, is_mutation);
 }
 
 void VolumeTable::wait_for_claim(VolumeId volume, Callback on_done) {

@@ -66,6 +66,9 @@ class VolumeTable {
   Result<ResolvedView> resolve_view(const pb::VolumeView& view,
                                     bool accepts_newer_release = false) const;
 
+  // Lets the CPU cache misses of resolving `volume` and of finding `inode` overlap.
+  void prefetch_inode(VolumeId volume, InodeId inode, bool is_mutation) const;
+
   // Call after kClaimed, and resolve the view again on success. The error is kBusy: the queue is
   // full, or the claim outlasted kMaxClaimWait. `on_done` runs on any thread, possibly inside this
   // call, and must not block.

@@ -54,6 +54,8 @@ EventLoop& Call::get_loop() const { return get_connection(*state_).get_shard().g
 
 bool Call::is_user_heavy() const { return state_->is_user_heavy; }
 
+void Call::prefetch_connection() const { get_connection(*state_).prefetch_state(); }
+
 void Call::add_cost(Duration cost) { state_->added_cost += cost; }
 void Call::set_volume(VolumeId volume) { state_->volume = volume; }
 

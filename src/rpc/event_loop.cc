@@ -20,7 +20,8 @@ namespace cellfs::rpc {
 namespace {
 
 constexpr size_t kMaxEventCount = 256;
-constexpr size_t kTypicalWatcherBytes = 384;
+// A watcher is usually a member of a connection, which extends about this far on either side of it.
+constexpr size_t kWatcherContextBytes = 384;
 
 class CallbackWatcher : public Watcher, public std::enable_shared_from_this<CallbackWatcher> {
  public:
@@ -91,7 +92,8 @@ struct EventLoop::State {
 
   void dispatch_events() {
     for (const epoll_event& event : ready_events) {
-      if (event.data.ptr != nullptr) prefetch_memory(event.data.ptr, kTypicalWatcherBytes);
+      if (const auto address = reinterpret_cast<uintptr_t>(event.data.ptr))
+        prefetch_memory(address - kWatcherContextBytes, 2 * kWatcherContextBytes);
     }
     for (const epoll_event& event : ready_events) {
       was_active = true;

@@ -1,9 +1,9 @@
 #include "rpc/fair_semaphore.h"
 
 #include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <condition_variable>
 #include <mutex>
-#include <unordered_map>
 #include <vector>
 
 #include "base/cpu_affinity.h"
@@ -49,7 +49,10 @@ struct FairSemaphore::Permit::Grant {
 struct FairSemaphore::State : std::enable_shared_from_this<State> {
   // Holders are never removed: they are small, and there is at most one for each user of the cell.
   Holder& get_holder(const Demand& demand) {
-    return demand.call_class == pb::CALL_CLASS_MAINTENANCE ? maintenance : users[demand.user];
+    if (demand.call_class == pb::CALL_CLASS_MAINTENANCE) return maintenance;
+    std::unique_ptr<Holder>& holder = users[demand.user];
+    if (!holder) holder = std::make_unique<Holder>();
+    return *holder;
   }
 
   // A grant may overshoot its part of the capacity, so a large demand never waits for the
@@ -136,7 +139,7 @@ struct FairSemaphore::State : std::enable_shared_from_this<State> {
 
   std::mutex mutex;
   std::condition_variable wakeup;
-  std::unordered_map<PrincipalId, Holder> users;
+  boost::unordered_flat_map<PrincipalId, std::unique_ptr<Holder>> users;
   Holder maintenance{FairQueue::Flow(kMaintenanceShare)};
   FairQueue queue{kBurstCost};
   uint64_t reserve_unit_count = 0;  // The held units that come from the reserve.

@@ -29,10 +29,8 @@ class RecordCipher {
   RecordCipher(const TrafficSecret& send_secret, const TrafficSecret& receive_secret,
                uint64_t records_per_key = kRecordsPerKey);
 
-  void prefetch_keys() {
-    receive_.get_cipher().prefetch_key();
-    send_.get_cipher().prefetch_key();
-  }
+  void prefetch_receive_key() { receive_.get_cipher().prefetch_key(); }
+  void prefetch_send_key() { send_.get_cipher().prefetch_key(); }
   // Appends the records for `plaintext` to `output`, with a key update when one is due.
   void seal_records(std::string_view plaintext, Buffer& output);
   // Verifies one whole record, and appends its application data, if any, to `plaintext`.

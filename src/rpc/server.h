@@ -62,6 +62,8 @@ class Call {
   void add_cost(Duration cost);
   // Declares that the call now waits for an event (a long poll, a lease, a lock), not for capacity.
   void mark_parked();
+  // Speeds up an answer that follows a wait. Only on the connection's loop.
+  void prefetch_connection() const;
   // Attributes the call to `volume` in `cellfs top`.
   void set_volume(VolumeId volume);
 

@@ -2,6 +2,7 @@
 #include "rpc/server_connection.h"
 
 #include "base/log.h"
+#include "base/prefetch.h"
 #include "proto/common.pb.h"
 #include "rpc/refusal.h"
 #include "rpc/socket.h"
@@ -39,7 +40,14 @@ ServerConnection::ServerConnection(std::shared_ptr<Shard> shard, std::shared_ptr
   timer_.start_at(Clock::now() + kContendedHandshakeTimeout, [this] { check_progress(); });
 }
 
+void ServerConnection::prefetch_state() const {
+  prefetch_shared_object(this);
+  prefetch_object(account_.get());
+  prefetch_shared_object(identity_.get());
+}
+
 void ServerConnection::handle_ready() {
+  prefetch_state();
   // A client that has given up costs no key exchange.
   if (phase_ < Phase::kEstablished && transport_->is_closed_by_peer()) return close();
   if (phase_ == Phase::kAccepted && transport_->can_receive()) {
@@ -149,6 +157,9 @@ Result<> ServerConnection::handle_input(const Turn& turn) {
 Result<> ServerConnection::receive_frames(const Turn& turn) {
   if (!transport_->can_receive() || transport_->peek_payload() || is_input_blocked(turn)) return {};
   const TimePoint now = turn.start_time;
+  // These arrive during the system call.
+  if (identity_) prefetch_object(identity_->groups.data());
+  prefetch_memory(handler_state.get(), 1);
   TRY_ASSIGN(const size_t received_size, transport_->receive());
   transferred_bytes_ += received_size;
   receive_time_.store(now, std::memory_order_relaxed);

@@ -42,6 +42,9 @@ class ServerConnection : public Peer,
   // Returns the credits of a parked call to the client.
   void park_call(uint32_t credit_cost);
 
+  // Lets the CPU cache misses of the next call or answer overlap.
+  void prefetch_state() const;
+
   void close();
   void evict(pb::RefusalReason reason);
 

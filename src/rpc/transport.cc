@@ -32,7 +32,7 @@ Result<> Transport::start_handshake(std::unique_ptr<TlsHandshake> handshake) {
 
 Result<size_t> Transport::receive() {
   thread_local std::vector<char> ciphertext(kMaxRecordBytes + kChunkBytes);
-  if (cipher_) cipher_->prefetch_keys();  // They arrive during the system call.
+  if (cipher_) cipher_->prefetch_receive_key();  // It arrives during the system call.
   const size_t prefix_size = partial_record_.get_size();
   const ssize_t size = recv(socket_.get(), ciphertext.data() + prefix_size, transfer_limit_, 0);
   if (size == 0) return make_error(ErrorCode::kUnavailable, "the peer closed the connection");
@@ -111,6 +111,11 @@ void Transport::drop_discarded_input() {
   const size_t size = std::min(discard_size_, input_.get_size());
   input_.consume(size);
   discard_size_ -= size;
+}
+
+void Transport::queue_frame(Buffer frame) {
+  if (cipher_ && output_.is_empty()) cipher_->prefetch_send_key();
+  output_.push(std::move(frame));
 }
 
 bool Transport::can_send() const {

@@ -46,7 +46,7 @@ class Transport : private Watcher {
   // Whether the bytes that were received so far end inside a frame.
   bool has_partial_frame() const;
 
-  void queue_frame(Buffer frame) { output_.push(std::move(frame)); }
+  void queue_frame(Buffer frame);
   // See FrameQueue::push_urgent.
   void queue_urgent_frame(Buffer frame) { output_.push_urgent(std::move(frame)); }
   bool has_urgent_frame() const { return output_.get_urgent_size() > 0; }

@@ -7,7 +7,8 @@
 namespace cellfs::store {
 namespace {
 
-constexpr size_t kCacheEntryBytes = 128;
+constexpr size_t kCacheEntryBytes = 192;
+constexpr size_t kMaxPrefetchBytes = 1024;  // The CPU continues by itself.
 
 bool is_same_or_next(const BlobPointer& first, const BlobPointer& second) {
   return first == second ||
@@ -21,6 +22,7 @@ BlobReader::BlobReader(SegmentSet& segments, size_t cache_bytes)
 
 Result<> BlobReader::read_blobs(std::span<const BlobRead> reads, CachePolicy policy) {
   yield_if_low_priority();
+  for (const BlobRead& read : reads) cache_.prefetch(read.pointer);
   while (!reads.empty()) {
     size_t count = 1;
     if (policy == CachePolicy::kBypass || !read_from_cache(reads.front())) {
@@ -47,9 +49,15 @@ Result<std::string> BlobReader::read_unverified(const BlobPointer& blob) {
 }
 
 void BlobReader::add_to_cache(const BlobPointer& blob, std::string_view data) {
+  cache_.prefetch(blob);
   auto copy = std::make_shared_for_overwrite<char[]>(data.size());
   data.copy(copy.get(), data.size());
   cache_.insert(blob, std::move(copy), data.size());
+}
+
+void BlobReader::remove_from_cache(std::span<const BlobPointer> blobs) {
+  for (const BlobPointer& blob : blobs) cache_.prefetch(blob);
+  for (const BlobPointer& blob : blobs) cache_.erase(blob);
 }
 
 void BlobReader::share_cached_data(const BlobPointer& blob, const BlobPointer& copy) {
@@ -57,7 +65,9 @@ void BlobReader::share_cached_data(const BlobPointer& blob, const BlobPointer& c
 }
 
 bool BlobReader::read_from_cache(const BlobRead& read) {
-  const auto data = cache_.find(read.pointer);
+  const auto data = cache_.find(read.pointer, [&](const auto& blob) {
+    prefetch_memory(blob.get() + read.offset, std::min(read.destination.size(), kMaxPrefetchBytes));
+  });
   if (data)
     std::memcpy(read.destination.data(), data->get() + read.offset, read.destination.size());
   return data.has_value();

@@ -17,7 +17,7 @@ class BlobReader {
 
   void add_to_cache(const BlobPointer& blob, std::string_view data);
   void share_cached_data(const BlobPointer& blob, const BlobPointer& copy);  // If `blob` is cached.
-  void remove_from_cache(const BlobPointer& blob) { cache_.erase(blob); }
+  void remove_from_cache(std::span<const BlobPointer> blobs);
 
   size_t get_cached_bytes() const { return cache_.get_charge(); }
   void set_cache_bytes(size_t cache_bytes) { cache_.set_capacity(cache_bytes); }

@@ -2,14 +2,12 @@
 
 #include <array>
 #include <atomic>
-#include <boost/align/aligned_allocator.hpp>
 #include <boost/container_hash/hash.hpp>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <mutex>
 #include <optional>
 
-#include "base/prefetch.h"
+#include "store/probing_map.h"
 
 namespace cellfs::store {
 
@@ -22,27 +20,40 @@ class Cache {
       : shard_capacity_(capacity / kShardCount), entry_charge_(entry_charge) {}
 
   std::optional<Value> find(const Key& key) {
-    Shard& shard = get_shard(key);
-    const std::lock_guard lock(shard.mutex);
-    const auto entry = shard.entries.find(key);
-    if (entry == shard.entries.end() || !entry->second.has_value) return std::nullopt;
-    // A needless store would take the cache line from other CPUs.
-    if (!entry->second.is_referenced) entry->second.is_referenced = true;
-    return entry->second.value;
+    return find(key, [](const Value&) {});
   }
 
-  // Lets a later `find` overlap its first CPU cache miss with the caller's.
-  void prefetch(const Key& key) { prefetch_memory(&get_shard(key), 2 * kCacheLineBytes); }
+  // Calls prefetch_value(const Value&) before it copies the value.
+  std::optional<Value> find(const Key& key, auto prefetch_value) {
+    Shard& shard = get_shard(key);
+    const std::lock_guard lock(shard.mutex);
+    Entry* const entry = shard.entries.find(key);
+    if (entry == nullptr || !entry->has_value) return std::nullopt;
+    prefetch_value(entry->value);
+    // A needless store would take the cache line from other CPUs.
+    if (!entry->is_referenced) entry->is_referenced = true;
+    return entry->value;
+  }
+
+  // Lets the CPU cache misses of a later use of `key` overlap with the caller's. Takes no lock.
+  void prefetch(const Key& key) {
+    const Shard& shard = get_shard(key);
+    prefetch_for_write(&shard.mutex);
+    shard.entries.prefetch(key);
+  }
 
   // Replaces an existing value.
   void insert(const Key& key, Value value, size_t charge) {
     Shard& shard = get_shard(key);
     const std::lock_guard lock(shard.mutex);
-    const auto [entry, is_new] = shard.entries.try_emplace(key);
-    if (is_new) shard.queue.push_back(key);
-    std::swap(entry->second.value, value);  // The old value is destroyed outside the lock.
-    entry->second.has_value = true;
-    shard.set_charge(entry->second, charge + entry_charge_);
+    Entry* entry = shard.entries.find(key);
+    if (entry == nullptr) {
+      entry = &shard.entries.insert(key);
+      shard.queue.push_back(key);
+    }
+    std::swap(entry->value, value);  // The old value is destroyed outside the lock.
+    entry->has_value = true;
+    shard.set_charge(*entry, charge + entry_charge_);
     while (shard.charge > shard_capacity_) shard.evict_oldest();
   }
 
@@ -50,11 +61,11 @@ class Cache {
     Value value{};
     Shard& shard = get_shard(key);
     const std::lock_guard lock(shard.mutex);
-    const auto entry = shard.entries.find(key);
-    if (entry == shard.entries.end()) return;
-    std::swap(entry->second.value, value);
-    entry->second.has_value = entry->second.is_referenced = false;
-    shard.set_charge(entry->second, entry_charge_);  // The entry stays until the queue reaches it.
+    Entry* const entry = shard.entries.find(key);
+    if (entry == nullptr) return;
+    std::swap(entry->value, value);
+    entry->has_value = entry->is_referenced = false;
+    shard.set_charge(*entry, entry_charge_);  // The entry stays until the queue reaches it.
   }
 
   void set_capacity(size_t capacity) {
@@ -80,31 +91,32 @@ class Cache {
     bool is_referenced = false;
   };
 
-  struct alignas(64) Shard {
+  struct HashWithinShard {
+    size_t operator()(const Key& key) const { return boost::hash<Key>()(key) / kShardCount; }
+  };
+
+  struct Shard {
     void set_charge(Entry& entry, size_t entry_charge) {
       charge.store(charge + entry_charge - entry.charge, std::memory_order_relaxed);
       entry.charge = entry_charge;
     }
 
     void evict_oldest() {
-      const auto entry = entries.find(queue.front());
+      const Key key = queue.front();
       queue.pop_front();
-      if (std::exchange(entry->second.is_referenced, false)) {
-        queue.push_back(entry->first);
+      Entry& entry = *entries.find(key);
+      if (std::exchange(entry.is_referenced, false)) {
+        queue.push_back(key);
       } else {
-        set_charge(entry->second, 0);
-        entries.erase(entry);
+        set_charge(entry, 0);
+        entries.erase(key);
       }
     }
 
     std::mutex mutex;
-    // Over-aligned to get huge pages: see heap/heap.cc.
-    boost::unordered_flat_map<
-        Key, Entry, boost::hash<Key>, std::equal_to<Key>,
-        boost::alignment::aligned_allocator<std::pair<const Key, Entry>, kCacheLineBytes>>
-        entries;
-    std::deque<Key> queue;  // Every key of `entries`, once.
     std::atomic<size_t> charge = 0;
+    std::deque<Key> queue;  // Every key of `entries`, once.
+    ProbingMap<Key, Entry, HashWithinShard> entries;
   };
 
   Shard& get_shard(const Key& key) { return shards_[boost::hash<Key>()(key) % kShardCount]; }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "base/thread_priority.h"
 
 namespace cellfs::store {
@@ -16,6 +17,10 @@ KeyIndex::Shard& KeyIndex::get_shard(std::string_view key) const {
 }
 
 void KeyIndex::apply_operations(std::string_view operations, bool is_replay) {
+  for (std::string_view rest = operations; !rest.empty();) {
+    const std::string_view key = take_operation(rest).key;
+    if (!key.empty()) prefetch_for_write(&get_shard(key));
+  }
   std::unique_lock<std::mutex> lock;
   int64_t added_bytes = 0;
   while (!operations.empty()) {

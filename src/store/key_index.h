@@ -34,7 +34,7 @@ class KeyIndex {
 
  private:
   // All keys of a prefix are in one shard.
-  struct Shard {
+  struct alignas(64) Shard {
     std::mutex mutex;
     UpdateBuffer recent;
     UpdateBuffer frozen;

@@ -132,6 +132,7 @@ void Store::handle_log_frame(const FrameBuilder& frame, const Result<>& result) 
 
 void Store::apply_operations(std::string_view operations, bool is_replay) {
   index_->apply_operations(operations, is_replay);
+  std::vector<BlobPointer> released_blobs;
   while (!operations.empty()) {
     Operation operation = take_operation(operations);
     if (!operation.key.empty()) continue;
@@ -141,9 +142,10 @@ void Store::apply_operations(std::string_view operations, bool is_replay) {
       segments_.add_live_bytes(blob.segment, stored_bytes);
     } else {
       segments_.add_live_bytes(blob.segment, -stored_bytes);
-      blob_reader_.remove_from_cache(blob);
+      released_blobs.push_back(blob);
     }
   }
+  blob_reader_.remove_from_cache(released_blobs);
 }
 
 void Store::record_failure(const Error& error) {

@@ -37,9 +37,12 @@ bool changes_acl_paths(const pb::Node* before, const pb::Node* after) {
           auth::get_acl_entries(before->acl()) != auth::get_acl_entries(after->acl()));
 }
 
+AclPathCache::Slot& AclPathCache::get_slot(const Key& key) {
+  return slots_[boost::hash_value(std::tie(key.stamp, key.snapshot, key.directory)) % kSlotCount];
+}
+
 Result<AclPath> AclPathCache::get_path(const Key& key, NodeSource& source) {
-  Slot& slot =
-      slots_[boost::hash_value(std::tie(key.stamp, key.snapshot, key.directory)) % kSlotCount];
+  Slot& slot = get_slot(key);
   if (slot.key == key) return slot.path;
   TRY_ASSIGN(AclPath path, load_acl_path(source, key.directory));
   if (estimate_memory(path) <= kMaxCachedPathBytes) slot = {key, path};

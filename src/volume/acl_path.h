@@ -2,6 +2,7 @@
 #pragma once
 
 #include "auth/acl_entry.h"
+#include "base/prefetch.h"
 #include "volume/types.h"
 
 namespace cellfs::volume {
@@ -32,6 +33,7 @@ class AclPathCache {
     bool operator==(const Key&) const = default;
   };
 
+  void prefetch_path(const Key& key) { prefetch_object(&get_slot(key)); }
   // Loads the path from `source` after a miss.
   Result<AclPath> get_path(const Key& key, NodeSource& source);
 
@@ -42,6 +44,8 @@ class AclPathCache {
     Key key;
     AclPath path;
   };
+
+  Slot& get_slot(const Key& key);
 
   std::vector<Slot> slots_{kSlotCount};
 };

@@ -121,7 +121,7 @@ std::pair<store::Batch, Publication> ChangeSet::finish() {
   Publication publication{.removed_volumes = std::move(removed_volumes_),
                           .info = {metadata_ ? metadata_ : initial_info_.metadata, usage_},
                           .changes_acl_paths = has_changed_acl_paths()};
-  account_for_blobs();
+  account_for_blobs(publication);
   for (auto& [key, change] : changes_) {
     if (!change.before && !change.after) continue;
     write_change(key, change);
@@ -168,7 +168,7 @@ void ChangeSet::write_change(const VersionKey& key, const Change& change) {
   }
 }
 
-void ChangeSet::account_for_blobs() {
+void ChangeSet::account_for_blobs(Publication& publication) {
   BlobSet old_blobs;
   BlobSet new_blobs;
   const auto add_owned_blobs = [](BlobSet& blobs, const pb::Node* node) {
@@ -187,6 +187,16 @@ void ChangeSet::account_for_blobs() {
   }
   for (const store::BlobPointer& blob : new_blobs) {
     if (!contains_blob(old_blobs, blob)) batch_.retain_blob(blob);
+  }
+  // The store itself evicts the released blobs.
+  for (const auto& [key, change] : changes_) {
+    if (key.death_epoch != kLiveEpoch || !change.before || change.before->extents().empty())
+      continue;
+    const BlobSet live_blobs = get_blobs(get_extents(change.after.get()));
+    for (const store::BlobPointer& blob : get_blobs(get_extents(change.before.get()))) {
+      if (!contains_blob(live_blobs, blob) && !contains_blob(old_blobs, blob))
+        publication.replaced_blobs.push_back(blob);
+    }
   }
 }
 

@@ -61,7 +61,7 @@ class ChangeSet final : public NodeSource {
   Result<Change*> get_change(NodeKey key);
   pb::Node& get_or_create_node(Change& change) const;
   void write_change(const VersionKey& key, const Change& change);
-  void account_for_blobs();
+  void account_for_blobs(Publication& publication);
 
   VolumeState& state_;
   const VolumeInfo& initial_info_;

@@ -2,6 +2,7 @@
 
 #include "base/thread_pool.h"
 #include "store/store.h"
+#include "volume/cached_node.h"
 #include "volume/request_table.h"
 
 namespace cellfs::volume {
@@ -22,7 +23,7 @@ using ChangeListKey = std::tuple<StorageId, SnapshotId, SnapshotId, InodeId, siz
 
 // What the volumes of a partition share. Members are destroyed before those that they use.
 struct PartitionContext {
-  static constexpr size_t kNodeOverheadBytes = 96;
+  static constexpr size_t kNodeOverheadBytes = 224;
   static constexpr size_t kChangeListBytes = 16 * kMiB;
   static constexpr size_t kWorkerCount = 16;  // They wait for disk reads.
 
@@ -30,7 +31,7 @@ struct PartitionContext {
       : node_cache(options.get_node_cache_bytes(), kNodeOverheadBytes),
         store(std::move(opened_store)) {}
 
-  store::Cache<NodeCacheKey, NodePtr> node_cache;  // Null: the node does not exist.
+  store::Cache<NodeCacheKey, CachedNode> node_cache;
   // After a release, every client of the volume asks for the same list.
   store::Cache<ChangeListKey, std::vector<InodeId>, 16> change_lists{kChangeListBytes,
                                                                      kNodeOverheadBytes};

@@ -88,7 +88,7 @@ void RequestTable::erase_idle_sessions(TimePoint idle_since, store::Batch& batch
       if (session.activity_time >= idle_since) continue;
       while (!session.records.empty()) session.erase_oldest_record(batch);
     }
-    std::erase_if(shard.sessions, [](const auto& entry) { return entry.second.records.empty(); });
+    erase_if(shard.sessions, [](const auto& entry) { return entry.second.records.empty(); });
   }
 }
 

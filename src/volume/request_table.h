@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <mutex>
 #include <unordered_map>
@@ -45,7 +46,7 @@ class RequestTable {
 
   struct Shard {
     std::mutex mutex;
-    std::unordered_map<SessionId, Session> sessions;
+    boost::unordered_flat_map<SessionId, Session> sessions;
   };
 
   Shard& get_shard(SessionId session) {

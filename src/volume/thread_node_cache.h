@@ -10,8 +10,6 @@ namespace cellfs::volume {
 // thread uses, not even a reference count, so all cores can read one directory at once.
 class ThreadNodeCache {
  public:
-  static constexpr size_t kMaxNodeBytes = 16 * kKiB;
-
   struct Key {
     uint64_t volume_serial = 0;  // Unique within the process.
     NodeKey node{};
@@ -20,6 +18,8 @@ class ThreadNodeCache {
 
     bool operator==(const Key&) const = default;
   };
+
+  void prefetch_node(const Key& key) { prefetch_object(&get_slot(key)); }  // Ignores key.stamp.
 
   // Returns null after a miss.
   NodePtr find_node(const Key& key) {
@@ -32,12 +32,13 @@ class ThreadNodeCache {
   // Keeps `node` only at its second miss in a row, so that cold nodes cost no allocation.
   void offer_node(const Key& key, const NodePtr& node) {
     Slot& slot = get_slot(key);
-    slot = slot.key == key
+    slot = slot.key == key && estimate_memory(*node) <= kMaxNodeBytes
                ? Slot{key, NodePtr(std::make_shared<NodePtr>(node), node.get()), kMaxHitCount}
                : Slot{.key = key};
   }
 
  private:
+  static constexpr size_t kMaxNodeBytes = 16 * kKiB;
   static constexpr size_t kSlotCount = 4096;
   // An occasional miss shows the shared cache that the node is still in use.
   static constexpr uint32_t kMaxHitCount = 256;

@@ -1,29 +1,32 @@
 #include "volume/volume_state.h"
 
 #include "store/cursor.h"
+#include "volume/inode_prefetcher.h"
 #include "volume/thread_node_cache.h"
 
 namespace cellfs::volume {
 namespace {
 
-size_t estimate_memory(const pb::Node& node) {
-  constexpr size_t kFixedBytes = 400;
-  constexpr size_t kAclEntryBytes = 56;
-  constexpr size_t kExtendedAttributeBytes = 160;
-  size_t size = kFixedBytes + node.extents().capacity() + node.entries().capacity() +
-                node.record().size() + node.attributes().target().size() +
-                node.acl().entries_size() * kAclEntryBytes;
-  for (const pb::ExtendedAttribute& attribute : node.extended_attributes()) {
-    size += kExtendedAttributeBytes + attribute.name().size() + attribute.value().size();
-  }
-  return size;
+ThreadNodeCache& get_thread_node_cache() {
+  thread_local ThreadNodeCache cache;
+  return cache;
+}
+
+AclPathCache& get_acl_path_cache() {
+  thread_local AclPathCache cache;
+  return cache;
 }
 
 }  // namespace
 
 VolumeState::VolumeState(PartitionContext& context, StorageId id, const VolumeInfo& info,
                          bool is_stored)
-    : context_(context), id_(id), durable_info_(info), latest_info_(info), is_stored_(is_stored) {
+    : context_(context),
+      id_(id),
+      durable_info_(info),
+      has_durable_staging_(info.metadata->has_staging()),
+      latest_info_(info),
+      is_stored_(is_stored) {
   for (const pb::Snapshot& snapshot : info.metadata->snapshots())
     pin_latest_snapshot(snapshot, /*is_new=*/true);
 }
@@ -49,26 +52,36 @@ Result<> VolumeState::check_view_locked(SnapshotId snapshot) const {
   return {};
 }
 
+InodePrefetcher::InodePrefetcher(VolumeState& state)
+    : state_(&state), context_(&state.context_), id_(state.id_), serial_(state.serial_) {}
+
+void InodePrefetcher::prefetch_inode(InodeId inode, bool is_mutation) const {
+  const NodeKey key = NodeKey::for_inode(inode);
+  context_->node_cache.prefetch({id_, key});
+  if (is_mutation) return prefetch_object(state_);
+  get_thread_node_cache().prefetch_node({serial_, key, kLiveView});
+  prefetch_object(&state_->is_removed);
+  prefetch_object(&state_->get_stamp(key));
+  prefetch_object(&state_->mutex_);
+  prefetch_object(&state_->pending_nodes_);
+}
+
 Result<NodePtr> VolumeState::get_node(NodeKey key, SnapshotId snapshot, ReadMode mode) {
   if (mode == ReadMode::kBlocking || is_removed)
     return resolve_node(key, snapshot, mode, Visibility::kDurable);
-  // Most lookups go on to the shared cache, and these misses would otherwise follow one another.
-  prefetch_memory(&mutex_, sizeof(mutex_) + sizeof(durable_info_) + sizeof(pending_nodes_));
-  context_.node_cache.prefetch({id_, key});
-  thread_local ThreadNodeCache cache;
+  ThreadNodeCache& cache = get_thread_node_cache();
   const ThreadNodeCache::Key cache_key{serial_, key, snapshot, get_stamp(key)};
   if (NodePtr node = cache.find_node(cache_key)) return node;
+  context_.node_cache.prefetch({id_, key});
   TRY_ASSIGN(NodePtr node, resolve_node(key, snapshot, mode, Visibility::kDurable));
-  if (node && estimate_memory(*node) <= ThreadNodeCache::kMaxNodeBytes)
-    cache.offer_node(cache_key, node);
+  if (node) cache.offer_node(cache_key, node);
   return node;
 }
 
 Result<AclPath> VolumeState::get_acl_path(InodeId directory, SnapshotId snapshot, ReadMode mode) {
   View view(*this, snapshot, mode);
   if (mode == ReadMode::kBlocking || is_removed) return load_acl_path(view, directory);
-  thread_local AclPathCache cache;
-  return cache.get_path({acl_stamp_, snapshot, directory}, view);
+  return get_acl_path_cache().get_path({acl_stamp_, snapshot, directory}, view);
 }
 
 Result<NodePtr> VolumeState::get_latest_node(NodeKey key, ReadMode mode) {
@@ -84,7 +97,7 @@ Result<NodePtr> VolumeState::resolve_node(NodeKey key, SnapshotId snapshot, Read
   while (true) {
     TRY(check_view_locked(snapshot));
     const pb::VolumeMetadata& metadata = *durable_info_.metadata;
-    if (snapshot == kLiveView && visibility == Visibility::kDurable && metadata.has_staging() &&
+    if (snapshot == kLiveView && visibility == Visibility::kDurable && has_durable_staging_ &&
         !key.is_record()) {
       snapshot = SnapshotId{metadata.staging().base_snapshot_id()};
       if (snapshot == kLiveView) return nullptr;
@@ -94,14 +107,14 @@ Result<NodePtr> VolumeState::resolve_node(NodeKey key, SnapshotId snapshot, Read
       return nullptr;
 
     NodeCacheKey cache_key{id_, key};
-    if (!live_node) live_node = find_in_memory(cache_key, visibility);
+    if (!live_node) live_node = find_in_memory(cache_key, mode, visibility);
     if (live_node) {
       if (snapshot == kLiveView ||
           (*live_node && SnapshotId{(*live_node)->birth_epoch()} <= snapshot)) {
         return *std::move(live_node);
       }
       cache_key.snapshot = snapshot;
-      if (!old_node) old_node = find_in_memory(cache_key, visibility);
+      if (!old_node) old_node = find_in_memory(cache_key, mode, visibility);
       if (old_node) return *std::move(old_node);
     }
 
@@ -118,19 +131,25 @@ Result<NodePtr> VolumeState::resolve_node(NodeKey key, SnapshotId snapshot, Read
   }
 }
 
-std::optional<NodePtr> VolumeState::find_in_memory(const NodeCacheKey& key,
+std::optional<NodePtr> VolumeState::find_in_memory(const NodeCacheKey& key, ReadMode mode,
                                                    Visibility visibility) const {
   if (key.snapshot == kLiveView && !pending_nodes_.empty()) {
     if (const auto entry = pending_nodes_.find(key.node); entry != pending_nodes_.end()) {
       return visibility == Visibility::kLatest ? entry->second.latest : entry->second.durable;
     }
   }
-  return context_.node_cache.find(key);
+  std::optional<CachedNode> cached = context_.node_cache.find(key, [&](const CachedNode& node) {
+    node.prefetch_parts();
+    if (mode == ReadMode::kMemoryOnly)
+      get_acl_path_cache().prefetch_path({acl_stamp_, key.snapshot, node.get_parent()});
+  });
+  if (!cached) return std::nullopt;
+  return std::move(*cached).get_node();
 }
 
 void VolumeState::add_to_cache(const NodeCacheKey& key, NodePtr node) const {
   const size_t size = node ? estimate_memory(*node) : 0;
-  context_.node_cache.insert(key, std::move(node), size);
+  context_.node_cache.insert(key, CachedNode(std::move(node)), size);
 }
 
 Result<NodePtr> VolumeState::load_node(const NodeCacheKey& key) const {

@@ -19,6 +19,8 @@ struct Publication {
   };
 
   boost::container::small_vector<NodeChange, 3> live_nodes;
+  // Data that only snapshots still have. It is rarely read, and would displace live data.
+  std::vector<store::BlobPointer> replaced_blobs;
   std::vector<NodeKey> rewritten_history;
   std::vector<std::shared_ptr<VolumeState>> removed_volumes;
   VolumeInfo info;
@@ -68,6 +70,8 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   alignas(64) std::atomic<bool> is_removed = false;
 
  private:
+  friend class InodePrefetcher;
+
   enum class Visibility { kDurable, kLatest };
 
   struct PendingNode {
@@ -81,7 +85,8 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Result<NodePtr> load_node(const NodeCacheKey& key) const;
   // These need mutex_.
   Result<> check_view_locked(SnapshotId snapshot) const;
-  std::optional<NodePtr> find_in_memory(const NodeCacheKey& key, Visibility visibility) const;
+  std::optional<NodePtr> find_in_memory(const NodeCacheKey& key, ReadMode mode,
+                                        Visibility visibility) const;
   void add_to_cache(const NodeCacheKey& key, NodePtr node) const;
   uint32_t& get_publication_count(NodeKey key) {
     return publication_counts_[hash_value(key) % publication_counts_.size()];
@@ -112,6 +117,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
 
   mutable SpinningSharedMutex mutex_;
   VolumeInfo durable_info_;
+  bool has_durable_staging_;  // Spares most reads a CPU cache miss on the metadata.
   boost::unordered_flat_map<NodeKey, PendingNode> pending_nodes_;
   // By hash of the key. A node that was read from the store is current if its count is unchanged.
   std::array<uint32_t, 64> publication_counts_{};

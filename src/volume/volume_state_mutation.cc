@@ -8,15 +8,6 @@ namespace {
 // How many queued mutations a caller of mutate runs before it leaves the rest to a worker.
 constexpr size_t kMaxInlineMutationCount = 8;
 
-// Data that only snapshots still have is rarely read, and would displace live data.
-void evict_replaced_data(const Publication::NodeChange& change, store::BlobReader& reader) {
-  if (!change.before || change.before->extents().empty()) return;
-  const BlobSet live_blobs = get_blobs(get_extents(change.after.get()));
-  for (const store::BlobPointer& blob : get_blobs(get_extents(change.before.get()))) {
-    if (!contains_blob(live_blobs, blob)) reader.remove_from_cache(blob);
-  }
-}
-
 }  // namespace
 
 void VolumeState::mutate(Mutation mutation, ReadMode mode) {
@@ -122,8 +113,7 @@ void VolumeState::commit_changes(Mutation& mutation, ChangeSet& changes, std::st
         on_done(Commit{.result = std::move(result),
                        .position = *position,
                        .info = std::move(publication.info)});
-        for (const Publication::NodeChange& change : publication.live_nodes)
-          evict_replaced_data(change, self->get_store().get_blob_reader());
+        self->get_store().get_blob_reader().remove_from_cache(publication.replaced_blobs);
       });
 }
 
@@ -146,6 +136,13 @@ void VolumeState::advance_stamps(const Publication& publication) {
 }
 
 void VolumeState::publish(const Publication& publication) {
+  prefetch_for_write(&mutex_);
+  prefetch_object(this);
+  for (const Publication::NodeChange& change : publication.live_nodes) {
+    if (change.before) prefetch_shared_object(change.before.get());
+    if (change.after) prefetch_shared_object(change.after.get());
+    context_.node_cache.prefetch({id_, change.key});
+  }
   const std::unique_lock lock(mutex_);
   advance_stamps(publication);
   if (publication.changes_acl_paths) {
@@ -169,7 +166,10 @@ void VolumeState::publish(const Publication& publication) {
     ++get_publication_count(key);
   }
   for (const auto& volume : publication.removed_volumes) volume->is_removed = true;
-  if (durable_info_.metadata != publication.info.metadata) needs_collection = true;
+  if (durable_info_.metadata != publication.info.metadata) {
+    needs_collection = true;
+    has_durable_staging_ = publication.info.metadata->has_staging();
+  }
   durable_info_ = publication.info;
   --pending_commit_count_;
 }

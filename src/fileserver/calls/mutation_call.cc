@@ -1,5 +1,6 @@
 // The path of a mutation: resolve the volume, take a commit permit, run the transaction, break
 // callbacks once it is durable, and reply when the invalidations are confirmed. No thread waits.
+#include "base/prefetch.h"
 #include "fileserver/calls/handlers.h"
 #include "fileserver/calls/mutations.h"
 
@@ -78,6 +79,7 @@ class MutationCall : public std::enable_shared_from_this<MutationCall> {
   Result<std::string> run_transaction(volume::Transaction& transaction);
   void end_deletion();
   void handle_failure(const Error& error);
+  void prefetch_completion() const;
   void finish_commit(const volume::Commit& commit);
   Result<> restore_result(const std::string& stored_result);
   void fill_reply_header(const volume::Commit& commit);
@@ -212,7 +214,18 @@ void MutationCall::handle_failure(const Error& error) {
   }
 }
 
+// Other calls have displaced this one from the CPU's cache during the sync.
+void MutationCall::prefetch_completion() const {
+  prefetch_shared_object(this);
+  prefetch_shared_object(view_.copy.get());
+  prefetch_object(&header_.view());
+  for (const pb::FileStatus* status : effects_.statuses) prefetch_object(&status->attributes());
+  for (const pb::Invalidation& change : effects_.changes) prefetch_object(&change);
+  call_.prefetch_connection();
+}
+
 void MutationCall::finish_commit(const volume::Commit& commit) {
+  prefetch_completion();
   end_deletion();
   release_request();
   serial_client_detector.record_commit(get_session_key(call_).session);
@@ -324,6 +337,7 @@ class MethodCall final : public MutationCall {
 template <typename... Methods>
 void add_handlers(ServiceState& state, rpc::Server& server) {
   (server.add_handler<Methods>([&state](rpc::Call call, Methods::Request request) {
+    prefetch_target(state, request, /*is_mutation=*/true);
     pb::MutationHeader header = std::move(*request.mutable_header());
     const size_t request_bytes = request.ByteSizeLong();
     std::make_shared<MethodCall<Methods>>(state, std::move(call), std::move(request))

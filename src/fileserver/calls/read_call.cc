@@ -96,6 +96,7 @@ class ReadCall {
 template <typename... Methods>
 void add_handlers(ServiceState& state, rpc::Server& server) {
   (server.add_handler<Methods>([&state](rpc::Call call, Methods::Request request) {
+    prefetch_target(state, request, /*is_mutation=*/false);
     ReadCall<Methods>(state, std::move(call), std::move(request)).run();
   }),
    ...);

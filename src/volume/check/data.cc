@@ -94,7 +94,7 @@ Result<> flip_stored_bit(store::Store& store, const store::BlobPointer& blob, ui
   data[offset] ^= 1;
   TRY_ASSIGN(const File file, File::open(store.get_segment_path(blob.segment), O_WRONLY));
   TRY(file.write_at(blob.offset, data));
-  store.get_blob_reader().remove_from_cache(blob);
+  store.get_blob_reader().remove_from_cache({&blob, 1});
   return file.sync_data();
 }
 
