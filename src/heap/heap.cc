@@ -10,9 +10,11 @@
 #include <new>
 
 // One arena for all threads, because each would keep its own free pages. Those are returned only
-// after 10 minutes, because that splits their huge pages.
+// after 10 minutes, because that splits their huge pages. A thread trims its cache after each 4 MiB
+// that it allocates; the default is reached every few calls.
 const char* malloc_conf =
-    "thp:always,metadata_thp:auto,narenas:1,bin_shards:1-14336:8,dirty_decay_ms:600000";
+    "thp:always,metadata_thp:auto,narenas:1,bin_shards:1-14336:8,dirty_decay_ms:600000,"
+    "tcache_gc_incr_bytes:4194304";
 
 namespace {
 

@@ -123,6 +123,13 @@ FairQueue::Entry& FairQueue::pop_next() {
   return entry;
 }
 
+FairQueue::Entry* FairQueue::pop_from_flow(Flow& flow) {
+  if (flow.entries_.empty()) return nullptr;
+  Entry& entry = flow.entries_.front();
+  remove(entry);
+  return &entry;
+}
+
 FairQueue::Entry* FairQueue::pop_expired(TimePoint now) {
   if (is_empty() || get_next_expiry_time() > now) return nullptr;
   Entry& entry = *entries_.begin();

@@ -91,6 +91,8 @@ class FairQueue {
   // These two need has_next.
   Entry& peek_next();
   Entry& pop_next();
+  // Takes the first entry of `flow` out of turn. Null if it has none.
+  Entry* pop_from_flow(Flow& flow);
   TimePoint get_next_expiry_time() const {
     return is_empty() ? TimePoint::max() : entries_.begin()->expiry_time_;
   }

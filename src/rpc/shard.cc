@@ -32,7 +32,9 @@ Shard::Shard(std::shared_ptr<ServerContext> context)
                    kMinimumMemoryBudget)),
       handshake_account_(std::make_shared<Account>(FairQueue::Flow(kHandshakeShare))),
       accounts_{{kUnauthenticatedUser, handshake_account_}},
-      handshakes_(kHandshakeSlotCount) {}
+      handshakes_(kHandshakeSlotCount) {
+  scheduler_.set_handshake_flow(handshake_account_->flow);
+}
 
 void Shard::run() {
   current_shard = this;

@@ -17,6 +17,8 @@ constexpr Duration kShortTurnDuration = 200us;
 constexpr Duration kBurstCost = 2ms;
 // How long refusals wait for the calls of users who are under their share.
 constexpr Duration kMaxSheddingDelay = 25ms;
+constexpr int kOtherTimePerHandshakeTime = 3;
+constexpr Duration kMaxWaitBehindHandshakes = 25ms;
 constexpr double kConsensusShare = 0.9;
 constexpr double kClosingShare = 0.1;
 constexpr double kDiscardShare = 0.07;
@@ -41,6 +43,24 @@ void TurnScheduler::schedule(FairQueue::Flow& flow, Client& client, TimePoint ex
 void TurnScheduler::set_suspended(FairQueue::Flow& flow, bool is_suspended) {
   queue_.set_suspended(flow, is_suspended);
   if (queue_.has_next()) schedule_slice();
+}
+
+void TurnScheduler::charge(FairQueue::Flow& flow, Duration cost) {
+  queue_.charge(flow, cost);
+  const Duration change = &flow == handshake_flow_ ? -kOtherTimePerHandshakeTime * cost : cost;
+  handshake_allowance_ = std::clamp(handshake_allowance_ + change, -kBurstCost, kShortTurnDuration);
+}
+
+FairQueue::Entry& TurnScheduler::pop_fair_entry(TimePoint now) {
+  if (handshake_flow_ != nullptr && handshake_allowance_ > 0s &&
+      !has_wait_over(kMaxWaitBehindHandshakes, now)) {
+    if (FairQueue::Entry* handshake = queue_.pop_from_flow(*handshake_flow_)) return *handshake;
+  }
+  return queue_.pop_next();
+}
+
+bool TurnScheduler::has_wait_over(Duration wait, TimePoint now) const {
+  return queue_.get_next_expiry_time() < now + kSocketQueueTimeout - wait;
 }
 
 void TurnScheduler::schedule_slice() {
@@ -76,7 +96,7 @@ void TurnScheduler::run_slice() {
   while (has_work() && now - start_time < get_slice_duration(now)) {
     FairQueue::Entry* expired = may_shed(now) ? queue_.pop_expired(now) : nullptr;
     const Turn turn{.start_time = now, .is_shedding = expired != nullptr};
-    static_cast<Client&>(turn.is_shedding ? *expired : queue_.pop_next()).run_turn(turn);
+    static_cast<Client&>(turn.is_shedding ? *expired : pop_fair_entry(now)).run_turn(turn);
     now = Clock::now();
     update_shedding_allowance(turn, now);
   }
@@ -92,8 +112,7 @@ void TurnScheduler::run_slice() {
 // A long slice saves CPU time, because it sends its replies together. Under overload that would
 // only give heavy users more, while light users wait for each slice twice.
 Duration TurnScheduler::get_slice_duration(TimePoint now) const {
-  const bool is_overloaded =
-      queue_.get_next_expiry_time() < now + kSocketQueueTimeout - kOverloadWait;
+  const bool is_overloaded = has_wait_over(kOverloadWait, now);
   return is_overloaded && !queue_.is_next_light() ? kOverloadSliceDuration : kSliceDuration;
 }
 

@@ -29,6 +29,10 @@ class TurnScheduler {
 
   explicit TurnScheduler(EventLoop& loop);
 
+  // Thousands of light users precede every flow with a fixed share, even if they fill the thread.
+  // `flow` still gets a quarter of it, unless their calls are close to being shed.
+  void set_handshake_flow(FairQueue::Flow& flow) { handshake_flow_ = &flow; }
+
   // Gives `client` one turn: a fair one, or a shedding one at `expiry_time`. A client that is
   // already queued keeps its position, unless `expiry_time` is earlier than before.
   void schedule(FairQueue::Flow& flow, Client& client, TimePoint expiry_time);
@@ -40,7 +44,7 @@ class TurnScheduler {
   // A suspended flow gets only shedding turns.
   void set_suspended(FairQueue::Flow& flow, bool is_suspended);
 
-  void charge(FairQueue::Flow& flow, Duration cost) { queue_.charge(flow, cost); }
+  void charge(FairQueue::Flow& flow, Duration cost);
   // The CPU time that the current turn has used.
   Duration measure_turn(const Turn& turn) const;
 
@@ -59,6 +63,8 @@ class TurnScheduler {
  private:
   void schedule_slice();
   void run_slice();
+  FairQueue::Entry& pop_fair_entry(TimePoint now);
+  bool has_wait_over(Duration wait, TimePoint now) const;
   double get_shedding_urgency(TimePoint now) const;
   bool may_shed(TimePoint now) const;
   void update_shedding_allowance(const Turn& turn, TimePoint now);
@@ -76,6 +82,9 @@ class TurnScheduler {
   std::optional<TimePoint> idle_start_time_;
   // Fair turns add their time and shedding turns subtract theirs.
   Duration shedding_allowance_{0};
+  FairQueue::Flow* handshake_flow_ = nullptr;
+  // Positive while handshakes have had less than their quarter.
+  Duration handshake_allowance_{0};
 };
 
 }  // namespace cellfs::rpc
