@@ -88,6 +88,7 @@ class FairQueue {
   // Whether `flow` has recently used a tenth of the capacity.
   bool is_dominant(const Flow& flow) const;
   bool is_next_light() const { return has_next() && is_light(*flows_.begin()); }
+  bool is_next_dominant() const { return has_next() && is_dominant(*flows_.begin()); }
   // These two need has_next.
   Entry& peek_next();
   Entry& pop_next();

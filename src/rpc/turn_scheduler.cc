@@ -2,6 +2,7 @@
 
 #include "base/cpu_affinity.h"
 #include "base/cpu_time.h"
+#include "base/saturation.h"
 #include "rpc/refusal.h"
 
 namespace cellfs::rpc {
@@ -10,6 +11,8 @@ namespace {
 // The loop polls for newly ready connections at least this often.
 constexpr Duration kSliceDuration = 600us;
 constexpr Duration kOverloadSliceDuration = 150us;
+constexpr Duration kDominantSliceDuration = 60us;
+constexpr Duration kSaturationWait = 2ms;
 constexpr Duration kOverloadWait = 10ms;
 constexpr Duration kMaxSheddingAllowance = 200us;
 // A longer turn may include time for which the thread was preempted.
@@ -22,6 +25,10 @@ constexpr Duration kMaxWaitBehindHandshakes = 25ms;
 constexpr double kConsensusShare = 0.9;
 constexpr double kClosingShare = 0.1;
 constexpr double kDiscardShare = 0.07;
+
+bool has_waited(TimePoint expiry_time, Duration wait, TimePoint now) {
+  return expiry_time < now + kSocketQueueTimeout - wait;
+}
 
 }  // namespace
 
@@ -53,14 +60,16 @@ void TurnScheduler::charge(FairQueue::Flow& flow, Duration cost) {
 
 FairQueue::Entry& TurnScheduler::pop_fair_entry(TimePoint now) {
   if (handshake_flow_ != nullptr && handshake_allowance_ > 0s &&
-      !has_wait_over(kMaxWaitBehindHandshakes, now)) {
+      !has_waited(queue_.get_next_expiry_time(), kMaxWaitBehindHandshakes, now)) {
     if (FairQueue::Entry* handshake = queue_.pop_from_flow(*handshake_flow_)) return *handshake;
   }
   return queue_.pop_next();
 }
 
-bool TurnScheduler::has_wait_over(Duration wait, TimePoint now) const {
-  return queue_.get_next_expiry_time() < now + kSocketQueueTimeout - wait;
+// A dominant user fills whatever time is saved, so its backlog does not count.
+bool TurnScheduler::is_saturated(TimePoint now) {
+  return queue_.has_next() && !queue_.is_next_dominant() &&
+         has_waited(queue_.peek_next().get_expiry_time(), kSaturationWait, now);
 }
 
 void TurnScheduler::schedule_slice() {
@@ -102,6 +111,7 @@ void TurnScheduler::run_slice() {
   }
   is_slice_scheduled_ = false;
   report_backlog(queue_.get_entry_count());
+  if (is_saturated(now)) report_saturation(now);
   if (has_work()) return schedule_slice();
   idle_start_time_ = now;
   if (queue_.get_next_expiry_time() < expiry_timer_.get_expiry_time()) {
@@ -112,7 +122,8 @@ void TurnScheduler::run_slice() {
 // A long slice saves CPU time, because it sends its replies together. Under overload that would
 // only give heavy users more, while light users wait for each slice twice.
 Duration TurnScheduler::get_slice_duration(TimePoint now) const {
-  const bool is_overloaded = has_wait_over(kOverloadWait, now);
+  if (queue_.is_next_dominant()) return kDominantSliceDuration;
+  const bool is_overloaded = has_waited(queue_.get_next_expiry_time(), kOverloadWait, now);
   return is_overloaded && !queue_.is_next_light() ? kOverloadSliceDuration : kSliceDuration;
 }
 

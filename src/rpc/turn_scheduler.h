@@ -64,7 +64,7 @@ class TurnScheduler {
   void schedule_slice();
   void run_slice();
   FairQueue::Entry& pop_fair_entry(TimePoint now);
-  bool has_wait_over(Duration wait, TimePoint now) const;
+  bool is_saturated(TimePoint now);
   double get_shedding_urgency(TimePoint now) const;
   bool may_shed(TimePoint now) const;
   void update_shedding_allowance(const Turn& turn, TimePoint now);

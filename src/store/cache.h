@@ -28,7 +28,7 @@ class Cache {
     Shard& shard = get_shard(key);
     const std::lock_guard lock(shard.mutex);
     Entry* const entry = shard.entries.find(key);
-    if (entry == nullptr || !entry->has_value) return std::nullopt;
+    if (entry == nullptr) return std::nullopt;
     prefetch_value(entry->value);
     // A needless store would take the cache line from other CPUs.
     if (!entry->is_referenced) entry->is_referenced = true;
@@ -50,11 +50,11 @@ class Cache {
     if (entry == nullptr) {
       entry = &shard.entries.insert(key);
       shard.queue.push_back(key);
+      shard.add_charge(entry_charge_);
     }
     std::swap(entry->value, value);  // The old value is destroyed outside the lock.
-    entry->has_value = true;
-    shard.set_charge(*entry, charge + entry_charge_);
-    while (shard.charge > shard_capacity_) shard.evict_oldest();
+    shard.add_charge(charge - std::exchange(entry->charge, charge));
+    evict_excess(shard);
   }
 
   void erase(const Key& key) {
@@ -64,15 +64,14 @@ class Cache {
     Entry* const entry = shard.entries.find(key);
     if (entry == nullptr) return;
     std::swap(entry->value, value);
-    entry->has_value = entry->is_referenced = false;
-    shard.set_charge(*entry, entry_charge_);  // The entry stays until the queue reaches it.
+    shard.erase_entry(key, *entry);
   }
 
   void set_capacity(size_t capacity) {
     shard_capacity_ = capacity / kShardCount;
     for (Shard& shard : shards_) {
       const std::lock_guard lock(shard.mutex);
-      while (shard.charge > shard_capacity_) shard.evict_oldest();
+      evict_excess(shard);
     }
   }
 
@@ -87,7 +86,6 @@ class Cache {
   struct Entry {
     Value value{};
     uint32_t charge = 0;
-    bool has_value = false;
     bool is_referenced = false;
   };
 
@@ -96,28 +94,34 @@ class Cache {
   };
 
   struct Shard {
-    void set_charge(Entry& entry, size_t entry_charge) {
-      charge.store(charge + entry_charge - entry.charge, std::memory_order_relaxed);
-      entry.charge = entry_charge;
-    }
+    // `change` counts modulo 2^64.
+    void add_charge(size_t change) { charge.store(charge + change, std::memory_order_relaxed); }
 
-    void evict_oldest() {
-      const Key key = queue.front();
-      queue.pop_front();
-      Entry& entry = *entries.find(key);
-      if (std::exchange(entry.is_referenced, false)) {
-        queue.push_back(key);
-      } else {
-        set_charge(entry, 0);
-        entries.erase(key);
-      }
+    void erase_entry(const Key& key, const Entry& entry) {
+      add_charge(-size_t{entry.charge});
+      entries.erase(key);
     }
 
     std::mutex mutex;
     std::atomic<size_t> charge = 0;
-    std::deque<Key> queue;  // Every key of `entries`, once.
+    // Has every key of `entries`. An erased key stays, and is charged, until it reaches the front.
+    std::deque<Key> queue;
     ProbingMap<Key, Entry, HashWithinShard> entries;
   };
+
+  void evict_excess(Shard& shard) {
+    while (shard.charge > shard_capacity_) {
+      const Key key = shard.queue.front();
+      shard.queue.pop_front();
+      Entry* const entry = shard.entries.find(key);
+      if (entry != nullptr && std::exchange(entry->is_referenced, false)) {
+        shard.queue.push_back(key);
+        continue;
+      }
+      shard.add_charge(-entry_charge_);
+      if (entry != nullptr) shard.erase_entry(key, *entry);
+    }
+  }
 
   Shard& get_shard(const Key& key) { return shards_[boost::hash<Key>()(key) % kShardCount]; }
 

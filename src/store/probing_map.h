@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <boost/align/aligned_allocator.hpp>
+#include <boost/container_hash/hash.hpp>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -26,7 +27,7 @@ class ProbingMap {
 
   // `key` must be absent. Its value is value-initialized.
   Value& insert(const Key& key) {
-    if (++size_ * 3 > slots_.size() * 2) resize(slots_.size() * 2);
+    if (++size_ * 100 > slots_.size() * max_load_percent_) resize(slots_.size() * 2);
     return slots_[find_index(key)].emplace(key, Value()).second;
   }
 
@@ -75,6 +76,8 @@ class ProbingMap {
   Slots slots_;  // Their count is a power of two.
   std::atomic<uintptr_t> slots_address_ = 0;
   std::atomic<size_t> index_mask_ = 0;
+  // Differs among maps, because the page faults of a cache's shards must not come all at once.
+  const size_t max_load_percent_ = 50 + boost::hash_value(std::pair(this, 0)) % 26;
   // Apart from the above, which every CPU keeps cached because only a resize changes them.
   alignas(kCacheLineBytes) size_t size_ = 0;
 };

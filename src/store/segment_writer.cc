@@ -3,6 +3,7 @@
 #include "base/clock.h"
 #include "base/cpu_affinity.h"
 #include "base/limits.h"
+#include "base/saturation.h"
 #include "base/thread_pool.h"
 #include "base/thread_priority.h"
 
@@ -11,10 +12,10 @@ namespace {
 
 constexpr size_t kTargetFrameBytes = 4 * kMiB;
 constexpr size_t kMaxFreeFrameCount = 8;
-// A sync costs as much CPU as several commits, so a busy log syncs less often than it could.
 constexpr int64_t kBusyCommitCount = 8;
-constexpr Duration kFrameIntervalPerCommit = 125us;
-constexpr Duration kMaxFrameInterval = 2ms;
+// A sync costs as much CPU as several commits, so a saturated server syncs less often than it could.
+constexpr Duration kFrameIntervalPerCommit = 250us;
+constexpr Duration kMaxFrameInterval = 3ms;
 constexpr size_t kMaxSmallFrameBytes = 32 * kKiB;
 constexpr size_t kZeroFillBytes = 512 * kKiB;
 constexpr Duration kConfirmationDelay = 100ms;
@@ -114,8 +115,8 @@ void SegmentWriter::run() {
     needs_confirmation = !frame->builder.get_operations().empty();
     frame->commits.clear();
     frame->pin.reset();
-    if (commit_count >= kBusyCommitCount) {
-      rotate_thread_cpu();
+    if (commit_count >= kBusyCommitCount) rotate_thread_cpu();
+    if (is_process_saturated(Clock::now())) {
       const Duration interval = std::min(commit_count * kFrameIntervalPerCommit, kMaxFrameInterval);
       std::this_thread::sleep_for(start_time + interval - Clock::now());
     }
