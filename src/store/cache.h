@@ -49,7 +49,7 @@ class Cache {
     Entry* entry = shard.entries.find(key);
     if (entry == nullptr) {
       entry = &shard.entries.insert(key);
-      shard.queue.push_back(key);
+      shard.enqueue_entry(key, *entry);
       shard.add_charge(entry_charge_);
     }
     std::swap(entry->value, value);  // The old value is destroyed outside the lock.
@@ -86,6 +86,8 @@ class Cache {
   struct Entry {
     Value value{};
     uint32_t charge = 0;
+    // Modulo 2^16. Tells the entry from an erased one of the same key; a false match only evicts it.
+    uint16_t queue_position = 0;
     bool is_referenced = false;
   };
 
@@ -97,6 +99,11 @@ class Cache {
     // `change` counts modulo 2^64.
     void add_charge(size_t change) { charge.store(charge + change, std::memory_order_relaxed); }
 
+    void enqueue_entry(const Key& key, Entry& entry) {
+      entry.queue_position = front_position + queue.size();
+      queue.push_back(key);
+    }
+
     void erase_entry(const Key& key, const Entry& entry) {
       add_charge(-size_t{entry.charge});
       entries.erase(key);
@@ -104,6 +111,7 @@ class Cache {
 
     std::mutex mutex;
     std::atomic<size_t> charge = 0;
+    uint16_t front_position = 0;
     // Has every key of `entries`. An erased key stays, and is charged, until it reaches the front.
     std::deque<Key> queue;
     ProbingMap<Key, Entry, HashWithinShard> entries;
@@ -113,13 +121,15 @@ class Cache {
     while (shard.charge > shard_capacity_) {
       const Key key = shard.queue.front();
       shard.queue.pop_front();
+      const uint16_t position = shard.front_position++;
       Entry* const entry = shard.entries.find(key);
-      if (entry != nullptr && std::exchange(entry->is_referenced, false)) {
-        shard.queue.push_back(key);
+      const bool is_current = entry != nullptr && entry->queue_position == position;
+      if (is_current && std::exchange(entry->is_referenced, false)) {
+        shard.enqueue_entry(key, *entry);
         continue;
       }
       shard.add_charge(-entry_charge_);
-      if (entry != nullptr) shard.erase_entry(key, *entry);
+      if (is_current) shard.erase_entry(key, *entry);
     }
   }
 

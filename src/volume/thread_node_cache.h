@@ -39,7 +39,7 @@ class ThreadNodeCache {
 
  private:
   static constexpr size_t kMaxNodeBytes = 16 * kKiB;
-  static constexpr size_t kSlotCount = 4096;
+  static constexpr size_t kSlotCount = 512;  // More would themselves miss the CPU's cache.
   // An occasional miss shows the shared cache that the node is still in use.
   static constexpr uint32_t kMaxHitCount = 256;
 

@@ -177,6 +177,18 @@ TEST_F(StoreTest, NeedsOneIntactCheckpointFile) {
   EXPECT_EQ(get_error_code(Store::open(options_)), ErrorCode::kCorrupt);
 }
 
+TEST(CacheTest, ErasedKeysLeaveNoChargeBehind) {
+  Cache<int, int, 1> cache(100, 1);
+  for (int step = 0; step < 1000; ++step) {
+    cache.insert(step % 3, step, 9);
+    ASSERT_EQ(cache.find(step % 3), step);
+    cache.erase((step + 1) % 3);
+    ASSERT_LE(cache.get_charge(), 100);
+  }
+  cache.set_capacity(0);
+  EXPECT_EQ(cache.get_charge(), 0);
+}
+
 TEST(CacheTest, StaysWithinItsCapacityAndKeepsWhatIsUsed) {
   Cache<int, int, 1> cache(100, 1);
   for (int key = 0; key < 1000; ++key) {
