@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/cpu_affinity.h"
+#include "base/saturation.h"
 
 namespace cellfs {
 namespace {
@@ -18,8 +19,17 @@ constexpr int kLowNiceValue = 5;
 constexpr Duration kYieldInterval = 500us;
 // A yield that takes longer has let another thread run.
 constexpr Duration kUncontendedYieldDuration = 50us;
+constexpr Duration kDeferralDuration = 5ms;
+constexpr Duration kDeferralBurst = 3s;
 
 thread_local std::optional<ThreadPriority> current_priority;
+
+void sleep_within_budget(TimePoint now) {
+  thread_local TimePoint paid_time;
+  if (paid_time > now + kDeferralBurst) return;
+  paid_time = std::max(paid_time, now) + 2 * kDeferralDuration;
+  std::this_thread::sleep_for(kDeferralDuration);
+}
 
 }  // namespace
 
@@ -31,10 +41,12 @@ void set_thread_priority(ThreadPriority priority) {
 }
 
 void yield_if_low_priority() {
-  if (current_priority != ThreadPriority::kLow) return;
+  if (!current_priority || current_priority == ThreadPriority::kHigh) return;
   thread_local TimePoint next_yield_time;
   const TimePoint start_time = Clock::now();
   if (start_time < next_yield_time) return;
+  if (current_priority == ThreadPriority::kDeferrable && is_process_saturated(start_time))
+    sleep_within_budget(start_time);
   std::this_thread::yield();
   if (Clock::now() - start_time > kUncontendedYieldDuration) rotate_thread_cpu();
   next_yield_time = Clock::now() + kYieldInterval;

@@ -12,6 +12,9 @@ enum class ThreadPriority {
   // Gets a quarter of a CPU that a loop also needs. Less would not do, because the thread takes
   // locks that calls need.
   kLow,
+  // Like kLow, but also sleeps while the process is saturated: at first for 90% of the time, and
+  // after some seconds for half. For threads on which no file call waits.
+  kDeferrable,
 };
 
 // Repeating a call costs nothing.

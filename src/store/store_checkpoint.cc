@@ -136,7 +136,7 @@ bool Store::is_checkpoint_due() const {
 }
 
 void Store::run_periodic_work() {
-  set_thread_priority(ThreadPriority::kLow);
+  set_thread_priority(ThreadPriority::kDeferrable);
   Result<> result = disk_space_.refresh();
   if (result) result = maintain_tables();
   if (result) return;

@@ -12,6 +12,7 @@ namespace cellfs::fileserver {
 class Pacer {
  public:
   static constexpr double kMinShare = 0.04;          // Of all CPUs.
+  static constexpr double kSaturatedShare = 0.02;  // While ordinary users wait for a CPU.
   static constexpr double kTargetUtilization = 0.6;  // Above it, users' calls queue for a CPU.
   static constexpr double kIdleCallRate = 500;       // File calls per second.
   static constexpr Duration kBurst = 2ms;
@@ -31,10 +32,11 @@ class Pacer {
   }
 
   // Returns how long a worker must sleep after it has used `cpu_time`.
-  Duration charge_work(Duration cpu_time, TimePoint now) {
+  Duration charge_work(Duration cpu_time, TimePoint now, bool is_saturated = false) {
     charged_time_ += cpu_time;
     if (!allowed_cpu_count_) return {};
-    const auto cost = std::chrono::duration_cast<Duration>(cpu_time / *allowed_cpu_count_);
+    const double cpu_count = is_saturated ? kSaturatedShare * cpu_count_ : *allowed_cpu_count_;
+    const auto cost = std::chrono::duration_cast<Duration>(cpu_time / cpu_count);
     paid_until_ = std::min(std::max(paid_until_, now - cpu_time - kBurst) + cost, now + kMaxDelay);
     return std::max(paid_until_ - now, Duration{});
   }

@@ -2,6 +2,7 @@
 
 #include "base/cpu_time.h"
 #include "base/poll_window.h"
+#include "base/saturation.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -18,7 +19,8 @@ void Workers::yield_to_users() {
   thread_local Duration charged_time{};
   const Duration cpu_time = read_cpu_time(CLOCK_THREAD_CPUTIME_ID);
   std::unique_lock lock(mutex_);
-  const Duration delay = pacer_.charge_work(cpu_time - charged_time, Clock::now());
+  const TimePoint now = Clock::now();
+  const Duration delay = pacer_.charge_work(cpu_time - charged_time, now, is_process_saturated(now));
   lock.unlock();
   charged_time = cpu_time;
   std::this_thread::sleep_for(delay);

@@ -33,7 +33,7 @@ class YieldingFilter : public rocksdb::CompactionFilter {
  public:
   bool Filter(int /*level*/, const rocksdb::Slice& /*key*/, const rocksdb::Slice& /*value*/,
               std::string* /*new_value*/, bool* /*is_changed*/) const override {
-    set_thread_priority(ThreadPriority::kLow);
+    set_thread_priority(ThreadPriority::kDeferrable);
     yield_if_low_priority();
     return false;
   }
