@@ -4,7 +4,6 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <optional>
 #include <thread>
 #include <utility>
 
@@ -22,8 +21,6 @@ constexpr Duration kUncontendedYieldDuration = 50us;
 constexpr Duration kDeferralDuration = 5ms;
 constexpr Duration kDeferralBurst = 3s;
 
-thread_local std::optional<ThreadPriority> current_priority;
-
 void sleep_within_budget(TimePoint now) {
   thread_local TimePoint paid_time;
   if (paid_time > now + kDeferralBurst) return;
@@ -34,18 +31,18 @@ void sleep_within_budget(TimePoint now) {
 }  // namespace
 
 void set_thread_priority(ThreadPriority priority) {
-  if (std::exchange(current_priority, priority) == priority) return;
+  if (std::exchange(current_thread_priority, priority) == priority) return;
   const bool is_high = priority == ThreadPriority::kHigh;
   if (is_high) set_time_slice(100us);
   setpriority(PRIO_PROCESS, gettid(), is_high ? kHighNiceValue : kLowNiceValue);
 }
 
 void yield_if_low_priority() {
-  if (!current_priority || current_priority == ThreadPriority::kHigh) return;
+  if (!current_thread_priority || current_thread_priority == ThreadPriority::kHigh) return;
   thread_local TimePoint next_yield_time;
   const TimePoint start_time = Clock::now();
   if (start_time < next_yield_time) return;
-  if (current_priority == ThreadPriority::kDeferrable && is_process_saturated(start_time))
+  if (current_thread_priority == ThreadPriority::kDeferrable && is_process_saturated(start_time))
     sleep_within_budget(start_time);
   std::this_thread::yield();
   if (Clock::now() - start_time > kUncontendedYieldDuration) rotate_thread_cpu();

@@ -2,6 +2,8 @@
 // overload. It affects only speed, so failures are ignored.
 #pragma once
 
+#include <optional>
+
 #include "base/clock.h"
 
 namespace cellfs {
@@ -16,6 +18,9 @@ enum class ThreadPriority {
   // after some seconds for half. For threads on which no file call waits.
   kDeferrable,
 };
+
+// Only set_thread_priority changes it.
+inline thread_local std::optional<ThreadPriority> current_thread_priority;
 
 // Repeating a call costs nothing.
 void set_thread_priority(ThreadPriority priority);

@@ -3,11 +3,15 @@
 //
 // Calls are bound by TLB misses on small objects. But buffers are most of the heap's growth, and on
 // a virtual machine the first access to a huge page can stall a thread for 8 ms. An over-aligned
-// allocation of any size gets huge pages, which is how hash tables ask for them.
+// allocation of any size gets huge pages, which is how hash tables ask for them. Deferrable
+// threads get ordinary pages, because their many short-lived objects would cause most such stalls.
 #include <jemalloc/jemalloc.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <new>
+
+#include "base/thread_priority.h"
 
 // One arena for all threads, because each would keep its own free pages. Those are returned only
 // after 10 minutes, because that splits their huge pages. A thread trims its cache after each 4 MiB
@@ -51,7 +55,11 @@ int create_buffer_arena() {
 // NOLINTNEXTLINE(misc-new-delete-overloads): jemalloc's operator delete frees from any arena.
 void* operator new(size_t size) {
   static const int buffer_flags = create_buffer_arena();
-  void* const memory = size <= kMaxSmallObjectBytes ? malloc(size) : mallocx(size, buffer_flags);
+  const bool uses_huge_pages =
+      size <= kMaxSmallObjectBytes &&
+      cellfs::current_thread_priority != cellfs::ThreadPriority::kDeferrable;
+  void* const memory =
+      uses_huge_pages ? malloc(size) : mallocx(std::max<size_t>(size, 1), buffer_flags);
   if (memory == nullptr) throw std::bad_alloc();
   return memory;
 }

@@ -86,7 +86,8 @@ class Cache {
   struct Entry {
     Value value{};
     uint32_t charge = 0;
-    // Modulo 2^16. Tells the entry from an erased one of the same key; a false match only evicts it.
+    // Modulo 2^16. Tells the entry from an erased one of the same key; a false match only evicts
+    // it.
     uint16_t queue_position = 0;
     bool is_referenced = false;
   };

@@ -2,11 +2,17 @@
 
 #include <algorithm>
 
+#include "base/limits.h"
 #include "base/prefetch.h"
 #include "base/thread_priority.h"
 
 namespace cellfs::store {
 namespace {
+
+// A run of insertions has far fewer CPU cache misses than single ones.
+constexpr size_t kMergeBytes = 64 * kKiB;
+// Bounds the time for which a reader merges if the merging thread falls behind.
+constexpr size_t kMaxAppendedBytes = 2 * kMiB;
 
 uint64_t get_prefix(std::string_view key) { return take_ordered(key); }
 
@@ -23,19 +29,52 @@ void KeyIndex::apply_operations(std::string_view operations, bool is_replay) {
   }
   std::unique_lock<std::mutex> lock;
   int64_t added_bytes = 0;
+  std::vector<Shard*> full_shards;
+  Shard* overdue_shard = nullptr;
   while (!operations.empty()) {
     Operation operation = take_operation(operations);
     if (operation.key.empty()) continue;
     // After a crash during a checkpoint, the tables can be ahead of the replayed log.
     if (is_replay && operation.type == OperationType::kInsert) operation.type = OperationType::kPut;
     Shard& shard = get_shard(operation.key);
-    if (lock.mutex() != &shard.mutex) {
+    if (lock.mutex() != &shard.append_mutex) {
       if (lock) lock.unlock();
-      lock = std::unique_lock(shard.mutex);
+      lock = std::unique_lock(shard.append_mutex);
     }
-    added_bytes += shard.recent.add_operation(operation);
+    const size_t old_size = shard.appended_operations.size();
+    append_operation(shard.appended_operations, operation);
+    const size_t new_size = shard.appended_operations.size();
+    added_bytes += new_size - old_size;
+    if (old_size <= kMergeBytes && new_size > kMergeBytes) full_shards.push_back(&shard);
+    if (new_size > kMaxAppendedBytes) overdue_shard = &shard;
   }
+  lock = {};
   recent_bytes_ += added_bytes;
+  if (overdue_shard != nullptr) merge_shard(*overdue_shard);
+  for (Shard* shard : full_shards) {
+    merger_.post([this, shard] {
+      set_thread_priority(ThreadPriority::kDeferrable);
+      yield_if_low_priority();
+      merge_shard(*shard);
+    });
+  }
+}
+
+void KeyIndex::take_appended_operations(Shard& shard) {
+  const std::lock_guard lock(shard.append_mutex);
+  shard.recent.set_unmerged_operations(std::exchange(shard.appended_operations, {}));
+}
+
+const Updates& KeyIndex::merge_recent_updates(Shard& shard) const {
+  take_appended_operations(shard);
+  const Updates& updates = shard.recent.get_updates();
+  if (const int64_t change = shard.recent.take_memory_change()) recent_bytes_ += change;
+  return updates;
+}
+
+void KeyIndex::merge_shard(Shard& shard) const {
+  const std::lock_guard lock(shard.mutex);
+  merge_recent_updates(shard);
 }
 
 Result<std::optional<std::string>> KeyIndex::get(std::string_view key) const {
@@ -43,9 +82,8 @@ Result<std::optional<std::string>> KeyIndex::get(std::string_view key) const {
   {
     Shard& shard = get_shard(key);
     const std::lock_guard lock(shard.mutex);
-    for (UpdateBuffer* layer : {&shard.recent, &shard.frozen}) {
-      const Updates& updates = layer->get_updates();
-      if (const auto entry = updates.find(key); entry != updates.end()) return entry->second.value;
+    for (const Updates* layer : {&merge_recent_updates(shard), &shard.frozen.get_updates()}) {
+      if (const auto entry = layer->find(key); entry != layer->end()) return entry->second.value;
     }
   }
   return tables_.get(key);
@@ -58,7 +96,7 @@ Result<std::vector<KeyValue>> KeyIndex::scan(KeyRange& range, size_t count) cons
   Updates updates;
   std::unique_lock lock(shard.mutex);
   const uint64_t freeze_count = shard.freeze_count;
-  for (const Updates* layer : {&shard.recent.get_updates(), &shard.frozen.get_updates()}) {
+  for (const Updates* layer : {&merge_recent_updates(shard), &shard.frozen.get_updates()}) {
     size_t copied_count = 0;
     for (auto entry = layer->lower_bound(page.begin);
          entry != layer->end() && entry->first < page.end; ++entry) {
@@ -94,6 +132,7 @@ void KeyIndex::freeze_updates() {
   for (Shard& shard : shards_) {
     const std::lock_guard lock(shard.mutex);
     CHECK(shard.frozen.get_updates().empty());
+    take_appended_operations(shard);
     std::swap(shard.frozen, shard.recent);
     ++shard.freeze_count;
   }

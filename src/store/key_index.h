@@ -3,6 +3,7 @@
 #include <array>
 #include <mutex>
 
+#include "base/thread_pool.h"
 #include "store/tables/table_set.h"
 #include "store/update_buffer.h"
 
@@ -30,11 +31,15 @@ class KeyIndex {
   void freeze_updates();
   Result<> write_frozen_updates();
 
-  size_t get_recent_bytes() const { return recent_bytes_; }
+  size_t get_recent_bytes() const { return std::max<int64_t>(recent_bytes_, 0); }
 
  private:
   // All keys of a prefix are in one shard.
   struct alignas(64) Shard {
+    // Commits only append here, so they wait for neither readers nor merges. Follows `mutex`.
+    std::mutex append_mutex;
+    std::string appended_operations;
+
     std::mutex mutex;
     UpdateBuffer recent;
     UpdateBuffer frozen;
@@ -42,10 +47,15 @@ class KeyIndex {
   };
 
   Shard& get_shard(std::string_view key) const;
+  // These two need shard.mutex.
+  static void take_appended_operations(Shard& shard);
+  const Updates& merge_recent_updates(Shard& shard) const;
+  void merge_shard(Shard& shard) const;
 
   TableSet& tables_;
   mutable std::array<Shard, 4093> shards_;
-  std::atomic<int64_t> recent_bytes_ = 0;
+  mutable std::atomic<int64_t> recent_bytes_ = 0;
+  ThreadPool merger_{"store-merge", 1};
 };
 
 }  // namespace cellfs::store

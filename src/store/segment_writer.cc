@@ -13,7 +13,8 @@ namespace {
 constexpr size_t kTargetFrameBytes = 4 * kMiB;
 constexpr size_t kMaxFreeFrameCount = 8;
 constexpr int64_t kBusyCommitCount = 8;
-// A sync costs as much CPU as several commits, so a saturated server syncs less often than it could.
+// A sync costs as much CPU as several commits, so a saturated server syncs less often than it
+// could.
 constexpr Duration kFrameIntervalPerCommit = 250us;
 constexpr Duration kMaxFrameInterval = 3ms;
 constexpr size_t kMaxSmallFrameBytes = 32 * kKiB;

@@ -1,24 +1,17 @@
 #include "store/update_buffer.h"
 
-#include <utility>
-
-#include "base/limits.h"
+#include "base/result.h"
 
 namespace cellfs::store {
 namespace {
 
 constexpr int64_t kUpdateOverheadBytes = 128;
-// Bounds the time for which one merge delays commits.
-constexpr size_t kMaxUnmergedBytes = 64 * kKiB;
 
 }  // namespace
 
-int64_t UpdateBuffer::add_operation(const Operation& operation) {
-  unreported_bytes_ -= std::ssize(unmerged_operations_);
-  append_operation(unmerged_operations_, operation);
-  unreported_bytes_ += std::ssize(unmerged_operations_);
-  if (unmerged_operations_.size() > kMaxUnmergedBytes) merge_operations();
-  return std::exchange(unreported_bytes_, 0);
+void UpdateBuffer::set_unmerged_operations(std::string operations) {
+  CHECK(unmerged_operations_.empty());
+  unmerged_operations_ = std::move(operations);
 }
 
 const Updates& UpdateBuffer::get_updates() {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "store/batch.h"
 
@@ -13,15 +14,15 @@ struct Update {
 };
 using Updates = std::map<std::string, Update, std::less<>>;
 
-// The latest update of each key. Operations are only appended until there are many or the updates
-// are read, because a run of insertions has far fewer CPU cache misses than single ones. Not
-// thread-safe.
+// The latest update of each key. Operations are merged when the updates are read. Not thread-safe.
 class UpdateBuffer {
  public:
-  // Returns the change in memory use since the last call.
-  int64_t add_operation(const Operation& operation);
-  // The result changes only after another add_operation.
+  // Earlier operations must have been merged.
+  void set_unmerged_operations(std::string operations);
+  // The result changes only after another set_unmerged_operations.
   const Updates& get_updates();
+  // How much merging has changed the memory use since the last call.
+  int64_t take_memory_change() { return std::exchange(unreported_bytes_, 0); }
 
  private:
   void merge_operations();

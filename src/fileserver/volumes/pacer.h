@@ -12,7 +12,7 @@ namespace cellfs::fileserver {
 class Pacer {
  public:
   static constexpr double kMinShare = 0.04;          // Of all CPUs.
-  static constexpr double kSaturatedShare = 0.02;  // While ordinary users wait for a CPU.
+  static constexpr double kSaturatedShare = 0.02;    // While ordinary users wait for a CPU.
   static constexpr double kTargetUtilization = 0.6;  // Above it, users' calls queue for a CPU.
   static constexpr double kIdleCallRate = 500;       // File calls per second.
   static constexpr Duration kBurst = 2ms;

@@ -20,7 +20,8 @@ void Workers::yield_to_users() {
   const Duration cpu_time = read_cpu_time(CLOCK_THREAD_CPUTIME_ID);
   std::unique_lock lock(mutex_);
   const TimePoint now = Clock::now();
-  const Duration delay = pacer_.charge_work(cpu_time - charged_time, now, is_process_saturated(now));
+  const Duration delay =
+      pacer_.charge_work(cpu_time - charged_time, now, is_process_saturated(now));
   lock.unlock();
   charged_time = cpu_time;
   std::this_thread::sleep_for(delay);
