@@ -31,6 +31,7 @@ class Scenario:
     load_options: tuple[str, ...] = ()
     overload_seconds: range = range(1, 5)
     end_second: int = 5  # From here on the rate is normal.
+    duration_s: int | None = None  # Replaces that of the files.
 
 
 def compose_scenario(name: str, **fields: Any) -> Scenario:
@@ -49,7 +50,7 @@ SCENARIOS = {
     **{name: compose_scenario(name) for name in
        ["bulk_reads", "bulk_writes", "small_writes", "huge_directory", "shared_directory",
         "shared_files"]},
-        **{f"storm_{name}": compose_scenario(name, group_overrides={"behavior": "storm"})
+    **{f"storm_{name}": compose_scenario(name, group_overrides={"behavior": "storm"})
        for name in ["bulk_reads", "bulk_writes", "small_writes"]},
     # Short enough for the clients' backlog to be served before the run ends.
     "bulk_burst": compose_scenario(
@@ -58,6 +59,12 @@ SCENARIOS = {
             "mix": {"read": 2, "write": 1}}),
     "cache_misses": compose_scenario(
         "cache_misses", load_options=("--server-setting", 'cache_size = "256M"')),
+    # The small cache fills early, so later growth would be a leak.
+    "sustained_10x": compose_scenario(
+        "cheap_calls", peak_multiple=("peak_one_user", 10), duration_s=62,
+        overload_seconds=range(30, 60), end_second=60,
+        group_overrides={"rate": [[0, 5000], [1, 2_500_000], [59.9, 2_500_000], [60, 5000]]},
+        load_options=("--server-setting", 'cache_size = "64M"')),
     "peak_many_users": compose_scenario("many_users", **RAMP),
     "many_users": compose_scenario("many_users", peak_multiple=("peak_many_users", 3)),
     "storm_many_users": compose_scenario("storm", peak_multiple=("peak_many_users", 3)),
@@ -83,6 +90,7 @@ def format_toml_pairs(table: Table) -> list[str]:
 
 def build_workload(scenario: Scenario, minimum_rate: float) -> str:
     workload = tomllib.loads("\n".join((DIRECTORY / name).read_text() for name in scenario.files))
+    workload["duration_s"] = scenario.duration_s or workload["duration_s"]
     group = workload["client_groups"][-1]
     group.update(scenario.group_overrides)
     overload_rate = max(rate for _, rate in group["rate"])
