@@ -38,3 +38,9 @@ the kernel returns the cached pages before a failed one, and drops the error. Th
 In `restores` seed 210014, a fault outlasted the load and rolled back the disk on which the load had just restored a dump. The restore
 reported its failure, correctly, and the load called that a lost write. If some servers are declared lost, the load now restores on
 another. Every sampled dump must still be restored and read back.
+
+## A mutation gets ten rounds instead of three
+
+`no_minimum_release` passed seeds 1 to 3 of `partitions`, so the script reported it as not caught. It shows only if a client fails over to a
+copy that lags at that moment. The same build failed seeds 4 to 6, three of four rounds of `mixed` and one of four of `lost_disks`. The
+script now tries ten seeds. So one round, as in CI, would miss such a bug about half the time.

@@ -13,7 +13,8 @@ check_mutation() {
   rsync --recursive --links --checksum --delete --exclude=/build --exclude=/.git ./ "$copy"
   patch --quiet --strip=1 --directory="$copy" <"tests/campaign/mutations/$1.patch"
   "$copy/scripts/build.sh" release fault_campaign | tail -1
-  for seed in 1 2 3; do
+  # Some violations need a race, which only about half of the rounds produce.
+  for seed in {1..10}; do
     CELLFS_BIN_DIRECTORY=$copy/build/release/bin scripts/fault_campaign.sh 0 --jobs 1 \
       --scenario "$2" --seed "$seed" --round-duration 20 --rate-scale 0.3 \
       --output "$copy/build/$1" --only-actors "${@:4}" >/dev/null && continue

@@ -87,3 +87,10 @@ SUMMARY: ThreadSanitizer: data race
 """
     command = ["awk", "-f", REPOSITORY_ROOT / "tests/sanitizer_reports.awk"]
     assert subprocess.run(command, input=report, text=True).returncode == expected_status
+
+
+def test_mutations_apply_to_the_sources():
+    patch_paths = sorted(REPOSITORY_ROOT.glob("tests/campaign/mutations/*.patch"))
+    assert patch_paths
+    subprocess.run(["git", "apply", "--check", "-C0", *patch_paths], cwd=REPOSITORY_ROOT,
+                   check=True)
