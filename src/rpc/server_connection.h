@@ -60,7 +60,10 @@ class ServerConnection : public Peer,
   enum class Phase : uint8_t { kAccepted, kAwaitingSlot, kHandshaking, kEstablished, kClosed };
   enum class OutputKind : uint8_t { kRefusal, kUserReply, kOther };
 
-  // Scheduling and I/O, in server_connection.cc.
+  // A turn starts no more calls after this long.
+  static constexpr Duration kTurnQuantum = 100us;
+
+  // Scheduling and input, in server_connection.cc.
   void handle_ready();
   void schedule_turn();
   void run_turn(const Turn& turn) override;
@@ -70,16 +73,10 @@ class ServerConnection : public Peer,
   Result<> transfer_frames(const Turn& turn);
   Result<> handle_input(const Turn& turn);
   Result<> receive_frames(const Turn& turn);
-  Result<> send_output(TimePoint now);
   Result<> process_frames(const Turn& turn);
   // Returns false if the rest of the frame has yet to arrive.
   Result<bool> process_frame(const FrameHeader& header, bool should_shed, TimePoint now);
   Result<> handle_connection_frame(const FrameHeader& header, std::string_view payload);
-  void send_frame(FrameType type, const Message* payload = nullptr, uint32_t call_id = 0);
-  // A refusal overtakes the unsent replies.
-  void queue_frame(Buffer frame, OutputKind kind);
-  void flush_output();
-  void schedule_flush();
   void update_buffer_size();
   void check_progress();
   bool is_expedited(TimePoint now) const;  // See Peer::set_awaited.
@@ -88,10 +85,18 @@ class ServerConnection : public Peer,
   bool is_only_discarding() const {
     return is_discarding_ && admitted_method_ == nullptr && !transport_->can_send();
   }
-  uint16_t get_credit_count() const;
   FairQueue::Flow& get_flow() const;       // Pays for the next turn.
   FairQueue::Flow& get_call_flow() const;  // Pays for the connection's calls.
   bool is_light() const { return shard_->get_scheduler().is_light(get_call_flow()); }
+
+  // In server_output.cc.
+  void send_frame(FrameType type, const Message* payload = nullptr, uint32_t call_id = 0);
+  // A refusal overtakes the unsent replies.
+  void queue_frame(Buffer frame, OutputKind kind);
+  void flush_output();
+  void schedule_flush();
+  Result<> send_output(TimePoint now);
+  uint16_t get_credit_count() const;
 
   // In server_handshake.cc.
   Result<> handle_hello(std::string_view payload);
