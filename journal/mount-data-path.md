@@ -49,3 +49,52 @@ A directory of 300,000 small files showed larger ones. One run each:
 | `du` | It looks names up in inode order after listing them, one call each. The first defect had hidden this | 14.1 s | 8.9 s |
 
 The mount is now mostly idle during `du`: entries expire after 1 s, so each name costs an upcall.
+
+## A short transfer with a 2 ms round trip
+
+I suspected too few bytes in flight. Credits and the windows were not the limit: `ss` showed the sender limited by the application, and
+1 GiB ran at 610 to 780 MiB/s. Profiles and a trace of bytes per 10 ms showed costs that 102 MiB cannot amortize:
+
+- **New memory.** Both directions filled 64 MiB of the memory cache, and page faults are expensive on a virtual machine.
+- **The receive window** stayed at one segment of 64 KiB per round trip for up to 330 ms, in four of six transfers. The delay
+  device's MTU is half of the default buffer. `SO_RCVLOWAT` grows the buffer and, unlike `SO_RCVBUF`, keeps autotuning.
+- **The kernel's read-ahead** was too short for the reader and the mount's loop to overlap.
+
+An idle machine, a new cell for each run, medians and ranges of nine alternating runs, in MiB/s:
+
+| Variant | Write | Read | Kept |
+|---|---|---|---|
+| Before | 338 (227–422) | 372 (337–422) | |
+| 1. A receive buffer of 1 MiB for large frames | 363 (334–416) | 405 (347–435) | Yes |
+| 2. A sequential read evicts behind itself, and a write caches at most 16 MiB | 383 (257–469) | 446 (401–479) | Yes |
+| 1 and 2 | 428 (392–510) | 442 (389–477) | |
+| And a receive buffer of 4 MiB | 409 (385–651) | 451 (375–494) | No |
+| And windows of 8 MiB instead of 16 | 409 (379–594) | 439 (394–507) | No |
+| And no reply threads | 398 (371–584) | 454 (414–487) | No |
+| And a disk cache of 1 MiB | 438 (382–664) | 511 (497–551) | No: large programs would not survive a reboot |
+| **And a kernel read-ahead of 2 MiB** | 473 (393–583) | 650 (585–710) | Yes, where root starts the mount |
+
+The last two cannot affect writing, so that column shows the noise. Huge pages for the heap were slower in two of three runs on a loaded machine.
+
+Two costs. A file of 16 to 64 MiB that was just written is now read back from the server. And a page fault reads 2 MiB: 20 random faults
+in 256 MiB took 0.19 s instead of 0.08, while 2,000 took 1.2 s instead of 4.7 (three runs, loaded machine). `read_ahead_size` sets that.
+
+Not built: reading a WRITE from the device straight into its request, which the profile puts at under 10%; and a thread that calls
+`readahead` on the daemon's own mount, which needs no root but hides the reader's position from the daemon.
+
+## Mixed random I/O
+
+The guess above was right: `fincore` showed all 256 MiB cached on GlusterFS after writing the file. With those pages dropped it takes 1.29 s, and
+cellfs 0.83. Writing through the page cache would close that case, but filling it costs about 0.7 ms for each MiB of every sequential write. Not built.
+
+The same check found a real defect: cellfs lost the pages of a file that it *had* read, at the first read after a write.
+Time of 2,500 reads between 2,500 writes, two runs each on a loaded machine:
+
+| Step | Remaining cause | Seconds |
+|---|---|--:|
+| Before | With `AUTO_INVAL_DATA`, the kernel drops all pages when GETATTR shows a new time, even after its own write | 0.46, 0.43 |
+| A read's GETATTR keeps the old time while the file is being written | The daemon still purged, when a status overtook the reply to its own write | 0.44, 0.54 |
+| It waits for its writes before it purges, and accepts their replies in any order | The reply to a write that shares a commit with the next one has no callback, and ended the client's | 0.30, 0.29 |
+| A mutation keeps an unbroken callback, as rule 5 of the protocol allows | | 0.06, 0.08 |
+
+`stat`, a lookup, or a read over 1 s after the last write still shows the new time and drops the pages.

@@ -57,3 +57,23 @@ This was not timed alone. The first version also kept a lost lock for those 10 m
 | Return from `create` or `unlink` before the commit, under a directory delegation | It would meet every aim, but a client crash would lose a change that had returned |
 | Reply before the sync, and replay after a server crash | Another client could take the name first, so `O_EXCL` could have two winners |
 | Keep byte-range locks for a while after an unlock. They are about half of the calls of an SQLite transaction | Another machine's `F_SETLK` would fail on a lock that nobody holds |
+
+## Measured bounds
+
+`fio --rw=write --bs=4k --direct=1 --fdatasync=1 --overwrite=1` on the idle machine gave 5,110, 5,730 and 5,790 syncs a second, or 0.175 ms.
+The bound is the number of serial changes, estimated from the tree, times a round trip and a sync. Results are those of `docs/performance.md`.
+
+| Phase | Round trip | Changes | Bound, s | Aim, s | cellfs, s |
+|---|--:|--:|--:|--:|--:|
+| `rm -rf` | 0 | 6,100 | 1.07 | 1.06 | 3.22 |
+| `rm -rf` | 2 ms | 1,300 | 2.83 | 2.39 | 3.83 |
+| Untar | 0 | 10,700 | 1.87 | 3.86 | 5.58 |
+| Untar | 2 ms | 2,140 | 4.66 | 5.45 | 5.88 |
+
+So no durable system meets the aim for `rm`. The disk alone does not rule it out for untar. In a trace of system calls on a loaded machine,
+a file took about 1.1 ms: 0.55 for two writes and syncs, 0.3 for waking `tar` after each of its six upcalls, and 0.25 in the mount and the server.
+Every upcall is one that the kernel requires. A git object takes four changes: create, write, link and unlink.
+
+I expected 20% from keeping the CPU of `tar` awake, and saw that on the loaded machine with a busy loop of idle priority on each CPU.
+On the idle machine 2,000 files took 2.18 s (2.08–2.45) without the loops, 2.33 (2.07–2.43) with them on the client's CPUs, and 2.37 (2.33–2.59)
+on the server's too. So the mount has no such thread.
