@@ -24,6 +24,12 @@ does. The two commits that remain could still be that slow; the effect of the ch
 
 One of three ASan runs, the one at the highest load, found a use after free in `cellfs-load`. The losing attempt of a hedged read was
 still pending on a storm's extra connection at exit. Closing that connection retried it on the client's own, which was already
-destroyed. The extra connections now close first, without a retry.
+destroyed. The extra connections now close first, without a retry. A workload that freezes a copy just before its end
+showed the bug in 1 of 4 runs before, and in 0 of 18 after.
+
+One failure of `test_idle_connections_beyond_the_descriptor_limit_lock_nobody_out` was a violation of P5. The kernel holds silent connections
+for a second and then hands them over together. Each evicted the connection with the oldest input, and after 64 that was the operator's, in the
+middle of its handshake. I first suspected the budget for evictions; failures that all came 0.9 s after the flood pointed to the deferral.
+A silent connection now counts as a second older. `server status` failed in 4 of 60 floods before, and in 0 of 210 after.
 
 Stalls should not be injected into the tests that check a promised time limit: those assume that the server gets CPU time.

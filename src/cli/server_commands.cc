@@ -68,8 +68,8 @@ class ShowServer : public ServerCommand {
         co_await call_supervisor<pb::GetSupervisorStatus>(context, {}, Clock::now() + 500ms);
     if (!reply) co_return make_error(ErrorCode::kUnavailable, "{}", error.message);
     co_return make_error(ErrorCode::kUnavailable,
-                         "{} does not answer; its supervisor reports the state '{}'", node_,
-                         supervisor::get_state_label(reply->status().state()));
+                         "{} does not answer; its supervisor reports the state '{}': {}", node_,
+                         supervisor::get_state_label(reply->status().state()), error.message);
   }
 };
 

@@ -22,6 +22,7 @@ constexpr Duration kContendedHandshakeTimeout = 2s;
 constexpr Duration kProgressInterval = 30s;
 // A connection that has been silent for longer yields to a new one of its session.
 constexpr Duration kResponsiveInterval = 2s;
+constexpr Duration kAcceptDeferral = 1s;  // See defer_accept.
 
 }  // namespace
 
@@ -33,6 +34,9 @@ ServerConnection::ServerConnection(std::shared_ptr<Shard> shard, std::shared_ptr
       timer_(shard_->get_loop()),
       id_(++shard_->get_context().accepted_count),
       digests_(digests) {
+  // Its silence before the accept counts, so that it is evicted before a handshake in progress.
+  if (get_unread_size(transport_->get_socket()) == 0)
+    receive_time_ = Clock::now() - kAcceptDeferral;
   timer_.start_at(Clock::now() + kContendedHandshakeTimeout, [this] { check_progress(); });
 }
 
