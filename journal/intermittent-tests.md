@@ -20,7 +20,8 @@ time between handler calls showed that most failures followed a stall.
 
 One of four runs of the integration tests on ten workers and a saturated disk failed: `cellfs-load` took 3.6 s to publish a start
 time that was 3 s ahead, and rightly declared the run invalid. It synced a scratch file and its directory on that path, and no longer
-does. The two commits that remain could still be that slow; the effect of the change was not measured.
+does. That was not enough: under ASan, the two remaining commits then took 6.9 s. The delay now grows with the time of a trial
+publication. A stall that begins after the trial would still invalidate the run.
 
 One of three ASan runs, the one at the highest load, found a use after free in `cellfs-load`. The losing attempt of a hedged read was
 still pending on a storm's extra connection at exit. Closing that connection retried it on the client's own, which was already

@@ -8,7 +8,8 @@ namespace cellfs::load {
 namespace {
 
 constexpr char kStartName[] = "start";
-constexpr Duration kStartDelay = 3s;  // For the other shards to fetch the start time.
+constexpr Duration kStartDelay = 3s;       // For the other shards to fetch the start time.
+constexpr int kPublicationTimeFactor = 5;  // A slow cell needs longer to publish it.
 
 Result<ShardExchange> open_exchange(RunPlan& plan, const RunOptions& options) {
   TRY(plan.load_cell_config(options.config_file));
@@ -24,7 +25,10 @@ Result<int64_t> publish_start_time(const RunPlan& plan, const RunOptions& option
   for (uint32_t shard = 1; shard < plan.shard_count; ++shard) {
     TRY(exchange.fetch_text(fmt::format("ready-{}-of-{}", shard, plan.shard_count)));
   }
-  const int64_t earliest_ns = get_wall_time_ns() + kStartDelay.count();
+  const TimePoint trial_time = Clock::now();
+  TRY(exchange.publish_text("start-trial", ""));
+  const Duration delay = kStartDelay + kPublicationTimeFactor * (Clock::now() - trial_time);
+  const int64_t earliest_ns = get_wall_time_ns() + delay.count();
   const int64_t start_ns =
       options.start_time_s ? std::llround(*options.start_time_s * 1e9) : earliest_ns;
   if (start_ns < earliest_ns) {
