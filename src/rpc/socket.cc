@@ -48,6 +48,13 @@ in_port_t& get_port_field(SocketAddress& address) {
   return reinterpret_cast<sockaddr_in*>(&address.storage)->sin_port;
 }
 
+size_t get_segment_size(int socket) {
+  int segment_size = 0;
+  socklen_t option_size = sizeof(segment_size);
+  getsockopt(socket, IPPROTO_TCP, TCP_MAXSEG, &segment_size, &option_size);
+  return segment_size;
+}
+
 void set_option(const FileDescriptor& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof(value));
 }
@@ -182,16 +189,15 @@ TcpTimes get_tcp_times(int socket) {
 }
 
 void limit_receive_window(int socket, size_t size) {
-  int segment_size = 0;
-  socklen_t option_size = sizeof(segment_size);
-  getsockopt(socket, IPPROTO_TCP, TCP_MAXSEG, &segment_size, &option_size);
   // A smaller window would wait for delayed ACKs and window probes.
-  const int value = std::clamp<size_t>(size, 4 * segment_size, INT_MAX);
+  const int value = std::clamp<size_t>(size, 4 * get_segment_size(socket), INT_MAX);
   setsockopt(socket, IPPROTO_TCP, TCP_WINDOW_CLAMP, &value, sizeof(value));
 }
 
 // Linux grows the buffer to hold SO_RCVLOWAT. SO_RCVBUF would be capped, and would end autotuning.
 void grow_receive_buffer(const FileDescriptor& socket, size_t size) {
+  // With small segments, a large window would only let many uploads fill the link's queue at once.
+  size = std::min(size, 40 * get_segment_size(socket.get()));
   set_option(socket, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(size));
   set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
 }

@@ -64,7 +64,7 @@ size_t get_unread_size(int socket);
 size_t get_unacknowledged_size(int socket);
 TcpTimes get_tcp_times(int socket);
 void limit_receive_window(int socket, size_t size);
-// Lets a connected socket's receive window reach `size` at least. Autotuning continues from there.
+// Lets a connected socket's receive window reach `size` or 40 segments. Autotuning continues.
 void grow_receive_buffer(const FileDescriptor& socket, size_t size);
 // Best effort, for a socket that is about to be closed.
 void send_last_bytes(int socket, std::string_view bytes);
