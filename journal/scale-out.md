@@ -109,8 +109,8 @@ The overloaded server's p99 got worse, from 184 and 266 ms to 393 and 504. Nearl
 130,000 calls a second at a p99 of 81 ms, presumably because backlogged clients send several calls in a packet.
 
 So the server admits what it can serve, and that is more than this link can carry. To do better it would have to limit the heaviest user
-by the delay that it sees in the network. That was not built: the kernel's round-trip estimate includes delayed acknowledgements
-and each client's own link. A trial of `cellfs user cap` failed, because the generator's users are not in the database.
+by the delay that it sees in the network. `link-congestion.md` follows that up.
+A trial of `cellfs user cap` failed, because the generator's users are not in the database.
 
 ## Two mistakes
 
