@@ -26,7 +26,8 @@ crossed the full link twice for nothing.
 A probe also measures a client that has no CPU time. Both sides now subtract the age of their socket's last input. In 12 overload
 rounds of the fault campaign, whose link is not limited, a limit still began once, and that round's slowest busy reply took 216 ms. Two more
 rounds were traced: each delay over 1 ms lasted one interval, so a limit now needs two. One of those rounds reached 299 ms
-without any limit. The rule may cost something at the start of a real overload: bulk reads had 9 and 17 before it, and 13 to 21 since.
+without any limit. Four rounds with the rule, on a busy machine, had no pause.
+The rule may cost something at the start of a real overload: bulk reads had 9 and 17 before it, and 13 to 21 since.
 
 ## Slowing a user
 
@@ -87,3 +88,6 @@ trips, which would explain the factor; I did not run without caching clients to 
 
 With six servers, healthy ones had up to 40 ms in a paced run and 25 in the next unpaced one, and I suspected the pacing. The same build without
 it then gave 37 and 41 on the two slow machines, against 38 and 44 with it.
+
+The three paced runs in `docs/scaling.md` are of successive versions: the second lowered the target over a baseline, and the third added the
+rule of two intervals. The first two unpaced runs are of the version before pacing.
