@@ -40,7 +40,7 @@ fixed share then gets nothing: 1 turn in 10,000 in a unit test.
 Enforcing the share made recovery worse. After the power cut, on the same machines, `file-4` refused 43,000 calls a second
 in place of 2,000 to 3,000, and completed no more handshakes. The cell was still recovering after 25 s, against 17 s. A newly admitted client brings its
 whole backlog, so admitting clients faster than the server clears backlogs only turns answers into refusals. The
-starvation is admission control: handshakes proceed whenever the admitted users leave time. It stays.
+starvation is admission control: handshakes proceed whenever the admitted users leave time. It stays while their calls are close to being shed (`saturation.md`).
 
 ## A crash in the clients
 

@@ -27,7 +27,7 @@ The kernel's 41% is 17 µs of the 26.7, with 5,000 connections whose state is ne
 have to shrink from 25 µs to under 10. The estimate above was wrong because it added up costs that were measured with
 warm caches. Nearly all samples in our own code are on loads that miss.
 
-This file has the first steps, to 110,000 on `peer_mix.toml`. `tail-latency.md` has the later ones.
+This file has the first steps, to 110,000 on `peer_mix.toml`. `tail-latency.md`, `cache-misses.md` and `saturation.md` have the later ones.
 
 ## Each change alone
 
@@ -90,4 +90,5 @@ rule. The single runs above used the first version.
 - jemalloc had halved bulk writes in the echo benchmark. With huge pages, the real server wrote 845 MiB/s.
 - The two fixes for the tail did nothing for `night_capacity.toml`: on a rising rate, goodput went from 77,000 to 71,000.
   We suspected that one loop encrypts all dumps. The real causes are in `tail-latency.md`.
-- Not tried: moving connections between loops, nodes in one allocation, profile-guided builds, io_uring and compound calls.
+- Not tried: moving connections between loops, and nodes in one allocation. `cache-misses.md` covers profile-guided builds,
+  io_uring and compound calls.

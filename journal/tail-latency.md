@@ -90,4 +90,5 @@ times the kernel's TCP time.
   user is lighter than another. This is inferred, not measured.
 - The 5 ms target for mutations. One that breaks a callback passes through a saturated loop four times and waits for a
   frame, so even its median is 3 ms. It would need idle CPU time, which only throttling the heavy user could give.
-- One stream writes about 10 to 15% slower to a memory file system than before these changes. The cause was not found.
+- One stream writes about 10 to 15% slower to a memory file system than before these changes. This was probably noise. Later, one
+  build wrote 527 and 770 MiB/s in two runs, and its busiest thread spent three quarters of its time getting that file system's pages.
