@@ -130,6 +130,11 @@ Result<> run_scale(const Options& options) {
   TRY_ASSIGN(const auto partition, Partition::open(options.partition));
   Volumes volumes = partition->list_volumes();
   volumes.erase(volumes.begin());
+  if (volumes.size() != options.volume_count) {
+    return make_error(ErrorCode::kInternal,
+                      "the fill was killed after {} of {} volumes, perhaps for lack of memory",
+                      volumes.size(), options.volume_count);
+  }
   load::Random random(0);
   verify_file(options, volumes, random);
   print_figure("restart_to_first_read_s", get_elapsed_s(start));
