@@ -20,8 +20,10 @@ The timeout of disk queues went from 75 to 60 ms afterwards, for slack.
 
 One more tail hit a single connection in about one storm run of seven, always with 262 to 275 ms. The server had not been late. In the one case
 that we inspected, `TCP_INFO` showed 264 ms limited by a receive window of 75 KiB, with loopback's segments of 60 KiB. We infer that the
-sender waited for its 200 ms probe timer, because Linux announces a window after a read only if it doubles. Segments are now at most 30,000
-bytes, and the next 11 runs had no such tail. That is weak evidence, and a small program without cellfs did not reproduce the stall.
+sender waited for its 200 ms probe timer, because Linux announces a window after a read only if it doubles. With segments of at most 30,000
+bytes, the next 11 runs had no such tail. That is weak evidence, and a small program without cellfs did not reproduce the stall.
+We had assumed that the limit costs nothing, but one stream on loopback fell from 1,106 to 943 MiB/s (medians of five alternating runs). At 32,700
+bytes, two of which fill a 64 KiB packet, it gets 1,023, and that is the limit now. Networks with an MTU up to 9,000 are not affected.
 
 Rejected by reasoning: holding a read's permit until its reply is sent. It would stop replies from piling up, but does nothing when the
 link is what delays them, and would halve the parallelism of a reader who has competition.
@@ -42,3 +44,18 @@ The others' p99 did not change beyond its noise. A storm gains nothing, because 
 
 Giving their discarding 7% of a thread instead of 15% raised a storm's replies from 126 and 132 to 146 (single runs, 22 reserved CPUs), and was kept.
 Resetting backlogs over 2 KiB instead of 16 gave 128 alone, and 141 and 118 together with it, so it was not.
+
+## Together
+
+Three alternating runs of c726d26 and e416d15 on a quiet machine. They include `overload-shared-files.md`, and the work on cache misses and saturation.
+
+| Scenario | Figure | Before | After |
+|---|---|---|---|
+| `shared_files` | Others' mutation p99, ms | 324, 303, 141 | 4.2, 4.9, 4.9 |
+| `many_users` | Replies, thousands a second | 118, 115, 142 | 185, 187, 165 |
+| `storm_one_user` | The same | 87, 70, 92 | 127, 119, 125 |
+| | Others' mutation p99, ms | 10.8, 13.7, 9.0 | 6.0, 6.8, 6.1 |
+| `storm_bulk_writes` | Slowest busy reply, ms | 4,553, 1,774, 1,551 | 158, 165, 191 |
+| | Others' mutation p99, ms | 19.5, 16.9, 15.7 | **23.6, 16.6, 22.5** |
+
+The last row got worse, and is over the limit in two runs. The storm now delivers more of its calls; we did not trace it further.

@@ -22,7 +22,7 @@ constexpr int kKeepaliveIdleSeconds = 300;
 // The default receive window must hold two segments. Otherwise Linux may omit the window update
 // after a read, and the sender then waits 200 ms for its probe timer. Loopback's segments are
 // larger.
-constexpr int kMaxSegmentBytes = 30'000;
+constexpr int kMaxSegmentBytes = 32'700;
 
 // `flags` are those of getaddrinfo.
 Result<AddressList> resolve_address(const std::string& address, int flags) {
