@@ -8,7 +8,7 @@
 namespace cellfs::rpc {
 
 // A contiguous byte queue. It never zeroes memory, and frees it when the last byte is consumed, so
-// an idle connection holds none.
+// an idle connection holds none. Not thread-safe.
 class Buffer {
  public:
   Buffer() = default;

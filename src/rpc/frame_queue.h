@@ -7,7 +7,7 @@
 namespace cellfs::rpc {
 
 // Frames that wait to be sent. Small ones are joined, so that they share a TLS record, and large
-// ones are never copied.
+// ones are never copied. Not thread-safe.
 class FrameQueue {
  public:
   bool is_empty() const { return size_ == 0; }

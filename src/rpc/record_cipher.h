@@ -20,7 +20,7 @@ inline constexpr size_t kMaxRecordBytes = kRecordHeaderBytes + kMaxRecordContent
 // The first record of `bytes`, or an empty view if it is incomplete.
 Result<std::string_view> find_first_record(std::string_view bytes);
 
-// Both directions of one connection. After an error it is unusable.
+// Both directions of one connection. After an error it is unusable. Not thread-safe.
 class RecordCipher {
  public:
   // RFC 8446 allows 2^24.5 records for one key.

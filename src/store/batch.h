@@ -33,7 +33,7 @@ inline Operation take_operation(std::string_view& operations) {
 }
 
 // Changes that commit atomically. A key has at most 255 bytes, and starts with an ordered integer
-// (encoding.h): its prefix.
+// (encoding.h): its prefix. Not thread-safe.
 class Batch {
  public:
   void put(std::string_view key, std::string_view value) { add({OperationType::kPut, key, value}); }

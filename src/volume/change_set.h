@@ -7,7 +7,8 @@ namespace cellfs::volume {
 
 // The uncommitted changes of one transaction, as nodes. It implements copy-on-write for snapshots,
 // the change index and the accounting of blobs, and knows nothing of files or directories. Pointers
-// to nodes stay valid until the node is erased.
+// to nodes stay valid until the node is erased. `state` and `info` must outlive it. Not
+// thread-safe.
 class ChangeSet final : public NodeSource {
  public:
   ChangeSet(VolumeState& state, const VolumeInfo& info, ReadMode mode)

@@ -8,7 +8,7 @@
 namespace cellfs::volume {
 
 // Turns the nodes that differ between two snapshots into the records of a change stream. It holds
-// one page of data, or the changed entries of one directory.
+// one page of data, or the changed entries of one directory. Not thread-safe.
 class DifferenceSource : public stream::RecordSource {
  public:
   DifferenceSource(const Volume& volume, SnapshotId base, NodeDifferences differences);

@@ -6,6 +6,7 @@ namespace cellfs::volume {
 
 // Changes the extents of one page. A write normally adds one blob and reads nothing. Once a chunk
 // is fragmented, it is rewritten instead, which bounds its extents and the dead bytes in its blobs.
+// `changes` must outlive it. Not thread-safe.
 class PageEditor {
  public:
   static Result<PageEditor> open(ChangeSet& changes, InodeId file, uint64_t page);

@@ -37,6 +37,7 @@ struct Rename {
 // checks no permission. After a failed change, the body must return an error.
 //
 // An InodePtr may or may not reflect later changes of the same transaction: get the inode again.
+// `changes` must outlive it. Not thread-safe.
 class Transaction {
  public:
   explicit Transaction(ChangeSet& changes) : changes_(changes) {}
