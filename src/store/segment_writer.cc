@@ -68,6 +68,8 @@ void SegmentWriter::request_flush() {
   has_work_.notify_one();
 }
 
+void SegmentWriter::wait_for_callbacks() { const std::lock_guard lock(completion_mutex_); }
+
 void SegmentWriter::rotate_segment() {
   const std::lock_guard lock(mutex_);
   if (open_frame_) close_frame();
@@ -109,10 +111,12 @@ void SegmentWriter::run() {
     const TimePoint start_time = Clock::now();
     const int64_t commit_count = std::ssize(frame->commits);
     if (status) status = write_frame(frame->builder);
+    std::unique_lock completion_lock(completion_mutex_);
     options_.on_frame_done(frame->builder, status);
     Result<uint64_t> position = frame->builder.get_address().position;
     if (!status) position = make_error(ErrorCode::kOutcomeUnknown, "{}", status.error().message);
     for (PendingCommit& commit : frame->commits) commit.callback(position);
+    completion_lock.unlock();
     needs_confirmation = !frame->builder.get_operations().empty();
     frame->commits.clear();
     frame->pin.reset();

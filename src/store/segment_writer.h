@@ -46,6 +46,8 @@ class SegmentWriter {
   void request_flush();
   // Continues in a new segment, so that the current one can be cleaned.
   void rotate_segment();
+  // Blocks until the callbacks of every frame that was passed to on_frame_done have run.
+  void wait_for_callbacks();
 
   // After each commit until `time`, the thread polls for the next one.
   void poll_until(TimePoint time) { poll_window_.extend_until(time); }
@@ -77,6 +79,7 @@ class SegmentWriter {
   DiskSpace& disk_space_;
   const Options options_;
 
+  std::mutex completion_mutex_;  // Held from on_frame_done until the last callback has run.
   std::mutex mutex_;
   std::condition_variable has_work_;
   FrameAddress next_frame_;

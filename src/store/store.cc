@@ -239,6 +239,8 @@ Result<SegmentContents> Store::list_blobs(SegmentId segment) {
 
 Result<> Store::remove_segment(SegmentId segment) {
   TRY(check_health());  // A commit whose sync failed may yet be replayed, with its references.
+  // Readers use a released blob until the callback of its commit has published the replacement.
+  log_writer_->wait_for_callbacks();
   TRY(segments_.remove_segment(segment));
   return disk_space_.refresh();
 }

@@ -1,6 +1,7 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <future>
 #include <latch>
 
 #include "store/checkpoint_file.h"
@@ -69,6 +70,22 @@ TEST_F(StoreTest, CrashKeepsCommitsBlobsAndPosition) {
   EXPECT_EQ(store_->get_space_usage().live_bytes, live_bytes);
   EXPECT_EQ(store_->get_identity().id, identity.id);
   EXPECT_FALSE(store_->get_identity().is_rolled_back);
+}
+
+TEST_F(StoreTest, SegmentOutlivesTheCallbackOfTheCommitThatReleasesIt) {
+  const BlobPointer blob = put_blob(1, Stream::kBulk, "replaced");
+  ASSERT_OK(store_->close_segments());
+  std::future<Result<>> removal;
+  std::promise<bool> is_readable;
+  Batch batch;
+  batch.release_blob(blob);
+  store_->commit(std::move(batch), 0, [&](const Result<uint64_t>&) {
+    removal = std::async(std::launch::async, [&] { return store_->remove_segment(blob.segment); });
+    removal.wait_for(200ms);
+    is_readable.set_value(read_blob(blob).has_value());
+  });
+  EXPECT_TRUE(is_readable.get_future().get());
+  EXPECT_OK(removal.get());
 }
 
 TEST_F(StoreTest, TornLastFrameIsDroppedWhole) {
