@@ -49,7 +49,23 @@ Each test fails without its fix, except where the row says otherwise.
 | 26 | A move never ended if it was cancelled after the handoff and the target lost its disk, or if the source's failed disk was retired. | The cancellation also stopped the second transfer; the wait of bug 20 ignored a retirement. | The tests of bug 25 | `test_failed_handoff.py` |
 | 27 | One bad sector in the log kept a partition closed for good, although damage should cost only what it covers. | Every read error in a replay counted as temporary. | Reading | `BadLogSectorTest`, not run without the fix |
 | 28 | A file server crashed if a partition failed or was retired while one of its copies caught up. | The switch to the release found that copy no longer intact, and took the full stream's slot, which was empty. | The new scenario `promotions`, seed 210008 | `test_server_survives_the_retirement_of_a_store_that_is_catching_up` |
+| 29 | One read of intact data failed with `EIO`. | A commit reaches the index before its callback shows it to readers. In between, the cleaner could remove the segment that it had released. Inferred from the error; the test reproduces that order in the store. | `crash_points` seed 601920 | `SegmentOutlivesTheCallbackOfTheCommitThatReleasesIt` |
 
 **Bug 27.** My first fix repeated a failed read for 255 ms, and once more after the replay. A second model showed that the replay
 can end at once, so a disk that was absent for half a second would have lost commits, as in bug 13. A sector must now fail for 30 s
 while the disk serves an uncached read of the checkpoint.
+
+**Bug 29.** An empty commit before the removal would also wait for the callbacks, but on a full disk it could wait for the space that
+the removal frees (reasoned). The removal takes a mutex that the log's thread holds during the callbacks.
+
+## The promise check
+
+| Run | Commit | Result |
+|---|---|---|
+| 185 rounds of 19 scenarios: 15,503 faults, 152 million checked operations | b3262c4 | **One violation: bug 29** |
+| 47 rounds, half of them `crash_points`: 4,049 faults, 36 million operations | With bug 29's fix | No violation. That bug showed once in about 600 rounds, so only its unit test supports the fix |
+| 151 real power cuts and 5 partitions in 180 s, 11 servers | b3262c4 | 4,483,598 checked results, no violation, no failed file operation |
+| 144 cuts and 5 partitions; about 100 rounds | 4063354 | No violation |
+| 100,000 seeds each of Raft, claims, leases, moves and releases, from seed 1,000,000 | 4063354, which differs by one socket constant | No failure |
+| The five mutations | b3262c4 | All caught; the non-linearizable history with the second seed |
+| `retry_storm` seed 77, 30 s, 16 reserved CPUs, one run | 242cba2 | Slowest of 16 million busy replies 181 ms |
