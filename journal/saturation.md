@@ -70,3 +70,12 @@ Three alternating runs on a quiet machine, in order. Each comparison had its own
 | Seconds of 15 with a p99 over 20 ms | 9, 7, 15 | 0, 1, 2 |
 
 The last run's two bad seconds were its first, in which 4,250 operations failed, so handshakes can still outlast the warm-up.
+
+Capacity searches on a third machine gave 92,700 for `night_capacity.toml` and 144,700 for `peer_mix.toml`. Earlier ones, on
+yet other machines, gave 77,900 and 149,400. So a gain in the capacity of `peer_mix.toml` is not shown.
+
+## A false alarm
+
+Twice, the benchmark with 10 million files aborted after its SIGKILL, and the second time we saw that 200 files were missing.
+No data was lost. The fill had been killed at volume 9,450, presumably by its memory limit of 1 GiB, and the benchmark took that for its
+own signal. It now reports this. It also used glibc's allocator; with the server's, the fill peaks at 771 MiB.
