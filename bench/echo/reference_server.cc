@@ -45,6 +45,7 @@ Buffer answer_frames(Buffer& input) {
     input.consume(sizeof(header) + header.payload_size);
     header.type = header.type == FrameType::kCall ? FrameType::kReply : FrameType::kWelcome;
     header.credit_count = rpc::kMaxCreditCount;
+    header.timeout_ms = 0;  // From a server, it is the interval between batches of calls.
     Buffer frame = *rpc::encode_frame(header, &get_reply(header.method_id));
     if (output.is_empty()) std::swap(output, frame);
     output.append(frame.get_view());
