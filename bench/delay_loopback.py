@@ -9,6 +9,7 @@ import argparse
 import errno
 import fcntl
 import os
+import random
 import select
 import struct
 import subprocess
@@ -42,12 +43,15 @@ def create_device(namespace: str) -> int:
     return descriptor
 
 
-def forward_packets(descriptor: int, delay_s: float) -> None:
+def forward_packets(descriptor: int, delay_s: float, mean_stall_s: float) -> None:
     """Polls while a packet is queued, because a timer's wake-up would add to delay_s."""
     packets: deque[tuple[float, bytes]] = deque()
+    stall_end_time = 0.0
     while True:
         if select.select([descriptor], [], [], 0 if packets else None)[0]:
-            packets.append((time.monotonic() + delay_s, os.read(descriptor, MAX_PACKET_BYTES)))
+            if (now := time.monotonic()) > stall_end_time:
+                stall_end_time = now + mean_stall_s * random.expovariate(1)
+            packets.append((stall_end_time + delay_s, os.read(descriptor, MAX_PACKET_BYTES)))
         while packets and packets[0][0] <= time.monotonic():
             os.write(descriptor, packets.popleft()[1])
 
@@ -56,11 +60,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("namespace", help="a name from `ip netns`")
     parser.add_argument("round_trip_ms", type=float)
+    parser.add_argument("--jitter-ms", type=float, default=0,
+                        help="the mean that random stalls add to a round trip, as on a busy host")
     options = parser.parse_args()
     descriptor = create_device(options.namespace)
     print("ready", flush=True)
     try:
-        forward_packets(descriptor, options.round_trip_ms / 2000)
+        forward_packets(descriptor, options.round_trip_ms / 2000, options.jitter_ms / 2000)
     except OSError as error:
         if error.errno != errno.EBADFD:
             raise

@@ -2,7 +2,7 @@
 """Overloads a file server's network link in several ways, and prints one row of figures for each.
 
 The server, a router with rate limits and the clients run in private network namespaces, so it
-requires root. docs/overload.md explains the columns.
+requires root. docs/internals/scheduler.md explains the columns.
 """
 
 import argparse

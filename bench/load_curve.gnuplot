@@ -1,4 +1,4 @@
-# Usage: gnuplot -c bench/load_curve.gnuplot docs/load-curve.csv >docs/load-curve.svg
+# Usage: gnuplot -c bench/load_curve.gnuplot load-curve.csv >load-curve.svg
 set terminal svg size 900,340 background "white" font "sans,12"
 set datafile separator comma columnheaders
 set multiplot layout 1,2

@@ -36,9 +36,20 @@ def format_toml_pairs(table: dict[str, Any], separator: str) -> str:
     return separator.join(f"{key} = {format_toml_value(value)}" for key, value in table.items())
 
 
+def remove_heavy_users(workload: Workload) -> None:
+    """Removes the groups that cellfs-load classifies as heavy, and the events on their clients."""
+    with tempfile.NamedTemporaryFile("w", suffix=".toml") as file:
+        print(format_toml_pairs(workload, "\n"), file=file, flush=True)
+        lines = subprocess.check_output([BIN_DIRECTORY / "cellfs-load", "describe", file.name],
+                                        text=True).splitlines()
+    for table, key in (("client_groups", "name"), ("events", "client_group")):
+        workload[table] = [entry for entry in workload.get(table, [])
+                           if f"Heavy group: {entry.get(key)}" not in lines]
+
+
 @dataclass
 class LoadResult:
-    values: dict[str, Any]  # The keys are those of docs/load.md.
+    values: dict[str, Any]  # The keys are those of docs/internals/load.md.
 
     def get_goodput(self) -> float:
         return float(self.values["goodput_per_s"])

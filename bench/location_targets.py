@@ -102,6 +102,17 @@ def measure_lookups(cell: BenchCell, volume_count: int) -> None:
     print("elections under load:", get_metric(cell, sync_site, "cellfs_location_term") - term)
 
 
+def measure_minority_lookups(cell: BenchCell, _: int) -> None:
+    size = ("--volume-count", 1000)
+    wait_for_result(start_load(cell, "create", *size))
+    for fault in ("killed", "frozen") * REPEAT_COUNT:
+        with contextlib.ExitStack() as faults:
+            for member in wait_for_members(cell)[:3]:
+                faults.enter_context(stop_member(cell, member, fault))
+            lookups = start_load(cell, "first-lookup", *size, "--connection-count", 10)
+            print(f"new clients' lookups with three members {fault}:", wait_for_result(lookups))
+
+
 def measure_idle_load(cell: BenchCell, _: int) -> None:
     sync_site = wait_for_members(cell)[0]
     time.sleep(IDLE_DURATION_S)
@@ -154,7 +165,8 @@ def measure_access_checks(cell: BenchCell, _: int) -> None:
 def main() -> None:
     measurements = {"failover": measure_failover, "creation": measure_creation,
                     "lookups": measure_lookups, "recovery": measure_recovery,
-                    "idle": measure_idle_load, "access": measure_access_checks}
+                    "idle": measure_idle_load, "access": measure_access_checks,
+                    "minority": measure_minority_lookups}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="+", choices=measurements)
     parser.add_argument("--volume-count", type=int, default=300000)

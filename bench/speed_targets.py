@@ -2,7 +2,7 @@
 """Measures the file server's speed targets, and prints one line for each.
 
 Latencies are read/mutation. FAILED marks a search in which no trial was valid and within 20 ms.
-Set CELLFS_BIN_DIRECTORY to measure another build. docs/performance.md describes the rows.
+Set CELLFS_BIN_DIRECTORY to measure another build. docs/internals/performance.md describes the rows.
 """
 
 import argparse

@@ -75,4 +75,4 @@ is refused if the cell has only its root volume, and has fewer principals or a l
 
 **Manual runs and nightly snapshots.** `backup run` applied the default of 14 snapshots, and so deleted those that a larger
 `snapshot_count` retains. Never pruning would make a cell that runs it from cron reach the limit of 1,024. It now keeps as
-many as the volumes already have.
+many as the volumes already have. (Since f7aeefe it keeps up to 100 if a volume has over 14, or the repository has a nightly report.)

@@ -1,7 +1,7 @@
 # The baseline
 
-The tag `baseline` is commit e5b6920f24fb2edfd130ae3cf4bcaa7bfed39421, from when the main job first ran end to end.
-All later speed is measured against it. The tag was first on a979bb9, three commits earlier, which does not compile.
+The baseline is commit e5b6920f24fb2edfd130ae3cf4bcaa7bfed39421, from when the main job first ran end to end.
+All later speed is measured against it. The first choice was a979bb9, three commits earlier, which does not compile.
 
 These first figures were taken a few commits earlier (cf93670), one run each, on a 32-vCPU machine that
 was compiling at the same time, with `file-0` on 4 CPUs. The rate scales were picked, not searched.

@@ -106,3 +106,13 @@ After the two fixes (f9876ad), only five rounds ran, without a violation. That i
 Afterwards, 226 rounds of `racing_tools` ran on f9876ad on 16 machines, seed 21716 among them. They checked 190 million
 operations with no violation. That supports the fix, but the stale read had occurred only once, so it does not prove it.
 It was reproduced later: see `fault-stale-read.md`.
+
+## The last runs before 4ceb03b
+
+| Run | Result |
+|---|---|
+| The campaign on 12 machines of 8 CPUs: 185 rounds, 15,503 faults, 152 million checked operations, mostly cache hits | No lost, stale or wrong data. One read got a spurious `EIO` from a race with the cleaner, which is now fixed. |
+| 47 rounds with that fix: 4,049 faults, 36 million checked operations. The other runs precede it. | No violation |
+| 151 power cuts and 5 partitions of 11 servers on separate machines, under load | No violation in 4.5 million results. These cuts keep `O_DIRECT` writes, so only the campaign tests the log's syncs. |
+| 100,000 seeds of each of five simulations; five mutations | No failure; all caught |
+| Four rounds of `hardest_case` on 8 CPUs at rate scale 0.3; one of `retry_storm` on 16 CPUs | Busy replies took at most 141 and 181 ms, and control replies 37 ms. |

@@ -44,3 +44,121 @@ another. Every sampled dump must still be restored and read back.
 `no_minimum_release` passed seeds 1 to 3 of `partitions`, so the script reported it as not caught. It shows only if a client fails over to a
 copy that lags at that moment. The same build failed seeds 4 to 6, three of four rounds of `mixed` and one of four of `lost_disks`. The
 script now tries ten seeds. So one round, as in CI, would miss such a bug about half the time.
+
+## Changes for conditional recovery and private modes
+
+A model that wrote none of these compared each with its predecessor.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_backup.py` | Two dumps a day may remain, where two in all could | The same bound on one date. Two are now intended, where the second was slack for midnight |
+| `empty_disk` fault | Formats the replaced disk | As strict: limits, timing and checks are unchanged. The campaign no longer starts a server on a bare directory; `test_missing_disks.py` does |
+| `test_manual.py` | Substitutions for the new examples of `backup.md` | As strict: it skips only the new `partition add` line |
+| `test_import_afs.py` | A user follows the imported mount points, not the administrator | The same assertion |
+| `AHardLinkTakesOverWhenTheFirstNameIsRemoved` | An owner's link opens the file to that directory's readers | Intended. It adds that they cannot write, and lose access when the link moves |
+| `account_file_test` | `a; b` for `a b` | Intended: spaces are refused |
+| `test_mount_login.py` | Installs the PAM module; its cell has one server of each kind | No assertion changed |
+
+That model then changed `test_lost_cell_is_restored_under_a_running_mount`, which no other has checked. It started the old nodes on empty
+directories with an empty database, exactly the state of disks that are not mounted. It now formats them first; no assertion changed.
+
+## Changes for the kernel's file state, outages and open files
+
+A model that wrote none of these compared the mount's, the client's and the campaign's tests with those of 4ceb03b.
+No existing scenario changed its limits, timing, workload or seeds.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_failed_background_write_is_reported_at_fsync_and_close` | Removed | Intended: a timeout no longer discards data. `test_mount_outages.py` checks the timeout at `fsync`, the data afterwards, and a refusal at unlock and `close`. A refusal at `fsync` was unchecked there; it now is checked |
+| `LockKeepsItsRequestIdThroughALongOutage` | A deadline of 1 min for 1 h | Weaker as a unit test: attempts now last at most 1 min, and it no longer has a longer deadline. It still compares the request IDs |
+| `ExpiredLeaseEndsCacheHitsOfOpenFiles` | Waits for the lease's end, not for the removed observer call | Stricter: the cache must miss at that moment |
+| Two orphan tests in `coherence_test`, one in `lock_test` | Answer the server's query, or create an unnamed file | The same assertions |
+| `AnOrphanLastsUntilItsLastHoldEnds` | Removed with its code | `OpenFileTableTest` covers it; an absent holder now keeps its file longer by design |
+| `AContendedObjectIsCachedOnlyIfRequired` | Rewritten for the new policy | Both assertions remain, with a third |
+| Two tests of held calls, one of the wait observer | Removed with their code, which credits replace | Not compared with the scheduler's tests |
+| `page_expiries_test`, the campaign's helpers | New types and arguments | The same values. A round now also fails on an unexplained symptom |
+
+## Changes for credits
+
+A model that wrote none of these compared each with its predecessor.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `frame_queue_test`, `protocol_test`, `raw_client.h` | Rewritten for fragments | Stricter: every payload is compared |
+| `ResetRefusesExactlyTheCallsThatWereNotExecuted` | Now `ClientThatIgnoresCredits...` | The same equality of executed and answered calls, but with small calls only, and a set hides a second execution. It is a multiset again |
+| `StuckHandlersHoldBoundedMemory` | Obeys credits, and expects no `memory_share` refusal | **Weaker**: the bound is the same, but it is not checked against a client that ignores credits |
+| `StallDoesNotShedLightUsers` | Removed | **Weaker**, as is the server: after a stall of 60 ms it refuses light users too. P5 allows that |
+| `ShedsABacklogOfCallsThatAreLargerThanOneRead` | Removed | **Weaker**: no unit test sheds fragmented calls that wait for the loop |
+| `HandshakesGetAQuarterOfAThreadThatLightUsersFill` | Removed, though the share remains | **Weaker**: only the fair queue's minimum share is checked, and against heavy flows |
+| `LightFlowPrecedesHeavyFlowsAfterAnIdleMoment`, `SteadyFlowKeepsItsPrecedence...` | Removed; reduced to `is_light` | **Weaker**: the order at the start of an overload is not asserted |
+| Three tests of order by age; `FixedShare...` with 20 users for 1 | Arrival order within the burst; a minimum share | Intended, with the same tolerance |
+| `LightUserOvertakesAUserWithManyConnections` | The heavy user obeys credits | Intended, since it would be disconnected. The same assertion |
+| `CreditsHoldCallsInTheClient...` | Rewritten | As strict, and adds another user and a reservation |
+| Tests of link control, `WaitClock`, `CreditWindow`, `ConcurrencyLimit` and version 1 | Removed with their code | Accepted. The overload simulation has no counterpart for foreign traffic or a ten-minute run |
+| The simulation's distant client | 59 MB/s for 90 | **Weaker**: the limit follows a loss of speed, which `scheduler.md` reports |
+| `ASessionIsAwaitedOnlyWhileAnotherUserWaitsForIt` | Removed with the observer | Accepted: confirmations need no credit, which `CreditsHoldCallsInTheClient...` checks |
+| Two tests of held calls in `calls_test` | Removed with `BusyQueue` | They had no replacement. `credit_reservation_test` and `UnusedCreditPassesToEveryLaterReservation` now check that refused calls wait, resume in order and all follow a moved volume |
+| `test_lost_cell_is_restored_under_a_running_mount` | Formats the file servers' disks | As strict: only the setup changed |
+| `test_release_does_not_go_back_across_a_restore_and_a_remount` | Deletes the lagging server's heartbeat | As strict. The server now always takes the start that waits for the database, which had depended on its downtime |
+
+## Changes before 0.2.0
+
+A model that wrote none of these compared each with its predecessor, by reading alone.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The campaign's `send_file` | Repeats `sendfile` until it returns 0 | **Weaker**, and changed after a failure. A short count is legal, but this one comes from a [stale size](append-flag.md). The campaign no longer detects a `sendfile` that stops at the old end of file, if the next call returns the rest. That covers every open mode, with or without a fault, although the known violation needs `O_APPEND` and no callback. Wrong bytes and a premature 0 still fail, and `test_mount_coherence.py` still checks single calls without faults. Repeating the call only while that mount has an `O_APPEND` descriptor of the file would be stricter |
+| `UnusedCreditPassesToEveryLaterReservation` | Waits up to 60 s for all reservations, which had to complete together | Intended: 3986129 bounds the work of one loop iteration. A lost wakeup still fails, and it adds that no call is sent. Weaker on latency: one batch per timer expiry could pass |
+| `check_versions_during_changes` (dd39257) | A reader ends with `os._exit(0)` | As strict: a failed assertion or an exception precedes that line, and still gives status 1 |
+| `ManualBackupKeepsMoreNightlySnapshotsThanTheDefault` | All 20 snapshots remain, where the oldest was pruned | Intended by f7aeefe, and stricter on retention. **Weaker** on pruning: it passes if `backup run` never prunes, and does not check the limit of 100 |
+| `test_sanitized.sh` | Omits `time_limit` tests and `test_load_placement.py` | **Weaker**. The speed assumptions justify it, `test.sh` still runs them, and none existed in 4ceb03b. But ASan and TSan lose the tests of logins in an outage, temporary copies, hot volumes and `balance --load`. The login tests needed only their 3 s assertion skipped |
+| `test_upgrade_step_finds_no_conflict_with_imported_users` | Only the 0.1.0 archive | As strict: that was the only archive, and the upgrade step applies only to imports by 0.1.0 |
+
+## Changes for the inode lock, switchovers and equal users
+
+A model that wrote none of these compared each with its predecessor in a3617b3. No scenario of the campaign changed its limits, timing, workload or seeds.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_write_to_a_retired_server_fails_after_the_restore` | The first write after the restore must fail, where any within 40 s could. A timeout is accepted beside `ESTALE` | Stricter on the promise. The timeout is intended: the isolated server executed the write, so its outcome is unknown. But an error of `close` after a successful `fsync` also passed, and nothing showed that the mount leaves the old server. The reviewer added both assertions |
+| The campaign's `send_file` | One call again, in every open mode | Stricter: it undoes the relaxation above |
+| The campaign's `stop_node` and `kill_processes` | Signal the supervisor's children, not its process group | Stricter. Servers have their own groups, so `stop_node` had frozen only the supervisor |
+| The campaign's `stop_server` | Waits for a server that is starting | As strict: an empty set of threads no longer counts as stopped |
+| `test_volume_stays_online_if_the_server_first_starts_without_the_disk`, `start_frozen_nightly_run`, `test_lost_cell_is_restored_under_a_running_mount` | The setup waits for a registration or a process | As strict: no assertion changed |
+| `test_load_placement.py`, `test_idle_cell_writes_nothing...`, `test_import_brings_back...` | A private tmpfs; shared helpers | The same assertions. The idle cell's logs are now searched for crashes too |
+| `test_writable_mapping_passes_between_mounts_at_close` | Marked `time_limit` | **Weaker**: the sanitizers and Linux 6.1 omit it. It does depend on time, since an open waits only 170 ms for the other mount's release |
+| `test_large_directory_is_read_correctly_in_any_order` | 5,100 names, but 850 under emulation, for 5,000 | As strict natively; **weaker** on Linux 6.1 |
+| `test_kernel.sh` | Two CPUs, one location server and no periodic tick in each guest | **Weaker** on races between many CPUs. It shows an assumption: a kernel that loses ticks keeps FUSE's entries beyond their leases |
+| `ThousandsOfEqualUsersDoNotCollapse` | 230 ms for 300; 90% of the CPU for 75% | Stricter. It had also been lengthened from 3 s to 6 s, which delayed its 200 ms limit; that was undone after this review |
+| `GrantsToDistantClientsStaySmall`, which is new | The median p99 of five seeds under 20 ms, for one seed's under 32 | Accepted. Its author's 16 seeds gave 10 to 35 ms before and after the change, so one seed checked little. Stricter on the typical run and on first responses; the two worst seeds' p99 has no limit |
+| `test_move_of_a_busy_volume_keeps_no_earlier_rounds` | Everything is rewritten in each round; sampling ends at the handoff | A harder workload under the same limit. Later samples measured no round, and an empty list still fails |
+| `ReservationFailsWhenTheServerStaysSilent`, `UnreadRepliesBeyondTheBudget...` | The setup waits for the blocked handler, or for credit | The same assertions |
+| `test_later_changes_carry_the_releases_of_mapping_locks`, which is new | Reads the live counter, and has a lower bound | Stricter: a stale counter had passed |
+| `count_stored_copies` | A partition that does not answer counts 0 | As before, when the command printed 0 |
+| `HeavyUsersShareTheCpuEqually`, the distant client | 2 ms for 10, over 3 s for 1.5; 70 MB/s for 59 | Stricter |
+| The overload model | Runs the server's own credit exchange, charges for grants, and has no permanent timer | Stricter: a lost wakeup now shows |
+| The standby simulation | Adds stalled disks, jobs' demands and a planted defect | Stricter. The same seeds give other schedules, with a seventh fewer of each old fault |
+| The kernel file simulation | Threads are preempted for up to 450 ms | Stricter, with one more planted defect |
+| `test_roles.py`, `disk_cache_test`, the fuzzer, `no_in_sync_check.patch` | New methods, arguments and context | The same checks |
+
+## Changes for intermittent failures
+
+The verdicts are their author's. [Causes](intermittent-tests.md#stalling-single-threads).
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_move_of_a_busy_volume_keeps_no_earlier_rounds` | Ignores samples after the handoff, and stalls the target during each rewrite | The same limit over more rounds. A target that keeps its rounds fails 10 of 10 runs, at 164 MiB or more |
+| `test_writable_mapping_passes_between_mounts_at_close` | Marked `time_limit` | The same assertions, but the sanitizers and other kernels no longer run it. The mount allows 100 ms for the other's release |
+| `test_load_placement.py` | Runs on a tmpfs | As strict, but needs root |
+| The campaign's `kill_node` and `stop_node` | Include the server | Stricter |
+| `..._first_starts_without_the_disk`, `test_lost_cell_is_restored...`, `start_frozen_nightly_run` | Wait for a registration or a process | As strict: only the setup changed |
+| `test_sendfile_and_appends_see_a_remote_append`, which is new | Freezes the daemon only once it has cached the watchdog's path | **Weaker**, and changed after a failure. If the daemon freezes between an open and that lookup, an append gets `EINTR`, which no test checks. It loses no data |
+| `ClosesOnlyAWhollySilentConnection` | The setup repeats a call that was refused as busy | The same assertions |
+
+## ESTALE from `close`
+
+`long_outages` with seed 382237 failed once. A mount was cut off for 22.7 s, and then could not store a write to an open file that the other mount had removed.
+The tree actor accepts that `ESTALE`, but not when `close` reported it. It now accepts it from `close` only directly after the accepted one.
+Four reruns of the seed did not reach the case, so the new branch has not run.
+| The campaign's `TreeActor` | After an accepted `ESTALE` of an expired orphan, `close` may repeat that error | Accepted: `close` must report a write that was not stored. The conditions for the first `ESTALE` are unchanged, and any other error still fails |
+| The kernel file simulation's probes | Follow the daemon's new step | The same checks. Its kernel model does not zero the last page, so it [cannot find that bug](inode-lock.md#zeros-in-place-of-a-remote-append) |

@@ -34,3 +34,36 @@ middle of its handshake. I first suspected the budget for evictions; failures th
 A silent connection now counts as a second older. `server status` failed in 4 of 60 floods before, and in 0 of 210 after.
 
 Stalls should not be injected into the tests that check a promised time limit: those assume that the server gets CPU time.
+
+## Stalling single threads
+
+One CI run failed on a [race](lost-database.md) that about 12 further whole runs showed once. `SIGSTOP` conflicts with tests that pause servers, and never reorders the
+threads of one process. So a library of 20 lines, loaded with `LD_PRELOAD`, slept after `epoll_wait` and `fsync`: each thread lost windows of 50 to 300 ms, 6 to 33% of
+its time, while six or eight tests shared two cores. The race then recurred in 3 of 4 runs, and about 10,000 test runs found these:
+
+| Failure | Cause | Change |
+|---|---|---|
+| `restore-cell`: "no file server can take volume" | A store serves up to 100 ms before it is registered | The import waits 10 s for a new cell |
+| `volume rename` blamed the location servers for a dead file server | The deadline ended the last attempt early | It reports the last complete attempt |
+| `logout` exited with 3 | A commit took over 500 ms, and its retry was refused because the token was revoked | It asks again |
+| `cellfs-load`: "file-1 does not answer after the run" | Its wait accepted a probe that its verdict ignored | One criterion |
+| A move's target held 60 MiB of a 20 MiB volume | The last sample included writes after the handoff | [A stricter test](fault-test-changes.md#changes-for-intermittent-failures) |
+
+For the move I guessed wrong twice. An aborted handoff did skip the garbage collection, and no longer does, but the test failed again. Rewriting in place, in case a
+snapshot held two versions of each file, failed 2 of 12 runs. Printing every sample showed that the maximum was always the last one.
+
+## Other causes
+
+- Three placement tests failed on every two-core machine. I suspected the throttle. The cause was the disk, on which reserved blocks left under 10% available,
+  so no server could take a copy. They now use a tmpfs. A test that passes also removes its files.
+- A supervisor once hung at exit under ASan. `cluster down` sent `SIGTERM` and then `SIGCONT`, which discards the stop that LeakSanitizer's tracer waits for.
+  A trivial program hung in 11 of 12 runs under repeated `SIGCONT`, and in 0 of 12 with the order reversed. The supervisor's own hang was not reproduced.
+- The campaign killed and froze the supervisor's process group, but the server has its own. So `kill_node` did not wait for the server's exit, and `stop_node` never stopped it.
+- On two cores, `hardest_case` exceeded the 2 s limit on control replies in 7 of 24 runs, with gaps on all servers at once: the probing thread waited for a CPU.
+  It now has a high priority, and 14 of 14 runs passed.
+- `absent_mounts` hung in 3 of about 10 rounds. The process that would renew a token was closing an inherited descriptor, which waits until the writes have made no
+  progress for 1 s. The mount reconnected with its expired token every second, and each handshake counted as progress. I first blamed a credit bug of the same
+  build, and lost an hour. With that actor alone, 2 of 3 rounds hung before the fix, and 0 of 7 after.
+- After a switchover, the former primary was filled completely in 2 of 36 runs, because it labelled an older snapshot that it had already retired. 0 of 60 after.
+
+Three campaign rounds at once on two cores miss their progress limits. `scripts/test.sh` runs one.

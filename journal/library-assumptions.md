@@ -56,6 +56,28 @@ finds an ingested table's key range. We had read only the part of that file that
 
 The kernel that runs the tests is newer than the source that was read.
 
+## Code added after 4ceb03b
+
+A second pass, on a3617b3, used the same versions, and Linux-PAM 1.5.2 and libsodium 1.0.18. The calls of OpenSSL and GSSAPI had not changed, except
+that the login hook now uses a keytab. The mount's page and size coherence was not part of it; see [that entry](kernel-file-state.md).
+
+| We assumed | The source says | Consequence | Fix |
+|---|---|---|---|
+| A session module runs in the machine's mount namespace | `pam_namespace.c`: a login's namespace is a recursive slave, and `su` inherits it | No other login saw a mount that `su` had started | The hook changes its namespace. Reproduced |
+| Installing a PAM profile changes the enabled rules | `pam-auth-update` copies profiles into `/etc/pam.d` only when it is run | An upgrade kept `pam_exec` | A `postinst` |
+| A mount gets 65,535 background requests | `fs/fuse/inode.c`: without `CAP_SYS_ADMIN`, at most `max_user_bgreq`, which follows the machine's memory | More reads than that, waiting for a dead server, delay other volumes' read-ahead | None: it is the administrator's limit |
+| A memory cache for a keytab's tickets ends with the credential | `acquire_cred.c`: only one that the library made for a password does | `login --keep-alive` keeps two tickets for each renewal, twice a day | None |
+
+| Subject | Confirmed assumption | Source |
+|---|---|---|
+| PAM | `pam_namespace` runs its script with an empty environment and root's real ID, as a child of the login process, with the user as the fourth argument | `inst_init` |
+| GSSAPI | With a named cache, a keytab's tickets never reach the user's collection | `acquire_cred.c` |
+| libsodium | `sodium_init` may be called again and concurrently, and then returns 1 | `core.c` |
+| RocksDB | The file count of a level is only a string property; the number of running compactions is an integer one. A compaction filter is borrowed and shared by threads; ours outlives the database | `internal_stats.cc`, `options.h` |
+| Kernel | `FUSE_TMPFILE` has the arguments and reply of `FUSE_CREATE`, and libfuse 3.14 has no handler for it | `fs/fuse/dir.c`, `fuse_lowlevel.c` |
+| | `allow_other` admits every process of the mount's user namespace and its descendants | `fuse_allow_current_process` |
+| | A stored byte extends the file. An unknown notification is refused. `FUSE_NOTIFY_PRUNE` takes any number of IDs, if the size matches | `fs/fuse/dev.c`; the patch that added pruning |
+
 ## The linker
 
 A clean build once failed because lld 19 aborted in `realloc`. Its set of CPUs was being changed at the time. With the

@@ -89,5 +89,5 @@ trips, which would explain the factor; I did not run without caching clients to 
 With six servers, healthy ones had up to 40 ms in a paced run and 25 in the next unpaced one, and I suspected the pacing. The same build without
 it then gave 37 and 41 on the two slow machines, against 38 and 44 with it.
 
-The three paced runs in `docs/scaling.md` are of successive versions: the second lowered the target over a baseline, and the third added the
+The three paced runs in `docs/internals/scaling.md` are of successive versions: the second lowered the target over a baseline, and the third added the
 rule of two intervals. The first two unpaced runs are of the version before pacing.

@@ -1,5 +1,7 @@
 # Coherence through the kernel's caches
 
+Pages and sizes have since moved into [one state machine](kernel-file-state.md).
+
 **Problem.** P1 says that every read after an acknowledged write sees it. The kernel answers `stat`, path
 walks and `read` from its own caches, so a callback must reach those before the client confirms it. The
 notifications that do so take locks which the kernel holds while it waits for the daemon.

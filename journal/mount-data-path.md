@@ -1,7 +1,7 @@
 # Large files and large directories through a mount
 
 Unless stated, figures are from alternating runs on six reserved cores of a heavily loaded machine, with a file of 1 GiB.
-`docs/performance.md` has the results on an idle one.
+`docs/internals/performance.md` at 7e9d264 has the results on an idle one.
 
 ## Roofline
 

@@ -26,3 +26,14 @@ An incremental dump marks deletion by absence, so the importer must know the pre
 beside the manifest could be lost or disagree with the volume. Instead the importer lists the volume's
 directories, and the root's extended attributes hold the source's ID and the last dump time. Resuming a
 manifest is then the same as running it again.
+
+## IDs that no longer have an owner
+
+OpenAFS never reuses an ID, so its ACLs keep those of deleted users and groups. They are absent from `pt_util`'s output, and
+cellfs handed them out again: a student's new group inherited a deleted group's rights.
+
+Raising the counters past the highest imported ID misses a deleted ID above it, and one file of an ID near 2^31 would exhaust them. Dropping
+unknown IDs would damage a volume that is imported before its users. So the converter reserves each ID as it meets it, before the
+volume is published. An ID that the cell has already allocated cannot be reserved; principals now record the origin of their ID, so
+that the converter can drop such entries. The origin travels in the request, so old log entries replay unchanged. It also selects
+OpenAFS's mapping of Kerberos names for imported users alone: applied to all, it would lock out a native `john.smith`.

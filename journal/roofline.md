@@ -2,13 +2,13 @@
 
 ## The roofline
 
-150,000 calls a second on 4 cores allow 26.7 µs a call. On the test machine (`docs/performance.md`), a bare TLS echo
+150,000 calls a second on 4 cores allow 26.7 µs a call. On the test machine (`docs/internals/performance.md`), a bare TLS echo
 server takes 16.5 µs (242,000 a second), and our RPC layer about a fifth less (`rpc-transport.md`), so about 13. The
 storage layer alone takes 8 µs for each operation of the mix (`storage-log.md`), and maintenance is entitled to 1.9.
 That is 23 µs, or 174,000 calls a second, before access checks, before the layers evict each other from the CPU's
 caches, and with all four cores full.
 
-**The targets of 150,000 and of twice Ganesha are missed** (`docs/performance.md` has the figures). The profile of
+**The targets of 150,000 and of twice Ganesha are missed** (`docs/internals/performance.md` at 7e9d264 has the figures). The profile of
 `night_capacity.toml` at about 95,000 calls a second, which is 42 µs a call, shows why:
 
 | Part | Share of samples |

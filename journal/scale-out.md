@@ -1,6 +1,6 @@
 # The whole cell on separate machines
 
-`docs/scaling.md` describes the machines and has the results. Unless stated, each comparison here is one run against
+`docs/internals/scaling.md` describes the machines and has the results. Unless stated, each comparison here is one run against
 one run, on machines whose speed varies, so only large differences mean anything.
 
 ## Driving it

@@ -61,7 +61,7 @@ This was not timed alone. The first version also kept a lost lock for those 10 m
 ## Measured bounds
 
 `fio --rw=write --bs=4k --direct=1 --fdatasync=1 --overwrite=1` on the idle machine gave 5,110, 5,730 and 5,790 syncs a second, or 0.175 ms.
-The bound is the number of serial changes, estimated from the tree, times a round trip and a sync. Results are those of `docs/performance.md`.
+The bound is the number of serial changes, estimated from the tree, times a round trip and a sync. Results are those of `docs/internals/performance.md` at 7e9d264.
 
 | Phase | Round trip | Changes | Bound, s | Aim, s | cellfs, s |
 |---|--:|--:|--:|--:|--:|
@@ -77,3 +77,38 @@ Every upcall is one that the kernel requires. A git object takes four changes: c
 I expected 20% from keeping the CPU of `tar` awake, and saw that on the loaded machine with a busy loop of idle priority on each CPU.
 On the idle machine 2,000 files took 2.18 s (2.08–2.45) without the loops, 2.33 (2.07–2.43) with them on the client's CPUs, and 2.37 (2.33–2.59)
 on the server's too. So the mount has no such thread.
+
+## Calls for each file
+
+Counted over 300 files, one run each, on a busy machine. The only call that no program asked for is the release of the mapping lock. Its interval is now
+50 ms instead of 10. Sending it inside the next mutation would remove the call too; that was not built.
+
+| Program | Durable system calls | Calls | Syncs, 4ceb03b | Syncs now |
+|---|--:|--:|--:|--:|
+| tar | 2.0 | 2.0 | 1.9 | 2.0 |
+| git | 4.6 | 5.7 | 5.5 | 5.2 |
+| rsync | 6.0 | 7.1 | 6.2 | 6.0 |
+
+## Polling again, and releases inside mutations
+
+The [disk scheduler](disk-scheduler.md) removed the server's polling without timing the loss. A serial `fsync` then took 0.73 to 0.74 ms instead of
+0.43 to 0.50, and untar and `rm -rf` were 24 to 34% slower than on 4ceb03b. A trace showed the three wake-ups: of the loop, the log thread and the loop again.
+Polling is back. It now needs a series of five mutations, and stops while the process is saturated.
+
+The release of a mapping lock now travels in the header of the volume's next mutation, and makes a call only if none comes within 20 ms.
+It names the lock's token, so a late or repeated release cannot end a newer lock. The cost is that another machine may wait 20 ms longer for that lock.
+Delaying `SetLock` until it could share a sync was rejected by reasoning: the server would still handle one call for each file.
+
+`bench/serial_changes.py` with 400 files and no added delay, three alternating runs on an idle machine. Time over the bound:
+
+| Variant | tar | git | rsync | `rm -rf` | Calls for each file: git, rsync |
+|---|---|---|---|---|---|
+| Neither | 1.51, 1.49, 1.78 | 1.22, 1.27, 1.19 | 1.29, 1.63, 1.62 | 1.55, 1.48, 1.52 | |
+| Polling | 1.27, 1.29, 1.28 | 1.07, 1.13, 1.06 | 1.43, 1.60, 1.34 | 1.17, 1.34, 1.19 | 5.9, 7.1 |
+| **And releases inside mutations** | 1.30, 1.28, 1.44 | 1.09, 1.12, 1.19 | 1.27, 1.24, 1.14 | 1.37, 1.04, 1.14 | 4.8, 6.1 |
+
+The last change cannot affect tar or `rm`, so those columns show the noise. The programs make 4.8 and 6.1 durable system calls for each file.
+
+What exceeds the bound is CPU time in series. In a traced `mknod` of 431 µs on 4ceb03b, which polls in the same way, the write and sync took 210,
+the server 39 before and 28 after them, the two socket transfers 44, and the two upcalls with the caller's wake-ups 110.
+A loop that wrote the log itself would save two handoffs, but no loop may wait for a disk.

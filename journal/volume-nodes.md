@@ -39,7 +39,6 @@ instead, by walking the change index.
 
 ## Known costs
 
-- Removing or truncating a file is one commit with a key per 256 KiB. The log's thread applies it in
-  one piece, so a very large removal delays other commits.
+- A file has a key per 256 KiB, so a large one is erased in steps (`large-calls.md`).
 - A directory's nodes are removed when empty, but never merged.
 - The structure check holds one volume's names in memory, and a dump holds one directory's.

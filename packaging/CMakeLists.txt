@@ -20,10 +20,12 @@ function(cellfs_install_program program component summary)
 endfunction()
 
 install(TARGETS cellfs COMPONENT client)
+add_dependencies(distribution pam_cellfs)
+install(TARGETS pam_cellfs DESTINATION lib/${CMAKE_LIBRARY_ARCHITECTURE}/security COMPONENT client)
 install(DIRECTORY ${manual_directory}/ DESTINATION ${CMAKE_INSTALL_MANDIR}/man1 COMPONENT client)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/cellfs.bash RENAME cellfs
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions COMPONENT client)
-install(FILES ../README.md TYPE DOC COMPONENT client)
+install(FILES ../README.md ../CHANGELOG.md TYPE DOC COMPONENT client)
 install(DIRECTORY ../docs TYPE DOC COMPONENT client)
 
 cellfs_install_program(cellfs-fileserver server "serve the volumes on one machine's disks")

@@ -16,7 +16,7 @@ scripts/build.sh release cellfs_proto cellfs_load_proto
 list_files '\.(cc|h)$' | xargs -r clang-format-19 --dry-run --Werror
 list_files '\.py$' | xargs -r /usr/bin/python3 -m flake8
 list_files '\.py$' | sed '/^tests\//d' | xargs -r /usr/bin/python3 -m mypy
-list_files '\.sh$|^\.ci/run$' | xargs -r shellcheck --external-sources
+list_files '\.sh$|^\.ci/run$|^tests/kernels/init$' | xargs -r shellcheck --external-sources
 list_files '\.cc$' | xargs -r -n 1 -P "$(nproc)" clang-tidy-19 -p build/release --quiet 2>&1 |
   sed '/ warnings\? generated\.$/d'
 echo "lint passed"

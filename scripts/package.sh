@@ -5,8 +5,8 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 scripts/install_packages.sh build package
-scripts/build.sh release distribution
-export BUILD_DIRECTORY=$PWD/build/release
+scripts/build.sh optimized distribution
+export BUILD_DIRECTORY=$PWD/build/release FILE_SERVER=$PWD/build/optimized/bin/cellfs-fileserver
 
 source_directory=build/packages/source
 rm -rf build/packages

@@ -1,18 +1,20 @@
 #!/usr/bin/env bash
 # Runs the integration tests and a round of mixed faults on programs built with a sanitizer.
 # The asan preset includes UBSan, and also runs the fuzz targets.
-# Usage: scripts/test_sanitized.sh asan|tsan [PYTEST_ARGUMENT...]
+# Usage: scripts/test_sanitized.sh asan|tsan [--build-only | PYTEST_ARGUMENT...]
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 preset=${1:?expected asan or tsan}
 shift
+# Time limits, and the rates that saturate exactly one server, assume the speed of a release build.
 (($#)) || set -- 'tests/fault/test_campaign.py::test_scenario_has_no_violation[mixed]' \
-  tests/integration
+  tests/integration -m 'not time_limit' --ignore tests/integration/test_load_placement.py
 scripts/install_packages.sh build test
-scripts/build.sh "$preset" fault_campaign cellfs-call-methods
+scripts/build.sh "$preset" fault_campaign cellfs-call-methods pam_cellfs
+[[ $preset != asan ]] || scripts/build.sh asan parser_fuzzer
+[[ $1 != --build-only ]] || exit 0
 if [[ $preset == asan ]]; then
-  scripts/build.sh asan parser_fuzzer
   ctest --test-dir build/asan --parallel "$(nproc)" --output-on-failure -R '^fuzz_'
 fi
 
@@ -28,7 +30,7 @@ export UBSAN_OPTIONS=$ASAN_OPTIONS:print_stacktrace=1
 export TSAN_OPTIONS=$ASAN_OPTIONS:exitcode=0:suppressions=$PWD/tests/tsan_suppressions.txt
 
 status=0
-CELLFS_BIN_DIRECTORY=$PWD/build/$preset/bin \
-  /usr/bin/python3 -m pytest --numprocesses "$((($(nproc) + 3) / 4))" "$@" || status=$?
+CELLFS_BIN_DIRECTORY=$PWD/build/$preset/bin /usr/bin/python3 -m pytest --dist loadgroup \
+  --numprocesses "$((($(nproc) + 3) / 4))" "$@" || status=$?
 awk -f tests/sanitizer_reports.awk "$report_directory"/* || status=1
 exit "$status"

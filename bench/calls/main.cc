@@ -9,7 +9,7 @@
 #include "auth/acl.h"
 #include "base/daemon.h"
 #include "base/random.h"
-#include "client/location_client.h"
+#include "location_client/location_client.h"
 #include "proto/file.pb.h"
 #include "proto/identity.pb.h"
 #include "supervisor/local_cell.h"
@@ -45,7 +45,7 @@ class Benchmark {
   Benchmark(const supervisor::LocalCell& cell, Duration duration)
       : cell_(cell), duration_(duration) {}
 
-  Task<Result<>> prepare_cell(rpc::EventLoop& loop) {
+  Task<Result<>> prepare_cell(EventLoop& loop) {
     CO_TRY_ASSIGN(const Config config, load_config(cell_.get_admin_config_path()));
     CO_TRY_ASSIGN(const auto credentials,
                   rpc::load_credentials(config.cell, cell_.get_admin_token_path()));
@@ -169,7 +169,7 @@ class Benchmark {
     std::vector<std::jthread> threads;
     while (threads.size() < kClientThreadCount) {
       threads.emplace_back([&] {
-        rpc::EventLoop loop;
+        EventLoop loop;
         const auto connect = [&](size_t) {
           return run_connection<Method>(loop, caller, fill_request, call_count);
         };
@@ -184,7 +184,7 @@ class Benchmark {
   }
 
   template <typename Method>
-  Task<> run_connection(rpc::EventLoop& loop, const Caller& caller, auto fill_request,
+  Task<> run_connection(EventLoop& loop, const Caller& caller, auto fill_request,
                         std::atomic<uint64_t>& call_count) {
     rpc::Channel channel(loop, caller.credentials, server_, SessionId{generate_random_id()});
     std::minstd_rand random(generate_random_id());
@@ -246,7 +246,7 @@ Result<> run_benchmark(const Path& directory, Duration duration) {
                                                        .stops_with_creator = true}));
   TRY(cell.start_all(60s));
   CHECK(sched_setaffinity(0, sizeof(client_cpus), &client_cpus) == 0);
-  rpc::EventLoop loop;
+  EventLoop loop;
   Benchmark benchmark(cell, duration);
   TRY(run_to_completion(loop, benchmark.prepare_cell(loop)));
   benchmark.run_cases();

@@ -10,7 +10,7 @@ namespace {
 
 class Client {
  public:
-  Client(rpc::EventLoop& loop, rpc::Credentials credentials, uint16_t port, Workload workload,
+  Client(EventLoop& loop, rpc::Credentials credentials, uint16_t port, Workload workload,
          std::latch& connected)
       : workload_(workload),
         connected_(connected),
@@ -57,7 +57,7 @@ class Client {
 double measure_call_rate(const ClientOptions& options, const std::vector<uint16_t>& ports,
                          const std::shared_ptr<rpc::ClientTlsContext>& tls) {
   std::latch connected(options.connection_count);
-  std::vector<rpc::EventLoop> loops(options.thread_count);
+  std::vector<EventLoop> loops(options.thread_count);
   std::list<Client> clients;
   for (size_t index = 0; index < options.connection_count; ++index) {
     Client& client = clients.emplace_back(loops[index * loops.size() / options.connection_count],
@@ -66,7 +66,7 @@ double measure_call_rate(const ClientOptions& options, const std::vector<uint16_
     for (size_t count = 0; count < options.depth; ++count) client.start_call();
   }
   std::list<std::jthread> threads;
-  for (rpc::EventLoop& loop : loops) {
+  for (EventLoop& loop : loops) {
     // On loopback, the server would otherwise pay for waking the clients.
     loop.set_busy_poll(options.busy_poll_us * 1us);
     threads.emplace_back([&loop] { loop.run(); });
@@ -82,7 +82,7 @@ double measure_call_rate(const ClientOptions& options, const std::vector<uint16_
   const uint64_t start_count = count_replies();
   std::this_thread::sleep_for(options.duration_s * 1s);
   const double rate = (count_replies() - start_count) / to_seconds(Clock::now() - start_time);
-  for (rpc::EventLoop& loop : loops) loop.stop();
+  for (EventLoop& loop : loops) loop.stop();
   return rate;
 }
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "rpc/channel.h"
+#include "rpc/client/channel.h"
 
 namespace cellfs::echo {
 

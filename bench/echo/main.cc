@@ -8,7 +8,7 @@
 #include "echo/echo_clients.h"
 #include "echo/echo_protocol.h"
 #include "echo/reference_server.h"
-#include "rpc/socket.h"
+#include "runtime/socket.h"
 
 namespace cellfs::echo {
 namespace {
@@ -43,8 +43,8 @@ Result<std::vector<uint16_t>> start_reference_servers(const auth::CertifiedKey& 
                                                       size_t thread_count) {
   std::vector<uint16_t> ports;
   while (ports.size() < thread_count) {
-    TRY_ASSIGN(FileDescriptor listener, rpc::open_listener("127.0.0.1:0"));
-    ports.push_back(rpc::get_local_port(listener.get()));
+    TRY_ASSIGN(FileDescriptor listener, open_listener("127.0.0.1:0"));
+    ports.push_back(get_local_port(listener.get()));
     std::thread(run_reference_server, listener.release(), certificate).detach();
   }
   return ports;

@@ -6,11 +6,12 @@
 #include <sys/socket.h>
 
 #include <list>
+#include <map>
 
 #include "auth/key.h"
 #include "auth/openssl.h"
 #include "echo/echo_protocol.h"
-#include "rpc/frame.h"
+#include "rpc/frame_queue.h"
 
 namespace cellfs::echo {
 namespace {
@@ -23,6 +24,7 @@ struct Connection {
   FileDescriptor socket;
   auth::OpenSslPointer<SSL, SSL_free> ssl;
   Buffer input;
+  std::map<uint32_t, FrameHeader> uploads;  // By call ID, with the size that has yet to arrive.
 };
 
 auto create_context(const auth::CertifiedKey& certificate) {
@@ -37,19 +39,35 @@ auto create_context(const auth::CertifiedKey& certificate) {
   return context;
 }
 
-Buffer answer_frames(Buffer& input) {
-  Buffer output;
+Buffer answer_frames(Buffer& input, std::map<uint32_t, FrameHeader>& uploads) {
+  rpc::FrameQueue frames;
+  frames.raise_limit(INT64_MAX);
   while (input.get_size() >= sizeof(FrameHeader)) {
     FrameHeader header = rpc::parse_frame_header(input.get_view());
-    if (input.get_size() < sizeof(header) + header.payload_size) break;
-    input.consume(sizeof(header) + header.payload_size);
-    header.type = header.type == FrameType::kCall ? FrameType::kReply : FrameType::kWelcome;
-    header.credit_count = rpc::kMaxCreditCount;
-    header.timeout_ms = 0;  // From a server, it is the interval between batches of calls.
-    Buffer frame = *rpc::encode_frame(header, &get_reply(header.method_id));
-    if (output.is_empty()) std::swap(output, frame);
-    output.append(frame.get_view());
+    if (input.get_size() < sizeof(header) + header.get_attached_size()) break;
+    input.consume(sizeof(header) + header.get_attached_size());
+    if (header.type == FrameType::kHello) {
+      frames.push(*rpc::encode_frame({.type = FrameType::kWelcome}));
+      frames.push_credits(FrameType::kCredit, {INT64_MAX, INT64_MAX});
+      continue;
+    }
+    if (header.is_fragmented != 0) {
+      uploads[header.call_id] = header;
+      continue;
+    }
+    if (header.type == FrameType::kFragment) {
+      uploads[header.call_id].payload_size -= header.payload_size;
+      if (uploads[header.call_id].payload_size > 0) continue;
+      header = uploads.extract(header.call_id).mapped();
+    }
+    if (header.type != FrameType::kCall) continue;
+    frames.push(*rpc::encode_frame(
+        {.type = FrameType::kReply, .needs_credit = 1, .call_id = header.call_id},
+        &get_reply(header.method_id)));
   }
+  Buffer output;
+  frames.pop_bytes(frames.get_sendable_size(),
+                   [&](std::string_view bytes) { output.append(bytes); });
   return output;
 }
 
@@ -65,7 +83,7 @@ void serve_connection(Connection& connection) {
     connection = {};
     return;
   }
-  Buffer output = answer_frames(connection.input);
+  Buffer output = answer_frames(connection.input, connection.uploads);
   // The benchmark's clients always read, so spinning on a full socket ends soon.
   while (!output.is_empty() &&
          SSL_get_error(ssl, SSL_write(ssl, output.get_data(), output.get_size())) ==

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "rpc/tls.h"
+#include "rpc/tls/tls.h"
 
 namespace cellfs::echo {
 

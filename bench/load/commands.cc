@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "load/control/existing_cell.h"
 #include "load/control/local_run.h"
+#include "load/report/event_verdict.h"
 #include "load/report/statistics.h"
 
 namespace cellfs::load {
@@ -43,6 +44,11 @@ Result<RunPlan> make_plan(const RunOptions& options) {
                .injected_fault = options.injected_fault};
   TRY_ASSIGN(plan.workload, load_workload(options.workload_file));
   if (!options.config_file.empty()) plan.workload.volume_prefix = options.run_name + ".";
+  plan.workload.window_s = options.window_s;
+  TRY(add_mount_groups(plan.workload, options.mount_count));
+  plan.faulted_nodes = options.faulted_nodes;
+  plan.faulted_nodes.insert(options.lost_servers.begin(), options.lost_servers.end());
+  plan.faults = FaultSchedule(plan.workload, plan.faulted_nodes);
   plan.allows_io_errors = options.allows_io_errors;
   plan.lost_servers = options.lost_servers;
   for (const Event& event : plan.workload.events) {
@@ -65,6 +71,9 @@ Result<> describe_workload(const Path& workload_file) {
   fmt::print("{}: {} volumes, {} files, {}, {} clients, {} events in {:g} s\n", workload.name,
              workload.get_volume_count(), file_count, format_size(total_bytes),
              workload.get_client_count(), workload.events.size(), workload.duration_s);
+  for (const ClientGroup& group : workload.client_groups) {
+    if (group.is_heavy) fmt::print("Heavy group: {}\n", group.name);
+  }
   return {};
 }
 
@@ -74,7 +83,11 @@ Result<Json> run_workload(const RunOptions& options) {
   TRY_ASSIGN(pb::RunReport report, options.config_file.empty()
                                        ? run_on_local_cell(plan, options)
                                        : run_on_existing_cell(plan, options));
+  if (!plan.allows_io_errors) judge_events(plan.workload, plan.faults, report);
   Json result = build_result(plan.workload, plan.rate_scale, std::move(report));
+  if (options.config_file.empty()) {
+    result["testbed"] = {{"network", options.network}, {"disk", options.disk}};
+  }
   if (get_violation_count(result) == 0) fs::remove_all(plan.get_history_directory());
   return result;
 }

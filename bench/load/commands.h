@@ -1,4 +1,4 @@
-// The commands of cellfs-load (docs/load.md). They block.
+// The commands of cellfs-load (docs/internals/load.md). They block.
 #pragma once
 
 #include "load/report/result.h"

@@ -4,6 +4,7 @@
 #include "base/daemon.h"
 #include "load/clients/worker.h"
 #include "load/commands.h"
+#include "load/testbed/network.h"
 
 namespace cellfs::load {
 namespace {
@@ -23,6 +24,8 @@ CLI::Option* add_cell_options(CLI::App& command, RunOptions& options) {
   command.add_option("FILE", options.workload_file, "The workload file")->required();
   command.add_option("--directory", options.directory, "For the local cell, histories and logs")
       ->required();
+  command.add_option("--mounts", options.mount_count, "Real mounts to add as ordinary users")
+      ->check(CLI::Range(0, 500));
   CLI::Option* config = command.add_option("--config", options.config_file,
                                            "An administrator's configuration of an existing cell");
   config->needs(command.add_option("--run-name", options.run_name,
@@ -76,6 +79,19 @@ void add_run_options(CLI::App& command, RunOptions& options, Path& output_file) 
       .add_option("--server-setting", options.file_server_settings,
                   "A TOML line for the [file_server] section of the local cell")
       ->excludes(config);
+  std::vector<std::string> networks = {options.network};
+  for (const LinkType& link : kLinkTypes) networks.emplace_back(link.name);
+  command.add_option("--network", options.network, "The link of each host of the local cell")
+      ->check(CLI::IsMember(networks))
+      ->capture_default_str()
+      ->excludes(config);
+  command.add_option("--disk", options.disk, "The disk and memory of each local file server")
+      ->check(CLI::IsMember({"native", "slow"}))
+      ->capture_default_str()
+      ->excludes(config);
+  command.add_option("--window", options.window_s, "The seconds in each entry of by_window")
+      ->check(CLI::Range(1, 86'400))
+      ->capture_default_str();
   std::map<std::string, Violation> faults;
   for (size_t index = 0; Violation(index) != Violation::kUnexpectedExit; ++index) {
     faults[kViolationNames[index]] = Violation(index);

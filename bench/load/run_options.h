@@ -16,8 +16,12 @@ struct RunOptions {
   Path directory;
   double rate_scale = 1;
   std::optional<Violation> injected_fault;
+  uint32_t mount_count = 0;
+  int window_s = 10;
 
   // For a local cell.
+  std::string network = "loopback";
+  std::string disk = "native";
   std::optional<size_t> server_cpu_count;
   std::vector<std::string> file_server_settings;
 

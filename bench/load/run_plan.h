@@ -6,9 +6,11 @@
 #include <set>
 
 #include "base/cell_config.h"
+#include "load/check/fault_schedule.h"
 #include "load/check/violation.h"
 #include "load/workload/dataset.h"
-#include "rpc/channel.h"
+#include "load/workload/host_groups.h"
+#include "rpc/client/channel.h"
 
 namespace cellfs::load {
 
@@ -37,6 +39,8 @@ struct RunPlan {
   std::optional<Violation> injected_fault;
   // Servers that lose their disk. Their read-write volumes end up offline or restored.
   std::set<std::string> lost_servers;
+  std::set<std::string> faulted_nodes;  // From outside, the lost servers included.
+  FaultSchedule faults;
   bool allows_io_errors = false;
   TimePoint start_time;  // Of the warm-up.
 
@@ -52,8 +56,13 @@ struct RunPlan {
 
   bool has_clients() const { return shard_index >= tool_shard_count; }
   bool has_tools() const { return shard_index == 0 || !has_clients(); }
-  uint32_t get_client_shard_index() const { return shard_index - tool_shard_count; }
-  uint32_t get_client_shard_count() const { return shard_count - tool_shard_count; }
+  // Empty if this shard runs no clients of `group`.
+  std::optional<ShardPosition> find_shard_position(const ClientGroup& group) const {
+    if (!has_clients()) return std::nullopt;
+    return load::find_shard_position(
+        workload, group.host_group,
+        {shard_index - tool_shard_count, shard_count - tool_shard_count});
+  }
 
   // Conversions to and from the workload's time, whose 0 is the end of the warm-up.
   TimePoint to_time_point(double time_s) const {
@@ -61,6 +70,9 @@ struct RunPlan {
   }
   double to_workload_time(TimePoint time) const {
     return to_seconds(time - start_time) - workload.warmup_s;
+  }
+  Interval to_interval(TimePoint begin_time, TimePoint end_time) const {
+    return {to_workload_time(begin_time), to_workload_time(end_time)};
   }
   TimePoint get_end_time() const { return to_time_point(workload.duration_s); }
   int64_t get_elapsed_ns() const { return (Clock::now() - start_time).count(); }

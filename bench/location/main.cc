@@ -5,7 +5,7 @@
 #include <random>
 
 #include "base/daemon.h"
-#include "client/location_client.h"
+#include "location_client/location_client.h"
 #include "proto/file.pb.h"
 #include "supervisor/local_cell.h"
 
@@ -13,6 +13,7 @@ namespace cellfs {
 namespace {
 
 constexpr size_t kFileServerCount = 60;
+constexpr size_t kFirstLookupCount = 1000;
 
 struct Options {
   std::string mode;
@@ -62,6 +63,17 @@ class Benchmark {
 
   void write_serially() {
     run_tasks(1, 1, [this](size_t /*index*/) { return allocate_ids(); });
+  }
+
+  // Each lookup is by a new client, which has no connection and knows nothing of the members.
+  void time_first_lookups() {
+    run_tasks(kFirstLookupCount, options_.connection_count,
+              [this](size_t index) { return time_first_lookup(index % options_.volume_count); });
+    std::ranges::sort(lookup_durations_);
+    fmt::print("{{\"median_s\": {:.3f}, \"p99_s\": {:.3f}, \"max_s\": {:.3f}}}\n",
+               to_seconds(lookup_durations_[kFirstLookupCount / 2]),
+               to_seconds(lookup_durations_[kFirstLookupCount * 99 / 100]),
+               to_seconds(lookup_durations_.back()));
   }
 
  private:
@@ -139,6 +151,16 @@ class Benchmark {
     CHECK(reply.volume().name() == request.name());
   }
 
+  Task<> time_first_lookup(size_t volume_index) {
+    const TimePoint start_time = Clock::now();
+    client::LocationClient client(loop_, credentials_, config_.cell.location_servers);
+    const std::string name = get_volume_name(volume_index);
+    const auto reply = require_value(
+        co_await client.lookup_volume(name, client::Consistency::kAnyMember, get_deadline()));
+    CHECK(reply.volume().name() == name);
+    lookup_durations_.push_back(Clock::now() - start_time);
+  }
+
   Task<> read_attributes(rpc::Channel& channel) const {
     pb::GetAttributes::Request request;
     request.mutable_header()->mutable_view()->set_volume_id(options_.volume_id);
@@ -169,13 +191,14 @@ class Benchmark {
   rpc::Credentials credentials_ = require_value(
       rpc::load_credentials(config_.cell, options_.token_file.empty() ? cell_.get_admin_token_path()
                                                                       : Path(options_.token_file)));
-  rpc::EventLoop loop_;
+  EventLoop loop_;
   client::LocationClient administrator_{loop_, credentials_, config_.cell.location_servers};
   std::mt19937_64 random_{std::random_device()()};
   TimePoint warm_time_ = Clock::now() + 1s;
   TimePoint end_time_ = warm_time_ + options_.duration_s * 1s;
   uint64_t reply_count_ = 0;
   std::vector<Duration> write_durations_;
+  std::vector<Duration> lookup_durations_;
 };
 
 void measure_reads(const Options& options) {
@@ -196,7 +219,7 @@ int main(int argc, char** argv) {
   CLI::App parser("Load on the location database of a local cell");
   parser.add_option("MODE", options.mode)
       ->required()
-      ->check(CLI::IsMember({"create", "lookup", "stat", "write"}));
+      ->check(CLI::IsMember({"create", "first-lookup", "lookup", "stat", "write"}));
   parser.add_option("DIRECTORY", options.cell_directory)->required();
   parser.add_option("--volume-count", options.volume_count)->check(CLI::PositiveNumber);
   parser.add_option("--member-index", options.member_index);
@@ -212,5 +235,6 @@ int main(int argc, char** argv) {
   cellfs::raise_descriptor_limit();
   if (options.mode == "create") cellfs::Benchmark(options).create_volumes();
   if (options.mode == "lookup" || options.mode == "stat") cellfs::measure_reads(options);
+  if (options.mode == "first-lookup") cellfs::Benchmark(options).time_first_lookups();
   if (options.mode == "write") cellfs::Benchmark(options).write_serially();
 }

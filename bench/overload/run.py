@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Overloads a file server in each way of scenarios/, and prints one row of figures for each.
 
-docs/overload.md explains the columns.
+docs/internals/scheduler.md explains the columns.
 """
 
 import argparse

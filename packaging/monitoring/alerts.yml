@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/monitoring.md has the remedy for each.
+# Prometheus alert rules. docs/operator/monitoring.md has the remedy for each.
 groups:
   - name: cellfs
     rules:
@@ -88,6 +88,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Read-only copies on {{ $labels.node }} lack the current release"
+      - alert: CellfsStandbysOutOfSync
+        expr: cellfs_standby_volumes{state="out_of_sync"} > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has the only current copy of volumes with a standby"
+      - alert: CellfsFailoverBlocked
+        expr: cellfs_volumes{state="awaiting_failover"} > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Volumes on {{ $labels.node }} wait for their other copy"
       - alert: CellfsNightlyOverdue
         expr: time() - cellfs_nightly_end_timestamp_seconds > 30 * 3600
         for: 10m

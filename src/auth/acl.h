@@ -25,6 +25,11 @@ inline bool is_private_file(const pb::Attributes& file) {
   return file.type() == pb::FILE_TYPE_REGULAR && (file.mode() & 0066) == 0;
 }
 
+// The same for everything below a directory.
+inline bool is_private_directory(const pb::Attributes& directory) {
+  return directory.type() == pb::FILE_TYPE_DIRECTORY && (directory.mode() & 0077) == 0;
+}
+
 // Accepts letters of "rlidwka", or read, write, all or none.
 Result<Rights> parse_rights(std::string_view text);
 std::string format_rights(Rights rights);

@@ -1,7 +1,7 @@
 #include "auth/token.h"
 
-#include <openssl/err.h>
 #include <openssl/evp.h>
+#include <sodium.h>
 
 #include <boost/algorithm/hex.hpp>
 
@@ -21,14 +21,19 @@ constexpr size_t kMaxTokenBytes = 4096;
 constexpr size_t kPublicKeyBytes = 32;
 constexpr size_t kSignatureBytes = 64;
 
-Result<uint64_t> compute_key_id(const Key& key) {
+Result<std::string> get_raw_public_key(const Key& key) {
   unsigned char bytes[kPublicKeyBytes];
   size_t size = sizeof(bytes);
   if (!EVP_PKEY_is_a(key.get(), "ED25519") ||
       EVP_PKEY_get_raw_public_key(key.get(), bytes, &size) != 1) {
     return make_error(ErrorCode::kInvalidArgument, "a token key must be an Ed25519 key");
   }
-  return compute_checksum({reinterpret_cast<char*>(bytes), size});
+  return std::string(reinterpret_cast<char*>(bytes), size);
+}
+
+Result<uint64_t> compute_key_id(const Key& key) {
+  TRY_ASSIGN(const std::string bytes, get_raw_public_key(key));
+  return compute_checksum(bytes);
 }
 
 struct ParsedToken {
@@ -53,15 +58,14 @@ Result<ParsedToken> parse_token(std::string_view token) {
   return parsed;
 }
 
+// libsodium takes half the time of OpenSSL 3.0, which matters when all clients reconnect at once.
 bool has_valid_signature(const pb::SignedToken& token, const Key& key) {
-  const DigestContext context(EVP_MD_CTX_new());
-  const bool is_valid =
-      EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, key.get()) == 1 &&
-      EVP_DigestVerify(context.get(), get_bytes(token.signature()), token.signature().size(),
-                       get_bytes(token.claims()), token.claims().size()) == 1;
-  // An error left in the thread's queue would fail an unrelated TLS connection.
-  ERR_clear_error();
-  return is_valid;
+  CHECK(sodium_init() >= 0);
+  const Result<std::string> public_key = get_raw_public_key(key);
+  return public_key && token.signature().size() == kSignatureBytes &&
+         crypto_sign_ed25519_verify_detached(get_bytes(token.signature()),
+                                             get_bytes(token.claims()), token.claims().size(),
+                                             get_bytes(*public_key)) == 0;
 }
 
 }  // namespace

@@ -16,6 +16,7 @@ std::string read_address(const ConfigTable& table, std::string_view key) {
 Result<CellConfig> read_cell(const ConfigTable& table) {
   CellConfig cell{.name = table.get_string("name"),
                   .certificate_authority_file = table.get_path("certificate_authority_file")};
+  if (cell.name.empty()) table.reject_value("name", "expected a name that is not empty");
   for (const ConfigTable& server : table.get_tables("location_servers")) {
     cell.location_servers.push_back({server.get_string("name"), read_address(server, "address")});
     TRY(server.check_keys());

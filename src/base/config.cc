@@ -2,6 +2,7 @@
 
 #include <toml++/toml.h>
 
+#include <algorithm>
 #include <set>
 #include <sstream>
 
@@ -111,10 +112,41 @@ std::optional<std::string> convert_string(const toml::node& node) {
   return node.value<std::string>();
 }
 
+// Returns the offset after the bare or quoted key at `offset` and the blanks around it.
+size_t skip_key(std::string_view text, size_t offset) {
+  offset = text.find_first_not_of(" \t", offset);
+  if (offset >= text.size()) return offset;
+  const char quote = text[offset];
+  if (quote != '"' && quote != '\'') {
+    return text.find_first_not_of(" \t", text.find_first_of(" \t\n.,=", offset + 1));
+  }
+  for (++offset; offset < text.size() && text[offset] != quote && text[offset] != '\n'; ++offset) {
+    if (quote == '"' && text[offset] == '\\') ++offset;
+  }
+  return text.find_first_not_of(" \t", offset + 1);
+}
+
+// toml++ limits the nesting of values, but a long dotted key overflows its stack.
+Result<> check_key_depth(const Path& path, std::string_view text) {
+  constexpr size_t kMaxKeyDepth = 100;
+  for (size_t offset = text.find('.'); offset < text.size(); offset = text.find('.', offset)) {
+    for (size_t depth = 1; offset < text.size() && text[offset] == '.'; ++depth) {
+      if (depth == kMaxKeyDepth) {
+        return make_error(ErrorCode::kInvalidArgument, "{}:{}: a key has more than {} parts",
+                          path.string(), std::ranges::count(text.substr(0, offset), '\n') + 1,
+                          kMaxKeyDepth);
+      }
+      offset = skip_key(text, offset + 1);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<ConfigTable> ConfigTable::load_file(const Path& path) {
   TRY_ASSIGN(const std::string text, read_text_file(path));
+  TRY(check_key_depth(path, text));
   auto document = std::make_shared<Document>();
   document->path = std::filesystem::absolute(path);
   try {

@@ -5,23 +5,19 @@
 
 #include <array>
 #include <atomic>
-#include <numeric>
-#include <utility>
-#include <vector>
 
-#include "base/clock.h"
 #include "base/result.h"
 
 namespace cellfs {
 namespace {
 
-constexpr Duration kRotationInterval = 2ms;
-constexpr size_t kNegligibleBacklog = 8;
+constexpr Duration kMinMigrationInterval = 3ms;
 
-struct alignas(64) Backlog {
-  std::atomic<size_t> connection_count = 0;
+struct alignas(64) BusyPeriod {
+  std::atomic<TimePoint> start_time = TimePoint::max();
 };
-std::array<Backlog, CPU_SETSIZE> backlogs_by_cpu;
+std::array<BusyPeriod, CPU_SETSIZE> busy_periods_by_cpu;
+thread_local BusyPeriod* own_busy_period = nullptr;  // Of a pinned thread.
 
 cpu_set_t get_process_cpus() {
   cpu_set_t cpus;
@@ -29,29 +25,14 @@ cpu_set_t get_process_cpus() {
   return cpus;
 }
 
-// Indexed like pin_thread.
-std::vector<size_t> list_backlogs() {
-  const cpu_set_t cpus = get_process_cpus();
-  std::vector<size_t> backlogs;
-  for (size_t cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &cpus)) backlogs.push_back(backlogs_by_cpu[cpu].connection_count);
-  }
-  return backlogs;
-}
-
 }  // namespace
-
-bool is_restricted_to_cpus(size_t cpu_count) {
-  const cpu_set_t cpus = get_process_cpus();
-  return std::cmp_equal(CPU_COUNT(&cpus), cpu_count) &&
-         std::cmp_less(cpu_count, sysconf(_SC_NPROCESSORS_ONLN));
-}
 
 void pin_thread(size_t index) {
   cpu_set_t cpus = get_process_cpus();
   index %= CPU_COUNT(&cpus);
   for (size_t cpu = 0, cpu_index = 0; cpu < CPU_SETSIZE; ++cpu) {
     if (CPU_ISSET(cpu, &cpus) && cpu_index++ != index) CPU_CLR(cpu, &cpus);
+    if (CPU_ISSET(cpu, &cpus)) own_busy_period = &busy_periods_by_cpu[cpu];
   }
   sched_setaffinity(0, sizeof(cpus), &cpus);
 }
@@ -61,27 +42,32 @@ void unpin_thread() {
   sched_setaffinity(0, sizeof(cpus), &cpus);
 }
 
-void report_backlog(size_t connection_count) {
-  thread_local size_t cpu = 0;
-  thread_local size_t reported_count = 0;
-  backlogs_by_cpu[cpu].connection_count -= std::exchange(reported_count, connection_count);
-  cpu = static_cast<size_t>(sched_getcpu()) % CPU_SETSIZE;
-  backlogs_by_cpu[cpu].connection_count += connection_count;
+void report_busy_period(TimePoint start_time) {
+  if (own_busy_period != nullptr)
+    own_busy_period->start_time.store(start_time, std::memory_order_relaxed);
 }
 
-void rotate_thread_cpu() {
-  thread_local size_t index = gettid();
-  thread_local TimePoint next_time;
-  const TimePoint now = Clock::now();
-  if (now < next_time) return;
-  next_time = now + kRotationInterval;
-  const std::vector<size_t> backlogs = list_backlogs();
-  const size_t mean_backlog = std::reduce(backlogs.begin(), backlogs.end()) / backlogs.size();
-  const size_t max_backlog = mean_backlog + mean_backlog / 4 + kNegligibleBacklog;
-  ++index;
-  while (backlogs[index % backlogs.size()] > max_backlog) ++index;
-  pin_thread(index);
-  unpin_thread();
+void leave_busy_cpu(TimePoint now) {
+  thread_local TimePoint next_attempt_time;
+  const TimePoint start_time =
+      busy_periods_by_cpu[static_cast<size_t>(sched_getcpu()) % CPU_SETSIZE].start_time;
+  if (start_time > now - kMinMigrationInterval || now < next_attempt_time) return;
+  next_attempt_time = now + kMinMigrationInterval;
+
+  const cpu_set_t cpus = get_process_cpus();
+  cpu_set_t target{};
+  TimePoint latest_start_time = start_time + (now - start_time) / 2;
+  for (size_t cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (!CPU_ISSET(cpu, &cpus)) continue;
+    if (const TimePoint time = busy_periods_by_cpu[cpu].start_time; time > latest_start_time) {
+      latest_start_time = time;
+      CPU_ZERO(&target);
+      CPU_SET(cpu, &target);
+    }
+  }
+  if (CPU_COUNT(&target) == 0) return;
+  sched_setaffinity(0, sizeof(target), &target);
+  sched_setaffinity(0, sizeof(cpus), &cpus);
 }
 
 }  // namespace cellfs

@@ -6,10 +6,14 @@
 #include <array>
 #include <cerrno>
 
+#include "base/limits.h"
 #include "base/random.h"
+#include "base/units.h"
 
 namespace cellfs {
 namespace {
+
+constexpr size_t kMaxTextFileBytes = 64 * kMiB;
 
 std::unexpected<Error> make_file_error(std::string_view verb, const Path& path) {
   const int error_number = errno;
@@ -32,6 +36,21 @@ Result<size_t> transfer_all(std::string_view verb, const Path& path, size_t size
 
 Path get_parent_directory(const Path& path) {
   return path.has_parent_path() ? path.parent_path() : ".";
+}
+
+Result<std::string> read_bounded_file(const Path& path, size_t max_bytes) {
+  TRY_ASSIGN(const File file, File::open(path, O_RDONLY));
+  std::string contents;
+  std::array<char, 65536> buffer;
+  while (true) {
+    TRY_ASSIGN(const size_t count, file.read(buffer));
+    if (count > max_bytes - contents.size()) {
+      return make_error(ErrorCode::kTooLarge, "{} exceeds the limit of {}", path.string(),
+                        format_size(max_bytes));
+    }
+    contents.append(buffer.data(), count);
+    if (count < buffer.size()) return contents;
+  }
 }
 
 }  // namespace
@@ -135,19 +154,10 @@ Result<File> open_input(const Path& path) {
 
 File open_standard_output() { return {FileDescriptor(::dup(STDOUT_FILENO)), "standard output"}; }
 
-Result<std::string> read_file(const Path& path) {
-  TRY_ASSIGN(const File file, File::open(path, O_RDONLY));
-  std::string contents;
-  std::array<char, 65536> buffer;
-  while (true) {
-    TRY_ASSIGN(const size_t count, file.read(buffer));
-    contents.append(buffer.data(), count);
-    if (count < buffer.size()) return contents;
-  }
-}
+Result<std::string> read_file(const Path& path) { return read_bounded_file(path, SIZE_MAX); }
 
 Result<std::string> read_text_file(const Path& path) {
-  TRY_ASSIGN(const std::string text, read_file(path));
+  TRY_ASSIGN(const std::string text, read_bounded_file(path, kMaxTextFileBytes));
   if (text.contains('\0'))
     return make_error(ErrorCode::kInvalidArgument, "{} is not UTF-8 text; save it as UTF-8",
                       path.string());

@@ -21,6 +21,8 @@ Result<NightlyConfig> read_nightly_config(const ConfigTable& root) {
   read_count("keep_monthly", 0, 10000, config.retention.monthly_count);
   read_count("snapshot_count", 1, 100, config.snapshot_count);
   read_count("scrub_period_days", 1, 10000, config.scrub_period_days);
+  config.hang_timeout = table.get_duration("hang_timeout", config.hang_timeout);
+  if (config.hang_timeout < 5s) table.reject_value("hang_timeout", "expected at least 5s");
 
   const std::string time_text = table.get_string("time", "03:00");
   std::tm time{};

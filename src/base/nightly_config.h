@@ -29,6 +29,7 @@ struct NightlyConfig {
   RetentionPolicy retention;
   uint64_t snapshot_count = 14;     // Nightly snapshots that stay on the file servers.
   uint64_t scrub_period_days = 30;  // Every volume's data is read once in this many nights.
+  Duration hang_timeout = 10min;    // The supervisor kills a run that is silent for this long.
 };
 
 // Files in the repository that describe the last run.

@@ -34,6 +34,9 @@ Result<LocationServerConfig> read_location_server_config(const ConfigTable& pare
       .renewal_limit = table.get_duration("login_renewal_limit", std::chrono::days(30))};
   config.thread_count =
       table.get_integer("thread_count", 1, 256, std::min<size_t>(4, get_cpu_count()));
+  config.max_temporary_replica_count = table.get_integer("max_temporary_replica_count", 0, 48, 28);
+  config.temporary_replica_idle_timeout =
+      table.get_duration("temporary_replica_idle_timeout", 2min);
   TRY(table.check_keys());
   return config;
 }

@@ -28,6 +28,8 @@ struct LocationServerConfig {
   std::vector<std::string> realms;  // Accepted in addition to the service's own.
   Duration login_lifetime;
   Duration renewal_limit;
+  size_t max_temporary_replica_count = 0;  // Of one volume.
+  Duration temporary_replica_idle_timeout{};
 };
 
 struct RestartLimits {

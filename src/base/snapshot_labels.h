@@ -1,4 +1,5 @@
-// The snapshot labels that servers, clients and tools share. See docs/formats/server-state.md.
+// The snapshot labels that servers, clients and tools share.
+// See docs/internals/formats/server-state.md.
 #pragma once
 
 #include <string_view>

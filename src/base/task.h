@@ -102,7 +102,7 @@ detail::DetachedTask spawn_task(Task<T> task, Callback on_done) {
   }
 }
 
-// Runs `loop` (an rpc::EventLoop) on the calling thread until `task` has finished.
+// Runs `loop` (an EventLoop) on the calling thread until `task` has finished.
 template <typename T>
 T run_to_completion(auto& loop, Task<T> task) {
   std::optional<std::conditional_t<std::is_void_v<T>, std::monostate, T>> result;

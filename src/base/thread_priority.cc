@@ -4,29 +4,14 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <thread>
 #include <utility>
-
-#include "base/cpu_affinity.h"
-#include "base/saturation.h"
 
 namespace cellfs {
 namespace {
 
 constexpr int kHighNiceValue = -10;
 constexpr int kLowNiceValue = 5;
-constexpr Duration kYieldInterval = 500us;
-// A yield that takes longer has let another thread run.
-constexpr Duration kUncontendedYieldDuration = 50us;
-constexpr Duration kDeferralDuration = 5ms;
-constexpr Duration kDeferralBurst = 3s;
-
-void sleep_within_budget(TimePoint now) {
-  thread_local TimePoint paid_time;
-  if (paid_time > now + kDeferralBurst) return;
-  paid_time = std::max(paid_time, now) + 2 * kDeferralDuration;
-  std::this_thread::sleep_for(kDeferralDuration);
-}
+constexpr int kLowestNiceValue = 13;
 
 }  // namespace
 
@@ -34,19 +19,8 @@ void set_thread_priority(ThreadPriority priority) {
   if (std::exchange(current_thread_priority, priority) == priority) return;
   const bool is_high = priority == ThreadPriority::kHigh;
   if (is_high) set_time_slice(100us);
-  setpriority(PRIO_PROCESS, gettid(), is_high ? kHighNiceValue : kLowNiceValue);
-}
-
-void yield_if_low_priority() {
-  if (!current_thread_priority || current_thread_priority == ThreadPriority::kHigh) return;
-  thread_local TimePoint next_yield_time;
-  const TimePoint start_time = Clock::now();
-  if (start_time < next_yield_time) return;
-  if (current_thread_priority == ThreadPriority::kDeferrable && is_process_saturated(start_time))
-    sleep_within_budget(start_time);
-  std::this_thread::yield();
-  if (Clock::now() - start_time > kUncontendedYieldDuration) rotate_thread_cpu();
-  next_yield_time = Clock::now() + kYieldInterval;
+  const int low_value = priority == ThreadPriority::kLow ? kLowNiceValue : kLowestNiceValue;
+  setpriority(PRIO_PROCESS, gettid(), is_high ? kHighNiceValue : low_value);
 }
 
 void set_time_slice(Duration duration) {

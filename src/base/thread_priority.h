@@ -14,9 +14,8 @@ enum class ThreadPriority {
   // Gets a quarter of a CPU that a loop also needs. Less would not do, because the thread takes
   // locks that calls need.
   kLow,
-  // Like kLow, but also sleeps while the process is saturated: at first for 90% of the time, and
-  // after some seconds for half. For threads on which no file call waits.
-  kDeferrable,
+  // For a pool whose threads would together outweigh a loop at kLow.
+  kLowest,
 };
 
 // Only set_thread_priority changes it.
@@ -24,11 +23,6 @@ inline thread_local std::optional<ThreadPriority> current_thread_priority;
 
 // Repeating a call costs nothing.
 void set_thread_priority(ThreadPriority priority);
-
-// Lets a loop run if the calling thread has low priority and has not done so for 500 us, and then
-// continues on the next CPU. Long computations call it often, where they hold no lock that calls
-// need. The kernel alone would preempt them only at its tick, and slow down one loop throughout.
-void yield_if_low_priority();
 
 // Asks the kernel to preempt the calling thread, and the threads that it starts, after `duration`.
 // A thread with a shorter slice runs sooner when it wakes, and gets no more CPU time. It needs no

@@ -36,6 +36,8 @@ std::optional<int64_t> parse_quantity(std::string_view text, const UnitFactors& 
   if (parsed.ec != std::errc() || factor == factors.end()) return std::nullopt;
   const double value = number * factor->second;
   if (!(value >= 0 && value < 0x1p62)) return std::nullopt;
+  // A fraction of a byte means a forgotten unit, and 0 often means unlimited.
+  if (value != std::floor(value) && (value < 1 || factor->second == 1)) return std::nullopt;
   return std::llround(value);
 }
 
@@ -44,17 +46,17 @@ std::optional<int64_t> parse_quantity(std::string_view text, const UnitFactors& 
 Result<uint64_t> parse_size(std::string_view text) {
   static const UnitFactors factors = make_size_factors();
   if (const auto bytes = parse_quantity(text, factors)) return *bytes;
-  return make_error(ErrorCode::kInvalidArgument,
-                    "invalid size '{}': expected a number with an optional unit K, M, G, T or P",
-                    text);
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "invalid size '{}': expected whole bytes, or a number with the unit K, M, G, T or P", text);
 }
 
 Result<Duration> parse_duration(std::string_view text) {
-  static const UnitFactors factors = {{"MS", 1e6}, {"", 1e9},     {"S", 1e9},
+  static const UnitFactors factors = {{"US", 1e3}, {"MS", 1e6},   {"", 1e9},     {"S", 1e9},
                                       {"M", 60e9}, {"H", 3600e9}, {"D", 86400e9}};
   if (const auto nanoseconds = parse_quantity(text, factors)) return Duration(*nanoseconds);
   return make_error(ErrorCode::kInvalidArgument,
-                    "invalid duration '{}': expected a number with the unit ms, s, m, h or d",
+                    "invalid duration '{}': expected a number with the unit us, ms, s, m, h or d",
                     text);
 }
 

@@ -6,42 +6,46 @@
 #include <charconv>
 #include <map>
 
-#include "base/limits.h"
 #include "base/names.h"
 #include "base/units.h"
 
 namespace cellfs::cli {
 namespace {
 
-constexpr size_t kMaxAccountFileBytes = 64 * kMiB;
+constexpr size_t kMaxCellCount = 5'000'000;  // An empty row counts as one.
 constexpr std::string_view kNoBreakSpace = "\xc2\xa0";
 
 enum class Column { kUser, kId, kQuota, kServer, kVolume, kGroups };
 
 constexpr std::pair<std::string_view, Column> kColumnsByHeading[] = {
     {"user", Column::kUser},     {"username", Column::kUser}, {"login", Column::kUser},
-    {"uid", Column::kId},        {"quota", Column::kQuota},   {"server", Column::kServer},
-    {"volume", Column::kVolume}, {"groups", Column::kGroups}, {"group", Column::kGroups}};
+    {"uid", Column::kId},        {"uidnumber", Column::kId},  {"quota", Column::kQuota},
+    {"server", Column::kServer}, {"volume", Column::kVolume}, {"groups", Column::kGroups},
+    {"group", Column::kGroups}};
 
 using Row = std::vector<std::string>;
 
 struct Table {
   std::vector<Row> rows = {{}};  // The last one is being read.
+  size_t cell_count = 0;         // Cells beyond kMaxCellCount are not stored.
   int last_terminator = 0;
   bool is_malformed = false;
 };
 
-void add_cell(void* data, size_t size, void* table) {
+void add_cell(void* data, size_t size, void* pointer) {
+  Table& table = *static_cast<Table*>(pointer);
+  if (++table.cell_count > kMaxCellCount) return;
   std::string cell(std::string_view(static_cast<char*>(data), size));
   boost::replace_all(cell, kNoBreakSpace, " ");
-  static_cast<Table*>(table)->rows.back().push_back(boost::trim_copy(cell));
+  table.rows.back().push_back(boost::trim_copy(cell));
 }
 
 void end_row(int terminator, void* pointer) {
   Table& table = *static_cast<Table*>(pointer);
   const bool ends_crlf =
       terminator == '\n' && table.last_terminator == '\r' && table.rows.back().empty();
-  if (!ends_crlf) table.rows.emplace_back();
+  if (!ends_crlf && table.rows.back().empty()) ++table.cell_count;
+  if (!ends_crlf && table.cell_count <= kMaxCellCount) table.rows.emplace_back();
   table.last_terminator = terminator;
 }
 
@@ -81,7 +85,26 @@ Result<uint64_t> parse_quota(const std::string& cell) {
   return make_error(ErrorCode::kInvalidArgument, "quota '{}' needs a unit: B, K, M, G or T", cell);
 }
 
-Result<> read_cell(Column column, const std::string& cell, Account& account) {
+Result<std::vector<std::string>> parse_groups(const std::string& cell, bool splits_at_spaces) {
+  std::vector<std::string> groups;
+  boost::split(groups, cell, [&](char character) {
+    return std::string_view(",;|\t\r\n").contains(character) ||
+           (splits_at_spaces && character == ' ');
+  });
+  for (std::string& group : groups) {
+    boost::trim(group);
+    if (!group.contains(' ')) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{}' could be one group or several: write '{}' for one; for several, "
+                      "separate them with ';' or pass --split-groups-at-spaces",
+                      group, boost::replace_all_copy(group, " ", "-"));
+  }
+  std::erase(groups, "");
+  return groups;
+}
+
+Result<> read_cell(Column column, const std::string& cell, bool splits_groups_at_spaces,
+                   Account& account) {
   if (column == Column::kUser) {
     account.user = cell;
   } else if (column == Column::kId) {
@@ -93,13 +116,13 @@ Result<> read_cell(Column column, const std::string& cell, Account& account) {
   } else if (column == Column::kVolume) {
     account.volume = cell;
   } else {
-    boost::split(account.groups, cell, boost::is_any_of(" ,;|\t\r\n"));
-    std::erase(account.groups, "");
+    TRY_ASSIGN(account.groups, parse_groups(cell, splits_groups_at_spaces));
   }
   return {};
 }
 
-Result<Account> read_account(const std::vector<std::optional<Column>>& columns, const Row& row) {
+Result<Account> read_account(const std::vector<std::optional<Column>>& columns, const Row& row,
+                             bool splits_groups_at_spaces) {
   Account account;
   for (size_t index = 0; index < row.size(); ++index) {
     if (row[index].empty()) continue;
@@ -108,7 +131,7 @@ Result<Account> read_account(const std::vector<std::optional<Column>>& columns, 
                         row[index], index + 1, columns.size());
     }
     if (const std::optional<Column> column = columns[index])
-      TRY(read_cell(*column, row[index], account));
+      TRY(read_cell(*column, row[index], splits_groups_at_spaces, account));
   }
   if (boost::iequals(account.user, "total")) {
     return make_error(ErrorCode::kInvalidArgument, "'{}' looks like a row of sums: delete it",
@@ -121,7 +144,8 @@ Result<Account> read_account(const std::vector<std::optional<Column>>& columns, 
   return account;
 }
 
-Result<AccountFile> read_accounts(const std::vector<Row>& rows, size_t header_index) {
+Result<AccountFile> read_accounts(const std::vector<Row>& rows, size_t header_index,
+                                  bool splits_groups_at_spaces) {
   AccountFile file;
   std::vector<std::optional<Column>> columns;
   for (const std::string& heading : rows[header_index]) {
@@ -137,7 +161,7 @@ Result<AccountFile> read_accounts(const std::vector<Row>& rows, size_t header_in
   for (size_t index = header_index + 1; index < rows.size(); ++index) {
     const Row& row = rows[index];
     if (std::ranges::all_of(row, &std::string::empty) || row == rows[header_index]) continue;
-    Result<Account> account = read_account(columns, row);
+    Result<Account> account = read_account(columns, row, splits_groups_at_spaces);
     if (!account) return add_context(account.error(), fmt::format("row {}", index + 1));
     account->row_number = index + 1;
     for (const std::string& item : {"user " + account->user, "volume " + account->volume}) {
@@ -153,20 +177,20 @@ Result<AccountFile> read_accounts(const std::vector<Row>& rows, size_t header_in
 
 }  // namespace
 
-Result<AccountFile> parse_account_file(std::string_view text) {
-  if (text.size() > kMaxAccountFileBytes) {
-    return make_error(ErrorCode::kTooLarge, "the file exceeds {}",
-                      format_size(kMaxAccountFileBytes));
-  }
+Result<AccountFile> parse_account_file(std::string_view text, bool splits_groups_at_spaces) {
   if (text.contains('\0')) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the file is UTF-16 or binary: save it as CSV UTF-8");
   }
   for (const char delimiter : {',', ';', '\t', '|'}) {
     const Table table = parse_table(text, delimiter);
+    if (table.cell_count > kMaxCellCount) {
+      return make_error(ErrorCode::kTooLarge, "the file has more than {} cells", kMaxCellCount);
+    }
     const auto header = std::ranges::find_if(table.rows, is_header);
     if (header == table.rows.end()) continue;
-    if (!table.is_malformed) return read_accounts(table.rows, header - table.rows.begin());
+    if (!table.is_malformed)
+      return read_accounts(table.rows, header - table.rows.begin(), splits_groups_at_spaces);
     return make_error(ErrorCode::kInvalidArgument, "row {}: misplaced or unclosed quotation mark",
                       table.rows.size());
   }

@@ -1,4 +1,4 @@
-// The CSV file of `cellfs user import` (docs/users.md).
+// The CSV file of `cellfs user import` (docs/operator/users.md).
 #pragma once
 
 #include <optional>
@@ -25,6 +25,6 @@ struct AccountFile {
 };
 
 // The header is the first row with a user column. An error names its row.
-Result<AccountFile> parse_account_file(std::string_view text);
+Result<AccountFile> parse_account_file(std::string_view text, bool splits_groups_at_spaces = false);
 
 }  // namespace cellfs::cli

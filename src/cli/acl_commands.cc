@@ -4,8 +4,8 @@
 #include "auth/acl.h"
 #include "cli/file_context.h"
 #include "cli/output.h"
-#include "client/identity_calls.h"
-#include "client/transfer.h"
+#include "location_client/identity_calls.h"
+#include "tree_copy/transfer.h"
 
 namespace cellfs::cli {
 namespace {

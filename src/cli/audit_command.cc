@@ -4,11 +4,12 @@
 #include <nlohmann/json.hpp>
 
 #include "base/units.h"
-#include "cli/cell_survey.h"
 #include "cli/output.h"
 #include "cli/volume_calls.h"
-#include "client/identity_calls.h"
-#include "rpc/audit_file.h"
+#include "location_client/identity_calls.h"
+#include "maintenance/partitions.h"
+#include "proto/supervisor.pb.h"
+#include "rpc/server/audit_file.h"
 
 namespace cellfs::cli {
 namespace {
@@ -33,7 +34,7 @@ class ListAuditRecords : public CellCommand {
                                           client::Consistency::kAnyMember, context.get_deadline()));
     std::vector<Task<>> tasks;
     for (const pb::ServerEntry& server : listing.servers()) {
-      if (!is_retired(server)) tasks.push_back(read_node_records(context, server));
+      if (!maintenance::is_retired(server)) tasks.push_back(read_node_records(context, server));
     }
     co_await wait_for_all(std::move(tasks));
     print_result(describe_latest_rows(), context.options.prints_json);

@@ -1,6 +1,9 @@
 #include "cli/cell_survey.h"
 
+#include <set>
+
 #include "base/metrics.h"
+#include "maintenance/partitions.h"
 #include "supervisor/node_status.h"
 
 namespace cellfs::cli {
@@ -55,6 +58,10 @@ class Surveyor {
     tasks.push_back(query_jobs());
     co_await wait_for_all(std::move(tasks));
     if (token_error_ && !is_token_accepted_) co_return std::unexpected(*token_error_);
+    // [[servers]] still lists a removed server. Its node may remain as a backup host.
+    std::erase_if(survey_.nodes, [&](const auto& item) {
+      return removed_servers_.contains(item.first) && !item.second.supervisor.has_nightly();
+    });
     if (survey_.location_members.empty()) {
       for (const Endpoint& member : context_.location.get_members()) {
         survey_.location_members.push_back(member.name);
@@ -92,11 +99,13 @@ class Surveyor {
     const auto listing =
         co_await context_.location.list_servers(client::Consistency::kAnyMember, deadline_);
     if (!listing) co_return;
+    removed_servers_.insert(listing->removed_servers().begin(), listing->removed_servers().end());
     std::vector<Task<>> tasks;
     for (const pb::ServerEntry& server : listing->servers()) {
+      removed_servers_.erase(server.name());  // A member that was added again, and has not run.
       if (server.kind() == pb::SERVER_KIND_LOCATION)
         survey_.location_members.push_back(server.name());
-      if (is_retired(server)) continue;
+      if (maintenance::is_retired(server)) continue;
       add_node_task(tasks, {server.name(), server.address(), server.control_address(),
                             server.supervisor_address()});
     }
@@ -125,16 +134,12 @@ class Surveyor {
   Context& context_;
   TimePoint deadline_;
   CellSurvey survey_;
+  std::set<std::string> removed_servers_;
   std::optional<Error> token_error_;
   bool is_token_accepted_ = false;
 };
 
 }  // namespace
-
-bool is_retired(const pb::ServerEntry& server) {
-  return !server.stores().empty() && std::all_of(server.stores().begin(), server.stores().end(),
-                                                 std::mem_fn(&pb::StoreEntry::is_retired));
-}
 
 bool CellSurvey::is_ready() const {
   return majority && !lacks_root_volume && !nodes.empty() &&

@@ -27,9 +27,6 @@ struct CellSurvey {
   std::optional<pb::ListJobs::Reply> jobs;  // The first page.
 };
 
-// Whether all its stores are retired, so that its machine is not expected to answer.
-bool is_retired(const pb::ServerEntry& server);
-
 // Asks every node at once: those in [[servers]] and those that the location database knows. Returns
 // at `deadline` at the latest, and fails only if the caller's token is refused.
 Task<Result<CellSurvey>> survey_cell(Context& context, TimePoint deadline);

@@ -67,7 +67,7 @@ Result<> CellCommand::execute(const GlobalOptions& options) {
   TRY_ASSIGN(const rpc::Credentials credentials, presents_token()
                                                      ? load_credentials(options, *config)
                                                      : rpc::load_credentials(config->cell, {}));
-  rpc::EventLoop loop;
+  EventLoop loop;
   client::LocationClient location(loop, credentials, config->cell.location_servers);
   Context context{options, *config, credentials, loop, location};
   return run_to_completion(loop, run(context));

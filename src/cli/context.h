@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "client/location_client.h"
+#include "location_client/location_client.h"
 
 namespace cellfs::cli {
 
@@ -32,7 +32,7 @@ struct Context {
   const GlobalOptions& options;
   const Config& config;
   const rpc::Credentials& credentials;
-  rpc::EventLoop& loop;
+  EventLoop& loop;
   client::LocationClient& location;
   TimePoint start_time = Clock::now();
 };

@@ -7,8 +7,8 @@
 #include "base/server_config.h"
 #include "cli/context.h"
 #include "cli/output.h"
-#include "client/identity_calls.h"
-#include "client/token_renewal.h"
+#include "location_client/identity_calls.h"
+#include "location_client/token_renewal.h"
 
 namespace cellfs::cli {
 namespace {

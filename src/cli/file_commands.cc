@@ -1,30 +1,29 @@
 // cellfs file: access without a mount.
 #include <nlohmann/json.hpp>
 #include <ranges>
+#include <span>
 
 #include "auth/acl.h"
 #include "base/daemon.h"
 #include "base/units.h"
 #include "cli/file_context.h"
 #include "cli/output.h"
-#include "client/transfer.h"
-
-#include <boost/algorithm/string/case_conv.hpp>
+#include "location_client/identity_calls.h"
+#include "tree_copy/transfer.h"
 
 namespace cellfs::cli {
 namespace {
 
 constexpr char kPathHelp[] = "VOLUME:/PATH, where VOLUME is NAME, NAME.readonly or NAME.backup";
 
-Json describe_file(std::string_view name, const pb::Attributes& attributes) {
-  const std::string type = pb::FileType_Name(attributes.type()).substr(strlen("FILE_TYPE_"));
-  return {{"type", boost::to_lower_copy(type)},
-          {"mode", fmt::format("{:04o}", attributes.mode())},
-          {"owner", attributes.owner()},
-          {"size", attributes.size()},
-          {"modified", format_wall_time(attributes.modification_time_ns())},
-          {"name", name},
-          {"target", attributes.target()}};
+// A table names the owners of the results of describe_file. Scripts get their IDs.
+Task<> name_owners(Context& context, std::span<Json> files) {
+  if (context.options.prints_json) co_return;
+  std::vector<int32_t> ids;
+  for (const Json& file : files) ids.push_back(file["owner"]);
+  const auto names =
+      co_await client::get_principal_names(context.location, std::move(ids), Clock::now() + 5s);
+  for (size_t index = 0; index < files.size(); ++index) files[index]["owner"] = names[index];
 }
 
 class TransferCommand : public FileCommand {
@@ -39,7 +38,7 @@ class TransferCommand : public FileCommand {
       progress->show_progress(totals.byte_count, totals.expected_byte_count);
     };
     const auto totals =
-        co_await transfer_tree(context.client, local_path_, path, {context.options, show_progress});
+        co_await transfer_tree(context.client, local_path_, path, {.on_progress = show_progress});
     progress.reset();
     CO_TRY(name_argument(totals, cell_path_));
     if (totals->skipped_mount_point_count > 0) {
@@ -103,7 +102,9 @@ class ListFiles : public FileCommand {
     } else {
       add_entry(path_.substr(path_.find_last_of(":/") + 1), status.attributes);
     }
-    if (is_long_) print_result(rows_, context.cell.options.prints_json);
+    if (!is_long_) co_return {};
+    co_await name_owners(context.cell, rows_);
+    print_result(rows_, context.cell.options.prints_json);
     co_return {};
   }
 
@@ -130,7 +131,7 @@ class ListFiles : public FileCommand {
 
   std::string path_;
   bool is_long_ = false;
-  Json rows_ = Json::array();
+  std::vector<Json> rows_;
 };
 
 class ShowFile : public FileCommand {
@@ -148,6 +149,7 @@ class ShowFile : public FileCommand {
     description["volume_id"] = std::to_underlying(status.view.volume);
     description["inode"] = status.attributes.inode();
     if (status.view.kind == pb::VIEW_KIND_RELEASE) description["release"] = status.view.number;
+    co_await name_owners(context.cell, {&description, 1});
     print_result(description, context.cell.options.prints_json);
     co_return {};
   }

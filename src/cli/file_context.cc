@@ -3,7 +3,12 @@
 #include <sys/xattr.h>
 
 #include <array>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <cstring>
+#include <nlohmann/json.hpp>
 #include <sstream>
+
+#include "base/units.h"
 
 namespace cellfs::cli {
 namespace {
@@ -36,7 +41,7 @@ FileContext::FileContext(Context& context)
       client(context.loop, context.credentials,
              std::make_shared<client::LocationCache>(context.loop, context.credentials,
                                                      context.location.get_members()),
-             {.timeout = kCallTimeout,
+             {.timeout = context.options.timeout.value_or(kCallTimeout),
               .cache_bytes = 0,
               .token_file = get_token_path(context.options, context.config)}) {
   if (context.options.timeout) options.deadline = context.get_deadline();
@@ -85,6 +90,17 @@ Task<Result<client::EntryAddress>> FileContext::resolve_entry(std::string argume
     entry = make_error(ErrorCode::kInvalidArgument, "the path does not end in a name");
   }
   co_return name_argument(std::move(entry), argument);
+}
+
+Json describe_file(std::string_view name, const pb::Attributes& attributes) {
+  const std::string type = pb::FileType_Name(attributes.type()).substr(strlen("FILE_TYPE_"));
+  return {{"type", boost::to_lower_copy(type)},
+          {"mode", fmt::format("{:04o}", attributes.mode())},
+          {"owner", attributes.owner()},
+          {"size", attributes.size()},
+          {"modified", format_wall_time(attributes.modification_time_ns())},
+          {"name", name},
+          {"target", attributes.target()}};
 }
 
 Task<Result<>> FileCommand::run(Context& context) {

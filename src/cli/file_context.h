@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/context.h"
+#include "cli/output.h"
 #include "client/path.h"
 
 namespace cellfs::cli {
@@ -35,6 +36,9 @@ class FileCommand : public CellCommand {
   Task<Result<>> run(Context& context) final;
   virtual Task<Result<>> run_on_files(FileContext& context) = 0;
 };
+
+// A row of a listing.
+Json describe_file(std::string_view name, const pb::Attributes& attributes);
 
 template <typename T>
 Result<T> name_argument(Result<T> result, std::string_view argument) {

@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/tool_command.h"
+#include "maintenance/afs/id_guard.h"
 #include "maintenance/afs/manifest.h"
 #include "maintenance/afs/protection.h"
 
@@ -93,14 +94,16 @@ class ImportCell : public ImportCommand {
 class ImportUsers : public ImportCommand {
   void add_arguments(Arguments& arguments) override {
     arguments.add_required("FILE", input_file_, "The output of `pt_util -user -group -members`");
+    arguments.add_flag("--allow-dotted-principals", allows_dotted_principals_,
+                       "The OpenAFS servers ran with -allow-dotted-principals");
   }
 
   Task<Result<>> run_tool(Context& context, Tool& tool) override {
     CO_TRY_ASSIGN(const std::string text, read_text_file(input_file_));
     auto database = parse_protection_database(text);
     if (!database) co_return add_context(database.error(), input_file_.string());
-    CO_TRY_ASSIGN(const auto report,
-                  co_await import_protection_database(tool, *std::move(database)));
+    CO_TRY_ASSIGN(const auto report, co_await import_protection_database(
+                                         tool, *std::move(database), allows_dotted_principals_));
     print_result({{"created_count", report.created_count}, {"problems", report.problems}},
                  context.options.prints_json);
     co_return check_no_problems(report.problems.size(),
@@ -108,8 +111,60 @@ class ImportUsers : public ImportCommand {
   }
 
   Path input_file_;
+  bool allows_dotted_principals_ = false;
 };
 
+class ReserveIds : public ImportCommand {
+  static constexpr size_t kConcurrency = 32;
+
+  Task<Result<>> run_tool(Context& context, Tool& tool) override {
+    CO_TRY_ASSIGN(const auto volumes,
+                  co_await context.location.list_volumes("", client::Consistency::kLinearizable,
+                                                         tool.get_deadline(5min)));
+    co_await run_concurrently(volumes.size(), kConcurrency,
+                              [&, on_progress = make_progress_callback("Volumes")](size_t index) {
+                                on_progress(index, volumes.size());
+                                return collect_ids(tool, volumes[index].name());
+                              });
+    size_t reserved_count = 0;
+    Json conflicts = Json::array();
+    for (const auto& [id, names] : volume_names_by_id_) {
+      CO_TRY_ASSIGN(const auto holder, co_await reserve_id(tool, id));
+      if (!holder) {
+        ++reserved_count;
+      } else if (may_have_inherited_id(*holder)) {
+        conflicts.push_back({{"id", id}, {"holder", holder->name()}, {"volumes", names}});
+      }
+    }
+    print_result({{"reserved_count", reserved_count},
+                  {"conflicts", conflicts},
+                  {"failures", to_json(failures_)}},
+                 context.options.prints_json);
+    CO_TRY(check_no_problems(failures_.size(), "volumes that could not be read"));
+    co_return check_no_problems(conflicts.size(),
+                                "users and groups with rights that were perhaps meant for others");
+  }
+
+  static bool may_have_inherited_id(const pb::Principal& holder) {
+    const bool is_built_in = holder.name().starts_with("system:") || holder.name() == "admin" ||
+                             holder.name() == "anonymous";
+    return !is_built_in && !holder.is_removed() && holder.origin() != pb::ID_ORIGIN_AFS &&
+           holder.origin() != pb::ID_ORIGIN_AFS_DOTTED;
+  }
+
+  Task<> collect_ids(Tool& tool, std::string name) {
+    const auto ids = co_await list_imported_ids(tool, name);
+    if (!ids) co_return failures_.push_back({name, ids.error().message});
+    for (const int32_t id : *ids) volume_names_by_id_[id].push_back(name);
+  }
+
+  std::map<int32_t, std::vector<std::string>> volume_names_by_id_;
+  std::vector<maintenance::VolumeFailure> failures_;
+};
+
+const Registration<ReserveIds> kReserve("cell reserve-afs-ids",
+                                        "Reserve the IDs in volumes that release 0.1.0 imported",
+                                        "cellfs cell reserve-afs-ids");
 const Registration<ImportVolume> kVolume(
     "volume import-afs", "Import OpenAFS dumps into a volume",
     "vos dump user.ana -clone | cellfs volume import-afs user.ana -");

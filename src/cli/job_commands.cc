@@ -16,6 +16,7 @@ Json describe_running_job(const pb::VolumeEntry& volume, const pb::JobProgress& 
           {"server", job.server()},
           {"target", job.target_server()},
           {"started", format_wall_time(job.start_time_ns())},
+          {"idle_s", get_idle_time(job, progress) / 1s},
           {"step", progress.step()},
           {"done_bytes", progress.done_bytes()},
           {"total_bytes", progress.total_bytes()}};

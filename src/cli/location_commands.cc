@@ -28,6 +28,7 @@ Task<Result<>> change_member(Context& context, const Endpoint& member) {
   pb::ChangeMember::Request request;
   request.set_name(member.name);
   request.set_address(member.address);
+  request.set_records_removal(true);
   CO_TRY(co_await context.location.write<pb::ChangeMember>(request,
                                                            context.get_deadline(kJoinTimeout)));
   co_return {};
@@ -117,22 +118,25 @@ class ReplaceMember : public CellCommand {
   Endpoint member_;
 };
 
-class VouchForMember : public CellCommand {
+class VouchForDisk : public CellCommand {
   void add_arguments(Arguments& arguments) override {
     arguments.add_required("NODE", name_, "If its disk is not current, changes can be lost");
   }
 
   Task<Result<>> run(Context& context) override {
     // A recovering member may answer no lookup, so the configured address comes first.
-    Endpoint member{.name = name_};
-    if (const auto* known =
+    Endpoint node{.name = name_};
+    if (const auto* member =
             find_element(context.config.cell.location_servers, name_, &Endpoint::name)) {
-      member = *known;
+      node = *member;
+    } else if (const auto* configured =
+                   find_element(context.config.servers, name_, &ServerAddresses::name)) {
+      node.address = configured->address;
     } else {
       CO_TRY_ASSIGN(const pb::ServerEntry server, co_await context.find_server(name_));
-      member.address = server.address();
+      node.address = server.address();
     }
-    CO_TRY(co_await context.open_channel(member)->call_until_admitted<pb::VouchForDisk>(
+    CO_TRY(co_await context.open_channel(node)->call_until_admitted<pb::VouchForDisk>(
         {}, context.get_deadline()));
     co_return {};
   }
@@ -149,9 +153,12 @@ const Registration<RemoveMember> kRemove("location remove", "Remove a location m
 const Registration<ReplaceMember> kReplace(
     "location replace", "Add a location member, then remove another",
     "cellfs location replace location-2 location-5 db5.example.edu:7110");
-const Registration<VouchForMember> kVouch("location vouch",
-                                          "Let a member vote whose disk the others cannot confirm",
-                                          "cellfs location vouch location-2");
+const Registration<VouchForDisk> kVouchForServer(
+    "server vouch", "Let a file server serve whose partitions no location server can confirm",
+    "cellfs server vouch file-0");
+const Registration<VouchForDisk> kVouch("location vouch",
+                                        "Let a member vote whose disk the others cannot confirm",
+                                        "cellfs location vouch location-2");
 
 }  // namespace
 }  // namespace cellfs::cli

@@ -6,13 +6,19 @@
 #include "base/units.h"
 #include "cli/output.h"
 #include "cli/volume_calls.h"
-#include "client/identity_calls.h"
-#include "client/token_renewal.h"
+#include "location_client/identity_calls.h"
+#include "location_client/token_renewal.h"
 
 namespace cellfs::cli {
 namespace {
 
 constexpr Duration kRetryDelay = 5s;
+constexpr Duration kOutageRetryDelay = 1s;
+
+bool is_outage(ErrorCode code) {
+  return code == ErrorCode::kUnavailable || code == ErrorCode::kNoMajority ||
+         code == ErrorCode::kTimeout || code == ErrorCode::kOutcomeUnknown;
+}
 
 Result<pb::TokenClaims> read_claims(const Path& token_path) {
   TRY_ASSIGN(const std::string token, client::read_token_file(token_path));
@@ -36,11 +42,20 @@ class LogIn : public CellCommand {
     arguments.add_optional("--from-file", source_path_, "Install a token from an administrator");
     arguments.add_flag("--renew", renews_, "Renew the current token, without Kerberos");
     arguments.add_flag("--keep-alive", keeps_alive_, "Keep running and renewing, for a long job");
+    arguments.add_flag("--wait", waits_, "Retry until --timeout while the cell is down");
+    arguments.add_optional("--keep-token-of", kept_user_,
+                           "Fail rather than replace this user's token with another user's");
   }
 
   Task<Result<>> run(Context& context) override {
     token_path_ = get_token_path(context.options, context.config);
-    CO_TRY(co_await obtain_token(context, context.get_deadline()));
+    Result<> obtained = co_await obtain_token(context, context.get_deadline());
+    while (waits_ && !obtained && is_outage(obtained.error().code) &&
+           Clock::now() + kOutageRetryDelay < context.get_deadline()) {
+      co_await context.loop.sleep_for(kOutageRetryDelay);
+      obtained = co_await obtain_token(context, context.get_deadline());
+    }
+    CO_TRY(obtained);
     CO_TRY_ASSIGN(const pb::TokenClaims claims, read_claims(token_path_));
     print_result(describe_expiry(claims), context.options.prints_json);
     if (!keeps_alive_) co_return {};
@@ -68,9 +83,7 @@ class LogIn : public CellCommand {
     if (renews_)
       co_return co_await client::renew_token_file(context.location, token_path_, deadline);
     if (const auto current = read_claims(token_path_); current && !current->roles().empty()) {
-      co_return make_error(ErrorCode::kExists,
-                           "{} holds the token of {}: name another file with --token-file",
-                           token_path_.string(), current->name());
+      co_return make_replacement_error(*current);
     }
     client::LocationClient& location = context.location;
     std::string token;
@@ -84,7 +97,18 @@ class LogIn : public CellCommand {
       location.set_token(token);
       CO_TRY(co_await location.read<pb::GetIdentity>({}, deadline));
     }
+    CO_TRY_ASSIGN(const pb::TokenClaims claims, auth::decode_token(token));
+    if (const auto current = read_claims(token_path_);
+        current && current->name() == kept_user_ && claims.name() != kept_user_) {
+      co_return make_replacement_error(*current);
+    }
     co_return client::write_token_file(token_path_, token);
+  }
+
+  std::unexpected<Error> make_replacement_error(const pb::TokenClaims& current) const {
+    return make_error(ErrorCode::kExists,
+                      "{} holds the token of {}: name another file with --token-file",
+                      token_path_.string(), current.name());
   }
 
   Task<Result<std::string>> exchange_ticket(Context& context, Endpoint member,
@@ -103,8 +127,10 @@ class LogIn : public CellCommand {
 
   auth::KerberosClient kerberos_;
   std::string realm_;
+  std::string kept_user_;
   Path source_path_;
   Path token_path_;
+  bool waits_ = false;
   bool renews_ = false;
   bool keeps_alive_ = false;
 };
@@ -119,8 +145,11 @@ class LogOut : public CellCommand {
                            "{} is not from a login: revoke it with `cellfs user revoke-token`",
                            path.string());
     }
-    const Result<> revoked =
-        co_await client::revoke_token(context.location, claims, context.get_deadline());
+    const TimePoint deadline = context.get_deadline();
+    Result<> revoked = co_await client::revoke_token(context.location, claims, deadline);
+    // A slow revocation causes the refusal of its own retry.
+    if (!revoked && revoked.error().code == ErrorCode::kOutcomeUnknown && Clock::now() < deadline)
+      revoked = co_await client::revoke_token(context.location, claims, deadline);
     if (unlink(path.c_str()) != 0) co_return make_system_error(errno, "remove " + path.string());
     if (revoked || revoked.error().code == ErrorCode::kUnauthenticated) co_return {};
     co_return make_error(ErrorCode::kOutcomeUnknown,

@@ -1,5 +1,6 @@
 // Commands that bring a read-write volume back without a backup.
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "cli/file_server_calls.h"
 #include "cli/volume_calls.h"
@@ -18,7 +19,7 @@ class PromoteVolume : public ToolCommand {
   void add_arguments(Arguments& arguments) override {
     arguments.add_required("NAME", name_, "A volume whose read-write copy is lost");
     arguments.add_optional("NODE", server_,
-                           "Its new server; default: one that has the newest release");
+                           "Its new server; default: one that has the newest copy");
   }
 
   Task<Result<>> run_tool(Context& context, Tool& tool) override {
@@ -33,22 +34,39 @@ class PromoteVolume : public ToolCommand {
       }
     }
     CO_TRY_ASSIGN(const auto started,
-                  co_await context.location.start_job(VolumeId{entry.id()}, pb::JOB_KIND_RESTORE,
-                                                      server_, tool.get_deadline()));
-    pb::OpenDump::Request request;
-    request.set_volume_id(entry.id());
-    request.set_is_replica(true);
+                  co_await maintenance::start_restore_job(tool, entry, server_));
+    const auto request = make_dump_request(entry, /*is_standby=*/release_ == 0);
     const auto fetch_release = [&](maintenance::ChunkSink sink) {
       return tool.fetch_dump(source_, request, std::move(sink));
     };
     CO_TRY_ASSIGN(const auto report, co_await maintenance::run_restore_job(
-                                         tool, started, /*discards_current=*/false, fetch_release));
+                                         tool, started, {.requires_lost = true}, fetch_release));
     print_result({{"name", name_},
                   {"server", server_},
                   {"source_release", release_},
                   {"replaced_volume", report.replaced_volume_name}},
                  context.options.prints_json);
     co_return {};
+  }
+
+  static pb::OpenDump::Request make_dump_request(const pb::VolumeEntry& entry, bool is_standby) {
+    pb::OpenDump::Request request;
+    request.set_volume_id(entry.id());
+    request.set_is_replica(!is_standby);
+    request.set_is_standby(is_standby);
+    return request;
+  }
+
+  // The incarnation and version of a copy. Zeros if it cannot be read.
+  static Task<std::pair<uint64_t, uint64_t>> fetch_position(Tool& tool,
+                                                            const pb::VolumeEntry& entry,
+                                                            std::string server, bool is_standby) {
+    const auto opened = co_await tool.call<pb::OpenDump>(
+        server, make_dump_request(entry, is_standby), kProbeTimeout);
+    stream::Decoder decoder;
+    if (opened) decoder.add_bytes(opened->chunk());
+    const auto record = decoder.read_record().value_or(std::nullopt).value_or(pb::StreamRecord());
+    co_return {record.header().volume_incarnation(), record.header().snapshot().volume_version()};
   }
 
   Task<Result<>> find_newest_copy(Tool& tool, const pb::VolumeEntry& entry) {
@@ -59,14 +77,29 @@ class PromoteVolume : public ToolCommand {
       source_ = replica.server();
       release_ = copy->release();
     }
-    if (release_ != 0) co_return {};
-    co_return make_error(ErrorCode::kUnavailable, "no read-only copy of volume {} answers", name_);
+    if (entry.has_standby()) co_await prefer_newer_standby(tool, entry);
+    if (!source_.empty()) co_return {};
+    co_return make_error(ErrorCode::kUnavailable,
+                         "no read-only copy or out-of-sync standby of volume {} answers", name_);
   }
 
+  Task<> prefer_newer_standby(Tool& tool, const pb::VolumeEntry& entry) {
+    std::pair<uint64_t, uint64_t> newest;
+    if (release_ != 0) newest = co_await fetch_position(tool, entry, source_, false);
+    // A failed attempt on the standby's server has exchanged the entry's two servers.
+    for (const std::string& server : {entry.standby().server(), entry.server()}) {
+      if (co_await fetch_position(tool, entry, server, true) <= newest) continue;
+      source_ = server;
+      release_ = 0;
+      break;
+    }
+  }
+
+  static constexpr Duration kProbeTimeout = 5s;
   std::string name_;
   std::string server_;
   std::string source_;
-  uint64_t release_ = 0;
+  uint64_t release_ = 0;  // 0: the source is a standby.
 };
 
 class AcceptLoss : public ToolCommand {
@@ -83,8 +116,7 @@ class AcceptLoss : public ToolCommand {
     CO_TRY_ASSIGN(const pb::VolumeEntry entry, co_await find_volume(context, name_));
     CO_TRY(co_await check_has_loss(tool, entry));
     CO_TRY_ASSIGN(const auto started,
-                  co_await context.location.start_job(VolumeId{entry.id()}, pb::JOB_KIND_RESTORE,
-                                                      {}, tool.get_deadline()));
+                  co_await maintenance::start_restore_job(tool, entry, entry.server()));
     pb::AcceptLoss::Request request;
     request.set_volume_id(entry.id());
     request.set_job_id(started.job().id());
@@ -117,9 +149,9 @@ class AcceptLoss : public ToolCommand {
   bool allows_empty_ = false;
 };
 
-const Registration<PromoteVolume> kPromote("volume promote",
-                                           "Rebuild a lost read-write volume from a read-only copy",
-                                           "cellfs volume promote software.gcc file-2");
+const Registration<PromoteVolume> kPromote(
+    "volume promote", "Rebuild a lost read-write volume from a release or a standby",
+    "cellfs volume promote software.gcc file-2");
 const Registration<AcceptLoss> kAcceptLoss("volume accept-loss",
                                            "Serve a volume again with the data that is left",
                                            "cellfs volume accept-loss user.ada");

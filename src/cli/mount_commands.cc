@@ -70,11 +70,13 @@ class Mount : public Command {
                            "NAME, NAME.readonly or NAME.backup (default: the cell root)");
     arguments.add_optional("--cache-directory", cache_directory_,
                            "For the disk cache and the log (default: below ~/.cache/cellfs)");
-    arguments.add_optional("--outage-timeout", outage_timeout_,
-                           "How long a call waits for a server before it fails (default: 120s)");
+    arguments.add_optional(
+        "--outage-timeout", outage_timeout_,
+        "How long a call waits for a server before it fails (default: no limit)");
     arguments.add_optional("--local-user", local_user_,
                            "As root: mount for this account, and run as it");
     arguments.add_flag("--foreground", is_foreground_, "Serve until unmounted, and log to stderr");
+    arguments.add_flag("--no-wait", skips_wait_, "Mount without contacting the cell first");
     arguments.add_flag("--shared", is_shared_,
                        "Let every local user act with this token, limited only by mode bits");
   }
@@ -93,7 +95,8 @@ class Mount : public Command {
       client::prune_unused_caches(get_default_cache_root(), options.cache_directory,
                                   kUnusedCacheSizeFactor * options.disk_cache_bytes);
     }
-    const TimePoint deadline = Clock::now() + global_options.timeout.value_or(kDefaultTimeout);
+    const TimePoint deadline =
+        skips_wait_ ? TimePoint{} : Clock::now() + global_options.timeout.value_or(kDefaultTimeout);
     if (is_foreground_)
       return mount::serve_mount(config.cell, credentials, options, deadline, [] {});
 
@@ -119,7 +122,12 @@ class Mount : public Command {
         cache_directory_.value_or(get_default_cache_directory(options.directory)));
     options.token_file = std::filesystem::absolute(get_token_path(global_options, config));
     options.is_shared = is_shared_;
-    options.outage_timeout = outage_timeout_.value_or(options.outage_timeout);
+    options.outage_timeout =
+        std::min(outage_timeout_.value_or(options.outage_timeout), client::kNoTimeout);
+    if (options.outage_timeout == 0s) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the outage timeout must be above 0; omit it to wait without a limit");
+    }
     // The daemon would wait for itself.
     for (const Path& path : {options.cache_directory, options.token_file}) {
       if ((path.lexically_normal() / "").native().starts_with((options.directory / "").native())) {
@@ -136,6 +144,7 @@ class Mount : public Command {
   std::optional<Duration> outage_timeout_;
   std::optional<std::string> local_user_;
   bool is_foreground_ = false;
+  bool skips_wait_ = false;
   bool is_shared_ = false;
 };
 
@@ -161,7 +170,9 @@ class Unmount : public Command {
     // The daemon still saves queued writes and releases its locks, leases and cache directory.
     while (mount::is_daemon_running(*pid)) {
       if (Clock::now() >= deadline) {
-        return make_error(ErrorCode::kOutcomeUnknown, "{} is unmounted, but process {} still runs",
+        return make_error(ErrorCode::kOutcomeUnknown,
+                          "{} is unmounted, but process {} still waits for a server; writes that "
+                          "it cannot send will be in failed-writes in its cache directory",
                           directory.string(), *pid);
       }
       std::this_thread::sleep_for(kExitPollInterval);

@@ -2,7 +2,9 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "base/periodic_thread.h"
 #include "cli/tool_command.h"
+#include "maintenance/abandon.h"
 #include "maintenance/backup.h"
 #include "maintenance/check.h"
 #include "maintenance/prune.h"
@@ -97,7 +99,8 @@ class RunBackup : public ToolCommand {
 
   Task<Result<>> run_tool(Context& context, Tool& tool) override {
     CO_TRY_ASSIGN(const VolumeSelection selection, selection_.load_selection());
-    CO_TRY_ASSIGN(const auto repository, Repository::open(directory_, /*may_create=*/true));
+    CO_TRY_ASSIGN(const auto repository,
+                  open_repository(context.options, directory_, /*may_create=*/true));
     CO_TRY_ASSIGN(const BackupReport report,
                   co_await run_backup(tool, *repository, {.selection = selection},
                                       make_progress_callback("Volumes")));
@@ -108,6 +111,28 @@ class RunBackup : public ToolCommand {
 
   Path directory_;
   SelectionArguments selection_;
+};
+
+class AbandonRepository : public ToolCommand {
+ public:
+  AbandonRepository() : ToolCommand("backup") {}
+
+ private:
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_required("ID", id_, "From its repository.toml, or from `volume list-snapshots`");
+  }
+
+  Task<Result<>> run_tool(Context& context, Tool& tool) override {
+    CO_TRY_ASSIGN(const AbandonReport report,
+                  co_await abandon_repository(tool, id_, make_progress_callback("Volumes")));
+    print_result({{"volume_count", report.sweep.volume_count},
+                  {"changed_count", report.changed_count},
+                  {"failures", to_json(report.sweep.failures)}},
+                 context.options.prints_json);
+    co_return check_no_problems(report.sweep.failures.size(), "volumes that may keep a snapshot");
+  }
+
+  std::string id_;
 };
 
 class RunCheck : public ToolCommand {
@@ -129,7 +154,7 @@ class RunCheck : public ToolCommand {
     CO_TRY_ASSIGN(options_.selection, selection_.load_selection());
     std::unique_ptr<Repository> repository;
     if (!directory_.empty()) {
-      CO_TRY_ASSIGN(repository, Repository::open(directory_));
+      CO_TRY_ASSIGN(repository, open_repository(context.options, directory_));
       options_.repository = repository.get();
     }
     CO_TRY_ASSIGN(const CheckReport report,
@@ -149,9 +174,26 @@ class RunNightly : public ToolCommand {
   RunNightly() : ToolCommand("nightly") {}
 
  private:
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_optional("--heartbeat-file", heartbeat_path_,
+                           "Write this file every second while the repository's disk responds");
+  }
+
+  // Calls and locks have timeouts, so only a frozen process or a stuck disk can stop a run.
+  Result<std::jthread> start_heartbeat(const Path& directory) const {
+    if (heartbeat_path_.empty()) return {};
+    TRY_ASSIGN(File file, File::open(heartbeat_path_, O_WRONLY | O_CREAT));
+    return start_periodic_thread(
+        "heartbeat", 1s,
+        [directory, file = std::make_shared<File>(std::move(file))](const std::stop_token&) {
+          if (sync_directory(directory)) (void)file->write_at(0, "\n");
+        });
+  }
+
   // An empty directory can be the mount point of a disk that is not mounted.
-  static Result<std::unique_ptr<Repository>> open_repository(const Path& directory) {
-    auto repository = Repository::open(directory);
+  static Result<std::unique_ptr<Repository>> open_mounted_repository(const GlobalOptions& options,
+                                                                     const Path& directory) {
+    auto repository = open_repository(options, directory);
     if (!repository && repository.error().code == ErrorCode::kNotFound) {
       repository.error().message +=
           "; mount its disk, or create a new repository with `cellfs backup init`";
@@ -161,7 +203,9 @@ class RunNightly : public ToolCommand {
 
   Task<Result<>> run_tool(Context& context, Tool& tool) override {
     CO_TRY_ASSIGN(const NightlyConfig config, read_nightly_config(context.config.root));
-    CO_TRY_ASSIGN(const auto repository, open_repository(config.repository));
+    CO_TRY_ASSIGN(const std::jthread heartbeat, start_heartbeat(config.repository));
+    CO_TRY_ASSIGN(const auto repository,
+                  open_mounted_repository(context.options, config.repository));
     const VolumeSelection selection{.shard = config.shard};
     CO_TRY_ASSIGN(const BackupReport backup,
                   co_await run_backup(tool, *repository, {selection, config.snapshot_count},
@@ -176,9 +220,11 @@ class RunNightly : public ToolCommand {
                            make_progress_callback("Check")));
     CO_TRY_ASSIGN(RepositoryReport verified,
                   verify_repository(*repository, config.scrub_period_days));
-    CO_TRY_ASSIGN(const RepositoryReport pruned,
-                  prune_repository(*repository,
-                                   {.retention = config.retention, .staggers_full_dumps = true}));
+    const auto outcome =
+        prune_repository(*repository, {.retention = config.retention, .staggers_full_dumps = true});
+    const RepositoryReport pruned =
+        outcome ? *outcome
+                : RepositoryReport{.problems = {"not pruned: " + outcome.error().message}};
     std::vector<std::string>& problems = verified.problems;
     problems.insert(problems.end(), pruned.problems.begin(), pruned.problems.end());
 
@@ -191,13 +237,19 @@ class RunNightly : public ToolCommand {
     CO_TRY(write_file_atomically(config.repository / kNightlyReportFile, format_json(report)));
     print_json(report);
     // Remaining damage is no failure of the run: repeating it would not help.
-    co_return check_no_problems(backup.sweep.failures.size() + check.sweep.failures.size(),
-                                "failed volume backups and checks");
+    co_return check_no_problems(
+        backup.sweep.failures.size() + check.sweep.failures.size() + !outcome,
+        "failed volume backups and checks, or pruning");
   }
+
+  Path heartbeat_path_;
 };
 
 const Registration<RunBackup> kBackup("backup run", "Clone every volume and dump what changed",
                                       "cellfs backup run --repository /srv/backup");
+const Registration<AbandonRepository> kAbandon(
+    "backup abandon", "Delete the snapshots that file servers keep for an unused repository",
+    "cellfs backup abandon 5f0c2a9d41b7e683");
 const Registration<RunCheck> kCheck("check run", "Verify every volume and repair the damaged ones",
                                     "cellfs check run --repository /srv/backup");
 const Registration<RunNightly> kNightly(

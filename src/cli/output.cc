@@ -19,6 +19,7 @@ std::string format_value(const std::string& key, const Json& value) {
   if (value.is_string()) return value.get<std::string>();
   if (value.empty()) return "-";
   if (value.is_boolean()) return value.get<bool>() ? "yes" : "no";
+  if (key.starts_with("quota_") && value == 0) return "unlimited";
   if (value.is_number_integer() && key.contains("bytes")) return format_size(value.get<uint64_t>());
   if (value.is_number_float()) return fmt::format("{:.2f}", value.get<double>());
   if (value.is_number()) return value.dump();

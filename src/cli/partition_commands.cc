@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/repeated_field.h"
+#include "base/retirement.h"
 #include "cli/file_server_calls.h"
 
 namespace cellfs::cli {
@@ -58,13 +59,17 @@ class ListPartitions : public PartitionCommand {
     const auto add_row = [&](const pb::LocalPartition& partition, std::string state) {
       const auto* store =
           find_element(entry->stores(), partition.store_id(), &pb::StoreEntry::store_id);
+      // Only an open partition reports its usage.
+      const auto describe_usage = [&](uint64_t value) {
+        return partition.capacity_bytes() != 0 ? Json(value) : Json();
+      };
       rows_.push_back({{"server", server},
                        {"store", format_store_id(partition.store_id())},
                        {"directory", partition.directory()},
                        {"state", store != nullptr && store->is_retired() ? "retired" : state},
-                       {"volume_count", partition.volume_count()},
-                       {"used_bytes", partition.used_bytes()},
-                       {"capacity_bytes", partition.capacity_bytes()},
+                       {"volume_count", describe_usage(partition.volume_count())},
+                       {"used_bytes", describe_usage(partition.used_bytes())},
+                       {"capacity_bytes", describe_usage(partition.capacity_bytes())},
                        {"problem", partition.problem()}});
     };
     for (const pb::LocalPartition& partition : partitions) {
@@ -102,18 +107,36 @@ class RetirePartition : public PartitionCommand {
       co_return make_error(ErrorCode::kNotFound, "{} has no store {}; see `cellfs partition list`",
                            server_, store_);
     }
-    if (!is_forced_) CO_TRY(co_await check_not_serving(tool, request.store_id()));
+    CO_TRY_ASSIGN(const bool is_reachable, co_await check_not_serving(tool, request.store_id()));
     CO_TRY(co_await context.location.write<pb::RetireStore>(request, context.get_deadline()));
+    // The server may be cut off from the location servers, but not from its clients.
+    if (is_reachable) {
+      CO_TRY(co_await tool.call<pb::RetireStore>(server_, request));
+    } else {
+      co_await tool.get_loop().sleep_for(kIsolationTimeout);
+    }
     co_return {};
   }
 
-  Task<Result<>> check_not_serving(Tool& tool, uint64_t store_id) const {
-    const auto reply = co_await tool.call<pb::ListPartitions>(server_, {}, kListingTimeout);
-    if (!reply) co_return {};
+  // Returns whether the server answers.
+  Task<Result<bool>> check_not_serving(Tool& tool, uint64_t store_id) const {
+    const TimePoint silence_end = Clock::now() + kRetirementSilence;
+    auto reply = co_await tool.call<pb::ListPartitions>(server_, {}, kListingTimeout);
+    while (!reply && Clock::now() < silence_end) {
+      if (reply.error().code == ErrorCode::kAccessDenied) CO_TRY(reply);
+      if (Clock::now() >= tool.get_deadline()) {
+        co_return make_error(ErrorCode::kTimeout,
+                             "{} has not been silent for {} s within --timeout", server_,
+                             kRetirementSilence / 1s);
+      }
+      co_await tool.get_loop().sleep_for(100ms);
+      reply = co_await tool.call<pb::ListPartitions>(server_, {}, kListingTimeout);
+    }
+    if (!reply || is_forced_) co_return reply.has_value();
     const auto* partition =
         find_element(reply->partitions(), store_id, &pb::LocalPartition::store_id);
     if (partition == nullptr || !partition->problem().empty() || partition->volume_count() == 0) {
-      co_return {};
+      co_return true;
     }
     co_return make_error(ErrorCode::kNotEmpty,
                          "store {} is serving {} volumes: run `cellfs server drain {}` first",

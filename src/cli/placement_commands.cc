@@ -1,6 +1,7 @@
 #include "base/repeated_field.h"
 #include "cli/bulk_outcome.h"
 #include "cli/file_server_calls.h"
+#include "cli/standby_calls.h"
 #include "cli/volume_calls.h"
 #include "maintenance/placement.h"
 
@@ -12,8 +13,11 @@ using maintenance::PlannedMove;
 using maintenance::ServerSpace;
 using maintenance::Tool;
 
-constexpr size_t kJobConcurrency = 16;
+// A small move mostly waits for clients. Each server limits its own transfers.
+constexpr size_t kJobConcurrency = 64;
 constexpr Duration kCatchUpPollInterval = 100ms;
+constexpr Duration kMinLoadDuration = 1s;
+constexpr Duration kDefaultLoadDuration = 10s;
 
 class PlacementCommand : public ToolCommand {
  public:
@@ -37,8 +41,10 @@ class PlacementCommand : public ToolCommand {
     for (const pb::LocalVolume& volume : volumes) {
       if (volume.state() == pb::VOLUME_STATE_HANDED_OFF) continue;
       space.used_bytes += volume.used_bytes();
-      if (!volume.is_replica())
-        space.volumes.push_back({volume.id(), volume.name(), volume.used_bytes()});
+      space.call_cost += volume.call_cost();
+      if (volume.is_replica()) continue;
+      space.volumes.push_back(
+          {volume.id(), volume.name(), volume.used_bytes(), volume.call_cost()});
     }
     co_return space;
   }
@@ -97,17 +103,31 @@ class BalanceCell : public PlacementCommand {
     PlacementCommand::add_arguments(arguments);
     arguments.add_optional("--tolerance", tolerance_percent_,
                            "Accepted deviation, in percent of the mean use; default 10");
+    arguments.add_flag("--load", balances_load_,
+                       "Equalize the load of file calls instead of bytes");
+    arguments.add_optional("--duration", duration_, "How long --load measures; default 10s");
   }
 
   Task<Result<>> run_tool(Context& context, Tool& tool) override {
+    if (duration_ && (!balances_load_ || *duration_ < kMinLoadDuration)) {
+      co_return make_error(ErrorCode::kInvalidArgument, "--duration needs --load and at least {} s",
+                           kMinLoadDuration / 1s);
+    }
     auto servers = co_await fetch_targets(tool, {});
+    if (balances_load_) {
+      co_await tool.get_loop().sleep_for(duration_.value_or(kDefaultLoadDuration));
+      servers = maintenance::subtract_call_costs(co_await fetch_targets(tool, {}), servers);
+    }
     if (servers.empty()) co_return make_error(ErrorCode::kUnavailable, "no file server is usable");
-    co_await run_moves(context,
-                       maintenance::plan_balance(std::move(servers), tolerance_percent_ / 100.0));
+    const auto plan_moves =
+        balances_load_ ? maintenance::plan_load_balance : maintenance::plan_balance;
+    co_await run_moves(context, plan_moves(std::move(servers), tolerance_percent_ / 100.0));
     co_return report_outcome(context);
   }
 
   uint64_t tolerance_percent_ = 10;
+  bool balances_load_ = false;
+  std::optional<Duration> duration_;
 };
 
 class DrainServer : public PlacementCommand {
@@ -156,11 +176,23 @@ class DrainServer : public PlacementCommand {
     entries.insert(entries.end(), removed_entries.begin(), removed_entries.end());
     co_await run_concurrently(entries.size(), kJobConcurrency,
                               [&](size_t index) { return drain_replica(tool, entries[index]); });
+    co_await run_concurrently(entries.size(), kJobConcurrency,
+                              [&](size_t index) { return drain_standby(context, entries[index]); });
     co_return report_outcome(context);
   }
 
+  Task<> drain_standby(Context& context, const pb::VolumeEntry& entry) {
+    if (entry.standby().server() != server_) co_return;
+    Result<std::string> target = "(automatic)";
+    if (!is_dry_run_) target = co_await add_standby(context, entry.id(), {});
+    record_move({{entry.id(), entry.name() + " (standby)"}, server_, target.value_or("")},
+                target ? Result<>() : std::unexpected(target.error()));
+  }
+
   Task<> drain_replica(Tool& tool, const pb::VolumeEntry& entry) {
-    if (!find_element(entry.replicas(), server_, &pb::ReplicaEntry::server)) co_return;
+    const auto* replica = find_element(entry.replicas(), server_, &pb::ReplicaEntry::server);
+    // The sync site removes a draining server's temporary copies.
+    if (replica == nullptr || replica->is_temporary()) co_return;
     PlannedMove move{{entry.id(), entry.name() + ".readonly"}, server_, "(automatic)"};
     Result<> result;
     if (!is_dry_run_) result = co_await replace_replica(tool, entry, move.target);
@@ -180,7 +212,9 @@ class DrainServer : public PlacementCommand {
     CO_TRY_ASSIGN(const auto added,
                   co_await location.write<pb::UpdateVolume>(request, tool.get_deadline()));
     for (const pb::ReplicaEntry& replica : added.volume().replicas()) {
-      if (!find_element(entry.replicas(), replica.server(), &pb::ReplicaEntry::server)) {
+      const auto* previous =
+          find_element(entry.replicas(), replica.server(), &pb::ReplicaEntry::server);
+      if (!replica.is_temporary() && (previous == nullptr || previous->is_temporary())) {
         target = replica.server();
       }
     }
@@ -207,9 +241,9 @@ class DrainServer : public PlacementCommand {
   bool cancels_ = false;
 };
 
-const Registration<BalanceCell> kBalance("balance",
-                                         "Move volumes until the servers are equally full",
-                                         "cellfs balance --dry-run");
+const Registration<BalanceCell> kBalance(
+    "balance", "Move volumes until the servers are equally full or loaded",
+    "cellfs balance --dry-run");
 const Registration<DrainServer> kDrain("server drain",
                                        "Move all volumes and read-only copies off a file server",
                                        "cellfs server drain file-2");

@@ -1,7 +1,7 @@
 // The commands on users and groups.
 #include "cli/bulk_outcome.h"
 #include "cli/volume_calls.h"
-#include "client/identity_calls.h"
+#include "location_client/identity_calls.h"
 
 namespace cellfs::cli {
 namespace {
@@ -23,16 +23,9 @@ Task<Result<pb::Principal>> find_principal(Context& context, const std::string& 
 }
 
 Task<Result<std::vector<pb::Principal>>> list_principals(Context& context, int32_t group_id) {
-  std::vector<pb::Principal> principals;
-  pb::ListPrincipals::Request request;
-  request.set_member_of(group_id);
-  request.set_requires_linearizable(true);
-  while (true) {
-    CO_TRY_ASSIGN(const auto page, co_await read_page<pb::ListPrincipals>(context, request));
-    principals.insert(principals.end(), page.principals().begin(), page.principals().end());
-    if (page.is_complete()) co_return principals;
-    request.set_after_name(page.last_scanned_name());
-  }
+  return read_with_fallback([&context, group_id](client::Consistency consistency) {
+    return client::list_principals(context.location, group_id, consistency, context.get_deadline());
+  });
 }
 
 template <Kind kind>

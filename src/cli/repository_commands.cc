@@ -4,7 +4,6 @@
 #include "base/nightly_config.h"
 #include "base/units.h"
 #include "cli/tool_command.h"
-#include "maintenance/extract.h"
 #include "maintenance/prune.h"
 #include "maintenance/verify.h"
 
@@ -20,7 +19,7 @@ class RepositoryCommand : public Command {
   }
 
   Result<> execute(const GlobalOptions& options) final {
-    TRY_ASSIGN(const auto repository, Repository::open(directory_));
+    TRY_ASSIGN(const auto repository, open_repository(options, directory_));
     return run(*repository, options.prints_json);
   }
 
@@ -49,20 +48,13 @@ Result<std::set<uint64_t>> find_volume_ids(const Repository& repository, const s
   return ids;
 }
 
-Result<> report_extraction(const SourceOpener& open_source, const ExtractOptions& options) {
-  TRY_ASSIGN(const auto damaged_paths, extract_files(open_source, options));
-  for (const std::string& path : damaged_paths)
-    fmt::print(stderr, "damaged: {}\n", escape_text(path));
-  return check_no_problems(damaged_paths.size(), "files left out because their data is damaged");
-}
-
 class InitializeRepository : public Command {
   void add_arguments(Arguments& arguments) override {
     arguments.add_required("--repository", directory_, "An empty or missing directory");
   }
 
-  Result<> execute(const GlobalOptions& /*options*/) override {
-    TRY(Repository::open(directory_, /*may_create=*/true));
+  Result<> execute(const GlobalOptions& options) override {
+    TRY(open_repository(options, directory_, /*may_create=*/true));
     return {};
   }
 
@@ -119,6 +111,8 @@ class PruneBackups : public RepositoryCommand {
     arguments.add_optional("--keep-daily", daily_count_, "Default 14");
     arguments.add_optional("--keep-weekly", weekly_count_, "Default 8");
     arguments.add_optional("--keep-monthly", monthly_count_, "Default 12");
+    arguments.add_optional("--spill-directory", spill_directory_,
+                           "A persistent directory on another disk, to hold packs meanwhile");
     arguments.add_optional("--forget", forgotten_id_,
                            "Instead, remove every dump of the volume with this ID");
   }
@@ -143,36 +137,15 @@ class PruneBackups : public RepositoryCommand {
     return prune_repository(repository,
                             {.retention = {daily_count_.value_or(defaults.daily_count),
                                            weekly_count_.value_or(defaults.weekly_count),
-                                           monthly_count_.value_or(defaults.monthly_count)}});
+                                           monthly_count_.value_or(defaults.monthly_count)},
+                             .spill_directory = spill_directory_});
   }
 
   std::optional<uint64_t> daily_count_;
   std::optional<uint64_t> weekly_count_;
   std::optional<uint64_t> monthly_count_;
   std::optional<uint64_t> forgotten_id_;
-};
-
-template <bool kWritesTar>
-class ExtractBackup : public RepositoryCommand {
-  void add_arguments(Arguments& arguments) override {
-    RepositoryCommand::add_arguments(arguments);
-    arguments.add_required("NAME", name_, "The volume");
-    arguments.add_required(
-        "--output", options_.output_path,
-        kWritesTar ? "The tar file to create, or -" : "The local path to create");
-    arguments.add_optional("--path", options_.volume_path, "A file or directory in the volume");
-    arguments.add_optional("--date", date_, kDateHelp);
-  }
-
-  Result<> run(const Repository& repository, bool /*prints_json*/) override {
-    TRY_ASSIGN(const int64_t time_ns, parse_time_limit(date_));
-    TRY_ASSIGN(const Chain chain, repository.find_chain_by_name(name_, time_ns));
-    return report_extraction([&] { return repository.open_chain(chain); }, options_);
-  }
-
-  std::string name_;
-  std::string date_;
-  ExtractOptions options_{.writes_tar = kWritesTar};
+  Path spill_directory_;
 };
 
 const Registration<InitializeRepository> kInit("backup init",
@@ -185,12 +158,6 @@ const Registration<VerifyBackups> kVerify("backup verify", "Read every dump and 
 const Registration<PruneBackups> kPrune(
     "backup prune", "Remove the backups that retention does not keep",
     "cellfs backup prune --repository /srv/backup --keep-daily 7 --keep-weekly 4 --keep-monthly 6");
-const Registration<ExtractBackup<false>> kExtract(
-    "backup extract", "Restore one file or subtree to a local path",
-    "cellfs backup extract user.ana --repository /srv/backup --path /thesis --output thesis");
-const Registration<ExtractBackup<true>> kExport(
-    "backup export", "Write a backup as a tar archive",
-    "cellfs backup export user.ana --repository /srv/backup --output ana.tar");
 
 }  // namespace
 }  // namespace cellfs::cli

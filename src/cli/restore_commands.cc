@@ -7,6 +7,8 @@
 #include "base/retention.h"
 #include "base/units.h"
 #include "cli/tool_command.h"
+#include "location_client/identity_calls.h"
+#include "maintenance/database_backup.h"
 #include "maintenance/recovery.h"
 
 namespace cellfs::cli {
@@ -121,13 +123,13 @@ class RepositoryRestoreCommand : public RestoreCommand {
 
   Task<Result<>> run_tool(Context& context, Tool& tool) final {
     CO_TRY_ASSIGN(const int64_t time_ns, parse_time_limit(date_));
-    CO_TRY_ASSIGN(const auto repository, Repository::open(directory_));
-    co_return co_await run_restore(tool, *repository, time_ns, context.options.prints_json);
+    CO_TRY_ASSIGN(const auto repository, open_repository(context.options, directory_));
+    co_return co_await run_restore(context, tool, *repository, time_ns);
   }
 
  private:
-  virtual Task<Result<>> run_restore(Tool& tool, const Repository& repository, int64_t time_ns,
-                                     bool prints_json) = 0;
+  virtual Task<Result<>> run_restore(Context& context, Tool& tool, const Repository& repository,
+                                     int64_t time_ns) = 0;
 
   Path directory_;
   std::string date_;
@@ -142,14 +144,18 @@ class RestoreBackup : public RepositoryRestoreCommand {
     arguments.add_flag("--discard-current", target_.discards_current, kDiscardHelp);
   }
 
-  Task<Result<>> run_restore(Tool& tool, const Repository& repository, int64_t time_ns,
-                             bool prints_json) override {
+  Task<Result<>> run_restore(Context& context, Tool& tool, const Repository& repository,
+                             int64_t time_ns) override {
     if (target_.name.empty()) target_.name = name_;
     target_.must_be_new = target_.name != name_;
     CO_TRY_ASSIGN(const Chain chain, repository.find_chain_by_name(name_, time_ns));
+    if (!target_.must_be_new) {
+      CO_TRY_ASSIGN(const auto source, repository.open_chain(chain));
+      CO_TRY(co_await check_backup_owner(context.location, name_, *source, tool.get_deadline()));
+    }
     CO_TRY_ASSIGN(const RestoreReport report,
                   co_await restore_chain(tool, repository, chain, target_));
-    print_restore(target_, report, prints_json);
+    print_restore(target_, report, context.options.prints_json);
     co_return check_no_damage(report.damaged_bytes);
   }
 
@@ -171,25 +177,49 @@ class RestoreLostVolumes : public RepositoryRestoreCommand {
                            "Restore the volumes of its retired partitions on this server");
   }
 
-  Task<Result<>> run_restore(Tool& tool, const Repository& repository, int64_t time_ns,
-                             bool prints_json) override {
+  Task<Result<>> run_restore(Context& context, Tool& tool, const Repository& repository,
+                             int64_t time_ns) override {
     if (options_.shard.index >= options_.shard.count) {
       co_return make_error(ErrorCode::kInvalidArgument,
                            "--shard-index must be less than --shard-count");
     }
     options_.time_ns = time_ns;
-    if (kRestoresCell) CO_TRY(co_await restore_database(tool, repository, time_ns));
-    CO_TRY_ASSIGN(const RecoveryReport report,
+    if (kRestoresCell) CO_TRY(co_await restore_database(context, tool, repository));
+    CO_TRY_ASSIGN(RecoveryReport report,
                   co_await restore_lost_volumes(tool, repository, options_,
                                                 make_progress_callback("Volumes")));
+    for (const pb::VolumeEntry& entry : purged_entries_) {
+      report.failures.push_back(
+          {entry.name(), "it was removed after --date; `cellfs backup restore` brings it back"});
+    }
     print_result({{"restored_count", report.restored_count},
                   {"failed_count", report.failures.size()},
                   {"failures", to_json(report.failures)}},
-                 prints_json);
+                 context.options.prints_json);
     co_return check_no_problems(report.failures.size(), "volumes that are not restored");
   }
 
-  RecoveryOptions options_{.releases_volumes = kRestoresCell};
+  Task<Result<>> restore_database(Context& context, Tool& tool, const Repository& repository) {
+    CO_TRY_ASSIGN(pb::DatabaseExport database, read_database(repository, options_.time_ns));
+    CO_TRY_ASSIGN(purged_entries_, co_await erase_purged_volumes(tool, repository, database));
+    for (const pb::VolumeEntry& entry : database.volumes()) {
+      if (!entry.replicas().empty() && (entry.release() != 0 || entry.exported_incarnation() != 0))
+        options_.replicated_volume_ids.insert(entry.id());
+      // The import would assign the volume to another server, and the restore would supersede it.
+      if (!tool.find_server(entry.server()) &&
+          std::ranges::count(context.config.servers, entry.server(), &ServerAddresses::name) > 0) {
+        co_return make_error(ErrorCode::kUnavailable,
+                             "{} has not registered, and may hold a newer copy of volume {}: start "
+                             "it, or remove it from [[servers]] in {}",
+                             entry.server(), entry.name(), context.options.config_file.string());
+      }
+    }
+    co_return co_await client::import_database(context.location, std::move(database),
+                                               tool.get_deadline(1h));
+  }
+
+  RecoveryOptions options_;
+  std::vector<pb::VolumeEntry> purged_entries_;
 };
 
 const Registration<DumpVolume> kDump("volume dump", "Write a snapshot of a volume to a file",

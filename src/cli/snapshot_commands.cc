@@ -4,6 +4,7 @@
 #include "base/units.h"
 #include "cli/file_server_calls.h"
 #include "cli/volume_calls.h"
+#include "proto/file.pb.h"
 
 namespace cellfs::cli {
 namespace {
@@ -94,14 +95,24 @@ class TakeSnapshot : public SnapshotCommand {
 };
 
 class ListSnapshots : public SnapshotCommand {
+  // Anyone with access to a volume can ask while it serves, and an operator also while it does not.
+  static Task<Result<google::protobuf::RepeatedPtrField<pb::Snapshot>>> fetch_snapshots(
+      Tool& tool, const pb::VolumeEntry& entry) {
+    pb::GetVolumeInfo::Request request;
+    request.mutable_header()->mutable_view()->set_volume_id(entry.id());
+    request.mutable_header()->mutable_view()->set_kind(pb::VIEW_KIND_SNAPSHOT);
+    const auto local = co_await fetch_local_volume(tool, entry.server(), entry);
+    if (local && !local->has_handed_off_to()) co_return local->snapshots();
+    if (!local && local.error().code != ErrorCode::kAccessDenied)
+      co_return std::unexpected(local.error());
+    CO_TRY_ASSIGN(const auto info, co_await tool.call<pb::GetVolumeInfo>(entry.server(), request));
+    co_return info.snapshots();
+  }
+
   Task<Result<>> run_on_volume(Context& context, Tool& tool, pb::VolumeEntry entry) override {
-    CO_TRY_ASSIGN(auto volume, co_await fetch_local_volume(tool, entry.server(), entry));
-    if (volume.has_handed_off_to()) {
-      CO_TRY_ASSIGN(volume,
-                    co_await fetch_local_volume(tool, volume.handed_off_to().server(), entry));
-    }
+    CO_TRY_ASSIGN(const auto snapshots, co_await fetch_snapshots(tool, entry));
     Json rows = Json::array();
-    for (const pb::Snapshot& snapshot : volume.snapshots()) {
+    for (const pb::Snapshot& snapshot : snapshots) {
       for (const std::string& label : snapshot.labels()) {
         const size_t separator = label.find('/');
         if (separator == std::string::npos && label != kBackupLabel && label != "repair") continue;
@@ -198,6 +209,7 @@ class RollBackVolume : public CellCommand {
     request.set_volume_id(entry.id());
     request.set_kind(pb::JOB_KIND_RELEASE);
     request.set_source_release(release);
+    if (!release_) request.set_expected_release(entry.release());
     CO_TRY_ASSIGN(const pb::JobCompletion completion, co_await run_job(context, request));
     print_result({{"name", name_}, {"release", completion.release()}, {"source_release", release}},
                  context.options.prints_json);

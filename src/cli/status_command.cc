@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kSurveyTimeout = 1500ms;
 constexpr Duration kDefaultWaitTimeout = 2min;
 constexpr Duration kWaitInterval = 200ms;
+constexpr Duration kMaxJobIdleTime = 30s;
 constexpr size_t kMaxRowCount = 15;
 constexpr size_t kMaxNameCount = 4;
 
@@ -97,6 +98,26 @@ Json describe_nightly_run(const std::string& name, const pb::NightlyStatus& nigh
           {"bytes_written", report.bytes_written()}};
 }
 
+// Names the first few jobs that have transferred nothing for kMaxJobIdleTime.
+void add_stalled_jobs(const pb::ListJobs::Reply& jobs, const auto& add_problem) {
+  size_t count = 0;
+  for (int index = 0; index < jobs.volumes_size(); ++index) {
+    const pb::Job& job = jobs.volumes(index).job();
+    const Duration idle_time = get_idle_time(job, jobs.progress(index));
+    if (idle_time < kMaxJobIdleTime || ++count > kMaxNameCount) continue;
+    add_problem(fmt::format("job {} ({} of {}) has made no progress for {} s", job.id(),
+                            shorten_enum_name(pb::JobKind_Name(job.kind())),
+                            jobs.volumes(index).name(), idle_time / 1s),
+                fmt::format("check {}{}, or run `cellfs {}`", job.server(),
+                            job.target_server().empty() ? "" : " and " + job.target_server(),
+                            job.is_cancel_requested() ? "server restart " + job.server()
+                                                      : fmt::format("job cancel {}", job.id())));
+  }
+  if (count <= kMaxNameCount) return;
+  add_problem(fmt::format("{} more jobs make no progress", count - kMaxNameCount),
+              "see `cellfs job list`");
+}
+
 // A problem that several nodes report appears once.
 Json describe_problems(const CellSurvey& survey) {
   Json problems = Json::array();
@@ -114,6 +135,7 @@ Json describe_problems(const CellSurvey& survey) {
     find_or_add("there is no root volume",
                 "start a new cell's first file server, or run `cellfs volume create root.cell`");
   }
+  if (survey.jobs) add_stalled_jobs(*survey.jobs, find_or_add);
   for (const auto& [name, node] : survey.nodes) {
     for (const pb::Problem& problem : node.status.problems()) {
       find_or_add(problem.description(), problem.remedy())["nodes"].push_back(name);

@@ -1,8 +1,8 @@
 // The commands that issue and revoke tokens.
 #include "auth/token.h"
 #include "cli/context.h"
-#include "client/identity_calls.h"
-#include "client/token_renewal.h"
+#include "location_client/identity_calls.h"
+#include "location_client/token_renewal.h"
 
 namespace cellfs::cli {
 namespace {

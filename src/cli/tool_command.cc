@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/daemon.h"
+#include "maintenance/repository.h"
 
 namespace cellfs::cli {
 
@@ -12,6 +13,12 @@ Task<Result<>> ToolCommand::run(Context& context) {
                          context.get_deadline(kUnlimitedTimeout));
   CO_TRY(co_await tool.load_servers());
   co_return co_await run_tool(context, tool);
+}
+
+Result<std::unique_ptr<maintenance::Repository>> open_repository(const GlobalOptions& options,
+                                                                 const Path& directory,
+                                                                 bool may_create) {
+  return maintenance::Repository::open(directory, may_create, options.timeout.value_or(1min));
 }
 
 maintenance::ProgressCallback make_progress_callback(std::string label) {

@@ -5,6 +5,10 @@
 #include "cli/output.h"
 #include "maintenance/sweep.h"
 
+namespace cellfs::maintenance {
+class Repository;
+}
+
 namespace cellfs::cli {
 
 class ToolCommand : public CellCommand {
@@ -18,6 +22,11 @@ class ToolCommand : public CellCommand {
  private:
   std::string tool_name_;
 };
+
+// Waits for other processes' locks until --timeout, or for a minute.
+Result<std::unique_ptr<maintenance::Repository>> open_repository(const GlobalOptions& options,
+                                                                 const Path& directory,
+                                                                 bool may_create = false);
 
 // The bar disappears with the last copy of the result.
 maintenance::ProgressCallback make_progress_callback(std::string label);

@@ -1,10 +1,12 @@
 // cellfs user import. Every step accepts what an earlier run has created, so it can be run again.
 #include <map>
 
+#include "auth/acl.h"
 #include "cli/account_file.h"
 #include "cli/bulk_outcome.h"
 #include "cli/file_context.h"
-#include "client/identity_calls.h"
+#include "cli/roster.h"
+#include "location_client/identity_calls.h"
 
 namespace cellfs::cli {
 namespace {
@@ -22,14 +24,18 @@ class AccountImport {
     for (const Account& account : accounts) rows_.push_back({.account = account});
   }
 
-  Task<Result<>> run(client::InodeAddress home_directory) {
+  Task<Result<>> run(client::InodeAddress home_directory, const RosterChanges& changes) {
     CO_TRY(co_await create_users());
     co_await add_memberships();
+    CO_TRY(co_await remove_unlisted_members(context_.cell, changes, deadline_));
+    size_t removed_count = 0;
+    for (const auto& [group, members] : changes) removed_count += members.removed_users.size();
     co_await create_volumes();
     co_await create_mount_points(home_directory);
     print_result({{"account_count", rows_.size()},
                   {"created_user_count", created_user_count_},
                   {"created_volume_count", created_volume_count_},
+                  {"removed_membership_count", removed_count},
                   {"failed_count", rows_.size() - list_pending_rows().size()}},
                  context_.cell.options.prints_json);
     BulkOutcome outcome;
@@ -181,6 +187,35 @@ class AccountImport {
   size_t created_volume_count_ = 0;
 };
 
+// The directory is about to list every user. One that is in use already keeps the ACL that it has.
+Task<Result<>> exclude_anonymous_clients(FileContext& context, client::InodeAddress directory) {
+  pb::ListDirectory::Request list_request;
+  list_request.set_directory(std::to_underlying(directory.inode));
+  list_request.set_max_entries(1);
+  CO_TRY_ASSIGN(const auto listing, co_await context.client.read<pb::ListDirectory>(
+                                        directory.view, list_request, context.options));
+  if (!listing.entries().empty()) co_return {};
+  pb::GetAcl::Request get_request;
+  get_request.set_directory(list_request.directory());
+  CO_TRY_ASSIGN(const auto current, co_await context.client.read<pb::GetAcl>(
+                                        directory.view, get_request, context.options));
+  std::map<PrincipalId, auth::Rights> rights;
+  for (const pb::AclEntry& entry : current.acl().entries()) {
+    if (!entry.is_negative()) rights[PrincipalId{entry.principal()}] = entry.rights();
+  }
+  if (rights[auth::kAnyUserGroup] == 0) co_return {};
+  rights[auth::kAuthenticatedUsersGroup] |= std::exchange(rights[auth::kAnyUserGroup], 0);
+  pb::SetAcl::Request request;
+  request.set_directory(list_request.directory());
+  for (const PrincipalId group : {auth::kAnyUserGroup, auth::kAuthenticatedUsersGroup}) {
+    pb::AclEntry& entry = *request.mutable_changes()->add_entries();
+    entry.set_principal(std::to_underlying(group));
+    entry.set_rights(rights[group]);
+  }
+  CO_TRY(co_await context.client.mutate<pb::SetAcl>(directory.view, request, context.options));
+  co_return {};
+}
+
 class ImportUsers : public FileCommand {
   void add_arguments(Arguments& arguments) override {
     arguments.add_required(
@@ -189,12 +224,20 @@ class ImportUsers : public FileCommand {
     arguments.add_optional("--home-directory", home_directory_,
                            "Gets the mount points; default root.cell:/users");
     arguments.add_size("--quota", default_quota_bytes_, "For rows without one; default 10G");
-    arguments.add_flag("--dry-run", is_dry_run_, "Only show how the file is read");
+    arguments.add_flag("--split-groups-at-spaces", splits_groups_at_spaces_,
+                       "Read 'physics year1' as two groups");
+    arguments.add_flag("--sync-groups", syncs_groups_,
+                       "Also remove from the file's groups the users that it does not list");
+    arguments.add_optional("--group", other_groups_,
+                           "With --sync-groups: also this group, even if no row names it");
+    arguments.add_flag("--dry-run", is_dry_run_,
+                       "Only show how the file is read, or what --sync-groups would change");
   }
 
   Result<std::vector<Account>> load_accounts() const {
     TRY_ASSIGN(const std::string text, read_text_file(path_));
-    TRY_ASSIGN(AccountFile file, name_argument(parse_account_file(text), path_.string()));
+    TRY_ASSIGN(AccountFile file,
+               name_argument(parse_account_file(text, splits_groups_at_spaces_), path_.string()));
     for (const std::string& heading : file.ignored_columns) {
       fmt::print(stderr, "warning: ignoring the column '{}'\n", escape_text(heading));
     }
@@ -217,10 +260,31 @@ class ImportUsers : public FileCommand {
     return rows;
   }
 
+  static Json describe_changes(const RosterChanges& changes) {
+    Json rows = Json::array();
+    for (const auto& [group, members] : changes) {
+      const auto add_rows = [&](const char* change, const auto& users) {
+        for (const std::string& user : users) {
+          rows.push_back({{"group", group}, {"change", change}, {"user", user}});
+        }
+      };
+      add_rows("add", members.added_users);
+      add_rows("remove", members.removed_users);
+    }
+    return rows;
+  }
+
   Task<Result<>> run_on_files(FileContext& context) override {
     CO_TRY_ASSIGN(const std::vector<Account> accounts, load_accounts());
+    RosterChanges changes;
+    if (syncs_groups_) {
+      CO_TRY_ASSIGN(changes, co_await compare_roster(context.cell, accounts, other_groups_));
+    } else if (!other_groups_.empty()) {
+      co_return make_error(ErrorCode::kInvalidArgument, "--group needs --sync-groups");
+    }
     if (is_dry_run_) {
-      print_result(describe_accounts(accounts), context.cell.options.prints_json);
+      print_result(syncs_groups_ ? describe_changes(changes) : describe_accounts(accounts),
+                   context.cell.options.prints_json);
       co_return {};
     }
     CO_TRY_ASSIGN(const CellPath path, co_await context.parse_path(home_directory_));
@@ -229,12 +293,16 @@ class ImportUsers : public FileCommand {
                                             client::MissingDirectories::kCreate),
                       home_directory_));
     CO_TRY_ASSIGN(const auto directory, co_await context.resolve_directory(home_directory_));
-    co_return co_await AccountImport(context, accounts).run(directory);
+    CO_TRY(co_await exclude_anonymous_clients(context, directory));
+    co_return co_await AccountImport(context, accounts).run(directory, changes);
   }
 
   Path path_;
   std::string home_directory_ = "root.cell:/users";
   std::optional<uint64_t> default_quota_bytes_;
+  bool splits_groups_at_spaces_ = false;
+  std::vector<std::string> other_groups_;
+  bool syncs_groups_ = false;
   bool is_dry_run_ = false;
 };
 

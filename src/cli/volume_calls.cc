@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "base/repeated_field.h"
+#include "cli/name_change.h"
 #include "cli/output.h"
 
 namespace cellfs::cli {
@@ -10,7 +11,6 @@ namespace {
 
 using client::Consistency;
 
-constexpr Duration kServerTimeout = 60s;
 constexpr Duration kSwitchTimeout = 2s;
 constexpr Duration kSwitchPollInterval = 1ms;
 constexpr Duration kProgressInterval = 500ms;
@@ -75,6 +75,11 @@ Task<Result<pb::JobCompletion>> run_job(Context& context, pb::StartJob::Request 
   CO_TRY_ASSIGN(const pb::Job job, co_await start_job_in_turn(context, request));
   CO_TRY_ASSIGN(const pb::JobCompletion completion, co_await watch_job(context, job));
   if (job.kind() == pb::JOB_KIND_RELEASE) co_await wait_for_switch(context, completion);
+  if (job.kind() == pb::JOB_KIND_RELEASE && completion.release() == 1) {
+    pb::VolumeEntry volume;
+    volume.set_id(completion.volume_id());
+    CO_TRY(co_await await_name_change(context, std::move(volume), NameChange::kFirstRelease));
+  }
   co_return completion;
 }
 
@@ -83,7 +88,7 @@ Task<Result<pb::JobCompletion>> watch_job(Context& context, pb::Job job) {
   TimePoint advance_time = Clock::now();
   while (true) {
     const TimePoint deadline =
-        context.get_deadline(advance_time - context.start_time + kServerTimeout);
+        context.get_deadline(advance_time - context.start_time + kServerOutageTimeout);
     const TimePoint poll_deadline = std::min(deadline, Clock::now() + kProgressInterval);
     const auto completions = co_await context.location.wait_for_jobs({job.id()}, poll_deadline);
     if (completions) {
@@ -96,6 +101,11 @@ Task<Result<pb::JobCompletion>> watch_job(Context& context, pb::Job job) {
     }
     if (co_await show_job_progress(context, job, bar)) advance_time = Clock::now();
   }
+}
+
+Duration get_idle_time(const pb::Job& job, const pb::JobProgress& progress) {
+  const int64_t change_time_ns = std::max(job.start_time_ns(), progress.change_time_ns());
+  return Duration(std::max<int64_t>(get_wall_time_ns() - change_time_ns, 0));
 }
 
 std::string shorten_enum_name(const std::string& name) {

@@ -5,6 +5,9 @@
 
 namespace cellfs::cli {
 
+// Without --timeout, a command stops watching work whose server has been down for this long.
+inline constexpr Duration kServerOutageTimeout = 60s;
+
 // The current entry. Needs a majority, as the change that follows does.
 Task<Result<pb::VolumeEntry>> find_volume(Context& context, std::string name);
 
@@ -39,5 +42,8 @@ Task<Result<typename Method::Reply>> read_page(Context& context,
     return context.location.read<Method>(request, context.get_deadline());
   });
 }
+
+// Since the job started or last transferred data.
+Duration get_idle_time(const pb::Job& job, const pb::JobProgress& progress);
 
 }  // namespace cellfs::cli

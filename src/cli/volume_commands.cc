@@ -1,16 +1,16 @@
 // The commands that change a volume's entry or start its jobs.
 #include <nlohmann/json.hpp>
 
-#include "base/retention.h"
-#include "base/units.h"
 #include "cli/bulk_outcome.h"
+#include "cli/name_change.h"
+#include "cli/standby_calls.h"
 #include "cli/volume_calls.h"
-#include "client/identity_calls.h"
+#include "cli/volume_command.h"
+#include "location_client/identity_calls.h"
+#include "proto/standby.pb.h"
 
 namespace cellfs::cli {
 namespace {
-
-uint32_t saturate_count(uint64_t count) { return std::min<uint64_t>(count, UINT32_MAX); }
 
 class SettingsOptions {
  public:
@@ -67,29 +67,6 @@ class CreateVolumes : public CellCommand {
   SettingsOptions settings_;
 };
 
-// A command whose first argument names a volume.
-class VolumeCommand : public CellCommand {
-  virtual void add_volume_arguments(Arguments& /*arguments*/) {}
-  // Returns what to print after the volume's name.
-  virtual Task<Result<Json>> change_volume(Context& context, const pb::VolumeEntry& volume) = 0;
-
-  void add_arguments(Arguments& arguments) final {
-    arguments.add_required("NAME", name_, "The volume");
-    add_volume_arguments(arguments);
-  }
-
-  Task<Result<>> run(Context& context) final {
-    CO_TRY_ASSIGN(const pb::VolumeEntry volume, co_await find_volume(context, name_));
-    CO_TRY_ASSIGN(const Json details, co_await change_volume(context, volume));
-    Json result = {{"name", name_}};
-    result.update(details);
-    print_result(result, context.options.prints_json);
-    co_return {};
-  }
-
-  std::string name_;
-};
-
 Task<Result<pb::VolumeEntry>> update_volume(Context& context, const pb::VolumeEntry& volume,
                                             pb::UpdateVolume::Request request) {
   request.set_volume_id(volume.id());
@@ -114,7 +91,8 @@ class RenameVolume : public VolumeCommand {
   Task<Result<Json>> change_volume(Context& context, const pb::VolumeEntry& volume) override {
     pb::UpdateVolume::Request request;
     request.set_name(new_name_);
-    CO_TRY(co_await update_volume(context, volume, request));
+    CO_TRY_ASSIGN(const pb::VolumeEntry renamed, co_await update_volume(context, volume, request));
+    CO_TRY(co_await await_name_change(context, renamed, NameChange::kNameRemoved));
     co_return Json{{"name", new_name_}};
   }
 
@@ -186,6 +164,53 @@ class RemoveReplica : public VolumeCommand {
   std::vector<std::string> servers_;
 };
 
+class AddStandby : public VolumeCommand {
+  void add_volume_arguments(Arguments& arguments) override {
+    arguments.add_optional("NODE", server_, "The file server; default: automatic placement");
+  }
+
+  Task<Result<Json>> change_volume(Context& context, const pb::VolumeEntry& volume) override {
+    CO_TRY_ASSIGN(const std::string server, co_await add_standby(context, volume.id(), server_));
+    co_return Json{{"standby", server}};
+  }
+
+  std::string server_;
+};
+
+class RemoveStandby : public VolumeCommand {
+  Task<Result<Json>> change_volume(Context& context, const pb::VolumeEntry& volume) override {
+    pb::SetStandby::Request request;
+    request.set_volume_id(volume.id());
+    request.set_is_removal(true);
+    CO_TRY(co_await context.location.write<pb::SetStandby>(request, context.get_deadline()));
+    co_return Json{{"standby", nullptr}};
+  }
+};
+
+// Off by default, because a standby doubles a volume's storage. Turn it on where a server's failure
+// must neither stop users nor lose their writes. See journal/standby.md.
+class SetStandbyDefault : public CellCommand {
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_optional(
+        "STATE", state_,
+        "on or off; default: show it. Off in a new cell, because a standby doubles the storage");
+  }
+
+  Task<Result<>> run(Context& context) override {
+    if (!state_.empty() && state_ != "on" && state_ != "off")
+      co_return make_error(ErrorCode::kInvalidArgument, "STATE is '{}': expected on or off",
+                           state_);
+    pb::SetStandbyDefault::Request request;
+    if (!state_.empty()) request.set_is_enabled(state_ == "on");
+    CO_TRY_ASSIGN(const auto reply, co_await context.location.write<pb::SetStandbyDefault>(
+                                        request, context.get_deadline()));
+    print_result({{"default_standby", reply.is_enabled()}}, context.options.prints_json);
+    co_return {};
+  }
+
+  std::string state_;
+};
+
 class ReleaseVolume : public VolumeCommand {
   Task<Result<Json>> change_volume(Context& context, const pb::VolumeEntry& volume) override {
     pb::StartJob::Request request;
@@ -217,91 +242,6 @@ class MoveVolume : public VolumeCommand {
   std::string server_;
 };
 
-class RemoveVolume : public VolumeCommand {
-  void add_volume_arguments(Arguments& arguments) override {
-    arguments.add_optional("--retain", retention_, "How long `volume undelete` works; default 7d");
-    arguments.add_flag("--purge", purges_, "Free the space now; this cannot be undone");
-  }
-
-  Task<Result<Json>> change_volume(Context& context, const pb::VolumeEntry& volume) override {
-    pb::RemoveVolume::Request request;
-    request.set_volume_id(volume.id());
-    if (!purges_)
-      request.set_retention_s(
-          saturate_count(std::chrono::ceil<std::chrono::seconds>(retention_).count()));
-    CO_TRY_ASSIGN(const auto reply, co_await context.location.write<pb::RemoveVolume>(
-                                        request, context.get_deadline()));
-    if (reply.volume().has_job()) CO_TRY(co_await watch_job(context, reply.volume().job()));
-    co_return Json{{"retained_until", format_wall_time(reply.volume().purge_time_ns())}};
-  }
-
-  Duration retention_ = kRemovedVolumeRetention;
-  bool purges_ = false;
-};
-
-// The removed volumes that have `name` as their name or ID, in the order of their creation.
-Task<Result<std::vector<pb::VolumeEntry>>> find_removed_volumes(Context& context,
-                                                                const std::string& name) {
-  pb::ListVolumes::Request request;
-  request.set_requires_linearizable(true);
-  request.set_selects_removed(true);
-  CO_TRY_ASSIGN(auto volumes,
-                co_await context.location.list_volumes(request, context.get_deadline()));
-  std::erase_if(volumes, [&](const pb::VolumeEntry& volume) {
-    return volume.name() != name && std::to_string(volume.id()) != name;
-  });
-  if (volumes.empty()) {
-    co_return make_error(ErrorCode::kNoSuchVolume, "no removed volume {} is retained", name);
-  }
-  std::ranges::sort(volumes, {}, &pb::VolumeEntry::id);
-  co_return volumes;
-}
-
-class UndeleteVolume : public CellCommand {
-  void add_arguments(Arguments& arguments) override {
-    arguments.add_required("NAME", name_, "An ID, or a name: the newest volume of that name");
-    arguments.add_optional("--as", new_name_, "Another name");
-  }
-
-  Task<Result<>> run(Context& context) override {
-    CO_TRY_ASSIGN(const auto volumes, co_await find_removed_volumes(context, name_));
-    pb::UndeleteVolume::Request request;
-    request.set_volume_id(volumes.back().id());
-    request.set_name(new_name_);
-    CO_TRY_ASSIGN(const auto reply, co_await context.location.write<pb::UndeleteVolume>(
-                                        request, context.get_deadline()));
-    print_result({{"id", reply.volume().id()}, {"name", reply.volume().name()}},
-                 context.options.prints_json);
-    co_return {};
-  }
-
-  std::string name_;
-  std::string new_name_;
-};
-
-class PurgeVolume : public CellCommand {
-  void add_arguments(Arguments& arguments) override {
-    arguments.add_required("NAME", name_, "The name or ID of a removed volume");
-  }
-
-  Task<Result<>> run(Context& context) override {
-    CO_TRY_ASSIGN(const auto volumes, co_await find_removed_volumes(context, name_));
-    if (volumes.size() > 1) {
-      co_return make_error(
-          ErrorCode::kConflict,
-          "{} removed volumes are named {}: give an ID from `cellfs volume list --removed`",
-          volumes.size(), name_);
-    }
-    pb::StartJob::Request request;
-    request.set_volume_id(volumes.front().id());
-    request.set_kind(pb::JOB_KIND_REMOVE);
-    CO_TRY(co_await run_job(context, request));
-    co_return {};
-  }
-
-  std::string name_;
-};
-
 const Registration<CreateVolumes> kCreate(
     "volume create", "Create volumes", "cellfs volume create user.alice --quota 10G --owner alice");
 const Registration<RenameVolume> kRename("volume rename", "Rename a volume",
@@ -313,17 +253,20 @@ const Registration<AddReplica> kAddReplica("volume add-replica", "Add read-only 
                                            "cellfs volume add-replica sw.python file-1 file-2");
 const Registration<RemoveReplica> kRemoveReplica("volume remove-replica", "Remove read-only copies",
                                                  "cellfs volume remove-replica sw.python file-2");
+const Registration<AddStandby> kAddStandby(
+    "volume add-standby", "Keep a synchronous second copy that takes over after a failure",
+    "cellfs volume add-standby user.alice");
+const Registration<RemoveStandby> kRemoveStandby("volume remove-standby",
+                                                 "Remove a volume's standby",
+                                                 "cellfs volume remove-standby user.alice");
+const Registration<SetStandbyDefault> kDefaultStandby("volume default-standby",
+                                                      "Choose whether new volumes get a standby",
+                                                      "cellfs volume default-standby off");
 const Registration<ReleaseVolume> kRelease("volume release",
                                            "Publish a volume to its read-only copies",
                                            "cellfs volume release sw.python");
 const Registration<MoveVolume> kMove("volume move", "Move a volume while it is in use",
                                      "cellfs volume move user.alice file-3");
-const Registration<RemoveVolume> kRemove("volume remove", "Remove a volume, with 7 days to undo it",
-                                         "cellfs volume remove user.alice");
-const Registration<UndeleteVolume> kUndelete("volume undelete", "Undo `volume remove`",
-                                             "cellfs volume undelete user.alice");
-const Registration<PurgeVolume> kPurge("volume purge", "Free a removed volume's space now",
-                                       "cellfs volume purge user.alice");
 
 }  // namespace
 }  // namespace cellfs::cli

@@ -3,9 +3,9 @@
 
 #include "base/repeated_field.h"
 #include "base/units.h"
-#include "cli/output.h"
+#include "cli/file_server_calls.h"
 #include "cli/volume_calls.h"
-#include "client/identity_calls.h"
+#include "location_client/identity_calls.h"
 #include "proto/maintenance.pb.h"
 
 namespace cellfs::cli {
@@ -99,9 +99,16 @@ class ShowVolume : public CellCommand {
     result["file_count"] = local ? Json(local->file_count()) : Json();
     result["job"] = entry.has_job() ? Json(entry.job().id()) : Json();
     result["is_linearizable"] = location.freshness().is_linearizable();
+    result["standby"] = nullptr;
+    if (entry.has_standby()) {
+      result["standby"] = {{"server", entry.standby().server()},
+                           {"is_in_sync", entry.standby().is_in_sync()}};
+    }
     Json& replicas = result["replicas"] = Json::array();
     for (const pb::ReplicaEntry& replica : entry.replicas()) {
-      replicas.push_back({{"server", replica.server()}, {"release", replica.release()}});
+      replicas.push_back({{"server", replica.server()},
+                          {"release", replica.release()},
+                          {"is_temporary", replica.is_temporary()}});
     }
     co_return result;
   }
@@ -109,11 +116,65 @@ class ShowVolume : public CellCommand {
   std::string name_;
 };
 
+// Adds columns to `rows`, which describe `entries`. Those of an unreachable server stay empty, and
+// the error is then kOutcomeUnknown.
+class UsageColumns {
+ public:
+  explicit UsageColumns(Context& context)
+      : context_(context),
+        tool_("list", context.location, context.credentials,
+              Clock::now() + context.options.timeout.value_or(3 * kListingTimeout)) {}
+
+  Task<Result<>> add_columns(const std::vector<pb::VolumeEntry>& entries, Json& rows) {
+    CO_TRY(co_await tool_.load_servers());
+    const Result<> result =
+        co_await visit_file_servers(tool_, "", std::bind_front(&UsageColumns::read_server, this));
+    std::vector<int32_t> owners;
+    owners.reserve(entries.size());
+    for (const pb::VolumeEntry& entry : entries) owners.push_back(entry.settings().owner());
+    const auto names = co_await client::get_principal_names(context_.location, owners,
+                                                            context_.get_deadline(5min));
+    for (size_t index = 0; index < entries.size(); ++index) {
+      const pb::VolumeEntry& entry = entries[index];
+      const auto local = volumes_.find({entry.id(), entry.server()});
+      const bool is_known = local != volumes_.end();
+      const int64_t use_time_ns = use_times_ns_[entry.id()];
+      rows[index].update(
+          {{"owner", names[index]},
+           {"used_bytes", is_known ? Json(local->second.used_bytes()) : Json()},
+           {"quota_bytes", entry.settings().quota_bytes()},
+           {"file_count", is_known ? Json(local->second.file_count()) : Json()},
+           {"last_use",
+            is_known && use_time_ns != 0 ? Json(format_wall_time(use_time_ns)) : Json()}});
+    }
+    co_return result;
+  }
+
+ private:
+  Task<Result<>> read_server(std::string server) {
+    CO_TRY_ASSIGN(auto volumes, co_await tool_.list_volumes(server, {}));
+    for (pb::LocalVolume& volume : volumes) {
+      int64_t& use_time_ns = use_times_ns_[volume.id()];
+      use_time_ns = std::max(use_time_ns, volume.last_use_time_ns());
+      if (volume.is_replica() || volume.state() == pb::VOLUME_STATE_OFFLINE) continue;
+      volume.clear_snapshots();
+      volumes_[{volume.id(), server}] = volume;
+    }
+    co_return {};
+  }
+
+  Context& context_;
+  maintenance::Tool tool_;
+  std::map<std::pair<uint64_t, std::string>, pb::LocalVolume> volumes_;  // By ID and server.
+  std::map<uint64_t, int64_t> use_times_ns_;                             // Of any copy.
+};
+
 class ListVolumes : public CellCommand {
   void add_arguments(Arguments& arguments) override {
     arguments.add_optional("--server", server_, "Only those with data on this file server");
     arguments.add_flag("--removed", selects_removed_,
                        "Those that `volume undelete` can bring back");
+    arguments.add_flag("--usage", shows_usage_, "Also show owner, size, quota and last use");
   }
 
   Task<Result<>> run(Context& context) override {
@@ -127,15 +188,22 @@ class ListVolumes : public CellCommand {
     Json result = Json::array();
     for (const pb::VolumeEntry& entry : entries) {
       Json& row = result.emplace_back(describe_entry(entry));
-      row["replica_count"] = entry.replicas_size();
+      row["replica_count"] =
+          std::ranges::count(entry.replicas(), false, &pb::ReplicaEntry::is_temporary);
+      row["standby_state"] = nullptr;
+      if (entry.has_standby())
+        row["standby_state"] = entry.standby().is_in_sync() ? "in_sync" : "out_of_sync";
       if (selects_removed_) row["retained_until"] = format_wall_time(entry.purge_time_ns());
     }
+    Result<> outcome;
+    if (shows_usage_) outcome = co_await UsageColumns(context).add_columns(entries, result);
     print_result(result, context.options.prints_json);
-    co_return {};
+    co_return outcome;
   }
 
   std::string server_;
   bool selects_removed_ = false;
+  bool shows_usage_ = false;
 };
 
 const Registration<ShowVolume> kShow("volume show", "Show a volume's servers, state and usage",

@@ -1,1 +1,1 @@
-cellfs_add_library(client cellfs_rpc cellfs_stream)
+cellfs_add_library(client cellfs_location_client cellfs_stream)

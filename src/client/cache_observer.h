@@ -26,9 +26,6 @@ class CacheObserver {
   // restart, a move, a restore, a change of rights or a mutation with an unknown outcome.
   virtual Task<> invalidate(pb::Invalidation invalidation) = 0;
 
-  // The lease of a read-write volume with an OpenFile expired because it could not be renewed.
-  virtual void handle_lease_expiry(VolumeId volume) = 0;
-
   // While this task runs, the client serves the old release, with a past cache_expiry for the
   // changed inodes and their entries. The task ends when no earlier result for them is cached.
   // `change` stays valid until then.

@@ -1,7 +1,12 @@
 #include "client/calls.h"
 
+#include <algorithm>
 #include <charconv>
+#include <tuple>
 
+#include "base/log.h"
+#include "base/request_retention.h"
+#include "client/failover_watch.h"
 #include "client/views.h"
 
 namespace cellfs::client {
@@ -12,6 +17,10 @@ constexpr Duration kOfflineTimeout = 3s;
 // The least time between location lookups that errors cause.
 constexpr Duration kMisroutedLookupInterval = 100ms;
 constexpr Duration kUnreachableLookupInterval = 2s;
+// A server that answers only pings must not keep a call after its volume is served elsewhere.
+constexpr Duration kAttemptTimeout = 60s;
+constexpr Duration kWaitLogDelay = 5s;
+constexpr Duration kWaitLogInterval = 5min;
 
 ServerState& get_primary_server(ClientState& client, VolumeState& volume) {
   if (volume.primary_server == nullptr ||
@@ -41,7 +50,77 @@ bool is_execution_error(ErrorCode code) {
   }
 }
 
+// The first attempt of a mutation that went unanswered, and so may have been executed.
+struct UnansweredAttempt {
+  TimePoint send_time;
+  int32_t user = 0;
+};
+
+// Fails if the server might execute a new attempt although it has executed `attempt`.
+Result<> check_duplicate_detection(const ClientState& client, const UnansweredAttempt& attempt,
+                                   TimePoint now) {
+  const Duration retention =
+      client.options.waits_for_offline_volumes ? kLongRequestRetention : kRequestRetention;
+  if (now - attempt.send_time > retention - retention / 10) {
+    return make_error(ErrorCode::kTimeout, "the server no longer has the request ID");
+  }
+  if (client.user == attempt.user) return {};
+  return make_error(ErrorCode::kUnauthenticated, "the token is now another user's");
+}
+
+// Returns whether the call can be sent, which must happen before the next suspension.
+Task<bool> wait_for_credit(ServerState& server, const Call& call, const CallOptions& options) {
+  struct Reservation : Waiter {
+    using Waiter::Waiter;
+    bool has_credit = false;
+  };
+  const auto reservation =
+      std::make_shared<Reservation>(server.channel.get_loop(), options.cancellation);
+  reserve_credit(
+      server, call, options,
+      [weak_reservation = std::weak_ptr(reservation)](const Result<std::string_view>& result) {
+        const auto reservation = weak_reservation.lock();
+        if (!reservation) return;
+        reservation->has_credit = result.has_value();
+        reservation->wake();
+      });
+  co_await reservation->wait_until(TimePoint::max());
+  co_return reservation->has_credit;
+}
+
 }  // namespace
+
+TimePoint get_deadline(const ClientState& client, const VolumeState& volume,
+                       const CallOptions& options) {
+  TimePoint deadline = options.deadline;
+  if (options.stall_timeout == 0s) return deadline;
+  for (const auto& server : client.servers) {
+    const bool is_replica = volume.view.kind == pb::VIEW_KIND_RELEASE &&
+                            std::ranges::count(volume.location->replicas, server->endpoint) > 0;
+    if (!is_replica && server->endpoint != volume.location->server) continue;
+    const TimePoint activity_time =
+        std::max(server->channel.get_progress_time(),
+                 options.extends_deadline_while_busy ? server->busy_time : TimePoint{});
+    deadline = std::max(deadline, activity_time + options.stall_timeout);
+  }
+  return deadline;
+}
+
+Task<Result<>> await_result(ClientState& client, const VolumeState& volume, SharedResult result,
+                            CallOptions options) {
+  while (true) {
+    const Result<> outcome = co_await result.wait(client.loop, options);
+    if (result.has_result() || is_cancelled(options)) co_return outcome;
+    options.deadline = get_deadline(client, volume, options);
+    if (Clock::now() >= options.deadline) co_return outcome;
+  }
+}
+
+Task<Result<>> Client::await_result(View view, SharedResult result, CallOptions options) {
+  state_->set_default_deadline(options);
+  const auto volume = get_volume(*state_, view).shared_from_this();
+  co_return co_await client::await_result(*state_, *volume, std::move(result), options);
+}
 
 ErrorKind classify_error(const Error& error) {
   switch (error.code) {
@@ -88,6 +167,7 @@ Result<> RetrySchedule::check_progress(TimePoint now) {
       (first_offline_time_ && now - *first_offline_time_ >= kOfflineTimeout) ||
       (last_error_ && last_error_->code == ErrorCode::kNoSuchVolume &&
        volume_.location->is_removed);
+  if (now >= options_.deadline) options_.deadline = get_deadline(client_, volume_, options_);
   if (now < options_.deadline && !is_volume_gone) return {};
   Error error = last_error_.value_or(
       Error{.code = ErrorCode::kTimeout, .message = "no server answered in time"});
@@ -98,21 +178,31 @@ Result<> RetrySchedule::check_progress(TimePoint now) {
   return add_context(std::move(error), "volume " + volume_.location->name);
 }
 
-void RetrySchedule::extend_deadline(TimePoint now) {
-  if (options_.extends_deadline_while_busy) options_.deadline = now + client_.options.timeout;
+void RetrySchedule::log_wait(const Error& error, TimePoint now) {
+  if (!client_.options.waits_for_offline_volumes) return;
+  first_error_time_ = first_error_time_.value_or(now);
+  if (now < std::max(*first_error_time_ + kWaitLogDelay, volume_.next_wait_log_time)) return;
+  volume_.next_wait_log_time = now + kWaitLogInterval;
+  log_warning("calls to volume {} are waiting: {}", volume_.location->name, error.message);
 }
 
-TimePoint RetrySchedule::record_error(ServerState& server, Error error, TimePoint now) {
+TimePoint RetrySchedule::record_error(ServerState& server, Error error, TimePoint now,
+                                      bool has_other_copy) {
+  log_wait(error, now);
   const ErrorKind kind = classify_error(error);
   bool skips_backoff = false;
   if (kind == ErrorKind::kBusy) {
-    extend_deadline(now);
-    // A BusyQueue limits these retries.
+    server.busy_time = now;
+    if (client_.has_cache()) volume_.busy_server = &server;
+    // Credits limit these retries.
     skips_backoff = error.code == ErrorCode::kBusy && error.retry_delay > 0ms &&
                     volume_.view.kind != pb::VIEW_KIND_RELEASE;
   } else if (kind == ErrorKind::kMisrouted) {
     skips_backoff = update_route(server, error) && !last_error_;
-  } else if (kind == ErrorKind::kUnreachable) {
+    if (!has_other_copy)
+      client_.locations->start_refresh(volume_.view.volume, kMisroutedLookupInterval);
+  } else if (kind == ErrorKind::kUnreachable && !has_other_copy) {
+    skips_backoff = error.retry_delay > 0ms;  // The channel has its own.
     client_.locations->start_refresh(volume_.view.volume, kUnreachableLookupInterval);
   }
 
@@ -127,6 +217,10 @@ TimePoint RetrySchedule::record_error(ServerState& server, Error error, TimePoin
 
   Duration delay = error.retry_delay;
   if (!skips_backoff) delay = std::max(delay, backoff_.compute_next_delay(client_.random));
+  if (kind == ErrorKind::kUnreachable && volume_.location->standby &&
+      volume_.view.kind != pb::VIEW_KIND_RELEASE) {
+    delay = std::min(delay, FailoverWatch::kLookupInterval);
+  }
   // Only call_primary knows whether an unanswered attempt matters.
   if (error.code == ErrorCode::kOutcomeUnknown) error.code = ErrorCode::kTimeout;
   last_error_ = std::move(error);
@@ -144,7 +238,6 @@ bool RetrySchedule::update_route(const ServerState& server, const Error& error) 
     std::from_chars(error.detail.data(), error.detail.data() + error.detail.size(), incarnation);
     if (incarnation > volume_.view.incarnation) adopt_incarnation(client_, volume_, incarnation);
   }
-  client_.locations->start_refresh(volume_.view.volume, kMisroutedLookupInterval);
   return false;
 }
 
@@ -155,11 +248,21 @@ void start_attempt(ClientState& client, ServerState& server, const pb::MethodDec
     ++options.trace->call_count;
     options.trace->server = server.endpoint.name;
   }
+  const TimePoint deadline = std::min(options.deadline, Clock::now() + kAttemptTimeout);
   if (const auto& intercept_call = client.options.call_interceptor) {
-    intercept_call(server.channel, method, request, options.deadline, std::move(on_reply));
+    intercept_call(server.channel, method, request, deadline, std::move(on_reply));
   } else {
-    server.channel.start_call(method, request, options.deadline, std::move(on_reply));
+    server.channel.start_call(method, request, deadline, std::move(on_reply));
   }
+}
+
+void reserve_credit(ServerState& server, const Call& call, const CallOptions& options,
+                    rpc::Channel::ReplyCallback on_credit) {
+  // It ends early enough for another busy result to extend the operation's deadline.
+  const TimePoint now = Clock::now();
+  server.channel.reserve_credit(call.method, call.request,
+                                now + std::min((options.deadline - now) / 2, kAttemptTimeout),
+                                std::move(on_credit));
 }
 
 Result<> parse_reply(Result<std::string_view> payload, rpc::Message& reply) {
@@ -200,53 +303,54 @@ Task<Result<Attempt>> call_primary(ClientState& client, VolumeState& volume, con
                                    const CallOptions& initial_options) {
   RetrySchedule schedule(client, volume, initial_options);
   const CallOptions& options = schedule.get_options();
-  const uint32_t user_change_count = client.user_change_count;
-  bool may_have_executed = false;
-  bool is_retry = false;
-  BusyQueue* releasing_queue = nullptr;  // Has just given this call its turn.
+  FailoverWatch failover_watch(client, volume);
+  std::optional<UnansweredAttempt> unanswered;
   Result<> result;
+  const auto awaits_login = [&] {
+    return !result && client.needs_login(result.error(), options.login_wait);
+  };
+  if (volume.location->standby && has_failed_over(get_primary_server(client, volume))) {
+    std::ignore = co_await client.locations->refresh_location(
+        volume.view.volume,
+        {.deadline = std::min(options.deadline, Clock::now() + FailoverWatch::kLookupInterval)});
+  }
   while (true) {
+    if (awaits_login()) {
+      schedule.log_wait(result.error(), Clock::now());
+      co_await sleep_until(client.loop,
+                           std::min(Clock::now() + kLoginPollInterval, options.deadline),
+                           options.cancellation);
+    }
     const TimePoint send_time = Clock::now();
     result = schedule.check_progress(send_time);
-    // A server does not recognize another user's request ID as a duplicate.
-    if (may_have_executed && client.user_change_count != user_change_count) {
-      result = make_error(ErrorCode::kUnauthenticated, "the token is now another user's");
-    }
+    if (result && unanswered) result = check_duplicate_detection(client, *unanswered, send_time);
     ServerState& server = get_primary_server(client, volume);
+    failover_watch.set_server(server);
     const PendingCall pending_call(server.pending_call_count);
     if (result) result = pending_call.check_limit(client);
-    BusyQueue& queue = call.is_mutation ? server.mutation_queue : server.read_queue;
-    const bool has_turn = result && releasing_queue == &queue;
-    if (releasing_queue != nullptr && !has_turn) releasing_queue->yield_turn();
-    releasing_queue = nullptr;
+    if (awaits_login()) continue;
     if (!result) break;
 
-    if (!has_turn && call.method.call_class() == pb::CALL_CLASS_USER &&
-        !queue.try_pass(send_time)) {
-      if (co_await queue.wait_for_turn(options, is_retry)) releasing_queue = &queue;
-      schedule.extend_deadline(Clock::now());
-      continue;
-    }
+    const int32_t user = client.user;
     result = co_await call_server(client, server, call, options);
-    if (!result && result.error().code == ErrorCode::kBusy) {
-      queue.record_refusal(Clock::now(), result.error().retry_delay);
-    } else {
-      queue.record_answer();
-    }
-    if (result) co_return Attempt{&server, send_time, may_have_executed};
-    if (client.reload_token_after(result.error())) continue;
+    if (result) co_return Attempt{&server, send_time, unanswered.has_value()};
+    if (client.has_new_token(result.error(), send_time) || awaits_login()) continue;
     if (classify_error(result.error()) == ErrorKind::kFinal) {
       result = std::unexpected(attribute_disk_error(server, std::move(result).error()));
       break;
     }
-    may_have_executed |= call.is_mutation && result.error().code == ErrorCode::kOutcomeUnknown;
+    if (call.is_mutation && result.error().code == ErrorCode::kOutcomeUnknown && !unanswered) {
+      unanswered = {send_time, user};
+    }
     if (is_cancelled(options)) continue;
-    is_retry = true;
 
     const TimePoint retry_time = schedule.record_error(server, result.error(), Clock::now());
+    if (result.error().detail == rpc::Channel::kNoCreditDetail &&
+        co_await wait_for_credit(server, call, options))
+      continue;
     co_await sleep_until(client.loop, std::min(retry_time, options.deadline), options.cancellation);
   }
-  if (may_have_executed && !is_execution_error(result.error().code)) {
+  if (unanswered && !is_execution_error(result.error().code)) {
     co_return make_error(ErrorCode::kOutcomeUnknown, "the change may have been executed: {}",
                          result.error().message);
   }

@@ -5,6 +5,8 @@
 
 namespace cellfs::client {
 
+inline constexpr Duration kLoginPollInterval = 1s;
+
 struct Call {
   const pb::MethodDeclaration& method;
   const rpc::Message& request;
@@ -42,6 +44,13 @@ ErrorKind classify_error(const Error& error);
 // Adds the name of `server` to an error of its disk.
 Error attribute_disk_error(const ServerState& server, Error error);
 
+// options.deadline, extended for the activity of the volume's servers.
+TimePoint get_deadline(const ClientState& client, const VolumeState& volume,
+                       const CallOptions& options);
+// SharedResult::wait until that deadline.
+Task<Result<>> await_result(ClientState& client, const VolumeState& volume, SharedResult result,
+                            CallOptions options);
+
 // Counts an operation against ClientOptions::max_pending_calls while it lives.
 class PendingCall {
  public:
@@ -66,11 +75,13 @@ class RetrySchedule {
 
   // Fails once the operation must end: cancelled, past its deadline, or for an old incarnation.
   Result<> check_progress(TimePoint now);
-  // The server is busy, so it is alive.
-  void extend_deadline(TimePoint now);
   const CallOptions& get_options() const { return options_; }
-  // Learns what it can from `error`, and returns when `server` may be asked again.
-  TimePoint record_error(ServerState& server, Error error, TimePoint now);
+  // Learns what it can from `error`, and returns when `server` may be asked again. A call that
+  // `has_other_copy` to try does not look the volume up, since thousands of readers would at once.
+  TimePoint record_error(ServerState& server, Error error, TimePoint now,
+                         bool has_other_copy = false);
+  // Tells a mount's user, now and then, why the operation has been waiting for long.
+  void log_wait(const Error& error, TimePoint now);
 
  private:
   // True if the call can go to a new destination at once.
@@ -82,6 +93,7 @@ class RetrySchedule {
   uint64_t incarnation_;
   Backoff backoff_;
   std::optional<Error> last_error_;
+  std::optional<TimePoint> first_error_time_;
   std::optional<TimePoint> first_offline_time_;  // Of an uninterrupted series.
 };
 
@@ -89,6 +101,9 @@ class RetrySchedule {
 void start_attempt(ClientState& client, ServerState& server, const pb::MethodDeclaration& method,
                    const rpc::Message& request, const CallOptions& options,
                    rpc::Channel::ReplyCallback on_reply);
+// Channel::reserve_credit, for an attempt that was refused for lack of credit.
+void reserve_credit(ServerState& server, const Call& call, const CallOptions& options,
+                    rpc::Channel::ReplyCallback on_credit);
 Result<> parse_reply(Result<std::string_view> payload, rpc::Message& reply);
 
 // Makes one attempt.
@@ -102,6 +117,10 @@ Task<Result<Attempt>> call_primary(ClientState& client, VolumeState& volume, con
 // The same for the read-only copies.
 Task<Result<Attempt>> call_replicas(ClientState& client, VolumeState& volume, const Call& call,
                                     const CallOptions& options);
+
+// Adopts what a reply of `server` says about its load and about the volume's copies.
+void apply_routing_hints(ClientState& client, VolumeState& volume, ServerState& server,
+                         const pb::ReadReplyHeader& header);
 
 // Makes one attempt on every server that can hold the volume's releases, and ignores the answers.
 void send_to_all_copies(ClientState& client, const VolumeState& volume,

@@ -4,6 +4,7 @@
 #include "base/checksum.h"
 #include "base/random.h"
 #include "client/coherence.h"
+#include "client/open_files.h"
 #include "client/state.h"
 
 #include <boost/algorithm/string/trim.hpp>
@@ -13,6 +14,7 @@ namespace {
 
 constexpr Duration kTokenCheckInterval = 1s;
 constexpr Duration kReceiptTimeout = 60s;
+constexpr Duration kMaxClockSkew = 5min;  // A server may see a token expire this much earlier.
 
 int32_t get_token_user(std::string_view token) {
   return auth::decode_token(token).value_or(pb::TokenClaims()).user();
@@ -32,10 +34,11 @@ void present_receipts(ServerState& server) {
 ServerState::ServerState(ClientState& client, const Endpoint& server)
     : endpoint(server),
       preference(compute_checksum(server.name, std::to_underlying(client.session))),
-      read_queue(client.loop),
-      mutation_queue(client.loop),
       channel(client.loop, client.credentials, server, client.session) {
   channel.set_notification_handler([&client, this](uint32_t method_id, std::string_view payload) {
+    if (method_id == rpc::get_declaration<pb::QueryOpenFiles>().id()) {
+      return answer_open_file_query(client, payload);
+    }
     handle_notification(client, *this, method_id, payload);
   });
   health.record_disconnect();
@@ -47,10 +50,11 @@ ServerState::ServerState(ClientState& client, const Endpoint& server)
     std::uniform_int_distribution<Duration::rep> delays(0, kMaxReconnectDelay.count());
     health.record_disconnect(Clock::now() + Duration(delays(client.random)));
     lease.record_disconnect();
+    verify_epoch(client, *this);
   });
 }
 
-ClientState::ClientState(rpc::EventLoop& loop, rpc::Credentials credentials,
+ClientState::ClientState(EventLoop& loop, rpc::Credentials credentials,
                          std::shared_ptr<LocationCache> locations, ClientOptions options)
     : loop(loop),
       credentials(std::move(credentials)),
@@ -58,6 +62,7 @@ ClientState::ClientState(rpc::EventLoop& loop, rpc::Credentials credentials,
       options(std::move(options)),
       session(SessionId{generate_random_id()}),
       random(std::to_underlying(session)),
+      user(get_token_user(this->credentials.token)),
       cache(this->options.cache_bytes) {}
 
 ServerState& ClientState::get_server(const Endpoint& endpoint) {
@@ -70,7 +75,18 @@ ServerState& ClientState::get_server(const Endpoint& endpoint) {
 void ClientState::set_default_deadline(CallOptions& call_options) const {
   if (call_options.deadline != TimePoint{}) return;
   call_options.deadline = Clock::now() + options.timeout;
+  call_options.stall_timeout = options.timeout;
   call_options.extends_deadline_while_busy = options.waits_for_offline_volumes;
+}
+
+bool ClientState::needs_login(const Error& error, LoginWait wait) const {
+  if (wait == LoginWait::kNever || (wait == LoginWait::kAfterExpiry && is_logged_out()))
+    return false;
+  if (error.code == ErrorCode::kAccessDenied) return is_logged_out();
+  if (error.code != ErrorCode::kUnauthenticated) return false;
+  const auto claims = auth::decode_token(credentials.token);
+  return claims ? claims->expiry_time_ns() < get_wall_time_ns() + kMaxClockSkew.count()
+                : is_logged_out();
 }
 
 bool ClientState::reload_token() {
@@ -80,8 +96,11 @@ bool ClientState::reload_token() {
   // A removed file is a logout. While the file is unreadable or half written, the old token stays.
   const bool is_logout = !text && text.error().code == ErrorCode::kNotFound;
   if (token == credentials.token || !(is_logout || auth::decode_token(token))) return false;
-  if (get_token_user(token) != get_token_user(credentials.token)) ++user_change_count;
+  if (const int32_t new_user = get_token_user(token); std::exchange(user, new_user) != new_user) {
+    user_change_time = Clock::now();
+  }
   credentials.token = token;
+  token_change_time = Clock::now();
   locations->get_location_client().set_token(token);
   // Calls that fail inside set_token can add servers.
   for (size_t index = 0; index < servers.size(); ++index) servers[index]->channel.set_token(token);
@@ -91,9 +110,9 @@ bool ClientState::reload_token() {
   return true;
 }
 
-bool ClientState::reload_token_after(const Error& error) {
+bool ClientState::has_new_token(const Error& error, TimePoint send_time) {
   return (error.code == ErrorCode::kUnauthenticated || error.code == ErrorCode::kAccessDenied) &&
-         reload_token();
+         (reload_token() || token_change_time >= send_time);
 }
 
 void ClientState::poll_token_file(TimePoint now) {
@@ -107,10 +126,10 @@ void ClientState::spawn_background(Task<> task) {
 }
 
 CallOptions ClientState::make_background_options(Duration timeout) {
-  return {.deadline = Clock::now() + timeout, .cancellation = &shutdown};
+  return {.deadline = Clock::now() + timeout, .cancellation = &shutdown, .stall_timeout = timeout};
 }
 
-Client::Client(rpc::EventLoop& loop, rpc::Credentials credentials,
+Client::Client(EventLoop& loop, rpc::Credentials credentials,
                std::shared_ptr<LocationCache> locations, ClientOptions options)
     : state_(std::make_shared<ClientState>(loop, std::move(credentials), std::move(locations),
                                            std::move(options))) {}
@@ -127,10 +146,14 @@ std::vector<rpc::Channel*> Client::list_channels() const {
   return channels;
 }
 
+bool Client::needs_login(const Error& error) const {
+  return state_->needs_login(error, LoginWait::kAfterExpiryOrLogout);
+}
+
 size_t Client::get_view_count() const { return state_->volumes.size(); }
 
 LocationCache& Client::get_locations() const { return *state_->locations; }
 
-rpc::EventLoop& Client::get_loop() const { return state_->loop; }
+EventLoop& Client::get_loop() const { return state_->loop; }
 
 }  // namespace cellfs::client

@@ -1,4 +1,4 @@
-// File access for one user. See docs/client.md.
+// File access for one user. See docs/internals/client.md.
 #pragma once
 
 #include <functional>
@@ -11,22 +11,24 @@
 #include "client/cache_observer.h"
 #include "client/location_cache.h"
 #include "client/types.h"
-#include "rpc/channel.h"
+#include "rpc/client/channel.h"
 
 namespace cellfs::client {
 
 class DiskCache;
+class SharedResult;
 struct ClientState;
 
 struct ClientOptions {
-  Duration timeout = 60s;  // Of an operation without a deadline, retries included.
+  // Of an operation without a deadline, retries included. It restarts while a transfer progresses.
+  Duration timeout = 60s;
   // The memory cache's budget. 0: no cache and no callbacks, so every operation is a call.
   size_t cache_bytes = 256 * kMiB;
   // Calls in progress to one server, or to all read-only copies, those waiting to retry included.
   // More fail with kBusy.
   size_t max_pending_calls = 16384;
   // Whether operations also wait for a volume that is offline, needs repair or cannot be located,
-  // and restart their timeout at each busy reply.
+  // restart their timeout at each busy reply, and may be resent for kLongRequestRetention.
   bool waits_for_offline_volumes = false;
   // Read-ahead, and the attributes and small files of directories that are in use.
   bool prefetches = false;
@@ -54,16 +56,21 @@ using OpenFile = std::shared_ptr<struct OpenInode>;
 // operation must end before the Client is destroyed, in an earlier callback of the loop.
 class Client {
  public:
-  Client(rpc::EventLoop& loop, rpc::Credentials credentials,
-         std::shared_ptr<LocationCache> locations, ClientOptions options = {});
+  Client(EventLoop& loop, rpc::Credentials credentials, std::shared_ptr<LocationCache> locations,
+         ClientOptions options = {});
   ~Client();
 
   // The current view of NAME, NAME.readonly or NAME.backup. A caller that knows the volume's ID can
-  // write View{id} or View{id, pb::VIEW_KIND_RELEASE} instead.
+  // write View{id} or View{id, pb::VIEW_KIND_RELEASE} instead. A file server confirms the name;
+  // for a release, only if a copy answers.
   Task<Result<View>> resolve_volume(std::string name, CallOptions options = {});
   // The current view that a mount point with `target` ("#NAME" or "%NAME") leads to. "#" prefers
   // the release, unless the mount point is itself in a read-write volume that has releases.
   Task<Result<View>> resolve_mount_point(View parent, std::string target, CallOptions options = {});
+  // The same from a location entry alone, which may be out of date.
+  Task<Result<View>> locate_mount_point(View parent, std::string target, CallOptions options = {});
+  // Until this time, CacheObserver hears of it before the mount point stops leading to `view`.
+  TimePoint get_mount_point_expiry(const View& parent, std::string_view target, const View& view);
 
   // Cached reads.
   Task<Result<Status>> get_status(View view, InodeId inode, CallOptions options = {});
@@ -105,6 +112,11 @@ class Client {
   Task<Result<>> await_acknowledgement(View view, std::vector<InodeId> inodes,
                                        CallOptions options = {});
 
+  // Waits for background operations on `view` as long as an operation with `options` would.
+  Task<Result<>> await_result(View view, SharedResult result, CallOptions options);
+  // Whether `error` is due to an expired token or a logout, so that a login would end it.
+  bool needs_login(const Error& error) const;
+
   // `view` is exact. Makes no call and checks nothing.
   OpenFile open_file(const View& view, InodeId inode);
   // The same, adopting the lock that CreateFile acquired and the hold on a file without a name.
@@ -112,9 +124,17 @@ class Client {
   // Locks, converts or unlocks. A conflict is kLocked, unless `waits`: then the wait has no
   // deadline and ends only by cancellation. A failed request leaves no new lock behind. After the
   // server has freed the file's locks, its reads and mutations fail with kLockLost until it is
-  // unlocked or closed.
+  // closed, or until forget_locks.
   Task<Result<>> set_lock(OpenFile file, pb::FileLock lock, bool waits, CallOptions options = {});
+  // Gives up all of the file's locks at once, while no set_lock is in progress. The task passes the
+  // release to the volume's next mutation, or makes a call of its own after `max_delay`.
+  Task<Result<>> release_locks(const OpenFile& file, Duration max_delay, CallOptions options = {});
   static bool is_lock_lost(const OpenFile& file);
+  // `handler` runs when the server has freed the file's locks. If it returns true, operations
+  // continue without them instead of failing.
+  static void set_lock_loss_handler(const OpenFile& file, std::function<bool()> handler);
+  // Stops renewing the file's locks, so that they lapse, and ends the effect of a lost lock.
+  static void forget_locks(const OpenFile& file);
 
   // Ends every callback, so that no writer waits for this client. Call it before unmounting or
   // suspending. The client stays usable.
@@ -124,7 +144,7 @@ class Client {
   std::vector<rpc::Channel*> list_channels() const;
   size_t get_view_count() const;  // Of the views for which it keeps state.
   LocationCache& get_locations() const;
-  rpc::EventLoop& get_loop() const;
+  EventLoop& get_loop() const;
 
  private:
   std::shared_ptr<ClientState> state_;

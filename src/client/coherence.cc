@@ -1,5 +1,7 @@
 #include "client/coherence.h"
 
+#include <algorithm>
+
 #include "client/calls.h"
 #include "client/open_files.h"
 #include "client/views.h"
@@ -9,6 +11,7 @@ namespace {
 
 constexpr Duration kRenewalTimeout = 5s;
 constexpr Duration kRenewalRetryDelay = 250ms;
+constexpr Duration kEpochPollInterval = 100ms;
 constexpr Duration kSurrenderTimeout = 1s;
 
 using Invalidations = google::protobuf::RepeatedPtrField<pb::Invalidation>;
@@ -32,11 +35,41 @@ Task<> end_server_callbacks(ClientState& client, const ServerState& server) {
   return wait_for_all(std::move(notifications));
 }
 
+// Reports that nothing cached in `epoch` is used any more, by the observer either.
+Task<> check_in(ClientState& client, ServerState& server, uint64_t epoch, Task<> notifications) {
+  co_await std::move(notifications);
+  if (server.lease.get_epoch() == epoch) co_return;
+  pb::RenewLease::Request request;
+  request.set_callback_epoch(epoch);
+  request.set_confirmed_sequence(UINT64_MAX);
+  pb::RenewLease::Reply reply;
+  const Call call{rpc::get_declaration<pb::RenewLease>(), request, reply};
+  // After a failure, the lease expires by itself.
+  std::ignore =
+      co_await call_server(client, server, call, client.make_background_options(kRenewalTimeout));
+}
+
+bool caches_mutable_data(const ClientState& client, const ServerState& server) {
+  return std::ranges::any_of(list_volumes(client), [&](const VolumeState* volume) {
+    return volume->callback_server == &server && volume->view.kind == pb::VIEW_KIND_READ_WRITE;
+  });
+}
+
+Task<> poll_epoch(ClientState& client, ServerState& server) {
+  while (!client.is_closed() && server.lease.may_be_inherited(Clock::now())) {
+    start_renewal(client, server);
+    co_await sleep_until(client.loop, Clock::now() + kEpochPollInterval, &client.shutdown);
+  }
+  server.is_polling_epoch = false;
+}
+
 // False if the message is from an obsolete epoch.
 bool accept_epoch(ClientState& client, ServerState& server, uint64_t epoch) {
+  const uint64_t previous_epoch = server.lease.get_epoch();
   const Lease::EpochOrder order = server.lease.observe_epoch(epoch);
   if (order == Lease::EpochOrder::kChanged) {
-    client.spawn_background(end_server_callbacks(client, server));
+    client.spawn_background(
+        check_in(client, server, previous_epoch, end_server_callbacks(client, server)));
   }
   return order != Lease::EpochOrder::kObsolete;
 }
@@ -58,7 +91,6 @@ Task<> apply_invalidation(ClientState& client, ServerState& server, uint64_t epo
     co_await end_callbacks(client, *volume);
   } else if (volume != nullptr) {
     volume->cache.invalidate_inode(inode, Clock::now());
-    if (invalidation.is_orphan()) hold_remote_orphan(client, *volume, inode);
     co_await notify_observer(client, std::move(invalidation));
   }
   server.lease.finish_invalidation(epoch, sequence);
@@ -84,6 +116,7 @@ Task<> renew_lease(ClientState& client, ServerState& server) {
   co_await sleep_until(client.loop, Clock::now(), &client.shutdown);
   // After kRenewalTimeout without an answer, no writer waits for a confirmation any more.
   CallOptions options = client.make_background_options(kRenewalTimeout);
+  Backoff backoff;
   do {
     client.poll_token_file(Clock::now());
     const pb::RenewLease::Request request = server.lease.make_renewal();
@@ -91,9 +124,13 @@ Task<> renew_lease(ClientState& client, ServerState& server) {
     const TimePoint send_time = Clock::now();
     const Call call{rpc::get_declaration<pb::RenewLease>(), request, reply};
     if (!co_await call_server(client, server, call, options)) {
-      co_await sleep_until(client.loop, Clock::now() + kRenewalRetryDelay, &client.shutdown);
+      // Writers may be waiting, and a lost connection is usually replaced at once.
+      const Duration delay =
+          std::min(backoff.compute_next_delay(client.random), kRenewalRetryDelay);
+      co_await sleep_until(client.loop, Clock::now() + delay, &client.shutdown);
       continue;
     }
+    backoff = {};
     options = client.make_background_options(kRenewalTimeout);
     if (!accept_epoch(client, server, reply.lease().callback_epoch())) continue;
     server.lease.record_renewal(request);
@@ -144,25 +181,33 @@ Task<> end_callbacks(ClientState& client, VolumeState& volume) {
   return notify_observer(client, std::move(invalidation));
 }
 
-bool accept_lease(ClientState& client, VolumeState& volume, ServerState& server,
-                  const pb::LeaseState& lease, TimePoint send_time) {
+bool extend_lease(ClientState& client, ServerState& server, const pb::LeaseState& lease,
+                  TimePoint send_time) {
   if (lease.callback_epoch() == 0 || !accept_epoch(client, server, lease.callback_epoch())) {
     return false;
   }
   server.lease.apply_grant(lease, send_time);
   if (server.lease.needs_synchronization()) start_renewal(client, server);
+  return true;
+}
+
+bool accept_lease(ClientState& client, VolumeState& volume, ServerState& server,
+                  const pb::LeaseState& lease, TimePoint send_time) {
+  if (!extend_lease(client, server, lease, send_time)) return false;
   const ServerState* previous_server = std::exchange(volume.callback_server, &server);
-  if (previous_server == nullptr || previous_server == &server) return true;
-  if (!volume.release_watch) {
+  if (previous_server != nullptr && previous_server != &server && !volume.release_watch)
     client.spawn_background(end_callbacks(client, volume));
-  } else if (const TimePoint now = Clock::now(); now >= previous_server->lease.get_expiry()) {
-    volume.cache.invalidate_all(now);  // A change of rights may have gone unreported.
-  }
   return true;
 }
 
 void maintain_lease(ClientState& client, ServerState& server, TimePoint now) {
   if (server.lease.is_half_expired(now)) start_renewal(client, server);
+}
+
+void verify_epoch(ClientState& client, ServerState& server) {
+  if (client.is_closed() || !caches_mutable_data(client, server)) return;
+  if (!std::exchange(server.is_polling_epoch, true))
+    client.spawn_background(poll_epoch(client, server));
 }
 
 void handle_notification(ClientState& client, ServerState& server, uint32_t method_id,

@@ -58,7 +58,7 @@ void remove_segment(const Path& data_path) {
 // Appends blocks to the newest of a series of segments, and deletes the oldest one to make room.
 class SegmentCache : public DiskCache {
  public:
-  SegmentCache(rpc::EventLoop& loop, Path directory, File lock, uint64_t max_bytes,
+  SegmentCache(EventLoop& loop, Path directory, File lock, uint64_t max_bytes,
                std::string_view cell_identity)
       : loop_(loop),
         directory_(std::move(directory)),
@@ -88,16 +88,15 @@ class SegmentCache : public DiskCache {
       if (block == blocks_.end()) break;
       blocks.emplace_back(key, block->second);
     }
-    const std::string data =
-        co_await rpc::run_on_pool(loop_, readers_, [&] { return read_blocks(blocks); });
+    std::string data = co_await run_on_pool(loop_, readers_, [&] { return read_blocks(blocks); });
     const size_t verified_count = (data.size() + kBlockBytes - 1) / kBlockBytes;
     if (verified_count < blocks.size()) blocks_.erase(blocks[verified_count].first.low64);
-    store_data(view, file, offset, data);  // Rewrites blocks that are about to be evicted.
+    store_data(view, file, offset, data, nullptr);  // Rewrites blocks that are about to be evicted.
     co_return data;
   }
 
   void store_data(const View& view, const pb::Attributes& file, uint64_t offset,
-                  std::string_view data) override {
+                  std::string_view data, SharedBuffer buffer) override {
     if (offset % kBlockBytes != 0 || queued_bytes_ > kMaxQueuedBytes) return;
     // A sequential read of such a file would evict most of the cache.
     if (file.size() > max_bytes_ / 2 && data.size() == kMaxIoBytes) return;
@@ -105,9 +104,12 @@ class SegmentCache : public DiskCache {
       const std::string_view block = data.substr(start, kBlockBytes);
       const BlockKey key = make_block_key(view, file, offset + start);
       const bool is_whole = block.size() == kBlockBytes || offset + data.size() == file.size();
-      if (!is_whole || !needs_block(key)) continue;
-      batch_.data.reserve(data.size() - start);
-      store_block(key, block);
+      if (!is_whole || !needs_block(key)) {
+        submit_batch();
+        continue;
+      }
+      if (!buffer) buffer = std::make_shared<const std::string>(data);
+      store_block(key, {buffer, std::string_view(*buffer).substr(start, kBlockBytes)});
     }
     submit_batch();
     evict_segments();
@@ -123,7 +125,7 @@ class SegmentCache : public DiskCache {
     const uint64_t previous = get_minimum_release(view);
     if (view.number <= previous) co_return {};
     const uint64_t key = make_volume_key(view);
-    CO_TRY(co_await rpc::run_on_pool(loop_, readers_, [&]() -> Result<> {
+    CO_TRY(co_await run_on_pool(loop_, readers_, [&]() -> Result<> {
       TRY(make_directories(directory_));
       TRY(File::open(get_release_path(key, view.number), O_WRONLY | O_CREAT));
       TRY(sync_directory(directory_));
@@ -141,10 +143,10 @@ class SegmentCache : public DiskCache {
     std::vector<uint64_t> keys;
   };
 
-  // Consecutive blocks of the current segment, which are written together.
+  // Consecutive blocks of one buffer and of the current segment, which are written together.
   struct Batch {
     std::vector<IndexRecord> records;
-    std::string data;
+    SharedSlice data;
   };
 
   Path get_path(uint64_t number, std::string_view extension) const {
@@ -227,7 +229,8 @@ class SegmentCache : public DiskCache {
     return known == blocks_.end() || is_near_eviction(known->second.segment);
   }
 
-  void store_block(BlockKey key, std::string_view data) {
+  void store_block(BlockKey key, SharedSlice block) {
+    const std::string_view data = block.bytes;
     if (segments_[current_segment_].charged_bytes >=
         std::min(max_bytes_ / kSegmentCount, kMaxSegmentBytes)) {
       submit_batch();
@@ -237,26 +240,27 @@ class SegmentCache : public DiskCache {
                              static_cast<uint32_t>(data.size())};
     append_offset_ += data.size();
     add_block({current_segment_, record});
+    if (batch_.records.empty()) batch_.data = std::move(block);
+    batch_.data.bytes = {batch_.data.bytes.data(), std::to_address(data.end())};
     batch_.records.push_back(record);
-    batch_.data.append(data);
   }
 
   void submit_batch() {
     if (batch_.records.empty()) return;
-    queued_bytes_ += batch_.data.size();
+    queued_bytes_ += batch_.data.buffer->size();
     writer_.post([this, segment = current_segment_, batch = std::exchange(batch_, {})] {
       const Result<> result = write_batch(segment, batch);
       if (!result && !std::exchange(has_logged_write_error_, true)) {
         log_warning("cannot write to the disk cache: {}", result.error().message);
       }
-      queued_bytes_ -= batch.data.size();
+      queued_bytes_ -= batch.data.buffer->size();
     });
   }
 
   // Runs on writer_.
   Result<> write_batch(uint64_t segment, const Batch& batch) const {
     TRY_ASSIGN(const File data_file, File::open(get_path(segment, ".data"), O_WRONLY | O_CREAT));
-    TRY(data_file.write_at(batch.records.front().offset, batch.data));
+    TRY(data_file.write_at(batch.records.front().offset, batch.data.bytes));
     TRY_ASSIGN(const File index_file,
                File::open(get_path(segment, ".index"), O_WRONLY | O_CREAT | O_APPEND));
     return index_file.write({reinterpret_cast<const char*>(batch.records.data()),
@@ -265,7 +269,10 @@ class SegmentCache : public DiskCache {
 
   // Runs on readers_. Stops at the first block that is unreadable or damaged.
   std::string read_blocks(const std::vector<std::pair<BlockKey, BlockLocation>>& blocks) const {
+    size_t size = 0;
+    for (const auto& [key, location] : blocks) size += location.record.length;
     std::string data;
+    data.reserve(size);
     for (const auto& [key, location] : blocks) {
       const size_t start = data.size();
       data.resize(start + location.record.length);
@@ -280,7 +287,7 @@ class SegmentCache : public DiskCache {
     return data;
   }
 
-  rpc::EventLoop& loop_;
+  EventLoop& loop_;
   const Path directory_;
   const File lock_;
   const uint64_t max_bytes_;
@@ -303,7 +310,7 @@ class SegmentCache : public DiskCache {
 
 }  // namespace
 
-Result<std::shared_ptr<DiskCache>> open_disk_cache(rpc::EventLoop& loop, const Path& directory,
+Result<std::shared_ptr<DiskCache>> open_disk_cache(EventLoop& loop, const Path& directory,
                                                    uint64_t max_bytes,
                                                    std::string_view cell_identity) {
   if (max_bytes < kMinCacheBytes) {

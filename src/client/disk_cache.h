@@ -1,4 +1,4 @@
-// File data and minimum releases on the local disk. See docs/formats/client-cache.md.
+// File data and minimum releases on the local disk. See docs/internals/formats/client-cache.md.
 #pragma once
 
 #include <memory>
@@ -7,7 +7,7 @@
 
 #include "base/file.h"
 #include "client/types.h"
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace cellfs::client {
 
@@ -24,8 +24,9 @@ class DiskCache {
   virtual Task<std::string> load_data(View view, pb::Attributes file, uint64_t offset,
                                       size_t length) = 0;
   // Stores the whole blocks in `data` in the background, unless the disk is too far behind.
+  // `buffer` is null, or equals `data` and saves a copy of it.
   virtual void store_data(const View& view, const pb::Attributes& file, uint64_t offset,
-                          std::string_view data) = 0;
+                          std::string_view data, SharedBuffer buffer) = 0;
 
   // The highest saved release of the view's volume and incarnation, or 0.
   virtual uint64_t get_minimum_release(const View& view) const = 0;
@@ -36,7 +37,7 @@ class DiskCache {
 // Creates `directory` with mode 0700 if it is missing. `cell_identity` tells cells apart, also
 // those of the same name: pass the certificate authority's PEM text. kLocked if another process
 // uses the directory.
-Result<std::shared_ptr<DiskCache>> open_disk_cache(rpc::EventLoop& loop, const Path& directory,
+Result<std::shared_ptr<DiskCache>> open_disk_cache(EventLoop& loop, const Path& directory,
                                                    uint64_t max_bytes,
                                                    std::string_view cell_identity);
 

@@ -82,15 +82,21 @@ void InodeCache::update_inode(CachedVolume& volume, const pb::FileStatus& status
     inode->rights = status.rights();
     inode->callback_time = call.start_time;
   }
-  if (!has_callback && !volume.is_immutable) inode->invalidation_time = call.end_time;
+  // A call that started later can still bring one. Otherwise a stream of writes would prevent that.
+  if (!has_callback && !volume.is_immutable) {
+    inode->invalidation_time = std::max(inode->invalidation_time, inode->callback_time);
+  }
   charge_inode(*inode);
 }
 
 void InodeCache::store_data(const CachedVolume& volume, const pb::Attributes& attributes,
-                            uint64_t offset, std::string_view data) {
+                            uint64_t offset, std::string_view data, SharedBuffer buffer) {
   CachedInode* inode = find_version(volume, attributes);
   if (inode == nullptr) return;
-  inode->data.write_range(offset, data);
+  // An extent is evicted whole.
+  const bool keeps_buffer = buffer && data.size() <= get_max_file_bytes() / 4;
+  keeps_buffer ? inode->data.add_buffer(offset, std::move(buffer))
+               : inode->data.write_range(offset, data);
   inode->data.shrink_to(get_max_file_bytes(), offset);
   charge_inode(*inode);
 }

@@ -34,6 +34,8 @@ struct CachedInode
   size_t charged_bytes = 0;
 
   // Access patterns, for prefetching.
+  bool has_unread_prefetch = false;  // Its data was requested together with a sibling's.
+  bool needs_new_listing = false;    // A release has changed it since it was listed.
   uint32_t lookup_miss_count = 0;
   uint32_t child_read_miss_count = 0;
   size_t next_child_index = 0;  // In the listing: where the last prefetch ended.
@@ -78,7 +80,7 @@ class InodeCache {
   void store_status(CachedVolume& volume, const pb::FileStatus& status, CallInterval call);
   // These do nothing unless the inode is cached at the data_version of `attributes`.
   void store_data(const CachedVolume& volume, const pb::Attributes& attributes, uint64_t offset,
-                  std::string_view data);
+                  std::string_view data, SharedBuffer buffer = nullptr);
   // Adds no blocks to a large file, which saves its writer a copy into new memory.
   void store_written_data(const CachedVolume& volume, const pb::Attributes& attributes,
                           uint64_t offset, std::string_view data);

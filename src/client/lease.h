@@ -15,6 +15,9 @@ class Lease {
   // Call it first for every message. After kChanged, every earlier callback has ended.
   EpochOrder observe_epoch(uint64_t epoch);
   void record_disconnect() { is_new_connection_ = true; }
+  uint64_t get_epoch() const { return epoch_; }
+  // Whether the lease is valid although the process that granted it may have ended.
+  bool may_be_inherited(TimePoint now) const { return is_new_connection_ && now < expiry_; }
 
   // Extends the lease, unless the reply shows an invalidation that is not applied yet.
   void apply_grant(const pb::LeaseState& state, TimePoint send_time);

@@ -9,6 +9,7 @@ namespace cellfs::client {
 namespace {
 
 constexpr Duration kLookupTimeout = 10s;
+constexpr Duration kConfirmationTimeout = 3s;
 
 Endpoint find_endpoint(const pb::LookupVolume::Reply& reply, const std::string& server_name) {
   const auto server = std::ranges::find(reply.servers(), server_name, &pb::ServerEntry::name);
@@ -19,7 +20,7 @@ Endpoint find_endpoint(const pb::LookupVolume::Reply& reply, const std::string& 
 
 struct LocationCache::Lookup : SharedResult {};
 
-LocationCache::LocationCache(rpc::EventLoop& loop, rpc::Credentials credentials,
+LocationCache::LocationCache(EventLoop& loop, rpc::Credentials credentials,
                              std::vector<Endpoint> members)
     : location_client_(loop, std::move(credentials), members) {}
 
@@ -50,6 +51,15 @@ void LocationCache::start_refresh(const Key& key, Duration max_age) {
   if (location == nullptr || location->lookup_time + max_age <= Clock::now()) start_lookup(key);
 }
 
+Task<> LocationCache::confirm_location(VolumeId id) {
+  if (is_database_unreachable_) co_return;
+  const CallOptions options{.deadline = Clock::now() + kConfirmationTimeout};
+  if (lookups_.contains(id)) std::ignore = co_await refresh_location(id, options);
+  const auto location = co_await refresh_location(id, options);
+  if (!location && location.error().code != ErrorCode::kNoSuchVolume)
+    is_database_unreachable_ = true;
+}
+
 std::shared_ptr<LocationCache::Lookup> LocationCache::start_lookup(const Key& key) {
   if (const auto pending = lookups_.find(key); pending != lookups_.end()) return pending->second;
   if (const VolumeLocation* known = find_location(key)) {
@@ -70,6 +80,7 @@ std::shared_ptr<LocationCache::Lookup> LocationCache::start_lookup(const Key& ke
 void LocationCache::finish_lookup(const Key& key, Result<pb::LookupVolume::Reply> reply) {
   const std::shared_ptr<Lookup> lookup = lookups_.extract(key).mapped();
   if (reply) {
+    is_database_unreachable_ = false;
     add_location(*reply);
     return lookup->set_result({});
   }
@@ -90,6 +101,9 @@ const VolumeLocation& LocationCache::add_location(const pb::LookupVolume::Reply&
     return location;
   }
   if (find_location(location.name) == &location) ids_by_name_.erase(location.name);
+  // The entry may be older than apply_first_release.
+  const bool is_same_cell = cell_incarnation == location.cell_incarnation;
+  const uint64_t release = std::max(entry.release(), is_same_cell ? location.release : 0);
   location = {.id = VolumeId{entry.id()},
               .name = entry.name(),
               .cell_incarnation = cell_incarnation,
@@ -97,10 +111,13 @@ const VolumeLocation& LocationCache::add_location(const pb::LookupVolume::Reply&
               .release_incarnation =
                   entry.release() > 0 ? entry.release_incarnation() : entry.incarnation(),
               .generation = entry.generation(),
-              .release = entry.release(),
+              .release = release,
               .server = find_endpoint(reply, entry.server()),
+              .replica_generation = entry.generation(),
               .lookup_time = Clock::now()};
+  if (entry.has_standby()) location.standby = find_endpoint(reply, entry.standby().server());
   for (const pb::ReplicaEntry& replica : entry.replicas()) {
+    if (replica.is_temporary() && replica.release() == 0) continue;  // It has no data yet.
     location.replicas.push_back(find_endpoint(reply, replica.server()));
   }
   ids_by_name_[location.name] = location.id;
@@ -112,6 +129,23 @@ void LocationCache::apply_redirect(VolumeId id, const pb::Redirect& redirect) {
   if (redirect.generation() < location.generation || redirect.address().empty()) return;
   location.generation = redirect.generation();
   location.server = {redirect.server(), redirect.address()};
+}
+
+void LocationCache::apply_replica_list(VolumeId id, const pb::ReplicaList& list) {
+  VolumeLocation& location = locations_.at(id);
+  if (list.generation() <= location.replica_generation) return;
+  location.replica_generation = list.generation();
+  location.replicas.clear();
+  for (const pb::ReplicaList::Replica& replica : list.replicas()) {
+    location.replicas.push_back({replica.server(), replica.address()});
+  }
+}
+
+void LocationCache::apply_first_release(VolumeId id, uint64_t release) {
+  VolumeLocation& location = locations_.at(id);
+  if (location.release != 0 || release == 0) return;
+  location.release = release;
+  start_lookup(id);  // For the list of copies. Until then, the source serves the release.
 }
 
 }  // namespace cellfs::client

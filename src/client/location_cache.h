@@ -3,15 +3,19 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <unordered_map>
 #include <variant>
 #include <vector>
 
-#include "client/location_client.h"
 #include "client/types.h"
+#include "location_client/location_client.h"
 
 namespace cellfs::client {
+
+// How soon an entry that is in use is looked up again, to notice new copies and restores.
+inline constexpr Duration kLocationRefreshInterval = 10s;
 
 struct VolumeLocation {
   uint64_t get_incarnation(pb::ViewKind kind) const {
@@ -27,8 +31,11 @@ struct VolumeLocation {
   uint64_t release = 0;            // 0: never released.
   Endpoint server;                 // Holds the read-write volume and its snapshots.
   std::vector<Endpoint> replicas;  // Hold read-only copies.
+  uint64_t replica_generation =
+      0;  // Of `replicas`. A file server's list can be newer than the rest.
   TimePoint lookup_time;
   bool is_removed = false;
+  std::optional<Endpoint> standby = {};
 };
 
 // Entries are hints. They are replaced but never expire, so known volumes work while every location
@@ -37,7 +44,7 @@ class LocationCache : public std::enable_shared_from_this<LocationCache> {
  public:
   using Key = std::variant<VolumeId, std::string>;
 
-  LocationCache(rpc::EventLoop& loop, rpc::Credentials credentials, std::vector<Endpoint> members);
+  LocationCache(EventLoop& loop, rpc::Credentials credentials, std::vector<Endpoint> members);
   ~LocationCache();
 
   // Entries live as long as the cache, and are updated in place.
@@ -48,10 +55,16 @@ class LocationCache : public std::enable_shared_from_this<LocationCache> {
   Task<Result<const VolumeLocation*>> refresh_location(Key key, CallOptions options);
   // The same in the background, unless the last lookup is more recent than `max_age`.
   void start_refresh(const Key& key, Duration max_age);
+  // Waits briefly for a lookup that starts after this call. Once such a wait has failed, it returns
+  // at once until the location database answers again.
+  Task<> confirm_location(VolumeId id);
 
-  // Both ignore a generation that is lower than the entry's.
+  // These ignore a generation that is lower than the entry's.
   const VolumeLocation& add_location(const pb::LookupVolume::Reply& reply);
   void apply_redirect(VolumeId id, const pb::Redirect& redirect);
+  void apply_replica_list(VolumeId id, const pb::ReplicaList& list);
+  // A file server has reported `release`. Only the first release changes what a name means.
+  void apply_first_release(VolumeId id, uint64_t release);
 
   LocationClient& get_location_client() { return location_client_; }
 
@@ -65,6 +78,7 @@ class LocationCache : public std::enable_shared_from_this<LocationCache> {
   std::unordered_map<VolumeId, VolumeLocation> locations_;
   std::unordered_map<std::string, VolumeId> ids_by_name_;
   std::map<Key, std::shared_ptr<Lookup>> lookups_;
+  bool is_database_unreachable_ = false;
 };
 
 }  // namespace cellfs::client

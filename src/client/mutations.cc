@@ -8,6 +8,8 @@
 namespace cellfs::client {
 namespace {
 
+constexpr Duration kFencePollInterval = 20ms;
+
 // Repeats a mutation in the cache.
 class CacheUpdate {
  public:
@@ -109,20 +111,38 @@ class CacheUpdate {
   CallInterval interval_;
 };
 
+// A later mutation can overtake an abandoned one, in the connection or in the server's queues. The
+// server refuses sequences below the watermark, so the later one waits for a higher watermark.
+bool can_fence_abandoned_mutations(const VolumeState& volume) {
+  return volume.pending_sequences.empty() ||
+         *volume.pending_sequences.begin() > volume.abandoned_sequence;
+}
+
 // Gives the mutation its request ID, and sends it until it is answered or abandoned.
 Task<Result<Attempt>> send_mutation(ClientState& client, VolumeState& volume, const Call& call,
                                     pb::MutationHeader& header, const CallOptions& options) {
+  // A retired server that reaches only an outdated location server would never redirect the client.
+  client.locations->start_refresh(volume.view.volume, kLocationRefreshInterval);
+  while (!can_fence_abandoned_mutations(volume)) {
+    co_await sleep_until(client.loop, Clock::now() + kFencePollInterval, options.cancellation);
+    CO_TRY(RetrySchedule(client, volume, options).check_progress(Clock::now()));
+  }
   const uint64_t sequence = ++client.last_sequence;
-  const auto pending = client.pending_sequences.insert(client.pending_sequences.end(), sequence);
+  const auto pending = volume.pending_sequences.insert(volume.pending_sequences.end(), sequence);
   fill_view(volume.view, *header.mutable_view());
   header.set_sequence(sequence);
-  header.set_watermark(*client.pending_sequences.begin());
+  header.set_watermark(*volume.pending_sequences.begin());
+  header.set_retains_result(client.options.waits_for_offline_volumes);
   header.set_requests_callback(client.has_cache());
-  header.set_tracks_names(client.options.observer != nullptr);
-  header.set_abandoned_sequence(client.abandoned_sequence);
+  client.fill_session_options(header);
+  const std::vector<SharedResult> releases = volume.lock_releases.take_releases(header);
   Result<Attempt> attempt = co_await call_primary(client, volume, call, options);
-  client.pending_sequences.erase(pending);
-  if (!attempt && attempt.error().code == ErrorCode::kOutcomeUnknown && client.has_cache()) {
+  volume.pending_sequences.erase(pending);
+  for (const SharedResult& release : releases)
+    release.set_result(attempt ? Result<>() : std::unexpected(attempt.error()));
+  if (attempt || attempt.error().code != ErrorCode::kOutcomeUnknown) co_return attempt;
+  volume.abandoned_sequence = std::max(volume.abandoned_sequence, sequence);
+  if (client.has_cache()) {
     client.abandoned_sequence = std::max(client.abandoned_sequence, sequence);
     client.spawn_background(end_callbacks(client, volume));
   }
@@ -201,6 +221,15 @@ Task<Result<typename Method::Reply>> Client::mutate_in_place(View view, Method::
   if (options.trace != nullptr) {
     options.trace->has_waited_for_lease |= reply.header().waited_for_lease_expiry();
   }
+  if (reply.header().is_server_isolated()) {
+    // If the volume was restored elsewhere, the change is lost and must not be acknowledged.
+    co_await client.locations->confirm_location(view.volume);
+    follow_location(client, *volume);
+    if (const Result<> current = check_incarnation(*volume, view.incarnation); !current) {
+      co_return make_error(ErrorCode::kOutcomeUnknown, "the change was executed, but {}",
+                           current.error().message);
+    }
+  }
   if (view != volume->view) co_return reply;
 
   if (accept_reply_header(client, *volume, *attempt, reply.header())) {
@@ -210,10 +239,6 @@ Task<Result<typename Method::Reply>> Client::mutate_in_place(View view, Method::
   }
   if constexpr (std::is_same_v<Method, pb::SetAcl>) {
     client.spawn_background(end_callbacks(client, *volume));
-  } else if constexpr (std::is_same_v<Method, pb::RemoveFile>) {
-    if (request.keeps_orphan()) hold_orphan(client, *volume, reply.child().attributes());
-  } else if constexpr (std::is_same_v<Method, pb::RenameFile>) {
-    if (request.keeps_orphan()) hold_orphan(client, *volume, reply.replaced().attributes());
   }
   co_return reply;
 }

@@ -1,5 +1,9 @@
 #include "client/open_files.h"
 
+#include <list>
+#include <tuple>
+#include <utility>
+
 #include "client/coherence.h"
 #include "client/prefetch.h"
 #include "client/reads.h"
@@ -19,7 +23,11 @@ struct OpenInode : std::enable_shared_from_this<OpenInode> {
   uint64_t lock_token = 0;
   TimePoint lock_expiry;  // The server keeps the locks at least until then.
   bool is_lock_lost = false;
+  std::function<bool()> lock_loss_handler;
   std::optional<SharedResult> pending_lock_call;
+  // Oldest first. Renewals cover all locks of the token, so one that failed must be repeated.
+  std::list<pb::FileLock> pending_unlocks;
+  bool is_repeating_unlocks = false;
 };
 
 namespace {
@@ -54,10 +62,12 @@ pb::RenewHolds::Request collect_holds(VolumeState& volume) {
   return request;
 }
 
-Task<Result<>> renew_holds(ClientState& client, VolumeState& volume, CallOptions options) {
+// Even without holds, the call tells a restarted or new server that this client uses the volume.
+Task<Result<>> renew_holds(ClientState& client, VolumeState& volume, CallOptions options,
+                           uint64_t answered_sequence = 0) {
   const TimePoint start_time = Clock::now();
   pb::RenewHolds::Request request = collect_holds(volume);
-  if (volume.view.kind == pb::VIEW_KIND_READ_WRITE && request.ByteSizeLong() == 0) co_return {};
+  request.set_answered_sequence(answered_sequence);
   volume.hold_renewal_time = start_time;
   pb::RenewHolds::Reply reply;
   const auto origin =
@@ -85,55 +95,36 @@ Task<Result<>> renew_holds(ClientState& client, VolumeState& volume, CallOptions
 }
 
 // A failure needs no handling: the next renewal repeats the call.
-Task<> renew_holds_in_background(ClientState& client, VolumeState& volume) {
-  std::ignore =
-      co_await renew_holds(client, volume, client.make_background_options(kHoldRenewalInterval));
+Task<> renew_holds_in_background(ClientState& client, VolumeState& volume,
+                                 uint64_t answered_sequence = 0) {
+  std::ignore = co_await renew_holds(
+      client, volume, client.make_background_options(kHoldRenewalInterval), answered_sequence);
 }
 
-// A server keeps a file that another client removes only for those who have a callback on it.
-void restore_callbacks(ClientState& client, VolumeState& volume) {
-  std::vector<InodeId> inodes;
-  for (const auto& [inode, file] : volume.open_files) {
-    const CachedInode* cached = volume.cache.peek_inode(inode);
-    const bool is_linked =
-        cached != nullptr && cached->has_callback() && cached->attributes.link_count() > 0;
-    if (!file->is_orphan && !is_linked) inodes.push_back(inode);
-  }
-  client.spawn_background(fetch_statuses(client, volume, std::move(inodes), 0));
+// Returns their quota at once, in one call for all that are closed in this turn of the loop.
+Task<> report_closed_orphans(ClientState& client, VolumeState& volume) {
+  co_await sleep_until(client.loop, Clock::now(), &client.shutdown);
+  if (!volume.closed_orphans.empty()) co_await renew_holds_in_background(client, volume);
 }
 
-// Returns when it must run again.
-TimePoint maintain_volume(ClientState& client, VolumeState& volume, TimePoint now) {
+void maintain_volume(ClientState& client, VolumeState& volume, TimePoint now) {
   if (now >= volume.hold_renewal_time + kHoldRenewalInterval || !volume.closed_orphans.empty()) {
     client.spawn_background(renew_holds_in_background(client, volume));
   }
-  if (volume.callback_server == nullptr || volume.open_files.empty()) return TimePoint::max();
-  maintain_lease(client, *volume.callback_server, now);
-  const TimePoint lease_expiry = volume.callback_server->lease.get_expiry();
-  const bool was_reported = std::exchange(volume.has_reported_lease_expiry, now >= lease_expiry);
-  if (now < lease_expiry) {
-    restore_callbacks(client, volume);
-    return lease_expiry;
+  if (volume.callback_server != nullptr && !volume.open_files.empty()) {
+    maintain_lease(client, *volume.callback_server, now);
   }
-  if (!was_reported && client.options.observer != nullptr) {
-    client.options.observer->handle_lease_expiry(volume.view.volume);
-  }
-  return TimePoint::max();
 }
 
 Task<> maintain_held_volumes(ClientState& client) {
-  TimePoint next_time = Clock::now() + kMaintenanceInterval;
   while (!client.held_volumes.empty()) {
-    co_await sleep_until(client.loop, next_time, &client.shutdown);
+    co_await sleep_until(client.loop, Clock::now() + kMaintenanceInterval, &client.shutdown);
     if (client.is_closed()) break;
     std::erase_if(client.held_volumes, [](const VolumeState* volume) {
       return volume->open_files.empty() && volume->closed_orphans.empty();
     });
     const TimePoint now = Clock::now();
-    next_time = now + kMaintenanceInterval;
-    for (VolumeState* volume : client.held_volumes) {
-      next_time = std::min(next_time, maintain_volume(client, *volume, now));
-    }
+    for (VolumeState* volume : client.held_volumes) maintain_volume(client, *volume, now);
   }
   client.is_renewing_holds = false;
 }
@@ -145,8 +136,7 @@ void hold_volume(ClientState& client, VolumeState& volume) {
   }
 }
 
-void forward_cancellation_later(rpc::Timer& timer, const CallOptions& options,
-                                Cancellation& target) {
+void forward_cancellation_later(Timer& timer, const CallOptions& options, Cancellation& target) {
   timer.start_at(Clock::now() + kLockInterruptDelay, [&] {
     is_cancelled(options) ? target.cancel() : forward_cancellation_later(timer, options, target);
   });
@@ -161,41 +151,86 @@ Task<Result<>> send_lock(Client& client, OpenInode& file, const pb::FileLock& lo
   *request.mutable_lock() = lock;
   request.mutable_header()->set_reply_when_durable(true);
   Cancellation cancellation;
-  rpc::Timer timer(client.get_loop());
+  Timer timer(client.get_loop());
   forward_cancellation_later(timer, options, cancellation);
   const TimePoint start_time = Clock::now();
-  const auto reply = co_await client.mutate<pb::SetLock>(
-      file.view, request, {options.deadline, options.trace, &cancellation});
+  CallOptions call_options = options;
+  call_options.cancellation = &cancellation;
+  const auto reply = co_await client.mutate<pb::SetLock>(file.view, request, call_options);
   if (!reply) {
     // The client no longer knows its locks on this file. Without renewals, they lapse.
     file.is_lock_lost |= reply.error().code == ErrorCode::kOutcomeUnknown && file.lock_token != 0;
     co_return std::unexpected(reply.error());
   }
-  file.lock_token = reply->lock_token();
-  if (lock.mode() != pb::LOCK_MODE_UNLOCKED) file.lock_expiry = start_time + kInitialHoldDuration;
+  const bool is_unlock = lock.mode() == pb::LOCK_MODE_UNLOCKED;
+  // The locks may have been forgotten during a repeated unlock.
+  if (!is_unlock || file.lock_token != 0) file.lock_token = reply->lock_token();
+  if (!is_unlock) file.lock_expiry = start_time + kInitialHoldDuration;
   co_return {};
 }
 
-Task<Result<>> change_lock(Client& client, OpenInode& file, const pb::FileLock& lock,
+Task<Result<>> send_pending_unlocks(Client& client, OpenInode& file, const CallOptions& options) {
+  for (; !file.pending_unlocks.empty(); file.pending_unlocks.pop_front()) {
+    if (file.lock_token != 0 && !file.is_lock_lost)
+      CO_TRY(co_await send_lock(client, file, file.pending_unlocks.front(), options));
+  }
+  co_return {};
+}
+
+// Sends the pending unlocks, and then `lock` unless it is null.
+Task<Result<>> change_lock(Client& client, OpenInode& file, const pb::FileLock* lock,
                            const CallOptions& options) {
   while (file.pending_lock_call) {
     CO_TRY(co_await file.pending_lock_call->wait(client.get_loop(), options));
   }
-  const bool is_unlock = lock.mode() == pb::LOCK_MODE_UNLOCKED;
-  if (is_unlock && (file.lock_token == 0 || file.is_lock_lost)) co_return {};
+  if (lock != nullptr && lock->mode() == pb::LOCK_MODE_UNLOCKED)
+    file.pending_unlocks.push_back(*std::exchange(lock, nullptr));
   const SharedResult call = file.pending_lock_call.emplace();
-  const Result<> result = co_await send_lock(client, file, lock, options);
+  Result<> result = co_await send_pending_unlocks(client, file, options);
+  if (result && lock != nullptr) result = co_await send_lock(client, file, *lock, options);
   file.pending_lock_call.reset();
   call.set_result({});
   co_return result;
 }
 
+Task<> repeat_unlocks(Client& client, ClientState& state, std::weak_ptr<OpenInode> weak_file) {
+  for (bool is_repeating = true; is_repeating;) {
+    co_await sleep_until(state.loop, Clock::now() + kMaintenanceInterval, &state.shutdown);
+    const OpenFile file = weak_file.lock();
+    if (!file || file->volume == nullptr || state.is_closed()) break;
+    const CallOptions options{.deadline = Clock::now() + kNoTimeout,
+                              .cancellation = &state.shutdown};
+    std::ignore = co_await change_lock(client, *file, nullptr, options);
+    is_repeating = file->is_repeating_unlocks = !file->pending_unlocks.empty();
+  }
+}
+
+Task<Result<>> send_lock_release(Client& client, std::shared_ptr<VolumeState> volume,
+                                 pb::ReleasedLocks locks, Duration max_delay, CallOptions options) {
+  if (!volume || locks.lock_token() == 0) co_return {};
+  const SharedResult mutation = volume->lock_releases.add_release(locks);
+  const CallOptions delay_options{.deadline = Clock::now() + max_delay};
+  Result<> result = co_await mutation.wait(client.get_loop(), delay_options);
+  if (!result && !volume->lock_releases.remove_release(locks.lock_token()))
+    result = co_await client.await_result(volume->view, mutation, options);
+  if (result) co_return {};
+  pb::SetLock::Request request;
+  *request.mutable_header()->add_released_locks() = locks;
+  CO_TRY(co_await client.mutate<pb::SetLock>(volume->view, std::move(request), options));
+  co_return {};
+}
+
 }  // namespace
 
 OpenInode::~OpenInode() {
-  if (client.expired() || volume == nullptr) return;
+  const std::shared_ptr<ClientState> state = client.lock();
+  if (!state || volume == nullptr) return;
   volume->open_files.erase(inode);
-  if (is_orphan) volume->closed_orphans.push_back(inode);
+  if (!is_orphan) return;
+  volume->closed_orphans.push_back(inode);
+  if (volume->closed_orphans.size() == 1 && !state->is_closed()) {
+    state->spawn_background(report_closed_orphans(*state, *volume));
+  }
 }
 
 bool has_lock(const VolumeState& volume, InodeId inode) {
@@ -230,25 +265,33 @@ Task<Result<>> await_lock_call(ClientState& client, const VolumeState& volume, I
 
 void mark_lock_lost(const VolumeState& volume, InodeId inode, uint64_t lock_token) {
   OpenInode* file = find_open_file(volume, inode);
-  if (file != nullptr && lock_token != 0 && file->lock_token == lock_token) {
+  if (file == nullptr || lock_token == 0 || file->lock_token != lock_token) return;
+  if (!file->is_lock_lost && file->lock_loss_handler && file->lock_loss_handler()) {
+    file->lock_token = 0;
+  } else {
     file->is_lock_lost = true;
   }
 }
 
-void hold_orphan(ClientState& client, VolumeState& volume, const pb::Attributes& attributes) {
-  if (attributes.inode() == 0 || attributes.link_count() > 0) return;
-  if (OpenInode* file = find_open_file(volume, InodeId{attributes.inode()})) {
-    file->is_orphan = true;
-  } else {
-    volume.closed_orphans.push_back(InodeId{attributes.inode()});
-    hold_volume(client, volume);
-  }
-}
-
-void hold_remote_orphan(ClientState& client, VolumeState& volume, InodeId inode) {
+void hold_orphan(ClientState& client, VolumeState& volume, InodeId inode) {
   OpenInode* file = find_open_file(volume, inode);
   if (file == nullptr || std::exchange(file->is_orphan, true)) return;
   client.spawn_background(renew_holds_in_background(client, volume));
+}
+
+void answer_open_file_query(ClientState& client, std::string_view payload) {
+  const auto query = rpc::Channel::parse_payload<pb::QueryOpenFiles::Request>(payload);
+  VolumeState* volume = query ? find_volume(client, {VolumeId{query->volume_id()}}) : nullptr;
+  if (volume == nullptr || client.is_closed()) return;
+  for (const uint64_t number : query->inodes()) {
+    const InodeId inode{number};
+    if (OpenInode* file = find_open_file(*volume, inode)) {
+      file->is_orphan = true;
+    } else if (volume->cache.peek_inode(inode) != nullptr) {
+      volume->cache.invalidate_inode(inode, Clock::now());  // A later open must ask the server.
+    }
+  }
+  client.spawn_background(renew_holds_in_background(client, *volume, query->sequence()));
 }
 
 void detach_open_files(VolumeState& volume) {
@@ -288,7 +331,27 @@ OpenFile Client::open_created_file(const View& view, const pb::CreateFile::Reply
   return file;
 }
 
+Task<Result<>> Client::release_locks(const OpenFile& file, Duration max_delay,
+                                     CallOptions options) {
+  pb::ReleasedLocks locks;
+  locks.set_inode(std::to_underlying(file->inode));
+  locks.set_lock_token(file->lock_token);
+  forget_locks(file);
+  return send_lock_release(*this,
+                           file->volume != nullptr ? file->volume->shared_from_this() : nullptr,
+                           std::move(locks), max_delay, options);
+}
+
 bool Client::is_lock_lost(const OpenFile& file) { return file->is_lock_lost; }
+
+void Client::set_lock_loss_handler(const OpenFile& file, std::function<bool()> handler) {
+  file->lock_loss_handler = std::move(handler);
+}
+
+void Client::forget_locks(const OpenFile& file) {
+  file->lock_token = 0;
+  file->is_lock_lost = false;
+}
 
 Task<Result<>> Client::set_lock(OpenFile file, pb::FileLock lock, bool waits, CallOptions options) {
   pb::TestLock::Request poll;
@@ -297,7 +360,9 @@ Task<Result<>> Client::set_lock(OpenFile file, pb::FileLock lock, bool waits, Ca
   poll.set_max_wait_ms(to_milliseconds(kLockPollDuration));
   while (true) {
     state_->set_default_deadline(options);
-    const Result<> result = co_await change_lock(*this, *file, lock, options);
+    const Result<> result = co_await change_lock(*this, *file, &lock, options);
+    if (!file->pending_unlocks.empty() && !std::exchange(file->is_repeating_unlocks, true))
+      state_->spawn_background(repeat_unlocks(*this, *state_, file));
     if (result || result.error().code != ErrorCode::kLocked || !waits) co_return result;
     options.deadline = Clock::now() + kLockPollDuration + state_->options.timeout;
     CO_TRY(co_await read<pb::TestLock>(file->view, poll, options));

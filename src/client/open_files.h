@@ -18,10 +18,10 @@ Task<Result<>> await_lock_call(ClientState& client, const VolumeState& volume, I
 // Does nothing if the file's token is no longer `lock_token`.
 void mark_lock_lost(const VolumeState& volume, InodeId inode, uint64_t lock_token);
 
-// This client removed a name of the inode with keeps_orphan.
-void hold_orphan(ClientState& client, VolumeState& volume, const pb::Attributes& attributes);
-// Another client removed the inode's last name.
-void hold_remote_orphan(ClientState& client, VolumeState& volume, InodeId inode);
+// The inode has no name. If it is open, asks the server to keep it.
+void hold_orphan(ClientState& client, VolumeState& volume, InodeId inode);
+// `payload` is a pb::QueryOpenFiles::Request.
+void answer_open_file_query(ClientState& client, std::string_view payload);
 
 // Forgets the open files of an incarnation that has ended.
 void detach_open_files(VolumeState& volume);

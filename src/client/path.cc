@@ -2,6 +2,8 @@
 
 #include <deque>
 
+#include "client/mount_point_trust.h"
+
 namespace cellfs::client {
 namespace {
 
@@ -26,6 +28,9 @@ Task<Result<Status>> enter_entry(Client& client, const EntryAddress& entry,
     status = co_await get_entry_status(client, entry, options);
   }
   if (!status || status->attributes.type() != pb::FILE_TYPE_MOUNT_POINT) co_return status;
+  if (const auto owner = get_unverified_owner(*status)) {
+    CO_TRY(co_await check_mount_point_owner(client, *owner, options));
+  }
   CO_TRY_ASSIGN(const View view, co_await client.resolve_mount_point(
                                      status->view, status->attributes.target(), options));
   co_return co_await client.get_status(view, kRootInode, options);
@@ -95,9 +100,10 @@ Task<Result<EntryAddress>> resolve_parent(Client& client, InodeAddress root, Pat
 Task<Result<Status>> get_entry_status(Client& client, EntryAddress entry, CallOptions options) {
   const auto [view, directory] = entry.directory;
   if (entry.name.empty()) co_return co_await client.get_status(view, directory, options);
-  CO_TRY_ASSIGN(LookupResult result,
-                co_await client.lookup_name(view, directory, entry.name, options));
-  if (result.child) co_return *std::move(result.child);
+  Result<LookupResult> result = co_await client.lookup_name(view, directory, entry.name, options);
+  if (!result)
+    co_return add_context(result.error(), fmt::format("cannot look up '{}'", entry.name));
+  if (std::optional<Status>& child = result->child) co_return *std::move(child);
   co_return make_error(ErrorCode::kNotFound, "no such file or directory: '{}'", entry.name);
 }
 

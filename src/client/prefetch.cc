@@ -13,6 +13,8 @@ namespace {
 
 constexpr Duration kPrefetchTimeout = 10s;
 constexpr size_t kMaxReadAheadBytes = 16 * kMiB;
+// A slower chunk halves the read-ahead, because the reads of other files queue behind it.
+constexpr Duration kMaxReadAheadDelay = 1s;
 // A longer sequential read reuses the memory of the blocks that it has passed, because the first
 // access to new memory costs more than the copy into it. The caller's cache has those blocks.
 constexpr size_t kMaxRetainedSequentialBytes = 6 * kMiB;
@@ -28,6 +30,11 @@ using PrefetchKey = std::pair<InodeId, uint64_t>;
 
 uint64_t get_chunk_offset(uint64_t offset) { return offset - offset % kMaxIoBytes; }
 
+bool is_congested(const VolumeState& volume, TimePoint now) {
+  return volume.last_read_server != nullptr &&
+         volume.last_read_server->health.load.is_congested(now);
+}
+
 Task<> run_prefetch(VolumeState& volume, std::vector<PrefetchKey> keys, Task<> fetch) {
   const SharedResult result;
   for (const PrefetchKey& key : keys) volume.prefetches.emplace(key, result);
@@ -39,7 +46,8 @@ Task<> run_prefetch(VolumeState& volume, std::vector<PrefetchKey> keys, Task<> f
 Task<> await_prefetch(ClientState& client, const VolumeState& volume, PrefetchKey key,
                       const CallOptions& options) {
   if (const auto prefetch = volume.prefetches.find(key); prefetch != volume.prefetches.end()) {
-    std::ignore = co_await prefetch->second.wait(client.loop, options);
+    if (options.trace != nullptr) options.trace->has_awaited_background_call = true;
+    std::ignore = co_await await_result(client, volume, prefetch->second, options);
   }
 }
 
@@ -51,10 +59,11 @@ Task<> fetch_directory(ClientState& client, VolumeState& volume, InodeId directo
 
 // One miss is a path that passes through. Doubling the threshold bounds the waste on a directory
 // that is huge or keeps changing.
-void start_listing_prefetch(ClientState& client, VolumeState& volume,
-                            const CachedInode& directory) {
+void start_listing_prefetch(ClientState& client, VolumeState& volume, CachedInode& directory) {
   const uint32_t miss_count = directory.lookup_miss_count;
-  if (miss_count < 2 || !std::has_single_bit(miss_count)) return;
+  const uint32_t min_miss_count = is_congested(volume, Clock::now()) ? 16 : 2;
+  const bool is_at_threshold = miss_count >= min_miss_count && std::has_single_bit(miss_count);
+  if (!std::exchange(directory.needs_new_listing, false) && !is_at_threshold) return;
   const InodeId id{directory.attributes.inode()};
   const size_t max_entries = std::max(kMaxPrefetchedEntries, miss_count * kEntriesPerLookupMiss);
   client.spawn_background(
@@ -97,10 +106,10 @@ Task<> load_chunk(ClientState& client, VolumeState& volume, pb::Attributes attri
                   uint64_t offset) {
   const View view = volume.view;
   const size_t length = get_chunk_offset(offset) + kMaxIoBytes - offset;
-  const std::string data =
-      co_await client.options.disk_cache->load_data(view, attributes, offset, length);
+  const auto data = std::make_shared<const std::string>(
+      co_await client.options.disk_cache->load_data(view, attributes, offset, length));
   if (volume.view.incarnation == view.incarnation) {
-    client.cache.store_data(volume.cache, attributes, offset, data);
+    client.cache.store_data(volume.cache, attributes, offset, *data, data);
   }
 }
 
@@ -110,10 +119,17 @@ Task<> fetch_chunk(ClientState& client, VolumeState& volume, InodeId inode, uint
   request.set_offset(offset);
   request.set_length(get_chunk_offset(offset) + kMaxIoBytes - offset);
   pb::ReadFile::Reply reply;
+  const TimePoint start_time = Clock::now();
   const auto origin =
       co_await send_read<pb::ReadFile>(client, volume, volume.view, request, reply,
                                        client.make_background_options(kPrefetchTimeout));
-  if (origin) store_file_data(client, volume, *origin, offset, reply);
+  if (!origin) co_return;
+  const auto data = std::make_shared<const std::string>(std::move(*reply.mutable_data()));
+  store_file_data(client, volume, *origin, reply.status(), offset, *data, data);
+  const size_t limit = std::min(volume.max_read_ahead_bytes, kMaxReadAheadBytes);
+  volume.max_read_ahead_bytes = Clock::now() - start_time > kMaxReadAheadDelay
+                                    ? std::max(limit / 2, kMaxIoBytes)
+                                    : limit + kMaxIoBytes;
 }
 
 // Starts to get the rest of the chunk that contains `offset`, from its first missing block.
@@ -154,8 +170,8 @@ std::optional<size_t> find_entry_index(std::span<const DirectoryEntry> listing, 
   return std::nullopt;
 }
 
-// From the second miss in a directory, fetches `file` with other small files there. Each further
-// miss quadruples the batch, which bounds what is wasted on a reader of only a few files.
+// From the second miss in a directory, fetches `file` with other small files there, as far
+// as the budget allows.
 void start_sibling_prefetch(ClientState& client, VolumeState& volume, const CachedInode& file) {
   const InodeId file_id{file.attributes.inode()};
   CachedInode* directory = volume.cache.peek_inode(InodeId{file.attributes.parent()});
@@ -170,19 +186,26 @@ void start_sibling_prefetch(ClientState& client, VolumeState& volume, const Cach
                        miss_count % kFullScanInterval == 2 ? listing->size() : scan_count);
   if (!file_index) return;
 
-  const size_t max_bytes = miss_count == 2 ? kMaxIoBytes / 4 : kMaxIoBytes;
+  const size_t max_bytes =
+      std::min(client.prefetch_budget.get_available_bytes(),
+               miss_count == 2 ? kMaxIoBytes / 4 : kMaxIoBytes - file.attributes.size());
   std::vector<InodeId> inodes = {file_id};
   std::vector<PrefetchKey> keys = {{file_id, 0}};
-  size_t byte_count = file.attributes.size();
+  size_t byte_count = 0;
   for (size_t step = 1; step < scan_count && inodes.size() < kInodesPerCall; ++step) {
     directory->next_child_index = (*file_index + step) % listing->size();
     const InodeId sibling = (*listing)[directory->next_child_index].inode;
     if (!is_missing_small_file(client, volume, sibling)) continue;
-    byte_count += volume.cache.peek_inode(sibling)->attributes.size();
-    if (byte_count > max_bytes) break;
+    CachedInode& cached_sibling = *volume.cache.peek_inode(sibling);
+    const size_t cost = PrefetchBudget::compute_cost(cached_sibling.attributes.size());
+    if (byte_count + cost > max_bytes) break;
+    byte_count += cost;
+    cached_sibling.has_unread_prefetch = true;
     inodes.push_back(sibling);
     keys.emplace_back(sibling, 0);
   }
+  if (byte_count == 0) return;
+  client.prefetch_budget.record_prefetch(byte_count);
   client.spawn_background(run_prefetch(
       volume, std::move(keys), fetch_statuses(client, volume, std::move(inodes), kBlockBytes)));
 }
@@ -252,8 +275,8 @@ void start_read_ahead(ClientState& client, VolumeState& volume, InodeId inode, u
       passed_bytes > kMaxRetainedSequentialBytes) {
     client.cache.evict_data(*file, end - passed_bytes, end - kMaxRetainedSequentialBytes);
   }
-  const uint64_t window =
-      std::min({4 * file->sequential_bytes, kMaxReadAheadBytes, client.options.cache_bytes / 16});
+  const uint64_t window = std::min({4 * file->sequential_bytes, kMaxReadAheadBytes,
+                                    volume.max_read_ahead_bytes, client.options.cache_bytes / 16});
   const uint64_t first = std::max(end, file->read_ahead_offset);
   const uint64_t limit = std::min(end + window, file->attributes.size());
   if (first >= limit) return;
@@ -261,6 +284,19 @@ void start_read_ahead(ClientState& client, VolumeState& volume, InodeId inode, u
   for (uint64_t next = first; next < limit; next = get_chunk_offset(next) + kMaxIoBytes) {
     start_chunk(client, volume, inode, next, /*uses_network=*/true);
   }
+}
+
+bool record_small_file_read(ClientState& client, const VolumeState& volume, InodeId inode) {
+  CachedInode* file = client.options.prefetches ? volume.cache.peek_inode(inode) : nullptr;
+  if (file == nullptr) return false;
+  const bool was_requested = std::exchange(file->has_unread_prefetch, false);
+  const bool is_missing = is_missing_small_file(client, volume, inode);
+  if (!was_requested && !is_missing) return false;
+  const TimePoint now = Clock::now();
+  client.prefetch_budget.record_read_start(now,
+                                           PrefetchBudget::compute_cost(file->attributes.size()),
+                                           !is_missing, is_congested(volume, now));
+  return true;
 }
 
 Task<> prefetch_data(ClientState& client, VolumeState& volume, InodeId inode, uint64_t offset,

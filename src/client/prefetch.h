@@ -22,6 +22,10 @@ Task<> prefetch_for_lookup(ClientState& client, VolumeState& volume, InodeId dir
 void start_read_ahead(ClientState& client, VolumeState& volume, InodeId inode, uint64_t offset,
                       size_t length);
 
+// Before every read: credits the prefetch budget if this is the first read of a small file. If it
+// returns true, the caller reports the end of the read to the budget.
+bool record_small_file_read(ClientState& client, const VolumeState& volume, InodeId inode);
+
 // After a read missed the cache: waits for read-ahead, loads the range from the disk cache, or
 // fetches a small file together with the next ones in its directory.
 Task<> prefetch_data(ClientState& client, VolumeState& volume, InodeId inode, uint64_t offset,

@@ -1,12 +1,14 @@
 #include "client/reads.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "auth/acl.h"
 #include "client/coherence.h"
 #include "client/disk_cache.h"
 #include "client/open_files.h"
 #include "client/prefetch.h"
+#include "client/shared_miss.h"
 #include "client/views.h"
 
 namespace cellfs::client {
@@ -16,6 +18,8 @@ namespace {
 constexpr Duration kFixedViewRightsLifetime = 5s;
 // How long the observer may cache a release for which no copy answers.
 constexpr Duration kDisconnectedCacheTime = 1s;
+// How long a read waits for a copy to confirm the cached rights in a release.
+constexpr Duration kRightsCheckTimeout = 1s;
 constexpr size_t kEntriesPerCall = 4096;
 // Later entries come without attributes, which would only evict the earlier ones.
 constexpr size_t kMaxEntriesWithStatus = 64 * 1024;
@@ -101,12 +105,63 @@ std::optional<Listing> find_cached_listing(ClientState& client, const VolumeStat
 
 std::optional<ReadResult> find_cached_data(ClientState& client, const VolumeState& volume,
                                            const View& view, InodeId id, uint64_t offset,
-                                           size_t length) {
+                                           size_t length, const CallOptions& options) {
   const CachedInode* file = find_permitted_inode(client, volume, view, id, auth::kReadRight);
   if (file == nullptr || file->attributes.type() != pb::FILE_TYPE_REGULAR) return std::nullopt;
+  if (options.shares_cached_data) {
+    auto slices = file->data.share_range(offset, length);
+    if (!slices) return std::nullopt;
+    return ReadResult{.status = make_cached_status(volume, *file), .slices = *std::move(slices)};
+  }
   std::optional<std::string> data = file->data.read_range(offset, length);
   if (!data) return std::nullopt;
-  return ReadResult{make_cached_status(volume, *file), *std::move(data)};
+  return ReadResult{make_cached_status(volume, *file), *std::move(data), {}};
+}
+
+Task<Result<Status>> fetch_status(ClientState& client, VolumeState& volume, View view,
+                                  InodeId inode, const CallOptions& options) {
+  pb::GetAttributes::Request request;
+  request.set_inode(std::to_underlying(inode));
+  pb::GetAttributes::Reply reply;
+  CO_TRY_ASSIGN(const ReadOrigin origin, co_await send_read<pb::GetAttributes>(
+                                             client, volume, view, request, reply, options));
+  store_status(client, volume, origin, reply.status());
+  start_revalidation(client, volume);
+  co_return take_status(volume, origin, *reply.mutable_status());
+}
+
+// Whether `inode` is of a release, and only its rights, which are this user's, are due
+// for a check.
+bool has_unconfirmed_rights(const ClientState& client, const VolumeState& volume,
+                            const CachedInode* inode) {
+  return volume.view.kind == pb::VIEW_KIND_RELEASE && inode != nullptr &&
+         inode->is_probably_current() && inode->callback_time > client.user_change_time &&
+         Clock::now() >= get_validity_end(volume, *inode);
+}
+
+// Rule 8 of proto/file.proto: if no copy confirms the rights in time, the cached ones apply.
+Task<> confirm_rights(ClientState& client, VolumeState& volume, InodeId inode,
+                      CallOptions options) {
+  if (!has_unconfirmed_rights(client, volume, volume.cache.peek_inode(inode)) ||
+      Clock::now() < volume.next_rights_check_time) {
+    co_return;
+  }
+  options.deadline = std::min(options.deadline, Clock::now() + kRightsCheckTimeout);
+  options.stall_timeout = {};
+  options.login_wait = LoginWait::kNever;
+  const auto status = co_await fetch_status(client, volume, volume.view, inode, options);
+  if (status || classify_error(status.error()) == ErrorKind::kFinal) co_return;
+  volume.next_rights_check_time = Clock::now() + kFixedViewRightsLifetime;
+}
+
+Task<> confirm_lookup_rights(ClientState& client, VolumeState& volume, InodeId directory,
+                             std::string_view name, const CallOptions& options) {
+  co_await confirm_rights(client, volume, directory, options);
+  const CachedInode* cached = find_valid_inode(client, volume, directory);
+  if (cached == nullptr) co_return;
+  if (const std::optional<InodeId> child = cached->entries.find_name(name)) {
+    co_await confirm_rights(client, volume, *child, options);
+  }
 }
 
 // Whether asking for the status first is likely to save the transfer of the range.
@@ -134,6 +189,12 @@ Task<Result<ReadResult>> fetch_data(ClientState& client, VolumeState& volume, Vi
     prefix_length = 0;
     fetch_length = length;
   }
+  const SharedMiss miss(volume, inode, offset - prefix_length, options);
+  if (miss.is_duplicate()) {
+    co_await miss.await_earlier_miss(client);
+    auto cached = find_cached_data(client, volume, view, inode, offset, length, options);
+    if (cached) co_return *std::move(cached);
+  }
   pb::ReadFile::Request request;
   request.set_inode(std::to_underlying(inode));
   request.set_offset(offset - prefix_length);
@@ -141,11 +202,22 @@ Task<Result<ReadResult>> fetch_data(ClientState& client, VolumeState& volume, Vi
   pb::ReadFile::Reply reply;
   CO_TRY_ASSIGN(const ReadOrigin origin,
                 co_await send_read<pb::ReadFile>(client, volume, view, request, reply, options));
-  store_file_data(client, volume, origin, request.offset(), reply);
+  store_file_data(client, volume, origin, reply.status(), request.offset(), reply.data());
   std::string& data = *reply.mutable_data();
   data.resize(std::min(data.size(), prefix_length + length));
   data.erase(0, prefix_length);
-  co_return ReadResult{take_status(volume, origin, *reply.mutable_status()), std::move(data)};
+  co_return ReadResult{take_status(volume, origin, *reply.mutable_status()), std::move(data), {}};
+}
+
+void fill_release_options(const ClientState& client, const VolumeState& volume, ReadCall& read) {
+  // With nothing cached there is nothing to switch, so any reply can bring a new release.
+  read.call.accepts_newer_release =
+      read.call.follows_releases && (!client.has_cache() || volume.view.number == 0);
+  read.header.set_accepts_newer_release(read.call.accepts_newer_release);
+  read.header.set_replica_generation(volume.location->replica_generation);
+  read.header.clear_expected_volume_name();
+  if (volume.release_watch && needs_release_check(client, volume.view))
+    read.header.set_expected_volume_name(volume.location->name);
 }
 
 }  // namespace
@@ -154,23 +226,20 @@ Task<Result<ReadOrigin>> send_read(ClientState& client, VolumeState& volume, Vie
                                    ReadCall read, const CallOptions& options) {
   const auto pin = volume.shared_from_this();  // For background reads.
   const bool follows_releases = view.kind == pb::VIEW_KIND_RELEASE && view.number == 0;
-  const bool requests_callback = client.has_cache() && view.kind == pb::VIEW_KIND_READ_WRITE;
-  // Without a cache there is nothing to switch, so any reply can bring a new release.
-  read.call.accepts_newer_release = follows_releases && !client.has_cache();
   read.call.follows_releases = follows_releases;
   read.call.is_for_open_file =
       view.kind == pb::VIEW_KIND_RELEASE && !follows_releases && has_open_files(client, view);
-  read.header.set_accepts_newer_release(read.call.accepts_newer_release);
-  read.header.set_requests_callback(requests_callback);
+  // In an immutable view, this renews the lease, and a lookup returns its directory.
+  read.header.set_requests_callback(client.has_cache());
   read.header.set_requires_callback(options.requires_callback);
-  read.header.set_tracks_names(client.options.observer != nullptr);
   while (true) {
     CO_TRY(check_incarnation(volume, view.incarnation));
     ReadOrigin origin{.view = volume.view};
     if (!follows_releases) origin.view.number = view.number;
     if (client.has_cache()) origin.interval.start_time = Clock::now();
     fill_view(origin.view, *read.header.mutable_view());
-    read.header.set_abandoned_sequence(client.abandoned_sequence);
+    client.fill_session_options(read.header);
+    if (view.kind == pb::VIEW_KIND_RELEASE) fill_release_options(client, volume, read);
     const auto call_volume = view.kind == pb::VIEW_KIND_RELEASE ? call_replicas : call_primary;
     Result<Attempt> attempt = co_await call_volume(client, volume, read.call, options);
 
@@ -182,17 +251,24 @@ Task<Result<ReadOrigin>> send_read(ClientState& client, VolumeState& volume, Vie
     }
     if (origin.view.incarnation != volume.view.incarnation) continue;
     const pb::ReadReplyHeader& header = read.get_reply_header(read.call.reply);
+    if (attempt) apply_routing_hints(client, volume, *attempt->server, header);
+    if (attempt && client.has_cache() && volume.release_watch)
+      apply_release_reply(client, volume, origin.interval.start_time, *attempt, header);
     if (attempt && read.call.accepts_newer_release) {
       origin.view.number = header.release();
-      volume.view.number = std::max(volume.view.number, header.release());
+      if (!client.has_cache()) volume.view.number = std::max(volume.view.number, header.release());
+      if (volume.view.number == 0) CO_TRY(co_await await_current_release(client, volume, options));
     }
     // Another operation may have shown a newer release meanwhile.
-    if (follows_releases && origin.view.number != volume.view.number) continue;
+    if (follows_releases && origin.view != volume.view) continue;
     if (!attempt) co_return std::unexpected(std::move(attempt).error());
 
     if (client.has_cache() && origin.view == volume.view) {
-      origin.is_cacheable = !requests_callback || accept_lease(client, volume, *attempt->server,
-                                                               header.lease(), attempt->send_time);
+      if (volume.cache.is_immutable)
+        extend_lease(client, *attempt->server, header.lease(), attempt->send_time);
+      origin.is_cacheable =
+          volume.cache.is_immutable ||
+          accept_lease(client, volume, *attempt->server, header.lease(), attempt->send_time);
       origin.interval.end_time = Clock::now();
     }
     co_return origin;
@@ -205,7 +281,14 @@ CachedInode* find_valid_inode(ClientState& client, const VolumeState& volume, In
   const TimePoint validity_end = get_validity_end(volume, *cached);
   if (validity_end == TimePoint::max()) return cached;
   const TimePoint now = Clock::now();
-  if (now >= validity_end) return nullptr;
+  if (now >= validity_end) {
+    // A miss would renew an expired lease too, but only after its wait for credit.
+    if (!volume.is_fixed() && cached->has_callback() && volume.callback_server->is_busy(now))
+      maintain_lease(client, *volume.callback_server, now);
+    const bool is_usable =
+        now < volume.next_rights_check_time && has_unconfirmed_rights(client, volume, cached);
+    return is_usable ? cached : nullptr;
+  }
   if (!volume.is_fixed()) maintain_lease(client, *volume.callback_server, now);
   return cached;
 }
@@ -213,22 +296,24 @@ CachedInode* find_valid_inode(ClientState& client, const VolumeState& volume, In
 void store_status(ClientState& client, VolumeState& volume, const ReadOrigin& origin,
                   const pb::FileStatus& status) {
   if (origin.is_cacheable) client.cache.store_status(volume.cache, status, origin.interval);
-  // A file that changes often has no callback, so no invalidation reports its removal.
+  // The file may have been opened after the answer to QueryOpenFiles.
   if (status.has_attributes() && status.attributes().link_count() == 0) {
-    hold_remote_orphan(client, volume, InodeId{status.attributes().inode()});
+    hold_orphan(client, volume, InodeId{status.attributes().inode()});
   }
   if (status.has_data() && client.options.disk_cache) {
-    client.options.disk_cache->store_data(origin.view, status.attributes(), 0, status.data());
+    client.options.disk_cache->store_data(origin.view, status.attributes(), 0, status.data(),
+                                          nullptr);
   }
 }
 
 void store_file_data(ClientState& client, VolumeState& volume, const ReadOrigin& origin,
-                     uint64_t offset, const pb::ReadFile::Reply& reply) {
-  const pb::Attributes& attributes = reply.status().attributes();
-  store_status(client, volume, origin, reply.status());
-  if (origin.is_cacheable) client.cache.store_data(volume.cache, attributes, offset, reply.data());
+                     const pb::FileStatus& status, uint64_t offset, std::string_view data,
+                     const SharedBuffer& buffer) {
+  const pb::Attributes& attributes = status.attributes();
+  store_status(client, volume, origin, status);
+  if (origin.is_cacheable) client.cache.store_data(volume.cache, attributes, offset, data, buffer);
   if (client.options.disk_cache) {
-    client.options.disk_cache->store_data(origin.view, attributes, offset, reply.data());
+    client.options.disk_cache->store_data(origin.view, attributes, offset, data, buffer);
   }
 }
 
@@ -293,18 +378,22 @@ TimePoint Client::get_cache_expiry(const View& view, InodeId inode) {
 }
 
 Task<Result<Status>> Client::get_status(View view, InodeId inode, CallOptions options) {
-  CO_TRY_ASSIGN(const auto volume, co_await prepare_volume(*state_, view, options));
-  if (const CachedInode* cached = find_valid_inode(*state_, *volume, inode)) {
-    co_return make_cached_status(*volume, *cached);
+  if (can_defer_release_check(*state_, view, options)) {
+    co_return co_await read_before_release_check(
+        *state_, view, options, std::bind_front(&Client::get_status, this, view, inode));
   }
-  pb::GetAttributes::Request request;
-  request.set_inode(std::to_underlying(inode));
-  pb::GetAttributes::Reply reply;
-  CO_TRY_ASSIGN(const ReadOrigin origin, co_await send_read<pb::GetAttributes>(
-                                             *state_, *volume, view, request, reply, options));
-  store_status(*state_, *volume, origin, reply.status());
-  start_revalidation(*state_, *volume);
-  co_return take_status(*volume, origin, *reply.mutable_status());
+  CO_TRY_ASSIGN(const auto volume, co_await prepare_volume(*state_, view, options));
+  if (state_->has_cache() && volume->cache.is_immutable)
+    co_await confirm_rights(*state_, *volume, inode, options);
+  const CachedInode* cached = find_permitted_inode(*state_, *volume, view, inode, 0);
+  if (cached != nullptr) co_return make_cached_status(*volume, *cached);
+  const SharedMiss miss(*volume, inode, SharedMiss::kStatusItem, options);
+  if (miss.is_duplicate()) {
+    co_await miss.await_earlier_miss(*state_);
+    cached = find_permitted_inode(*state_, *volume, view, inode, 0);
+    if (cached != nullptr) co_return make_cached_status(*volume, *cached);
+  }
+  co_return co_await fetch_status(*state_, *volume, view, inode, options);
 }
 
 Task<Result<LookupResult>> Client::lookup_name(View view, InodeId directory, std::string name,
@@ -313,13 +402,27 @@ Task<Result<LookupResult>> Client::lookup_name(View view, InodeId directory, std
     co_return make_error(ErrorCode::kNameTooLong, "a name has {} bytes; the limit is {}",
                          name.size(), kMaxNameBytes);
   }
+  if (can_defer_release_check(*state_, view, options)) {
+    co_return co_await read_before_release_check(
+        *state_, view, options, std::bind_front(&Client::lookup_name, this, view, directory, name));
+  }
   CO_TRY_ASSIGN(const auto volume, co_await prepare_volume(*state_, view, options));
   auto cached = find_cached_name(*state_, *volume, view, directory, name);
+  if (!cached && state_->has_cache() && volume->cache.is_immutable) {
+    co_await confirm_lookup_rights(*state_, *volume, directory, name, options);
+    cached = find_cached_name(*state_, *volume, view, directory, name);
+  }
   if (!cached && state_->options.prefetches) {
     co_await prefetch_for_lookup(*state_, *volume, directory, name, options);
     cached = find_cached_name(*state_, *volume, view, directory, name);
   }
   if (cached) co_return *std::move(cached);
+  const SharedMiss miss(*volume, directory, std::hash<std::string>()(name), options);
+  if (miss.is_duplicate()) {
+    co_await miss.await_earlier_miss(*state_);
+    cached = find_cached_name(*state_, *volume, view, directory, name);
+    if (cached) co_return *std::move(cached);
+  }
 
   pb::Lookup::Request request;
   request.set_directory(std::to_underlying(directory));
@@ -345,7 +448,13 @@ Task<Result<LookupResult>> Client::lookup_name(View view, InodeId directory, std
 }
 
 Task<Result<Listing>> Client::list_directory(View view, InodeId directory, CallOptions options) {
+  if (can_defer_release_check(*state_, view, options)) {
+    co_return co_await read_before_release_check(
+        *state_, view, options, std::bind_front(&Client::list_directory, this, view, directory));
+  }
   CO_TRY_ASSIGN(const auto volume, co_await prepare_volume(*state_, view, options));
+  if (state_->has_cache() && volume->cache.is_immutable)
+    co_await confirm_rights(*state_, *volume, directory, options);
   auto cached = find_cached_listing(*state_, *volume, view, directory);
   if (const CachedInode* known = volume->cache.peek_inode(directory);
       !cached && known != nullptr && known->entries.is_complete() && known->is_probably_current()) {
@@ -353,6 +462,12 @@ Task<Result<Listing>> Client::list_directory(View view, InodeId directory, CallO
     cached = find_cached_listing(*state_, *volume, view, directory);
   }
   if (cached) co_return *std::move(cached);
+  const SharedMiss miss(*volume, directory, SharedMiss::kListingItem, options);
+  if (miss.is_duplicate()) {
+    co_await miss.await_earlier_miss(*state_);
+    cached = find_cached_listing(*state_, *volume, view, directory);
+    if (cached) co_return *std::move(cached);
+  }
   co_return co_await fetch_listing(*state_, *volume, view, directory, SIZE_MAX, options);
 }
 
@@ -361,25 +476,37 @@ Task<Result<ReadResult>> Client::read_file(View view, InodeId inode, uint64_t of
   if (length > kMaxIoBytes) {
     co_return make_error(ErrorCode::kInvalidArgument, "length {} exceeds {}", length, kMaxIoBytes);
   }
+  if (can_defer_release_check(*state_, view, options)) {
+    co_return co_await read_before_release_check(
+        *state_, view, options,
+        std::bind_front(&Client::read_file, this, view, inode, offset, length));
+  }
   offset = std::min(offset, kMaxFileBytes);
   ClientState& client = *state_;
   CO_TRY_ASSIGN(const auto volume, co_await prepare_volume(client, view, options));
   if (has_lock(*volume, inode)) CO_TRY(co_await verify_lock(client, *volume, inode, options));
+  const bool is_first_read = record_small_file_read(client, *volume, inode);
+  std::optional<ReadResult> cached;
   if (client.has_cache()) {
+    if (volume->cache.is_immutable) co_await confirm_rights(client, *volume, inode, options);
     start_read_ahead(client, *volume, inode, offset, length);
-    auto cached = find_cached_data(client, *volume, view, inode, offset, length);
+    cached = find_cached_data(client, *volume, view, inode, offset, length, options);
     if (!cached && find_valid_inode(client, *volume, inode) == nullptr &&
         is_worth_revalidating(*volume, inode, offset, length)) {
       CO_TRY(co_await get_status(view, inode, options));
-      cached = find_cached_data(client, *volume, view, inode, offset, length);
+      cached = find_cached_data(client, *volume, view, inode, offset, length, options);
     }
     if (!cached && (client.options.prefetches || client.options.disk_cache)) {
       co_await prefetch_data(client, *volume, inode, offset, length, options);
-      cached = find_cached_data(client, *volume, view, inode, offset, length);
+      cached = find_cached_data(client, *volume, view, inode, offset, length, options);
     }
-    if (cached) co_return *std::move(cached);
   }
-  co_return co_await fetch_data(client, *volume, view, inode, offset, length, options);
+  if (!cached) {
+    CO_TRY_ASSIGN(cached,
+                  co_await fetch_data(client, *volume, view, inode, offset, length, options));
+  }
+  if (is_first_read) client.prefetch_budget.record_read_end(Clock::now());
+  co_return *std::move(cached);
 }
 
 template <typename Method>

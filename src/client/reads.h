@@ -40,8 +40,10 @@ CachedInode* find_valid_inode(ClientState& client, const VolumeState& volume, In
 // Each stores part of a reply in the memory cache and the disk cache, as far as `origin` allows.
 void store_status(ClientState& client, VolumeState& volume, const ReadOrigin& origin,
                   const pb::FileStatus& status);
+// `buffer` is null, or equals `data` and saves copies of it.
 void store_file_data(ClientState& client, VolumeState& volume, const ReadOrigin& origin,
-                     uint64_t offset, const pb::ReadFile::Reply& reply);
+                     const pb::FileStatus& status, uint64_t offset, std::string_view data,
+                     const SharedBuffer& buffer = nullptr);
 
 // Lists `directory` on the server, and caches the listing. kTooLarge after `max_entries`.
 Task<Result<Listing>> fetch_listing(ClientState& client, VolumeState& volume, View view,

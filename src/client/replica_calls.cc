@@ -1,5 +1,6 @@
 // Drives a HedgedRead on the network.
 #include <algorithm>
+#include <span>
 
 #include "client/calls.h"
 #include "client/views.h"
@@ -9,18 +10,44 @@ namespace {
 
 // How long the other copies have to answer a read that one copy's disk has failed.
 constexpr Duration kDamageFailoverTimeout = 10s;
+constexpr size_t kMaxSmallReplyBytes = 64 * kKiB;  // These can overtake larger ones.
+constexpr uint32_t kMaxProbeBytes = 4 * kKiB;      // A probe tests the disk, not the link.
+constexpr uint32_t kMinBulkReadBytes = 256 * kKiB;
+// Further copies get a read only if these fail. That bounds the connections during an overload.
+constexpr size_t kPreferredCopyCount = 5;
+// Short, because during a release all readers would stay on the copy that received it first.
+constexpr Duration kDeclineDuration = 300ms;
+// One probe in this many also looks the volume up, since the server's address may have changed.
+constexpr unsigned kProbesPerLookup = 16;
+constexpr Duration kProbeLookupInterval = 1min;
 
 AttemptOutcome classify_payload(const Result<std::string_view>& payload) {
   switch (payload ? ErrorKind::kFinal : classify_error(payload.error())) {
     case ErrorKind::kFinal:
       return AttemptOutcome::kServed;
     case ErrorKind::kBusy:
-      return AttemptOutcome::kBusy;
+      return payload.error().detail == rpc::Channel::kNoCreditDetail ? AttemptOutcome::kNoCredit
+                                                                     : AttemptOutcome::kBusy;
     case ErrorKind::kUnreachable:
       return AttemptOutcome::kUnreachable;
     case ErrorKind::kMisrouted:
       return AttemptOutcome::kDeclined;
   }
+}
+
+bool is_bulk_read(const Call& call) {
+  const auto* read = dynamic_cast<const pb::ReadFile::Request*>(&call.request);
+  return read != nullptr && read->length() >= kMinBulkReadBytes;
+}
+
+const std::vector<ServerState*>& sort_replicas(ClientState& client, VolumeState& volume) {
+  if (volume.replica_endpoints == volume.location->replicas) return volume.replica_servers;
+  volume.replica_endpoints = volume.location->replicas;
+  volume.replica_servers.clear();
+  for (const Endpoint& endpoint : volume.replica_endpoints)
+    volume.replica_servers.push_back(&client.get_server(endpoint));
+  std::ranges::sort(volume.replica_servers, {}, &ServerState::preference);
+  return volume.replica_servers;
 }
 
 void start_probe(ClientState& client, ServerState& server, TimePoint send_time) {
@@ -46,12 +73,13 @@ class ReplicaCall : public Waiter {
         call_(call),
 
         schedule_(client, volume, options),
-        read_(client.hedge_budget) {}
+        read_(client.hedge_budget, is_bulk_read(call)) {}
 
   Task<Result<Attempt>> run() {
     while (!result_) {
       const TimePoint now = Clock::now();
       add_copies(now);
+      for (const Attempt& copy : copies_) update_link_state(*copy.server);
 
       if (copy_error_ && (now >= copy_error_deadline_ || !read_.has_remaining_copy())) {
         result_ = std::unexpected(get_copy_error());
@@ -68,15 +96,27 @@ class ReplicaCall : public Waiter {
   }
 
  private:
+  void update_link_state(ServerState& server) const {
+    server.health.record_progress(server.channel.get_progress_time());
+    server.health.record_activity(server.channel.get_activity_time());
+    server.health.set_link_latency(client_.link_latency.get_latency());
+  }
+
   // Also finds the copies that a refreshed location has added.
   void add_copies(TimePoint now) {
-    boost::container::small_vector<ServerState*, 4> replicas;
-    for (const Endpoint& endpoint : volume_.location->replicas) {
-      replicas.push_back(&client_.get_server(endpoint));
+    std::span replicas(sort_replicas(client_, volume_));
+    const bool has_reserve =
+        replicas.size() > kPreferredCopyCount && (copies_.empty() || read_.has_responsive_copy());
+    if (has_reserve) replicas = replicas.first(kPreferredCopyCount);
+    std::erase_if(volume_.declining_servers,
+                  [now](const auto& item) { return now >= item.second; });
+    for (ServerState* server : replicas) {
+      if (!volume_.declining_servers.contains(server))
+        add_copy(*server, /*is_last_resort=*/false, now);
     }
-    std::ranges::sort(replicas, {}, &ServerState::preference);
-    for (ServerState* server : replicas) add_copy(*server, /*is_last_resort=*/false, now);
-    add_copy(client_.get_server(volume_.location->server), /*is_last_resort=*/true, now);
+    if (!has_reserve)
+      add_copy(client_.get_server(volume_.location->server), /*is_last_resort=*/true, now);
+    for (ServerState* server : replicas) add_copy(*server, /*is_last_resort=*/true, now);
   }
 
   void add_copy(ServerState& server, bool is_last_resort, TimePoint now) {
@@ -85,6 +125,8 @@ class ReplicaCall : public Waiter {
     read_.add_copy(server.health, is_last_resort);
     if (server.probe_request && server.health.try_start_probe(now)) {
       start_probe(client_, server, now);
+      if (client_.random() % kProbesPerLookup == 0)
+        client_.locations->start_refresh(volume_.view.volume, kProbeLookupInterval);
     }
   }
 
@@ -96,6 +138,9 @@ class ReplicaCall : public Waiter {
       server->probe_method = &call_.method;
       server->probe_request.reset(call_.request.New());
       server->probe_request->CheckTypeAndMergeFrom(call_.request);
+      if (auto* read = dynamic_cast<pb::ReadFile::Request*>(server->probe_request.get())) {
+        read->set_length(std::min(read->length(), kMaxProbeBytes));
+      }
     }
   }
 
@@ -109,9 +154,37 @@ class ReplicaCall : public Waiter {
                   });
   }
 
+  // The read meanwhile tries the other copies, and so takes the first credit that any grants.
+  void start_credit_wait(size_t index) {
+    ServerState& server = *copies_[index].server;
+    server.health.add_credit_waits(1);
+    reserve_credit(server, call_, options_,
+                   [this, weak_self = weak_from_this(), weak_client = weak_client_, &server,
+                    index](const Result<std::string_view>& credit) {
+                     if (weak_client.expired()) return;
+                     server.health.add_credit_waits(-1);
+                     const auto self = weak_self.lock();
+                     if (!self || result_) return;
+                     const TimePoint now = Clock::now();
+                     if (read_.finish_credit_wait(index, credit.has_value(), now))
+                       send_to_copy(index, now);
+                     wake();
+                   });
+  }
+
   void handle_reply(size_t index, Result<std::string_view> payload) {
     const TimePoint now = Clock::now();
     const Attempt copy = copies_[index];
+    update_link_state(*copy.server);
+    if (payload && payload->size() > kMaxSmallReplyBytes) {
+      copy.server->health.record_large_reply(copy.send_time);
+      if (result_ && now - copy.send_time > kRerouteDelay)
+        copy.server->health.load.record_wasted_reply(now, client_.random);
+    } else if (payload && !copy.server->health.load.is_congested(now)) {
+      const TimePoint start_time =
+          std::clamp(copy.server->health.get_connect_time(), copy.send_time, now);
+      client_.link_latency.record_read(copy.server->preference, now - start_time);
+    }
     read_.finish_attempt(index, classify_payload(payload), now);
     if (result_) return;  // call_ refers to messages that no longer exist.
 
@@ -128,10 +201,20 @@ class ReplicaCall : public Waiter {
 
   void handle_error(size_t index, Error error, TimePoint now) {
     ServerState& server = *copies_[index].server;
-    if (classify_error(error) != ErrorKind::kFinal) {
-      read_.delay_copy(index, schedule_.record_error(server, std::move(error), now));
-    } else if (client_.reload_token_after(error)) {
+    if (error.code == ErrorCode::kBusy && error.detail == rpc::Channel::kNoCreditDetail) {
+      schedule_.record_error(server, std::move(error), now);
+      start_credit_wait(index);
+    } else if (classify_error(error) != ErrorKind::kFinal) {
+      if (classify_error(error) == ErrorKind::kMisrouted)
+        volume_.declining_servers[&server] = now + kDeclineDuration;
+      read_.delay_copy(index, TimePoint::max());  // So that only the other copies count.
+      read_.delay_copy(index, schedule_.record_error(server, std::move(error), now,
+                                                     read_.has_responsive_copy()));
+    } else if (client_.has_new_token(error, copies_[index].send_time)) {
       read_.delay_copy(index, now);
+    } else if (client_.needs_login(error, options_.login_wait)) {
+      schedule_.log_wait(error, now);
+      read_.delay_copy(index, now + kLoginPollInterval);
     } else if (may_differ_between_copies(server, error.code)) {
       read_.delay_copy(index, TimePoint::max());
       if (error.code != ErrorCode::kStale) {
@@ -181,6 +264,14 @@ Task<Result<Attempt>> call_replicas(ClientState& client, VolumeState& volume, co
   CO_TRY(pending_call.check_limit(client));
   const auto replica_call = std::make_shared<ReplicaCall>(client, volume, call, options);
   co_return co_await replica_call->run();
+}
+
+void apply_routing_hints(ClientState& client, VolumeState& volume, ServerState& server,
+                         const pb::ReadReplyHeader& header) {
+  volume.last_read_server = &server;
+  server.health.load.record_report(Clock::now(), header.server_load(), client.random);
+  if (header.has_replica_list())
+    client.locations->apply_replica_list(volume.view.volume, header.replica_list());
 }
 
 void send_to_all_copies(ClientState& client, const VolumeState& volume,

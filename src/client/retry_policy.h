@@ -8,7 +8,7 @@
 
 namespace cellfs::client {
 
-// Limits extra attempts (retries or hedges) to a burst of 10, and then to one per 10 successes.
+// Limits hedges to a burst of 10, and then to one per 30 successes.
 class AttemptBudget {
  public:
   void record_success() { balance_ = std::min(balance_ + 1, kMaxBalance); }
@@ -20,7 +20,7 @@ class AttemptBudget {
   }
 
  private:
-  static constexpr int kAttemptCost = 10;
+  static constexpr int kAttemptCost = 30;
   static constexpr int kMaxBalance = 10 * kAttemptCost;
 
   int balance_ = kMaxBalance;

@@ -13,10 +13,11 @@
 #include <set>
 #include <tuple>
 
-#include "client/busy_queue.h"
 #include "client/client.h"
 #include "client/inode_cache.h"
 #include "client/lease.h"
+#include "client/lock_release_queue.h"
+#include "client/prefetch_budget.h"
 #include "client/replica_choice.h"
 #include "client/waiter.h"
 
@@ -26,6 +27,8 @@ namespace cellfs::client {
 struct ServerState {
   ServerState(ClientState& client, const Endpoint& server);
 
+  bool is_busy(TimePoint now) const { return now < busy_time + 2s; }
+
   Endpoint endpoint;
 
   // Orders this client's choice among copies. It is the same for all volumes, so that a client
@@ -33,9 +36,8 @@ struct ServerState {
   uint64_t preference;
   size_t pending_call_count = 0;
   bool is_worth_polling = false;  // The last reply came within ClientOptions::reply_poll_duration.
-  // Separate, so that a disk that refuses mutations does not delay reads.
-  BusyQueue read_queue;
-  BusyQueue mutation_queue;
+  TimePoint busy_time;            // Of the last busy reply.
+  TimePoint failover_time;        // When a call last left it for a volume's standby.
 
   ServerHealth health;
   // The last read that the server left unserved. Probes repeat it.
@@ -43,6 +45,7 @@ struct ServerState {
   std::unique_ptr<rpc::Message> probe_request;
 
   Lease lease;
+  bool is_polling_epoch = false;
   bool is_renewing = false;
 
   std::map<uint64_t, pb::Receipt> receipts;  // By store ID.
@@ -59,6 +62,8 @@ struct ReleaseWatch {
   bool is_disconnected = false;  // The last check failed or was slow, so reads do not wait for one.
   std::optional<ReleaseSwitch> pending_switch;
   SharedResult switch_result;
+  std::string refused_name;                 // A copy has said that this is not the volume's name.
+  std::optional<uint64_t> identity_digest;  // Under which the cached rights were granted.
 };
 
 // One view of a volume.
@@ -71,42 +76,70 @@ struct VolumeState : std::enable_shared_from_this<VolumeState> {
   uint64_t cell_incarnation = 0;
   ServerState* primary_server = nullptr;        // Memoizes location->server.
   ServerState* callback_server = nullptr;       // Granted the callbacks in `cache`.
+  ServerState* last_read_server = nullptr;      // Its load decides on prefetches.
   std::unique_ptr<ReleaseWatch> release_watch;  // Only for the current release.
+  // Memoize location->replicas. The servers are in the order of preference.
+  std::vector<Endpoint> replica_endpoints;
+  std::vector<ServerState*> replica_servers;
+  // Copies that lacked the volume or its release, and until when they are asked last.
+  std::map<const ServerState*, TimePoint> declining_servers;
   CachedVolume cache;
+  // No copy of the release has confirmed the cached rights, so they stay in use until then.
+  TimePoint next_rights_check_time;
   std::optional<uint64_t> available_bytes;
+  TimePoint next_wait_log_time;
+  std::set<uint64_t> pending_sequences;  // Of mutations.
+  uint64_t abandoned_sequence = 0;       // The highest one whose outcome is unknown.
+
+  // The server has confirmed this name, under the callback on the whole volume.
+  std::string confirmed_name;
+  TimePoint name_callback_time;  // As in CachedInode.
 
   // Background reads in flight, by inode and by the offset of a chunk of kMaxIoBytes.
   std::map<std::pair<InodeId, uint64_t>, SharedResult> prefetches;
+  // For SharedMiss. No operation may wait for one that can wait for a login longer than itself.
+  using MissKey = std::tuple<InodeId, uint64_t, LoginWait>;
+  std::map<MissKey, SharedResult> shared_misses;
+  const ServerState* busy_server = nullptr;  // Refused a call last. Only with a cache.
+  size_t max_read_ahead_bytes = SIZE_MAX;    // Adapts to the link.
   TimePoint revalidation_time;
 
   std::map<InodeId, OpenInode*> open_files;
   std::vector<InodeId> closed_orphans;
+  LockReleaseQueue lock_releases;
   TimePoint hold_renewal_time;
-  bool has_reported_lease_expiry = false;
 };
 
 // Servers are never removed, so pointers to them stay valid. A fixed view is erased, in a separate
 // turn of the loop, once it has no cached inode, prefetch, open file or other owner.
 struct ClientState : std::enable_shared_from_this<ClientState> {
-  ClientState(rpc::EventLoop& loop, rpc::Credentials credentials,
+  ClientState(EventLoop& loop, rpc::Credentials credentials,
               std::shared_ptr<LocationCache> locations, ClientOptions options);
 
   bool has_cache() const { return options.cache_bytes > 0; }
+  // Sets what a ReadHeader or a MutationHeader says about this client.
+  void fill_session_options(auto& header) const {
+    header.set_tracks_names(options.observer != nullptr);
+    header.set_reports_open_files(has_cache());
+    header.set_abandoned_sequence(abandoned_sequence);
+  }
   bool is_closed() const { return shutdown.is_cancelled(); }
   ServerState& get_server(const Endpoint& endpoint);
   void set_default_deadline(CallOptions& call_options) const;
+  bool is_logged_out() const { return user == 0 && user_change_time != TimePoint{}; }
+  bool needs_login(const Error& error, LoginWait wait) const;
   // Adopts a new token in options.token_file, and returns whether there was one.
   bool reload_token();
-  // The same, if another token might avoid `error`.
-  bool reload_token_after(const Error& error);
   // The same, at most once a second.
   void poll_token_file(TimePoint now);
+  // Whether a token that is newer than the attempt at `send_time` might avoid its `error`.
+  bool has_new_token(const Error& error, TimePoint send_time);
 
   // Keeps this state alive until `task` ends. Its waits must use make_background_options.
   void spawn_background(Task<> task);
   CallOptions make_background_options(Duration timeout);
 
-  rpc::EventLoop& loop;
+  EventLoop& loop;
   rpc::Credentials credentials;
   std::shared_ptr<LocationCache> locations;
   ClientOptions options;
@@ -114,13 +147,17 @@ struct ClientState : std::enable_shared_from_this<ClientState> {
   std::minstd_rand random;
   Cancellation shutdown;
   TimePoint next_token_check_time;
-  uint32_t user_change_count = 0;
+  TimePoint token_change_time;
+  int32_t user;  // Of the token. 0 without one.
+  TimePoint user_change_time;
 
   std::vector<std::unique_ptr<ServerState>> servers;
   AttemptBudget hedge_budget;
+  LinkLatency link_latency;
   size_t pending_replica_call_count = 0;
 
   InodeCache cache;
+  PrefetchBudget prefetch_budget;
   // By volume, kind and number. The current release has number 0.
   boost::unordered_flat_map<std::tuple<VolumeId, pb::ViewKind, uint64_t>,
                             std::shared_ptr<VolumeState>>
@@ -130,7 +167,6 @@ struct ClientState : std::enable_shared_from_this<ClientState> {
 
   uint64_t last_sequence = 0;
   uint64_t abandoned_sequence = 0;
-  std::set<uint64_t> pending_sequences;
 
   std::set<VolumeState*> held_volumes;  // Those with open files or closed orphans.
   bool is_renewing_holds = false;

@@ -10,6 +10,7 @@
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "client/shared_slice.h"
 #include "proto/file.pb.h"
 
 namespace cellfs::client {
@@ -70,13 +71,15 @@ struct Listing {
 
 struct ReadResult {
   Status status;
-  std::string data;  // Short only at the end of the file.
+  std::string data;                 // Short only at the end of the file.
+  std::vector<SharedSlice> slices;  // Replace `data` after a cache hit with shares_cached_data.
 };
 
 // What an operation did on the network. Counts accumulate over operations.
 struct CallTrace {
   uint32_t call_count = 0;  // Attempts passed to a channel. 0 for a cache hit.
   std::string_view server;  // The one that answered or was tried last. Lives as long as the Client.
+  bool has_awaited_background_call = false;  // A miss: a prefetch or a check for a new release.
   bool has_waited_for_lease = false;  // The mutation waited for another client's lease to expire.
 };
 
@@ -94,12 +97,26 @@ class Cancellation {
   std::vector<std::weak_ptr<class Waiter>> waiters_;
 };
 
+// Far enough from the limit of TimePoint that sums with it do not overflow.
+inline constexpr Duration kNoTimeout = std::chrono::years(100);
+
+// When an operation waits for a new token instead of failing.
+enum class LoginWait : uint8_t { kNever, kAfterExpiry, kAfterExpiryOrLogout };
+
+// When a read makes a check for a new release that is due. Only the library sets it.
+enum class ReleaseCheck : uint8_t { kAutomatic, kDeferred, kFirst };
+
 struct CallOptions {
   TimePoint deadline;  // Default: ClientOptions::timeout from now.
   CallTrace* trace = nullptr;
   Cancellation* cancellation = nullptr;
   bool extends_deadline_while_busy = false;
-  bool requires_callback = false;  // See pb::ReadHeader.
+  bool requires_callback = false;   // See pb::ReadHeader.
+  bool shares_cached_data = false;  // Saves a copy. See ReadResult.
+  // The deadline is at least this long after a transfer with the volume's servers last progressed.
+  Duration stall_timeout{};
+  LoginWait login_wait = LoginWait::kNever;
+  ReleaseCheck release_check = ReleaseCheck::kAutomatic;
 };
 
 }  // namespace cellfs::client

@@ -28,36 +28,58 @@ Task<> erase_unused_views(ClientState& client) {
   client.next_sweep_size = 2 * client.volumes.size() + ClientState::kMinSweepSize;
 }
 
+// The disk cache keeps the highest incarnation that was shown as the minimum of incarnation 0.
+View make_incarnation_record(const View& view) {
+  return {view.volume, view.kind, view.incarnation};
+}
+
+// A lagging location member must not lead back to the releases from before a restore. A restored
+// cell may have lost the incarnations below its own.
+uint64_t choose_incarnation(const ClientState& client, const VolumeState& volume) {
+  const uint64_t incarnation = volume.location->get_incarnation(volume.view.kind);
+  if (!volume.release_watch || !client.options.disk_cache) return incarnation;
+  const uint64_t shown =
+      client.options.disk_cache->get_minimum_release(make_incarnation_record(volume.view));
+  return shown < volume.location->cell_incarnation ? incarnation : std::max(incarnation, shown);
+}
+
+Task<Result<>> save_minimum_release(DiskCache& disk_cache, View view) {
+  CO_TRY(co_await disk_cache.save_minimum_release(view));
+  co_return co_await disk_cache.save_minimum_release(make_incarnation_record(view));
+}
+
+// `reply` is the first page, which may be empty.
 Task<std::optional<std::vector<InodeId>>> list_changes(ClientState& client, VolumeState& volume,
-                                                       View old_view, View new_view) {
+                                                       View old_view, View new_view,
+                                                       pb::ListChanges::Reply reply) {
   const CallOptions options = client.make_background_options(kChangeListTimeout);
   pb::ListChanges::Request request;
   fill_view(new_view, *request.mutable_header()->mutable_view());
   request.set_base_number(old_view.number);
+  const Call call{rpc::get_declaration<pb::ListChanges>(), request, reply};
   std::vector<InodeId> inodes;
-  while (inodes.size() < kMaxChangedInodes) {
-    pb::ListChanges::Reply reply;
-    const Call call{rpc::get_declaration<pb::ListChanges>(), request, reply};
-    if (!co_await call_replicas(client, volume, call, options)) break;
+  do {
     for (const uint64_t inode : reply.inodes()) inodes.push_back(InodeId{inode});
     if (reply.is_complete()) co_return inodes;
     if (!inodes.empty()) request.set_after_inode(std::to_underlying(inodes.back()));
-  }
+  } while (inodes.size() < kMaxChangedInodes &&
+           co_await call_replicas(client, volume, call, options));
   co_return std::nullopt;
 }
 
 // Reads wait for `check`. It ends before the observer is asked, which may itself wait for reads.
 Task<Result<>> switch_release(ClientState& client, VolumeState& volume, uint64_t release,
-                              SharedResult check) {
+                              pb::ListChanges::Reply first_changes, SharedResult check) {
   ReleaseWatch& watch = *volume.release_watch;
   ReleaseSwitch change{.old_view = volume.view, .new_view = volume.view};
   change.new_view.number = release;
   const bool is_first = change.old_view.number == 0;
   if (!is_first) {
-    change.changed_inodes = co_await list_changes(client, volume, change.old_view, change.new_view);
+    change.changed_inodes = co_await list_changes(client, volume, change.old_view, change.new_view,
+                                                  std::move(first_changes));
   }
   if (const auto disk_cache = client.options.disk_cache) {
-    const Result<> saved = co_await disk_cache->save_minimum_release(change.new_view);
+    const Result<> saved = co_await save_minimum_release(*disk_cache, change.new_view);
     if (!saved) log_warning("cannot switch to release {}: {}", release, saved.error().message);
     CO_TRY(saved);
   }
@@ -78,6 +100,7 @@ Task<Result<>> switch_release(ClientState& client, VolumeState& volume, uint64_t
   const auto forget_status = [now](CachedInode& inode) {
     inode.invalidation_time = now;
     inode.attributes.clear_version();
+    inode.needs_new_listing |= inode.entries.is_complete();
   };
   if (change.changed_inodes) {
     for (const InodeId id : *change.changed_inodes) {
@@ -92,42 +115,79 @@ Task<Result<>> switch_release(ClientState& client, VolumeState& volume, uint64_t
   co_return {};
 }
 
-Task<Result<>> update_release(ClientState& client, VolumeState& volume, SharedResult check) {
-  ReleaseWatch& watch = *volume.release_watch;
+// What a copy has said about the current release.
+struct ReleaseReport {
+  TimePoint start_time;
+  Attempt attempt;
+  pb::GetVolumeInfo::Reply reply;
+  std::string refused_name;
+};
+
+// Any copy can thus confirm the cached rights, also after a lapse of the lease.
+void apply_identity_digest(VolumeState& volume, uint64_t digest) {
+  if (std::exchange(volume.release_watch->identity_digest, digest).value_or(digest) != digest)
+    volume.cache.invalidate_all(Clock::now());
+}
+
+Task<Result<ReleaseReport>> fetch_release_report(ClientState& client, VolumeState& volume,
+                                                 const CallOptions& options) {
+  ReleaseReport report;
   pb::GetVolumeInfo::Request request;
   request.mutable_header()->set_requests_callback(true);
-  pb::GetVolumeInfo::Reply reply;
-  const Call call{rpc::get_declaration<pb::GetVolumeInfo>(), request, reply};
-  const CallOptions options = client.make_background_options(client.options.timeout);
-  TimePoint start_time;
-  // Repeats if the callback ends meanwhile, as it does when the server or the incarnation changes.
-  while (start_time <= watch.invalidation_time) {
-    start_time = Clock::now();
+  const Call call{rpc::get_declaration<pb::GetVolumeInfo>(), request, report.reply};
+  while (true) {
+    report.start_time = Clock::now();
     const View view = volume.view;
     fill_view(view, *request.mutable_header()->mutable_view());
-    const auto attempt = co_await call_replicas(client, volume, call, options);
+    request.set_expected_name(volume.location->name);
+    request.set_base_release(view.number);
+    request.mutable_header()->set_replica_generation(volume.location->replica_generation);
+    auto attempt = co_await call_replicas(client, volume, call, options);
     if (volume.view != view) continue;
-    if (!attempt) co_return std::unexpected(attempt.error());
-    const bool has_lease =
-        accept_lease(client, volume, *attempt->server, reply.header().lease(), attempt->send_time);
+    CO_TRY_ASSIGN(report.attempt, std::move(attempt));
+    apply_routing_hints(client, volume, *report.attempt.server, report.reply.header());
+    apply_identity_digest(volume, report.reply.header().identity_digest());
+    if (report.reply.has_other_name()) report.refused_name = request.expected_name();
+    co_return report;
+  }
+}
+
+Task<Result<>> update_release(ClientState& client, VolumeState& volume, SharedResult check,
+                              ReleaseReport report) {
+  ReleaseWatch& watch = *volume.release_watch;
+  const CallOptions options = client.make_background_options(client.options.timeout);
+  // The callback may end at any suspension, as it does when the server or the incarnation changes.
+  const auto is_obsolete = [&] { return report.start_time <= watch.invalidation_time; };
+  bool has_callback = false;
+  do {
+    if (is_obsolete()) {
+      CO_TRY_ASSIGN(report, co_await fetch_release_report(client, volume, options));
+    }
+    pb::GetVolumeInfo::Reply& reply = report.reply;
+    has_callback = accept_lease(client, volume, *report.attempt.server, reply.header().lease(),
+                                report.attempt.send_time) &&
+                   reply.has_callback();
+    watch.refused_name = report.refused_name;
     uint64_t release = reply.release();
     if (const auto& disk_cache = client.options.disk_cache) {
-      release = std::max(release, disk_cache->get_minimum_release(view));
+      release = std::max(release, disk_cache->get_minimum_release(volume.view));
     }
-    if (release > view.number) CO_TRY(co_await switch_release(client, volume, release, check));
-    reply.set_has_callback(reply.has_callback() && has_lease);
-  }
-  watch.has_callback = reply.has_callback();
+    if (release != reply.release()) reply.clear_changes();
+    if (release > volume.view.number)
+      CO_TRY(co_await switch_release(client, volume, release, reply.changes(), check));
+  } while (is_obsolete());
+  watch.has_callback = has_callback;
   if (volume.view.number != 0) co_return {};
   co_return make_error(ErrorCode::kReleaseMissing, "volume {} has no release",
                        volume.location->name);
 }
 
-Task<> check_release(ClientState& client, VolumeState& volume, SharedResult check) {
+Task<> check_release(ClientState& client, VolumeState& volume, SharedResult check,
+                     ReleaseReport report) {
   ReleaseWatch& watch = *volume.release_watch;
   watch.has_callback = false;
   watch.next_check_time = {};
-  const Result<> result = co_await update_release(client, volume, check);
+  const Result<> result = co_await update_release(client, volume, check, std::move(report));
   watch.is_disconnected = !result;
   watch.next_check_time = Clock::now() + kReleaseCheckInterval;
   watch.check.reset();
@@ -136,20 +196,25 @@ Task<> check_release(ClientState& client, VolumeState& volume, SharedResult chec
   switch_result.set_result(result);
 }
 
-bool needs_release_check(ClientState& client, VolumeState& volume) {
+void start_release_check(ClientState& client, VolumeState& volume, ReleaseReport report) {
+  std::optional<SharedResult>& check = volume.release_watch->check;
+  if (check) return;
+  client.spawn_background(check_release(client, volume, check.emplace(), std::move(report)));
+}
+
+bool needs_release_check(const ClientState& client, const VolumeState& volume) {
   if (!volume.release_watch || !client.has_cache()) return false;
   if (volume.view.number == 0) return true;
   const TimePoint now = Clock::now();
-  if (!is_release_current(volume, now)) return now >= volume.release_watch->next_check_time;
-  ServerState& server = *volume.callback_server;
-  if (now >= server.health.get_reconnect_time()) maintain_lease(client, server, now);
-  return false;
+  return !is_release_current(volume, now) && now >= volume.release_watch->next_check_time;
 }
 
 // While no copy answers, the known release stays in use, so that cached software keeps working.
 Task<Result<>> await_release_check(ClientState& client, VolumeState& volume, CallOptions options) {
   ReleaseWatch& watch = *volume.release_watch;
   start_release_check(client, volume);
+  if (options.trace != nullptr && !watch.is_disconnected)
+    options.trace->has_awaited_background_call = true;
   if (volume.view.number != 0 && watch.check && !watch.is_disconnected) {
     CallOptions wait_options = options;
     wait_options.deadline = std::min(options.deadline, Clock::now() + kReleaseCheckWait);
@@ -196,13 +261,12 @@ VolumeState& get_volume(ClientState& client, const View& view) {
   volume->location = client.locations->find_location(view.volume);
   CHECK(volume->location != nullptr);
   volume->view = view;
-  volume->view.incarnation =
-      std::max(view.incarnation, volume->location->get_incarnation(view.kind));
   volume->cache.is_immutable = view.kind != pb::VIEW_KIND_READ_WRITE;
   volume->cell_incarnation = volume->location->cell_incarnation;
   if (view.kind == pb::VIEW_KIND_RELEASE && view.number == 0) {
     volume->release_watch = std::make_unique<ReleaseWatch>();
   }
+  volume->view.incarnation = std::max(view.incarnation, choose_incarnation(client, *volume));
   if (client.volumes.size() >= client.next_sweep_size) {
     client.next_sweep_size = SIZE_MAX;
     client.spawn_background(erase_unused_views(client));
@@ -222,7 +286,8 @@ Task<Result<std::shared_ptr<VolumeState>>> prepare_volume(ClientState& client, V
   if (view.incarnation > volume->view.incarnation) {
     adopt_incarnation(client, *volume, view.incarnation);
   }
-  if (view.number == 0 && needs_release_check(client, *volume)) {
+  if (view.number == 0 && options.release_check != ReleaseCheck::kDeferred &&
+      needs_release_check(client, *volume)) {
     CO_TRY(co_await await_release_check(client, *volume, options));
   }
   CO_TRY(check_incarnation(*volume, view.incarnation));
@@ -250,7 +315,7 @@ void follow_location(ClientState& client, VolumeState& volume) {
   if (location.cell_incarnation != volume.cell_incarnation ||
       incarnation > volume.view.incarnation) {
     volume.cell_incarnation = location.cell_incarnation;
-    adopt_incarnation(client, volume, incarnation);
+    adopt_incarnation(client, volume, choose_incarnation(client, volume));
   }
 }
 
@@ -267,8 +332,37 @@ void end_release_callback(VolumeState& volume) {
 }
 
 void start_release_check(ClientState& client, VolumeState& volume) {
-  std::optional<SharedResult>& check = volume.release_watch->check;
-  if (!check) client.spawn_background(check_release(client, volume, check.emplace()));
+  start_release_check(client, volume, {});
+}
+
+bool needs_release_check(const ClientState& client, const View& view) {
+  const VolumeState* volume = find_volume(client, view);
+  return volume != nullptr && needs_release_check(client, *volume);
+}
+
+bool can_defer_release_check(const ClientState& client, const View& view,
+                             const CallOptions& options) {
+  if (view.kind != pb::VIEW_KIND_RELEASE || view.number != 0 || !client.has_cache() ||
+      options.release_check != ReleaseCheck::kAutomatic) {
+    return false;
+  }
+  if (const VolumeState* volume = find_volume(client, view)) {
+    // Without the callback, a new release is likely, and the read would be wasted.
+    return volume->release_watch->has_callback && needs_release_check(client, *volume);
+  }
+  const VolumeLocation* location = client.locations->find_location(view.volume);
+  return location != nullptr && location->release > 0;
+}
+
+void apply_release_reply(ClientState& client, VolumeState& volume, TimePoint start_time,
+                         const Attempt& attempt, const pb::ReadReplyHeader& header) {
+  apply_identity_digest(volume, header.identity_digest());
+  if (!header.has_release_callback() || header.release() < volume.view.number) return;
+  ReleaseReport report{.start_time = start_time, .attempt = attempt};
+  *report.reply.mutable_header()->mutable_lease() = header.lease();
+  report.reply.set_release(header.release());
+  report.reply.set_has_callback(true);
+  start_release_check(client, volume, std::move(report));
 }
 
 Task<Result<>> await_current_release(ClientState& client, VolumeState& volume,

@@ -1,7 +1,7 @@
 // Which state of a volume an operation sees: incarnations and releases.
 #pragma once
 
-#include "client/state.h"
+#include "client/calls.h"
 
 namespace cellfs::client {
 
@@ -31,5 +31,29 @@ void end_release_callback(VolumeState& volume);
 void start_release_check(ClientState& client, VolumeState& volume);
 // The same, until the switch is complete.
 Task<Result<>> await_current_release(ClientState& client, VolumeState& volume, CallOptions options);
+
+// A read can do the work of a check, which saves a cache miss one of two calls. It asks for the
+// callback if needs_release_check, and gives every reply of a current release to
+// apply_release_reply.
+bool needs_release_check(const ClientState& client, const View& view);
+void apply_release_reply(ClientState& client, VolumeState& volume, TimePoint start_time,
+                         const Attempt& attempt, const pb::ReadReplyHeader& header);
+// Whether a check is due, and will probably find no new release.
+bool can_defer_release_check(const ClientState& client, const View& view,
+                             const CallOptions& options);
+
+// Runs `read(options)` without the check. If no reply has replaced the check, it runs it again
+// with.
+template <typename Read>
+std::invoke_result_t<Read, CallOptions> read_before_release_check(ClientState& client, View view,
+                                                                  CallOptions options, Read read) {
+  client.set_default_deadline(options);
+  options.release_check = ReleaseCheck::kDeferred;
+  auto result = co_await read(options);
+  const bool is_answer = result || classify_error(result.error()) == ErrorKind::kFinal;
+  if (!is_answer || !needs_release_check(client, view)) co_return result;
+  options.release_check = ReleaseCheck::kFirst;
+  co_return co_await read(options);
+}
 
 }  // namespace cellfs::client

@@ -10,6 +10,13 @@ void wake_all(std::vector<std::weak_ptr<Waiter>> waiters) {
   }
 }
 
+void add_waiter(std::vector<std::weak_ptr<Waiter>>& waiters, std::weak_ptr<Waiter> waiter) {
+  if (waiters.size() == waiters.capacity()) {
+    std::erase_if(waiters, [](const auto& old_waiter) { return old_waiter.expired(); });
+  }
+  waiters.push_back(std::move(waiter));
+}
+
 }  // namespace
 
 void Cancellation::cancel() {
@@ -19,11 +26,7 @@ void Cancellation::cancel() {
 
 Waiter::Awaitable Waiter::wait_until(TimePoint time) {
   if (Cancellation* cancellation = std::exchange(cancellation_, nullptr)) {
-    auto& waiters = cancellation->waiters_;
-    if (waiters.size() == waiters.capacity()) {
-      std::erase_if(waiters, [](const auto& waiter) { return waiter.expired(); });
-    }
-    waiters.push_back(weak_from_this());
+    add_waiter(cancellation->waiters_, weak_from_this());
   }
   if (time != TimePoint::max()) timer_.start_at(time, [this] { wake(); });
   return {{}, *this};
@@ -34,7 +37,7 @@ void Waiter::wake() {
   if (const auto handle = std::exchange(handle_, {})) handle.resume();
 }
 
-Task<> sleep_until(rpc::EventLoop& loop, TimePoint time, Cancellation* cancellation) {
+Task<> sleep_until(EventLoop& loop, TimePoint time, Cancellation* cancellation) {
   if (is_cancelled({.cancellation = cancellation})) co_return;
   const auto waiter = std::make_shared<Waiter>(loop, cancellation);
   co_await waiter->wait_until(time);
@@ -45,11 +48,11 @@ void SharedResult::set_result(Result<> result) const {
   wake_all(std::exchange(state_->waiters, {}));
 }
 
-Task<Result<>> SharedResult::wait_for_state(std::shared_ptr<State> state, rpc::EventLoop& loop,
+Task<Result<>> SharedResult::wait_for_state(std::shared_ptr<State> state, EventLoop& loop,
                                             CallOptions options) {
   if (!state->result && !is_cancelled(options)) {
     const auto waiter = std::make_shared<Waiter>(loop, options.cancellation);
-    state->waiters.push_back(waiter);
+    add_waiter(state->waiters, waiter);
     const bool has_deadline = options.deadline != TimePoint{};
     co_await waiter->wait_until(has_deadline ? options.deadline : TimePoint::max());
   }

@@ -8,7 +8,7 @@
 
 #include "base/result.h"
 #include "client/types.h"
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace cellfs::client {
 
@@ -21,8 +21,7 @@ class Waiter : public std::enable_shared_from_this<Waiter> {
   };
 
   // Create it with make_shared. `cancellation` may be null.
-  Waiter(rpc::EventLoop& loop, Cancellation* cancellation)
-      : timer_(loop), cancellation_(cancellation) {}
+  Waiter(EventLoop& loop, Cancellation* cancellation) : timer_(loop), cancellation_(cancellation) {}
 
   // Resumes at `time`, at the next wake() or at a later cancellation.
   Awaitable wait_until(TimePoint time);
@@ -30,7 +29,7 @@ class Waiter : public std::enable_shared_from_this<Waiter> {
   void wake();
 
  private:
-  rpc::Timer timer_;
+  Timer timer_;
   Cancellation* cancellation_;  // Null once the waiter is registered with it.
   std::coroutine_handle<> handle_;
 };
@@ -40,14 +39,15 @@ inline bool is_cancelled(const CallOptions& options) {
 }
 
 // Ends early if `cancellation` is cancelled.
-Task<> sleep_until(rpc::EventLoop& loop, TimePoint time, Cancellation* cancellation);
+Task<> sleep_until(EventLoop& loop, TimePoint time, Cancellation* cancellation);
 
 // The result of background work that any number of operations await. Copies share their state.
 class SharedResult {
  public:
   void set_result(Result<> result) const;
+  bool has_result() const { return state_->result.has_value(); }
   // Fails with kTimeout or kCancelled as `options` say. The work then continues.
-  Task<Result<>> wait(rpc::EventLoop& loop, CallOptions options) const {
+  Task<Result<>> wait(EventLoop& loop, CallOptions options) const {
     return wait_for_state(state_, loop, options);
   }
 
@@ -57,7 +57,7 @@ class SharedResult {
     std::vector<std::weak_ptr<Waiter>> waiters;
   };
 
-  static Task<Result<>> wait_for_state(std::shared_ptr<State> state, rpc::EventLoop& loop,
+  static Task<Result<>> wait_for_state(std::shared_ptr<State> state, EventLoop& loop,
                                        CallOptions options);
 
   std::shared_ptr<State> state_ = std::make_shared<State>();

@@ -2,34 +2,39 @@
 
 #include "base/daemon.h"
 #include "base/log.h"
-#include "client/directory_follower.h"
 #include "fileserver/jobs/move.h"
 #include "fileserver/jobs/release.h"
 #include "fileserver/maintenance/handlers.h"
 #include "fileserver/partition_set.h"
+#include "fileserver/reconciler/load_reporter.h"
 #include "fileserver/reconciler/reconciler.h"
+#include "fileserver/reconciler/standby_coordinator.h"
 #include "fileserver/volumes/volume_status.h"
-#include "rpc/audit_file.h"
-#include "rpc/control_server.h"
+#include "location_client/directory_follower.h"
+#include "proto/location_admin.pb.h"
+#include "rpc/server/audit_file.h"
+#include "rpc/server/control_server.h"
 
 namespace cellfs::fileserver {
 namespace {
 
+constexpr char kPrincipalsFile[] = "principals";
 constexpr Duration kTimerInterval = 20ms;
 constexpr Duration kStatusInterval = 1s;
 constexpr Duration kLocationSilenceLimit = 10s;
+constexpr Duration kMaxStartupWait = 2s;
 
 // The thread that owns the volumes' state, their claims and their jobs. File calls never wait for
 // it: they see only what it publishes in the VolumeTable.
 class VolumeManager {
  public:
-  VolumeManager(const Config& config, const FileServerConfig& settings,
-                const rpc::Credentials& credentials, PartitionSet& partitions, VolumeTable& table,
-                FileService& files)
+  VolumeManager(const Config& config, const rpc::Credentials& credentials, PartitionSet& partitions,
+                VolumeTable& table, FileService& files, client::DirectoryFollower& directory)
       : partitions_(partitions),
+        directory_(directory),
         claims_(partitions.get_start_position()),
         volumes_(config.node.name, loop_, table, claims_),
-        workers_(loop_, settings.thread_count),
+        workers_(loop_),
         peers_(loop_, credentials),
         context_{{config.node.name, config.node.address},
                  loop_,
@@ -40,22 +45,31 @@ class VolumeManager {
                  peers_,
                  files},
         link_(context_, config, credentials),
-        reconciler_(context_, link_) {
+        reconciler_(context_, link_),
+        standbys_(context_, link_, reconciler_, credentials) {
     peers_.set_address(config.node.name, config.node.address);
   }
 
   void add_handlers(rpc::Server& server, const FileServerConfig& settings) {
-    for (const auto add_group :
-         {add_claim_handlers, add_listing_handlers, add_snapshot_handlers, add_diff_handlers,
-          add_dump_handlers, add_restore_handlers, add_replica_handlers, add_move_handlers}) {
+    for (const auto add_group : {add_claim_handlers, add_listing_handlers, add_name_handlers,
+                                 add_snapshot_handlers, add_diff_handlers, add_dump_handlers,
+                                 add_restore_handlers, add_replica_handlers, add_move_handlers}) {
       add_group(server, context_);
     }
     add_check_handlers(server, context_, settings.allows_damage_injection);
     partitions_.add_handlers(server, context_);
+    add_task_handler<pb::VouchForDisk>(server, context_,
+                                       std::bind_front(&VolumeManager::vouch_for_partitions, this));
+    standbys_.add_handlers(server);
   }
 
-  // Returns when the volumes can be served.
-  void start() { rpc::run_blocking(loop_, start_on_loop()); }
+  // Returns when the volumes are served, or after kMaxStartupWait. Calls are refused until they
+  // are.
+  void start() { run_blocking(loop_, start_on_loop()); }
+
+  void start_load_reports(const rpc::Server& server) {
+    loop_.post([this, &server] { spawn_task(load_reporter_.send_reports(server)); });
+  }
 
   void collect_status(pb::ServerStatus& status) {
     const std::scoped_lock lock(status_mutex_);
@@ -64,28 +78,48 @@ class VolumeManager {
 
  private:
   Task<> start_on_loop() {
-    partitions_.start(context_);
-    if (partitions_.needs_verification()) co_await link_.verify_partitions();
-    reconciler_.start();
+    spawn_task(serve_volumes());
+    if (!partitions_.has_started()) co_await started_.wait_for(loop_, kMaxStartupWait);
+    if (!partitions_.has_started()) partitions_.serve_replicas(context_);
     spawn_task(run_timers());
     spawn_task(publish_status());
+  }
+
+  Task<> serve_volumes() {
+    std::optional<pb::ServerEntry> registration;
+    if (partitions_.needs_verification()) registration = co_await link_.fetch_registration();
+    co_await partitions_.start(context_, std::move(registration));
+    // A new server had no partition until now, and a reboot empties the runtime directory.
+    directory_.move_state_file(partitions_.get_state_directory() / kPrincipalsFile);
+    reconciler_.start();
+    started_.notify();
+  }
+
+  ReplyTask<pb::VouchForDisk> vouch_for_partitions(Context& /*context*/, rpc::Call& call,
+                                                   pb::VouchForDisk::Request /*request*/) {
+    call.mark_parked();
+    link_.cancel_registration_fetch();
+    while (!partitions_.has_started()) co_await loop_.sleep_for(kTimerInterval);
+    co_return pb::VouchForDisk::Reply();
   }
 
   Task<> run_timers() {
     while (true) {
       co_await loop_.sleep_for(kTimerInterval);
       claims_.expire_claims();
+      standbys_.advance_time(Clock::now());
       context_.table.expire_waiters(Clock::now());
-      workers_.sample_load(context_.table.get_resolved_call_count());
     }
   }
 
   Task<> publish_status() {
     while (true) {
       pb::ServerStatus status;
-      status.set_is_ready(true);
-      partitions_.collect_status(status);
+      status.set_is_ready(partitions_.has_started());
+      load_reporter_.collect_status(status);
+      partitions_.collect_status(context_, status);
       collect_volume_status(context_, status);
+      standbys_.collect_status(status);
       if (Clock::now() - link_.get_contact_time() > kLocationSilenceLimit) {
         add_problem(status, "no location server answers, so jobs do not run",
                     "Check the location servers and the network to them.");
@@ -94,20 +128,24 @@ class VolumeManager {
         const std::scoped_lock lock(status_mutex_);
         status_.Swap(&status);
       }
-      co_await loop_.sleep_for(kStatusInterval);
+      co_await started_.wait_for(loop_, kStatusInterval);
     }
   }
 
-  rpc::LoopThread thread_{"volumes"};
-  rpc::EventLoop& loop_ = thread_.get_loop();
+  LoopThread thread_{"volumes"};
+  EventLoop& loop_ = thread_.get_loop();
   PartitionSet& partitions_;
+  client::DirectoryFollower& directory_;
   ClaimService claims_;
   LocalVolumes volumes_;
   Workers workers_;
   Peers peers_;
   Context context_;
   LocationLink link_;
+  LoadReporter load_reporter_{context_, link_};
   Reconciler reconciler_;
+  StandbyCoordinator standbys_;
+  Signal started_;
   std::mutex status_mutex_;
   pb::ServerStatus status_;
 };
@@ -124,6 +162,14 @@ struct FileServer {
 
 }  // namespace
 
+Result<> initialize_file_server(const Config& config) {
+  TRY_ASSIGN(const FileServerConfig settings, read_file_server_config(config.root));
+  for (const Path& directory : settings.data_directories) {
+    if (!holds_store(directory)) TRY(volume::Partition::open({.directory = directory}));
+  }
+  return {};
+}
+
 Result<> run_file_server(const Config& config) {
   static FileServer& server = *new FileServer;
   TRY_ASSIGN(const FileServerConfig settings, read_file_server_config(config.root));
@@ -133,24 +179,25 @@ Result<> run_file_server(const Config& config) {
   options.thread_count = settings.thread_count;
 
   server.partitions.emplace(settings, config.node.runtime_directory,
-                            "cellfs receipts " + options.certificate.private_key_pem);
+                            "cellfs receipts " + options.certificate.private_key_pem,
+                            PartitionRecord(config, options.certificate.certificate_pem));
   TRY(server.partitions->open_partitions());
   options.partition_count = server.partitions->get_partition_count();
-  TRY_ASSIGN(server.directory,
-             client::DirectoryFollower::start(
-                 config, server.partitions->get_state_directory() / "principals"));
+  TRY_ASSIGN(server.directory, client::DirectoryFollower::start(
+                                   config, server.partitions->get_state_path(kPrincipalsFile)));
   options.authenticator = server.directory->get_authenticator();
   TRY_ASSIGN(server.files,
              FileService::create({.runtime_directory = config.node.runtime_directory,
-                                  .has_existing_volumes = server.partitions->has_volumes()},
+                                  .may_inherit_leases = server.partitions->may_inherit_leases()},
                                  server.table));
-  server.manager.emplace(config, settings, credentials, *server.partitions, server.table,
-                         *server.files);
+  server.manager.emplace(config, credentials, *server.partitions, server.table, *server.files,
+                         *server.directory);
   rpc::Server& data_server = server.data_server.emplace(std::move(options));
   server.files->register_handlers(data_server);
   server.manager->add_handlers(data_server, settings);
   server.manager->start();
   TRY(data_server.start());
+  server.manager->start_load_reports(data_server);
   TRY_ASSIGN(server.control_server,
              rpc::start_control_server(config, data_server, [](pb::ServerStatus& status) {
                server.directory->collect_status(status);

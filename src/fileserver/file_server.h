@@ -9,4 +9,7 @@ namespace cellfs::fileserver {
 // running destructors, after a failure too.
 Result<> run_file_server(const Config& config);
 
+// Creates a store in each configured data directory that has none.
+Result<> initialize_file_server(const Config& config);
+
 }  // namespace cellfs::fileserver

@@ -4,12 +4,16 @@
 #include "base/daemon.h"
 #include "fileserver/file_server.h"
 
+#ifdef __LLVM_INSTR_PROFILE_GENERATE
+#include <profile/instr_prof_interface.h>
+#endif
+
 namespace cellfs::fileserver {
 namespace {
 
-Result<> run_server(const Path& config_path) {
+Result<> run_server(const Path& config_path, bool initializes) {
   TRY_ASSIGN(const Config config, load_server_config(config_path));
-  return run_file_server(config);
+  return initializes ? initialize_file_server(config) : run_file_server(config);
 }
 
 }  // namespace
@@ -20,7 +24,13 @@ int main(int argc, char** argv) {
   std::string config_path;
   parser.set_version_flag("--version", CELLFS_VERSION);
   parser.add_option("--config", config_path, "The node's configuration file")->required();
+  bool initializes = false;
+  parser.add_flag("--initialize", initializes, "Format the empty data directories, and exit");
   CLI11_PARSE(parser, argc, argv);
   cellfs::prepare_daemon();
-  std::_Exit(cellfs::report_exit(cellfs::fileserver::run_server(config_path)));
+  const int status = cellfs::report_exit(cellfs::fileserver::run_server(config_path, initializes));
+#ifdef __LLVM_INSTR_PROFILE_GENERATE
+  __llvm_profile_dump();  // _Exit skips the handler that would.
+#endif
+  std::_Exit(status);
 }

@@ -4,15 +4,19 @@
 
 #include "base/checksum.h"
 #include "base/log.h"
-#include "fileserver/jobs/move_protocol.h"
+#include "base/mapped_value.h"
+#include "base/retirement.h"
+#include "fileserver/partition_health.h"
 
 namespace cellfs::fileserver {
 namespace {
 
-constexpr Duration kHealthCheckInterval = 100ms;
 constexpr Duration kMaxOpenWait = 5s;
 // Symlinks in the runtime directory, which outlast the configured disks that list the added ones.
 constexpr char kAddedPartitionLinks[] = "added-partitions";
+constexpr char kHeartbeatFile[] = "heartbeat-v1";
+constexpr char kUnverifiedProblem[] =
+    "the server waits for a location server to confirm that its partitions are current";
 
 std::vector<Path> read_partition_links(const Path& runtime_directory) {
   std::vector<Path> directories;
@@ -23,48 +27,6 @@ std::vector<Path> read_partition_links(const Path& runtime_directory) {
       directories.push_back(std::move(target));
   }
   return directories;
-}
-
-Result<> mark_volumes_rolled_back(const ServedPartition& partition) {
-  for (const volume::VolumePtr& volume : partition.get_storage().list_volumes()) {
-    auto marked = volume->mutate_and_wait([](volume::Transaction& transaction) {
-      edit_state(transaction, mark_rolled_back);
-      return Result<>{};
-    });
-    if (!marked && marked.error().code != ErrorCode::kNoSuchVolume) return marked;
-  }
-  return {};
-}
-
-void republish_volumes(Context& context, const ServedPartition& partition) {
-  for (auto& [id, local] : context.volumes.get_volumes()) {
-    if (local.read_write.partition != &partition && local.replica.partition != &partition) continue;
-    context.volumes.publish_volume(local);
-    context.files.break_volume_callbacks(id, [] {});
-    context.files.break_release_callbacks(id);
-  }
-}
-
-Task<> watch_partition(Context& context, ServedPartition& partition) {
-  std::string reported_problem;
-  while (true) {
-    const Result<> health = partition.check_usable();
-    const std::string problem = health ? "" : health.error().message;
-    const bool has_changed = std::exchange(reported_problem, problem) != problem;
-    if (has_changed) {
-      if (!health) log_error("{}", problem);
-      republish_volumes(context, partition);
-    }
-    if (partition.is_retired() ? has_changed : partition.is_rolled_back()) {
-      const Result<> saved = co_await context.workers.run_work(partition, WorkKind::kUrgent, [&] {
-        if (partition.is_retired()) return partition.save_state();
-        return partition.handle_rollback([&] { return mark_volumes_rolled_back(partition); });
-      });
-      if (saved) continue;
-      if (has_changed) log_error("{}", saved.error().message);
-    }
-    co_await context.loop.sleep_for(kHealthCheckInterval);
-  }
 }
 
 std::string describe_problem(const Result<std::unique_ptr<ServedPartition>>& partition) {
@@ -93,20 +55,40 @@ Result<> check_new_directory(const Path& directory) {
 
 }  // namespace
 
+bool holds_store(const Path& directory) {
+  return std::ranges::any_of(std::array{"lock", "checkpoint", "segments"}, [&](const char* name) {
+    std::error_code error;  // Opening the store reports it.
+    return std::filesystem::exists(directory / name, error) || error;
+  });
+}
+
 PartitionSet::PartitionSet(const FileServerConfig& settings, Path runtime_directory,
-                           std::string receipt_key)
+                           std::string receipt_key, PartitionRecord record)
     : settings_(settings),
       runtime_directory_(std::move(runtime_directory)),
-      receipt_key_(std::move(receipt_key)) {}
+      receipt_key_(std::move(receipt_key)),
+      record_(std::move(record)) {}
 
 Result<std::unique_ptr<ServedPartition>> PartitionSet::open_partition(const Path& directory,
-                                                                      size_t index) const {
+                                                                      size_t index,
+                                                                      bool may_format) const {
+  if (!may_format && !holds_store(directory)) {
+    return make_error(ErrorCode::kOffline, "partition {} is missing: the directory holds no store",
+                      directory.string());
+  }
   const size_t share_count = std::max(settings_.data_directories.size(), index + 1);
   auto partition = ServedPartition::open(
       {.directory = directory, .cache_bytes = settings_.cache_bytes / share_count}, index,
       runtime_directory_, receipt_key_);
   if (partition) return partition;
   return add_context(partition.error(), "cannot open partition " + directory.string());
+}
+
+void PartitionSet::start_opening(size_t index, bool may_format) {
+  members_[index].partition = make_error(ErrorCode::kTimeout, "partition {} is still opening",
+                                         members_[index].directory.string());
+  members_[index].opening = std::async(std::launch::async, &PartitionSet::open_partition, this,
+                                       members_[index].directory, index, may_format);
 }
 
 bool PartitionSet::Member::try_finish_opening(Duration timeout) {
@@ -124,10 +106,8 @@ void PartitionSet::open_in_parallel(const std::vector<Path>& directories) {
       continue;
     }
     pending_indexes.push_back(index);
-    members_.push_back(
-        {directory,
-         make_error(ErrorCode::kTimeout, "partition {} is still opening", directory.string()),
-         std::async(std::launch::async, &PartitionSet::open_partition, this, directory, index)});
+    members_.push_back({.directory = directory});
+    start_opening(index, /*may_format=*/false);
   }
   const TimePoint deadline = Clock::now() + kMaxOpenWait;
   while (!pending_indexes.empty() && (Clock::now() < deadline || list_open_partitions().empty())) {
@@ -138,6 +118,8 @@ void PartitionSet::open_in_parallel(const std::vector<Path>& directories) {
 
 Result<> PartitionSet::open_partitions() {
   TRY(make_directories(runtime_directory_));
+  TRY_ASSIGN(heartbeat_time_ns_,
+             map_value<std::atomic<int64_t>>(runtime_directory_ / kHeartbeatFile));
   open_in_parallel(settings_.data_directories);
   for (ServedPartition* partition : list_open_partitions()) {
     open_in_parallel(partition->list_added_directories());
@@ -145,7 +127,7 @@ Result<> PartitionSet::open_partitions() {
   open_in_parallel(read_partition_links(runtime_directory_));
   for (const Member& member : members_) record_directory(member.directory, list_open_partitions());
   for (const Member& member : members_) {
-    if (member.partition) continue;
+    if (member.partition || member.is_missing()) continue;
     const Error& error = member.partition.error();
     if (error.code == ErrorCode::kLocked || list_open_partitions().empty()) {
       return std::unexpected(error);
@@ -184,46 +166,119 @@ std::vector<ServedPartition*> PartitionSet::list_open_partitions() const {
 }
 
 uint64_t PartitionSet::get_start_position() const {
-  return std::ranges::max(list_open_partitions(), {}, &ServedPartition::get_start_position)
-      ->get_start_position();
+  uint64_t position = list_open_partitions().empty() ? get_wall_time_ns() : 0;
+  for (const ServedPartition* partition : list_open_partitions())
+    position = std::max(position, partition->get_start_position());
+  return position;
 }
 
 Path PartitionSet::get_state_directory() const {
-  return list_open_partitions().front()->get_directory();
+  const std::vector<ServedPartition*> partitions = list_open_partitions();
+  return partitions.empty() ? runtime_directory_ : partitions.front()->get_directory();
 }
 
-bool PartitionSet::has_volumes() const {
+Path PartitionSet::get_state_path(std::string_view name) const {
+  // Once the runtime directory has the file, a partition's copy is older.
+  const Path runtime_path = runtime_directory_ / name;
+  return std::filesystem::exists(runtime_path) ? runtime_path : get_state_directory() / name;
+}
+
+bool PartitionSet::may_inherit_leases() const {
   return std::ranges::any_of(members_, [](const Member& member) {
-    return !member.partition || !(*member.partition)->get_storage().list_volumes().empty();
+    if (!member.partition) return !member.is_missing();
+    const ServedPartition& partition = **member.partition;
+    return !partition.is_unused_since_boot() && !partition.get_storage().list_volumes().empty();
   });
 }
 
 bool PartitionSet::needs_verification() const {
-  return std::ranges::any_of(list_open_partitions(), [](const ServedPartition* partition) {
-    return !partition->is_proven_current() && !partition->get_storage().list_volumes().empty();
-  });
+  const Duration downtime(get_wall_time_ns() - *heartbeat_time_ns_);
+  return downtime < 0s || downtime >= kRetirementSilence ||
+         std::ranges::any_of(
+             members_,
+             [](const Member& member) {
+               return member.partition ? !(*member.partition)->is_proven_current()
+                                       : member.is_missing();
+             });
 }
 
-void PartitionSet::start(Context& context) {
+Task<> PartitionSet::format_new_directories(Context& context, pb::ServerEntry registration) {
+  // A store can have moved to another directory, so any absent one makes every empty one suspect.
+  bool has_absent_store = false;
+  for (const pb::StoreEntry& store : registration.stores()) {
+    const auto member = std::ranges::find(members_, Path(store.path()), &Member::directory);
+    if (member != members_.end()) member->registered_store_ids.push_back(store.store_id());
+    has_absent_store |= member == members_.end() && !store.is_retired() &&
+                        std::ranges::count(list_open_partitions(), store.store_id(),
+                                           &ServedPartition::get_store_id) == 0;
+  }
+  for (size_t index = 0; index < members_.size(); ++index) {
+    Member& member = members_[index];
+    if (!member.is_missing() || !member.registered_store_ids.empty() || has_absent_store ||
+        record_.contains(member.directory)) {
+      continue;
+    }
+    start_opening(index, /*may_format=*/true);
+    const TimePoint deadline = Clock::now() + kMaxOpenWait;
+    while (!member.try_finish_opening(0s) &&
+           (Clock::now() < deadline || list_open_partitions().empty()))
+      co_await context.loop.sleep_for(2ms);
+  }
+}
+
+Task<> PartitionSet::start(Context& context, std::optional<pb::ServerEntry> registration) {
+  if (registration) co_await format_new_directories(context, *std::move(registration));
   for (ServedPartition* partition : list_open_partitions()) serve_partition(context, *partition);
   for (size_t index = 0; index < members_.size(); ++index) {
-    if (!members_[index].partition) ++context.closed_partition_count;
-    if (members_[index].opening.valid()) spawn_task(serve_when_open(context, index));
+    if (!members_[index].partition) spawn_task(serve_when_open(context, index));
+  }
+  has_started_ = true;
+  spawn_task(record_heartbeats(context));
+}
+
+void PartitionSet::serve_replicas(Context& context) const {
+  for (ServedPartition* partition : list_open_partitions())
+    context.volumes.publish_replicas(*partition);
+}
+
+Task<> PartitionSet::record_heartbeats(Context& context) {
+  while (true) {
+    *heartbeat_time_ns_ = get_wall_time_ns();
+    co_await context.loop.sleep_for(kHealthCheckInterval);
   }
 }
 
 Task<> PartitionSet::serve_when_open(Context& context, size_t index) {
+  ++context.closed_partition_count;
+  if (members_[index].is_missing()) {
+    log_error("{}", members_[index].partition.error().message);
+    const Path directory = members_[index].directory;
+    // A store that another process is formatting is locked.
+    const auto can_open = [&] {
+      const Result<File> lock_file = File::open(directory / "lock", O_RDONLY);
+      return holds_store(directory) && !(lock_file && lock_file->is_locked());
+    };
+    while (!co_await run_on_pool(context.loop, addition_thread_, can_open))
+      co_await context.loop.sleep_for(kHealthCheckInterval);
+    start_opening(index, /*may_format=*/false);
+  }
+  if (!members_[index].opening.valid()) co_return;
   ++context.opening_partition_count;
   while (!members_[index].try_finish_opening(0s))
     co_await context.loop.sleep_for(kHealthCheckInterval);
-  --context.opening_partition_count;
-  if (const auto& partition = members_[index].partition) {
-    resize_caches({partition->get()}, settings_.cache_bytes / members_.size());
+  if (members_[index].partition) {
+    ServedPartition& partition = **members_[index].partition;
+    // A server that started without volumes, or after a reboot, does not delay mutations for
+    // earlier leases.
+    if (!partition.get_storage().list_volumes().empty())
+      co_await context.loop.sleep_for(context.files.get_inherited_lease_end() - Clock::now());
+    resize_caches({&partition}, settings_.cache_bytes / members_.size());
     --context.closed_partition_count;
-    serve_partition(context, **partition);
+    serve_partition(context, partition);
   } else {
-    log_error("{}", partition.error().message);
+    log_error("{}", members_[index].partition.error().message);
   }
+  --context.opening_partition_count;
 }
 
 void PartitionSet::serve_partition(Context& context, ServedPartition& partition) {
@@ -232,22 +287,48 @@ void PartitionSet::serve_partition(Context& context, ServedPartition& partition)
   }
   context.volumes.add_partition(partition);
   spawn_task(watch_partition(context, partition));
+  addition_thread_.post([this, &partition] { record_.add_directory(partition.get_directory()); });
+}
+
+ReplyTask<pb::AddPartition> PartitionSet::replace_partition(Context& context, size_t index) {
+  const Path directory = members_[index].directory;
+  CO_TRY(co_await run_on_pool(context.loop, addition_thread_, [&]() -> Result<> {
+    TRY(check_new_directory(directory));
+    TRY(volume::Partition::open({.directory = directory}));
+    return {};
+  }));
+  while (members_[index].is_missing() || members_[index].opening.valid())
+    co_await context.loop.sleep_for(kHealthCheckInterval);  // For serve_when_open.
+  if (!members_[index].partition) co_return std::unexpected(members_[index].partition.error());
+  pb::AddPartition::Reply reply;
+  reply.set_store_id((*members_[index].partition)->get_store_id());
+  co_return reply;
 }
 
 ReplyTask<pb::AddPartition> PartitionSet::add_partition(Context& context, rpc::Call& call,
                                                         pb::AddPartition::Request request) {
   call.mark_parked();
   const ScopeGuard lock = co_await addition_lock_.acquire_permit(context.loop);
+  if (!has_started_) co_return make_error(ErrorCode::kUnavailable, "{}", kUnverifiedProblem);
+  const Path directory = (Path(request.directory()) / "").lexically_normal().parent_path();
+  for (size_t index = 0; index < members_.size(); ++index) {
+    if (!members_[index].is_missing()) continue;
+    const auto is_same_directory = [&directory, other = members_[index].directory] {
+      std::error_code error;
+      return std::filesystem::equivalent(directory, other, error);
+    };
+    if (co_await run_on_pool(context.loop, addition_thread_, is_same_directory))
+      co_return co_await replace_partition(context, index);
+  }
   if (members_.size() == kMaxPartitionCount) {
     co_return make_error(ErrorCode::kTooLarge, "a server has at most {} partitions",
                          kMaxPartitionCount);
   }
-  const Path directory = (Path(request.directory()) / "").lexically_normal().parent_path();
   const auto open_and_record = [&, others = list_open_partitions(),
                                 index =
                                     members_.size()]() -> Result<std::unique_ptr<ServedPartition>> {
     TRY(check_new_directory(directory));
-    TRY_ASSIGN(auto partition, open_partition(directory, index));
+    TRY_ASSIGN(auto partition, open_partition(directory, index, /*may_format=*/true));
     if (record_directory(directory, others)) {
       resize_caches(others, settings_.cache_bytes / (index + 1));
       return partition;
@@ -257,7 +338,7 @@ ReplyTask<pb::AddPartition> PartitionSet::add_partition(Context& context, rpc::C
                       directory.string());
   };
   CO_TRY_ASSIGN(auto partition,
-                co_await rpc::run_on_pool(context.loop, addition_thread_, open_and_record));
+                co_await run_on_pool(context.loop, addition_thread_, open_and_record));
   pb::AddPartition::Reply reply;
   reply.set_store_id(partition->get_store_id());
   serve_partition(context, *partition);
@@ -266,12 +347,16 @@ ReplyTask<pb::AddPartition> PartitionSet::add_partition(Context& context, rpc::C
 }
 
 ReplyTask<pb::ListPartitions> PartitionSet::list_partitions(
-    Context& /*context*/, rpc::Call& /*call*/, pb::ListPartitions::Request /*request*/) {
+    Context& context, rpc::Call& /*call*/, pb::ListPartitions::Request /*request*/) {
   pb::ListPartitions::Reply reply;
-  for (const auto& [directory, partition, opening] : members_) {
+  for (const auto& [directory, partition, opening, store_ids] : members_) {
     pb::LocalPartition& row = *reply.add_partitions();
     row.set_directory(directory);
     row.set_problem(describe_problem(partition));
+    const bool is_served =
+        partition && std::ranges::count(context.volumes.get_partitions(), partition->get()) > 0;
+    if (!has_started_ || (partition && !is_served))
+      row.set_problem(has_started_ ? "the partition is still opening" : kUnverifiedProblem);
     if (!partition) continue;
     const pb::StoreEntry store = (*partition)->make_store_entry();
     row.set_store_id(store.store_id());
@@ -285,12 +370,29 @@ ReplyTask<pb::ListPartitions> PartitionSet::list_partitions(
 void PartitionSet::add_handlers(rpc::Server& server, Context& context) {
   add_task_handler<pb::AddPartition>(server, context,
                                      std::bind_front(&PartitionSet::add_partition, this));
+  add_task_handler<pb::RetireStore>(server, context, retire_store);
   add_task_handler<pb::ListPartitions>(server, context,
                                        std::bind_front(&PartitionSet::list_partitions, this));
 }
 
-void PartitionSet::collect_status(pb::ServerStatus& status) const {
-  for (const auto& [directory, partition, opening] : members_) {
+void PartitionSet::collect_status(const Context& context, pb::ServerStatus& status) const {
+  if (!has_started_) {
+    return add_problem(status, kUnverifiedProblem,
+                       "Start or reconnect a majority of the location servers. If no partition of "
+                       "this server was retired, `cellfs server vouch NODE` makes it serve now.");
+  }
+  for (const Member& member : members_) {
+    const auto& [directory, partition, opening, store_ids] = member;
+    if (member.is_missing()) {
+      if (!store_ids.empty() &&
+          std::ranges::all_of(store_ids, std::bind_front(&Peers::is_retired, &context.peers)))
+        continue;
+      add_problem(status, partition.error().message,
+                  fmt::format("Mount its disk. To format a new disk instead, run `cellfs partition "
+                              "add NODE {}`.",
+                              directory.string()));
+      continue;
+    }
     if (partition && (*partition)->is_retired()) continue;
     if (partition) (*partition)->get_storage().collect_status(status);
     if (const std::string problem = describe_problem(partition); !problem.empty()) {

@@ -8,6 +8,7 @@
 #include "base/checksum.h"
 #include "base/log.h"
 #include "base/mapped_value.h"
+#include "fileserver/boot_record.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -67,7 +68,14 @@ Result<std::unique_ptr<ServedPartition>> ServedPartition::open(
       recorded.incarnation != 0 &&
       !partition->observe_position(recorded.incarnation, recorded.position);
   TRY(partition->save_state());
+  TRY_ASSIGN(const auto first_proven,
+             map_value<std::atomic<uint64_t>>(runtime_directory /
+                                              fmt::format("proven-v1-{:016x}", identity.id)));
+  if (!partition->is_proven_current_ || *first_proven == 0)
+    *first_proven = partition->get_start_position();
+  partition->first_proven_position_ = *first_proven;
   raise_atomic(recorded.incarnation, identity.incarnation);
+  TRY_ASSIGN(partition->is_unused_since_boot_, exchange_boot_record(options.directory));
   return partition;
 }
 
@@ -91,6 +99,7 @@ Result<> ServedPartition::load_state() {
   gap.set_after(state_.position_offset() + store_position);
   const uint64_t wall_time_ns = get_wall_time_ns();
   gap.set_before(wall_time_ns > gap.after() ? wall_time_ns : gap.after() + kFallbackPositionJump);
+  gap.set_before(std::max(gap.before(), state_.min_start_position()));
   position_offset_ = gap.before() - store_position;
   gaps_.assign(state_.gaps().begin(), state_.gaps().end());
   lost_incarnation_ = state_.lost_incarnation();
@@ -106,6 +115,20 @@ std::vector<Path> ServedPartition::list_added_directories() {
 Result<> ServedPartition::save_state(const Path& added_directory) {
   const std::scoped_lock lock(state_mutex_);
   if (!added_directory.empty()) state_.add_added_directories(added_directory);
+  return write_state();
+}
+
+Result<> ServedPartition::reserve_fencing_numbers(uint64_t fencing_number) {
+  const std::scoped_lock lock(state_mutex_);
+  if (fencing_number <= reserved_fencing_number_) return {};
+  state_.set_min_start_position(
+      std::max(state_.min_start_position(), fencing_number + 2 * kFallbackPositionJump));
+  TRY(write_state());
+  reserved_fencing_number_ = fencing_number + kFallbackPositionJump;
+  return {};
+}
+
+Result<> ServedPartition::write_state() {
   state_.set_format_version(kStateFormatVersion);
   state_.set_store_id(store_id_);
   state_.set_position_offset(position_offset_);

@@ -34,6 +34,12 @@ class ServedPartition {
 
   // True if the runtime directory proved at start that the disk is current.
   bool is_proven_current() const { return is_proven_current_; }
+  // True if it has proved that at every start after the one with `start_position`.
+  bool is_proven_current_since(uint64_t start_position) const {
+    return start_position >= first_proven_position_;
+  }
+  // True if the previous process that opened the partition ran in an earlier boot of this machine.
+  bool is_unused_since_boot() const { return is_unused_since_boot_; }
   // Takes evidence that the store once reached this point. True if it exposes a rollback.
   bool observe_position(uint64_t incarnation, uint64_t position);
   // From the detection of a rollback until handle_rollback succeeds.
@@ -51,6 +57,8 @@ class ServedPartition {
   // These block. The saved state includes a detected rollback and a retirement.
   std::vector<Path> list_added_directories();
   Result<> save_state(const Path& added_directory = {});
+  // Lets this process continue from another server's `fencing_number`. See get_start_position.
+  Result<> reserve_fencing_numbers(uint64_t fencing_number);
 
  private:
   // Kept outside the data directory.
@@ -62,6 +70,7 @@ class ServedPartition {
   ServedPartition() = default;
 
   Result<> load_state();
+  Result<> write_state();  // Requires state_mutex_.
   uint64_t get_position() const { return position_offset_ + storage_->get_durable_position(); }
   std::string compute_authenticator(const pb::Receipt& receipt) const;
 
@@ -72,6 +81,8 @@ class ServedPartition {
   uint64_t store_id_ = 0;
   std::string receipt_key_;
   bool is_proven_current_ = false;
+  uint64_t first_proven_position_ = 0;
+  bool is_unused_since_boot_ = false;
   std::atomic<uint64_t> incarnation_ = 0;
   std::atomic<uint64_t> lost_incarnation_ = 0;  // The highest one with lost commits, or 0.
   std::atomic<bool> is_retired_ = false;
@@ -80,6 +91,7 @@ class ServedPartition {
 
   std::mutex state_mutex_;  // Held while the state file is written.
   pb::PartitionState state_;
+  uint64_t reserved_fencing_number_ = 0;
 };
 
 }  // namespace cellfs::fileserver

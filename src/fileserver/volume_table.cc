@@ -21,14 +21,14 @@ struct RouteSlot {
   std::atomic<const volume::Volume*> writable_volume = nullptr;
   std::atomic<uint64_t> writable_incarnation = 0;
   mutable std::atomic<uint64_t> refused_call_count = 0;
+  mutable std::atomic<bool> is_used = false;
+  std::atomic<int64_t> use_time_ns = 0;
   // Guarded by the table's mutex.
   VolumeRoute route;
   bool blocks_calls = false;
 };
 
 namespace {
-
-constexpr uint64_t kCallCountBatch = 16;
 
 // A thread's own copy of a route, so that its reference count is not contended.
 struct CachedRoute {
@@ -42,7 +42,6 @@ struct CachedRoute {
 
 struct ThreadCache {
   uint64_t table_id = 0;
-  uint64_t call_count = 0;
   boost::unordered_flat_map<uint64_t, CachedRoute> routes;
 };
 
@@ -70,12 +69,15 @@ std::unexpected<Error> make_claimed_error(VolumeId volume) {
 bool is_same_copy(const Result<ServedCopy>& left, const Result<ServedCopy>& right) {
   if (!left || !right) return !left && !right;
   return left->volume == right->volume && left->incarnation == right->incarnation &&
-         left->owner == right->owner;
+         left->owner == right->owner && left->name == right->name &&
+         (left->latest_release == 0) == (right->latest_release == 0);
 }
 
 Result<ResolvedView> resolve_in_copy(const CachedRoute& cached, const Result<ServedCopy>& copy,
                                      const pb::VolumeView& view) {
   if (!copy) return std::unexpected(copy.error());
+  if (copy->lease_expiry && Clock::now() >= copy->lease_expiry->load())
+    return make_failover_error(VolumeId{view.volume_id()});
   if (copy->partition->is_rolled_back()) {
     return make_error(ErrorCode::kOffline, "the disk of volume {} was rolled back",
                       view.volume_id());
@@ -95,7 +97,8 @@ Result<ResolvedView> resolve_in_copy(const CachedRoute& cached, const Result<Ser
   return ResolvedView{.copy = {cached.route, &*copy},
                       .snapshot = snapshot,
                       .slot = cached.slot,
-                      .copy_version = cached.copy_version};
+                      .copy_version = cached.copy_version,
+                      .replica_list = cached.route->replica_list.get()};
 }
 
 Result<ResolvedView> resolve_release(const CachedRoute& cached, const Result<ServedCopy>& copy,
@@ -140,7 +143,6 @@ struct VolumeTable::State {
 
   const CachedRoute* find_route(uint64_t volume_id) {
     ThreadCache& cache = get_thread_cache();
-    if (++cache.call_count % kCallCountBatch == 0) resolved_call_count += kCallCountBatch;
 
     const auto cached = cache.routes.find(volume_id);
     if (cached != cache.routes.end() && cached->second.version == cached->second.slot->version) {
@@ -164,7 +166,6 @@ struct VolumeTable::State {
 
   const uint64_t table_id = generate_random_id();
   std::atomic<bool> is_complete = false;
-  alignas(64) std::atomic<uint64_t> resolved_call_count = 0;
 
   std::shared_mutex mutex;
   std::unordered_map<VolumeId, RouteSlot> slots;
@@ -175,9 +176,20 @@ struct VolumeTable::State {
   std::map<uint64_t, std::pair<uint64_t, uint64_t>> early_receipts;
 };
 
+std::unexpected<Error> make_failover_error(VolumeId volume) {
+  return make_error(ErrorCode::kUnavailable,
+                    "volume {} waits for its standby or for a majority of the location servers",
+                    std::to_underlying(volume));
+}
+
 bool ResolvedView::is_still_served() const { return slot->copy_version == copy_version; }
 
+void ResolvedView::record_use() const {
+  if (!slot->is_used) slot->is_used = true;  // A store for each call would contend.
+}
+
 Result<> ResolvedView::check_writable() const {
+  record_use();
   if (slot->writable_volume == copy->volume.get() &&
       slot->writable_incarnation == copy->incarnation) {
     return {};
@@ -256,6 +268,7 @@ void VolumeTable::publish_route(VolumeId volume, VolumeRoute route, bool is_writ
   {
     const std::scoped_lock lock(state_->mutex);
     RouteSlot& slot = state_->slots[volume];
+    route.replica_list = slot.route.replica_list;
     std::swap(slot.route, route);
     ++slot.version;
     const Result<ServedCopy>& copy = slot.route.read_write;
@@ -268,6 +281,14 @@ void VolumeTable::publish_route(VolumeId volume, VolumeRoute route, bool is_writ
     }
   }
   for (Waiter& waiter : resumed) waiter.on_done({});
+}
+
+void VolumeTable::publish_replica_list(VolumeId volume, pb::ReplicaList list) {
+  const std::scoped_lock lock(state_->mutex);
+  const auto slot = state_->slots.find(volume);
+  if (slot == state_->slots.end()) return;
+  slot->second.route.replica_list = std::make_shared<pb::ReplicaList>(std::move(list));
+  ++slot->second.version;
 }
 
 void VolumeTable::mark_complete() { state_->is_complete = true; }
@@ -287,6 +308,13 @@ uint64_t VolumeTable::get_refused_call_count(VolumeId volume) const {
   return found == state_->slots.end() ? 0 : found->second.refused_call_count.load();
 }
 
-uint64_t VolumeTable::get_resolved_call_count() const { return state_->resolved_call_count; }
+int64_t VolumeTable::collect_use_time_ns(VolumeId volume) {
+  const std::shared_lock lock(state_->mutex);
+  const auto found = state_->slots.find(volume);
+  if (found == state_->slots.end()) return 0;
+  RouteSlot& slot = found->second;
+  if (slot.is_used.exchange(false)) slot.use_time_ns = get_wall_time_ns();
+  return slot.use_time_ns;
+}
 
 }  // namespace cellfs::fileserver

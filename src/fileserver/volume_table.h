@@ -3,11 +3,15 @@
 // no lock and writes no memory that another thread uses.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
+#include <string>
 
+#include "fileserver/load_meter.h"
 #include "fileserver/served_partition.h"
+#include "proto/file.pb.h"
 
 namespace cellfs::fileserver {
 
@@ -18,12 +22,20 @@ struct ServedCopy {
   uint64_t incarnation = 0;
   std::map<uint64_t, SnapshotId> releases;  // By release number.
   PrincipalId owner{};
+  std::string name = {};
+  uint64_t latest_release = 0;  // Also if this copy does not hold it, as after a restore.
+  // With a standby, no call starts after this time, because the standby may have taken over.
+  std::shared_ptr<const std::atomic<TimePoint>> lease_expiry = nullptr;
 };
+
+// kUnavailable, until it is decided whether the volume or its standby serves.
+std::unexpected<Error> make_failover_error(VolumeId volume);
 
 // What a server answers for one volume ID: a copy, or the error that calls get.
 struct VolumeRoute {
   Result<ServedCopy> read_write;
   Result<ServedCopy> replica;
+  std::shared_ptr<const pb::ReplicaList> replica_list = nullptr;  // See publish_replica_list.
 };
 
 struct RouteSlot;
@@ -35,6 +47,7 @@ struct ResolvedView {
   uint64_t release = 0;  // Of a release view: the one served.
   const RouteSlot* slot = nullptr;
   uint64_t copy_version = 0;
+  const pb::ReplicaList* replica_list = nullptr;  // Lives as long as `copy`.
 
   volume::Reader get_reader(volume::ReadMode mode) const {
     return copy->volume->get_reader(mode, snapshot);
@@ -43,8 +56,9 @@ struct ResolvedView {
   // since it was resolved. A mutation that passes is ordered before the claim holder's work.
   Result<> check_writable() const;
   // Call last in every read. False if the read-write copy was handed off, replaced, taken offline
-  // or given another owner since the view was resolved.
+  // or given another owner, another name or its first release since the view was resolved.
   bool is_still_served() const;
+  void record_use() const;  // check_writable does so too.
 };
 
 // Thread-safe.
@@ -77,19 +91,29 @@ class VolumeTable {
   // If `receipt` exposes a rollback, no later resolve_view returns a volume of its store.
   void check_receipt(const pb::Receipt& receipt);
 
+  LoadMeter& get_load_meter() { return load_meter_; }
+  // Whether the routes may be obsolete: see kIsolationTimeout.
+  bool is_isolated(TimePoint now) const { return now >= isolation_time_.load(); }
+
   // The rest is for the volume manager.
   void add_partition(ServedPartition& partition);
   // Without `is_writable`, mutations wait. Otherwise waiters resume, unless the route is kClaimed.
   void publish_route(VolumeId volume, VolumeRoute route, bool is_writable);
+  // Changes what readers of the volume's releases are told. publish_route keeps the list.
+  void publish_replica_list(VolumeId volume, pb::ReplicaList list);
   // Until this is called, an unknown volume is kUnavailable instead of kNoSuchVolume.
   void mark_complete();
+  void set_isolation_time(TimePoint time) { isolation_time_ = time; }
   void expire_waiters(TimePoint now);
   uint64_t get_refused_call_count(VolumeId volume) const;
-  uint64_t get_resolved_call_count() const;  // Lags by up to 16 calls for each thread.
+  // The wall time of the first call of this function after the last record_use, or 0.
+  int64_t collect_use_time_ns(VolumeId volume);
 
  private:
   struct State;
   std::unique_ptr<State> state_;
+  std::atomic<TimePoint> isolation_time_;
+  alignas(64) LoadMeter load_meter_;  // Every call reads state_.
 };
 
 }  // namespace cellfs::fileserver

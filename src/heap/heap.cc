@@ -3,7 +3,7 @@
 //
 // Calls are bound by TLB misses on small objects. But buffers are most of the heap's growth, and on
 // a virtual machine the first access to a huge page can stall a thread for 8 ms. An over-aligned
-// allocation of any size gets huge pages, which is how hash tables ask for them. Deferrable
+// allocation of any size gets huge pages, which is how hash tables ask for them. Low-priority
 // threads get ordinary pages, because their many short-lived objects would cause most such stalls.
 #include <jemalloc/jemalloc.h>
 #include <sys/mman.h>
@@ -55,9 +55,8 @@ int create_buffer_arena() {
 // NOLINTNEXTLINE(misc-new-delete-overloads): jemalloc's operator delete frees from any arena.
 void* operator new(size_t size) {
   static const int buffer_flags = create_buffer_arena();
-  const bool uses_huge_pages =
-      size <= kMaxSmallObjectBytes &&
-      cellfs::current_thread_priority != cellfs::ThreadPriority::kDeferrable;
+  const bool uses_huge_pages = size <= kMaxSmallObjectBytes &&
+                               cellfs::current_thread_priority < cellfs::ThreadPriority::kLow;
   void* const memory =
       uses_huge_pages ? malloc(size) : mallocx(std::max<size_t>(size, 1), buffer_flags);
   if (memory == nullptr) throw std::bad_alloc();

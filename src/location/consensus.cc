@@ -46,7 +46,7 @@ void Consensus::start(ConsensusObserver& observer) {
   post([this] { tick(); });
 }
 
-void Consensus::post(rpc::Callback callback) {
+void Consensus::post(Callback callback) {
   thread_.get_loop().post([this, callback = std::move(callback)]() mutable {
     callback();
     schedule_flush();

@@ -51,12 +51,16 @@ class Consensus {
   void vouch_for_disk();
 
   ConsensusStatus get_status() const;
-  Duration get_leader_contact_age() const { return Clock::now() - leader_contact_time_.load(); }
+  // A year if this process has never heard from a sync site, which saturates pb::Freshness.
+  Duration get_leader_contact_age() const {
+    const TimePoint time = leader_contact_time_;
+    return time == TimePoint{} ? Duration(std::chrono::years(1)) : Clock::now() - time;
+  }
   // The index that the database must reach before it answers. UINT64_MAX while the disk is stale.
   uint64_t get_serving_index() const { return serving_index_; }
 
  private:
-  void post(rpc::Callback callback);
+  void post(Callback callback);
   void tick();
   void schedule_flush();
   void flush();
@@ -75,12 +79,12 @@ class Consensus {
   DataDirectory& directory_;
   ServerActivity& activity_;
   ConsensusObserver* observer_ = nullptr;
-  rpc::LoopThread thread_{"consensus"};
+  LoopThread thread_{"consensus"};
   ThreadPool log_writer_{"log-writer", 1};
 
   raft::Node node_;
   PeerTransport transport_;
-  rpc::Timer tick_timer_{thread_.get_loop()};
+  Timer tick_timer_{thread_.get_loop()};
   ConditionQueue conditions_;
   uint64_t delivered_index_;
   uint64_t configuration_index_ = 0;  // Whose addresses the transport has.

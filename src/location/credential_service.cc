@@ -14,8 +14,8 @@ constexpr Duration kServerTokenLifetime = std::chrono::years(10);
 using CredentialMethods = MethodList<pb::IssueTokens, pb::LogIn, pb::RenewToken, pb::InviteServer,
                                      pb::EnrolServer, pb::ListTokenKeys>;
 
-Result<std::string> get_user_name(const CellConfig& cell, const LocationServerConfig& options,
-                                  const auth::KerberosContext& context) {
+Result<std::string> get_client_name(const CellConfig& cell, const LocationServerConfig& options,
+                                    const auth::KerberosContext& context) {
   const auto& [client, service] = context;
   if (service.name != auth::get_service_name(cell.name)) {
     return make_error(ErrorCode::kUnauthenticated, "the ticket is for {}, not for {}", service.name,
@@ -26,6 +26,27 @@ Result<std::string> get_user_name(const CellConfig& cell, const LocationServerCo
                       cell.name, client.realm);
   }
   return client.name;
+}
+
+// OpenAFS knows alice/admin as alice.admin and host/web.example.edu as rcmd.web, and so refuses the
+// principal alice.admin. Imported users keep that mapping.
+Result<std::string> map_client_name(const auth::Directory& directory, const std::string& name) {
+  if (const pb::Principal* user = directory.find_by_name(name)) {
+    if (user->origin() != pb::ID_ORIGIN_AFS || !name.contains('.')) return name;
+    return make_error(ErrorCode::kUnauthenticated,
+                      "user {} is from OpenAFS, where the dot stands for a principal's '/'", name);
+  }
+  const size_t separator = name.find('/');
+  if (separator == std::string::npos) return name;
+  const std::string primary = name.substr(0, separator);
+  const std::string instance = name.substr(separator + 1);
+  const pb::Principal* user =
+      directory.find_by_name(primary == "host" ? "rcmd." + instance.substr(0, instance.find('.'))
+                                               : primary + "." + instance);
+  const bool is_mapped =
+      user != nullptr && (user->origin() == pb::ID_ORIGIN_AFS_DOTTED ||
+                          (user->origin() == pb::ID_ORIGIN_AFS && !primary.contains('.')));
+  return is_mapped ? user->name() : name;
 }
 
 }  // namespace
@@ -93,13 +114,15 @@ Task<Reply<pb::LogIn>> CredentialService::serve(rpc::Call& call, pb::LogIn::Requ
                                                        request.context_token(),
                                                        call.get_peer()->get_channel_binding());
                 }));
-  CO_TRY_ASSIGN(const std::string name, get_user_name(cell_, options_, context));
+  CO_TRY_ASSIGN(const std::string client_name, get_client_name(cell_, options_, context));
   std::ignore = co_await replica_.synchronize(call.get_deadline());
+  CO_TRY_ASSIGN(const std::string name,
+                map_client_name(replica_.get_database().directory, client_name));
   CO_TRY_ASSIGN(pb::TokenClaims claims, replica_.get_database().directory.make_claims(name));
   claims.set_renewal_limit_ns(get_wall_time_ns() + options_.renewal_limit.count());
   pb::LogIn::Reply reply;
   CO_TRY_ASSIGN(*reply.mutable_token(), co_await sign_token(claims, options_.login_lifetime));
-  log_info("{}@{} logged in", name, context.client.realm);
+  log_info("{}@{} logged in as {}", client_name, context.client.realm, name);
   co_return reply;
 }
 

@@ -31,7 +31,7 @@ class CredentialService {
   Task<Reply<pb::ListTokenKeys>> serve(rpc::Call& call, pb::ListTokenKeys::Request request);
 
   auto run_on_pool(auto work) {
-    return rpc::run_on_pool(replica_.get_loop(), pool_, std::move(work));
+    return cellfs::run_on_pool(replica_.get_loop(), pool_, std::move(work));
   }
   Task<Result<std::string>> sign_token(const pb::TokenClaims& claims, Duration lifetime);
   Task<Result<pb::TokenClaims>> verify_token(const std::string& token, auth::TokenKind kind);

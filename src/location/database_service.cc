@@ -61,6 +61,12 @@ void DatabaseService::add_handlers(rpc::Server& server) {
       });
     });
   });
+  server.add_handler<pb::ReportLoad>([this](rpc::Call call, pb::ReportLoad::Request report) {
+    replica_.get_loop().post([this, name = call.get_identity().name, report = std::move(report)] {
+      loads_.record_report(name, report, Clock::now());
+    });
+    call.send_reply(pb::ReportLoad::Reply());
+  });
 }
 
 template <typename Method>
@@ -143,9 +149,14 @@ Task<Result<std::string>> DatabaseService::execute_command(const auth::Identity&
   command.set_user_name(caller.name);
   command.set_role_mask(caller.role_mask);
   command.set_token_key_id(caller.token_key_id);
+  if (replica_.get_database().counters.database_id() == 0)
+    command.set_new_database_id(generate_random_id());
   CO_TRY(check_command_limits(replica_.get_database(), caller, command));
   for (std::string& name : list_unresponsive_servers()) {
     command.add_unresponsive_servers(std::move(name));
+  }
+  for (std::string& name : loads_.list_busy_servers(Clock::now())) {
+    command.add_busy_servers(std::move(name));
   }
   co_return co_await replica_.execute(std::move(command), deadline);
 }

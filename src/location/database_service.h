@@ -2,8 +2,9 @@
 #pragma once
 
 #include "location/database/commands.h"
+#include "location/load/load_table.h"
 #include "location/replica.h"
-#include "rpc/server.h"
+#include "rpc/server/server.h"
 
 namespace cellfs::location {
 
@@ -17,6 +18,7 @@ class DatabaseService {
   void add_handlers(rpc::Server& server);
   // Publishes the member's addresses and purges removed volumes. Never returns.
   Task<> run_periodic_work(NodeConfig node, auth::Identity identity);
+  const LoadTable& get_loads() const { return loads_; }
 
   template <typename Method>
   Task<Reply<Method>> write(const auth::Identity& caller, Method::Request request,
@@ -72,6 +74,7 @@ class DatabaseService {
   Consensus& consensus_;
   Replica& replica_;
   ServerActivity& activity_;
+  LoadTable loads_;
   std::map<PrincipalId, size_t> waiting_bytes_by_user_;
 };
 

@@ -3,10 +3,11 @@
 
 #include "location/credential_service.h"
 #include "location/fatal_error.h"
+#include "location/load/replica_controller.h"
 #include "location/member_service.h"
 #include "location/root_volume.h"
-#include "rpc/audit_file.h"
-#include "rpc/control_server.h"
+#include "rpc/server/audit_file.h"
+#include "rpc/server/control_server.h"
 
 namespace cellfs::location {
 namespace {
@@ -49,7 +50,7 @@ Result<> serve(const Config& config, const LocationServerConfig& settings,
   DatabaseService database_service(consensus, replica, activity);
   CredentialService credential_service(config.cell, settings, *authenticator, replica,
                                        database_service);
-  MemberService member_service(config.node.name, consensus, replica, directory);
+  MemberService member_service(config.node.name, consensus, replica, database_service, directory);
   rpc::Server server(std::move(options));
   database_service.add_handlers(server);
   member_service.add_handlers(server);
@@ -59,6 +60,9 @@ Result<> serve(const Config& config, const LocationServerConfig& settings,
   replica.get_loop().post([&] {
     spawn_task(database_service.run_periodic_work(config.node, *identity));
     spawn_task(create_root_volume(consensus, replica, database_service, settings.root_server));
+    spawn_task(control_temporary_replicas(
+        consensus, replica, database_service, *identity,
+        {settings.max_temporary_replica_count, settings.temporary_replica_idle_timeout}));
   });
   exit_on_error(server.start());
   const auto control_server = rpc::start_control_server(

@@ -1,11 +1,14 @@
 #include "location/member_service.h"
 
 #include "base/log.h"
+#include "base/random.h"
 
 namespace cellfs::location {
 namespace {
 
 constexpr Duration kMaxLeaderContactAge = 2s;
+constexpr Duration kAttemptTimeout = 2s;
+constexpr Duration kRetryDelay = 10ms;
 
 }  // namespace
 
@@ -30,9 +33,24 @@ void MemberService::add_handlers(rpc::Server& server) {
   });
   server.add_handler<pb::VouchForDisk>([this](rpc::Call call, const auto& /*request*/) {
     log_warning("{} vouches for this member's disk", call.get_identity().name);
+    if (consensus_.get_status().disk_state != raft::DiskState::kCurrent &&
+        !is_skip_pending_.exchange(true)) {
+      replica_.get_loop().post(
+          [this, caller = call.get_identity()] { spawn_task(skip_lost_numbers(caller)); });
+    }
     consensus_.vouch_for_disk();
     call.send_reply(pb::VouchForDisk::Reply());
   });
+}
+
+Task<> MemberService::skip_lost_numbers(auth::Identity administrator) {
+  pb::SkipLostNumbers::Request request;
+  request.mutable_request_id()->set_client_id(generate_random_id());
+  while (!co_await database_service_.write<pb::SkipLostNumbers>(administrator, request,
+                                                                Clock::now() + kAttemptTimeout)) {
+    co_await replica_.get_loop().sleep_for(kRetryDelay);
+  }
+  is_skip_pending_ = false;
 }
 
 Result<pb::ReadSnapshot::Reply> MemberService::read_snapshot(uint64_t offset) const {
@@ -45,7 +63,7 @@ void MemberService::collect_status(pb::ServerStatus& status) const {
   const ConsensusStatus consensus = consensus_.get_status();
   const bool has_leader = consensus_.get_leader_contact_age() < kMaxLeaderContactAge;
   const bool is_current = consensus.disk_state == raft::DiskState::kCurrent;
-  status.set_is_ready(has_leader && is_current && replica_.check_is_serving());
+  status.set_is_ready(has_leader && is_current && !is_skip_pending_ && replica_.check_is_serving());
   status.set_is_sync_site(consensus.role == raft::Role::kLeader && has_leader);
   add_metric(status, "cellfs_location_has_sync_site", has_leader ? 1 : 0);
   add_metric(status, "cellfs_location_sync_site_changes_total", consensus.leader_change_count);

@@ -1,27 +1,34 @@
 // The calls between members, and a member's own status.
 #pragma once
 
-#include "location/replica.h"
-#include "rpc/server.h"
+#include "location/database_service.h"
+#include "rpc/server/server.h"
 
 namespace cellfs::location {
 
 class MemberService {
  public:
-  MemberService(std::string name, Consensus& consensus, const Replica& replica,
-                const DataDirectory& directory)
-      : name_(std::move(name)), consensus_(consensus), replica_(replica), directory_(directory) {}
+  MemberService(std::string name, Consensus& consensus, Replica& replica,
+                DatabaseService& database_service, const DataDirectory& directory)
+      : name_(std::move(name)),
+        consensus_(consensus),
+        replica_(replica),
+        database_service_(database_service),
+        directory_(directory) {}
 
   void add_handlers(rpc::Server& server);
   void collect_status(pb::ServerStatus& status) const;  // A StatusCollector.
 
  private:
   Result<pb::ReadSnapshot::Reply> read_snapshot(uint64_t offset) const;
+  Task<> skip_lost_numbers(auth::Identity administrator);
 
   std::string name_;
   Consensus& consensus_;
-  const Replica& replica_;
+  Replica& replica_;
+  DatabaseService& database_service_;
   const DataDirectory& directory_;
+  std::atomic<bool> is_skip_pending_ = false;
   ThreadPool snapshot_reader_{"snapshot-reader", 1};
 };
 

@@ -13,8 +13,8 @@ constexpr size_t kCallOverheadBytes = 32 * kKiB;  // Also bounds the number of p
 
 }  // namespace
 
-PeerTransport::PeerTransport(rpc::EventLoop& loop, const Config& config,
-                             rpc::Credentials credentials, const ServerActivity& activity)
+PeerTransport::PeerTransport(EventLoop& loop, const Config& config, rpc::Credentials credentials,
+                             const ServerActivity& activity)
     : loop_(loop),
       own_address_(config.node.address),
       credentials_(std::move(credentials)),

@@ -5,14 +5,14 @@
 
 #include "location/server_activity.h"
 #include "proto/location_peer.pb.h"
-#include "rpc/channel.h"
+#include "rpc/client/channel.h"
 
 namespace cellfs::location {
 
 // Used only on its loop's thread.
 class PeerTransport {
  public:
-  PeerTransport(rpc::EventLoop& loop, const Config& config, rpc::Credentials credentials,
+  PeerTransport(EventLoop& loop, const Config& config, rpc::Credentials credentials,
                 const ServerActivity& activity);
 
   void set_address(const std::string& name, const std::string& address);
@@ -42,7 +42,7 @@ class PeerTransport {
   void open_channel(std::shared_ptr<rpc::Channel>& channel, const std::string& name);
   void send_request(const std::string& name, pb::DeliverRaftMessages::Request request);
 
-  rpc::EventLoop& loop_;
+  EventLoop& loop_;
   std::string own_address_;
   rpc::Credentials credentials_;
   const ServerActivity& activity_;

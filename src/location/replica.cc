@@ -1,10 +1,10 @@
 #include "location/replica.h"
 
 #include "base/log.h"
-#include "client/identity_calls.h"
 #include "location/database/queries.h"
 #include "location/fatal_error.h"
 #include "location/storage/snapshot.h"
+#include "location_client/identity_calls.h"
 
 namespace cellfs::location {
 namespace {
@@ -48,6 +48,7 @@ Result<> Replica::check_is_serving() const {
 
 void Replica::fill_freshness(pb::Freshness& freshness) const {
   freshness.set_cell_incarnation(database_.counters.cell_incarnation());
+  freshness.set_database_id(database_.counters.database_id());
   if (freshness.applied_index() == 0) freshness.set_applied_index(database_.counters.generation());
   freshness.set_leader_contact_age_ms(
       std::clamp<int64_t>(to_milliseconds(consensus_.get_leader_contact_age()), 0, UINT32_MAX));
@@ -161,15 +162,15 @@ Task<> Replica::take_snapshot() {
   log_bytes_ = 0;
   SnapshotEncoder encoder(database_);
   while (encoder.copy_volumes()) {
-    co_await rpc::run_on_pool(get_loop(), snapshot_pool_, [&] { return encoder.encode_copies(); });
+    co_await run_on_pool(get_loop(), snapshot_pool_, [&] { return encoder.encode_copies(); });
   }
-  const std::string data = co_await rpc::run_on_pool(get_loop(), snapshot_pool_,
-                                                     [&] { return encoder.finish_encoding(); });
+  const std::string data =
+      co_await run_on_pool(get_loop(), snapshot_pool_, [&] { return encoder.finish_encoding(); });
   log_info("encoded a snapshot of {} bytes at index {} in {} ms", data.size(),
            base.position().index(), to_milliseconds(Clock::now() - start_time));
   snapshot_bytes_ = data.size();
-  exit_on_error(co_await rpc::run_on_pool(get_loop(), snapshot_pool_,
-                                          [&] { return directory_.write_snapshot(data); }));
+  exit_on_error(co_await run_on_pool(get_loop(), snapshot_pool_,
+                                     [&] { return directory_.write_snapshot(data); }));
   consensus_.record_snapshot(base);
   is_snapshot_in_progress_ = false;
 }
@@ -194,13 +195,12 @@ Task<Result<>> Replica::install_snapshot(Endpoint source) {
                                         request, Clock::now() + kSnapshotChunkTimeout));
     data += reply.data();
   } while (data.size() > request.offset());
-  CO_TRY_ASSIGN(Database database, co_await rpc::run_on_pool(get_loop(), snapshot_pool_, [&] {
-                  return decode_snapshot(data);
-                }));
+  CO_TRY_ASSIGN(Database database, co_await run_on_pool(get_loop(), snapshot_pool_,
+                                                        [&] { return decode_snapshot(data); }));
   const pb::LogBase base = database.applied;
   if (base.position().index() <= applied_index_) co_return {};
-  exit_on_error(co_await rpc::run_on_pool(get_loop(), snapshot_pool_,
-                                          [&] { return directory_.write_snapshot(data); }));
+  exit_on_error(co_await run_on_pool(get_loop(), snapshot_pool_,
+                                     [&] { return directory_.write_snapshot(data); }));
   if (base.position().index() > applied_index_) {
     const std::unique_lock lock(mutex_);
     std::swap(database_, database);

@@ -18,7 +18,7 @@ class Replica : public ConsensusObserver {
   void start();
 
   // These are thread-safe.
-  rpc::EventLoop& get_loop() { return thread_.get_loop(); }
+  EventLoop& get_loop() { return thread_.get_loop(); }
   // kUnavailable while the copy is empty or known to be old.
   Result<> check_is_serving() const;
   auto read_database(auto reader) const {
@@ -58,7 +58,7 @@ class Replica : public ConsensusObserver {
   DataDirectory& directory_;
   rpc::Credentials credentials_;
   auth::DirectoryAuthenticator& authenticator_;
-  rpc::LoopThread thread_{"database"};
+  LoopThread thread_{"database"};
   ThreadPool snapshot_pool_{"snapshot", 1};
 
   mutable std::shared_mutex mutex_;  // The loop's thread reads without it.
@@ -68,7 +68,7 @@ class Replica : public ConsensusObserver {
   std::atomic<size_t> volume_count_ = 0;
   std::atomic<size_t> job_count_ = 0;
 
-  rpc::Timer tick_timer_{thread_.get_loop()};
+  Timer tick_timer_{thread_.get_loop()};
   ConditionQueue conditions_;
   pb::FollowPrincipals::Request authenticator_position_;
   // Reads share one confirmation, which must start after they arrive.

@@ -25,8 +25,10 @@ Task<> create_root_volume(Consensus& consensus, Replica& replica, DatabaseServic
   const auth::Identity owner{
       .user = auth::kInitialAdministrator, .name = "admin", .role_mask = 1U << pb::ROLE_OPERATOR};
   const auto is_new_cell = [&] { return replica.get_database().counters.last_volume_id() == 0; };
+  // A server without a store has a disk that is not mounted, which may hold a lost cell's root.
   const auto can_create = [&] {
-    return replica.get_database().servers.contains(server) &&
+    const auto& servers = replica.get_database().servers;
+    return servers.contains(server) && !servers.at(server).stores().empty() &&
            consensus.get_status().role == raft::Role::kLeader;
   };
   while (true) {

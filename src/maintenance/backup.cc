@@ -4,9 +4,10 @@
 
 #include "base/log.h"
 #include "base/snapshot_labels.h"
-#include "client/identity_calls.h"
+#include "location_client/identity_calls.h"
+#include "maintenance/database_backup.h"
 #include "maintenance/prune.h"
-#include "maintenance/recovery.h"
+#include "maintenance/space_reserve.h"
 
 namespace cellfs::maintenance {
 namespace {
@@ -17,6 +18,7 @@ constexpr size_t kDumpConcurrency = 8;  // For each server.
 constexpr Duration kCommitInterval = 2s;
 // Retention keeps chains shorter than this. It bounds those of a repository that is never pruned.
 constexpr size_t kMaxChainLength = 64;
+constexpr uint64_t kMaxSnapshotCount = 100;  // The limit of snapshot_count in [nightly].
 
 struct PlannedDump {
   pb::DumpEntry entry;
@@ -62,18 +64,22 @@ class DumpReceiver {
   bool has_damage_ = false;
 };
 
-// A manual run does not know [nightly], and must not delete the snapshots that it retains.
-uint64_t infer_snapshot_count(std::span<const pb::LocalVolume> volumes) {
-  uint64_t max_count = NightlyConfig().snapshot_count;
+// A manual run does not know [nightly], so it applies the default count only where nothing shows
+// that a backup host retains more.
+uint64_t infer_snapshot_count(const Repository& repository,
+                              std::span<const pb::LocalVolume> volumes) {
+  if (std::filesystem::exists(repository.get_directory() / kNightlyReportFile))
+    return kMaxSnapshotCount;
+  const uint64_t default_count = NightlyConfig().snapshot_count;
   for (const pb::LocalVolume& volume : volumes) {
     uint64_t count = 0;
     for (const pb::Snapshot& snapshot : volume.snapshots()) {
       for (const std::string& label : snapshot.labels())
         count += label.starts_with(kNightlyLabelPrefix);
     }
-    max_count = std::max(max_count, count);
+    if (count > default_count) return kMaxSnapshotCount;
   }
-  return max_count;
+  return default_count;
 }
 
 class Backup : public VolumeVisitor {
@@ -83,6 +89,7 @@ class Backup : public VolumeVisitor {
       : tool_(tool),
         repository_(repository),
         batcher_(repository),
+        reserve_(repository.get_directory()),
         snapshot_count_(snapshot_count),
         report_(report) {}
 
@@ -125,7 +132,7 @@ class Backup : public VolumeVisitor {
     TimePoint next_commit_time = Clock::now() + kCommitInterval;
   };
 
-  std::string get_base_label() const { return "repository/" + repository_.get_id(); }
+  std::string get_base_label() const { return make_base_label(repository_.get_id()); }
 
   Task<> clone_volumes(Visit& visit, std::span<const pb::LocalVolume> volumes) {
     const int64_t time_ns = get_wall_time_ns();
@@ -133,11 +140,10 @@ class Backup : public VolumeVisitor {
     for (const pb::LocalVolume& volume : volumes) request.add_volume_ids(volume.id());
     request.add_labels(kBackupLabel);
     request.add_labels(kNightlyLabelPrefix + get_due_night(0min, time_ns));
-    // Keeps the snapshot until it is dumped, whoever moves the other labels.
-    request.add_labels(get_base_label() + "/pending");
+    request.add_labels(make_pending_label(repository_.get_id()));
     request.set_pruned_label_prefix(kNightlyLabelPrefix);
     request.set_retained_label_count(snapshot_count_ ? *snapshot_count_
-                                                     : infer_snapshot_count(volumes));
+                                                     : infer_snapshot_count(repository_, volumes));
 
     const auto reply = co_await tool_.call<pb::CloneVolumes>(visit.server, request);
     for (size_t index = 0; index < volumes.size(); ++index) {
@@ -152,7 +158,7 @@ class Backup : public VolumeVisitor {
     }
   }
 
-  Result<std::vector<PlannedDump>> plan_dumps(const std::vector<Clone>& clones) const {
+  Result<std::vector<PlannedDump>> plan_dumps(const std::vector<Clone>& clones) {
     std::vector<uint64_t> ids(clones.size());
     std::ranges::transform(clones, ids.begin(),
                            [](const Clone& clone) { return clone.volume->id(); });
@@ -161,6 +167,9 @@ class Backup : public VolumeVisitor {
     std::vector<PlannedDump> plans(clones.size());
     std::ranges::transform(clones, histories, plans.begin(),
                            std::bind_front(&Backup::plan_dump, this));
+    for (size_t index = 0; index < clones.size(); ++index)
+      reserve_.add_volume(histories[index], clones[index].volume->used_bytes());
+    reserve_.allocate_space();
     return plans;
   }
 
@@ -176,6 +185,7 @@ class Backup : public VolumeVisitor {
     plan.request.set_snapshot_id(clone.result.snapshot().id());
     plan.entry.set_volume_id(volume.id());
     plan.entry.set_volume_name(volume.name());
+    plan.entry.set_is_nightly(snapshot_count_.has_value());
     plan.entry.set_incarnation(clone.result.incarnation());
     plan.entry.set_snapshot_id(clone.result.snapshot().id());
     plan.entry.set_state_id(get_state_id(clone.result.snapshot()));
@@ -244,6 +254,7 @@ class Backup : public VolumeVisitor {
 
   Result<> flush_dumps(std::span<const PlannedDump> dumps) {
     TRY(batcher_.flush());
+    reserve_.allocate_space();
     for (const PlannedDump& dump : dumps) {
       if (dump.chain_length < kMaxChainLength) continue;
       if (const Result<> shortened = shorten_chain(dump.entry); !shortened) {
@@ -277,6 +288,7 @@ class Backup : public VolumeVisitor {
   Tool& tool_;
   const Repository& repository_;
   PackBatcher batcher_;
+  SpaceReserve reserve_;
   std::optional<uint64_t> snapshot_count_;
   BackupReport& report_;
 };

@@ -8,7 +8,7 @@ namespace cellfs::maintenance {
 
 struct BackupOptions {
   VolumeSelection selection;
-  // Of nightly snapshots. Without it, a volume keeps as many as it has, or else the default.
+  // Of nightly snapshots. Only the nightly run sets it.
   std::optional<uint64_t> snapshot_count;
 };
 
@@ -20,6 +20,15 @@ struct BackupReport {
   Duration clone_duration{};                 // The longest that one server took.
   Duration total_duration{};
 };
+
+// On the snapshot from which the repository's next dump starts.
+inline std::string make_base_label(const std::string& repository_id) {
+  return "repository/" + repository_id;
+}
+// Keeps a snapshot until it is dumped, whoever moves the other labels.
+inline std::string make_pending_label(const std::string& repository_id) {
+  return make_base_label(repository_id) + "/pending";
+}
 
 // A volume counts as done once its dump is durable. A run that is killed loses at most the last few
 // seconds of small dumps and the large ones in progress; the next run skips what is done.

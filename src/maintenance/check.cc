@@ -21,7 +21,7 @@ std::vector<std::string> list_problems(const pb::CheckResult& result) {
 }
 
 std::string describe_copy(const pb::LocalVolume& volume, const std::string& server) {
-  return volume.is_replica() ? volume.name() + ".readonly@" + server : volume.name();
+  return volume.is_replica() ? make_replica_name(volume.name(), server) : volume.name();
 }
 
 class Check : public VolumeVisitor {
@@ -85,7 +85,8 @@ class Check : public VolumeVisitor {
   Task<Result<>> handle_result(const std::string& server, const pb::LocalVolume& volume,
                                const pb::CheckResult& result) {
     if (result.error().code() != 0) co_return std::unexpected(from_proto(result.error()));
-    report_.scrubbed_bytes += result.scrubbed_bytes();
+    report_.scrubbed_bytes += result.scrubbed_bytes() + result.standby().scrubbed_bytes();
+    record_standby_result(volume, result);
     std::vector<std::string> problems = list_problems(result);
     if (problems.empty() && volume.state() == pb::VOLUME_STATE_NEEDS_REPAIR)
       problems = {"marked for repair"};
@@ -107,6 +108,19 @@ class Check : public VolumeVisitor {
     co_return {};
   }
 
+  void record_standby_result(const pb::LocalVolume& volume, const pb::CheckResult& result) {
+    if (!result.has_standby()) return;
+    const std::string name = fmt::format("{}.standby@{}", volume.name(), result.standby_server());
+    if (result.standby().error().code() != 0)
+      report_.sweep.failures.push_back({name, from_proto(result.standby().error()).message});
+    const std::vector<std::string> problems = list_problems(result.standby());
+    if (problems.empty()) return;
+    DamagedVolume& damage =
+        report_.damaged_volumes.try_emplace(name, result.standby_server(), problems).first->second;
+    damage.remaining_problems = problems;
+    damage.actions = {"the server fills the standby again, once the volume has no damage"};
+  }
+
   Tool& tool_;
   const CheckOptions& options_;
   CheckReport& report_;
@@ -122,6 +136,7 @@ Task<Result<CheckReport>> run_check(Tool& tool, CheckOptions options,
                 co_await sweep_volumes(tool, options.selection, check, std::move(on_progress)));
   report.sweep.volume_count = sweep.volume_count;
   std::ranges::copy(sweep.failures, std::back_inserter(report.sweep.failures));
+  std::ranges::copy(sweep.unvisited_replicas, std::back_inserter(report.sweep.failures));
   co_return report;
 }
 

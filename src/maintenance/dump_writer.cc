@@ -1,15 +1,6 @@
 #include "maintenance/dump_writer.h"
 
-#include "base/limits.h"
-
 namespace cellfs::maintenance {
-namespace {
-
-// Pruning copies the rest of a shared pack, so only dumps that are cheap to copy share one.
-constexpr size_t kMaxSharedDumpBytes = 2 * kMiB;
-constexpr size_t kSharedPackBytes = 64 * kMiB;
-
-}  // namespace
 
 Result<> PackBatcher::add_dump(const pb::DumpEntry& entry, std::string_view blocks) {
   const std::lock_guard lock(mutex_);

@@ -5,9 +5,14 @@
 #include <functional>
 #include <mutex>
 
+#include "base/limits.h"
 #include "maintenance/repository.h"
 
 namespace cellfs::maintenance {
+
+// Pruning copies the rest of a shared pack, so only dumps that are cheap to copy share one.
+inline constexpr uint64_t kMaxSharedDumpBytes = 2 * kMiB;
+inline constexpr uint64_t kSharedPackBytes = 64 * kMiB;
 
 // Collects small dumps in shared packs, so that many of them share one file and one sync.
 // Thread-safe. Dumps that are not flushed are lost on destruction.

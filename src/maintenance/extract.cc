@@ -4,79 +4,13 @@
 #include <archive_entry.h>
 #include <unistd.h>
 
-#include <deque>
-#include <map>
-
 #include "base/clock.h"
 #include "base/file_types.h"
-#include "base/ids.h"
 #include "base/limits.h"
+#include "maintenance/dump_tree.h"
 
 namespace cellfs::maintenance {
 namespace {
-
-struct Node {
-  pb::StreamInode inode;
-  std::map<std::string, uint64_t> children;
-  std::vector<std::pair<uint64_t, uint64_t>> data_ranges;  // Start and end.
-  bool is_damaged = false;
-  std::vector<std::string> paths;  // In the output. Empty outside the selected subtree.
-};
-
-using Tree = std::map<uint64_t, Node>;
-
-Result<Tree> read_tree(stream::RecordSource& source) {
-  Tree tree;
-  Node* node = nullptr;
-  TRY(stream::visit_records(source, [&](pb::StreamRecord& record) -> Result<> {
-    if (record.header().base_snapshot_id() != 0) {
-      return make_error(ErrorCode::kInvalidArgument, "cannot extract an incremental dump alone");
-    }
-    const pb::StreamRange& range = record.range();
-    if (record.has_inode()) {
-      node = &tree[record.inode().attributes().inode()];
-      node->inode = std::move(*record.mutable_inode());
-    } else if (record.has_entry()) {
-      node->children[record.entry().name()] = record.entry().inode();
-    } else if (range.has_damaged_length()) {
-      node->is_damaged = true;
-    } else if (range.has_data()) {
-      if (node->data_ranges.empty() || node->data_ranges.back().second != range.offset()) {
-        node->data_ranges.emplace_back(range.offset(), range.offset());
-      }
-      node->data_ranges.back().second += range.data().size();
-    }
-    return {};
-  }));
-  return tree;
-}
-
-Result<uint64_t> resolve_path(Tree& tree, const std::string& volume_path) {
-  uint64_t inode = std::to_underlying(kRootInode);
-  for (const Path& name : ("/" / Path(volume_path)).lexically_normal().relative_path()) {
-    if (name.empty()) continue;
-    const auto child = tree[inode].children.find(name);
-    if (child == tree[inode].children.end())
-      return make_error(ErrorCode::kNotFound, "the dump has no {}", volume_path);
-    inode = child->second;
-  }
-  return inode;
-}
-
-// Sets the paths below `top_inode`, and returns the directories, parents first.
-std::vector<const Node*> assign_paths(Tree& tree, uint64_t top_inode, const std::string& top_path) {
-  std::vector<const Node*> directories;
-  for (std::deque queue = {std::pair(top_inode, top_path)}; !queue.empty(); queue.pop_front()) {
-    const auto& [inode, path] = queue.front();
-    Node& node = tree[inode];
-    const bool is_directory = node.inode.attributes().type() == pb::FILE_TYPE_DIRECTORY;
-    if (is_directory && !node.paths.empty()) continue;  // A damaged volume may have a cycle.
-    node.paths.push_back(path);
-    if (is_directory) directories.push_back(&node);
-    for (const auto& [name, child] : node.children) queue.emplace_back(child, path + "/" + name);
-  }
-  return directories;
-}
 
 mode_t get_archive_type(pb::FileType type) {
   switch (type) {
@@ -119,8 +53,8 @@ class ArchiveWriter {
   }
 
   // Ends the previous node, and writes the header of `node`, unless it is null.
-  Result<> start_node(const Node* node) {
-    if (const Node* previous = std::exchange(node_, node)) {
+  Result<> start_node(const DumpNode* node) {
+    if (const DumpNode* previous = std::exchange(node_, node)) {
       if (is_regular(*previous)) TRY(write_data(previous->inode.attributes().size(), {}));
       for (size_t index = 1; index < previous->paths.size(); ++index)
         TRY(write_header(*previous, index));
@@ -155,12 +89,12 @@ class ArchiveWriter {
   }
 
  private:
-  static bool is_regular(const Node& node) {
+  static bool is_regular(const DumpNode& node) {
     return node.inode.attributes().type() == pb::FILE_TYPE_REGULAR;
   }
 
   // Every path but the first is a hard link.
-  Result<> write_header(const Node& node, size_t path_index) {
+  Result<> write_header(const DumpNode& node, size_t path_index) {
     const std::unique_ptr<archive_entry, void (*)(archive_entry*)> owner(archive_entry_new(),
                                                                          archive_entry_free);
     archive_entry* entry = owner.get();
@@ -215,17 +149,17 @@ class ArchiveWriter {
   std::optional<File> file_;
   std::unique_ptr<archive, int (*)(archive*)> archive_{nullptr, archive_write_free};
   bool writes_tar_ = false;
-  const Node* node_ = nullptr;
+  const DumpNode* node_ = nullptr;
   uint64_t offset_ = 0;
 };
 
 // Returns the paths that were left out because their data is damaged.
-Result<std::vector<std::string>> write_tree(ArchiveWriter& writer, Tree& tree, uint64_t top_inode,
-                                            stream::RecordSource& source,
+Result<std::vector<std::string>> write_tree(ArchiveWriter& writer, DumpTree& tree,
+                                            uint64_t top_inode, stream::RecordSource& source,
                                             const ExtractOptions& options) {
   const Path tar_path =
       "." / ("/" / Path(options.volume_path) / "").lexically_normal().relative_path();
-  for (const Node* directory : assign_paths(
+  for (const DumpNode* directory : assign_paths(
            tree, top_inode, options.writes_tar ? tar_path.parent_path() : options.output_path)) {
     TRY(writer.start_node(directory));
   }
@@ -234,7 +168,7 @@ Result<std::vector<std::string>> write_tree(ArchiveWriter& writer, Tree& tree, u
     if (record.range().has_data() && writer.has_node())
       return writer.write_data(record.range().offset(), record.range().data());
     if (!record.has_inode()) return {};
-    const Node& node = tree[record.inode().attributes().inode()];
+    const DumpNode& node = get_dump_node(tree, record.inode().attributes().inode());
     const pb::FileType type = node.inode.attributes().type();
     if (node.is_damaged)
       damaged_paths.insert(damaged_paths.end(), node.paths.begin(), node.paths.end());
@@ -260,10 +194,9 @@ Result<std::vector<std::string>> extract_files(const SourceOpener& open_source,
       std::filesystem::exists(std::filesystem::symlink_status(options.output_path))) {
     return make_error(ErrorCode::kExists, "{} already exists", options.output_path.string());
   }
-  TRY_ASSIGN(auto source, open_source());
-  TRY_ASSIGN(Tree tree, read_tree(*source));
-  TRY_ASSIGN(const uint64_t top_inode, resolve_path(tree, options.volume_path));
-  TRY_ASSIGN(source, open_source());
+  TRY_ASSIGN(DumpTree tree, read_dump_tree(open_source, options.volume_path));
+  TRY_ASSIGN(const uint64_t top_inode, find_dump_inode(tree, options.volume_path));
+  TRY_ASSIGN(const auto source, open_source());
   ArchiveWriter writer;
   TRY(writer.open(options));
   auto damaged_paths = write_tree(writer, tree, top_inode, *source, options);

@@ -1,17 +1,12 @@
 // Turns a full change stream into local files or a tar archive. Blocking.
 #pragma once
 
-#include <functional>
-#include <memory>
 #include <vector>
 
 #include "base/file.h"
-#include "stream/stream.h"
+#include "maintenance/dump_tree.h"
 
 namespace cellfs::maintenance {
-
-// The stream is read twice: first for the names, then for the data.
-using SourceOpener = std::function<Result<std::unique_ptr<stream::RecordSource>>()>;
 
 struct ExtractOptions {
   std::string volume_path = "/";  // A file or a subtree.

@@ -12,7 +12,7 @@ Task<Result<>> run_under_claim(Tool& tool, std::string server, pb::Claim claim,
     Completion<>(wake_up).set_value();
   });
 
-  rpc::Timer timer(tool.get_loop());
+  Timer timer(tool.get_loop());
   while (!result) {
     wake_up = {};
     timer.start_at(Clock::now() + kRenewalInterval, [wake_up] { wake_up.set_value(); });

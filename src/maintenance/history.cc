@@ -5,12 +5,15 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "base/checksum.h"
 
 namespace cellfs::maintenance {
 namespace {
+
+constexpr const char* kDayFormat = "{:%F}";
 
 Result<Chain> find_shortest_chain(const History& history, uint64_t state_id, bool allows_damage) {
   // Breadth-first search from `state_id` back to the empty state 0.
@@ -32,6 +35,23 @@ Result<Chain> find_shortest_chain(const History& history, uint64_t state_id, boo
   if (chain.empty())
     return make_error(ErrorCode::kNotFound, "a dump of the chain is missing or damaged");
   return chain;
+}
+
+std::string format_period(const char* period_format, const pb::DumpEntry& dump) {
+  return fmt::format(fmt::runtime(period_format), fmt::localtime(Duration(dump.time_ns()) / 1s));
+}
+
+// A backup during the day must not expire that of the night: the nightly run's dump, or else the
+// first one on the day of points[last_index].
+size_t find_night_index(const History& points, size_t last_index) {
+  const std::string day = format_period(kDayFormat, points[last_index]);
+  std::optional<size_t> nightly_index;
+  size_t index = last_index;
+  for (;; --index) {
+    if (points[index].is_nightly()) nightly_index = index;
+    if (index == 0 || format_period(kDayFormat, points[index - 1]) != day) break;
+  }
+  return nightly_index.value_or(index);
 }
 
 }  // namespace
@@ -75,13 +95,14 @@ History select_retained_points(const History& history, const RetentionPolicy& po
   const History points = list_restore_points(history);
   std::set<size_t> retained_indexes;
   for (const auto& [period_format, count] :
-       {std::pair("{:%F}", std::max<uint64_t>(policy.daily_count, 1)),
+       {std::pair(kDayFormat, std::max<uint64_t>(policy.daily_count, 1)),
         std::pair("{:%G-%V}", policy.weekly_count), std::pair("{:%Y-%m}", policy.monthly_count)}) {
     std::set<std::string> periods;
     for (size_t index = points.size(); index-- > 0 && periods.size() < count;) {
-      const std::tm time = fmt::localtime(Duration(points[index].time_ns()) / 1s);
-      if (periods.insert(fmt::format(fmt::runtime(period_format), time)).second)
-        retained_indexes.insert(index);
+      if (!periods.insert(format_period(period_format, points[index])).second) continue;
+      retained_indexes.insert(index);
+      if (period_format == kDayFormat && count > 1)
+        retained_indexes.insert(find_night_index(points, index));
     }
   }
   History retained;

@@ -75,6 +75,13 @@ Path get_pack_path(const Path& directory, uint64_t pack_id, const char* extensio
   return directory / fmt::format("{:016x}{}", pack_id, extension);
 }
 
+std::optional<Path> find_spilled_path(const Path& pack_path) {
+  std::error_code ignored;
+  Path target = std::filesystem::read_symlink(pack_path, ignored);
+  if (target.extension() != kSpilledPackExtension) return std::nullopt;
+  return target;
+}
+
 std::string compress_block(std::string_view chunk) {
   thread_local const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> context(ZSTD_createCCtx(),
                                                                                 ZSTD_freeCCtx);

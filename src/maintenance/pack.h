@@ -1,4 +1,5 @@
-// A pack is an immutable file of compressed dumps and their index (docs/formats/repository.md).
+// A pack is an immutable file of compressed dumps and their index
+// (docs/internals/formats/repository.md).
 // Everything here blocks.
 #pragma once
 
@@ -13,8 +14,11 @@ namespace cellfs::maintenance {
 
 inline constexpr char kPackExtension[] = ".pack";
 inline constexpr char kPartialPackExtension[] = ".partial";  // Locked while it is being written.
+inline constexpr char kSpilledPackExtension[] = ".spilled";  // See pack_spill.h.
 
 Path get_pack_path(const Path& directory, uint64_t pack_id, const char* extension = kPackExtension);
+// The file on another disk that `pack_path` links to, if the pack is spilled.
+std::optional<Path> find_spilled_path(const Path& pack_path);
 
 // The stored form of one chunk of a dump.
 std::string compress_block(std::string_view chunk);

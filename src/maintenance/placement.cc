@@ -1,9 +1,13 @@
 #include "maintenance/placement.h"
 
 #include <algorithm>
+#include <map>
+#include <utility>
 
 namespace cellfs::maintenance {
 namespace {
+
+constexpr uint64_t kReservedSpaceDivisor = 10;  // Balancing load leaves this part of a disk free.
 
 double get_used_fraction(const ServerSpace& server, uint64_t added_bytes = 0) {
   return static_cast<double>(server.used_bytes + added_bytes) / server.capacity_bytes;
@@ -22,11 +26,29 @@ ServerSpace* find_target(std::vector<ServerSpace>& servers, const MovableVolume&
   return target;
 }
 
+ServerSpace* find_least_loaded(std::vector<ServerSpace>& servers, const MovableVolume& volume) {
+  ServerSpace* target = nullptr;
+  for (ServerSpace& server : servers) {
+    if (server.available_bytes <= volume.used_bytes + server.capacity_bytes / kReservedSpaceDivisor)
+      continue;
+    if (target == nullptr || server.call_cost < target->call_cost) target = &server;
+  }
+  return target;
+}
+
 PlannedMove record_move(const MovableVolume& volume, ServerSpace& source, ServerSpace& target) {
   source.used_bytes -= volume.used_bytes;
   target.used_bytes += std::max<uint64_t>(volume.used_bytes, 1);  // Spreads empty volumes too.
   target.available_bytes -= volume.used_bytes;
+  source.call_cost -= volume.call_cost;
+  target.call_cost += volume.call_cost;
   return {volume, source.name, target.name};
+}
+
+uint64_t get_replica_cost(const ServerSpace& server) {
+  uint64_t cost = server.call_cost;
+  for (const MovableVolume& volume : server.volumes) cost -= volume.call_cost;
+  return cost;
 }
 
 void sort_volumes(ServerSpace& server) {
@@ -62,6 +84,51 @@ std::vector<PlannedMove> plan_balance(std::vector<ServerSpace> servers, double t
           static_cast<double>(source.used_bytes - volume.used_bytes) / source.capacity_bytes <
               target_fraction;
       if (is_needed && target_fraction < fraction && !overshoots) {
+        moves.push_back(record_move(volume, source, *target));
+      }
+    }
+  }
+  return moves;
+}
+
+std::vector<ServerSpace> subtract_call_costs(std::vector<ServerSpace> servers,
+                                             const std::vector<ServerSpace>& earlier) {
+  // A lower value means that the server has restarted.
+  const auto get_increase = [](uint64_t cost, uint64_t base) {
+    return cost >= base ? cost - base : cost;
+  };
+  std::vector<ServerSpace> measured;
+  for (ServerSpace& server : servers) {
+    const auto base = std::ranges::find(earlier, server.name, &ServerSpace::name);
+    if (base == earlier.end()) continue;
+    std::map<uint64_t, uint64_t> base_costs;
+    for (const MovableVolume& volume : base->volumes) base_costs[volume.id] = volume.call_cost;
+    server.call_cost = get_increase(get_replica_cost(server), get_replica_cost(*base));
+    for (MovableVolume& volume : server.volumes) {
+      volume.call_cost = get_increase(volume.call_cost, base_costs[volume.id]);
+      server.call_cost += volume.call_cost;
+    }
+    measured.push_back(std::move(server));
+  }
+  return measured;
+}
+
+std::vector<PlannedMove> plan_load_balance(std::vector<ServerSpace> servers, double tolerance) {
+  double mean_cost = 0;
+  for (const ServerSpace& server : servers)
+    mean_cost += static_cast<double>(server.call_cost) / servers.size();
+  std::ranges::sort(servers, std::greater(), &ServerSpace::call_cost);
+  std::vector<PlannedMove> moves;
+  for (ServerSpace& source : servers) {
+    std::ranges::sort(source.volumes, std::greater(), &MovableVolume::call_cost);
+    for (const MovableVolume& volume : source.volumes) {
+      if (source.call_cost <= mean_cost * (1 + tolerance) || volume.call_cost == 0) break;
+      ServerSpace* const target = find_least_loaded(servers, volume);
+      if (target == nullptr) continue;
+      // A volume that would overload its target stays, and its neighbours move instead.
+      const uint64_t target_cost = target->call_cost + volume.call_cost;
+      if (target_cost <= mean_cost * (1 + tolerance) ||
+          target_cost <= source.call_cost - volume.call_cost) {
         moves.push_back(record_move(volume, source, *target));
       }
     }

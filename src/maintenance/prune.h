@@ -13,6 +13,7 @@ struct PruneOptions {
   // Rewrites a large full dump only on one night in 28, chosen by volume ID, so that no night
   // rewrites the whole repository.
   bool staggers_full_dumps = false;
+  Path spill_directory = {};  // Holds packs while the repository lacks space for merging.
 };
 
 // Merges each expired dump into the next retained one, and only then removes it. A volume with an

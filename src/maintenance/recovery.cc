@@ -1,107 +1,165 @@
 #include "maintenance/recovery.h"
 
 #include <list>
-#include <set>
 
-#include "base/checksum.h"
-#include "client/identity_calls.h"
-#include "maintenance/dump_writer.h"
+#include "base/repeated_field.h"
+#include "maintenance/partitions.h"
 
 namespace cellfs::maintenance {
 namespace {
 
 constexpr size_t kRestoreConcurrency = 8;  // For each server.
 constexpr Duration kDemandInterval = 1s;
+// Each further attempt follows a race that another tool has won.
+constexpr int kMaxAttemptCount = 4;
+constexpr Duration kAdoptionPollInterval = 200ms;
+constexpr Duration kAdoptionStallTimeout = 20s;
 
-Result<uint64_t> write_database(const Repository& repository, const std::string& bytes) {
-  pb::DumpEntry entry;
-  entry.set_volume_id(kDatabaseVolumeId);
-  entry.set_state_id(compute_checksum(bytes));
-  TRY_ASSIGN(const History history, repository.get_catalog().list_volume_dumps(kDatabaseVolumeId));
-  if (!history.empty() && history.back().state_id() == entry.state_id() &&
-      !history.back().is_unreadable()) {
-    return 0;
-  }
-  entry.set_time_ns(choose_dump_time(history, entry, get_wall_time_ns()));
-
-  PackBatcher batcher(repository);
-  DumpWriter writer(batcher);
-  TRY(writer.write_chunk(bytes));
-  TRY(writer.finish(entry));
-  TRY(batcher.flush());
-  return batcher.get_committed_bytes();
+bool is_online(const pb::LocalVolume& copy) {
+  return copy.state() != pb::VOLUME_STATE_OFFLINE && copy.state() != pb::VOLUME_STATE_HANDED_OFF;
 }
 
-Result<pb::DatabaseExport> read_database(const Repository& repository, int64_t time_ns) {
-  TRY_ASSIGN(const Chain chain, repository.find_chain_by_id(kDatabaseVolumeId, time_ns));
-  TRY_ASSIGN(DumpReader reader, DumpReader::open(repository.get_pack_directory(), chain.front()));
-  TRY_ASSIGN(const auto bytes, reader.read_chunk());
-  pb::DatabaseExport database;
-  if (!database.ParseFromString(*bytes))
-    return make_error(ErrorCode::kCorrupt, "malformed dump of the location database");
-  return database;
+// Until its server reports it, a volume that moved after the export has an obsolete entry.
+struct Survivors {
+  std::multimap<uint64_t, std::string> servers_by_volume_id;
+  Result<> completeness;  // An error if a disk that was not listed could hold more.
+
+  bool awaits_adoption(const pb::VolumeEntry& entry) const {
+    const auto [first, last] = servers_by_volume_id.equal_range(entry.id());
+    return entry.exported_incarnation() != 0 && std::any_of(first, last, [&](const auto& item) {
+             const bool is_new_root = entry.store_id() != 0 && item.second == entry.server();
+             return !is_new_root;
+           });
+  }
+};
+
+Task<Result<>> list_survivors(Tool& tool, const pb::ServerEntry& server, Survivors& survivors) {
+  if (is_retired(server)) co_return {};
+  const Result<> completeness = co_await check_partitions_serve(tool, server);
+  CO_TRY_ASSIGN(const auto volumes, co_await list_read_write_volumes(tool, server.name(), {}));
+  for (const auto& [id, volume] : volumes) {
+    if (is_online(volume)) survivors.servers_by_volume_id.emplace(id, server.name());
+  }
+  co_return completeness;
 }
 
-Task<> add_served_volumes(Tool& tool, std::string server, std::set<uint64_t>& ids) {
-  const auto volumes = co_await list_read_write_volumes(tool, std::move(server), {});
-  if (!volumes) co_return;
-  for (const auto& [id, volume] : *volumes) {
-    if (volume.state() != pb::VOLUME_STATE_OFFLINE && volume.state() != pb::VOLUME_STATE_HANDED_OFF)
-      ids.insert(id);
-  }
+Task<> add_survivors(Tool& tool, const pb::ServerEntry& server, Survivors& survivors) {
+  const Result<> listed = co_await list_survivors(tool, server, survivors);
+  if (listed) co_return;
+  survivors.completeness =
+      add_context(listed.error(), "a newer copy may survive on a partition that is not retired");
 }
 
-// The read-write volumes that some server still serves. A server that does not answer has none.
-Task<std::set<uint64_t>> list_surviving_volumes(Tool& tool) {
-  std::set<uint64_t> ids;
-  std::vector<Task<>> tasks;
-  for (const auto& [name, server] : tool.get_servers()) {
-    tasks.push_back(add_served_volumes(tool, name, ids));
+// Lists the entries once the surviving copies are adopted, or their adoption makes no progress.
+Task<Result<std::vector<pb::VolumeEntry>>> list_entries_after_adoption(Tool& tool,
+                                                                       Survivors& survivors) {
+  TimePoint deadline;
+  for (ptrdiff_t min_count = PTRDIFF_MAX;;) {
+    CO_TRY_ASSIGN(auto entries,
+                  co_await tool.get_location().list_volumes(
+                      std::string(), client::Consistency::kLinearizable, tool.get_deadline()));
+    survivors = {};
+    if (std::ranges::any_of(entries, &pb::VolumeEntry::exported_incarnation)) {
+      std::vector<Task<>> listings;
+      for (const auto& [name, server] : tool.get_servers())
+        listings.push_back(add_survivors(tool, server, survivors));
+      co_await wait_for_all(std::move(listings));
+    }
+    const ptrdiff_t pending_count = std::ranges::count_if(
+        entries, [&](const auto& entry) { return survivors.awaits_adoption(entry); });
+    if (pending_count < min_count) deadline = Clock::now() + kAdoptionStallTimeout;
+    min_count = std::min(min_count, pending_count);
+    if (pending_count == 0 || Clock::now() >= deadline) co_return entries;
+    co_await tool.get_loop().sleep_for(kAdoptionPollInterval);
   }
-  co_await wait_for_all(std::move(tasks));
-  co_return ids;
 }
 
 bool is_lost(const pb::VolumeEntry& entry, const pb::LocalVolume& copy) {
   // A new cell's empty root volume stays online until its server has read the imported entry.
-  const bool is_superseded = !entry.has_job() && entry.exported_incarnation() == 0 &&
+  const bool is_superseded = !entry.has_job() &&
+                             (entry.exported_incarnation() == 0 || entry.store_id() != 0) &&
                              copy.incarnation() != 0 && copy.incarnation() < entry.incarnation();
   return is_superseded || copy.state() == pb::VOLUME_STATE_OFFLINE;
+}
+
+// Null if the volume has no store, or a retired one.
+const pb::StoreEntry* find_live_store(const pb::ServerEntry* server, const pb::VolumeEntry& entry) {
+  if (server == nullptr) return nullptr;
+  const auto* store = find_element(server->stores(), entry.store_id(), &pb::StoreEntry::store_id);
+  return store != nullptr && !store->is_retired() ? store : nullptr;
+}
+
+// A disk that has failed or is not mounted can return with newer contents than any backup.
+Task<Result<>> check_store_cannot_return(Tool& tool, const std::string& server,
+                                         const pb::StoreEntry& store) {
+  CO_TRY_ASSIGN(const auto reply, co_await tool.call<pb::ListPartitions>(server, {}));
+  for (const pb::LocalPartition& partition : reply.partitions()) {
+    if (partition.problem().empty() &&
+        (partition.store_id() == store.store_id() || partition.directory() == store.path())) {
+      co_return {};
+    }
+  }
+  co_return make_error(ErrorCode::kOffline,
+                       "partition {} is missing or has failed, and may hold newer data: mount or "
+                       "repair it, or run `cellfs partition retire {} {:016x}`",
+                       store.path(), server, store.store_id());
 }
 
 // The recovery of one server's volumes.
 class ServerRecovery {
  public:
   ServerRecovery(Tool& tool, const Repository& repository, const RecoveryOptions& options,
-                 std::vector<pb::VolumeEntry> entries)
+                 const Survivors& survivors, std::vector<pb::VolumeEntry> entries)
       : tool_(tool),
         repository_(repository),
         options_(options),
+        survivors_(survivors),
         server_(entries.front().server()),
         pending_(std::move(entries)) {}
 
-  using ResultCallback = std::function<void(const pb::VolumeEntry&, const Result<>&)>;
+  // The result is false for a volume that needed no restore.
+  using ResultCallback = std::function<void(const pb::VolumeEntry&, const Result<bool>&)>;
 
   Task<> run(ResultCallback on_result) {
     if (const Result<> updated = co_await update_pending_volumes(); !updated) {
-      for (const pb::VolumeEntry& entry : pending_) on_result(entry, updated);
-      co_return;
+      std::erase_if(pending_, [&](const pb::VolumeEntry& entry) {
+        if (can_relocate(entry)) return false;
+        on_result(entry, add_context(updated.error(),
+                                     "start its server, or run `cellfs partition "
+                                     "retire` and restore it with --to"));
+        return true;
+      });
     }
     co_await run_concurrently(pending_.size(), kRestoreConcurrency,
-                              [&](size_t) { return restore_next(on_result); });
+                              [&](size_t) { return recover_next(on_result); });
   }
 
  private:
-  // Drops the volumes that are not lost, and puts the most requested one last.
+  bool has_other_target(const pb::VolumeEntry& entry) const {
+    return !options_.target_server.empty() && options_.target_server != entry.server();
+  }
+
+  // Whether the restore needs nothing from the volume's own server, as of the start of the run.
+  bool can_relocate(const pb::VolumeEntry& entry) const {
+    return has_other_target(entry) &&
+           find_live_store(tool_.find_server(entry.server()).value_or(nullptr), entry) == nullptr;
+  }
+
+  bool needs_release(const pb::VolumeEntry& entry) const {
+    return entry.release() == 0 && options_.replicated_volume_ids.contains(entry.id());
+  }
+
+  // Drops the volumes that need nothing, and puts the most requested one last.
   Task<Result<>> update_pending_volumes() {
-    if (!options_.target_server.empty() && options_.target_server != server_)
-      co_return select_retired_volumes();
     next_update_time_ = TimePoint::max();
+    if (std::ranges::all_of(pending_, std::bind_front(&ServerRecovery::can_relocate, this)))
+      co_return {};
     auto volumes = co_await list_read_write_volumes(tool_, server_, {});
     next_update_time_ = Clock::now() + kDemandInterval;
     CO_TRY(volumes);
     std::erase_if(pending_, [&](const pb::VolumeEntry& entry) {
-      return volumes->contains(entry.id()) && !is_lost(entry, volumes->at(entry.id()));
+      return volumes->contains(entry.id()) && !is_lost(entry, volumes->at(entry.id())) &&
+             !needs_release(entry);
     });
     std::ranges::sort(pending_, {}, [&](const pb::VolumeEntry& entry) {
       return (*volumes)[entry.id()].refused_call_count();
@@ -109,84 +167,82 @@ class ServerRecovery {
     co_return {};
   }
 
-  Result<> select_retired_volumes() {
-    const auto& stores = tool_.get_servers().at(server_).stores();
-    if (std::ranges::none_of(stores, &pb::StoreEntry::is_retired)) {
-      return make_error(ErrorCode::kConflict,
-                        "restoring on another server needs `cellfs partition retire` for {} first",
-                        server_);
-    }
-    std::erase_if(pending_, [&](const pb::VolumeEntry& entry) {
-      const auto store = std::ranges::find(stores, entry.store_id(), &pb::StoreEntry::store_id);
-      return store == stores.end() || !store->is_retired();
-    });
-    return {};
-  }
-
-  Task<> restore_next(const ResultCallback& on_result) {
+  Task<> recover_next(const ResultCallback& on_result) {
     // If the update fails, the previous order stands.
     if (Clock::now() >= next_update_time_) (void)co_await update_pending_volumes();
     if (pending_.empty()) co_return;
     const pb::VolumeEntry entry = std::move(pending_.back());
     pending_.pop_back();
-    on_result(entry, co_await restore_entry(entry));
+    bool is_restored = false;
+    for (int attempt = 1;; ++attempt) {
+      using enum ErrorCode;
+      const Result<> result = co_await recover_volume(VolumeId{entry.id()}, is_restored);
+      if (result) co_return on_result(entry, is_restored);
+      const ErrorCode code = result.error().code;
+      if (attempt == kMaxAttemptCount || (code != kConflict && code != kStale && code != kExists))
+        co_return on_result(entry, std::unexpected(result.error()));
+    }
+  }
+
+  // Decides from the current state, because the listing can be hours old.
+  Task<Result<>> recover_volume(VolumeId id, bool& is_restored) {
+    client::LocationClient& location = tool_.get_location();
+    const auto lookup = co_await location.lookup_volume(id, client::Consistency::kLinearizable,
+                                                        tool_.get_deadline());
+    if (!lookup && lookup.error().code == ErrorCode::kNoSuchVolume) co_return {};
+    CO_TRY(lookup);
+    const pb::VolumeEntry& entry = lookup->volume();
+    if (entry.has_job()) {
+      (void)co_await location.wait_for_job(entry.job().id(), tool_.get_deadline(30s));
+      co_return make_error(ErrorCode::kConflict, "it has job {0}; see `cellfs job show {0}`",
+                           entry.job().id());
+    }
+    CO_TRY_ASSIGN(const bool needs_restore, co_await confirm_loss(entry));
+    if (needs_restore) {
+      CO_TRY(co_await restore_entry(entry));
+      is_restored = true;
+    }
+    if (needs_release(entry)) CO_TRY(co_await tool_.release_volume(id));
+    co_return {};
+  }
+
+  // False if the volume serves. An error if it does not, but its contents may still exist.
+  Task<Result<bool>> confirm_loss(const pb::VolumeEntry& entry) {
+    if (entry.exported_incarnation() != 0) CO_TRY(survivors_.completeness);
+    CO_TRY_ASSIGN(const auto listing,
+                  co_await tool_.get_location().list_servers(client::Consistency::kLinearizable,
+                                                             tool_.get_deadline()));
+    const pb::StoreEntry* store = find_live_store(
+        find_element(listing.servers(), entry.server(), &pb::ServerEntry::name), entry);
+    if (store == nullptr && has_other_target(entry)) co_return true;
+    CO_TRY_ASSIGN(const auto volumes,
+                  co_await list_read_write_volumes(tool_, entry.server(), {entry.id()}));
+    if (volumes.contains(entry.id()) && !is_lost(entry, volumes.at(entry.id()))) co_return false;
+    if (store != nullptr) CO_TRY(co_await check_store_cannot_return(tool_, entry.server(), *store));
+    co_return true;
   }
 
   Task<Result<>> restore_entry(const pb::VolumeEntry& entry) {
     CO_TRY_ASSIGN(Chain chain, co_await tool_.run_on_worker([&] {
       return repository_.find_chain_by_id(entry.id(), options_.time_ns);
     }));
+    const RestoreTarget target{
+        .server = options_.target_server, .expected_entry = entry, .requires_lost = true};
     CO_TRY_ASSIGN(const RestoreReport report,
-                  co_await restore_chain(tool_, repository_, std::move(chain),
-                                         {entry.name(), options_.target_server}));
-    CO_TRY(check_no_damage(report.damaged_bytes));
-    if (!options_.releases_volumes || entry.replicas().empty()) co_return {};
-    co_return co_await tool_.release_volume(VolumeId{entry.id()});
+                  co_await restore_chain(tool_, repository_, std::move(chain), target));
+    co_return check_no_damage(report.damaged_bytes);
   }
 
   Tool& tool_;
   const Repository& repository_;
   const RecoveryOptions& options_;
+  const Survivors& survivors_;
   std::string server_;
   std::vector<pb::VolumeEntry> pending_;
   TimePoint next_update_time_ = TimePoint::max();
 };
 
 }  // namespace
-
-Task<Result<>> check_not_awaiting_restore(Tool& tool, const Repository& repository,
-                                          const pb::DatabaseExport& database) {
-  if (database.volumes_size() > 1) co_return {};  // A new cell has only its root volume.
-  const auto stored =
-      co_await tool.run_on_worker([&] { return read_database(repository, INT64_MAX); });
-  if (!stored || stored->cell_incarnation() < database.cell_incarnation()) co_return {};
-  CO_TRY_ASSIGN(const auto listing, co_await tool.get_location().list_servers(
-                                        client::Consistency::kAnyMember, tool.get_deadline()));
-  // Within one database, generations only rise and principals are never erased.
-  const auto has_later_generation = [&](const pb::VolumeEntry& entry) {
-    return entry.generation() > listing.freshness().applied_index();
-  };
-  if (stored->principals_size() <= database.principals_size() &&
-      std::none_of(stored->volumes().begin(), stored->volumes().end(), has_later_generation)) {
-    co_return {};
-  }
-  co_return make_error(ErrorCode::kConflict,
-                       "this cell is new, but the repository holds an earlier cell: run `cellfs "
-                       "backup restore-cell`, or use another repository");
-}
-
-Task<Result<uint64_t>> back_up_database(Tool& tool, const Repository& repository,
-                                        const pb::DatabaseExport& database) {
-  co_return co_await tool.run_on_worker(
-      [&] { return write_database(repository, database.SerializeAsString()); });
-}
-
-Task<Result<>> restore_database(Tool& tool, const Repository& repository, int64_t time_ns) {
-  CO_TRY_ASSIGN(auto database,
-                co_await tool.run_on_worker([&] { return read_database(repository, time_ns); }));
-  co_return co_await client::import_database(tool.get_location(), std::move(database),
-                                             tool.get_deadline(1h));
-}
 
 Task<Result<RestoreReport>> restore_chain(Tool& tool, const Repository& repository, Chain chain,
                                           RestoreTarget target) {
@@ -199,26 +255,22 @@ Task<Result<RecoveryReport>> restore_lost_volumes(Tool& tool, const Repository& 
                                                   RecoveryOptions options,
                                                   ProgressCallback on_progress) {
   if (!options.server.empty()) CO_TRY(tool.find_server(options.server));
-  CO_TRY_ASSIGN(auto entries,
-                co_await tool.get_location().list_volumes(
-                    options.server, client::Consistency::kLinearizable, tool.get_deadline()));
-  // Until its server reports it, a volume that moved after the export has an obsolete entry.
-  std::set<uint64_t> surviving_ids;
-  if (std::ranges::any_of(entries, &pb::VolumeEntry::exported_incarnation)) {
-    surviving_ids = co_await list_surviving_volumes(tool);
-  }
+  Survivors survivors;
+  CO_TRY_ASSIGN(auto entries, co_await list_entries_after_adoption(tool, survivors));
   std::erase_if(entries, [&](const pb::VolumeEntry& entry) {
-    return (entry.exported_incarnation() != 0 && surviving_ids.contains(entry.id())) ||
-           (!options.server.empty() && entry.server() != options.server) ||
-           !options.shard.contains(entry.id());
+    // An interrupted restore has already assigned the volume to its target.
+    const bool is_selected = options.server.empty() || entry.server() == options.server ||
+                             entry.lost_server() == options.server;
+    return !is_selected || !options.shard.contains(entry.id()) || entry.job().creates_volume() ||
+           survivors.awaits_adoption(entry);
   });
   std::map<std::string, std::vector<pb::VolumeEntry>> entries_by_server;
   for (const pb::VolumeEntry& entry : entries) entries_by_server[entry.server()].push_back(entry);
 
   RecoveryReport report;
-  const auto record_result = [&](const pb::VolumeEntry& entry, const Result<>& result) {
+  const auto record_result = [&](const pb::VolumeEntry& entry, const Result<bool>& result) {
     if (result) {
-      ++report.restored_count;
+      report.restored_count += *result;
     } else {
       report.failures.push_back({entry.name(), result.error().message});
     }
@@ -228,8 +280,9 @@ Task<Result<RecoveryReport>> restore_lost_volumes(Tool& tool, const Repository& 
   std::vector<Task<>> tasks;
   tasks.reserve(entries_by_server.size());
   for (auto& [server, server_entries] : entries_by_server) {
-    tasks.push_back(recoveries.emplace_back(tool, repository, options, std::move(server_entries))
-                        .run(record_result));
+    tasks.push_back(
+        recoveries.emplace_back(tool, repository, options, survivors, std::move(server_entries))
+            .run(record_result));
   }
   co_await wait_for_all(std::move(tasks));
   co_return report;

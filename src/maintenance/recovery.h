@@ -1,23 +1,12 @@
 // Recovery of a lost disk, server or cell from a repository.
 #pragma once
 
+#include <set>
+
 #include "maintenance/repository.h"
 #include "maintenance/restore.h"
-#include "proto/location_admin.pb.h"
 
 namespace cellfs::maintenance {
-
-// Adds the volume entries, users and groups to the repository, if they have changed. Returns the
-// bytes written.
-Task<Result<uint64_t>> back_up_database(Tool& tool, const Repository& repository,
-                                        const pb::DatabaseExport& database);
-
-// kConflict if `database` is that of a new cell, and the repository has an earlier one. The empty
-// cell would become the newest backup, which a restore takes and pruning prefers.
-Task<Result<>> check_not_awaiting_restore(Tool& tool, const Repository& repository,
-                                          const pb::DatabaseExport& database);
-// Fills the location database of a newly initialized cell.
-Task<Result<>> restore_database(Tool& tool, const Repository& repository, int64_t time_ns);
 
 Task<Result<RestoreReport>> restore_chain(Tool& tool, const Repository& repository, Chain chain,
                                           RestoreTarget target);
@@ -28,7 +17,7 @@ struct RecoveryOptions {
   std::string target_server;
   Shard shard;
   int64_t time_ns = INT64_MAX;
-  bool releases_volumes = false;  // For read-only copies that were lost too.
+  std::set<uint64_t> replicated_volume_ids;  // Get a release unless they have one.
 };
 
 struct RecoveryReport {
@@ -36,8 +25,9 @@ struct RecoveryReport {
   std::vector<VolumeFailure> failures;
 };
 
-// Restores the volumes that are offline or missing on their server, first those that users are
-// asking for. It never touches a volume that serves, so it can be run again after an interruption.
+// Restores the volumes whose contents are lost, first those that users are asking for. Each restore
+// commits only if its volume is still lost, so runs may repeat and overlap. Every selected volume
+// that remains offline, for example on a disk that is not mounted, is reported as a failure.
 Task<Result<RecoveryReport>> restore_lost_volumes(Tool& tool, const Repository& repository,
                                                   RecoveryOptions options,
                                                   ProgressCallback on_progress);

@@ -13,6 +13,7 @@ namespace {
 constexpr uint64_t kMaxCollectedBytes = 256 * kMiB;
 constexpr uint64_t kMaxRequestBytes = 4 * kMiB;
 constexpr uint32_t kClaimWaitMilliseconds = 15000;
+constexpr char kStandbySourceLabel[] = "repair-source";
 
 // Picks the bytes of damaged ranges out of a full stream.
 class ReplacementCollector {
@@ -88,7 +89,7 @@ class Repair {
         }));
       }
     }
-    if (has_damaged_data()) CO_TRY(co_await repair_from_replicas());
+    if (has_damaged_data()) CO_TRY(co_await repair_from_copies());
     co_return report_;
   }
 
@@ -96,22 +97,46 @@ class Repair {
   const pb::CheckResult& get_damage() const { return report_.remaining_damage; }
   bool has_damaged_data() const { return !get_damage().damaged_ranges().empty(); }
 
-  Task<Result<>> repair_from_replicas() {
+  Task<Result<>> repair_from_copies() {
     CO_TRY_ASSIGN(const auto lookup, co_await tool_.get_location().lookup_volume(
                                          VolumeId{volume_.id()}, client::Consistency::kAnyMember,
                                          tool_.get_deadline()));
     for (const pb::ReplicaEntry& replica : lookup.volume().replicas()) {
       CO_TRY(co_await repair_from_source([&](ReplacementCollector& collector) {
-        return read_replica(replica.server(), collector);
+        return read_copy(replica.server(), 0, collector);
       }));
     }
-    co_return {};
+    const pb::StandbyEntry& standby = lookup.volume().standby();
+    if (!standby.is_in_sync()) co_return {};
+    co_return co_await repair_from_source(
+        [&](ReplacementCollector& collector) { return read_standby(standby.server(), collector); });
   }
 
-  Task<Result<>> read_replica(std::string server, ReplacementCollector& collector) {
+  // The standby gets its snapshots from the primary.
+  Task<Result<>> read_standby(std::string server, ReplacementCollector& collector) {
+    pb::CloneVolumes::Request clone;
+    clone.add_volume_ids(volume_.id());
+    clone.add_labels(kStandbySourceLabel);
+    CO_TRY_ASSIGN(const auto cloned, co_await tool_.call<pb::CloneVolumes>(server_, clone));
+    const pb::CloneResult& result = cloned.results().at(0);
+    if (result.error().code() != 0) co_return std::unexpected(from_proto(result.error()));
+    const Result<> read = co_await read_copy(std::move(server), result.snapshot().id(), collector);
+    pb::SetSnapshotLabels::Request removal;
+    pb::SnapshotLabel& label = *removal.add_labels();
+    label.set_volume_id(volume_.id());
+    label.set_label(kStandbySourceLabel);
+    CO_TRY(co_await tool_.call<pb::SetSnapshotLabels>(server_, removal));
+    co_return read;
+  }
+
+  // `snapshot_id` 0: the server's read-only copy.
+  Task<Result<>> read_copy(std::string server, uint64_t snapshot_id,
+                           ReplacementCollector& collector) {
     pb::OpenDump::Request request;
     request.set_volume_id(volume_.id());
-    request.set_is_replica(true);
+    request.set_is_replica(snapshot_id == 0);
+    request.set_is_standby(snapshot_id != 0);
+    request.set_snapshot_id(snapshot_id);
     stream::Decoder decoder;
     co_return co_await tool_.read_dump(server, request, [&](std::string_view chunk) {
       return decoder.visit_chunk(chunk, std::ref(collector));

@@ -6,10 +6,13 @@
 #include <ranges>
 #include <set>
 
+#include "base/limits.h"
 #include "base/log.h"
 #include "base/random.h"
 #include "base/repeated_field.h"
 #include "base/units.h"
+#include "maintenance/file_lock.h"
+#include "maintenance/space_reserve.h"
 #include "stream/merge.h"
 
 namespace cellfs::maintenance {
@@ -21,13 +24,9 @@ constexpr int64_t kFormatVersion = 1;
 constexpr char kDescriptionFile[] = "repository.toml";
 constexpr char kCatalogFile[] = "catalog.sqlite";
 constexpr char kTombstoneFile[] = "tombstones";
+constexpr uint64_t kMinCatalogBytes = 256 * kKiB;
 
 bool is_writable(const Path& path) { return ::access(path.c_str(), W_OK) == 0; }
-
-Result<> wait_for_lock(const File& file, int operation) {
-  if (TEMP_FAILURE_RETRY(flock(file.get_descriptor(), operation)) == 0) return {};
-  return make_system_error(errno, "cannot lock " + file.get_path().string());
-}
 
 Result<std::string> load_repository_id(const Path& directory, bool may_create) {
   const Path path = directory / kDescriptionFile;
@@ -75,34 +74,47 @@ void RepositoryReport::add_problem(const pb::DumpEntry& dump, const Error& error
                   format_wall_time(dump.time_ns()), error.message));
 }
 
-Result<std::unique_ptr<Repository>> Repository::open(const Path& directory, bool may_create) {
+Result<std::unique_ptr<Repository>> Repository::open(const Path& directory, bool may_create,
+                                                     Duration lock_timeout) {
   if (may_create) TRY(make_directories(directory));
   // Creating the repository and rebuilding its catalog must not overlap between processes.
   TRY_ASSIGN(const File opening_lock, File::open(directory, O_RDONLY | O_DIRECTORY));
-  TRY(wait_for_lock(opening_lock, LOCK_EX));
+  TRY(wait_for_lock(opening_lock, LOCK_EX, lock_timeout));
   TRY_ASSIGN(std::string id, load_repository_id(directory, may_create));
   // On NFS, an exclusive flock needs a writable descriptor.
   const Path lock_path = directory / kDescriptionFile;
   TRY_ASSIGN(File lock_file, File::open(lock_path, is_writable(lock_path) ? O_RDWR : O_RDONLY));
-  TRY(wait_for_lock(lock_file, LOCK_SH));
+  // Otherwise the next process would name this one as the holder, instead of the pruning one.
+  flock(opening_lock.get_descriptor(), LOCK_UN);
+  TRY(wait_for_lock(lock_file, LOCK_SH, lock_timeout));
+  TRY(wait_for_lock(opening_lock, LOCK_EX, lock_timeout));
 
-  auto repository = std::make_unique<Repository>(directory, std::move(id), std::move(lock_file));
+  auto repository =
+      std::make_unique<Repository>(directory, std::move(id), std::move(lock_file), lock_timeout);
   TRY(make_directories(repository->get_pack_directory()));
-  Result<> loaded = repository->load_catalog();
+  // SQLite cannot open a database in WAL mode without creating files beside it.
+  SpaceReserve reserve(directory);
+  if (reserve.get_available_bytes() < kMinCatalogBytes) reserve.release_space(kMinCatalogBytes);
+  const bool is_stored =
+      is_writable(directory) && reserve.get_available_bytes() >= kMinCatalogBytes;
+  Result<> loaded = repository->load_catalog(is_stored);
   if (!loaded && loaded.error().code == ErrorCode::kCorrupt) {
     repository->catalog_.reset();
     for (const std::string suffix : {"", "-wal", "-shm"})
       ::unlink((directory / (kCatalogFile + suffix)).c_str());
-    loaded = repository->load_catalog();
+    loaded = repository->load_catalog(is_stored);
   }
   TRY(loaded);
   return repository;
 }
 
-Result<> Repository::load_catalog() {
-  // SQLite cannot open a database in WAL mode without creating files beside it.
-  TRY_ASSIGN(catalog_,
-             Catalog::open(is_writable(directory_) ? directory_ / kCatalogFile : ":memory:"));
+Result<> Repository::load_catalog(bool is_stored) {
+  has_stored_catalog_ = is_stored;
+  TRY_ASSIGN(catalog_, Catalog::open(is_stored ? directory_ / kCatalogFile : ":memory:"));
+  return update_catalog();
+}
+
+Result<> Repository::update_catalog() const {
   TRY_ASSIGN(const History tombstones, read_tombstones());
   TRY(catalog_->remove_dumps(tombstones));
   std::set<DumpKey> removed_keys;
@@ -192,7 +204,11 @@ Result<Chain> Repository::find_chain_by_name(const std::string& volume_name,
   return find_chain_by_id(dump.value_or(history.front()).volume_id(), time_ns);
 }
 
-Result<> Repository::lock_exclusively() const { return wait_for_lock(lock_file_, LOCK_EX); }
+Result<> Repository::lock_exclusively() const {
+  TRY(wait_for_lock(lock_file_, LOCK_EX, lock_timeout_));
+  // Another process may have sealed a pack that it did not add to this catalog.
+  return update_catalog();
+}
 
 Result<History> Repository::read_tombstones() const {
   const Path path = directory_ / kTombstoneFile;
@@ -215,9 +231,11 @@ Result<> Repository::write_tombstones(const History& dumps) const {
 
 Result<> Repository::remove_pack(uint64_t pack_id) const {
   const Path path = get_pack_path(get_pack_directory(), pack_id);
+  const std::optional<Path> spilled_path = find_spilled_path(path);
   if (::unlink(path.c_str()) != 0 && errno != ENOENT)
     return make_system_error(errno, "cannot remove " + path.string());
   TRY(sync_directory(get_pack_directory()));  // Keeps removals in order across a power loss.
+  if (spilled_path) ::unlink(spilled_path->c_str());
   return catalog_->remove_pack(pack_id);
 }
 

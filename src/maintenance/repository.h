@@ -25,15 +25,22 @@ struct RepositoryReport {
 class Repository {
  public:
   // kNotFound unless `directory` is a repository. With `may_create`, an empty or missing directory
-  // becomes one.
-  static Result<std::unique_ptr<Repository>> open(const Path& directory, bool may_create = false);
+  // becomes one. Each wait for a lock ends after `lock_timeout` with kLocked, naming the holders.
+  static Result<std::unique_ptr<Repository>> open(const Path& directory, bool may_create,
+                                                  Duration lock_timeout);
 
-  Repository(Path directory, std::string id, File lock_file)
-      : directory_(std::move(directory)), id_(std::move(id)), lock_file_(std::move(lock_file)) {}
+  Repository(Path directory, std::string id, File lock_file, Duration lock_timeout)
+      : directory_(std::move(directory)),
+        id_(std::move(id)),
+        lock_file_(std::move(lock_file)),
+        lock_timeout_(lock_timeout) {}
 
+  const Path& get_directory() const { return directory_; }
   const std::string& get_id() const { return id_; }
   Path get_pack_directory() const { return directory_ / "packs"; }
   Catalog& get_catalog() const { return *catalog_; }
+  // On a full or read-only disk, the catalog is rebuilt in memory, without verification's marks.
+  bool has_stored_catalog() const { return has_stored_catalog_; }
 
   Result<std::unique_ptr<PackWriter>> create_pack() const;
   [[nodiscard]] Result<> commit_pack(PackWriter& pack) const;
@@ -49,6 +56,7 @@ class Repository {
   Result<Chain> find_chain_by_name(const std::string& volume_name, int64_t time_ns) const;
 
   // Waits until no other process has the repository open, and keeps them out. Removing needs it.
+  // After a failure, only the chains that are already open may be used.
   [[nodiscard]] Result<> lock_exclusively() const;
   // Tombstones name the removed dumps whose packs still exist. Writing them removes all those dumps
   // atomically, so that a crash leaves no dump without its base.
@@ -60,11 +68,14 @@ class Repository {
   Result<std::vector<uint64_t>> list_pack_files() const;
 
  private:
-  Result<> load_catalog();
+  Result<> load_catalog(bool is_stored);
+  Result<> update_catalog() const;
 
   Path directory_;
   std::string id_;
   File lock_file_;
+  Duration lock_timeout_;
+  bool has_stored_catalog_ = false;
   std::unique_ptr<Catalog> catalog_;
 };
 

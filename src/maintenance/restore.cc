@@ -1,5 +1,6 @@
 #include "maintenance/restore.h"
 
+#include "location_client/identity_calls.h"
 #include "maintenance/held_claim.h"
 
 namespace cellfs::maintenance {
@@ -14,8 +15,18 @@ Task<Result<>> send_chunk(Tool& tool, std::string server, pb::WriteRestore::Requ
   co_return {};
 }
 
+// The claim blocks writes, so the result holds until the commit.
+Task<Result<>> check_version(Tool& tool, std::string server, pb::Claim claim,
+                             uint64_t expected_version) {
+  CO_TRY_ASSIGN(auto volumes, co_await list_read_write_volumes(tool, server, {claim.volume_id()}));
+  if (volumes[claim.volume_id()].volume_version() == expected_version) co_return {};
+  co_return make_error(ErrorCode::kStale, "volume {} was changed meanwhile", claim.volume_name());
+}
+
 Task<Result<>> send_stream(Tool& tool, std::string server, pb::Claim claim,
-                           ChunkProducer produce_chunks, RestoreReport& report) {
+                           std::optional<uint64_t> expected_version, ChunkProducer produce_chunks,
+                           RestoreReport& report) {
+  if (expected_version) CO_TRY(co_await check_version(tool, server, claim, *expected_version));
   uint64_t chunk_index = 0;
   Result<> sent = co_await produce_chunks([&](std::string chunk) {
     auto request = make_claimed_request<pb::WriteRestore>(claim);
@@ -42,6 +53,23 @@ Task<Result<pb::VolumeEntry>> create_empty_volume(Tool& tool, std::string name, 
   *volume.mutable_settings() = std::move(settings);
   volume.set_awaits_restore(true);
   co_return (co_await tool.get_location().create_volumes({volume}, tool.get_deadline())).front();
+}
+
+Task<Result<pb::VolumeEntry>> start_target_job(Tool& tool, const RestoreTarget& target,
+                                               pb::VolumeSettings settings) {
+  if (target.expected_entry)
+    co_return co_await start_restore_job(tool, *target.expected_entry, target.server);
+  const auto existing = co_await tool.get_location().lookup_volume(
+      target.name, client::Consistency::kLinearizable, tool.get_deadline());
+  if (!existing) {
+    if (existing.error().code != ErrorCode::kNoSuchVolume)
+      co_return std::unexpected(existing.error());
+    co_return co_await create_empty_volume(tool, target.name, target.server, std::move(settings));
+  }
+  if (target.must_be_new) {
+    co_return make_error(ErrorCode::kExists, "volume {} exists: choose another name", target.name);
+  }
+  co_return co_await start_restore_job(tool, existing->volume(), target.server);
 }
 
 class DamageCountingSource : public stream::RecordSource {
@@ -77,21 +105,35 @@ Task<Result<>> encode_records(Tool& tool, stream::RecordSource& source, stream::
 
 }  // namespace
 
-Task<Result<RestoreReport>> run_restore_job(Tool& tool, pb::VolumeEntry entry,
-                                            bool discards_current, ChunkProducer produce_chunks) {
+Task<Result<pb::VolumeEntry>> start_restore_job(Tool& tool, pb::VolumeEntry entry,
+                                                std::string server) {
+  pb::StartJob::Request request;
+  request.set_volume_id(entry.id());
+  request.set_kind(pb::JOB_KIND_RESTORE);
+  request.set_target_server(std::move(server));
+  request.set_expected_incarnation(entry.incarnation());
+  CO_TRY_ASSIGN(const auto reply,
+                co_await tool.get_location().write<pb::StartJob>(request, tool.get_deadline()));
+  co_return reply.volume();
+}
+
+Task<Result<RestoreReport>> run_restore_job(Tool& tool, pb::VolumeEntry entry, RestoreTarget target,
+                                            ChunkProducer produce_chunks) {
   const pb::Job& job = entry.job();
   pb::BeginRestore::Request request;
   request.set_volume_id(entry.id());
   request.set_job_id(job.id());
   request.set_holder(tool.get_holder_name());
-  request.set_discards_replaced(discards_current);
+  request.set_discards_replaced(target.discards_current);
+  request.set_requires_lost(target.requires_lost);
   const auto begun = co_await tool.call<pb::BeginRestore>(job.server(), request);
   Result<> result = begun ? Result<>() : std::unexpected(begun.error());
   RestoreReport report{.server = job.server()};
   if (begun) {
     result = co_await run_under_claim(
         tool, job.server(), begun->claim(),
-        send_stream(tool, job.server(), begun->claim(), std::move(produce_chunks), report));
+        send_stream(tool, job.server(), begun->claim(), target.expected_version,
+                    std::move(produce_chunks), report));
   } else {
     pb::CancelJob::Request cancel_request;
     cancel_request.set_job_id(job.id());
@@ -105,28 +147,34 @@ Task<Result<RestoreReport>> run_restore_job(Tool& tool, pb::VolumeEntry entry,
   co_return report;
 }
 
+Task<Result<>> check_backup_owner(client::LocationClient& location, std::string volume_name,
+                                  stream::RecordSource& source, TimePoint deadline) {
+  CO_TRY_ASSIGN(const auto record, source.read_record());
+  const pb::StreamHeader header = record.value_or(pb::StreamRecord()).header();
+  using enum client::Consistency;
+  auto current = co_await location.lookup_volume(volume_name, kLinearizable, deadline);
+  // Restoring files needs no majority.
+  if (!current && current.error().code == ErrorCode::kNoMajority)
+    current = co_await location.lookup_volume(volume_name, kAnyMember, deadline);
+  if (!current && current.error().code == ErrorCode::kNoSuchVolume) co_return {};
+  CO_TRY(current);
+  const pb::VolumeEntry& entry = current->volume();
+  if (entry.id() == header.volume_id() || entry.settings().owner() == header.settings().owner())
+    co_return {};
+  const auto owners = co_await client::get_principal_names(
+      location, {header.settings().owner(), entry.settings().owner()}, deadline);
+  co_return make_error(ErrorCode::kConflict,
+                       "this backup is of another volume named {}, which {} owned; the present one "
+                       "belongs to {}. Restore it under another name",
+                       volume_name, owners[0], owners[1]);
+}
+
 Task<Result<RestoreReport>> restore_volume(Tool& tool, RestoreTarget target,
                                            stream::RecordSource& source) {
   CO_TRY_ASSIGN(const auto header,
                 co_await tool.run_on_worker([&] { return source.read_record(); }));
-  client::LocationClient& location = tool.get_location();
-  const auto existing = co_await location.lookup_volume(
-      target.name, client::Consistency::kLinearizable, tool.get_deadline());
-  pb::VolumeEntry entry;
-  if (existing) {
-    if (target.must_be_new) {
-      co_return make_error(ErrorCode::kExists, "volume {} exists: choose another name",
-                           target.name);
-    }
-    CO_TRY_ASSIGN(
-        entry, co_await location.start_job(VolumeId{existing->volume().id()}, pb::JOB_KIND_RESTORE,
-                                           target.server, tool.get_deadline()));
-  } else if (existing.error().code == ErrorCode::kNoSuchVolume) {
-    CO_TRY_ASSIGN(entry, co_await create_empty_volume(tool, target.name, target.server,
-                                                      header->header().settings()));
-  } else {
-    co_return std::unexpected(existing.error());
-  }
+  CO_TRY_ASSIGN(const pb::VolumeEntry entry,
+                co_await start_target_job(tool, target, header->header().settings()));
 
   stream::Encoder encoder;
   encoder.add_record(*header);
@@ -135,7 +183,7 @@ Task<Result<RestoreReport>> restore_volume(Tool& tool, RestoreTarget target,
     return encode_records(tool, counting_source, encoder, std::move(sink));
   };
   CO_TRY_ASSIGN(RestoreReport report,
-                co_await run_restore_job(tool, entry, target.discards_current, produce_chunks));
+                co_await run_restore_job(tool, entry, target, produce_chunks));
   report.damaged_bytes = counting_source.get_damaged_bytes();
   co_return report;
 }

@@ -1,6 +1,8 @@
 // Puts the contents of a change stream into a volume.
 #pragma once
 
+#include <optional>
+
 #include "maintenance/tool.h"
 #include "stream/stream.h"
 
@@ -11,6 +13,10 @@ struct RestoreTarget {
   std::string server;  // Empty: the volume's own, or automatic placement.
   bool discards_current = false;
   bool must_be_new = false;  // Fails with kExists instead of replacing a volume.
+  // The volume as the caller chose it, instead of `name`. kStale if it was restored since.
+  std::optional<pb::VolumeEntry> expected_entry = {};
+  std::optional<uint64_t> expected_version = {};  // kStale if the volume was written since.
+  bool requires_lost = false;  // kExists if the volume's server has its current contents.
 };
 
 struct RestoreReport {
@@ -24,6 +30,11 @@ struct RestoreReport {
 // kOutcomeUnknown, meaning partly done, unless a dump's `damaged_bytes` is 0.
 [[nodiscard]] Result<> check_no_damage(uint64_t damaged_bytes);
 
+// Call it before a backup that was found by `volume_name` is restored into the volume of that name,
+// because the name may have passed to another person's volume. Consumes the header of `source`.
+Task<Result<>> check_backup_owner(client::LocationClient& location, std::string volume_name,
+                                  stream::RecordSource& source, TimePoint deadline);
+
 // `source` is a full stream, or a difference from the stream that was last restored into the
 // volume. It is read on worker threads. A failure leaves the volume as it was, and creates none.
 // Requires Tool::load_servers.
@@ -33,9 +44,13 @@ Task<Result<RestoreReport>> restore_volume(Tool& tool, RestoreTarget target,
 using ChunkSink = std::function<Task<Result<>>(std::string)>;
 using ChunkProducer = std::function<Task<Result<>>(ChunkSink)>;
 
+// Starts a restore job on `server` (empty: the volume's own). kStale if the volume was restored
+// since `entry` was read.
+Task<Result<pb::VolumeEntry>> start_restore_job(Tool& tool, pb::VolumeEntry entry,
+                                                std::string server);
 // Supplies the contents for the restore job of `entry`, and waits for the job's end.
-Task<Result<RestoreReport>> run_restore_job(Tool& tool, pb::VolumeEntry entry,
-                                            bool discards_current, ChunkProducer produce_chunks);
+Task<Result<RestoreReport>> run_restore_job(Tool& tool, pb::VolumeEntry entry, RestoreTarget target,
+                                            ChunkProducer produce_chunks);
 
 // The read-write volumes that `server` has, by ID. `ids` may be empty for all.
 Task<Result<std::map<uint64_t, pb::LocalVolume>>> list_read_write_volumes(

@@ -1,5 +1,7 @@
 #include "maintenance/sweep.h"
 
+#include "maintenance/partitions.h"
+
 namespace cellfs::maintenance {
 namespace {
 
@@ -33,13 +35,15 @@ class Sweep {
         visits.push_back(visit_server(name, {}));
     }
     co_await wait_for_all(std::move(visits));
+    failed_listings_ = server_errors_;
 
     Duration delay{};
     TimePoint retry_deadline = tool_.get_deadline(kRetryTimeout);
     while (true) {
       if (delay == Duration() || has_misplaced_volume()) CO_TRY(co_await locate_pending_volumes());
       const auto ids_by_server = group_retryable_volumes();
-      if (ids_by_server.empty() || Clock::now() + delay > retry_deadline) co_return make_report();
+      if (ids_by_server.empty() || Clock::now() + delay > retry_deadline)
+        co_return co_await make_report();
       co_await tool_.get_loop().sleep_for(delay);
       delay = std::clamp(2 * delay, kFirstRetryDelay, kMaxRetryDelay);
 
@@ -62,9 +66,29 @@ class Sweep {
   };
 
   bool is_selected(uint64_t id, const std::string& name, const std::string& server) const {
-    return volumes_.contains(id) || (selection_.shard.contains(id) &&
-                                     (!selection_.names || selection_.names->contains(name)) &&
-                                     (selection_.server.empty() || selection_.server == server));
+    return volumes_.contains(id) ||
+           (matches_volume(id, name) && (selection_.server.empty() || selection_.server == server));
+  }
+
+  bool matches_volume(uint64_t id, const std::string& name) const {
+    return selection_.shard.contains(id) && (!selection_.names || selection_.names->contains(name));
+  }
+
+  void add_unlisted_replicas(const pb::VolumeEntry& entry) {
+    if (entry.release() == 0 || !matches_volume(entry.id(), entry.name())) return;
+    for (const pb::ReplicaEntry& replica : entry.replicas()) {
+      if ((selection_.server.empty() || selection_.server == replica.server()) &&
+          !listed_replicas_.contains({replica.server(), entry.id()})) {
+        unlisted_replicas_[replica.server()].push_back(entry.name());
+      }
+    }
+  }
+
+  // A server whose partitions all serve lacks only copies that it is still fetching.
+  Task<Result<>> check_listing_was_complete(const std::string& server) {
+    if (failed_listings_.contains(server)) co_return std::unexpected(failed_listings_.at(server));
+    CO_TRY_ASSIGN(const pb::ServerEntry* const entry, tool_.find_server(server));
+    co_return co_await check_partitions_serve(tool_, *entry);
   }
 
   void update_server(uint64_t id, const std::string& server, uint64_t generation) {
@@ -98,6 +122,7 @@ class Sweep {
         progress.name = volume.name();
         progress.server = server;
       }
+      if (volume.is_replica()) listed_replicas_.emplace(server, volume.id());
       volumes.push_back(std::move(volume));
     }
     co_await visitor_.visit_volumes(server, std::move(volumes),
@@ -114,7 +139,9 @@ class Sweep {
                   co_await tool_.get_location().list_volumes(
                       std::string(), client::Consistency::kAnyMember, tool_.get_deadline()));
     std::set<uint64_t> existing_ids;
+    unlisted_replicas_.clear();
     for (const pb::VolumeEntry& entry : entries) {
+      add_unlisted_replicas(entry);
       // Without a store, the volume is still being created.
       if (entry.store_id() == 0 || !is_selected(entry.id(), entry.name(), entry.server())) continue;
       existing_ids.insert(entry.id());
@@ -152,8 +179,15 @@ class Sweep {
     return ids_by_server;
   }
 
-  SweepReport make_report() const {
+  Task<SweepReport> make_report() {
     SweepReport report;
+    for (const auto& [server, names] : unlisted_replicas_) {
+      const Result<> result = co_await check_listing_was_complete(server);
+      if (result) continue;
+      for (const std::string& name : names)
+        report.unvisited_replicas.push_back(
+            {make_replica_name(name, server), result.error().message});
+    }
     std::set<std::string> unknown_names = selection_.names.value_or(std::set<std::string>());
     for (const auto& [id, progress] : volumes_) {
       unknown_names.erase(progress.name);
@@ -163,7 +197,7 @@ class Sweep {
       report.failures.push_back({name, "no such volume on the selected servers"});
     }
     report.volume_count = done_count_ + report.failures.size();
-    return report;
+    co_return report;
   }
 
   Tool& tool_;
@@ -172,6 +206,9 @@ class Sweep {
   ProgressCallback on_progress_;
   std::map<uint64_t, VolumeProgress> volumes_;
   std::map<std::string, Error> server_errors_;
+  std::map<std::string, Error> failed_listings_;  // A retry lists only some of the volumes.
+  std::set<std::pair<std::string, uint64_t>> listed_replicas_;
+  std::map<std::string, std::vector<std::string>> unlisted_replicas_;  // Volume names by server.
   uint64_t done_count_ = 0;
 };
 

@@ -28,9 +28,15 @@ class VolumeVisitor {
                                ResultRecorder record_result) = 0;
 };
 
+inline std::string make_replica_name(const std::string& volume_name, const std::string& server) {
+  return volume_name + ".readonly@" + server;
+}
+
 struct SweepReport {
   uint64_t volume_count = 0;  // Including the failures.
   std::vector<VolumeFailure> failures;
+  // The read-only copies on servers that did not answer or that lack a partition.
+  std::vector<VolumeFailure> unvisited_replicas;
 };
 
 Task<Result<SweepReport>> sweep_volumes(Tool& tool, VolumeSelection selection,

@@ -4,7 +4,7 @@
 #include <functional>
 #include <map>
 
-#include "client/location_client.h"
+#include "location_client/location_client.h"
 #include "proto/maintenance.pb.h"
 
 namespace cellfs::maintenance {
@@ -45,7 +45,7 @@ class Tool {
 
   template <typename Work>
   auto run_on_worker(Work work) {
-    return rpc::run_on_pool(get_loop(), workers_, std::move(work));
+    return run_on_pool(get_loop(), workers_, std::move(work));
   }
 
   TimePoint get_deadline(Duration timeout = 2min) const {
@@ -54,7 +54,7 @@ class Tool {
   // Unique to this run, because two runs of one tool are two claim holders.
   const std::string& get_holder_name() const { return holder_name_; }
   client::LocationClient& get_location() const { return location_; }
-  rpc::EventLoop& get_loop() const { return location_.get_loop(); }
+  EventLoop& get_loop() const { return location_.get_loop(); }
 
  private:
   Result<rpc::Channel*> find_channel(const std::string& server);

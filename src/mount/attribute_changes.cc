@@ -22,8 +22,8 @@ Task<Result<client::Status>> send_changes(Request& request, NodePointer node,
   // tar and cp set the times between their last write and close, so this saves them a round trip.
   const auto state = node->open_state.lock();
   if (state && can_accompany_write(request.mount, *node, changes) &&
-      state->writes.attach_changes(changes)) {
-    CO_TRY(co_await state->flush_writes(state->failure_count, options));
+      state->write_back.writes.attach_changes(changes)) {
+    CO_TRY(co_await state->write_back.flush_writes(state->write_back.failure_count, options));
     co_return co_await request.client.get_status(node->view, node->inode, options);
   }
   CO_TRY(co_await drain_writes(node, options));
@@ -32,6 +32,7 @@ Task<Result<client::Status>> send_changes(Request& request, NodePointer node,
   *message.mutable_changes() = std::move(changes);
   CO_TRY_ASSIGN(const auto reply, co_await request.client.mutate<pb::SetAttributes>(
                                       node->view, std::move(message), options));
+  if (const auto file = find_mutable_file(*node)) file->handle_stored_write(reply.status());
   co_return client::Status{.attributes = reply.status().attributes()};
 }
 
@@ -53,8 +54,7 @@ Task<Result<pb::Attributes>> change_attributes(Request& request, NodePointer nod
   }
   CO_TRY_ASSIGN(const client::Status status,
                 co_await send_changes(request, node, std::move(changes)));
-  if (is_truncation) node->max_kernel_size = 0;  // The kernel always adopts the result.
-  update_attributes(request.mount, *node, status);
+  store_attributes(request.mount, *node, status.attributes);
   co_return status.attributes;
 }
 

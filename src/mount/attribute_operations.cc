@@ -1,6 +1,10 @@
 #include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <csignal>
 
 #include "mount/attribute_changes.h"
+#include "mount/mount_point_probe.h"
 #include "mount/name_space.h"
 #include "mount/operations.h"
 
@@ -32,26 +36,14 @@ pb::AttributeChanges make_changes(const struct stat& values, int fields, const O
   return changes;
 }
 
-// The cause may be a local write whose reply has not arrived, which needs no purge.
-bool may_have_stale_pages(Request& request) {
-  const auto status = request.client.find_status(request.node->view, request.node->inode);
-  return !status || has_stale_pages(*request.node, status->attributes);
-}
-
 // The kernel asks with a handle before a read or a seek, which need only the size. stat must show
 // the final times, so it waits for the queued writes.
 Task<Result<client::Status>> get_current_status(Request& request, bool needs_only_size) {
   const auto state = request.node->open_state.lock();
-  if (state && (!needs_only_size || state->has_uncached_writes || may_have_stale_pages(request))) {
-    CO_TRY(co_await state->drain_writes(request.get_call_options()));
+  if (state && (!needs_only_size || state->write_back.writes.has_appends())) {
+    CO_TRY(co_await state->write_back.drain_writes(request.get_call_options()));
   }
-  while (true) {
-    CO_TRY_ASSIGN(client::Status status, co_await revalidate_pages(request.mount, request.node,
-                                                                   request.get_call_options()));
-    if (!needs_only_size || !has_stale_pages(*request.node, status.attributes)) co_return status;
-    if (is_cancelled(request.get_call_options()))
-      co_return make_error(ErrorCode::kCancelled, "interrupted");
-  }
+  co_return co_await revalidate_pages(request.mount, request.node, request.get_call_options());
 }
 
 // The kernel drops all pages of a file when it sees a new modification time, even after a local
@@ -72,13 +64,33 @@ bool is_forbidden_mount_point(const Node& node, const Error& error) {
          error.code == ErrorCode::kAccessDenied;
 }
 
+// Root's scripts that only look for the mount of a login must not wait for the cell.
+bool is_unused_root_of_other_user(const Request& request) {
+  return request.node->id == kRootNodeId && !request.node->has_inode() &&
+         !request.mount.options.is_shared && request.get_caller().uid != geteuid();
+}
+
+// On a shared mount, the kernel checks the root's mode for the daemon's size probes and inode
+// locks, which must not wait for the root's server.
+bool is_root_check_for_daemon(const Request& request) {
+  return request.node->id == kRootNodeId && request.mount.options.is_shared &&
+         request.node->attributes.st_mode != 0 &&
+         tgkill(getpid(), request.get_caller().pid, 0) == 0;
+}
+
 }  // namespace
 
 Task<Result<>> handle_getattr(Request& request, std::optional<uint64_t> handle_id) {
+  // fstat names no handle.
+  if (!request.node->open_state.expired()) request.wait_if_token_expires();
   Node& node = *request.node;
-  if (handle_id) get_file_handle(request.mount, *handle_id);
   double timeout = 0;
-  if (node.has_inode()) {
+  if (is_unused_root_of_other_user(request)) {
+    node.attributes.st_mode = S_IFDIR | S_IRWXU;
+    node.attributes.st_uid = geteuid();
+    node.attributes.st_nlink = 1;
+  } else if ((node.has_inode() || node.id == kRootNodeId) && !is_root_check_for_daemon(request) &&
+             !co_await is_detached_mount_point(request)) {
     CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
     const auto status = co_await get_current_status(request, handle_id.has_value());
     // The kernel opens FIFOs and working directories without a request, so nothing holds them.
@@ -90,10 +102,14 @@ Task<Result<>> handle_getattr(Request& request, std::optional<uint64_t> handle_i
                           : update_attributes(request.mount, node, *status);
     }
   }
+  if (handle_id) node.kernel_file.record_size_query(request.get_caller().pid, Clock::now());
   co_return request.send_reply(fuse_reply_attr, &node.attributes, timeout);
 }
 
 Task<Result<>> handle_setattr(Request& request, struct stat values, int fields, bool has_handle) {
+  if (has_handle) request.wait_if_token_expires();
+  std::optional<ResizeScope> resize;
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0) resize.emplace(request.node->kernel_file);
   CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
   // The kernel leaves the check for truncate(2) to the daemon. OPEN has made that for ftruncate(2).
   if ((fields & FUSE_SET_ATTR_SIZE) != 0 && !has_handle) {
@@ -102,11 +118,31 @@ Task<Result<>> handle_setattr(Request& request, struct stat values, int fields, 
   }
   CO_TRY(co_await change_attributes(request, request.node,
                                     make_changes(values, fields, request.mount.owners)));
-  // The kernel applies this reply even if a notification overtook it, so it gets no timeout.
+  // The kernel applies this reply even if a notification overtook it. So it gets no timeout, and
+  // an open file's size must be current.
+  Node& node = *request.node;
+  if (const auto file = find_mutable_file(node);
+      file && file->kernel.needs_coverage(Clock::now())) {
+    const auto status =
+        co_await request.mount.file_coherence.fetch_status(*file, request.get_call_options());
+    if (status) {
+      update_attributes(request.mount, node, *status);
+    } else if (file->kernel.is_size_revoked()) {
+      struct stat attributes = node.attributes;
+      attributes.st_size = KernelFile::kRevokedSize;
+      co_return request.send_reply(fuse_reply_attr, &attributes, 0.0);
+    }
+  }
+  node.kernel_file.record_forced_size(node.attributes.st_size, request.get_caller().pid,
+                                      Clock::now());
+  if (node.kernel_file.is_open()) node.kernel_file.get_end_offsets().record_inode_lock();
   co_return request.send_reply(fuse_reply_attr, &request.node->attributes, 0.0);
 }
 
 Task<Result<>> handle_access(Request& request, int access) {
+  if (co_await is_detached_mount_point(request)) {
+    co_return co_await check_detached_access(request, access);
+  }
   CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
   if (!request.node->has_inode()) {
     if ((access & W_OK) == 0) co_return {};

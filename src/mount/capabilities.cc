@@ -8,7 +8,8 @@
 namespace cellfs::mount {
 namespace {
 
-constexpr unsigned kMaxBackgroundRequests = 256;
+// The protocol's maximum, because the read-ahead of every file on a dead server counts against it.
+constexpr unsigned kMaxBackgroundRequests = UINT16_MAX;
 
 // Without the first, one waiting lookup blocks its directory uninterruptibly. Without the second,
 // the kernel asks for security.capability before every cached write.

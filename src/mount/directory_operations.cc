@@ -1,5 +1,6 @@
 // Listings. A handle keeps the listing that it opened, and an offset is an index into it.
 #include "mount/name_space.h"
+#include "mount/node_eviction.h"
 #include "mount/operations.h"
 
 namespace cellfs::mount {
@@ -46,7 +47,8 @@ fuse_entry_param make_listed_entry(Request& request, const client::View& view,
                                    std::optional<TimePoint> expiry) {
   if (const auto status = expiry ? request.client.find_status(view, entry.inode) : std::nullopt) {
     const NodePointer child = find_child_node(request.mount, *request.node, *status);
-    if (!child || is_settled(*child, status->attributes)) {
+    if (child ? is_settled(*child, status->attributes)
+              : request.mount.nodes.get_count() < kMaxNodeCount) {
       return make_entry(request.mount, *request.node, entry.name, *status, *expiry);
     }
   }

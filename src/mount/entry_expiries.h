@@ -30,6 +30,18 @@ class EntryExpiries {
     return entry == expiries_.end() ? KernelTime{} : entry->second;
   }
 
+  // The kernel starts a timeout when the caller applies the reply, so a name can outlast its
+  // expiry.
+  bool may_be_cached(const std::string& name, KernelTime now) const {
+    const auto entry = expiries_.find(name);
+    return entry != expiries_.end() && now < entry->second + kMaxStartDelay;
+  }
+
+  // A notification that was sent after `send_time` has returned.
+  void record_notification(const std::string& name, KernelTime send_time) {
+    if (get_expiry(name) <= send_time) expiries_.erase(name);
+  }
+
   KernelTime get_latest_expiry() const { return latest_expiry_; }
 
   std::vector<std::string> list_cached_names(KernelTime now) const {
@@ -41,10 +53,12 @@ class EntryExpiries {
   }
 
  private:
+  static constexpr std::chrono::seconds kMaxStartDelay{4};
   static constexpr size_t kMinPruneThreshold = 64;
 
   void remove_expired(KernelTime now) {
-    std::erase_if(expiries_, [now](const auto& entry) { return entry.second <= now; });
+    std::erase_if(expiries_,
+                  [now](const auto& entry) { return entry.second + kMaxStartDelay <= now; });
     prune_threshold_ = std::max(kMinPruneThreshold, 2 * expiries_.size());
   }
 

@@ -1,14 +1,18 @@
 // Requests that add, remove or rename entries.
 #include <cstdio>
 
+#include "base/random.h"
 #include "mount/file_handles.h"
 #include "mount/locks.h"
 #include "mount/name_space.h"
 #include "mount/operations.h"
+#include "mount/trash.h"
 
 namespace cellfs::mount {
 namespace {
 
+// A mount point can pass to another volume at any suspension. So a request uses the exact view in
+// this result for all its calls, and never the node's.
 Task<Result<client::Status>> prepare_directory(Request& request, NodePointer directory) {
   const client::CallOptions options = request.get_call_options();
   CO_TRY(co_await resolve_mount_point(request.mount, directory, options));
@@ -21,23 +25,35 @@ Task<Result<client::Status>> prepare_directory(Request& request, NodePointer dir
   co_return status;
 }
 
+template <typename Method>
+Task<Result<typename Method::Reply>> mutate_directory(Request& request,
+                                                      const client::Status& directory,
+                                                      typename Method::Request message) {
+  return request.client.mutate<Method>(directory.view, std::move(message),
+                                       request.get_call_options());
+}
+
+Task<> invalidate_name(MountState& mount, NodePointer directory, std::string name) {
+  pb::Invalidation invalidation;
+  invalidation.set_keeps_callback(true);
+  invalidation.add_names(std::move(name));
+  co_await mount.kernel_cache.invalidate_node(directory, std::move(invalidation));
+}
+
 // The kernel updates the directory that it changed. It does not know that a second mount point of
 // the volume shows the same directory, and the server does not report a client's own changes.
 Task<> invalidate_aliases(MountState& mount, NodePointer directory, std::string name) {
   for (const NodePointer& alias :
        mount.nodes.list_nodes(directory->view.volume, pb::VIEW_KIND_READ_WRITE, directory->inode)) {
-    if (alias == directory) continue;
-    pb::Invalidation invalidation;
-    invalidation.set_keeps_callback(true);
-    invalidation.add_names(name);
-    co_await mount.kernel_cache.invalidate_node(alias, std::move(invalidation));
+    if (alias != directory) co_await invalidate_name(mount, alias, name);
   }
 }
 
 // Until when the entries that a mutation left in `directory` may be cached.
-TimePoint get_entry_expiry(Request& request, const pb::FileStatus& directory) {
+TimePoint get_entry_expiry(Request& request, const client::View& view,
+                           const pb::FileStatus& directory) {
   const pb::Attributes& attributes = directory.attributes();
-  const auto status = request.client.find_status(request.node->view, InodeId{attributes.inode()});
+  const auto status = request.client.find_status(view, InodeId{attributes.inode()});
   return status && status->attributes.data_version() == attributes.data_version()
              ? status->cache_expiry
              : TimePoint{};
@@ -50,7 +66,7 @@ fuse_entry_param make_new_entry(Request& request, const client::View& view, cons
                                 const Reply& reply) {
   return make_entry(request.mount, *request.node, name,
                     {.view = view, .attributes = reply.child().attributes()},
-                    get_entry_expiry(request, reply.directory()));
+                    get_entry_expiry(request, view, reply.directory()));
 }
 
 pb::CreateFile::Request make_create_message(const Request& request, const pb::Attributes& directory,
@@ -72,18 +88,15 @@ pb::CreateFile::Request make_create_message(const Request& request, const pb::At
 
 // Makes the queued writes of the entry's file durable. Returns its node, if the kernel has one.
 Task<Result<NodePointer>> prepare_child(Request& request, NodePointer directory,
-                                        const std::string& name) {
+                                        const client::View& view, const std::string& name) {
   const client::CallOptions options = request.get_call_options();
-  CO_TRY_ASSIGN(
-      const client::LookupResult result,
-      co_await request.client.lookup_name(directory->view, directory->inode, name, options));
+  CO_TRY_ASSIGN(const client::LookupResult result,
+                co_await request.client.lookup_name(view, directory->inode, name, options));
   const NodePointer child =
       result.child ? find_child_node(request.mount, *directory, *result.child) : nullptr;
   if (child) CO_TRY(co_await drain_writes(child, options));
   co_return child;
 }
-
-bool is_open(const NodePointer& node) { return node && !node->open_state.expired(); }
 
 Result<pb::RenameMode> to_rename_mode(unsigned flags) {
   if (flags == 0) return pb::RENAME_MODE_REPLACE;
@@ -106,6 +119,20 @@ Task<> cover_moved_entry(Request& request, NodePointer old_directory, NodePointe
   KernelCache::mark_contended(*old_directory);  // So that the next rename does not wait.
 }
 
+Task<Result<>> rename_into_trash(Request& request, std::string name, NodePointer target,
+                                 std::string target_name) {
+  CO_TRY_ASSIGN(const client::Status directory, co_await prepare_directory(request, request.node));
+  CO_TRY_ASSIGN(const client::Status trash, co_await prepare_directory(request, target));
+  CO_TRY(co_await move_to_trash(request, {get_address(directory), name},
+                                {get_address(trash), target_name}));
+  co_await invalidate_aliases(request.mount, request.node, name);
+  co_await invalidate_aliases(request.mount, target, target_name);
+  CO_TRY(request.send_reply(fuse_reply_err, 0));
+  // The kernel now gives the new name to the removed inode.
+  co_await invalidate_name(request.mount, target, target_name);
+  co_return {};
+}
+
 }  // namespace
 
 Task<Result<>> handle_mknod(Request& request, std::string name, mode_t mode, std::string target,
@@ -114,7 +141,8 @@ Task<Result<>> handle_mknod(Request& request, std::string name, mode_t mode, std
   pb::CreateFile::Request message = make_create_message(request, directory.attributes, name, mode);
   message.set_target(std::move(target));
   message.set_device_number(device_number);
-  CO_TRY_ASSIGN(const auto reply, co_await request.mutate<pb::CreateFile>(std::move(message)));
+  CO_TRY_ASSIGN(const auto reply,
+                co_await mutate_directory<pb::CreateFile>(request, directory, std::move(message)));
   co_await invalidate_aliases(request.mount, request.node, name);
   const fuse_entry_param entry = make_new_entry(request, directory.view, name, reply);
   co_return request.send_reply(fuse_reply_entry, &entry);
@@ -123,11 +151,17 @@ Task<Result<>> handle_mknod(Request& request, std::string name, mode_t mode, std
 Task<Result<>> handle_create(Request& request, std::string name, mode_t mode, fuse_file_info info) {
   CO_TRY_ASSIGN(const client::Status directory, co_await prepare_directory(request, request.node));
   pb::CreateFile::Request message = make_create_message(request, directory.attributes, name, mode);
-  if ((info.flags & O_EXCL) == 0) message.set_mode(pb::CREATE_MODE_OPEN);
+  if ((info.flags & O_TMPFILE) == O_TMPFILE) {
+    message.set_mode(pb::CREATE_MODE_UNNAMED);
+    message.set_name(fmt::format(".cellfs-unnamed-{:x}", generate_random_id()));
+  } else if ((info.flags & O_EXCL) == 0) {
+    message.set_mode(pb::CREATE_MODE_OPEN);
+  }
   if (needs_mapping_lock(info.flags)) {
     *message.mutable_lock() = make_mapping_lock(pb::LOCK_MODE_EXCLUSIVE);
   }
-  CO_TRY_ASSIGN(const auto reply, co_await request.mutate<pb::CreateFile>(std::move(message)));
+  CO_TRY_ASSIGN(const auto reply,
+                co_await mutate_directory<pb::CreateFile>(request, directory, std::move(message)));
   if (reply.child().attributes().type() != pb::FILE_TYPE_REGULAR) {
     // ESTALE makes the kernel look the name up again.
     co_return make_error(ErrorCode::kStale, "another client created {}", name);
@@ -158,15 +192,17 @@ Task<Result<>> handle_link(Request& request, std::string name, NodeId source_id)
   message.set_inode(std::to_underlying(source->inode));
   message.set_directory(directory.attributes.inode());
   message.set_name(name);
-  CO_TRY_ASSIGN(const auto reply, co_await request.mutate<pb::LinkFile>(std::move(message)));
+  CO_TRY_ASSIGN(const auto reply,
+                co_await mutate_directory<pb::LinkFile>(request, directory, std::move(message)));
   co_await invalidate_aliases(request.mount, request.node, name);
   const fuse_entry_param entry = make_new_entry(request, directory.view, name, reply);
   co_return request.send_reply(fuse_reply_entry, &entry);
 }
 
 Task<Result<>> handle_unlink(Request& request, std::string name, bool is_directory) {
-  CO_TRY(co_await prepare_directory(request, request.node));
-  CO_TRY_ASSIGN(const NodePointer child, co_await prepare_child(request, request.node, name));
+  CO_TRY_ASSIGN(const client::Status directory, co_await prepare_directory(request, request.node));
+  CO_TRY_ASSIGN(const NodePointer child,
+                co_await prepare_child(request, request.node, directory.view, name));
   if (child && child->key.kind == NodeKind::kMountPoint) {
     co_return request.send_reply(fuse_reply_err, EBUSY);
   }
@@ -174,8 +210,7 @@ Task<Result<>> handle_unlink(Request& request, std::string name, bool is_directo
   message.set_directory(std::to_underlying(request.node->inode));
   message.set_name(name);
   message.set_is_directory(is_directory);
-  message.set_keeps_orphan(is_open(child));
-  CO_TRY(co_await request.mutate<pb::RemoveFile>(std::move(message)));
+  CO_TRY(co_await mutate_directory<pb::RemoveFile>(request, directory, std::move(message)));
   co_await invalidate_aliases(request.mount, request.node, name);
   co_return {};
 }
@@ -186,12 +221,22 @@ Task<Result<>> handle_rename(Request& request, std::string name, NodeId target_d
   const NodePointer target = request.mount.nodes.find_node(target_directory_id);
   CO_TRY_ASSIGN(const pb::RenameMode mode, to_rename_mode(flags));
   if (source->get_scope() != target->get_scope()) {
+    if (mode != pb::RENAME_MODE_EXCHANGE && target->name == "files" &&
+        source->view.volume != target->view.volume) {
+      co_return co_await rename_into_trash(request, name, target, target_name);
+    }
     co_return make_error(ErrorCode::kCrossVolume, "a rename cannot cross a mount point");
   }
-  CO_TRY(co_await prepare_directory(request, source));
-  if (target != source) CO_TRY(co_await prepare_directory(request, target));
-  CO_TRY(co_await prepare_child(request, source, name));
-  CO_TRY_ASSIGN(const NodePointer replaced, co_await prepare_child(request, target, target_name));
+  CO_TRY_ASSIGN(const client::Status directory, co_await prepare_directory(request, source));
+  if (target != source) {
+    CO_TRY_ASSIGN(const client::Status target_directory,
+                  co_await prepare_directory(request, target));
+    if (target_directory.view != directory.view) {
+      co_return make_error(ErrorCode::kCrossVolume, "a rename cannot leave its volume");
+    }
+  }
+  CO_TRY(co_await prepare_child(request, source, directory.view, name));
+  CO_TRY(co_await prepare_child(request, target, directory.view, target_name));
 
   // Recorded before the call, because an invalidation of the new name can precede its reply.
   const KernelTime source_expiry = source->entries.get_expiry(name);
@@ -206,8 +251,7 @@ Task<Result<>> handle_rename(Request& request, std::string name, NodeId target_d
   message.set_target_directory(std::to_underlying(target->inode));
   message.set_target_name(target_name);
   message.set_mode(mode);
-  message.set_keeps_orphan(is_open(replaced));
-  CO_TRY(co_await request.mutate<pb::RenameFile>(std::move(message)));
+  CO_TRY(co_await mutate_directory<pb::RenameFile>(request, directory, std::move(message)));
   co_await invalidate_aliases(request.mount, source, name);
   co_await invalidate_aliases(request.mount, target, target_name);
   co_await cover_moved_entry(request, source, target, source_expiry);

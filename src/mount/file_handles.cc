@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "mount/attribute_changes.h"
+#include "mount/lmdb_readers.h"
 #include "mount/locks.h"
 
 namespace cellfs::mount {
@@ -20,16 +21,60 @@ int get_required_access(int flags) {
 // whole, makes a shared mmap fail, and saves a write-only descriptor one request for each write.
 void add_handle(MountState& mount, FileHandle handle, fuse_file_info& info) {
   OpenState& state = *handle.state;
-  handle.is_writable = (info.flags & O_ACCMODE) != O_RDONLY;
-  handle.is_readable = (info.flags & O_ACCMODE) != O_WRONLY;
-  handle.is_direct = handle.is_writable && !handle.uses_mapping_lock;
-  if (handle.is_readable) ++state.cached_handle_count;
-  mount.update_page_expiry(*state.node);
+  handle.mode = {.is_readable = (info.flags & O_ACCMODE) != O_WRONLY,
+                 .is_writable = (info.flags & O_ACCMODE) != O_RDONLY,
+                 .is_append = (info.flags & O_APPEND) != 0};
+  handle.is_direct = handle.mode.is_writable && !handle.uses_mapping_lock;
+  if (state.node->is_read_write()) {
+    state.kernel.add_handle(handle.mode);
+    mount.file_coherence.refresh_coverage(state);
+  }
   info.direct_io = handle.is_direct;
   // Closing any descriptor releases the process's locks on the file, which takes a FLUSH.
-  info.noflush = !handle.is_writable && state.lock_handles_by_owner.empty();
+  info.noflush = !handle.mode.is_writable && !state.locks.held.has_locks(pb::LOCK_KIND_RANGE);
+  handle.known_failure_count = state.write_back.failure_count;
   info.fh = ++mount.last_handle_id;
   mount.file_handles.emplace(info.fh, std::move(handle));
+}
+
+Task<Result<>> create_handle(Request& request, NodePointer node, fuse_file_info& info) {
+  FileHandle handle{.state = get_open_state(request.mount, node),
+                    .opener = request.get_caller().pid};
+  client::CallOptions options = request.get_call_options();
+  options.requires_callback = (info.flags & (O_ACCMODE | O_APPEND)) != (O_WRONLY | O_APPEND);
+  CO_TRY_ASSIGN(const client::Status status,
+                co_await request.client.get_status(node->view, node->inode, options));
+  handle.state->observe_status(status.attributes);
+  CO_TRY(request.check_access(status, get_required_access(info.flags)));
+  if ((info.flags & O_TRUNC) != 0) {
+    pb::AttributeChanges changes;
+    changes.set_size(0);
+    CO_TRY(co_await change_attributes(request, node, std::move(changes)));
+  }
+  if (needs_mapping_lock(info.flags)) {
+    CO_TRY_ASSIGN(handle.uses_mapping_lock, co_await acquire_mapping_lock(request, *handle.state));
+    if (!handle.uses_mapping_lock) CO_TRY(co_await refuse_lmdb_lock_file(request, node));
+  }
+  add_handle(request.mount, std::move(handle), info);
+  co_return {};
+}
+
+// The last step before the reply.
+void finish_open(Request& request, const fuse_file_info& info) {
+  OpenState& file = *get_file_handle(request.mount, info.fh).state;
+  if ((info.flags & O_TRUNC) != 0)
+    file.kernel.record_forced_size(0, request.get_caller().pid, Clock::now());
+  request.mount.file_coherence.check_file(file);
+}
+
+// sendfile, mappings and RWF_APPEND use the kernel's size and pages without a request.
+Task<Result<>> update_kernel_file(Request& request, OpenState& file, int flags) {
+  FileCoherence& coherence = request.mount.file_coherence;
+  if (file.kernel.needs_coverage(Clock::now())) {
+    CO_TRY(co_await coherence.fetch_status(file, request.get_call_options()));
+  }
+  if ((flags & O_TRUNC) != 0) co_return {};  // The kernel resets both.
+  co_return co_await coherence.update_file(file, request.get_call_options());
 }
 
 }  // namespace
@@ -38,66 +83,54 @@ bool needs_mapping_lock(int flags) {
   return (flags & O_ACCMODE) == O_RDWR && (flags & O_APPEND) == 0;
 }
 
+Task<Result<>> open_file(Request& request, fuse_file_info& info) {
+  CO_TRY(co_await create_handle(request, request.node, info));
+  info.keep_cache = true;
+  if (const auto file = find_mutable_file(*request.node)) {
+    const Result<> result = co_await update_kernel_file(request, *file, info.flags);
+    if (!result) request.mount.spawn(close_file_handle(request.mount, info.fh));
+    CO_TRY(result);
+  }
+  finish_open(request, info);
+  co_return {};
+}
+
+// The reply to CREATE makes the kernel drop the pages and adopt the size.
 Task<Result<>> open_existing_file(Request& request, NodePointer node, fuse_file_info& info) {
-  FileHandle handle{.state = get_open_state(request.mount, node)};
-  CO_TRY_ASSIGN(client::Status status, co_await request.client.get_status(
-                                           node->view, node->inode, request.get_call_options()));
-  CO_TRY(request.check_access(status, get_required_access(info.flags)));
-  if ((info.flags & O_TRUNC) != 0) {
-    pb::AttributeChanges changes;
-    changes.set_size(0);
-    CO_TRY_ASSIGN(status.attributes, co_await change_attributes(request, node, std::move(changes)));
-  }
-  const uint64_t data_version = status.attributes.data_version();
-  if (needs_mapping_lock(info.flags)) {
-    CO_TRY_ASSIGN(handle.uses_mapping_lock, co_await acquire_mapping_lock(request, *handle.state));
-    // The file may have changed during that call.
-    const auto current = request.client.find_status(node->view, node->inode);
-    info.keep_cache = current && node->page_version >= current->attributes.data_version();
-  } else {
-    info.keep_cache = !node->is_read_write() || node->page_version >= data_version;
-  }
-  add_handle(request.mount, std::move(handle), info);
-  if ((info.flags & O_ACCMODE) == O_WRONLY) {
-    info.keep_cache = true;
-  } else if (info.keep_cache == 0) {
-    request.mount.file_handles.at(info.fh).purged_version = data_version;
-  }
+  const uint64_t entry_size = node->attributes.st_size;
+  CO_TRY(co_await create_handle(request, node, info));
+  node->kernel_file.record_forced_size(entry_size, request.get_caller().pid, Clock::now());
+  finish_open(request, info);
   co_return {};
 }
 
 void open_new_file(MountState& mount, const NodePointer& node, const pb::CreateFile::Reply& reply,
                    fuse_file_info& info) {
-  node->page_version = reply.child().attributes().data_version();
   FileHandle handle{.state = get_open_state(mount, node),
                     .uses_mapping_lock = reply.lock_token() != 0};
-  if (handle.uses_mapping_lock) {
-    handle.state->has_mapping_lock = true;
-    ++handle.state->mapping_handle_count;
-  }
+  if (handle.uses_mapping_lock) adopt_mapping_lock(*handle.state);
+  OpenState& file = *handle.state;
+  file.observe_status(reply.child().attributes());
   add_handle(mount, std::move(handle), info);
+  mount.file_coherence.check_file(file);
 }
 
 Task<> close_file_handle(MountState& mount, uint64_t handle_id) {
   const FileHandle handle = std::move(get_file_handle(mount, handle_id));
   mount.file_handles.erase(handle_id);
-  if (handle.is_readable) --handle.state->cached_handle_count;
-  mount.update_page_expiry(*handle.state->node);
+  if (handle.state->node->is_read_write()) handle.state->kernel.remove_handle(handle.mode);
+  mount.file_coherence.publish_expiry(*handle.state);
   // Stores to a shared mapping arrive after FLUSH.
   Result<> result;
-  if (handle.is_writable)
-    result = co_await handle.state->flush_writes(handle.state->failure_count, {});
+  if (handle.mode.is_writable)
+    result = co_await handle.state->write_back.flush_writes(handle.state->write_back.failure_count,
+                                                            mount.get_persistent_options());
   const Result<> unlock_result = co_await release_handle_locks(handle, handle_id);
   if (result) result = unlock_result;
   if (!result) {
     log_warning("cannot close inode {}: {}", std::to_underlying(handle.state->node->inode),
                 result.error().message);
   }
-}
-
-Task<> abandon_file_handle(MountState& mount, uint64_t handle_id) {
-  mount.file_handles.at(handle_id).purged_version = 0;
-  return close_file_handle(mount, handle_id);
 }
 
 }  // namespace cellfs::mount

@@ -9,14 +9,13 @@ namespace cellfs::mount {
 // whole pages, so only one client at a time may have such a descriptor.
 bool needs_mapping_lock(int flags);
 
-// Both create a handle and fill in `info`.
+// Each creates a handle and fills in `info`: the first for OPEN, the others for CREATE.
+Task<Result<>> open_file(Request& request, fuse_file_info& info);
 Task<Result<>> open_existing_file(Request& request, NodePointer node, fuse_file_info& info);
 void open_new_file(MountState& mount, const NodePointer& node, const pb::CreateFile::Reply& reply,
                    fuse_file_info& info);
 
 // Flushes the handle's writes and releases its locks. Failures can only be logged.
 Task<> close_file_handle(MountState& mount, uint64_t handle_id);
-// The same for a handle that the kernel never received.
-Task<> abandon_file_handle(MountState& mount, uint64_t handle_id);
 
 }  // namespace cellfs::mount

@@ -13,7 +13,6 @@ constexpr Duration kReplyDelayMargin = 100ms;
 // Bounds the wait for an entry whose notification is blocked, or whose directory has no callback.
 constexpr Duration kMaxEntryTimeout = 1s;
 constexpr Duration kContentionDuration = 2s;
-constexpr Duration kRevalidationTimeout = 1s;
 constexpr Duration kNotificationRetryDelay = 200us;
 constexpr size_t kMaxIdleInvalidationCount = 64;
 // If all are blocked, confirmations are late and the lease lapses, which is slow but correct.
@@ -24,13 +23,16 @@ Task<> surrender_leases_later(MountState& mount) {
   co_await mount.client->surrender_leases();
 }
 
+Task<> purge_all_pages(MountState& mount, std::shared_ptr<OpenState> file) {
+  const client::CallOptions options{.cancellation = &mount.shutdown};
+  std::ignore =
+      co_await mount.file_coherence.purge_pages(*file, {}, options, /*is_revocation=*/true);
+}
+
 }  // namespace
 
 KernelCache::KernelCache(MountState& mount, fuse_session* session)
-    : mount_(mount),
-      session_(session),
-      entry_threads_("notify-entry", kNotificationThreadCount),
-      page_threads_("notify-pages", kNotificationThreadCount) {}
+    : mount_(mount), session_(session), entry_threads_("notify-entry", kNotificationThreadCount) {}
 
 Duration KernelCache::compute_timeout(TimePoint cache_expiry, TimePoint now) const {
   return is_suspend_pending_ ? 0ns : std::max(cache_expiry - now - kReplyDelayMargin, 0ns);
@@ -77,11 +79,15 @@ Task<> KernelCache::wait_until(KernelTime time) {
   while (time > KernelClock::now()) co_await mount_.loop.sleep_for(time - KernelClock::now());
 }
 
+bool KernelCache::try_invalidate_attributes(const Node& node) {
+  return fuse_lowlevel_notify_inval_inode(session_, node.id, -1, 0) != -ENOENT;
+}
+
 // This notification waits for no request, so it needs no thread. It fails with ENOENT until the
 // kernel has applied the node's first LOOKUP reply.
 Task<> KernelCache::invalidate_attributes(NodePointer node) {
-  while (fuse_lowlevel_notify_inval_inode(session_, node->id, -1, 0) == -ENOENT &&
-         node->lookup_count > 0 && KernelClock::now() < node->attribute_expiry) {
+  while (!try_invalidate_attributes(*node) && node->lookup_count > 0 &&
+         KernelClock::now() < node->attribute_expiry) {
     co_await mount_.loop.sleep_for(kNotificationRetryDelay);
   }
 }
@@ -89,34 +95,29 @@ Task<> KernelCache::invalidate_attributes(NodePointer node) {
 // The notification needs the directory's lock. A local mutation may hold it while it waits for the
 // very client that waits for us, so the entry's expiry ends the wait too.
 Task<> KernelCache::invalidate_entry(NodePointer directory, std::string name) {
-  const Duration remaining_time = directory->entries.get_expiry(name) - KernelClock::now();
-  if (remaining_time <= 0ns) co_return;
+  const KernelTime now = KernelClock::now();
+  if (!directory->entries.may_be_cached(name, now)) co_return;
+  const Duration remaining_time =
+      std::max(directory->entries.get_expiry(name) - now, kReplyDelayMargin);
   const Completion<> done;
-  rpc::Timer timer(mount_.loop);
+  Timer timer(mount_.loop);
   timer.start_at(Clock::now() + remaining_time, [done] { done.set_value(); });
-  entry_threads_.post([this, id = directory->id, name = std::move(name), done] {
+  entry_threads_.post([this, id = directory->id, name = std::move(name), now, done] {
     fuse_lowlevel_notify_inval_entry(session_, id, name.c_str(), name.size());
-    mount_.loop.post([done] { done.set_value(); });
+    mount_.loop.post([this, id, name, now, done] {
+      if (const NodePointer node = mount_.nodes.find_node(id))
+        node->entries.record_notification(name, now);
+      done.set_value();
+    });
   });
   co_await done;
 }
 
-Task<> KernelCache::purge_pages(NodePointer node) {
-  const auto notify = [&] { return fuse_lowlevel_notify_inval_inode(session_, node->id, 0, 0); };
-  while (co_await rpc::run_on_pool(mount_.loop, page_threads_, notify) == -ENOENT &&
-         has_cached_handles(*node)) {
-    co_await mount_.loop.sleep_for(kNotificationRetryDelay);
-  }
-}
-
 Task<> KernelCache::invalidate_node(NodePointer node, pb::Invalidation invalidation) {
-  // This also renews an open file's callback, without which a remote unlink would delete it.
-  if (!node->open_state.expired()) {
-    const client::CallOptions options{.deadline = Clock::now() + kRevalidationTimeout,
-                                      .cancellation = &mount_.shutdown};
+  if (const auto file = find_mutable_file(*node)) {
+    file->kernel.end_callback();
     co_await invalidate_attributes(node);
-    if (!co_await revalidate_pages(mount_, node, options)) co_await purge_pages(node);
-    co_return;
+    co_return co_await mount_.file_coherence.protect_file(file);
   }
   // A closed file's pages are checked at the next OPEN. Unchanged entries are left to expire,
   // because a notification would break getcwd in those that are directories.
@@ -151,8 +152,8 @@ Task<> KernelCache::prepare_suspend() {
   std::vector<Task<>> tasks;
   tasks.push_back(wait_until(latest_entry_expiry_));
   for (const NodePointer& node : mount_.nodes.list_all_nodes()) {
-    if (node->is_read_write() && has_cached_handles(*node)) {
-      tasks.push_back(purge_pages(node));
+    if (node->kernel_file.has_readers()) {
+      tasks.push_back(purge_all_pages(mount_, node->open_state.lock()));
     } else if (KernelClock::now() < node->attribute_expiry) {
       tasks.push_back(invalidate_attributes(node));
     }
@@ -176,16 +177,6 @@ Task<> KernelCache::invalidate(pb::Invalidation invalidation) {
     tasks.push_back(invalidate_node(node, invalidation));
   }
   return wait_for_all(std::move(tasks));
-}
-
-// Attributes and entries have expired with the lease, but mapped pages would stay readable.
-void KernelCache::handle_lease_expiry(VolumeId volume) {
-  for (const OpenState* state : mount_.open_states) {
-    const NodePointer& node = state->node;
-    if (node->view.volume == volume && node->is_read_write() && has_cached_handles(*node)) {
-      mount_.spawn(purge_pages(node));
-    }
-  }
 }
 
 Task<> KernelCache::prepare_release_switch(const client::ReleaseSwitch& change) {

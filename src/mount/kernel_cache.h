@@ -1,4 +1,5 @@
-// Keeps the kernel's attributes, entries and pages coherent. See journal/mount-coherence.md.
+// Keeps the kernel's attributes and entries coherent, and passes invalidations of open files to
+// FileCoherence. See journal/mount-coherence.md.
 #pragma once
 
 #include <optional>
@@ -32,22 +33,23 @@ class KernelCache : public client::CacheObserver {
 
   // Ends when the kernel no longer uses what `invalidation` covers.
   Task<> invalidate_node(NodePointer node, pb::Invalidation invalidation);
-  // Drops the attributes and pages.
-  Task<> purge_pages(NodePointer node);
+  Task<> invalidate_attributes(NodePointer node);
+  // Also makes the kernel ignore those in replies to earlier requests. False if it has no such
+  // node.
+  bool try_invalidate_attributes(const Node& node);
   // After a suspend, during which the leases ran out but the kernel's timeouts did not.
   Task<> invalidate_all();
   // While a suspend is pending, the kernel caches no attributes or entries. Programs could
   // otherwise use them after the resume, before the daemon runs.
   void set_suspend_pending(bool is_pending);
+  bool is_suspend_pending() const { return is_suspend_pending_; }
 
   Task<> invalidate(pb::Invalidation invalidation) override;
-  void handle_lease_expiry(VolumeId volume) override;
   Task<> prepare_release_switch(const client::ReleaseSwitch& change) override;
   void commit_release_switch(const client::ReleaseSwitch& change) override;
 
  private:
   Duration compute_timeout(TimePoint cache_expiry, TimePoint now) const;
-  Task<> invalidate_attributes(NodePointer node);
   Task<> invalidate_entry(NodePointer directory, std::string name);
   Task<> wait_until(KernelTime time);
   Task<> prepare_suspend();
@@ -59,7 +61,6 @@ class KernelCache : public client::CacheObserver {
   size_t idle_invalidation_count_ = 0;
   bool is_suspend_pending_ = false;
   ThreadPool entry_threads_;
-  ThreadPool page_threads_;
 };
 
 }  // namespace cellfs::mount

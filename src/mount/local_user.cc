@@ -3,6 +3,7 @@
 #include <grp.h>
 #include <pwd.h>
 #include <sys/mount.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "mount/mount_table.h"
@@ -25,6 +26,18 @@ Result<> assume_local_user(const std::string& name) {
 
 bool has_assumed_local_user() { return getuid() != geteuid(); }
 
+bool is_reachable_by_others(const Path& directory) {
+  for (Path path = directory; path.has_relative_path();) {
+    path = path.parent_path();
+    struct stat status = {};
+    if (stat(path.c_str(), &status) != 0) return true;
+    const mode_t search_bits = status.st_gid == 0 ? S_IXOTH : S_IXOTH | S_IXGRP;
+    const bool is_owner_trusted = status.st_uid == 0 || status.st_uid == geteuid();
+    if (is_owner_trusted && (status.st_mode & search_bits) == 0) return false;
+  }
+  return true;
+}
+
 Result<FileDescriptor> mount_for_assumed_user(const MountOptions& options,
                                               const std::string& source) {
   const Path& directory = options.directory;
@@ -32,8 +45,9 @@ Result<FileDescriptor> mount_for_assumed_user(const MountOptions& options,
   const std::string type = std::string("fuse.") + kFileSystemSubtype;
   CHECK(seteuid(0) == 0);
   FileDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
-  const std::string fuse_options = fmt::format("fd={},rootmode={:o},user_id={},group_id={}",
-                                               device.get(), S_IFDIR, user, getgid());
+  const std::string fuse_options =
+      fmt::format("fd={},rootmode={:o},user_id={},group_id={},allow_other", device.get(), S_IFDIR,
+                  user, getgid());
   const bool is_mounted =
       device.is_open() && ::mount(source.c_str(), directory.c_str(), type.c_str(),
                                   MS_NOSUID | MS_NODEV | MS_NOATIME, fuse_options.c_str()) == 0;

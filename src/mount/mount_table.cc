@@ -93,12 +93,16 @@ void set_read_ahead(const Path& directory, uint64_t byte_count) {
 Result<> unmount(const Path& directory) { return remove_mount(directory, false); }
 
 Result<> force_unmount(const Path& directory) {
+  const std::optional<pid_t> daemon_pid = find_mount_daemon(directory);
+  if (!daemon_pid) return {};
   if (geteuid() != 0) {
     if (const Result<> result = abort_connection(directory); !result) {
       log_warning("cannot abort the connection: {}", result.error().message);
     }
   }
-  return remove_mount(directory, true);
+  const Result<> result = remove_mount(directory, true);
+  // The abort also makes the daemon or its watchdog unmount, and either may be first.
+  return find_mount_daemon(directory) == daemon_pid ? result : Result<>{};
 }
 
 }  // namespace cellfs::mount

@@ -1,6 +1,7 @@
 #include "mount/name_space.h"
 
 #include "base/snapshot_labels.h"
+#include "client/mount_point_trust.h"
 #include "mount/operations.h"
 
 namespace cellfs::mount {
@@ -12,7 +13,20 @@ constexpr std::string_view kSnapshotListName = "OldFiles";
 constexpr std::string_view kReadWriteRootName = ".rw";
 constexpr std::string_view kPlatformLinkName = "@sys";
 
-constexpr Duration kResolutionLifetime = 1s;
+client::View get_parent_view(const Node& mount_point) {
+  return {mount_point.key.volume, mount_point.key.view_kind};
+}
+
+// The entries of a mount point come from `view`, so they last only while it leads there.
+double grant_entry(MountState& mount, Node& directory, const client::View& view,
+                   const std::string& name, Node* child, TimePoint expiry) {
+  if (directory.id == kRootNodeId && mount.checks_each_path_walk) expiry = {};
+  if (directory.key.kind == NodeKind::kMountPoint) {
+    expiry = std::min(expiry, mount.client->get_mount_point_expiry(get_parent_view(directory),
+                                                                   directory.target, view));
+  }
+  return mount.kernel_cache.grant_entry(directory, name, child, expiry);
+}
 
 void set_synthetic_attributes(const MountState& mount, Node& node, pb::Attributes attributes) {
   const bool is_link = node.key.kind == NodeKind::kPlatformLink;
@@ -66,7 +80,7 @@ Task<Result<fuse_entry_param>> look_up_snapshot(Request& request, const std::str
 }
 
 Task<Result<fuse_entry_param>> look_up_missing_name(Request& request, const std::string& name,
-                                                    TimePoint cache_expiry) {
+                                                    const client::LookupResult& result) {
   Node& directory = *request.node;
   if (name == kPlatformLinkName) co_return co_await look_up_platform_link(request);
   if (name == kSnapshotListName && directory.inode == kRootInode && directory.is_read_write()) {
@@ -77,8 +91,8 @@ Task<Result<fuse_entry_param>> look_up_missing_name(Request& request, const std:
     co_return make_synthetic_entry(request, NodeKind::kMountPoint,
                                    std::string("%") + kRootVolumeName);
   }
-  co_return fuse_entry_param{.entry_timeout = request.mount.kernel_cache.grant_entry(
-                                 directory, name, nullptr, cache_expiry)};
+  co_return fuse_entry_param{.entry_timeout = grant_entry(request.mount, directory, result.view,
+                                                          name, nullptr, result.cache_expiry)};
 }
 
 Task<Result<fuse_entry_param>> look_up_entry(Request& request, const std::string& name) {
@@ -88,11 +102,7 @@ Task<Result<fuse_entry_param>> look_up_entry(Request& request, const std::string
   CO_TRY(co_await resolve_mount_point(request.mount, request.node, options));
   CO_TRY_ASSIGN(client::LookupResult result, co_await request.client.lookup_name(
                                                  directory.view, directory.inode, name, options));
-  // No callback reports that NAME.backup has moved to a newer snapshot.
-  if (directory.key.kind == NodeKind::kMountPoint && result.view.kind == pb::VIEW_KIND_SNAPSHOT) {
-    result.cache_expiry = {};
-  }
-  if (!result.child) co_return co_await look_up_missing_name(request, name, result.cache_expiry);
+  if (!result.child) co_return co_await look_up_missing_name(request, name, result);
 
   // The kernel adopts the size in the reply, so it must match the queued writes and the pages.
   const NodePointer child = find_child_node(request.mount, directory, *result.child);
@@ -108,18 +118,31 @@ Task<Result<fuse_entry_param>> look_up_entry(Request& request, const std::string
 
 Task<Result<>> resolve_mount_point(MountState& mount, NodePointer node,
                                    client::CallOptions options) {
-  if (node->key.kind != NodeKind::kMountPoint) co_return {};
-  if (node->has_inode() && node->view.kind != pb::VIEW_KIND_SNAPSHOT &&
-      Clock::now() < node->resolution_time + kResolutionLifetime) {
-    co_return {};
+  if (const auto owner = node->unverified_owner) {
+    CO_TRY(co_await client::check_mount_point_owner(*mount.client, *owner, options));
+    node->unverified_owner.reset();
   }
-  const client::View parent{node->key.volume, node->key.view_kind};
-  CO_TRY_ASSIGN(const client::View view,
-                co_await mount.client->resolve_mount_point(parent, node->target, options));
-  const bool is_changed = node->has_inode() && view != node->view;
+  if (node->key.kind != NodeKind::kMountPoint) co_return {};
+  CO_TRY_ASSIGN(const client::View view, co_await mount.client->resolve_mount_point(
+                                             get_parent_view(*node), node->target, options));
+  const bool was_resolved = node->has_inode();
+  if (was_resolved && view == node->view) co_return {};
   mount.nodes.set_mount_target(*node, view);
-  node->resolution_time = Clock::now();
-  if (is_changed) mount.spawn(mount.kernel_cache.invalidate_node(node, {}));
+  if (!was_resolved) co_return {};
+  // The former volume's invalidations no longer reach this node.
+  pb::Invalidation invalidation;
+  for (std::string& name : node->entries.list_cached_names(KernelClock::now())) {
+    invalidation.add_names(std::move(name));
+  }
+  mount.spawn(mount.kernel_cache.invalidate_node(node, std::move(invalidation)));
+  co_return {};
+}
+
+Task<Result<>> locate_root(MountState& mount, client::CallOptions options) {
+  const NodePointer root = mount.nodes.find_node(kRootNodeId);
+  CO_TRY_ASSIGN(const client::View view, co_await mount.client->locate_mount_point(
+                                             get_parent_view(*root), root->target, options));
+  mount.nodes.set_mount_target(*root, view);
   co_return {};
 }
 
@@ -139,11 +162,19 @@ Task<Result<std::map<std::string, uint64_t>>> list_snapshots(MountState& mount, 
   co_return snapshots;
 }
 
+void store_attributes(const MountState& mount, Node& node, const pb::Attributes& attributes) {
+  node.attributes = make_stat(attributes, compute_inode_number(node.key), mount.owners);
+  if (const auto file = find_mutable_file(node)) {
+    file->observe_status(attributes);
+    node.attributes.st_size = file->get_size();
+  }
+}
+
 double update_attributes(MountState& mount, Node& node, const client::Status& status) {
-  node.attributes = make_stat(status.attributes, compute_inode_number(node.key), mount.owners);
-  node.record_reported_size(status.attributes.size());
-  // Without valid attributes, each read asks GETATTR, which purges stale pages.
+  store_attributes(mount, node, status.attributes);
+  // Without valid attributes, each read asks GETATTR, which updates the pages and size.
   const bool is_cacheable = is_settled(node, status.attributes);
+  node.kernel_file.record_offered_size(node.attributes.st_size);
   return mount.kernel_cache.grant_attributes(node,
                                              is_cacheable ? status.cache_expiry : TimePoint{});
 }
@@ -152,11 +183,15 @@ fuse_entry_param make_entry(MountState& mount, Node& directory, const std::strin
                             const client::Status& child, TimePoint entry_expiry) {
   const NodePointer node =
       mount.nodes.add_lookup(make_node_key(child.view, child.attributes, directory.get_scope()));
+  node->name = name;
   node->target = child.attributes.target();
   node->parent_inode_number = compute_inode_number(directory.key);
   fuse_entry_param entry{.ino = node->id};
   if (node->key.kind == NodeKind::kMountPoint) {
-    if (!node->has_inode()) set_synthetic_attributes(mount, *node, child.attributes);
+    if (!node->has_inode()) {
+      node->unverified_owner = client::get_unverified_owner(child);
+      set_synthetic_attributes(mount, *node, child.attributes);
+    }
   } else {
     const bool is_directory = child.attributes.type() == pb::FILE_TYPE_DIRECTORY;
     node->inode = child.get_inode();
@@ -170,7 +205,7 @@ fuse_entry_param make_entry(MountState& mount, Node& directory, const std::strin
     entry_expiry = std::min(entry_expiry, child.cache_expiry);
   }
   entry.attr = node->attributes;
-  entry.entry_timeout = mount.kernel_cache.grant_entry(directory, name, node.get(), entry_expiry);
+  entry.entry_timeout = grant_entry(mount, directory, child.view, name, node.get(), entry_expiry);
   return entry;
 }
 

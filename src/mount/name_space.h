@@ -1,4 +1,4 @@
-// The cell's name space: entries, mount points and the synthetic names. See docs/mount.md.
+// The cell's name space: entries, mount points and the synthetic names. See docs/user/mount.md.
 #pragma once
 
 #include <fuse_lowlevel.h>
@@ -12,10 +12,14 @@ namespace cellfs::mount {
 Task<Result<>> resolve_mount_point(MountState& mount, NodePointer node,
                                    client::CallOptions options);
 
+// Resolves the root from the location database alone, so that mounting needs no file server.
+Task<Result<>> locate_root(MountState& mount, client::CallOptions options);
+
 // The snapshots in OldFiles, by name.
 Task<Result<std::map<std::string, uint64_t>>> list_snapshots(MountState& mount, VolumeId volume,
                                                              client::CallOptions options);
 
+void store_attributes(const MountState& mount, Node& node, const pb::Attributes& attributes);
 // Records `status` as the node's attributes, and returns their timeout.
 double update_attributes(MountState& mount, Node& node, const client::Status& status);
 

@@ -10,6 +10,7 @@
 
 #include "client/types.h"
 #include "mount/entry_expiries.h"
+#include "mount/kernel_file.h"
 
 namespace cellfs::mount {
 
@@ -52,38 +53,29 @@ struct Node : std::enable_shared_from_this<Node> {
   // False for a synthetic node and for an unresolved mount point.
   bool has_inode() const { return inode != InodeId{}; }
   bool is_read_write() const { return view.kind == pb::VIEW_KIND_READ_WRITE; }
-  // The kernel may adopt or ignore a size in a reply.
-  void record_reported_size(uint64_t size) {
-    min_kernel_size = std::min(min_kernel_size, size);
-    max_kernel_size = std::max(max_kernel_size, size);
-  }
-  // The kernel always extends the file to the end of a write.
-  void record_write_end(uint64_t end_offset) {
-    min_kernel_size = std::max(min_kernel_size, end_offset);
-    max_kernel_size = std::max(max_kernel_size, end_offset);
-  }
 
   NodeId id = 0;
   NodeKey key;
   uint64_t lookup_count = 0;
+  int request_count = 0;  // In progress.
 
   // What operations on the node address. A directory's view follows new releases.
   client::View view;
   InodeId inode{};
   std::string target;  // Of a symlink or mount point.
-  TimePoint resolution_time;
   uint64_t parent_inode_number = 0;
+  std::string name;           // Of the last lookup, for messages.
+  TimePoint next_probe_time;  // See mount_point_probe.h.
   std::optional<uint64_t> version_without_xattrs;
+  std::optional<PrincipalId> unverified_owner;  // See client/mount_point_trust.h.
 
   // The state of the kernel's caches.
   struct stat attributes = {};
-  uint64_t min_kernel_size = UINT64_MAX;
-  uint64_t max_kernel_size = 0;
+  KernelFile kernel_file;
   KernelTime attribute_expiry;
   KernelTime name_expiry;  // Of the entries that lead to this node.
   EntryExpiries entries;
-  uint64_t page_version = 0;  // No cached page is older than this data_version. 0: unknown.
-  TimePoint contention_end;   // Until then, the node counts as changing on another client.
+  TimePoint contention_end;  // Until then, the node counts as changing on another client.
 
   std::weak_ptr<OpenState> open_state;
 };
@@ -96,6 +88,7 @@ class NodeTable {
   // The root is a mount point with `root_target`.
   explicit NodeTable(std::string root_target);
 
+  size_t get_count() const { return nodes_by_id_.size(); }
   NodePointer find_node(NodeId id) const;
   NodePointer find_node(const NodeKey& key) const;
   // Creates the node if necessary, and counts one lookup by the kernel.

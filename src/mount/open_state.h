@@ -1,28 +1,19 @@
-// Open files and their write-back.
+// Open files and their handles.
 #pragma once
 
-#include <map>
+#include <memory>
 #include <set>
 
 #include "client/client.h"
-#include "client/waiter.h"
+#include "mount/inode_locks.h"
+#include "mount/lock_state.h"
 #include "mount/node_table.h"
-#include "mount/write_queue.h"
+#include "mount/page_baselines.h"
+#include "mount/write_back.h"
 
 namespace cellfs::mount {
 
 struct MountState;
-
-// The bytes in the write queues of all files.
-struct WriteBudget {
-  struct Volume {
-    uint64_t byte_count = 0;
-    TimePoint quota_check_time;
-  };
-
-  uint64_t byte_count = 0;
-  std::map<VolumeId, Volume> volumes;
-};
 
 // What the handles of one file share. Handles and calls in flight own it.
 struct OpenState : std::enable_shared_from_this<OpenState> {
@@ -30,89 +21,56 @@ struct OpenState : std::enable_shared_from_this<OpenState> {
   OpenState(const OpenState&) = delete;
   ~OpenState();
 
-  // Queues a write, or an append if `offset` is empty. It waits only for memory, or for the server
-  // when the quota is nearly used up. `bypasses_pages`: the kernel's pages do not have the data.
-  Task<Result<>> write_data(std::optional<uint64_t> offset, std::string data, bool bypasses_pages,
-                            client::CallOptions options);
-  // Waits until the earlier writes are durable or have failed.
-  Task<Result<>> drain_writes(client::CallOptions options);
-  // Also waits for their acknowledgement. Fails if failure_count exceeds `known_failure_count`.
-  Task<Result<>> flush_writes(uint64_t known_failure_count, client::CallOptions options);
-  Result<> check_failures(uint64_t known_failure_count) const;
-  // purged_size, unless pages of a later and shorter version may be cached.
-  uint64_t get_visible_size() const;
+  // The outcome of a change to the data, which the kernel's pages reflect already.
+  void handle_stored_write(const pb::FileStatus& written);
+  void handle_discarded_writes();
+
+  // KernelFile's functions of the same names, for this file's write queue.
+  void observe_status(const pb::Attributes& attributes, TimePoint cache_expiry = {});
+  QueuedWrites get_queued_writes() const;
+  uint64_t get_size() const { return kernel.get_size(get_queued_writes()); }
+  KernelFile::Step plan_update() const;
+  KernelFile::Step plan_revocation();
+  bool prepare_short_read(uint64_t size);
 
   MountState& mount;
   const NodePointer node;
   client::OpenFile file;
-  // The readable handles. Even a direct one uses the page cache for sendfile and private mappings.
-  size_t cached_handle_count = 0;
-  // The newest state for which the pages have been purged.
-  uint64_t purged_version = 0;
-  uint64_t purged_size = 0;
-  // The file sizes at which READ replies ended. Cached pages hold zeros beyond them.
-  std::map<uint64_t, uint64_t> read_ends_by_version;
-
-  WriteQueue writes;
-  bool has_uncached_writes = false;  // `writes` has data that bypassed the kernel's pages.
+  WriteBack write_back{*this};
+  LockState locks;
+  KernelFile& kernel = node->kernel_file;
+  PageBaselines baselines;
   TimePoint last_write_time;
-  uint64_t failure_count = 0;
-
-  size_t mapping_handle_count = 0;
-  bool has_mapping_lock = false;
-  // For each owner of byte-range locks, the handles through which it took them.
-  std::map<uint64_t, std::set<uint64_t>> lock_handles_by_owner;
-
- private:
-  Task<Result<bool>> is_within_quota(size_t byte_count, client::CallOptions options);
-  Task<Result<>> write_through(std::optional<uint64_t> offset, std::string data,
-                               client::CallOptions options);
-  Task<Result<>> send_write(pb::WriteFile::Request& request, client::CallOptions options);
-  Task<> run_call(std::shared_ptr<OpenState> owner, WriteQueue::Call call);
-  void advance_page_version(const pb::FileStatus& written);
-  void start_calls();
-  void update_budget();
-  Task<Result<>> await_progress(client::CallOptions options);
-
-  rpc::Timer write_back_timer_;
-  client::SharedResult progress_;
-  uint64_t budgeted_byte_count_ = 0;
-  Error last_failure_;
-  // The data_version after each cached write whose reply overtook another, by the version before
-  // it.
-  std::map<uint64_t, uint64_t> next_versions_;
-  // Counts of the writes whose replies came before their acknowledgement.
-  uint64_t durable_count_ = 0;
-  uint64_t acknowledged_count_ = 0;
+  InodeLockState inode_lock;
+  // Of FileCoherence::protect_file's tasks: how many revoke the file, and when their leases end.
+  int revocation_count = 0;
+  std::multiset<TimePoint> protection_expiries;
+  bool is_being_checked = false;  // By FileCoherence::check_file.
 };
 
 struct FileHandle {
   std::shared_ptr<OpenState> state;
-  bool is_readable = false;
-  bool is_writable = false;
+  HandleMode mode;
+  pid_t opener = 0;  // A thread. 0 for a new file.
   bool is_direct = false;
   bool uses_mapping_lock = false;
-  bool has_used_flock = false;
   uint64_t known_failure_count = 0;  // Failures before the open are not this handle's.
-  // The data_version for which OPEN told the kernel to drop the pages. Only a later request on the
-  // handle proves that it has done so.
-  uint64_t purged_version = 0;
+  std::optional<client::SharedResult> last_direct_append;  // Ends once that WRITE is queued.
 };
 
 std::shared_ptr<OpenState> get_open_state(MountState& mount, const NodePointer& node);
 FileHandle& get_file_handle(MountState& mount, uint64_t handle_id);
 
-bool has_cached_handles(const Node& node);
 bool has_queued_writes(const Node& node);
-// Whether open descriptors could read pages that are older than `attributes`.
-bool has_stale_pages(const Node& node, const pb::Attributes& attributes);
-// Whether the node has neither queued writes nor stale pages.
+// Null unless the node is an open file of a read-write volume.
+std::shared_ptr<OpenState> find_mutable_file(const Node& node);
+// Records `attributes`. True if the node has no queued writes, and its pages and size are current.
 bool is_settled(const Node& node, const pb::Attributes& attributes);
 
 // Does nothing unless the node is open.
 Task<Result<>> drain_writes(NodePointer node, client::CallOptions options);
 
-// The node's status, once no open descriptor can read older pages.
+// The node's status, once the kernel's pages and size are at least as new.
 Task<Result<client::Status>> revalidate_pages(MountState& mount, NodePointer node,
                                               client::CallOptions options);
 

@@ -2,6 +2,9 @@
 // the handlers get copies.
 #include "mount/operations.h"
 
+#include <linux/fuse.h>
+#include <unistd.h>
+
 #include "mount/capabilities.h"
 
 namespace cellfs::mount {
@@ -12,20 +15,38 @@ Task<> run_handler(fuse_req_t raw_request, NodeId node_id,
                    Task<Result<>> (*handler)(Request&, Parameters...), Parameters... arguments) {
   Request request(raw_request, node_id);
   if (request.node) {
+    if constexpr (!std::is_same_v<decltype(handler), decltype(&handle_write)>) {
+      if (const auto file = request.node->open_state.lock())
+        file->write_back.release_append(request.get_caller().pid);
+    }
     request.finish(co_await handler(request, std::move(arguments)...));
   } else {
     request.finish(make_error(ErrorCode::kStale, "node {} is unknown", node_id));
   }
 }
 
+// For requests on an open descriptor, which its user may have passed to any process.
 template <typename... Parameters>
-void serve(fuse_req_t request, NodeId node_id, Task<Result<>> (*handler)(Request&, Parameters...),
-           std::type_identity_t<Parameters>... arguments) {
+void serve_any_caller(fuse_req_t request, NodeId node_id,
+                      Task<Result<>> (*handler)(Request&, Parameters...),
+                      std::type_identity_t<Parameters>... arguments) {
   MountState& mount = get_mount_state(request);
   if (mount.shutdown.is_cancelled()) {
     fuse_reply_err(request, ENOTCONN);
   } else {
     mount.spawn(run_handler(request, node_id, handler, std::move(arguments)...));
+  }
+}
+
+template <typename... Parameters>
+void serve(fuse_req_t request, NodeId node_id, Task<Result<>> (*handler)(Request&, Parameters...),
+           std::type_identity_t<Parameters>... arguments) {
+  static const uid_t local_user = geteuid();
+  const uid_t caller = fuse_req_ctx(request)->uid;
+  if (caller == local_user || caller == 0 || get_mount_state(request).options.is_shared) {
+    serve_any_caller(request, node_id, handler, std::move(arguments)...);
+  } else {
+    fuse_reply_err(request, EACCES);
   }
 }
 
@@ -104,10 +125,10 @@ void add_directory_operations(fuse_lowlevel_ops& operations) {
   };
   operations.readdirplus = [](fuse_req_t request, NodeId node, size_t size, off_t offset,
                               fuse_file_info* info) {
-    serve(request, node, handle_readdirplus, info->fh, offset, size);
+    serve_any_caller(request, node, handle_readdirplus, info->fh, offset, size);
   };
   operations.releasedir = [](fuse_req_t request, NodeId node, fuse_file_info* info) {
-    serve(request, node, handle_releasedir, info->fh);
+    serve_any_caller(request, node, handle_releasedir, info->fh);
   };
 }
 
@@ -117,41 +138,43 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   };
   operations.read = [](fuse_req_t request, NodeId node, size_t size, off_t offset,
                        fuse_file_info* info) {
-    serve(request, node, handle_read, info->fh, offset, size);
+    serve_any_caller(request, node, handle_read, *info, offset, size);
   };
   operations.write = [](fuse_req_t request, NodeId node, const char* data, size_t size,
                         off_t offset, fuse_file_info* info) {
     std::string copy;
     append_write_data(copy, {data, size});
-    serve(request, node, handle_write, *info, offset, std::move(copy));
+    serve_any_caller(request, node, handle_write, *info, offset, std::move(copy));
   };
   operations.flush = [](fuse_req_t request, NodeId node, fuse_file_info* info) {
-    serve(request, node, handle_flush, *info);
+    serve_any_caller(request, node, handle_flush, *info);
   };
   operations.fsync = [](fuse_req_t request, NodeId node, int, fuse_file_info* info) {
-    serve(request, node, handle_fsync, info->fh);
+    serve_any_caller(request, node, handle_fsync, info->fh);
   };
   operations.release = [](fuse_req_t request, NodeId node, fuse_file_info* info) {
-    serve(request, node, handle_release, info->fh);
+    serve_any_caller(request, node, handle_release, info->fh);
   };
   operations.fallocate = [](fuse_req_t request, NodeId node, int mode, off_t offset, off_t length,
                             fuse_file_info*) {
-    serve(request, node, handle_fallocate, mode, offset, length);
+    serve_any_caller(request, node, handle_fallocate, mode, offset, length);
   };
   operations.lseek = [](fuse_req_t request, NodeId node, off_t offset, int whence,
-                        fuse_file_info*) { serve(request, node, handle_lseek, offset, whence); };
+                        fuse_file_info*) {
+    serve_any_caller(request, node, handle_lseek, offset, whence);
+  };
 }
 
 void add_lock_operations(fuse_lowlevel_ops& operations) {
   operations.getlk = [](fuse_req_t request, NodeId node, fuse_file_info* info, struct flock* lock) {
-    serve(request, node, handle_getlk, *info, *lock);
+    serve_any_caller(request, node, handle_getlk, *info, *lock);
   };
   operations.setlk = [](fuse_req_t request, NodeId node, fuse_file_info* info, struct flock* lock,
                         int waits) {
-    serve(request, node, handle_setlk, *info, *lock, waits != 0);
+    serve_any_caller(request, node, handle_setlk, *info, *lock, waits != 0);
   };
   operations.flock = [](fuse_req_t request, NodeId node, fuse_file_info* info, int operation) {
-    serve(request, node, handle_flock, info->fh, operation);
+    serve_any_caller(request, node, handle_flock, info->fh, operation);
   };
 }
 
@@ -165,6 +188,12 @@ fuse_lowlevel_ops make_operations() {
   add_file_operations(operations);
   add_lock_operations(operations);
   return operations;
+}
+
+void translate_tmpfile_request(fuse_buf& request) {
+  if ((request.flags & FUSE_BUF_IS_FD) != 0) return;
+  uint32_t& opcode = static_cast<fuse_in_header*>(request.mem)->opcode;
+  if (opcode == FUSE_TMPFILE) opcode = FUSE_CREATE;
 }
 
 }  // namespace cellfs::mount

@@ -14,6 +14,9 @@ fuse_lowlevel_ops make_operations();
 
 // name_space.cc
 Task<Result<>> handle_lookup(Request& request, std::string name);
+// libfuse 3.14 does not know FUSE_TMPFILE, whose request and reply are those of FUSE_CREATE. This
+// changes its opcode, and handle_create finds O_TMPFILE in the flags.
+void translate_tmpfile_request(fuse_buf& request);
 
 // attribute_operations.cc
 Task<Result<>> handle_getattr(Request& request, std::optional<uint64_t> handle_id);
@@ -45,7 +48,7 @@ Task<Result<>> handle_releasedir(Request& request, uint64_t handle_id);
 
 // file_operations.cc
 Task<Result<>> handle_open(Request& request, fuse_file_info info);
-Task<Result<>> handle_read(Request& request, uint64_t handle_id, uint64_t offset, size_t length);
+Task<Result<>> handle_read(Request& request, fuse_file_info info, uint64_t offset, size_t length);
 Task<Result<>> handle_write(Request& request, fuse_file_info info, uint64_t offset,
                             std::string data);
 Task<Result<>> handle_flush(Request& request, fuse_file_info info);

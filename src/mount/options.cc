@@ -6,6 +6,7 @@
 
 #include "base/limits.h"
 #include "base/thread_pool.h"
+#include "client/types.h"
 
 namespace cellfs::mount {
 namespace {
@@ -36,7 +37,7 @@ Result<MountOptions> read_mount_options(const Config& config) {
       .memory_cache_bytes = table.get_size("memory_cache_size", 256 * kMiB),
       .disk_cache_bytes = table.get_size("disk_cache_size", kGiB),
       .read_ahead_bytes = table.get_size("read_ahead_size", kMaxReadAheadBytes),
-      .outage_timeout = table.get_duration("outage_timeout", 120s),
+      .outage_timeout = table.get_duration("outage_timeout", client::kNoTimeout),
       .busy_poll_duration = table.get_duration("busy_poll", get_cpu_count() > 1 ? 100us : 0us),
       .suspend_marker = table.get_string("suspend_marker", "/run/cellfs-sleep"),
       .platform_names = table.get_strings("platform_names")};

@@ -7,7 +7,7 @@
 
 namespace cellfs::mount {
 
-// See docs/mount.md.
+// See docs/user/mount.md.
 struct MountOptions {
   Path directory;      // Canonical.
   std::string volume;  // Empty: the cell root.

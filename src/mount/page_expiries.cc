@@ -11,10 +11,18 @@ namespace cellfs::mount {
 
 struct PageExpiries::Table {
   struct Slot {
+    Entry load_entry() const {
+      return {node, expiry, needs_purge, needs_size_revocation, needs_inode_lock};
+    }
+
     std::atomic<NodeId> node;
     std::atomic<TimePoint> expiry;
+    std::atomic<bool> needs_purge;
+    std::atomic<bool> needs_size_revocation;
+    std::atomic<bool> needs_inode_lock;
   };
 
+  std::atomic<uint64_t> size_revocation_count;
   std::atomic<size_t> slot_count;
   std::array<Slot, kMaxFileCount> slots;
 };
@@ -27,11 +35,16 @@ PageExpiries::PageExpiries()
 
 PageExpiries::~PageExpiries() { munmap(table_, sizeof(Table)); }
 
-void PageExpiries::set_expiry(NodeId node, TimePoint expiry) {
+void PageExpiries::set_entry(const Entry& entry) {
+  const NodeId node = entry.node;
   if (indexes_by_node_.size() == kMaxFileCount && !indexes_by_node_.contains(node)) return;
   const size_t index = indexes_by_node_.try_emplace(node, indexes_by_node_.size()).first->second;
-  table_->slots[index].node = node;
-  table_->slots[index].expiry = expiry;
+  Table::Slot& slot = table_->slots[index];
+  slot.node = node;
+  slot.expiry = entry.expiry;
+  slot.needs_purge = entry.needs_purge;
+  slot.needs_size_revocation = entry.needs_size_revocation;
+  slot.needs_inode_lock = entry.needs_inode_lock;
   table_->slot_count = indexes_by_node_.size();
 }
 
@@ -40,7 +53,7 @@ void PageExpiries::remove_node(NodeId node) {
   if (index == indexes_by_node_.end()) return;
   const Table::Slot& last_slot = table_->slots[indexes_by_node_.size() - 1];
   indexes_by_node_.at(last_slot.node) = index->second;
-  set_expiry(last_slot.node, last_slot.expiry);
+  set_entry(last_slot.load_entry());
   indexes_by_node_.erase(node);
   table_->slot_count = indexes_by_node_.size();
 }
@@ -49,10 +62,14 @@ std::set<PageExpiries::Entry> PageExpiries::list_entries_before(TimePoint time) 
   std::set<Entry> entries;
   // Descending, because a concurrent removal moves the last entry to a lower index.
   for (size_t index = table_->slot_count; index-- > 0;) {
-    const Table::Slot& slot = table_->slots[index];
-    if (const TimePoint expiry = slot.expiry; expiry < time) entries.emplace(slot.node, expiry);
+    const Entry entry = table_->slots[index].load_entry();
+    if (entry.expiry < time) entries.insert(entry);
   }
   return entries;
 }
+
+void PageExpiries::count_size_revocation() const { ++table_->size_revocation_count; }
+
+uint64_t PageExpiries::get_size_revocation_count() const { return table_->size_revocation_count; }
 
 }  // namespace cellfs::mount

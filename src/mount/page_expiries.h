@@ -8,11 +8,20 @@
 
 namespace cellfs::mount {
 
-// Until when a lease covers the kernel's pages of each open file. The table is in shared memory:
-// the process that created it writes it, and a forked child may read it at any time.
+// Until when a lease covers the kernel's pages and size of each open file. The table is in shared
+// memory: the process that created it writes the entries, and a forked child may read them at any
+// time.
 class PageExpiries {
  public:
-  using Entry = std::pair<NodeId, TimePoint>;
+  struct Entry {
+    NodeId node = 0;
+    TimePoint expiry;
+    bool needs_purge = false;
+    bool needs_size_revocation = false;
+    bool needs_inode_lock = false;
+
+    auto operator<=>(const Entry&) const = default;
+  };
 
   // Further files are not recorded.
   static constexpr size_t kMaxFileCount = size_t{1} << 20;
@@ -21,10 +30,14 @@ class PageExpiries {
   PageExpiries(const PageExpiries&) = delete;
   ~PageExpiries();
 
-  void set_expiry(NodeId node, TimePoint expiry);
+  void set_entry(const Entry& entry);
   void remove_node(NodeId node);
 
   std::set<Entry> list_entries_before(TimePoint time) const;
+
+  // The child calls the first both before and after it revokes a size.
+  void count_size_revocation() const;
+  uint64_t get_size_revocation_count() const;
 
  private:
   struct Table;

@@ -1,8 +1,7 @@
 #include "mount/request.h"
 
-#include <csignal>
-
 #include "base/log.h"
+#include "mount/thread_state.h"
 
 namespace cellfs::mount {
 namespace {
@@ -11,26 +10,6 @@ namespace {
 constexpr Duration kSignalPollInterval = 100ms;
 // The kernel's default read-ahead has this size. Copying it would take a third of the loop's time.
 constexpr size_t kMinThreadedReplyBytes = 128 * kKiB;
-
-constexpr uint64_t get_signal_bit(int signal_number) { return uint64_t{1} << (signal_number - 1); }
-
-// Any fatal signal appears as SIGKILL.
-constexpr uint64_t kTerminationSignals = get_signal_bit(SIGKILL) | get_signal_bit(SIGINT) |
-                                         get_signal_bit(SIGTERM) | get_signal_bit(SIGQUIT) |
-                                         get_signal_bit(SIGHUP);
-
-// True also if the thread cannot be inspected, so that no caller becomes unkillable.
-bool has_termination_signal(pid_t thread_id) {
-  const Result<std::string> status = read_file(fmt::format("/proc/{}/status", thread_id));
-  if (!status) return true;
-  uint64_t pending_signals = 0;
-  for (const std::string_view field : {"\nSigPnd:", "\nShdPnd:"}) {
-    const size_t position = status->find(field);
-    if (position == std::string::npos) return true;
-    pending_signals |= std::strtoull(status->c_str() + position + field.size(), nullptr, 16);
-  }
-  return (pending_signals & kTerminationSignals) != 0;
-}
 
 // Whether the errno alone does not tell the user what happened.
 bool needs_log_record(const Error& error, int error_number) {
@@ -48,6 +27,11 @@ Request::Request(fuse_req_t request, NodeId node_id)
       caller_(*fuse_req_ctx(request)),
       interrupt_timer_(mount.loop) {
   mount.kernel_cache.record_request();
+  mount.file_coherence.observe_watchdog();
+  if (node) {
+    ++node->request_count;
+    node->kernel_file.record_request(caller_.pid);
+  }
   mount.request_cancellations.insert(&cancellation_);
   // libfuse holds the request's mutex during the callback, so the reply must come later.
   const auto schedule_interrupt = [](fuse_req_t, void* data) {
@@ -56,6 +40,11 @@ Request::Request(fuse_req_t request, NodeId node_id)
     self->interrupt_timer_.start_at(Clock::now() + delay, [self] { self->handle_interrupt(); });
   };
   fuse_req_interrupt_func(request, schedule_interrupt, this);
+}
+
+Request::~Request() {
+  if (node) --node->request_count;
+  mount.request_cancellations.erase(&cancellation_);
 }
 
 void Request::handle_interrupt() {
@@ -67,14 +56,17 @@ void Request::handle_interrupt() {
   }
 }
 
-Task<Result<>> Request::send_data(std::string_view data) {
-  const auto send = [request = std::exchange(request_, nullptr), data] {
-    return fuse_reply_buf(request, data.data(), data.size());
+Task<Result<>> Request::send_data(std::span<const client::SharedSlice> slices) {
+  std::vector<iovec> parts;
+  for (const client::SharedSlice& slice : slices)
+    parts.push_back({const_cast<char*>(slice.bytes.data()), slice.bytes.size()});
+  const auto send = [request = std::exchange(request_, nullptr), &parts] {
+    return fuse_reply_iov(request, parts.data(), parts.size());
   };
-  if (data.size() < kMinThreadedReplyBytes) {
+  if (client::count_bytes(slices) < kMinThreadedReplyBytes) {
     send();
   } else {
-    co_await rpc::run_on_pool(mount.loop, mount.reply_threads, send);
+    co_await run_on_pool(mount.loop, mount.reply_threads, send);
   }
   co_return {};
 }
@@ -97,6 +89,11 @@ Result<> Request::check_access(const client::Status& status, int access) const {
   // On a shared mount the kernel has already applied the mode bits.
   const int permitted = get_permitted_access(status, caller_.uid == 0 || mount.options.is_shared);
   if ((access & ~permitted) == 0) return {};
+  if ((access & ~get_permitted_access(status, /*ignores_mode=*/true)) == 0 &&
+      mount.owners.map_owner(status.attributes.owner()) == caller_.uid &&
+      has_mode_override(caller_.pid)) {
+    return {};
+  }
   return make_error(ErrorCode::kAccessDenied, "access {} exceeds {}", access, permitted);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <fuse_lowlevel.h>
+#include <span>
 
 #include "mount/state.h"
 
@@ -18,10 +19,14 @@ class Request {
  public:
   Request(fuse_req_t request, NodeId node_id);
   Request(const Request&) = delete;
-  ~Request() { mount.request_cancellations.erase(&cancellation_); }
+  ~Request();
 
   const fuse_ctx& get_caller() const { return caller_; }
-  client::CallOptions get_call_options() { return {.cancellation = &cancellation_}; }
+  client::CallOptions get_call_options() {
+    return {.cancellation = &cancellation_, .login_wait = login_wait_};
+  }
+  // For a call on an open file. Path operations fail instead, so that a shell can still log in.
+  void wait_if_token_expires() { login_wait_ = client::LoginWait::kAfterExpiry; }
   // For a blocking lock, which any signal interrupts.
   void allow_any_interrupt() { allows_any_interrupt_ = true; }
 
@@ -31,7 +36,7 @@ class Request {
     function(std::exchange(request_, nullptr), arguments...);
     return {};
   }
-  Task<Result<>> send_data(std::string_view data);
+  Task<Result<>> send_data(std::span<const client::SharedSlice> slices);
   // Replies with the errno of `result`, or with 0, unless there was a reply.
   void finish(const Result<>& result);
 
@@ -60,8 +65,9 @@ class Request {
   fuse_req_t request_;
   fuse_ctx caller_;
   client::Cancellation cancellation_;
-  rpc::Timer interrupt_timer_;
+  Timer interrupt_timer_;
   bool allows_any_interrupt_ = false;
+  client::LoginWait login_wait_ = client::LoginWait::kNever;
 };
 
 }  // namespace cellfs::mount

@@ -8,12 +8,14 @@
 #include "base/daemon.h"
 #include "base/log.h"
 #include "client/disk_cache.h"
-#include "client/token_renewal.h"
+#include "client/mount_profile.h"
+#include "location_client/token_renewal.h"
 #include "mount/capabilities.h"
 #include "mount/file_handles.h"
 #include "mount/local_user.h"
 #include "mount/mount_table.h"
 #include "mount/name_space.h"
+#include "mount/node_eviction.h"
 #include "mount/operations.h"
 #include "mount/watchdog.h"
 
@@ -26,6 +28,10 @@ constexpr Duration kTokenRenewalTimeout = 5s;
 constexpr Duration kMinSuspendDuration = 100ms;
 constexpr Duration kReplyPollDuration = 5ms;
 constexpr Duration kShutdownPollInterval = 1ms;
+// How long a shutdown waits without progress. It outlasts the wait of `cellfs unmount`, which thus
+// reports the unsent writes, and saves them before systemd's SIGKILL after 90 s.
+constexpr Duration kFinalWriteTimeout = 40s;
+constexpr Duration kFinalUnlockTimeout = 5s;
 
 using FuseSession = std::unique_ptr<fuse_session, void (*)(fuse_session*)>;
 
@@ -75,32 +81,14 @@ Result<> create_client(MountState& mount, const CellConfig& cell,
   mount.client = std::make_unique<client::Client>(
       mount.loop, credentials,
       std::make_shared<client::LocationCache>(mount.loop, credentials, cell.location_servers),
-      client::ClientOptions{
-          .timeout = options.outage_timeout,
-          .cache_bytes = options.memory_cache_bytes,
-          .waits_for_offline_volumes = true,
-          .prefetches = true,
-          .reply_poll_duration = options.busy_poll_duration > 0ns ? kReplyPollDuration : 0ns,
-          .disk_cache = std::move(disk_cache),
-          .token_file = options.token_file,
-          .observer = &mount.kernel_cache});
+      client::apply_mount_profile(
+          {.timeout = options.outage_timeout,
+           .cache_bytes = options.memory_cache_bytes,
+           .reply_poll_duration = options.busy_poll_duration > 0ns ? kReplyPollDuration : 0ns,
+           .disk_cache = std::move(disk_cache),
+           .token_file = options.token_file},
+          mount.kernel_cache));
   return {};
-}
-
-// No read asks for the attributes of a mapped file, so one without a callback must be polled.
-Task<> revalidate_open_files(MountState& mount) {
-  std::vector<NodePointer> nodes;
-  for (const OpenState* state : mount.open_states) {
-    const NodePointer& node = state->node;
-    mount.update_page_expiry(*node);
-    if (node->is_read_write() && state->cached_handle_count > 0 && state->writes.is_empty()) {
-      nodes.push_back(node);
-    }
-  }
-  const client::CallOptions options{.deadline = Clock::now() + kMaintenanceInterval,
-                                    .cancellation = &mount.shutdown};
-  for (const NodePointer& node : nodes)
-    std::ignore = co_await revalidate_pages(mount, node, options);
 }
 
 Duration get_total_suspend_time() {
@@ -112,7 +100,7 @@ Task<> run_maintenance(MountState& mount) {
     const Duration suspend_time = get_total_suspend_time();
     mount.update_owners();
     mount.kernel_cache.set_suspend_pending(access(mount.options.suspend_marker.c_str(), F_OK) == 0);
-    mount.spawn(revalidate_open_files(mount));
+    mount.file_coherence.check_all_files();
     co_await client::sleep_until(mount.loop, Clock::now() + kMaintenanceInterval, &mount.shutdown);
     if (get_total_suspend_time() - suspend_time >= kMinSuspendDuration) {
       mount.spawn(mount.kernel_cache.invalidate_all());
@@ -131,7 +119,19 @@ Task<> run_token_renewal(MountState& mount) {
 }
 
 Task<> await_tasks(MountState& mount) {
-  while (mount.task_count > 0) co_await mount.loop.sleep_for(kShutdownPollInterval);
+  TimePoint progress_time = Clock::now();
+  while (mount.task_count > 0) {
+    const uint64_t byte_count = mount.write_budget.byte_count;
+    co_await mount.loop.sleep_for(kShutdownPollInterval);
+    if (mount.write_budget.byte_count != byte_count) progress_time = Clock::now();
+    for (const rpc::Channel* channel : mount.client->list_channels()) {
+      progress_time = std::max(progress_time, channel->get_progress_time());
+    }
+    if (Clock::now() - progress_time >
+        (byte_count > 0 ? kFinalWriteTimeout : kFinalUnlockTimeout)) {
+      mount.persistent_calls.cancel();
+    }
+  }
 }
 
 // Saves what is queued, and leaves no lock or lease that another client would wait for.
@@ -158,13 +158,14 @@ FileDescriptor open_stop_signals() {
 
 // The loop reads the device itself, so a request that hits the cache wakes no second thread.
 void serve_requests(MountState& mount, fuse_session* session) {
-  rpc::EventLoop& loop = mount.loop;
+  EventLoop& loop = mount.loop;
   const int device = fuse_session_fd(session);
   CHECK(fcntl(device, F_SETFL, O_NONBLOCK) == 0);
   fuse_buf buffer{};
   loop.watch_descriptor(device, [&] {
     const int size = fuse_session_receive_buf(session, &buffer);
     if (size > 0) {
+      translate_tmpfile_request(buffer);
       fuse_session_process_buf(session, &buffer);
     } else if (size != -EAGAIN && size != -EINTR) {
       loop.unwatch_descriptor(device);
@@ -177,6 +178,7 @@ void serve_requests(MountState& mount, fuse_session* session) {
   mount.size_probes.cache_directory();
   mount.spawn(run_maintenance(mount));
   mount.spawn(run_token_renewal(mount));
+  mount.spawn(run_node_eviction(mount, device));
   loop.run();
 
   loop.unwatch_descriptor(signals.get());
@@ -200,14 +202,15 @@ Result<> serve_mount(const CellConfig& cell, const rpc::Credentials& credentials
   retain_freed_buffers();
   PageExpiries page_expiries;
   TRY_ASSIGN(const Watchdog watchdog, Watchdog::start(options.directory, page_expiries));
-  rpc::EventLoop loop;
+  EventLoop loop;
   MountState* user_data = nullptr;
   TRY_ASSIGN(const FuseSession session, create_fuse_session(options, &user_data));
   MountState mount(loop, session.get(), options, page_expiries);
   user_data = &mount;
   TRY(create_client(mount, cell, credentials));
-  TRY(run_to_completion(loop, resolve_mount_point(mount, mount.nodes.find_node(kRootNodeId),
-                                                  {.deadline = mount_deadline})));
+  if (mount_deadline != TimePoint{}) {
+    TRY(run_to_completion(loop, locate_root(mount, {.deadline = mount_deadline})));
+  }
   TRY(attach_session(session.get(), options));
   TRY(watchdog.attach_device(fuse_session_fd(session.get())));
   on_mounted();

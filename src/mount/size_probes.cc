@@ -8,100 +8,101 @@
 namespace cellfs::mount {
 namespace {
 
-constexpr size_t kThreadCount = 4;
-constexpr Duration kProbeTimeout = 1s;
-constexpr Duration kDirectoryTimeout = std::chrono::years(1);
+constexpr std::string_view kNodePrefix = "node-";
+constexpr Duration kEntryTimeout = std::chrono::years(1);
 
 // Also ends when the name stops existing.
-void poll_kernel_size(const Path& path, uint64_t min_size, uint64_t max_size) {
+void poll_kernel_size(const Path& path, uint64_t size) {
   struct statx status = {};
   while (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_SIZE, &status) == 0) {
-    if (status.stx_size >= min_size && status.stx_size <= max_size) return;
+    if (status.stx_size == size) return;
   }
 }
 
 }  // namespace
 
-SizeProbes::SizeProbes(MountState& mount)
-    : mount_(mount),
-      directory_name_(fmt::format(".cellfs-probes-{:016x}", generate_random_id())),
-      lowering_threads_("lower-size", kThreadCount),
-      raising_threads_("raise-size", kThreadCount) {}
+const std::string& get_probe_directory_name() {
+  static const std::string name = fmt::format(".cellfs-probes-{:016x}", generate_random_id());
+  return name;
+}
+
+Path make_node_path(const Path& mount_directory, NodeId node) {
+  return mount_directory / get_probe_directory_name() / fmt::format("{}{}", kNodePrefix, node);
+}
 
 void SizeProbes::cache_directory() {
-  raising_threads_.post(
-      [path = mount_.options.directory / directory_name_] { poll_kernel_size(path, 0, 0); });
+  threads_.post([path = mount_.options.directory / get_probe_directory_name()] {
+    poll_kernel_size(path, 0);
+  });
 }
 
-Task<bool> SizeProbes::run_probe(Probe probe) {
+Task<std::expected<void, int>> SizeProbes::set_size(OpenState& file, TimePoint deadline) {
+  Probe probe{file, file.kernel.get_probe_size(file.get_queued_writes())};
+  const uint64_t size_change_count = file.kernel.start_size_probe(probe.size);
   const Completion<bool> done;
-  rpc::Timer timer(mount_.loop);
-  timer.start_at(Clock::now() + kProbeTimeout, [done] { done.set_value(false); });
-  // The lookup that lowers the size then waits for the READ's page lock, so a second one reports.
-  const bool is_lowering = probe.max_size != UINT64_MAX;
-  ThreadPool& threads = is_lowering ? lowering_threads_ : raising_threads_;
-  std::vector<std::string> names(is_lowering ? 2 : 1);
+  Timer timer(mount_.loop);
+  timer.start_at(deadline, [done] { done.set_value(false); });
+  const auto finish_thread = [weak_file = file.weak_from_this(), size_change_count, done] {
+    if (const auto open_file = weak_file.lock())
+      open_file->kernel.finish_probe_thread(size_change_count);
+    done.set_value(true);
+  };
+  // The lookup that changes the size then waits for locked pages, so a second one reports.
+  std::vector<std::string> names(file.kernel.has_requests() ? 2 : 1);
   for (std::string& name : names) {
     name = std::to_string(++name_count_);
-    probes_by_name_.emplace(name, probe);
-    threads.post([this, path = mount_.options.directory / directory_name_ / name, probe, done] {
-      poll_kernel_size(path, probe.min_size, probe.max_size);
-      mount_.loop.post([done] { done.set_value(true); });
+    probes_by_name_.emplace(name, &probe);
+    file.kernel.start_probe_thread();
+    threads_.post([this, path = mount_.options.directory / get_probe_directory_name() / name,
+                   size = probe.size, finish_thread] {
+      poll_kernel_size(path, size);
+      mount_.loop.post(finish_thread);
     });
   }
+  // After a lazy unmount no lookup arrives. Descriptors then rely on GETATTR alone.
   const bool is_done = co_await done;
+  if (is_done && !probe.is_obsolete) file.kernel.finish_size_probe(size_change_count);
+  mount_.inode_locks.start_barrier(file);
   for (const std::string& name : names) probes_by_name_.erase(name);
-  co_return is_done;
+  if (is_done) co_return {};
+  co_return std::unexpected(std::max<int>(probe.lookup_count - std::ssize(names), 0));
 }
 
-Task<> SizeProbes::lower_size(OpenState& file, uint64_t size) {
-  const bool is_done = co_await run_probe({.file = file, .max_size = size});
-  if (is_done && std::cmp_less_equal(file.node->attributes.st_size, size) &&
-      file.writes.is_empty()) {
-    file.node->max_kernel_size = size;
-  }
-}
-
-Task<bool> SizeProbes::raise_size(OpenState& file) {
-  while (true) {
-    const uint64_t size = file.get_visible_size();
-    if (size > 0 && !co_await run_probe({.file = file, .min_size = size})) co_return false;
-    if (file.get_visible_size() < size) continue;
-    file.node->min_kernel_size = std::min<uint64_t>(size, file.node->attributes.st_size);
-    co_return true;
-  }
-}
-
-// Empty if the probe is obsolete.
-std::optional<uint64_t> SizeProbes::choose_size(const Probe& probe) {
-  const OpenState& file = probe.file;
-  const bool is_lowering = probe.max_size != UINT64_MAX;
-  if (!is_lowering && file.node->page_version >= file.purged_version) return std::nullopt;
-  const uint64_t size = std::max(is_lowering ? probe.max_size : file.get_visible_size(),
-                                 file.writes.get_end_offset());
-  if (size < probe.min_size || size > probe.max_size) return std::nullopt;
-  return size;
+fuse_entry_param SizeProbes::look_up_node(NodeId id) {
+  const NodePointer node = mount_.nodes.find_node(id);
+  if (!node || !find_mutable_file(*node)) return {};
+  if (!mount_.kernel_cache.try_invalidate_attributes(*node))
+    node->kernel_file.record_offered_size(node->attributes.st_size);
+  mount_.nodes.add_lookup(node->key);
+  return {.ino = id, .attr = node->attributes, .entry_timeout = to_seconds(kEntryTimeout)};
 }
 
 std::optional<fuse_entry_param> SizeProbes::look_up_probe(const Node& directory,
                                                           const std::string& name) {
-  if (directory.id == kRootNodeId && name == directory_name_) {
+  if (directory.id == kRootNodeId && name == get_probe_directory_name()) {
     const NodePointer node = mount_.nodes.add_lookup({.kind = NodeKind::kProbeDirectory});
     node->attributes.st_mode = S_IFDIR | S_IXUSR | S_IXGRP | S_IXOTH;
     node->attributes.st_nlink = 1;
-    const double timeout = to_seconds(kDirectoryTimeout);
+    const double timeout = to_seconds(kEntryTimeout);
     return fuse_entry_param{.ino = node->id,
                             .attr = node->attributes,
                             .attr_timeout = timeout,
                             .entry_timeout = timeout};
   }
   if (directory.key.kind != NodeKind::kProbeDirectory) return std::nullopt;
-  const auto probe = probes_by_name_.find(name);
-  const auto size = probe == probes_by_name_.end() ? std::nullopt : choose_size(probe->second);
-  if (!size || !has_cached_handles(*probe->second.file.node)) return fuse_entry_param{};
-  const NodePointer node = mount_.nodes.add_lookup(probe->second.file.node->key);
-  node->attributes.st_size = *size;
-  node->record_reported_size(*size);
+  if (name.starts_with(kNodePrefix))
+    return look_up_node(std::strtoull(name.c_str() + kNodePrefix.size(), nullptr, 10));
+  const auto entry = probes_by_name_.find(name);
+  if (entry == probes_by_name_.end()) return fuse_entry_param{};
+  auto& [file, size, is_obsolete, lookup_count] = *entry->second;
+  ++lookup_count;
+  is_obsolete |= file.plan_update() != KernelFile::Step::kSetSize ||
+                 file.kernel.get_probe_size(file.get_queued_writes()) != size ||
+                 file.node->lookup_count == 0;
+  if (is_obsolete) return fuse_entry_param{};
+  const NodePointer node = mount_.nodes.add_lookup(file.node->key);
+  node->attributes.st_size = size;
+  file.kernel.record_offered_size(size);
   return fuse_entry_param{.ino = node->id, .attr = node->attributes};
 }
 

@@ -1,4 +1,4 @@
-// Sets the kernel's size of an open file that another client has changed.
+// Sets the kernel's size of an open file.
 //
 // The kernel ignores the size in a GETATTR reply or a short READ if any notification or other reply
 // overtook it. A read then stops early, or returns zeros past the end. So the daemon looks the file
@@ -6,12 +6,14 @@
 // until the kernel reports that size back. See journal/mount-coherence.md.
 #pragma once
 
+#include <expected>
 #include <map>
 #include <optional>
 #include <string>
 
+#include "base/file.h"
 #include "base/task.h"
-#include "base/thread_pool.h"
+#include "mount/elastic_thread_pool.h"
 #include "mount/node_table.h"
 
 struct fuse_entry_param;
@@ -20,17 +22,21 @@ namespace cellfs::mount {
 
 struct MountState;
 
+// It is random, and a forked child inherits it once this function has been called.
+const std::string& get_probe_directory_name();
+// A path to an open file, whose lookup needs no server and leaves the kernel's size alone.
+Path make_node_path(const Path& mount_directory, NodeId node);
+
 class SizeProbes {
  public:
-  explicit SizeProbes(MountState& mount);
+  explicit SizeProbes(MountState& mount) : mount_(mount) {}
 
   // Makes the kernel cache the probes' directory, so that they do not need the root's lock.
   void cache_directory();
 
-  // Ends when the kernel's size is at most `size`, or after a timeout. A READ may await it.
-  Task<> lower_size(OpenState& file, uint64_t size);
-  // Ends when the kernel's size is at least file.get_visible_size(). False after a timeout.
-  Task<bool> raise_size(OpenState& file);
+  // One attempt at KernelFile::Step::kSetSize. If it reaches `deadline`, the error is how often
+  // the kernel has ignored the size.
+  Task<std::expected<void, int>> set_size(OpenState& file, TimePoint deadline);
 
   // Empty if the lookup is not a probe's.
   std::optional<fuse_entry_param> look_up_probe(const Node& directory, const std::string& name);
@@ -38,20 +44,17 @@ class SizeProbes {
  private:
   struct Probe {
     OpenState& file;
-    uint64_t min_size = 0;
-    uint64_t max_size = UINT64_MAX;
+    uint64_t size = 0;
+    bool is_obsolete = false;
+    int lookup_count = 0;
   };
 
-  Task<bool> run_probe(Probe probe);
-  static std::optional<uint64_t> choose_size(const Probe& probe);
+  fuse_entry_param look_up_node(NodeId id);
 
   MountState& mount_;
-  const std::string directory_name_;
-  std::map<std::string, Probe> probes_by_name_;
+  std::map<std::string, Probe*> probes_by_name_;
   uint64_t name_count_ = 0;
-  // Separate, because raising waits for READ requests, which wait for lowering.
-  ThreadPool lowering_threads_;
-  ThreadPool raising_threads_;
+  ElasticThreadPool threads_{"probe-size"};
 };
 
 }  // namespace cellfs::mount

@@ -3,7 +3,9 @@
 #include <unistd.h>
 
 #include "auth/token.h"
-#include "client/token_renewal.h"
+#include "location_client/token_renewal.h"
+#include "mount/local_user.h"
+#include "mount/mount_table.h"
 
 namespace cellfs::mount {
 namespace {
@@ -14,30 +16,27 @@ std::string make_root_target(const std::string& volume) {
 
 }  // namespace
 
-MountState::MountState(rpc::EventLoop& loop, fuse_session* session, MountOptions options,
+MountState::MountState(EventLoop& loop, fuse_session* session, MountOptions options,
                        PageExpiries& page_expiries)
     : loop(loop),
       options(std::move(options)),
+      checks_each_path_walk(has_assumed_local_user() &&
+                            is_reachable_by_others(this->options.directory)),
       page_expiries(page_expiries),
       nodes(make_root_target(this->options.volume)),
-      kernel_cache(*this, session) {}
+      kernel_cache(*this, session),
+      file_coherence(*this, session) {}
 
 void MountState::spawn(Task<> task) {
   ++task_count;
   spawn_task(std::move(task), [this] { --task_count; });
 }
 
+bool MountState::is_detached() const { return find_mount_daemon(options.directory) != getpid(); }
+
 void MountState::update_owners() {
   const auto claims = auth::decode_token(client::read_token_file(options.token_file).value_or(""));
   if (claims) owners = {static_cast<uint32_t>(claims->user()), getuid()};
-}
-
-void MountState::update_page_expiry(const Node& node) {
-  if (node.is_read_write() && has_cached_handles(node)) {
-    page_expiries.set_expiry(node.id, client->get_lease_expiry(node.view.volume));
-  } else {
-    page_expiries.remove_node(node.id);
-  }
 }
 
 }  // namespace cellfs::mount

@@ -5,7 +5,10 @@
 #include <unordered_set>
 
 #include "client/client.h"
+#include "mount/append_detection.h"
 #include "mount/attributes.h"
+#include "mount/failed_writes.h"
+#include "mount/file_coherence.h"
 #include "mount/kernel_cache.h"
 #include "mount/node_table.h"
 #include "mount/open_state.h"
@@ -23,31 +26,46 @@ struct DirectoryHandle {
 };
 
 struct MountState {
-  MountState(rpc::EventLoop& loop, fuse_session* session, MountOptions options,
+  MountState(EventLoop& loop, fuse_session* session, MountOptions options,
              PageExpiries& page_expiries);
 
   // Runs `task`. Shutdown waits for it.
   void spawn(Task<> task);
+  // For work that no caller can repeat: write-back and changes of locks. It outlasts any outage
+  // and an expired token.
+  client::CallOptions get_persistent_options() {
+    return {.deadline = Clock::now() + client::kNoTimeout,
+            .cancellation = &persistent_calls,
+            .login_wait = client::LoginWait::kAfterExpiryOrLogout};
+  }
   // Reads the cell user from the token file, because the user can log in after mounting.
   void update_owners();
-  // Tells the watchdog until when descriptors may read the node's pages.
-  void update_page_expiry(const Node& node);
+  // After a lazy unmount, no path leads to the mount, so size probes and inode locks do nothing.
+  bool is_detached() const;
 
-  rpc::EventLoop& loop;
+  EventLoop& loop;
   const MountOptions options;
+  // Other local users can walk cached paths. So the root's entries are not cached, and each walk
+  // makes a request that names its caller.
+  const bool checks_each_path_walk;
   PageExpiries& page_expiries;
   std::unique_ptr<client::Client> client;
   OwnerMap owners;
 
   size_t task_count = 0;
   client::Cancellation shutdown;
+  client::Cancellation persistent_calls;  // Cancelled when a shutdown has stalled.
   std::unordered_set<client::Cancellation*> request_cancellations;
 
+  AppendDetector append_detector{loop};
   WriteBudget write_budget;
+  FailedWrites failed_writes{loop, options.cache_directory};
   std::unordered_set<OpenState*> open_states;
   NodeTable nodes;
   KernelCache kernel_cache;
+  FileCoherence file_coherence;
   SizeProbes size_probes{*this};
+  InodeLocks inode_locks{*this};
   ThreadPool reply_threads{"reply", 2};
 
   std::weak_ptr<Node> last_lookup_directory;

@@ -1,6 +1,5 @@
 #include "mount/watchdog.h"
 
-#include <linux/fuse.h>
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -11,20 +10,24 @@
 #include <atomic>
 #include <csignal>
 #include <cstring>
+#include <map>
+#include <memory>
 
-#include "base/thread_pool.h"
+#include "mount/elastic_thread_pool.h"
+#include "mount/inode_locks.h"
 #include "mount/mount_table.h"
+#include "mount/notifications.h"
+#include "mount/size_probes.h"
 
 namespace cellfs::mount {
 namespace {
 
-constexpr Duration kScanInterval = 200ms;
-// Exceeds kScanInterval, and is below the 450 ms that a running daemon's entries have left at
-// least.
-constexpr Duration kPurgeLeadTime = 400ms;
+constexpr Duration kScanInterval = 125ms;
+// A running daemon has started earlier, at KernelFile::kRevocationLeadTime.
+constexpr Duration kPurgeLeadTime = 625ms;
+// Three scans later, for the reason given at KernelFile::kSizeRevocationDelay.
+constexpr Duration kSizeRevocationDelay = 350ms;
 constexpr Duration kExitGracePeriod = 1s;
-// A purge blocks its thread while a request of the frozen daemon holds one of the file's pages.
-constexpr size_t kPurgeThreadCount = 16;
 constexpr int kDaemonExitSignal = SIGUSR1;
 
 // One byte with one descriptor.
@@ -79,36 +82,75 @@ bool wait_for_daemon_exit(Duration timeout) {
   return sigtimedwait(&signals, nullptr, &duration) == kDaemonExitSignal;
 }
 
-// A failure means that the kernel has no such node.
-void purge_pages(int device, NodeId node) {
-  const struct {
-    fuse_out_header header;
-    fuse_notify_inval_inode_out body;
-  } message{{.len = sizeof(message), .error = FUSE_NOTIFY_INVAL_INODE}, {.ino = node}};
-  std::ignore = write(device, &message, sizeof(message));
-}
+// Revokes the files whose leases are about to end.
+class FileRevoker {
+ public:
+  FileRevoker(Path directory, const PageExpiries& expiries, int device)
+      : directory_(std::move(directory)), expiries_(expiries), device_(device) {}
+
+  void scan_files() {
+    const auto old_files = std::exchange(files_, {});
+    for (const auto& entry : expiries_.list_entries_before(Clock::now() + kPurgeLeadTime)) {
+      const std::pair key(entry.node, entry.expiry);
+      const auto old_file = old_files.find(key);
+      const bool is_new = old_file == old_files.end();
+      const auto time =
+          is_new ? std::make_shared<SizeRevocationTime>(TimePoint::max()) : old_file->second;
+      files_.emplace(key, time);
+      if (is_new) {
+        if (entry.needs_inode_lock)
+          holder_threads_.post([this, entry] { hold_inode_lock(directory_, entry.node); });
+        start_purge(entry, time);
+      } else if (entry.needs_size_revocation && Clock::now() >= time->load()) {
+        *time = TimePoint::max();
+        start_size_revocation(entry.node);
+      }
+    }
+  }
+
+  bool has_pending_notifications() const { return pending_count_ > 0; }
+
+ private:
+  using SizeRevocationTime = std::atomic<TimePoint>;
+
+  void start_purge(const PageExpiries::Entry& entry,
+                   const std::shared_ptr<SizeRevocationTime>& time) {
+    ++pending_count_;
+    threads_.post([this, entry, time] {
+      if (entry.needs_purge) send_purge(device_, entry.node, {});
+      send_attribute_invalidation(device_, entry.node);
+      *time = Clock::now() + kSizeRevocationDelay;
+      --pending_count_;
+    });
+  }
+
+  void start_size_revocation(NodeId node) {
+    ++pending_count_;
+    expiries_.count_size_revocation();
+    threads_.post([this, node] {
+      send_size_revocation(device_, node);
+      expiries_.count_size_revocation();
+      --pending_count_;
+    });
+  }
+
+  const Path directory_;
+  const PageExpiries& expiries_;
+  const int device_;
+  std::map<std::pair<NodeId, TimePoint>, std::shared_ptr<SizeRevocationTime>> files_;
+  std::atomic<size_t> pending_count_ = 0;
+  ElasticThreadPool threads_{"revoke-files"};
+  ElasticThreadPool holder_threads_{"hold-inode"};
+};
 
 [[noreturn]] void watch_daemon(const Path& directory, const PageExpiries& page_expiries,
                                pid_t daemon_pid, int daemon_handle, int device) {
-  ThreadPool threads("purge-pages", kPurgeThreadCount);
-  std::atomic<size_t> pending_purge_count = 0;
-  std::set<PageExpiries::Entry> purged_entries;
-  while (getppid() == daemon_pid && !wait_for_daemon_exit(kScanInterval)) {
-    auto entries = page_expiries.list_entries_before(Clock::now() + kPurgeLeadTime);
-    for (const PageExpiries::Entry& entry : entries) {
-      if (purged_entries.contains(entry)) continue;
-      ++pending_purge_count;
-      threads.post([&, node = entry.first] {
-        purge_pages(device, node);
-        --pending_purge_count;
-      });
-    }
-    purged_entries = std::move(entries);
-  }
+  FileRevoker revoker(directory, page_expiries, device);
+  while (getppid() == daemon_pid && !wait_for_daemon_exit(kScanInterval)) revoker.scan_files();
   close(device);  // Ends the connection, unless a notification of either process is blocked.
   pollfd exit_event{.fd = daemon_handle, .events = POLLIN};
   const bool has_exited = poll(&exit_event, 1, to_milliseconds(kExitGracePeriod)) != 0;
-  if ((!has_exited || pending_purge_count > 0) && !is_daemon_running(daemon_pid) &&
+  if ((!has_exited || revoker.has_pending_notifications()) && !is_daemon_running(daemon_pid) &&
       find_mount_daemon(directory) == daemon_pid) {
     std::ignore = force_unmount(directory);
   }
@@ -118,6 +160,7 @@ void purge_pages(int device, NodeId node) {
 }  // namespace
 
 Result<Watchdog> Watchdog::start(const Path& directory, const PageExpiries& page_expiries) {
+  get_probe_directory_name();  // Before the fork.
   const pid_t daemon_pid = getpid();
   const FileDescriptor daemon_handle(syscall(SYS_pidfd_open, daemon_pid, 0));
   std::array<int, 2> sockets{-1, -1};

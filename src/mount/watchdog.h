@@ -7,9 +7,9 @@ namespace cellfs::mount {
 
 // A child process that acts when the mount's daemon cannot, and exits with it.
 //
-// It purges the pages of open files before their lease expires, because sendfile and mappings would
-// read them while the daemon is frozen. It also aborts the connection of a daemon that was killed
-// during a notification, because a thread in a notification survives SIGKILL until then.
+// It revokes open files (kernel_file.h) before their lease expires, because sendfile and mappings
+// would read them while the daemon is frozen. It also aborts the connection of a daemon that was
+// killed during a notification, because a thread in a notification survives SIGKILL until then.
 class Watchdog {
  public:
   // Call it on the daemon's main thread, before starting any other.

@@ -6,10 +6,12 @@
 
 namespace cellfs::mount {
 
-pb::WriteFile::Request make_write_request(std::optional<uint64_t> offset, std::string data) {
+pb::WriteFile::Request make_write_request(std::optional<uint64_t> offset, std::string data,
+                                          WriteMode mode) {
   pb::WriteFile::Request request;
   request.set_offset(offset.value_or(0));
   request.set_is_append(!offset);
+  request.set_forbids_overwrite(mode.forbids_overwrite);
   request.set_data(std::move(data));
   return request;
 }
@@ -36,14 +38,17 @@ WriteQueue::Write* WriteQueue::find_extensible_write() {
   return last.is_sent || last.request.has_attributes() ? nullptr : &last;
 }
 
-void WriteQueue::add_write(std::optional<uint64_t> offset, std::string data) {
+void WriteQueue::add_write(std::optional<uint64_t> offset, std::string data, WriteMode mode) {
   byte_count_ += data.size();
-  Write* last = find_extensible_write();
+  // A partial append starts a call of its own, so that its second part fits.
+  has_partial_append_ = mode.is_partial_append;
+  Write* last = has_partial_append_ ? nullptr : find_extensible_write();
   if (last != nullptr && last->get_length() + data.size() <= kMaxIoBytes &&
+      last->request.forbids_overwrite() == mode.forbids_overwrite &&
       (last->request.is_append() ? !offset : offset == last->get_end_offset())) {
     append_write_data(*last->request.mutable_data(), data);
   } else {
-    writes_.push_back({++last_sequence_, make_write_request(offset, std::move(data))});
+    writes_.push_back({++last_sequence_, make_write_request(offset, std::move(data), mode)});
   }
 }
 
@@ -55,17 +60,19 @@ bool WriteQueue::attach_changes(const pb::AttributeChanges& changes) {
 
 uint64_t WriteQueue::seal_writes() { return sealed_sequence_ = last_sequence_; }
 
-std::optional<WriteQueue::Call> WriteQueue::take_next_call() {
+std::optional<WriteQueue::Call> WriteQueue::take_next_call(uint64_t stored_size) {
   const auto next = std::ranges::find(writes_, false, &Write::is_sent);
   if (next == writes_.end() || std::distance(writes_.begin(), next) == kMaxCallsInFlight) {
     return std::nullopt;
   }
+  if (has_partial_append_ && std::next(next) == writes_.end()) return std::nullopt;
   const bool can_grow = next->sequence == last_sequence_ && next->sequence > sealed_sequence_ &&
                         next->get_length() < kMaxIoBytes;
   const auto commutes = [&](const Write& sent) { return sent.commutes_with(*next); };
   if (can_grow || !std::all_of(writes_.begin(), next, commutes)) return std::nullopt;
 
   next->is_sent = true;
+  next->size_before_send = stored_size;
   return Call{next->sequence, &next->request};
 }
 
@@ -75,11 +82,14 @@ void WriteQueue::finish_call(uint64_t sequence) {
   writes_.erase(write);
 }
 
-void WriteQueue::discard_unsent_writes() {
+WriteRequests WriteQueue::take_unsent_writes() {
+  WriteRequests requests;
   while (!writes_.empty() && !writes_.back().is_sent) {
     byte_count_ -= writes_.back().get_length();
+    requests.emplace(writes_.back().sequence, std::move(writes_.back().request));
     writes_.pop_back();
   }
+  return requests;
 }
 
 bool WriteQueue::is_finished_through(uint64_t sequence) const {
@@ -88,6 +98,22 @@ bool WriteQueue::is_finished_through(uint64_t sequence) const {
 
 bool WriteQueue::has_appends() const {
   return std::ranges::any_of(writes_, [](const Write& write) { return write.request.is_append(); });
+}
+
+std::optional<uint64_t> WriteQueue::find_sent_append() const {
+  if (writes_.empty() || !writes_.front().is_sent || !writes_.front().request.is_append())
+    return {};
+  return writes_.front().sequence;
+}
+
+uint64_t WriteQueue::predict_end_offset(uint64_t stored_size) const {
+  uint64_t end_offset = 0;
+  for (const Write& write : writes_) {
+    const uint64_t size = write.is_sent ? write.size_before_send : stored_size;
+    end_offset = write.request.is_append() ? std::max(end_offset, size) + write.get_length()
+                                           : std::max(end_offset, write.get_end_offset());
+  }
+  return end_offset;
 }
 
 uint64_t WriteQueue::get_end_offset() const {

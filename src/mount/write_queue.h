@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -10,8 +11,17 @@
 
 namespace cellfs::mount {
 
+using WriteRequests = std::map<uint64_t, pb::WriteFile::Request>;  // By sequence.
+
+struct WriteMode {
+  bool forbids_overwrite = false;  // See pb::WriteFile.
+  // The kernel may have split an append. Its first part waits for the next write or release_append.
+  bool is_partial_append = false;
+};
+
 // An empty `offset` appends.
-pb::WriteFile::Request make_write_request(std::optional<uint64_t> offset, std::string data);
+pb::WriteFile::Request make_write_request(std::optional<uint64_t> offset, std::string data,
+                                          WriteMode mode = {});
 
 // Long data gets the capacity of a whole call, so that merging later writes does not copy it again.
 void append_write_data(std::string& data, std::string_view suffix);
@@ -43,23 +53,33 @@ class WriteQueue {
   };
 
   // An empty `offset` appends.
-  void add_write(std::optional<uint64_t> offset, std::string data);
+  void add_write(std::optional<uint64_t> offset, std::string data, WriteMode mode = {});
+  bool has_partial_append() const { return has_partial_append_; }
+  void release_append() { has_partial_append_ = false; }
+  // For a write that is refused without being queued.
+  uint64_t allocate_sequence() { return ++last_sequence_; }
   // Applies `changes` with the last write. False if that was already sent.
   bool attach_changes(const pb::AttributeChanges& changes);
   // Lets the last call go before it is full. Returns its sequence.
   uint64_t seal_writes();
 
-  std::optional<Call> take_next_call();
+  // `stored_size` is the newest known size of the server's file.
+  std::optional<Call> take_next_call(uint64_t stored_size = 0);
   void finish_call(uint64_t sequence);
-  void discard_unsent_writes();
+  // Removes the writes that were not sent.
+  WriteRequests take_unsent_writes();
 
   bool is_empty() const { return writes_.empty(); }
   bool is_finished_through(uint64_t sequence) const;
   size_t get_byte_count() const { return byte_count_; }
   size_t get_call_count() const { return writes_.size(); }
 
-  // The offset of an append is unknown, so the next two functions ignore appends.
   bool has_appends() const;
+  // The sequence of the append in flight.
+  std::optional<uint64_t> find_sent_append() const;
+  // The end of all writes, appends included. `stored_size` may include those in flight.
+  uint64_t predict_end_offset(uint64_t stored_size) const;
+  // The server chooses the offset of an append, so the next two functions ignore appends.
   uint64_t get_end_offset() const;
   WriteOverlay make_overlay(uint64_t offset, size_t length) const;
 
@@ -74,6 +94,7 @@ class WriteQueue {
     uint64_t sequence = 0;
     pb::WriteFile::Request request;
     bool is_sent = false;
+    uint64_t size_before_send = 0;
   };
 
   Write* find_extensible_write();
@@ -82,6 +103,7 @@ class WriteQueue {
   size_t byte_count_ = 0;
   uint64_t last_sequence_ = 0;
   uint64_t sealed_sequence_ = 0;
+  bool has_partial_append_ = false;
 };
 
 }  // namespace cellfs::mount

@@ -1,5 +1,6 @@
 #include <sys/xattr.h>
 
+#include "mount/mount_point_probe.h"
 #include "mount/name_space.h"
 #include "mount/operations.h"
 
@@ -26,14 +27,17 @@ Task<Result<pb::GetExtendedAttributes::Reply>> fetch_attributes(Request& request
   Node& node = *request.node;
   const auto status = request.client.find_status(node.view, node.inode);
   if (!node.has_inode() ||
-      (status && status->attributes.version() == node.version_without_xattrs)) {
+      (status && status->attributes.version() == node.version_without_xattrs) ||
+      co_await is_detached_mount_point(request)) {
     co_return pb::GetExtendedAttributes::Reply{};
   }
   pb::GetExtendedAttributes::Request message;
   message.set_inode(std::to_underlying(node.inode));
-  CO_TRY_ASSIGN(auto reply, co_await request.read<pb::GetExtendedAttributes>(std::move(message)));
-  if (reply.attributes().empty())
-    node.version_without_xattrs = reply.status().attributes().version();
+  auto reply = co_await request.client.read<pb::GetExtendedAttributes>(
+      node.view, std::move(message), get_probe_options(request));
+  if (!reply && detach_after_error(node, reply.error())) reply = pb::GetExtendedAttributes::Reply{};
+  if (reply && reply->has_status() && reply->attributes().empty())
+    node.version_without_xattrs = reply->status().attributes().version();
   co_return reply;
 }
 
@@ -69,6 +73,9 @@ Task<Result<>> handle_listxattr(Request& request, size_t max_bytes) {
 
 Task<Result<>> handle_setxattr(Request& request, std::string name, std::optional<std::string> value,
                                int flags) {
+  if (!value)
+    co_await request.mount.inode_locks.handle_request(request.node, name,
+                                                      request.get_call_options().cancellation);
   CO_TRY(check_name_space(name));
   CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
   pb::SetExtendedAttribute::Request message;

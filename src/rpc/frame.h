@@ -1,25 +1,23 @@
-// The frames that travel inside TLS (docs/formats/rpc.md).
+// The frames that travel inside TLS (docs/internals/formats/rpc.md).
 #pragma once
 
 #include <bit>
 #include <cstdint>
 #include <cstring>
 
-#include "base/clock.h"
 #include "base/limits.h"
 #include "base/result.h"
 #include "proto/rpc.pb.h"
 #include "rpc/buffer.h"
 #include "rpc/method.h"
+#include "sched/credits.h"
 
 namespace cellfs::rpc {
 
-inline constexpr uint32_t kMinimumProtocolVersion = 1;
-inline constexpr uint32_t kMaximumProtocolVersion = 2;
-inline constexpr uint32_t kFirstVersionWithReset = 2;
-inline constexpr size_t kMaxHelloBytes = 16 * kKiB;
-inline constexpr uint16_t kMaxCreditCount = 256;
-inline constexpr Duration kMaxSendInterval = 500ms;
+inline constexpr uint32_t kMinimumProtocolVersion = 3;
+inline constexpr uint32_t kMaximumProtocolVersion = 3;
+inline constexpr size_t kMaxSmallMessageBytes = kKiB;   // These need no credit in bytes.
+inline constexpr size_t kMaxFragmentBytes = 64 * kKiB;  // Larger messages yield to all others.
 
 enum class FrameType : uint16_t {
   kHello = 1,
@@ -32,21 +30,31 @@ enum class FrameType : uint16_t {
   kNotification = 8,
   kPing = 9,
   kCredit = 10,
-  kReset = 11,
-  kResume = 12,
+  kDemand = 11,
+  kFragment = 12,
   kProbe = 13,
 };
 
 struct FrameHeader {
+  uint32_t get_attached_size() const { return is_fragmented != 0 ? 0 : payload_size; }
+  int64_t get_credit_bytes() const {
+    return needs_credit != 0 && payload_size > kMaxSmallMessageBytes ? payload_size : 0;
+  }
+
   uint32_t payload_size = 0;
   FrameType type{};
-  uint16_t credit_count = 0;  // In every frame from the server.
+  uint8_t is_fragmented = 0;  // The payload follows in fragment frames with the same call ID.
+  uint8_t needs_credit = 0;
   uint32_t call_id = 0;
   uint32_t method_id = 0;
-  // A call's time until its deadline, a probe's wait in the client, or the server's send interval.
+  // A call's time until its deadline. In its answer, the time that it has waited for other clients.
   uint32_t timeout_ms = 0;
 };
 static_assert(sizeof(FrameHeader) == 20 && std::endian::native == std::endian::little);
+
+inline void append_header(Buffer& buffer, const FrameHeader& header) {
+  std::memcpy(buffer.extend(sizeof(header)), &header, sizeof(header));
+}
 
 // Fails if `payload` exceeds kMaxFrameBytes.
 inline Result<Buffer> encode_frame(FrameHeader header, const Message* payload = nullptr) {
@@ -57,9 +65,10 @@ inline Result<Buffer> encode_frame(FrameHeader header, const Message* payload = 
   }
   header.payload_size = payload_size;
   Buffer frame;
-  auto* bytes = reinterpret_cast<uint8_t*>(frame.extend(sizeof(header) + payload_size));
-  std::memcpy(bytes, &header, sizeof(header));
-  if (payload != nullptr) payload->SerializeWithCachedSizesToArray(bytes + sizeof(header));
+  frame.reserve(sizeof(header) + payload_size);
+  append_header(frame, header);
+  auto* bytes = reinterpret_cast<uint8_t*>(frame.extend(payload_size));
+  if (payload != nullptr) payload->SerializeWithCachedSizesToArray(bytes);
   return frame;
 }
 
@@ -70,14 +79,17 @@ inline FrameHeader parse_frame_header(std::string_view bytes) {
   return header;
 }
 
-// Calls of these classes need no credit and are not shed.
-inline bool is_priority_class(pb::CallClass call_class) {
-  return call_class == pb::CALL_CLASS_CONTROL || call_class == pb::CALL_CLASS_LEASE;
+// The payload of a credit or demand frame.
+inline Result<sched::Credits> parse_credits(std::string_view payload) {
+  sched::Credits credits{-1, -1};
+  if (payload.size() == sizeof(credits)) std::memcpy(&credits, payload.data(), sizeof(credits));
+  if (credits.call_count >= 0 && credits.byte_count >= 0) return credits;
+  return make_error(ErrorCode::kInvalidArgument, "malformed credit counts");
 }
 
-// The credits that a call occupies until it is answered.
-inline uint32_t get_credit_cost(pb::CallClass call_class, size_t payload_size) {
-  return is_priority_class(call_class) ? 0 : 1 + payload_size / (128 * kKiB);
+// Calls of these classes need no credit.
+inline bool is_priority_class(pb::CallClass call_class) {
+  return call_class == pb::CALL_CLASS_CONTROL || call_class == pb::CALL_CLASS_LEASE;
 }
 
 }  // namespace cellfs::rpc

@@ -1,78 +1,59 @@
 #pragma once
 
+#include <array>
+#include <functional>
 #include <list>
+#include <vector>
 
 #include "rpc/frame.h"
 
 namespace cellfs::rpc {
 
-// Frames that wait to be sent. Small ones are joined, so that they share a TLS record, and large
-// ones are never copied. Not thread-safe.
+// Frames that wait to be sent. Every header leaves at once. Payloads that need credit follow in
+// fragments as far as the limit allows, so all other frames overtake them. Not thread-safe.
 class FrameQueue {
  public:
-  bool is_empty() const { return size_ == 0; }
-  size_t get_size() const { return size_; }
-  // The bytes up to the end of the last frame that has overtaken others.
-  size_t get_urgent_size() const { return urgent_size_; }
-  size_t get_memory_size() const { return size_ - first_.get_size() + first_.get_capacity(); }
-  // The contiguous bytes at the front.
-  std::string_view peek_bytes() const { return first_.get_view(); }
+  void push(Buffer frame);
+  void push_credits(FrameType type, const sched::Credits& credits);
+  // A probe leaves behind all payload bytes that the limit allows now.
+  void push_probe() { probe_positions_.push_back(get_released_position()); }
+  // Counts the bytes that need credit since the connection began. It never falls.
+  void raise_limit(int64_t position) { limit_ = std::max(limit_, position); }
 
-  void push(Buffer frame) {
-    Buffer& last = others_.empty() ? first_ : others_.back();
-    size_ += frame.get_size();
-    if (last.is_empty()) {
-      last = std::move(frame);
-    } else if (last.get_size() + frame.get_size() <= kMaxJoinedBytes) {
-      last.append(frame.get_view());
-    } else {
-      others_.push_back(std::move(frame));
-    }
-  }
+  // Without the headers of fragments.
+  size_t get_sendable_size() const;
+  size_t get_memory_size() const { return urgent_.get_capacity() + payload_memory_size_; }
+  bool has_large_payload() const { return !payloads_[1].empty(); }
+  // Whether a payload of up to kMaxFragmentBytes waits.
+  bool has_medium_payload() const { return !payloads_[0].empty(); }
+  // Whether bytes of that call's payload are unsent.
+  bool has_payload(uint32_t call_id) const;
 
-  // Overtakes every frame that is not partly consumed, unless all of them fit in one record.
-  void push_urgent(Buffer frame) {
-    if (size_ <= kMaxJoinedBytes) return push(std::move(frame));
-    size_ += frame.get_size();
-    urgent_size_ = std::max(urgent_size_, is_first_partial_ ? first_.get_size() : 0);
-    urgent_size_ += frame.get_size();
-    if (!is_first_partial_) std::swap(first_, frame);
-    others_.push_front(std::move(frame));
-  }
-
-  // `size` is at most that of peek_bytes.
-  void consume(size_t size) {
-    size_ -= size;
-    urgent_size_ -= std::min(urgent_size_, size);
-    first_.consume(size);
-    is_first_partial_ = !first_.is_empty();
-    if (is_first_partial_ || others_.empty()) return;
-    first_ = std::move(others_.front());
-    others_.pop_front();
-  }
-
-  // Removes frames for which is_obsolete(FrameHeader) holds, except that it keeps those at the
-  // front, which may be partly consumed, and those that are joined with a frame that must stay.
-  void remove_frames(const auto& is_obsolete) {
-    others_.remove_if([&](const Buffer& buffer) {
-      for (std::string_view bytes = buffer.get_view(); !bytes.empty();) {
-        const FrameHeader header = parse_frame_header(bytes);
-        if (!is_obsolete(header)) return false;
-        bytes.remove_prefix(sizeof(header) + header.payload_size);
-      }
-      size_ -= buffer.get_size();
-      return true;
-    });
-  }
+  // Removes all that is sendable, but at most `max_payload_size` bytes that need credit.
+  using Consumer = std::function<void(std::string_view)>;
+  void pop_bytes(size_t max_payload_size, const Consumer& consume);
 
  private:
-  static constexpr size_t kMaxJoinedBytes = 16 * kKiB;
+  struct Payload {
+    FrameHeader header;
+    Buffer bytes;
+    bool is_announced = false;
+  };
 
-  Buffer first_;  // Apart from the list, so that a single frame needs no list node.
-  std::list<Buffer> others_;
-  size_t size_ = 0;
-  size_t urgent_size_ = 0;
-  bool is_first_partial_ = false;
+  int64_t get_released_position() const { return std::min(limit_, queued_position_); }
+  void append_announcement(FrameHeader header);
+  void append_fragment_header(const FrameHeader& header, size_t size);
+  void append_due_probes();
+  void pop_fragment(std::list<Payload>& payloads, size_t max_size, const Consumer& consume);
+
+  Buffer urgent_;
+  std::array<std::list<Payload>, 2> payloads_;  // Medium, then large.
+  size_t payload_memory_size_ = 0;
+  size_t unannounced_count_ = 0;
+  int64_t queued_position_ = 0;
+  int64_t sent_position_ = 0;
+  int64_t limit_ = 0;
+  std::vector<int64_t> probe_positions_;
 };
 
 }  // namespace cellfs::rpc

@@ -21,6 +21,8 @@ const char* describe_refusal(pb::RefusalReason reason) {
       return "server busy: the session already has a connection";
     case pb::REFUSAL_REASON_CONNECTION_STORM:
       return "server busy: other connections with this token exceed their share";
+    case pb::REFUSAL_REASON_CREDIT_EXCEEDED:
+      return "server busy: the client sent calls without credit";
     default:
       return "server busy";
   }

@@ -5,9 +5,21 @@
 
 #include <vector>
 
-#include "rpc/socket.h"
-
 namespace cellfs::rpc {
+namespace {
+
+size_t get_size_limit(const FrameHeader& header) {
+  return header.is_fragmented != 0 ? kMaxFrameBytes : kMaxFragmentBytes;
+}
+
+// Waiting for the rest of a fragment would copy its first part into a larger buffer.
+bool has_partial_fragment(const FrameHeader& header, size_t input_size) {
+  return header.type == FrameType::kFragment &&
+         input_size >= sizeof(header) + kMaxRecordContentBytes &&
+         input_size < sizeof(header) + header.get_attached_size();
+}
+
+}  // namespace
 
 Transport::Transport(EventLoop& loop, FileDescriptor socket, std::function<void()> on_ready)
     : loop_(loop), socket_(std::move(socket)), on_ready_(std::move(on_ready)) {
@@ -32,13 +44,13 @@ Result<> Transport::start_handshake(std::unique_ptr<TlsHandshake> handshake) {
 
 Result<size_t> Transport::receive() {
   thread_local std::vector<char> ciphertext(kMaxRecordBytes + kChunkBytes);
-  if (cipher_) cipher_->prefetch_receive_key();  // It arrives during the system call.
+  if (cipher_) cipher_->prefetch_keys();  // They arrive during the system call.
   const size_t prefix_size = partial_record_.get_size();
-  const ssize_t size = recv(socket_.get(), ciphertext.data() + prefix_size, transfer_limit_, 0);
+  const ssize_t size = recv(socket_.get(), ciphertext.data() + prefix_size, kChunkBytes, 0);
   if (size == 0) return make_error(ErrorCode::kUnavailable, "the peer closed the connection");
   if (size < 0 && errno != EAGAIN) return make_system_error(errno, "receive");
   // A short read has drained the socket, which saves the read that would return EAGAIN.
-  is_readable_ = std::cmp_equal(size, transfer_limit_) || (size > 0 && is_closed_by_peer_);
+  is_readable_ = std::cmp_equal(size, kChunkBytes) || (size > 0 && is_closed_by_peer_);
   if (size < 0) return 0;
 
   partial_record_.get_view().copy(ciphertext.data(), prefix_size);
@@ -52,12 +64,15 @@ Result<size_t> Transport::receive() {
     bytes.remove_prefix(record.size());
   }
   partial_record_.append(bytes);
-  drop_discarded_input();
   return size;
 }
 
 Result<> Transport::process_record(std::string_view record) {
   if (cipher_) return cipher_->open_record(record, input_);
+  if (record == kQueuedAlert) {
+    has_received_queued_alert_ = true;
+    return {};
+  }
   const Result<bool> is_complete = handshake_->process_record(record, sealed_output_);
   if (!is_complete) {
     std::ignore = send();  // The alert.
@@ -71,81 +86,62 @@ Result<> Transport::process_record(std::string_view record) {
   return {};
 }
 
-std::optional<FrameHeader> Transport::peek_header() const {
-  if (input_.get_size() < sizeof(FrameHeader)) return std::nullopt;
-  return parse_frame_header(input_.get_view());
+bool Transport::has_frame() const {
+  if (input_.get_size() < sizeof(FrameHeader)) return false;
+  const FrameHeader header = parse_frame_header(input_.get_view());
+  return input_.get_size() >= sizeof(header) + header.get_attached_size() ||
+         header.payload_size > get_size_limit(header) ||
+         has_partial_fragment(header, input_.get_size());
 }
 
-std::optional<std::string_view> Transport::peek_payload() const {
-  const auto header = peek_header();
-  if (!header || input_.get_size() < sizeof(*header) + header->payload_size) return std::nullopt;
-  return input_.get_view().substr(sizeof(*header), header->payload_size);
-}
-
-void Transport::reserve_frame() {
-  const size_t missing_size = sizeof(FrameHeader) + peek_header()->payload_size - input_.get_size();
-  if (missing_size <= kChunkBytes) return;
-  // With a large MTU, the default buffer can stay at one segment per round trip for 300 ms.
-  // A paced upload must not speed up.
-  if (input_.get_capacity() < peek_header()->payload_size && transfer_limit_ == kChunkBytes)
-    grow_receive_buffer(socket_, kMaxIoBytes);
-  // The read that completes the frame may bring up to a chunk of the following ones.
-  input_.reserve(missing_size + kChunkBytes + kMaxRecordBytes);
-}
-
-void Transport::discard_frame() {
-  discard_size_ = sizeof(FrameHeader) + peek_header()->payload_size;
-  drop_discarded_input();
-}
-
-bool Transport::has_partial_frame() const {
-  const std::string_view bytes = input_.get_view();
-  size_t offset = 0;
-  while (offset + sizeof(FrameHeader) <= bytes.size()) {
-    offset += sizeof(FrameHeader) + parse_frame_header(bytes.substr(offset)).payload_size;
+Result<Transport::Frame> Transport::peek_frame() const {
+  FrameHeader header = parse_frame_header(input_.get_view());
+  if (header.payload_size > get_size_limit(header)) {
+    return make_error(ErrorCode::kTooLarge, "a frame has {} bytes, over the limit of {}",
+                      header.payload_size, get_size_limit(header));
   }
-  return offset != bytes.size() || discard_size_ > 0 || !partial_record_.is_empty();
+  if (has_partial_fragment(header, input_.get_size()))
+    header.payload_size = input_.get_size() - sizeof(header);
+  return Frame{header, input_.get_view().substr(sizeof(header), header.get_attached_size())};
 }
 
-void Transport::drop_discarded_input() {
-  const size_t size = std::min(discard_size_, input_.get_size());
-  input_.consume(size);
-  discard_size_ -= size;
-}
-
-void Transport::queue_frame(Buffer frame) {
-  if (cipher_ && output_.is_empty()) cipher_->prefetch_send_key();
-  output_.push(std::move(frame));
+void Transport::discard_frame(const Frame& frame) {
+  FrameHeader header = parse_frame_header(input_.get_view());
+  input_.consume(sizeof(header) + frame.payload.size());
+  header.payload_size -= frame.header.payload_size;
+  if (header.payload_size > 0) append_header(input_, header);  // For the rest of the fragment.
 }
 
 bool Transport::can_send() const {
-  return is_writable_ && transfer_limit_ > 0 &&
-         (!sealed_output_.is_empty() || (cipher_ && !output_.is_empty()));
+  return is_writable_ &&
+         (!sealed_output_.is_empty() || (cipher_ && output_.get_sendable_size() > 0));
 }
 
-void Transport::seal_next_chunk() {
-  // Starting a large frame behind an urgent one would delay the next urgent one.
-  size_t remaining_size = std::min(
-      has_urgent_frame() ? output_.get_urgent_size() : output_.get_size(), transfer_limit_);
-
-  sealed_output_.reserve(remaining_size + remaining_size / 64 + 64);  // With the records' overhead.
-  while (remaining_size > 0) {
-    const std::string_view plaintext = output_.peek_bytes().substr(0, remaining_size);
+void Transport::seal_next_chunk(size_t max_payload_size) {
+  const size_t size = std::min(output_.get_sendable_size(), max_payload_size);
+  sealed_output_.reserve(size + size / 16 + 128);  // With headers and the records' overhead.
+  output_.pop_bytes(max_payload_size, [this](std::string_view plaintext) {
     cipher_->seal_records(plaintext, sealed_output_);
-    output_.consume(plaintext.size());
-    remaining_size -= plaintext.size();
-  }
+  });
 }
 
-Result<size_t> Transport::send() {
+Result<size_t> Transport::send(size_t max_payload_size) {
   if (!can_send()) return 0;
-  if (cipher_ && sealed_output_.get_size() < std::min(kMaxRecordBytes, transfer_limit_))
-    seal_next_chunk();
-  const std::string_view bytes = sealed_output_.get_view().substr(0, transfer_limit_);
+  if (cipher_ && sealed_output_.get_size() < kMaxSmallMessageBytes)
+    seal_next_chunk(std::min(seal_size_, max_payload_size));
+  const std::string_view bytes = sealed_output_.get_view();
   const ssize_t result = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
-  if (result < 0 && errno != EAGAIN) return make_system_error(errno, "send");
+  if (result < 0 && errno != EAGAIN) {
+    is_readable_ = is_closed_by_peer_ = true;  // The socket keeps what arrived before a reset.
+    return make_system_error(errno, "send");
+  }
   const size_t size = std::max<ssize_t>(result, 0);
   is_writable_ = size > 0;
+  if (!is_writable_) {
+    seal_size_ = std::max(seal_size_ / 2, kMaxRecordContentBytes);
+  } else if (size >= seal_size_) {
+    seal_size_ = std::min(2 * seal_size_, kChunkBytes);
+  }
   sealed_output_.consume(size);
   return size;
 }

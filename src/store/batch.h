@@ -49,6 +49,7 @@ class Batch {
 
   std::string_view get_operations() const { return operations_; }
   const std::vector<SegmentPin>& get_pins() const { return pins_; }
+  uint64_t get_logged_bytes() const { return operations_.size() + log_blob_bytes_; }
 
  private:
   friend class Store;
@@ -62,6 +63,7 @@ class Batch {
 
   std::string operations_;
   std::vector<SegmentPin> pins_;
+  uint64_t log_blob_bytes_ = 0;
   uint64_t bulk_position_ = 0;  // The last bulk frame that must be durable first.
 };
 

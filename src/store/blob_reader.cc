@@ -1,7 +1,11 @@
 #include "store/blob_reader.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "base/checksum.h"
-#include "base/thread_priority.h"
+#include "base/limits.h"
+#include "store/background_work.h"
 #include "store/read_mode.h"
 
 namespace cellfs::store {
@@ -9,10 +13,38 @@ namespace {
 
 constexpr size_t kCacheEntryBytes = 192;
 constexpr size_t kMaxPrefetchBytes = 1024;  // The CPU continues by itself.
+// Each holds a descriptor, possibly beyond those of the SegmentSet.
+constexpr size_t kMaxPrefetchFileCount = 8;
+
+// `blob` starts in or after `range`.
+bool try_extend_range(FileRange& range, const BlobPointer& blob) {
+  constexpr int64_t kMaxGapBytes = 4 * kKiB;
+  constexpr int64_t kMaxRangeBytes = 128 * kKiB;  // The kernel may truncate longer advice.
+  const auto begin = static_cast<int64_t>(blob.offset - range.offset);
+  if (begin > range.size + kMaxGapBytes || begin + blob.size > kMaxRangeBytes) return false;
+  range.size = std::max(range.size, begin + blob.size);
+  return true;
+}
 
 bool is_same_or_next(const BlobPointer& first, const BlobPointer& second) {
   return first == second ||
          (first.segment == second.segment && first.offset + first.size == second.offset);
+}
+
+// Whether the destinations of `reads` form one copy of the segment's bytes.
+bool can_read_in_place(std::span<const BlobRead> reads) {
+  const BlobRead& first = reads.front();
+  return std::ranges::all_of(reads, [&](const BlobRead& read) {
+    return read.destination.size() == read.pointer.size &&
+           read.destination.data() ==
+               first.destination.data() + (read.pointer.offset - first.pointer.offset);
+  });
+}
+
+char* get_thread_buffer(size_t size) {
+  thread_local std::string buffer;
+  if (buffer.size() < size) buffer.resize(size);
+  return buffer.data();
 }
 
 }  // namespace
@@ -21,7 +53,6 @@ BlobReader::BlobReader(SegmentSet& segments, size_t cache_bytes)
     : segments_(segments), cache_(cache_bytes, kCacheEntryBytes) {}
 
 Result<> BlobReader::read_blobs(std::span<const BlobRead> reads, CachePolicy policy) {
-  yield_if_low_priority();
   for (const BlobRead& read : reads) cache_.prefetch(read.pointer);
   while (!reads.empty()) {
     size_t count = 1;
@@ -38,13 +69,33 @@ Result<> BlobReader::read_blobs(std::span<const BlobRead> reads, CachePolicy pol
   return {};
 }
 
+void BlobReader::prefetch_blobs(std::vector<BlobPointer> blobs, CachePolicy policy) {
+  if (policy != CachePolicy::kBypass) {
+    for (const BlobPointer& blob : blobs) cache_.prefetch(blob);
+    std::erase_if(blobs, [this](const BlobPointer& blob) { return cache_.find(blob).has_value(); });
+  }
+  std::ranges::sort(blobs);
+  std::vector<FileRange> ranges;
+  size_t file_count = 0;
+  for (const BlobPointer& blob : blobs) {
+    const auto file = segments_.open_file(blob.segment);
+    if (!file) continue;
+    if (ranges.empty() || ranges.back().file != *file) {
+      if (file_count++ % kMaxPrefetchFileCount == 0) prefetch_ranges(std::exchange(ranges, {}));
+    } else if (try_extend_range(ranges.back(), blob)) {
+      continue;
+    }
+    ranges.push_back({*file, blob.offset, blob.size});
+  }
+  prefetch_ranges(ranges);
+}
+
 Result<std::string> BlobReader::read_unverified(const BlobPointer& blob) {
-  yield_if_low_priority();
   std::string data(blob.size, '\0');
   const auto file = segments_.open_file(blob.segment);
   if (!file && file.error().code == ErrorCode::kNotFound) return data;
   TRY(file);
-  TRY((*file)->read_at(blob.offset, data));
+  TRY(read_in_turn(**file, blob.offset, data));
   return data;
 }
 
@@ -76,8 +127,8 @@ bool BlobReader::read_from_cache(const BlobRead& read) {
 Result<> BlobReader::read_adjacent_blobs(std::span<const BlobRead> reads, CachePolicy policy) {
   const BlobPointer& first = reads.front().pointer;
   const size_t size = reads.back().pointer.offset + reads.back().pointer.size - first.offset;
-  thread_local std::string buffer;
-  if (buffer.size() < size) buffer.resize(size);
+  const bool is_in_place = can_read_in_place(reads);
+  char* buffer = is_in_place ? reads.front().destination.data() : get_thread_buffer(size);
   const auto file = segments_.open_file(first.segment);
   if (!file) {
     // A lack of descriptors must not pass for damage.
@@ -85,7 +136,8 @@ Result<> BlobReader::read_adjacent_blobs(std::span<const BlobRead> reads, CacheP
     return make_error(is_missing ? ErrorCode::kIo : ErrorCode::kUnavailable, "{}",
                       file.error().message);
   }
-  TRY_ASSIGN(const size_t read_size, (*file)->read_at(first.offset, {buffer.data(), size}));
+  yield_to_users();  // Pays for the earlier reads that prefetch_blobs did not cover.
+  TRY_ASSIGN(const size_t read_size, (*file)->read_at(first.offset, {buffer, size}));
 
   for (const BlobRead& read : reads) {
     const size_t offset = read.pointer.offset - first.offset;
@@ -95,7 +147,7 @@ Result<> BlobReader::read_adjacent_blobs(std::span<const BlobRead> reads, CacheP
       return make_error(ErrorCode::kIo, "the {} bytes at offset {} of segment {} are damaged",
                         data.size(), read.pointer.offset, first.segment);
     }
-    data.copy(read.destination.data(), read.destination.size(), read.offset);
+    if (!is_in_place) data.copy(read.destination.data(), read.destination.size(), read.offset);
     if (policy == CachePolicy::kFill) add_to_cache(read.pointer, data);
   }
   return {};

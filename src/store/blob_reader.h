@@ -12,6 +12,9 @@ class BlobReader {
   // Verifies what it reads from disk, and reads adjacent blobs with one system call. Damage and a
   // missing segment are kIo.
   Result<> read_blobs(std::span<const BlobRead> reads, CachePolicy policy);
+  // On a background thread, reads those of `blobs` into the page cache that read_blobs would
+  // otherwise read from disk one at a time.
+  void prefetch_blobs(std::vector<BlobPointer> blobs, CachePolicy policy);
   // The bytes on disk, damaged or not, with zeros for those beyond the end of the segment.
   Result<std::string> read_unverified(const BlobPointer& blob);
 

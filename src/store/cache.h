@@ -75,7 +75,8 @@ class Cache {
     }
   }
 
-  // Takes no lock.
+  // These take no lock.
+  bool is_half_empty(const Key& key) { return get_shard(key).charge < shard_capacity_ / 2; }
   size_t get_charge() const {
     size_t charge = 0;
     for (const Shard& shard : shards_) charge += shard.charge;

@@ -1,35 +1,88 @@
+// The free space of a store's file system, and who may use it.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
+#include <cstdint>
+#include <memory>
+#include <mutex>
 #include <optional>
 
 #include "base/file.h"
+#include "store/options.h"
+#include "store/segment_set.h"
+#include "store/space_reservation.h"
 
 namespace cellfs::store {
 
-// Tracks the free space of a store's file system. Two margins keep removal possible on a full disk:
-// a reserve that new data may not use, and a ballast file for when another program has used the
-// reserve. Thread-safe; the getters take no lock.
+// Each use may take more of the reserve than the one before it. The last half is left to the
+// cleaner, checkpoints and the server's own records, which are not checked.
+enum class SpaceUse {
+  kData,          // Takes neither the reserve nor the space of a SpaceReservation.
+  kReservedData,  // Covered by a SpaceReservation.
+  kMetadata,      // Replaces metadata, which a snapshot may retain.
+  kRemoval,       // Waits for the cleaner, but never fails with kNoSpace.
+};
+
+// Less garbage is not worth a checkpoint or a wait.
+inline constexpr uint64_t kMinGarbageBytes = 2 * kMiB;
+
+// A ballast file keeps removals and restarts possible when another program has used the reserve.
+// Thread-safe. Only the first three methods block. `segments` must outlive it.
 class DiskSpace {
  public:
-  DiskSpace(const Path& directory, std::optional<uint64_t> reserved_bytes)
-      : ballast_path_(directory / "ballast"), reserved_bytes_(reserved_bytes) {}
+  DiskSpace(const StoreOptions& options, SegmentSet& segments)
+      : directory_(options.directory),
+        configured_reserve_bytes_(options.reserved_bytes),
+        segments_(segments) {}
 
   // Asks the file system, and allocates the ballast if there is room.
   Result<> refresh();
-  void consume(size_t byte_count) { available_bytes_ -= static_cast<int64_t>(byte_count); }
   // Call after ENOSPC.
   void release_ballast();
+  Result<> remove_segment(SegmentId segment);
+  // Blobs count as used from when they are buffered. `byte_count` is negative once they are
+  // written.
+  void add_buffered_bytes(int64_t byte_count) { buffered_bytes_ += byte_count; }
+  void record_file_growth(uint64_t byte_count) { free_bytes_ -= static_cast<int64_t>(byte_count); }
+  // The garbage that the cleaner cannot free. Nobody waits for it.
+  void set_unreclaimable_bytes(uint64_t byte_count) { unreclaimable_bytes_ = byte_count; }
 
-  uint64_t get_capacity_bytes() const { return capacity_bytes_; }
-  uint64_t get_available_bytes() const { return std::max<int64_t>(available_bytes_, 0); }
+  // kBusy if the cleaner is about to make room for `use`, and kNoSpace if it cannot.
+  Result<> check_space(SpaceUse use) const;
+  // For a removal that frees nothing, but adds `byte_count` bytes to a snapshot's history. Beyond
+  // the share of kRemoval, such removals may take only a part of the ballast.
+  Result<> admit_retained_removal(uint64_t byte_count);
+  // Raises `reservation` to `byte_count`, or fails with kNoSpace.
+  Result<> reserve_space(SpaceReservation& reservation, uint64_t byte_count);
+
+  SpaceUsage get_usage() const;
+  uint64_t get_reclaimable_bytes() const;
+  // What the cleaner and checkpoints can write, with the reserve and the ballast.
+  uint64_t get_writable_bytes() const {
+    return std::max<int64_t>(free_bytes_ - buffered_bytes_, 0);
+  }
+  // Whether the reclaimable garbage exceeds the space that new data can use without cleaning.
+  bool needs_cleaning() const;
 
  private:
-  Path ballast_path_;
-  std::optional<uint64_t> reserved_bytes_;
-  std::atomic<bool> has_ballast_ = false;
+  // What `use` can take without cleaning. Negative if it has a deficit.
+  int64_t get_headroom(SpaceUse use) const;
+  int64_t get_available_bytes() const;
+
+  const Path directory_;
+  const std::optional<uint64_t> configured_reserve_bytes_;
+  SegmentSet& segments_;
+  std::mutex measurement_mutex_;
+  uint64_t allocated_ballast_bytes_ = 0;  // Guarded by measurement_mutex_.
   std::atomic<uint64_t> capacity_bytes_ = 0;
-  std::atomic<int64_t> available_bytes_ = 0;
+  std::atomic<int64_t> reserve_bytes_ = 0;
+  std::atomic<int64_t> ballast_bytes_ = 0;  // Set aside even while the file does not exist.
+  std::atomic<int64_t> free_bytes_ = 0;     // Includes the allocated ballast.
+  std::atomic<int64_t> buffered_bytes_ = 0;
+  std::atomic<uint64_t> unreclaimable_bytes_ = 0;
+  std::atomic<int64_t> excess_history_bytes_ = 0;  // See admit_retained_removal.
+  const SpaceReservation::Total reservation_total_ = std::make_shared<std::atomic<uint64_t>>();
 };
 
 }  // namespace cellfs::store

@@ -1,6 +1,7 @@
 #include "store/frame.h"
 
 #include "base/checksum.h"
+#include "store/background_work.h"
 #include "store/encoding.h"
 #include "store/read_retry.h"
 
@@ -93,7 +94,7 @@ void FrameReader::skip_block() {
 
 Result<FrameReader::Candidate> FrameReader::read_candidate() const {
   const auto read_at = [this](uint64_t offset, std::span<char> buffer) {
-    return retry_read([&] { return file_->read_at(offset, buffer); });
+    return retry_read([&] { return read_in_turn(*file_, offset, buffer); });
   };
   FrameHeader header;
   TRY_ASSIGN(const size_t header_size,

@@ -34,6 +34,7 @@ class FrameBuilder {
 
   const FrameAddress& get_address() const { return address_; }
   std::string_view get_operations() const { return operations_; }
+  size_t get_blob_bytes() const { return data_size_; }
   size_t get_size() const;  // With padding.
 
  private:

@@ -4,7 +4,7 @@
 
 #include "base/limits.h"
 #include "base/prefetch.h"
-#include "base/thread_priority.h"
+#include "store/background_work.h"
 
 namespace cellfs::store {
 namespace {
@@ -19,7 +19,8 @@ uint64_t get_prefix(std::string_view key) { return take_ordered(key); }
 }  // namespace
 
 KeyIndex::Shard& KeyIndex::get_shard(std::string_view key) const {
-  return shards_[get_prefix(key) % shards_.size()];
+  const uint64_t prefix = get_prefix(key);
+  return shards_[prefix == 0 ? 0 : 1 + prefix % (shards_.size() - 1)];
 }
 
 void KeyIndex::apply_operations(std::string_view operations, bool is_replay) {
@@ -53,8 +54,8 @@ void KeyIndex::apply_operations(std::string_view operations, bool is_replay) {
   if (overdue_shard != nullptr) merge_shard(*overdue_shard);
   for (Shard* shard : full_shards) {
     merger_.post([this, shard] {
-      set_thread_priority(ThreadPriority::kDeferrable);
-      yield_if_low_priority();
+      set_background_account(nullptr, sched::kUrgentAccount);
+      yield_to_users();
       merge_shard(*shard);
     });
   }
@@ -62,7 +63,7 @@ void KeyIndex::apply_operations(std::string_view operations, bool is_replay) {
 
 void KeyIndex::take_appended_operations(Shard& shard) {
   const std::lock_guard lock(shard.append_mutex);
-  shard.recent.set_unmerged_operations(std::exchange(shard.appended_operations, {}));
+  shard.recent.add_operations(std::exchange(shard.appended_operations, {}));
 }
 
 const Updates& KeyIndex::merge_recent_updates(Shard& shard) const {
@@ -74,11 +75,13 @@ const Updates& KeyIndex::merge_recent_updates(Shard& shard) const {
 
 void KeyIndex::merge_shard(Shard& shard) const {
   const std::lock_guard lock(shard.mutex);
+  if (&shard == &shards_.front() && !shard.recent.has_merged_updates())
+    return take_appended_operations(shard);
   merge_recent_updates(shard);
 }
 
 Result<std::optional<std::string>> KeyIndex::get(std::string_view key) const {
-  yield_if_low_priority();
+  yield_to_users();
   {
     Shard& shard = get_shard(key);
     const std::lock_guard lock(shard.mutex);
@@ -90,7 +93,7 @@ Result<std::optional<std::string>> KeyIndex::get(std::string_view key) const {
 }
 
 Result<std::vector<KeyValue>> KeyIndex::scan(KeyRange& range, size_t count) const {
-  yield_if_low_priority();
+  yield_to_users();
   Shard& shard = get_shard(range.begin);
   KeyRange page = range;  // Shrinks to what every layer has covered.
   Updates updates;
@@ -141,14 +144,22 @@ void KeyIndex::freeze_updates() {
 
 Result<> KeyIndex::write_frozen_updates() {
   std::map<uint64_t, std::vector<TableUpdate>> updates_by_prefix;
+  const auto add_update = [&](const TableUpdate& update) {
+    yield_to_users();
+    updates_by_prefix[get_prefix(update.key)].push_back(update);
+  };
+  std::vector<OperationRuns> used_runs;  // A reader that merges them drops the shard's references.
   for (Shard& shard : shards_) {
     std::unique_lock lock(shard.mutex);
+    if (!shard.frozen.has_merged_updates()) {
+      used_runs.push_back(shard.frozen.get_unmerged_runs());
+      lock.unlock();
+      std::ranges::for_each(coalesce_operations(used_runs.back()), add_update);
+      continue;
+    }
     const Updates& frozen = shard.frozen.get_updates();  // Constant from now on.
     lock.unlock();
-    for (const auto& [key, update] : frozen) {
-      yield_if_low_priority();
-      updates_by_prefix[get_prefix(key)].push_back({key, update.value});
-    }
+    for (const auto& [key, update] : frozen) add_update({key, update.value});
   }
   std::vector<TableUpdate> updates;
   for (const auto& [prefix, part] : updates_by_prefix)
@@ -156,7 +167,7 @@ Result<> KeyIndex::write_frozen_updates() {
   if (updates.empty()) return {};
   TRY(tables_.ingest(updates));
   for (Shard& shard : shards_) {
-    yield_if_low_priority();
+    yield_to_users();
     UpdateBuffer written;  // Destroyed outside the lock.
     const std::lock_guard lock(shard.mutex);
     std::swap(written, shard.frozen);

@@ -11,6 +11,9 @@ namespace cellfs::store {
 
 // The ordered map of a store: recent commits in memory, above the tables. Updates of one key
 // coalesce in memory until a checkpoint writes them as one table. Thread-safe.
+//
+// Prefix 0 is for keys that are written often and read only at the start. Its updates stay unsorted
+// until the checkpoint, so a later read may have to merge them all.
 class KeyIndex {
  public:
   explicit KeyIndex(TableSet& tables) : tables_(tables) {}
@@ -53,7 +56,7 @@ class KeyIndex {
   void merge_shard(Shard& shard) const;
 
   TableSet& tables_;
-  mutable std::array<Shard, 4093> shards_;
+  mutable std::array<Shard, 1 + 4093> shards_;  // Prefix 0 has the first to itself.
   mutable std::atomic<int64_t> recent_bytes_ = 0;
   ThreadPool merger_{"store-merge", 1};
 };

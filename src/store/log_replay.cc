@@ -111,7 +111,7 @@ Result<ReplayResult> replay_log(const StoreOptions& options, const pb::StoreChec
   LogReplay replay(checkpoint.position(), apply_operations);
   for (const SegmentUsage& segment : segments.list_segments()) {
     if (get_stream(segment.id) != Stream::kLog || segment.id < checkpoint.log_segment()) continue;
-    TRY_ASSIGN(const auto file, segments.open_file(segment.id));
+    TRY_ASSIGN(const auto file, segments.open_for_scan(segment.id));
     TRY(file->sync_data());  // The process may have died between a write and its sync.
     const uint64_t offset = segment.id == checkpoint.log_segment() ? checkpoint.log_offset() : 0;
     TRY(replay.replay_segment(FrameReader(file, checkpoint.frame_salt(), segment.id, offset)));

@@ -13,7 +13,7 @@ struct StoreOptions {
   // The budget of all caches: file data, decoded metadata and table blocks.
   size_t cache_bytes = 4 * kGiB;
   // Below this much free disk space, only changes that add no data are accepted. Default: an eighth
-  // of the disk, at most 1 GiB.
+  // of the disk, at most 1 GiB, which rises to 8 GiB between 1 and 8 TiB.
   std::optional<uint64_t> reserved_bytes;
   size_t segment_bytes = 64 * kMiB;
   Duration checkpoint_interval = 10s;
@@ -34,7 +34,7 @@ struct StoreIdentity {
 
 struct SpaceUsage {
   uint64_t capacity_bytes = 0;   // Of the file system.
-  uint64_t available_bytes = 0;  // Of the file system, less the reserve.
+  uint64_t available_bytes = 0;  // For new data, once the cleaner has freed what it can.
   uint64_t segment_bytes = 0;
   uint64_t live_bytes = 0;  // The part of segment_bytes that is referenced.
 };

@@ -66,11 +66,18 @@ Result<File> SegmentSet::create_file(SegmentId id) const {
 Result<std::shared_ptr<const File>> SegmentSet::open_file(SegmentId id) {
   if (auto file = open_files_.find(id)) return *std::move(file);
   TRY_ASSIGN(File opened_file, File::open(get_path(id), O_RDONLY));
+  // Readahead would spend much of the disk's time on blobs that nobody reads.
+  posix_fadvise(opened_file.get_descriptor(), 0, 0, POSIX_FADV_RANDOM);
   auto file = std::make_shared<const File>(std::move(opened_file));
   open_files_.insert(id, file, 0);
   // A descriptor of a segment that was removed meanwhile would keep its space allocated.
   if (access(file->get_path().c_str(), F_OK) != 0) open_files_.erase(id);
   return file;
+}
+
+Result<std::shared_ptr<const File>> SegmentSet::open_for_scan(SegmentId id) const {
+  TRY_ASSIGN(File file, File::open(get_path(id), O_RDONLY));
+  return std::make_shared<const File>(std::move(file));
 }
 
 Path SegmentSet::get_path(SegmentId id) const {
@@ -91,6 +98,12 @@ void SegmentSet::add_live_bytes(SegmentId id, int64_t byte_count) {
     segment->second.live_bytes += byte_count;
     total_live_bytes_ += byte_count;
   }
+}
+
+uint64_t SegmentSet::get_size(SegmentId id) const {
+  const std::lock_guard lock(mutex_);
+  const auto segment = segments_.find(id);
+  return segment == segments_.end() ? 0 : segment->second.size;
 }
 
 std::vector<SegmentUsage> SegmentSet::list_segments() const {

@@ -14,6 +14,8 @@ struct SegmentUsage {
   uint64_t size = 0;
   int64_t live_bytes = 0;
   bool is_pinned = false;
+
+  int64_t get_garbage_bytes() const { return static_cast<int64_t>(size) - live_bytes; }
 };
 
 // The segment files of a store, with their sizes, live bytes and pins. Thread-safe.
@@ -29,12 +31,14 @@ class SegmentSet {
 
   Result<File> create_file(SegmentId id) const;  // For direct, durable writes.
   Result<std::shared_ptr<const File>> open_file(SegmentId id);
+  Result<std::shared_ptr<const File>> open_for_scan(SegmentId id) const;  // With readahead.
   Path get_path(SegmentId id) const;
 
   // Both ignore a segment that was removed.
   void add_size(SegmentId id, uint64_t byte_count);
   void add_live_bytes(SegmentId id, int64_t byte_count);
 
+  uint64_t get_size(SegmentId id) const;            // 0 if it was removed.
   std::vector<SegmentUsage> list_segments() const;  // Ascending by ID.
   // These take no lock.
   uint64_t get_total_size() const { return total_size_; }

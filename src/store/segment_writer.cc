@@ -3,16 +3,17 @@
 #include "base/clock.h"
 #include "base/cpu_affinity.h"
 #include "base/limits.h"
+#include "base/poll_window.h"
 #include "base/saturation.h"
 #include "base/thread_pool.h"
 #include "base/thread_priority.h"
+#include "store/commit_polling.h"
 
 namespace cellfs::store {
 namespace {
 
 constexpr size_t kTargetFrameBytes = 4 * kMiB;
 constexpr size_t kMaxFreeFrameCount = 8;
-constexpr int64_t kBusyCommitCount = 8;
 // A sync costs as much CPU as several commits, so a saturated server syncs less often than it
 // could.
 constexpr Duration kFrameIntervalPerCommit = 250us;
@@ -48,6 +49,7 @@ AppendedBlob SegmentWriter::append_blob(const BlobOwner& owner, std::string_view
     has_work_.notify_one();
   }
   PendingFrame& frame = get_open_frame();
+  disk_space_.add_buffered_bytes(std::ssize(data));
   return {frame.builder.add_blob(owner, data, checksum), frame.pin, next_frame_.position};
 }
 
@@ -69,6 +71,11 @@ void SegmentWriter::request_flush() {
 }
 
 void SegmentWriter::wait_for_callbacks() { const std::lock_guard lock(completion_mutex_); }
+
+Duration SegmentWriter::get_write_wait() const {
+  const TimePoint now = Clock::now();
+  return now - std::min(now, write_start_time_.load());
+}
 
 void SegmentWriter::rotate_segment() {
   const std::lock_guard lock(mutex_);
@@ -106,11 +113,16 @@ void SegmentWriter::run() {
   set_thread_name(options_.thread_name);
   set_thread_priority(ThreadPriority::kHigh);
   Result<> status;
+  PollWindow poll_window;
   bool needs_confirmation = false;
   while (std::unique_ptr<PendingFrame> frame = wait_for_frame(needs_confirmation)) {
     const TimePoint start_time = Clock::now();
     const int64_t commit_count = std::ssize(frame->commits);
+    write_start_time_ = start_time;
     if (status) status = write_frame(frame->builder);
+    disk_space_.add_buffered_bytes(-static_cast<int64_t>(frame->builder.get_blob_bytes()));
+    if (status) status = file_->sync_data();
+    write_start_time_ = TimePoint::max();
     std::unique_lock completion_lock(completion_mutex_);
     options_.on_frame_done(frame->builder, status);
     Result<uint64_t> position = frame->builder.get_address().position;
@@ -120,14 +132,19 @@ void SegmentWriter::run() {
     needs_confirmation = !frame->builder.get_operations().empty();
     frame->commits.clear();
     frame->pin.reset();
-    if (commit_count >= kBusyCommitCount) rotate_thread_cpu();
+    leave_busy_cpu(Clock::now());
     if (is_process_saturated(Clock::now())) {
       const Duration interval = std::min(commit_count * kFrameIntervalPerCommit, kMaxFrameInterval);
       std::this_thread::sleep_for(start_time + interval - Clock::now());
     }
 
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     if (free_frames_.size() < kMaxFreeFrameCount) free_frames_.push_back(std::move(frame));
+    if (commit_count != 1 || !closed_frames_.empty()) continue;
+    lock.unlock();
+    poll_window.extend_until(commit_poll_end_time);
+    while (!is_flush_requested_ && poll_window.continue_polling(Clock::now())) {
+    }
   }
 }
 
@@ -138,8 +155,6 @@ std::unique_ptr<SegmentWriter::PendingFrame> SegmentWriter::wait_for_frame(
   const auto is_ready = [this] {
     return is_flush_requested_ || !closed_frames_.empty() || is_stopping_;
   };
-  while (!is_flush_requested_ && poll_window_.continue_polling(Clock::now())) {
-  }
   std::unique_lock lock(mutex_);
   if (needs_confirmation && !has_work_.wait_for(lock, kConfirmationDelay, is_ready)) {
     get_open_frame();
@@ -167,9 +182,10 @@ Result<> SegmentWriter::write_frame(FrameBuilder& builder) {
     const bool is_small_commit =
         bytes.size() <= kMaxSmallFrameBytes && !builder.get_operations().empty();
     if (is_small_commit) end += write_zeros(end);
+    disk_space_.record_file_growth(end - file_size_);
     segments_.add_size(file_segment_, end - std::exchange(file_size_, end));
   }
-  return file_->sync_data();
+  return {};
 }
 
 // The sync of a frame that extends its file also writes the file system's metadata, which adds to
@@ -177,7 +193,7 @@ Result<> SegmentWriter::write_frame(FrameBuilder& builder) {
 size_t SegmentWriter::write_zeros(uint64_t offset) {
   static const AlignedBuffer zeros(kZeroFillBytes, '\0');
   const bool fits =
-      offset + zeros.size() <= options_.segment_bytes && disk_space_.get_available_bytes() > 0;
+      offset + zeros.size() <= options_.segment_bytes && disk_space_.check_space(SpaceUse::kData);
   return fits && file_->write_at(offset, zeros) ? zeros.size() : 0;
 }
 

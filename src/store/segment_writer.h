@@ -5,7 +5,6 @@
 #include <functional>
 #include <thread>
 
-#include "base/poll_window.h"
 #include "store/disk_space.h"
 #include "store/frame.h"
 #include "store/segment_set.h"
@@ -49,8 +48,8 @@ class SegmentWriter {
   // Blocks until the callbacks of every frame that was passed to on_frame_done have run.
   void wait_for_callbacks();
 
-  // After each commit until `time`, the thread polls for the next one.
-  void poll_until(TimePoint time) { poll_window_.extend_until(time); }
+  // For how long the current frame has been waiting for the disk. Zero if there is none.
+  Duration get_write_wait() const;
 
  private:
   struct PendingCommit {
@@ -89,7 +88,7 @@ class SegmentWriter {
   std::vector<std::unique_ptr<PendingFrame>> free_frames_;
   std::atomic<bool> is_flush_requested_ = false;
   std::atomic<bool> is_stopping_ = false;
-  PollWindow poll_window_;
+  std::atomic<TimePoint> write_start_time_ = TimePoint::max();
 
   // Used only by thread_.
   std::optional<File> file_;

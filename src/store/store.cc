@@ -2,12 +2,20 @@
 #include "store/store.h"
 
 #include <future>
+#include <thread>
 
+#include "base/busy_error.h"
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/periodic_thread.h"
+#include "store/background_work.h"
 
 namespace cellfs::store {
+namespace {
+
+constexpr auto kAdmissionRetryDelay = 10ms;
+
+}  // namespace
 
 Result<std::unique_ptr<Store>> Store::open(const StoreOptions& options) {
   TRY(make_directories(options.directory));
@@ -24,8 +32,8 @@ Result<std::unique_ptr<Store>> Store::open(const StoreOptions& options) {
 Store::Store(const StoreOptions& options, File lock_file)
     : options_(options),
       lock_file_(std::move(lock_file)),
-      disk_space_(options.directory, options.reserved_bytes),
       segments_(options.directory / "segments"),
+      disk_space_(options, segments_),
       blob_reader_(segments_, options.get_blob_cache_bytes()) {}
 
 Store::~Store() {
@@ -41,7 +49,7 @@ Store::~Store() {
 void Store::start_threads() {
   // On a small disk, the reserve must still hold the live blobs of a segment that is being cleaned.
   const size_t segment_bytes =
-      std::min(options_.segment_bytes, disk_space_.get_capacity_bytes() / 32);
+      std::min(options_.segment_bytes, get_space_usage().capacity_bytes / 64);
   const auto start_writer = [&](const char* name, FrameAddress first_frame, auto handler) {
     return std::make_unique<SegmentWriter>(
         segments_, disk_space_,
@@ -59,19 +67,21 @@ void Store::start_threads() {
 BlobPointer Store::append_blob(Batch& batch, Stream stream, const BlobOwner& owner,
                                std::string_view data, uint64_t checksum) {
   SegmentWriter& writer = stream == Stream::kLog ? *log_writer_ : *bulk_writer_;
+  record_background_write(std::ssize(data));
   AppendedBlob blob = writer.append_blob(owner, data, checksum);
-  disk_space_.consume(data.size());
   if (batch.pins_.empty() || batch.pins_.back() != blob.pin)
     batch.pins_.push_back(std::move(blob.pin));
   if (stream == Stream::kBulk) {
     batch.bulk_position_ = blob.position;
   } else {
+    batch.log_blob_bytes_ += data.size();
     blob_reader_.add_to_cache(blob.pointer, data);
   }
   return blob.pointer;
 }
 
 void Store::commit(Batch batch, uint64_t ordering_key, CommitCallback callback) {
+  record_background_write(std::ssize(batch.get_operations()));
   if (batch.bulk_position_ != 0) bulk_writer_->request_flush();
   WaitingCommit commit{std::move(batch), std::move(callback)};
   const std::lock_guard lock(waiting_mutex_);
@@ -163,23 +173,32 @@ Result<> Store::check_health() const {
   return health_;
 }
 
-Result<> Store::check_free_space() const {
-  if (disk_space_.get_available_bytes() > 0) return {};
-  return make_error(ErrorCode::kNoSpace, "the disk of partition {} is full",
-                    options_.directory.string());
+Result<> Store::check_log_admission(AccountId account) const {
+  if (throttle_.is_admitted(account, std::max(get_checkpoint_lag(), compaction_lag_.load())))
+    return {};
+  return make_busy_error(
+      kAdmissionRetryDelay,
+      fmt::format("partition {} is waiting for a checkpoint", options_.directory.string()));
+}
+
+void Store::wait_for_log_admission(AccountId account) const {
+  yield_to_users();
+  while (!has_failed_ && !are_checkpoints_failing_ && !check_log_admission(account))
+    std::this_thread::sleep_for(kAdmissionRetryDelay);
+}
+
+Result<> Store::wait_for_space(SpaceUse use) const {
+  while (true) {
+    TRY(check_health());
+    Result<> space = disk_space_.check_space(use);
+    if (space || space.error().code != ErrorCode::kBusy) return space;
+    std::this_thread::sleep_for(kAdmissionRetryDelay);
+  }
 }
 
 StoreIdentity Store::get_identity() const {
   const std::lock_guard lock(status_mutex_);
   return identity_;
-}
-
-SpaceUsage Store::get_space_usage() const {
-  return {
-      .capacity_bytes = disk_space_.get_capacity_bytes(),
-      .available_bytes = disk_space_.get_available_bytes(),
-      .segment_bytes = segments_.get_total_size(),
-      .live_bytes = static_cast<uint64_t>(std::max<int64_t>(segments_.get_total_live_bytes(), 0))};
 }
 
 void Store::collect_status(pb::ServerStatus& status) const {
@@ -195,13 +214,26 @@ void Store::collect_status(pb::ServerStatus& status) const {
   add("cellfs_partition_replay_bytes", replay_bytes_);
   add("cellfs_partition_data_cache_bytes", blob_reader_.get_cached_bytes());
   add("cellfs_partition_checksum_failures_total", blob_reader_.get_checksum_failure_count());
+  const DiskQueue::Statistics queue = disk_queue_.get_statistics();
+  add("cellfs_queue_waiting_calls", queue.waiting_count);
+  add("cellfs_queue_refusals_total", queue.refusal_count);
+  add("cellfs_queue_paced_read_bytes_per_second", queue.paced_read_bytes_per_second);
+  add("cellfs_queue_paced_write_bytes_per_second", queue.paced_write_bytes_per_second);
   add("cellfs_partition_failed", has_failed_ ? 1 : 0);
   if (const Result<> health = check_health(); !health) {
     add_problem(status, health.error().message,
                 "check the disk, then run `cellfs server restart`, or `cellfs partition retire` if "
                 "the disk is dead");
   }
-  if (const Result<> space = check_free_space(); !space) {
+  constexpr Duration kMaxHealthyWriteWait = 10s;
+  if (const Duration wait = get_write_wait(); wait > kMaxHealthyWriteWait) {
+    add_problem(status,
+                fmt::format("partition {} has been waiting for one write for {} s",
+                            options_.directory.string(), wait / 1s),
+                "check the disk, or run `cellfs partition retire --force` if it is dead");
+  }
+  if (const Result<> space = disk_space_.check_space(SpaceUse::kData);
+      !space && space.error().code == ErrorCode::kNoSpace) {
     add_problem(status, space.error().message,
                 "remove files or snapshots, or run `cellfs volume move`");
   }
@@ -225,7 +257,7 @@ Result<> Store::close_segments() {
 }
 
 Result<SegmentContents> Store::list_blobs(SegmentId segment) {
-  TRY_ASSIGN(const auto file, segments_.open_file(segment));
+  TRY_ASSIGN(const auto file, segments_.open_for_scan(segment));
   FrameReader reader(file, frame_salt_, segment, 0);
   SegmentContents contents;
   while (true) {
@@ -241,8 +273,7 @@ Result<> Store::remove_segment(SegmentId segment) {
   TRY(check_health());  // A commit whose sync failed may yet be replayed, with its references.
   // Readers use a released blob until the callback of its commit has published the replacement.
   log_writer_->wait_for_callbacks();
-  TRY(segments_.remove_segment(segment));
-  return disk_space_.refresh();
+  return disk_space_.remove_segment(segment);
 }
 
 }  // namespace cellfs::store

@@ -6,12 +6,15 @@
 // caller's cleaner copies the live ones and removes the segment.
 #pragma once
 
+#include <algorithm>
 #include <unordered_map>
 
 #include "proto/control.pb.h"
 #include "proto/store.pb.h"
 #include "store/blob_reader.h"
+#include "store/disk_queue.h"
 #include "store/key_index.h"
+#include "store/log_throttle.h"
 #include "store/options.h"
 #include "store/segment_writer.h"
 
@@ -39,23 +42,37 @@ class Store {
 
   // These take no lock that a commit or a read holds.
   Result<> check_health() const;
-  Result<> check_free_space() const;
+  // For how long the oldest write of a commit has been waiting for the disk.
+  Duration get_write_wait() const {
+    return std::max(log_writer_->get_write_wait(), bulk_writer_->get_write_wait());
+  }
+  DiskQueue& get_disk_queue() { return disk_queue_; }
+  DiskSpace& get_disk_space() { return disk_space_; }
+  // kBusy while checkpoints or compactions lag and `account` has logged more than its share.
+  Result<> check_log_admission(AccountId account) const;
+  void charge_account(AccountId account, const Batch& batch) {
+    throttle_.charge_account(account, batch.get_logged_bytes());
+  }
   StoreIdentity get_identity() const;
   uint64_t get_durable_position() const { return durable_position_; }
-  SpaceUsage get_space_usage() const;
+  SpaceUsage get_space_usage() const { return disk_space_.get_usage(); }
   // Adopts options.cache_bytes.
   void resize_caches(const StoreOptions& options) {
     blob_reader_.set_cache_bytes(options.get_blob_cache_bytes());
     tables_->set_cache_bytes(options.get_table_cache_bytes());
   }
   void collect_status(pb::ServerStatus& status) const;
-  void poll_until(TimePoint time) { log_writer_->poll_until(time); }
 
   // The rest block.
 
   const KeyIndex& get_index() const { return *index_; }
   BlobReader& get_blob_reader() { return blob_reader_; }
   Result<> commit_and_wait(Batch batch);
+  // Also returns if checkpoints fail, because the caller may be what frees the space for them.
+  // Background work calls it before each commit.
+  void wait_for_log_admission(AccountId account) const;
+  // Waits for the cleaner instead of failing with kBusy.
+  Result<> wait_for_space(SpaceUse use) const;
   Result<> raise_incarnation(uint64_t incarnation);
   Result<> write_checkpoint();
   // After opening, the caller marks what a salvage has damaged, and then acknowledges the report.
@@ -93,13 +110,16 @@ class Store {
   void freeze_checkpoint();
   void run_periodic_work();
   Result<> maintain_tables();
+  double get_checkpoint_lag() const;  // See LogThrottle.
   bool is_checkpoint_due() const;
   Result<> set_identity(const StoreIdentity& identity);
 
   const StoreOptions options_;
   const File lock_file_;
-  DiskSpace disk_space_;
+  DiskQueue disk_queue_;
   SegmentSet segments_;
+  DiskSpace disk_space_;
+  LogThrottle throttle_;
   BlobReader blob_reader_;
   std::unique_ptr<TableSet> tables_;
   std::unique_ptr<KeyIndex> index_;
@@ -119,6 +139,8 @@ class Store {
   pb::StoreCheckpoint checkpoint_;
   bool is_checkpoint_frozen_ = false;  // checkpoint_ is not yet written.
   TimePoint checkpoint_time_;
+  std::atomic<bool> are_checkpoints_failing_ = false;
+  std::atomic<double> compaction_lag_ = 0;
   std::atomic<SegmentId> first_replayed_segment_ = 0;
 
   std::mutex waiting_mutex_;

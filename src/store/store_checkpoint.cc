@@ -1,7 +1,8 @@
 // Recovery and checkpoints of a Store.
+#include <algorithm>
 #include "base/log.h"
 #include "base/random.h"
-#include "base/thread_priority.h"
+#include "store/background_work.h"
 #include "store/checkpoint_file.h"
 #include "store/log_replay.h"
 #include "store/store.h"
@@ -33,7 +34,7 @@ Result<> Store::load_checkpoint() {
     segments_.add_live_bytes(segment, live_bytes);
   }
   TRY_ASSIGN(tables_, TableSet::open(options_.directory, options_.get_table_cache_bytes(),
-                                     checkpoint_.table_generation()));
+                                     checkpoint_.table_generation(), &disk_queue_));
   index_ = std::make_unique<KeyIndex>(*tables_);
   return {};
 }
@@ -83,6 +84,7 @@ void Store::freeze_checkpoint() {
   std::unique_lock lock(apply_mutex_);
   index_->freeze_updates();
   replay_bytes_ = 0;
+  throttle_.reset_accounts();
   checkpoint_.set_position(log_end_.position);
   checkpoint_.set_log_segment(log_end_.segment);
   checkpoint_.set_log_offset(log_end_.offset);
@@ -129,16 +131,26 @@ Result<> Store::maintain_tables() {
   return write_checkpoint();
 }
 
+double Store::get_checkpoint_lag() const {
+  // The table and its mirror must fit on the disk, also at the maximum lag.
+  const uint64_t max_recent_bytes =
+      std::clamp<uint64_t>(disk_space_.get_writable_bytes() / 32, kMiB, kMaxRecentBytes);
+  return std::max(
+      static_cast<double>(replay_bytes_) / kMaxReplayBytes,
+      static_cast<double>(index_->get_recent_bytes()) / static_cast<double>(max_recent_bytes));
+}
+
 bool Store::is_checkpoint_due() const {
-  return is_checkpoint_frozen_ || replay_bytes_ > kMaxReplayBytes ||
-         index_->get_recent_bytes() > kMaxRecentBytes ||
+  return is_checkpoint_frozen_ || get_checkpoint_lag() > 1 ||
          (replay_bytes_ > 0 && Clock::now() - checkpoint_time_ > options_.checkpoint_interval);
 }
 
 void Store::run_periodic_work() {
-  set_thread_priority(ThreadPriority::kDeferrable);
+  set_background_account(&disk_queue_, sched::kUrgentAccount);
   Result<> result = disk_space_.refresh();
   if (result) result = maintain_tables();
+  are_checkpoints_failing_ = !result;
+  compaction_lag_ = LogThrottle::compute_compaction_lag(tables_->count_uncompacted_tables());
   if (result) return;
   if (result.error().code == ErrorCode::kNoSpace) {
     disk_space_.release_ballast();

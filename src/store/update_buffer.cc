@@ -9,20 +9,21 @@ constexpr int64_t kUpdateOverheadBytes = 128;
 
 }  // namespace
 
-void UpdateBuffer::set_unmerged_operations(std::string operations) {
-  CHECK(unmerged_operations_.empty());
-  unmerged_operations_ = std::move(operations);
+void UpdateBuffer::add_operations(std::string operations) {
+  if (!operations.empty())
+    unmerged_runs_.push_back(std::make_shared<const std::string>(std::move(operations)));
 }
 
 const Updates& UpdateBuffer::get_updates() {
-  if (!unmerged_operations_.empty()) merge_operations();
+  if (!unmerged_runs_.empty()) merge_operations();
   return updates_;
 }
 
 void UpdateBuffer::merge_operations() {
-  const std::string operations = std::exchange(unmerged_operations_, {});
-  unreported_bytes_ -= std::ssize(operations);
-  for (std::string_view rest = operations; !rest.empty();) merge_operation(take_operation(rest));
+  for (const auto& run : std::exchange(unmerged_runs_, {})) {
+    unreported_bytes_ -= std::ssize(*run);
+    for (std::string_view rest = *run; !rest.empty();) merge_operation(take_operation(rest));
+  }
 }
 
 void UpdateBuffer::merge_operation(const Operation& operation) {

@@ -8,7 +8,7 @@
 namespace cellfs::stream {
 namespace {
 
-// docs/formats/stream.md describes the layout.
+// docs/internals/formats/stream.md describes the layout.
 constexpr std::string_view kMagic = "CELLSTRM";
 constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kPreambleBytes = 12;
@@ -98,6 +98,7 @@ void Encoder::add_trailer() {
 }
 
 Result<Chunk> encode_next_chunk(RecordSource& source, Encoder& encoder) {
+  encoder.reserve_bytes(2 * kMiB);  // Growing would copy the chunk once more.
   while (encoder.get_buffered_size() < kMiB) {
     TRY_ASSIGN(const auto record, source.read_record());
     if (!record) {

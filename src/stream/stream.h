@@ -33,6 +33,7 @@ class Encoder {
   void add_record(const pb::StreamRecord& record);
   void add_trailer();
 
+  void reserve_bytes(size_t size) { buffer_.reserve(size); }
   size_t get_buffered_size() const { return buffer_.size(); }
   std::string take_bytes() { return std::exchange(buffer_, {}); }
 

@@ -10,7 +10,7 @@
 #include <list>
 #include <thread>
 
-#include "rpc/socket.h"
+#include "runtime/socket.h"
 
 namespace cellfs::supervisor {
 namespace {
@@ -84,7 +84,7 @@ class BeastServer : public HttpServer {
 }  // namespace
 
 Result<std::unique_ptr<HttpServer>> HttpServer::start(const std::string& address, Handler handler) {
-  TRY_ASSIGN(FileDescriptor listener, rpc::open_listener(address));
+  TRY_ASSIGN(FileDescriptor listener, open_listener(address));
   return std::make_unique<BeastServer>(std::move(listener), std::move(handler));
 }
 

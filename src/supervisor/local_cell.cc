@@ -61,6 +61,11 @@ Result<Inventory> make_inventory(const LocalCellOptions& options) {
         node.sections["supervisor"] +=
             fmt::format("server_cpus = [{}]", fmt::join(cpus->second, ", "));
       }
+      if (const auto entry = options.options_by_node.find(node.name);
+          entry != options.options_by_node.end()) {
+        if (!entry->second.host.empty()) node.host = entry->second.host;
+        node.sections[kind + "_server"] += "\n" + entry->second.server_settings;
+      }
       TRY_ASSIGN(node.port, find_free_ports(host, next_port));
       next_port = node.port + kPortsPerNode;
       inventory.nodes.push_back(std::move(node));
@@ -85,17 +90,10 @@ std::optional<pid_t> get_supervisor_pid(const NodeConfig& node) {
   return file && file->is_locked() ? read_pid(file->get_path()) : std::nullopt;
 }
 
-Result<> start_supervisor(const NodeConfig& node, bool stops_with_caller) {
-  const Path directory = get_node_directory(node);
-  const Path log_path = directory / "log" / "supervisor.log";
-  TRY(make_directories(log_path.parent_path()));
-  TRY(Process::start(
-      {.arguments = {get_program_path("cellfs-supervisor"), "--config", directory / "node.toml",
-                     "--owner-pid", std::to_string(stops_with_caller ? getpid() : 0)},
-       .output_file = log_path,
-       .error_file = log_path,
-       .starts_session = true}));
-  return {};
+// A local cell has no mount points, so an empty directory is a new disk.
+Result<> format_empty_disks(const NodeConfig& node) {
+  TRY_ASSIGN(const Config config, load_config(get_node_directory(node) / "node.toml"));
+  return initialize_partitions(config);
 }
 
 Task<> update_status(NodeCaller& caller, const NodeConfig& node, LocalNodeStatus& status) {
@@ -120,6 +118,7 @@ Result<LocalCell> LocalCell::create(const Path& directory, const LocalCellOption
   TRY(write_cell_files(inventory, directory));
   TRY_ASSIGN(LocalCell cell, open(directory));
   cell.is_new_ = true;
+  cell.options_by_node_ = options.options_by_node;
   cell.stops_with_creator_ = options.stops_with_creator;
   for (const NodeConfig& node : cell.nodes_) {
     TRY(make_directories(get_node_directory(node) / "data"));
@@ -147,7 +146,8 @@ Result<> LocalCell::start_all(Duration timeout) const {
   NodeCaller caller(std::move(credentials), timeout);
   // Location servers come last in nodes_. They start first, so that file servers find them.
   for (const NodeConfig& node : nodes_ | std::views::reverse) {
-    if (!get_supervisor_pid(node)) TRY(start_supervisor(node, stops_with_creator_));
+    if (!is_new_) TRY(format_empty_disks(node));
+    if (!get_supervisor_pid(node)) TRY(start_supervisor(node));
   }
   for (const NodeConfig& node : nodes_) {
     TRY(caller.run_task(caller.control_server(node, pb::SERVER_ACTION_START)));
@@ -164,8 +164,7 @@ Result<> LocalCell::stop_all() const {
     if (!pid) continue;
     if (Result<Process> process = Process::open(*pid)) supervisors.push_back(*std::move(process));
   }
-  for (const Process& process : supervisors) process.send_signal(SIGTERM);
-  for (const Process& process : supervisors) process.send_signal(SIGCONT);
+  for (const Process& process : supervisors) terminate_process(process);
   for (Process& process : supervisors) {
     if (process.wait_for_exit(60s)) continue;
     return make_error(ErrorCode::kOutcomeUnknown, "supervisor {} did not stop", process.get_pid());
@@ -175,7 +174,8 @@ Result<> LocalCell::stop_all() const {
 
 Result<> LocalCell::start_node(const std::string& name, Duration timeout) const {
   TRY_ASSIGN(const NodeConfig* node, find_node(name));
-  if (!get_supervisor_pid(*node)) TRY(start_supervisor(*node, stops_with_creator_));
+  TRY(format_empty_disks(*node));
+  if (!get_supervisor_pid(*node)) TRY(start_supervisor(*node));
   return control_server(*node, pb::SERVER_ACTION_START, timeout);
 }
 
@@ -235,6 +235,22 @@ Result<const NodeConfig*> LocalCell::find_node(const std::string& name) const {
   if (node != nodes_.end()) return &*node;
   return make_error(ErrorCode::kNotFound, "the cell in {} has no node '{}'", directory_.string(),
                     name);
+}
+
+Result<> LocalCell::start_supervisor(const NodeConfig& node) const {
+  const Path directory = get_node_directory(node);
+  const Path log_path = directory / "log" / "supervisor.log";
+  TRY(make_directories(log_path.parent_path()));
+  std::vector<std::string> arguments;
+  if (options_by_node_.contains(node.name)) arguments = options_by_node_.at(node.name).launcher;
+  arguments.insert(arguments.end(),
+                   {get_program_path("cellfs-supervisor"), "--config", directory / "node.toml",
+                    "--owner-pid", std::to_string(stops_with_creator_ ? getpid() : 0)});
+  TRY(Process::start({.arguments = std::move(arguments),
+                      .output_file = log_path,
+                      .error_file = log_path,
+                      .starts_session = true}));
+  return {};
 }
 
 Result<> LocalCell::control_server(const NodeConfig& node, pb::ServerAction action,

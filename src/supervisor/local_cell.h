@@ -12,6 +12,12 @@
 
 namespace cellfs::supervisor {
 
+struct LocalNodeOptions {
+  std::string host;                   // An address whose ports are all free. Empty: loopback.
+  std::vector<std::string> launcher;  // A command prefix that executes the supervisor.
+  std::string server_settings;        // TOML lines for the section of its server.
+};
+
 struct LocalCellOptions {
   size_t file_server_count = 4;
   size_t location_server_count = 5;
@@ -19,6 +25,7 @@ struct LocalCellOptions {
   std::string file_server_settings;
   // The CPUs that a node's server runs on, by node name. Other nodes inherit the caller's.
   std::map<std::string, std::vector<int>> cpus_by_node;
+  std::map<std::string, LocalNodeOptions> options_by_node;
   // Every server is killed when the creating process exits.
   bool stops_with_creator = false;
 };
@@ -70,6 +77,7 @@ class LocalCell {
       : directory_(std::move(directory)), cell_(std::move(cell)), nodes_(std::move(nodes)) {}
 
   Result<const NodeConfig*> find_node(const std::string& name) const;
+  Result<> start_supervisor(const NodeConfig& node) const;
   Result<> control_server(const NodeConfig& node, pb::ServerAction action, Duration timeout) const;
 
   Path directory_;
@@ -77,6 +85,7 @@ class LocalCell {
   std::vector<NodeConfig> nodes_;
   bool is_new_ = false;
   bool stops_with_creator_ = false;
+  std::map<std::string, LocalNodeOptions> options_by_node_;
 };
 
 }  // namespace cellfs::supervisor

@@ -1,5 +1,6 @@
 #include "supervisor/nightly_runner.h"
 
+#include <csignal>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -13,6 +14,7 @@ namespace {
 // volumes that are done.
 constexpr int kMaxAttemptCount = 13;
 constexpr int kMaxListedVolumeCount = 5;
+constexpr char kHeartbeatFile[] = "nightly-heartbeat";
 
 std::optional<pb::NightlyReport> read_report(const Path& path) try {
   const auto json = nlohmann::json::parse(read_file(path).value_or(""));
@@ -25,6 +27,8 @@ std::optional<pb::NightlyReport> read_report(const Path& path) try {
   report.set_bytes_written(backup.at("bytes_written"));
   report.set_failed_count(backup.at("failures").size() + check.at("failures").size());
   report.set_repository_problem_count(json.at("repository_problems").size());
+  if (report.repository_problem_count() > 0)
+    report.set_first_repository_problem(json.at("repository_problems").at(0).get<std::string>());
   const std::set<std::string> repaired_names = check.at("repaired");
   for (const std::string& name : check.at("damaged").get<std::vector<std::string>>()) {
     if (repaired_names.contains(name)) continue;
@@ -38,15 +42,16 @@ std::optional<pb::NightlyReport> read_report(const Path& path) try {
 
 }  // namespace
 
-NightlyRunner::NightlyRunner(rpc::EventLoop& loop, const Config& config, NightlyConfig nightly,
+NightlyRunner::NightlyRunner(EventLoop& loop, const Config& config, NightlyConfig nightly,
                              Path log_path)
     : nightly_(std::move(nightly)),
-      process_options_{
-          .arguments = {get_program_path("cellfs"), "nightly", "run", "--config",
-                        config.root.get_file_path(), "--token-file", config.node.token_file},
-          .output_file = log_path,
-          .error_file = log_path,
-          .dies_with_parent = true},
+      heartbeat_path_(config.node.runtime_directory / kHeartbeatFile),
+      process_options_{.arguments = {get_program_path("cellfs"), "nightly", "run", "--config",
+                                     config.root.get_file_path(), "--token-file",
+                                     config.node.token_file, "--heartbeat-file", heartbeat_path_},
+                       .output_file = log_path,
+                       .error_file = log_path,
+                       .dies_with_parent = true},
       last_night_(read_file(nightly_.repository / kLastNightFile).value_or("")),
       timer_(loop) {
   timer_.start_at(Clock::now(), [this] { advance_state(); });
@@ -64,6 +69,10 @@ pb::NightlyStatus NightlyRunner::get_status() {
   if (report_) *status.mutable_report() = *report_;
   status.set_is_running(process_.has_value());
   status.set_has_aborted(!process_ && status.report().end_time_s() < start_time_s_);
+  if (process_) {
+    status.set_pid(process_->get_pid());
+    status.set_silence_s((Clock::now() - heartbeat_time_) / 1s);
+  }
   status.set_report_path(report_path);
   status.set_log_path(process_options_.error_file);
   return status;
@@ -72,6 +81,7 @@ pb::NightlyStatus NightlyRunner::get_status() {
 void NightlyRunner::advance_state() {
   Result<> result;
   if (process_) {
+    check_heartbeat();
     if (const auto exit_status = process_->wait_for_exit(0s)) result = handle_exit(*exit_status);
   } else if (is_night_due(nightly_.time_of_day, last_night_, get_wall_time_ns()) &&
              Clock::now() >= next_attempt_time_) {
@@ -84,10 +94,19 @@ void NightlyRunner::advance_state() {
   timer_.start_at(Clock::now() + 500ms, [this] { advance_state(); });
 }
 
+void NightlyRunner::check_heartbeat() {
+  std::error_code error;
+  const auto write_time = std::filesystem::last_write_time(heartbeat_path_, error);
+  if (std::exchange(heartbeat_write_time_, write_time) != write_time)
+    heartbeat_time_ = Clock::now();
+  if (Clock::now() - heartbeat_time_ > nightly_.hang_timeout) process_->send_signal(SIGKILL);
+}
+
 Result<> NightlyRunner::start_run(const std::string& night) {
   if (std::exchange(running_night_, night) != night) failure_count_ = 0;
   log_info("starting the nightly run of {}", night);
   start_time_s_ = Duration(get_wall_time_ns()) / 1s;
+  heartbeat_time_ = Clock::now();
   TRY_ASSIGN(process_, Process::start(process_options_));
   return rotate_log(process_options_.error_file);
 }

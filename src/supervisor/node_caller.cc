@@ -1,6 +1,6 @@
 #include "supervisor/node_caller.h"
 
-#include "client/location_client.h"
+#include "location_client/location_client.h"
 
 namespace cellfs::supervisor {
 namespace {

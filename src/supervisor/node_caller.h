@@ -2,7 +2,7 @@
 
 #include "proto/control.pb.h"
 #include "proto/supervisor.pb.h"
-#include "rpc/channel.h"
+#include "rpc/client/channel.h"
 
 namespace cellfs::supervisor {
 
@@ -31,7 +31,7 @@ class NodeCaller {
  private:
   Task<Result<>> check_new_cell(const CellConfig& cell, size_t node_count);
 
-  rpc::EventLoop loop_;
+  EventLoop loop_;
   rpc::Credentials credentials_;
   TimePoint deadline_;
 };

@@ -12,6 +12,7 @@ namespace {
 
 // A day, plus slack for a run that takes longer than the one before.
 constexpr Duration kMaxReportAge = 30h;
+constexpr Duration kMaxNightlySilence = 15s;
 
 void add_process_problem(pb::ServerStatus& node, const pb::SupervisorStatus& supervisor) {
   const auto format_remedy = [](std::string_view verb) {
@@ -67,6 +68,12 @@ void add_nightly_problems(pb::ServerStatus& node, const pb::NightlyStatus& night
   if (nightly.has_aborted()) {
     add_problem(node, "the last nightly run ended early", log_remedy);
   }
+  if (nightly.silence_s() * 1s > kMaxNightlySilence) {
+    add_problem(node,
+                fmt::format("the nightly run has made no progress for {} s", nightly.silence_s()),
+                fmt::format("check the repository's disk; `kill -KILL {}` on NODE restarts the run",
+                            nightly.pid()));
+  }
   if (report_age > kMaxReportAge && (nightly.has_report() || !nightly.is_running())) {
     add_problem(node, fmt::format("no nightly run has finished for {} hours", kMaxReportAge / 1h),
                 log_remedy);
@@ -83,10 +90,10 @@ void add_nightly_problems(pb::ServerStatus& node, const pb::NightlyStatus& night
                             nightly.report_path()));
   }
   if (report.repository_problem_count() > 0) {
-    add_problem(
-        node,
-        fmt::format("problems in the backup repository: {}", report.repository_problem_count()),
-        "check its disk, then run `cellfs backup verify` and `cellfs backup run`");
+    add_problem(node,
+                fmt::format("problems in the backup repository: {}; the first: {}",
+                            report.repository_problem_count(), report.first_repository_problem()),
+                "check its disk, then run `cellfs backup verify` and `cellfs backup run`");
   }
 }
 

@@ -15,7 +15,13 @@ constexpr int kStartFailureStatus = 127;
 
 }  // namespace
 
-SupervisedServer::SupervisedServer(rpc::EventLoop& loop, const NodeConfig& node,
+void terminate_process(const Process& process) {
+  // A later SIGCONT could discard the stop that a tracer, such as LeakSanitizer, waits for at exit.
+  process.send_signal(SIGCONT);
+  process.send_signal(SIGTERM);
+}
+
+SupervisedServer::SupervisedServer(EventLoop& loop, const NodeConfig& node,
                                    rpc::Credentials credentials, ProcessOptions process_options,
                                    RestartLimits limits)
     : loop_(loop),
@@ -46,7 +52,7 @@ void SupervisedServer::handle_control(rpc::Call call, const pb::ControlServer::R
   advance_state();
 }
 
-void SupervisedServer::shut_down(bool is_forced, rpc::Callback on_stopped) {
+void SupervisedServer::shut_down(bool is_forced, Callback on_stopped) {
   on_stopped_ = std::move(on_stopped);
   policy_.request_action(pb::SERVER_ACTION_STOP, is_forced, Clock::now());
   advance_state();
@@ -74,8 +80,7 @@ void SupervisedServer::advance_state() {
       }
       break;
     case RestartPolicy::Action::kTerminate:
-      process_->send_signal(SIGTERM);
-      process_->send_signal(SIGCONT);  // A stopped process handles no other signal.
+      terminate_process(*process_);
       break;
     case RestartPolicy::Action::kKill:
       process_->send_signal(SIGKILL);

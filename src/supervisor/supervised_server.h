@@ -3,8 +3,8 @@
 #include <vector>
 
 #include "base/process.h"
-#include "rpc/channel.h"
-#include "rpc/server.h"
+#include "rpc/client/channel.h"
+#include "rpc/server/server.h"
 #include "supervisor/load_window.h"
 #include "supervisor/restart_policy.h"
 
@@ -14,15 +14,18 @@ namespace cellfs::supervisor {
 inline constexpr char kServerPidFile[] = "server.pid";
 inline constexpr char kSupervisorPidFile[] = "supervisor.pid";  // Locked while it runs.
 
+// Sends SIGTERM, and resumes a stopped process so that it handles the signal.
+void terminate_process(const Process& process);
+
 // Runs one server as its RestartPolicy directs. Used only on its loop's thread.
 class SupervisedServer {
  public:
-  SupervisedServer(rpc::EventLoop& loop, const NodeConfig& node, rpc::Credentials credentials,
+  SupervisedServer(EventLoop& loop, const NodeConfig& node, rpc::Credentials credentials,
                    ProcessOptions process_options, RestartLimits limits);
 
   void handle_control(rpc::Call call, const pb::ControlServer::Request& request);
   // Stops the server without marking it down, then calls `on_stopped`.
-  void shut_down(bool is_forced, rpc::Callback on_stopped);
+  void shut_down(bool is_forced, Callback on_stopped);
 
   pb::SupervisorStatus get_status() const;
   // The server's answer to the last probe. Empty if it gave none.
@@ -42,7 +45,7 @@ class SupervisedServer {
   void handle_probe_reply(const Result<pb::GetServerStatus::Reply>& reply);
   void answer_waiters(pb::ProcessState state);
 
-  rpc::EventLoop& loop_;
+  EventLoop& loop_;
   NodeConfig node_;
   rpc::Credentials credentials_;
   ProcessOptions process_options_;
@@ -53,8 +56,8 @@ class SupervisedServer {
   LoadWindow load_window_;
   std::optional<Process> process_;
   std::vector<Waiter> waiters_;
-  rpc::Callback on_stopped_;
-  rpc::Timer timer_;
+  Callback on_stopped_;
+  Timer timer_;
   bool is_probing_ = false;
   std::unique_ptr<rpc::Channel> control_channel_;
 };

@@ -5,8 +5,8 @@
 #include <csignal>
 
 #include "base/daemon.h"
-#include "client/directory_follower.h"
-#include "rpc/audit_file.h"
+#include "location_client/directory_follower.h"
+#include "rpc/server/audit_file.h"
 #include "supervisor/log_file.h"
 #include "supervisor/monitoring.h"
 #include "supervisor/nightly_runner.h"
@@ -134,7 +134,7 @@ class Supervisor {
     call.send_reply(reply);
   }
 
-  rpc::EventLoop loop_;
+  EventLoop loop_;
   Path log_path_;
   Path audit_path_;
   std::optional<SupervisedServer> server_;
@@ -173,6 +173,13 @@ Result<> initialize_repository(const Config& config) {
   return run_initializer({.arguments = {get_program_path("cellfs"), "backup", "init",
                                         "--repository", nightly.repository}},
                          "the backup repository of " + config.node.name);
+}
+
+Result<> initialize_partitions(const Config& config) {
+  if (!config.root.has_key("file_server")) return {};
+  return run_initializer({.arguments = {get_program_path("cellfs-fileserver"), "--config",
+                                        config.root.get_file_path(), "--initialize"}},
+                         "the partitions of " + config.node.name);
 }
 
 Result<> initialize_node(const Config& config) {

@@ -15,4 +15,7 @@ Result<> initialize_repository(const Config& config);
 // The same, and on a location server also creates the database of a new cell.
 Result<> initialize_node(const Config& config);
 
+// Formats a file server's empty data directories.
+Result<> initialize_partitions(const Config& config);
+
 }  // namespace cellfs::supervisor

@@ -1,5 +1,7 @@
 #include "volume/acl_path.h"
 
+#include <algorithm>
+
 #include "volume/node_source.h"
 
 namespace cellfs::volume {
@@ -9,19 +11,35 @@ constexpr size_t kMaxCachedPathBytes = 1024;
 
 size_t estimate_memory(const AclPath& path) {
   size_t size = 0;
-  for (const auth::AclEntries& acl : path)
-    size += sizeof(acl) + acl.size() * sizeof(auth::AclEntry);
+  for (const DirectoryAccess& access : path)
+    size += sizeof(access) + access.acl.size() * sizeof(auth::AclEntry);
   return size;
 }
 
 }  // namespace
 
+bool is_submission(const pb::Node& inode) {
+  return std::ranges::count(inode.extended_attributes(), kSubmissionAttribute,
+                            &pb::ExtendedAttribute::name) > 0;
+}
+
+DirectoryAccess get_directory_access(const pb::Node& directory) {
+  DirectoryAccess access{.acl = auth::get_acl_entries(directory.acl())};
+  if (auth::is_private_directory(directory.attributes())) {
+    access.owner = PrincipalId{directory.attributes().owner()};
+    access.is_private = true;
+    access.is_root = get_inode_id(directory) == kRootInode;
+    access.is_submission = is_submission(directory);
+  }
+  return access;
+}
+
 Result<AclPath> load_acl_path(NodeSource& source, InodeId directory) {
   AclPath path;
-  for (size_t depth = 0; depth < kMaxDirectoryDepth; ++depth) {
+  for (size_t depth = 0; depth <= kMaxDirectoryDepth; ++depth) {
     TRY_ASSIGN(const InodePtr inode, source.get_inode(directory));
-    auth::AclEntries acl = auth::get_acl_entries(inode->acl());
-    if (path.empty() || acl != path.back()) path.push_back(std::move(acl));
+    DirectoryAccess access = get_directory_access(*inode);
+    if (path.empty() || access != path.back()) path.push_back(std::move(access));
     if (directory == kRootInode) return path;
     directory = InodeId{inode->attributes().parent()};
   }
@@ -34,7 +52,7 @@ bool changes_acl_paths(const pb::Node* before, const pb::Node* after) {
   if (after == nullptr) return is_directory(*before);
   return (is_directory(*before) || is_directory(*after)) &&
          (before->attributes().parent() != after->attributes().parent() ||
-          auth::get_acl_entries(before->acl()) != auth::get_acl_entries(after->acl()));
+          get_directory_access(*before) != get_directory_access(*after));
 }
 
 AclPathCache::Slot& AclPathCache::get_slot(const Key& key) {

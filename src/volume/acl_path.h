@@ -12,8 +12,27 @@ class NodeSource;
 // Bounds the walk from a directory to the root. No path within PATH_MAX is deeper.
 inline constexpr size_t kMaxDirectoryDepth = 2048;
 
-// The ACLs of a directory and then of its ancestors, without those that equal the preceding one.
-using AclPath = boost::container::small_vector<auth::AclEntries, 1>;
+// An extended attribute of an inode that its owner put in a drop box.
+inline constexpr std::string_view kSubmissionAttribute = "cellfs.submission";
+
+bool is_submission(const pb::Node& inode);
+
+// What of a directory decides access to its contents.
+struct DirectoryAccess {
+  auth::AclEntries acl;
+  // The remaining fields are set only for a private directory.
+  PrincipalId owner{};
+  bool is_private = false;
+  bool is_root = false;
+  bool is_submission = false;
+
+  bool operator==(const DirectoryAccess&) const = default;
+};
+
+DirectoryAccess get_directory_access(const pb::Node& directory);
+
+// A directory and then its ancestors, without those that equal the preceding one.
+using AclPath = boost::container::small_vector<DirectoryAccess, 1>;
 
 Result<AclPath> load_acl_path(NodeSource& source, InodeId directory);
 

@@ -102,7 +102,6 @@ VolumePtr Catalog::create_volume(const pb::VolumeDescriptor& descriptor) {
   auto metadata = std::make_shared<pb::VolumeMetadata>();
   *metadata->mutable_volume() = descriptor;
   metadata->set_epoch(1);
-  metadata->set_charges_links_and_acls(true);
   return add_volume(++last_id_, {.metadata = std::move(metadata)}, /*is_stored=*/false);
 }
 

@@ -17,6 +17,13 @@ pb::VolumeMetadata& ChangeSet::edit_metadata() {
   return *metadata_;
 }
 
+Result<> ChangeSet::check_removal_space(const pb::Node& node) const {
+  const auto& snapshots = get_metadata().snapshots();
+  const bool is_retained = !snapshots.empty() && node.birth_epoch() <= snapshots.rbegin()->id();
+  if (!is_retained) return check_space(store::SpaceUse::kRemoval);
+  return state_.get_store().get_disk_space().admit_retained_removal(node.ByteSizeLong());
+}
+
 Result<NodePtr> ChangeSet::get_node(NodeKey key) {
   if (const auto change = changes_.find({key}); change != changes_.end())
     return change->second.after;
@@ -112,6 +119,30 @@ void ChangeSet::remove_volume(VolumeState& volume) {
   removed_volumes_.push_back(volume.shared_from_this());
 }
 
+std::vector<NodeDifference> ChangeSet::list_differences() const {
+  const bool changes_contents = usage_.version != initial_info_.usage.version;
+  std::vector<NodeDifference> differences;
+  for (const auto& [key, change] : changes_) {
+    if (key.death_epoch == kLiveEpoch && (change.before || change.after) &&
+        (changes_contents || key.node.is_record())) {
+      differences.push_back({key.node, change.before, change.after});
+    }
+  }
+  return differences;
+}
+
+Result<> ChangeSet::read_written_data(const Extents& extents, std::string& data) const {
+  data.reserve(get_total_length(extents));
+  for (const Extent& extent : extents) {
+    const auto blob = written_data_.find(extent.blob);
+    if (blob == written_data_.end())
+      return make_error(ErrorCode::kConflict,
+                        "the transaction refers to data that it did not write");
+    data.append(blob->second, extent.blob_offset, extent.length);
+  }
+  return {};
+}
+
 bool ChangeSet::is_empty() const {
   return changes_.empty() && !metadata_ && usage_ == initial_info_.usage &&
          request_records_.empty() && batch_.get_operations().empty();
@@ -128,7 +159,8 @@ std::pair<store::Batch, Publication> ChangeSet::finish() {
     if (key.death_epoch == kLiveEpoch) {
       publication.live_nodes.push_back(
           {key.node, std::move(change.before), std::move(change.after)});
-    } else if (change.after) {
+    } else if (change.after || changes_.contains({key.node})) {
+      // A rollback makes an old version live again, and a cached copy would miss its relocation.
       publication.rewritten_history.push_back(key.node);
     }
   }
@@ -140,7 +172,6 @@ std::pair<store::Batch, Publication> ChangeSet::finish() {
     batch_.put(make_catalog_key(CatalogTable::kUsage, id), as_bytes(usage_));
   for (pb::ExecutedRequest& record : request_records_) {
     record.set_storage_id(id);
-    record.set_time_ns(time_ns_);
     state_.get_context().requests.add_record(std::move(record), batch_);
   }
   return {std::move(batch_), std::move(publication)};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "volume/extent.h"
+#include "volume/node_differences.h"
 #include "volume/volume_state.h"
 
 namespace cellfs::volume {
@@ -18,12 +19,20 @@ class ChangeSet final : public NodeSource {
   ReadMode get_read_mode() const { return mode_; }
   int64_t get_time_ns() const { return time_ns_; }
   store::Batch& get_batch() { return batch_; }
+  size_t get_change_count() const { return changes_.size(); }
+  Result<> check_space(store::SpaceUse use) const {
+    return state_.get_store().get_disk_space().check_space(use);
+  }
+  // For removing all or part of `node`, which the transaction has not changed yet.
+  Result<> check_removal_space(const pb::Node& node) const;
 
   const pb::VolumeMetadata& get_metadata() const {
     return metadata_ ? *metadata_ : *initial_info_.metadata;
   }
   pb::VolumeMetadata& edit_metadata();
+  bool has_changed_metadata() const { return metadata_ != nullptr; }
   VolumeUsage& get_usage() { return usage_; }
+  const VolumeUsage& get_usage() const { return usage_; }
   // Raises the volume's version, once, and returns it.
   uint64_t raise_version() { return usage_.version = initial_info_.usage.version + 1; }
 
@@ -45,6 +54,18 @@ class ChangeSet final : public NodeSource {
 
   pb::ExecutedRequest& add_request_record() { return request_records_.emplace_back(); }
   void remove_volume(VolumeState& volume);
+
+  // Whether the transaction repeats the changes of another copy.
+  bool is_received() const { return is_received_ || get_metadata().has_staging(); }
+  void mark_received() { is_received_ = true; }
+  // For a mirror. The changed records, and the changed nodes if the volume's version has risen.
+  std::vector<NodeDifference> list_differences() const;
+  const auto& get_request_records() const { return request_records_; }
+  // New blobs cannot be read from the store yet, so a mirrored volume keeps a copy.
+  void record_written_data(const store::BlobPointer& blob, std::string_view data) {
+    if (state_.has_mirror()) written_data_.emplace(blob, data);
+  }
+  Result<> read_written_data(const Extents& extents, std::string& data) const;
 
   bool is_empty() const;
   // Call once. The batch must then be committed.
@@ -75,6 +96,8 @@ class ChangeSet final : public NodeSource {
   boost::container::small_vector<pb::ExecutedRequest, 1> request_records_;
   std::vector<std::shared_ptr<VolumeState>> removed_volumes_;
   store::Batch batch_;
+  std::map<store::BlobPointer, std::string> written_data_;
+  bool is_received_ = false;
 };
 
 }  // namespace cellfs::volume

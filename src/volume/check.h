@@ -6,11 +6,10 @@
 
 namespace cellfs::volume {
 
-// Verifies a temporary snapshot while the volume serves. With `scrubs_data`, also reads all file
-// data from its segments. Never changes the contents. `yield` is called after about each
-// millisecond of work, with no lock held.
+// Verifies `snapshot`, or a temporary one, while the volume serves. With `scrubs_data`, also reads
+// all file data from its segments. Never changes the contents.
 Result<pb::CheckResult> check_volume(const Volume& volume, bool scrubs_data,
-                                     const std::function<void()>& yield = {});
+                                     SnapshotPin snapshot = {});
 
 // Rebuilds a damaged structure and returns the actions taken: none for a healthy volume. It first
 // takes a snapshot labelled "repair". Unreachable inodes go to /lost+found. The caller keeps other

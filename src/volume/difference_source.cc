@@ -1,14 +1,13 @@
 #include "volume/difference_source.h"
 
+#include "base/clock.h"
 #include "volume/entry_tree.h"
+#include "volume/size_estimate.h"
 
 namespace cellfs::volume {
 namespace {
 
-void append_leaf_entries(const NodePtr& node, std::vector<Entry>& entries) {
-  if (node && node->tree_height() == 0)
-    std::ranges::move(get_node_entries(*node), std::back_inserter(entries));
-}
+constexpr Duration kMaxEstimatedSnapshotAge = 5s;
 
 // Between two consecutive boundaries, each list has one extent or none.
 std::vector<uint32_t> get_boundaries(const Extents& base, const Extents& target) {
@@ -26,9 +25,13 @@ std::vector<uint32_t> get_boundaries(const Extents& base, const Extents& target)
 
 DifferenceSource::DifferenceSource(const Volume& volume, SnapshotId base,
                                    NodeDifferences differences)
-    : differences_(std::move(differences)) {
+    : differences_(std::move(differences)),
+      encoder_([this](NodeKey page, const Extents& extents, std::string& data) {
+        return differences_.read_extents(page, extents, store::CachePolicy::kNoFill, data);
+      }) {
+  differences_.enable_prefetching(store::CachePolicy::kNoFill);
   const VolumeInfo info = volume.get_info();
-  pb::StreamHeader& header = *records_.emplace_back().mutable_header();
+  pb::StreamHeader& header = *encoder_.get_records().emplace_back().mutable_header();
   header.set_volume_id(info.metadata->volume().id());
   header.set_volume_incarnation(info.metadata->volume().incarnation());
   header.set_volume_name(info.metadata->volume().name());
@@ -36,31 +39,38 @@ DifferenceSource::DifferenceSource(const Volume& volume, SnapshotId base,
   *header.mutable_snapshot() = differences_.get_target();
   *header.mutable_settings() = info.metadata->settings();
   header.set_next_inode(info.usage.next_inode);
+  // Usage is not stored for each snapshot. A dump directly follows the creation of its snapshot.
+  const bool is_current =
+      header.snapshot().volume_version() == info.usage.version ||
+      std::chrono::nanoseconds(get_wall_time_ns() - header.snapshot().creation_time_ns()) <
+          kMaxEstimatedSnapshotAge;
+  if (is_current) header.set_volume_bytes(estimate_stored_bytes(info.usage));
 }
 
 Result<std::optional<pb::StreamRecord>> DifferenceSource::read_record() {
-  while (records_.empty() && !is_complete_) {
+  std::deque<pb::StreamRecord>& records = encoder_.get_records();
+  while (records.empty() && !is_complete_) {
     TRY_ASSIGN(const std::optional<NodeDifference> difference, differences_.read_next());
     is_complete_ = !difference;
-    if (is_complete_ || difference->key.inode != inode_) add_changed_entries();
-    if (difference) TRY(add_node(*difference));
+    if (is_complete_) encoder_.finish_inode();
+    if (difference) TRY(encoder_.add_node(*difference));
   }
-  if (records_.empty()) return std::nullopt;
-  pb::StreamRecord record = std::move(records_.front());
-  records_.pop_front();
+  if (records.empty()) return std::nullopt;
+  pb::StreamRecord record = std::move(records.front());
+  records.pop_front();
   return record;
 }
 
-Result<> DifferenceSource::add_node(const NodeDifference& difference) {
+Result<> DifferenceEncoder::add_node(const NodeDifference& difference) {
   const auto& [key, base, target] = difference;
-  if (key == NodeKey::for_inode(key.inode)) add_inode(key.inode, target);
+  if (key.inode != inode_) finish_inode();
+  if (key == NodeKey::for_inode(key.inode)) add_inode(difference);
   if (key.inode != inode_) {
     return make_error(ErrorCode::kCorrupt, "node {} of inode {} has no inode", key.node,
                       std::to_underlying(key.inode));
   }
   if (inode_type_ == pb::FILE_TYPE_DIRECTORY) {
-    append_leaf_entries(base, base_entries_);
-    append_leaf_entries(target, target_entries_);
+    compare_leaves(base.get(), target.get(), base_entries_, target_entries_);
   } else if (inode_type_ == pb::FILE_TYPE_REGULAR && key.is_page()) {
     // The inode's record has already dropped the data beyond its size.
     const Extents base_extents =
@@ -70,18 +80,24 @@ Result<> DifferenceSource::add_node(const NodeDifference& difference) {
   return {};
 }
 
-void DifferenceSource::add_inode(InodeId inode, const NodePtr& node) {
-  inode_ = inode;
+void DifferenceEncoder::add_inode(const NodeDifference& difference) {
+  const NodePtr& node = difference.target;
+  inode_ = difference.key.inode;
   inode_type_ = node ? node->attributes().type() : pb::FILE_TYPE_UNSPECIFIED;
   file_size_ = node ? node->attributes().size() : 0;
-  if (!node) return records_.emplace_back().set_removed_inode(std::to_underlying(inode));
+  if (!node) return records_.emplace_back().set_removed_inode(std::to_underlying(inode_));
   pb::StreamInode& record = *records_.emplace_back().mutable_inode();
   *record.mutable_attributes() = node->attributes();
   if (node->has_acl()) *record.mutable_acl() = node->acl();
   *record.mutable_extended_attributes() = node->extended_attributes();
+  // Only a transaction hides pages, and their nodes do not change.
+  if (difference.base && difference.base->hidden_page_end() == 0 && node->hidden_page_end() != 0) {
+    add_range(node->hidden_page_begin() * kPageBytes)
+        .set_hole_length((node->hidden_page_end() - node->hidden_page_begin()) * kPageBytes);
+  }
 }
 
-void DifferenceSource::add_changed_entries() {
+void DifferenceEncoder::finish_inode() {
   const auto add_entry = [this](Entry& entry, bool is_removed) {
     pb::StreamEntry& record = *records_.emplace_back().mutable_entry();
     record.set_name(std::move(entry.name));
@@ -103,8 +119,8 @@ void DifferenceSource::add_changed_entries() {
   target_entries_.clear();
 }
 
-Result<> DifferenceSource::add_page(uint64_t page_offset, const Extents& base,
-                                    const Extents& target) {
+Result<> DifferenceEncoder::add_page(uint64_t page_offset, const Extents& base,
+                                     const Extents& target) {
   const std::vector<uint32_t> boundaries = get_boundaries(base, target);
   Extents changed_run;
   for (size_t index = 1; index < boundaries.size(); ++index) {
@@ -124,14 +140,13 @@ Result<> DifferenceSource::add_page(uint64_t page_offset, const Extents& base,
   return add_data(page_offset, changed_run);
 }
 
-Result<> DifferenceSource::add_data(uint64_t page_offset, const Extents& extents) {
+Result<> DifferenceEncoder::add_data(uint64_t page_offset, const Extents& extents) {
   if (extents.empty()) return {};
   const uint64_t offset = page_offset + extents.front().offset;
   const uint64_t length = get_total_length(extents);
   std::string data;
   const Result<> result =
-      differences_.read_extents(NodeKey::for_page(inode_, page_offset / kPageBytes), extents,
-                                store::CachePolicy::kNoFill, data);
+      read_data_(NodeKey::for_page(inode_, page_offset / kPageBytes), extents, data);
   if (result) {
     add_range(offset).set_data(std::move(data));
   } else if (result.error().code != ErrorCode::kIo) {
@@ -144,7 +159,7 @@ Result<> DifferenceSource::add_data(uint64_t page_offset, const Extents& extents
   return {};
 }
 
-pb::StreamRange& DifferenceSource::add_range(uint64_t offset) {
+pb::StreamRange& DifferenceEncoder::add_range(uint64_t offset) {
   pb::StreamRange& range = *records_.emplace_back().mutable_range();
   range.set_offset(offset);
   return range;

@@ -1,32 +1,39 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "volume/extent.h"
 #include "volume/node_differences.h"
 
 namespace cellfs::volume {
 
-// Turns the nodes that differ between two snapshots into the records of a change stream. It holds
-// one page of data, or the changed entries of one directory. Not thread-safe.
-class DifferenceSource : public stream::RecordSource {
+// Turns nodes that differ into the records of a change stream. It holds the changed entries of one
+// directory until the next inode starts. Not thread-safe.
+class DifferenceEncoder {
  public:
-  DifferenceSource(const Volume& volume, SnapshotId base, NodeDifferences differences);
+  // Reads adjacent `extents` of the target.
+  using DataReader =
+      std::function<Result<>(NodeKey page, const Extents& extents, std::string& data)>;
 
-  Result<std::optional<pb::StreamRecord>> read_record() override;
+  explicit DifferenceEncoder(DataReader read_data) : read_data_(std::move(read_data)) {}
+
+  // In ascending order of the keys.
+  Result<> add_node(const NodeDifference& difference);
+  // Call it after the last node.
+  void finish_inode();
+  // The output. The caller removes what it has used.
+  std::deque<pb::StreamRecord>& get_records() { return records_; }
 
  private:
-  Result<> add_node(const NodeDifference& difference);
-  void add_inode(InodeId inode, const NodePtr& node);
-  void add_changed_entries();
+  void add_inode(const NodeDifference& difference);
   Result<> add_page(uint64_t page_offset, const Extents& base, const Extents& target);
   // `extents` are adjacent.
   Result<> add_data(uint64_t page_offset, const Extents& extents);
   pb::StreamRange& add_range(uint64_t offset);
 
-  NodeDifferences differences_;
+  DataReader read_data_;
   std::deque<pb::StreamRecord> records_;
-  bool is_complete_ = false;
 
   // The current inode, and the entries of its changed leaves.
   InodeId inode_{};
@@ -34,6 +41,21 @@ class DifferenceSource : public stream::RecordSource {
   uint64_t file_size_ = 0;
   std::vector<Entry> base_entries_;
   std::vector<Entry> target_entries_;
+};
+
+// The change stream between two snapshots. It holds one page of data, or the changed entries of one
+// directory. Not thread-safe.
+class DifferenceSource : public stream::RecordSource {
+ public:
+  DifferenceSource(const Volume& volume, SnapshotId base, NodeDifferences differences);
+  DifferenceSource(const DifferenceSource&) = delete;
+
+  Result<std::optional<pb::StreamRecord>> read_record() override;
+
+ private:
+  NodeDifferences differences_;
+  DifferenceEncoder encoder_;
+  bool is_complete_ = false;
 };
 
 }  // namespace cellfs::volume

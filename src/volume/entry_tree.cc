@@ -16,6 +16,7 @@ struct PackedEntry {
   uint64_t value = 0;
   pb::FileType type{};
 
+  bool operator==(const PackedEntry&) const = default;
   Entry to_entry() const { return {std::string(name), InodeId{value}, type}; }
 };
 
@@ -143,6 +144,27 @@ std::vector<Entry> get_node_entries(const pb::Node& node) {
   for (std::string_view rest = node.entries(); !rest.empty();)
     entries.push_back(take_entry(rest).to_entry());
   return entries;
+}
+
+void compare_leaves(const pb::Node* base, const pb::Node* target, std::vector<Entry>& base_entries,
+                    std::vector<Entry>& target_entries) {
+  const auto get_leaf_bytes = [](const pb::Node* node) {
+    return node != nullptr && node->tree_height() == 0 ? std::string_view(node->entries())
+                                                       : std::string_view();
+  };
+  std::string_view base_rest = get_leaf_bytes(base);
+  for (std::string_view target_rest = get_leaf_bytes(target); !target_rest.empty();) {
+    const PackedEntry entry = take_entry(target_rest);
+    bool is_common = false;
+    for (std::string_view rest = base_rest; !rest.empty() && !is_common; base_rest = rest) {
+      const PackedEntry old_entry = take_entry(rest);
+      if (old_entry.name > entry.name) break;
+      is_common = old_entry == entry;
+      if (!is_common) base_entries.push_back(old_entry.to_entry());
+    }
+    if (!is_common) target_entries.push_back(entry.to_entry());
+  }
+  while (!base_rest.empty()) base_entries.push_back(take_entry(base_rest).to_entry());
 }
 
 Result<> put_entry(ChangeSet& changes, InodeId owner, const Entry& entry) {

@@ -18,6 +18,10 @@ Result<std::vector<Entry>> list_entries(NodeSource& source, const InodePtr& owne
                                         std::string_view after_name, size_t max_count);
 // The entries of one node. In an interior node, Entry::inode is the node number of a child.
 std::vector<Entry> get_node_entries(const pb::Node& node);
+// Appends the entries that only one of two versions of a leaf has. Null or interior nodes have
+// none.
+void compare_leaves(const pb::Node* base, const pb::Node* target, std::vector<Entry>& base_entries,
+                    std::vector<Entry>& target_entries);
 
 // Inserts or replaces.
 Result<> put_entry(ChangeSet& changes, InodeId owner, const Entry& entry);

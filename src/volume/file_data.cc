@@ -6,8 +6,13 @@
 namespace cellfs::volume {
 namespace {
 
+bool is_hidden_page(const Inode& file, uint64_t page) {
+  return file.hidden_page_begin() <= page && page < file.hidden_page_end();
+}
+
 Result<Extents> get_page_extents(NodeSource& source, const InodePtr& file, uint64_t page) {
   if (page == 0) return get_extents(file.get());
+  if (is_hidden_page(*file, page)) return {};
   TRY_ASSIGN(const NodePtr node, source.get_node(NodeKey::for_page(get_inode_id(*file), page)));
   if (node) return get_extents(node.get());
   // A lost page must not read as a hole.
@@ -87,7 +92,7 @@ Result<uint64_t> find_data(NodeSource& source, const InodePtr& file, uint64_t of
     TRY_ASSIGN(const Extents extents, get_page_extents(source, file, *page));
     const Extents rest = slice_extents(extents, clamp_to_page(offset, *page), kPageBytes);
     if (!rest.empty()) return *page * kPageBytes + rest.front().offset;
-    first_page = *page + 1;
+    first_page = is_hidden_page(*file, *page) ? file->hidden_page_end() : *page + 1;
   }
 }
 
@@ -99,6 +104,17 @@ Result<uint64_t> find_hole(NodeSource& source, const InodePtr& file, uint64_t of
       if (extent.offset == data_end) data_end = extent.get_end();
     }
     if (data_end < kPageBytes) return page * kPageBytes + data_end;
+  }
+}
+
+Result<uint64_t> count_page_bytes(NodeSource& source, const InodePtr& file, uint64_t begin_page,
+                                  uint64_t end_page) {
+  for (uint64_t byte_count = 0;;) {
+    TRY_ASSIGN(const std::optional<uint64_t> page, find_page(source, file, begin_page));
+    if (!page || *page >= end_page) return byte_count;
+    TRY_ASSIGN(const Extents extents, get_page_extents(source, file, *page));
+    byte_count += get_total_length(extents);
+    begin_page = *page + 1;
   }
 }
 
@@ -119,16 +135,23 @@ Result<> mark_data_lost(ChangeSet& changes, InodeId file, uint64_t begin, uint64
 }
 
 Result<> erase_data(ChangeSet& changes, InodeId file, uint64_t begin, uint64_t end) {
-  while (begin < end) {
+  TRY(erase_pages(changes, file, begin, end, SIZE_MAX));
+  return {};
+}
+
+Result<std::optional<uint64_t>> erase_pages(ChangeSet& changes, InodeId file, uint64_t begin,
+                                            uint64_t end, size_t max_page_count) {
+  for (size_t page_count = 0; begin < end; ++page_count) {
     TRY_ASSIGN(const InodePtr inode, changes.get_inode(file));
     TRY_ASSIGN(const std::optional<uint64_t> page, find_page(changes, inode, begin / kPageBytes));
     if (!page || *page * kPageBytes >= end) break;
+    if (page_count == max_page_count) return page;
     TRY_ASSIGN(PageEditor editor, PageEditor::open(changes, file, *page));
     TRY(editor.erase(clamp_to_page(begin, *page), clamp_to_page(end, *page)));
     TRY(editor.save());
     begin = (*page + 1) * kPageBytes;
   }
-  return {};
+  return std::nullopt;
 }
 
 }  // namespace cellfs::volume

@@ -28,11 +28,18 @@ Result<> execute_reads(store::BlobReader& reader, const BlobReads& reads,
 Result<uint64_t> find_data(NodeSource& source, const InodePtr& file, uint64_t offset);
 Result<uint64_t> find_hole(NodeSource& source, const InodePtr& file, uint64_t offset);
 
+// The bytes of data in the pages [begin_page, end_page).
+Result<uint64_t> count_page_bytes(NodeSource& source, const InodePtr& file, uint64_t begin_page,
+                                  uint64_t end_page);
+
 Result<> write_data(ChangeSet& changes, InodeId file, uint64_t offset, std::string_view data,
                     store::Stream stream);
 // Makes [begin, end) unreadable.
 Result<> mark_data_lost(ChangeSet& changes, InodeId file, uint64_t begin, uint64_t end);
 // Makes [begin, end) a hole, in time proportional to the data in it.
 Result<> erase_data(ChangeSet& changes, InodeId file, uint64_t begin, uint64_t end);
+// Like erase_data, but stops after `max_page_count` pages. Returns the next page, if one remains.
+Result<std::optional<uint64_t>> erase_pages(ChangeSet& changes, InodeId file, uint64_t begin,
+                                            uint64_t end, size_t max_page_count);
 
 }  // namespace cellfs::volume

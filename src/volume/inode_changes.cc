@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "base/busy_error.h"
 #include "volume/entry_tree.h"
 #include "volume/file_data.h"
 
@@ -56,13 +57,13 @@ Result<pb::Node*> add_inode(ChangeSet& changes, InodeId inode, InodeId parent,
   VolumeUsage& usage = changes.get_usage();
   usage.next_inode = std::max(usage.next_inode, attributes.inode() + 1);
   ++usage.file_count;
-  usage.used_bytes += get_metadata_bytes(changes.get_metadata(), node);
+  usage.used_bytes += get_metadata_bytes(node);
   return &node;
 }
 
 Result<> erase_inode(ChangeSet& changes, InodeId inode) {
   TRY_ASSIGN(const InodePtr node, changes.get_inode(inode));
-  changes.get_usage().used_bytes -= get_metadata_bytes(changes.get_metadata(), *node);
+  changes.get_usage().used_bytes -= get_metadata_bytes(*node);
   if (node->attributes().link_count() == 0) TRY(set_is_orphan(changes, inode, false));
   TRY(set_record_value(changes, RecordTable::kLocks, std::to_underlying(inode), {}));
   TRY(is_directory(*node) ? erase_all_entries(changes, inode)
@@ -86,13 +87,12 @@ Result<> set_is_orphan(ChangeSet& changes, InodeId inode, bool is_orphan) {
                           is_orphan ? "1" : "");
 }
 
-uint64_t get_metadata_bytes(const pb::VolumeMetadata& volume, const pb::Node& node) {
+uint64_t get_metadata_bytes(const pb::Node& node) {
   uint64_t byte_count = node.attributes().target().size();
   for (const pb::ExtendedAttribute& attribute : node.extended_attributes()) {
     if (!attribute.name().starts_with(kReservedAttributePrefix))
       byte_count += attribute.name().size() + attribute.value().size();
   }
-  if (!volume.charges_links_and_acls()) return byte_count;
   if (is_directory(node))
     return byte_count +
            std::max(node.acl().entries_size() - kFreeAclEntryCount, 0) * kAclEntryBytes;
@@ -114,6 +114,8 @@ Result<> check_byte_quota(const ChangeSet& changes, uint64_t previous_bytes, uin
   if (quota == 0 || used_bytes <= std::max(quota, previous_bytes) ||
       used_bytes - quota <= credited_bytes)
     return {};
+  if (!changes.get_metadata().erasing_inodes().empty())
+    return make_busy_error(50ms, "the quota of a deleted file is being returned");
   return make_error(ErrorCode::kQuotaExceeded, "the volume's quota of {} bytes is exhausted",
                     quota);
 }

@@ -21,13 +21,13 @@ Result<> set_is_orphan(ChangeSet& changes, InodeId inode, bool is_orphan);
 
 // What the inode adds to used_bytes besides its data: its target, users' extended attributes,
 // additional hard links and a long ACL.
-uint64_t get_metadata_bytes(const pb::VolumeMetadata& volume, const pb::Node& node);
+uint64_t get_metadata_bytes(const pb::Node& node);
 
 // Runs `edit`, which changes `node`, and keeps used_bytes equal to the sum over all inodes.
 void edit_charged_metadata(ChangeSet& changes, const pb::Node& node, auto edit) {
-  changes.get_usage().used_bytes -= get_metadata_bytes(changes.get_metadata(), node);
+  changes.get_usage().used_bytes -= get_metadata_bytes(node);
   edit();
-  changes.get_usage().used_bytes += get_metadata_bytes(changes.get_metadata(), node);
+  changes.get_usage().used_bytes += get_metadata_bytes(node);
 }
 
 void set_link_count(ChangeSet& changes, pb::Node& node, uint32_t link_count);

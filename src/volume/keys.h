@@ -1,4 +1,5 @@
-// The keys that volumes have in a store. docs/formats/partition.md lists them with their values.
+// The keys that volumes have in a store.
+// docs/internals/formats/partition.md lists them with their values.
 #pragma once
 
 #include <boost/container_hash/hash.hpp>

@@ -6,6 +6,8 @@ namespace cellfs::volume {
 
 void MutationGroup::submit(const Volume& volume,
                            std::move_only_function<Result<>(Transaction&)> body) {
+  const VolumeState& volume_state = volume.get_state();
+  volume_state.get_store().wait_for_log_admission(volume_state.get_maintenance_account());
   {
     std::unique_lock lock(state_->mutex);
     state_->has_completed.wait(

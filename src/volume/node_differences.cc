@@ -1,5 +1,8 @@
 #include "volume/node_differences.h"
 
+#include <algorithm>
+
+#include "store/background_work.h"
 #include "volume/file_data.h"
 
 namespace cellfs::volume {
@@ -26,11 +29,42 @@ NodeDifferences::NodeDifferences(const Volume& volume, SnapshotPin base, Snapsho
            make_volume_range(volume.get_state().get_id(), VolumeTable::kNodes).end}) {}
 
 Result<std::optional<NodeDifference>> NodeDifferences::read_next() {
-  TRY_ASSIGN(std::optional<NodeDifference> difference,
-             base_ ? read_next_change() : read_next_node());
-  // A removed volume loses its keys in spite of pins, which must not pass for the end.
-  if (!difference) TRY(volume_.get_state().check_view(kLiveView));
+  if (next_differences_.empty()) TRY(read_ahead());
+  if (next_differences_.empty()) {
+    // A removed volume loses its keys in spite of pins, which must not pass for the end.
+    TRY(volume_.get_state().check_view(kLiveView));
+    return std::nullopt;
+  }
+  NodeDifference difference = std::move(next_differences_.back());
+  next_differences_.pop_back();
   return difference;
+}
+
+Result<> NodeDifferences::read_ahead() {
+  constexpr size_t kMaxPrefetchBytes = kMiB;
+  constexpr size_t kMaxNodeCount = 128;
+  std::vector<NodeDifference> differences;
+  std::vector<store::BlobPointer> blobs;
+  for (size_t byte_count = 0;
+       differences.size() < kMaxNodeCount && byte_count < kMaxPrefetchBytes;) {
+    TRY_ASSIGN(std::optional<NodeDifference> next, base_ ? read_next_change() : read_next_node());
+    if (!next) break;
+    const NodeDifference& difference = differences.emplace_back(*std::move(next));
+    if (!prefetch_policy_) break;
+    const BlobSet base_blobs = get_blobs(get_extents(difference.base.get()));
+    for (const store::BlobPointer& blob : get_blobs(get_extents(difference.target.get()))) {
+      if (contains_blob(base_blobs, blob)) continue;
+      blobs.push_back(blob);
+      byte_count += blob.size;
+    }
+  }
+  if (prefetch_policy_) {
+    volume_.get_state().get_store().get_blob_reader().prefetch_blobs(std::move(blobs),
+                                                                     *prefetch_policy_);
+  }
+  std::ranges::reverse(differences);
+  next_differences_ = std::move(differences);
+  return {};
 }
 
 Result<std::optional<NodeDifference>> NodeDifferences::read_next_node() {
@@ -80,6 +114,7 @@ Result<> NodeDifferences::read_extents(NodeKey page, Extents extents, store::Cac
   const uint32_t begin = extents.front().offset;
   const uint32_t end = extents.back().get_end();
   data.resize(end - begin);
+  store::record_nightly_progress(static_cast<int64_t>(get_total_length(extents)));
   while (true) {
     BlobReads reads;
     TRY(plan_extent_reads(extents, begin, data, reads));

@@ -20,6 +20,8 @@ class NodeDifferences {
   static Result<NodeDifferences> open(const Volume& volume, SnapshotId base, SnapshotId target,
                                       InodeId first_inode = {});
 
+  // For a caller that will read all new data with `policy`.
+  void enable_prefetching(store::CachePolicy policy) { prefetch_policy_ = policy; }
   // Blocks. Returns nothing at the end.
   Result<std::optional<NodeDifference>> read_next();
 
@@ -32,6 +34,7 @@ class NodeDifferences {
  private:
   NodeDifferences(const Volume& volume, SnapshotPin base, SnapshotPin target, InodeId first_inode);
 
+  Result<> read_ahead();
   Result<std::optional<NodeDifference>> read_next_node();
   Result<std::optional<NodeDifference>> read_next_change();
   Result<> load_changed_keys();
@@ -42,6 +45,8 @@ class NodeDifferences {
   InodeId first_inode_;
   store::Cursor node_cursor_;
   std::optional<std::vector<NodeKey>> changed_keys_;  // Descending.
+  std::optional<store::CachePolicy> prefetch_policy_;
+  std::vector<NodeDifference> next_differences_;  // Descending.
 };
 
 }  // namespace cellfs::volume

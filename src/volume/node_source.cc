@@ -13,15 +13,14 @@ Result<InodePtr> NodeSource::get_inode(InodeId inode) {
 Result<InodePtr> NodeSource::get_directory(InodeId inode) {
   TRY_ASSIGN(InodePtr directory, get_inode(inode));
   if (is_directory(*directory)) return directory;
-  return make_error(ErrorCode::kNotDirectory, "inode {} is not a directory",
-                    std::to_underlying(inode));
+  return make_error(ErrorCode::kNotDirectory, "not a directory");
 }
 
 Result<InodePtr> NodeSource::get_regular_file(InodeId inode) {
   TRY_ASSIGN(InodePtr file, get_inode(inode));
   if (file->attributes().type() == pb::FILE_TYPE_REGULAR) return file;
   return make_error(is_directory(*file) ? ErrorCode::kIsDirectory : ErrorCode::kInvalidArgument,
-                    "inode {} is not a regular file", std::to_underlying(inode));
+                    "not a regular file");
 }
 
 Result<InodePtr> NodeSource::get_child(const InodePtr& directory, std::string_view name) {

@@ -68,7 +68,7 @@ Result<> PageEditor::erase(uint32_t begin, uint32_t end) {
   splice_extents(extents_, begin, end, {});
   const uint32_t chunk_begin = get_chunk_begin(begin);
   const Extents chunk = slice_extents(extents_, chunk_begin, chunk_begin + kChunkBytes);
-  if (is_fragmented(chunk, 0) && changes_.get_state().get_store().check_free_space()) {
+  if (is_fragmented(chunk, 0) && changes_.check_space(store::SpaceUse::kData)) {
     TRY(rewrite_chunk(chunk, {.offset = chunk.front().offset}, {}, store::Stream::kLog));
   }
   return {};
@@ -79,6 +79,7 @@ Extent PageEditor::store_extent(uint32_t offset, std::string_view data, store::S
   const store::BlobPointer blob = volume.get_store().append_blob(
       changes_.get_batch(), stream, make_blob_owner(volume.get_id(), key_), data,
       compute_checksum(data));
+  changes_.record_written_data(blob, data);
   return {.blob = blob, .offset = offset, .length = blob.size};
 }
 
@@ -104,7 +105,7 @@ Result<bool> PageEditor::rewrite_chunk(const Extents& chunk, const Extent& new_e
 
   Extents runs = join_adjacent_extents(chunk);
   // A receiver keeps every hole, so that its copy equals the source.
-  if (runs.size() > kMaxChunkRunCount && !changes_.get_metadata().has_staging()) {
+  if (runs.size() > kMaxChunkRunCount && !changes_.is_received()) {
     runs = {Extent{.offset = begin, .length = end - begin}};
   }
   for (Extent& run : runs)

@@ -52,7 +52,13 @@ uint64_t Partition::get_durable_position() const {
 
 Result<> Partition::check_health() const { return implementation_->context.store->check_health(); }
 
-void Partition::poll_until(TimePoint time) { implementation_->context.store->poll_until(time); }
+store::DiskQueue& Partition::get_disk_queue() {
+  return implementation_->context.store->get_disk_queue();
+}
+
+Duration Partition::get_write_wait() const {
+  return implementation_->context.store->get_write_wait();
+}
 
 SpaceUsage Partition::get_space_usage() const {
   return implementation_->context.store->get_space_usage();
@@ -67,6 +73,14 @@ void Partition::set_cache_bytes(size_t cache_bytes) {
 void Partition::collect_status(pb::ServerStatus& status) const {
   implementation_->context.store->collect_status(status);
 }
+
+Result<std::shared_ptr<store::SpaceReservation>> Partition::reserve_space(uint64_t byte_count) {
+  auto reservation = std::make_shared<store::SpaceReservation>();
+  TRY(implementation_->context.store->get_disk_space().reserve_space(*reservation, byte_count));
+  return reservation;
+}
+
+Result<> Partition::collect_garbage() { return implementation_->reclaimer.collect_once(); }
 
 Result<> Partition::reclaim_space() { return implementation_->reclaimer.reclaim_all(); }
 

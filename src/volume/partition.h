@@ -4,7 +4,9 @@
 
 #include "base/clock.h"
 #include "proto/control.pb.h"
+#include "store/disk_queue.h"
 #include "store/options.h"
+#include "store/space_reservation.h"
 #include "volume/volume.h"
 
 namespace cellfs::volume {
@@ -32,15 +34,19 @@ class Partition {
   uint64_t get_durable_position() const;  // Rises with every sync, across restarts too.
   // The error that stopped the partition, after which every mutation fails.
   Result<> check_health() const;
+  Duration get_write_wait() const;  // Of the oldest commit that waits for the disk.
   SpaceUsage get_space_usage() const;
+  // For a Receiver. kNoSpace if less is available.
+  Result<std::shared_ptr<store::SpaceReservation>> reserve_space(uint64_t byte_count);
   void set_cache_bytes(size_t cache_bytes);             // Blocks while it evicts.
   void collect_status(pb::ServerStatus& status) const;  // A StatusCollector.
-  // Until `time`, the commit thread polls for the next mutation instead of sleeping.
-  void poll_until(TimePoint time);
+  store::DiskQueue& get_disk_queue();
 
   // Blocks until deleted snapshots, removed volumes and dead segment space are reclaimed. The same
   // happens in the background without this call.
   Result<> reclaim_space();
+  // Blocks while it deletes unreferenced snapshots. The cleaner frees their data later.
+  Result<> collect_garbage();
 
  private:
   struct Implementation;

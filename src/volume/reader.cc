@@ -1,5 +1,6 @@
 #include "volume/reader.h"
 
+#include "volume/deferred_erasure.h"
 #include "volume/entry_tree.h"
 #include "volume/file_data.h"
 #include "volume/volume_state.h"
@@ -16,7 +17,7 @@ template <typename Read>
 auto read_consistently(View& view, InodePtr inode, Read read) -> decltype(read(inode)) {
   while (true) {
     auto result = read(inode);
-    TRY_ASSIGN(InodePtr current, view.get_inode(get_inode_id(*inode)));
+    TRY_ASSIGN(InodePtr current, reject_deleted_file(view.get_inode(get_inode_id(*inode))));
     if (current->attributes().data_version() == inode->attributes().data_version()) return result;
     inode = std::move(current);
   }
@@ -28,10 +29,20 @@ bool have_same_blobs(const BlobReads& left, const BlobReads& right) {
       [](const auto& first, const auto& second) { return first.pointer == second.pointer; });
 }
 
+// Zeroes the bytes of `data` that are not a destination of `reads`, which are in ascending order.
+void fill_holes(const BlobReads& reads, std::span<char> data) {
+  char* position = data.data();
+  for (const store::BlobRead& read : reads) {
+    std::fill(position, std::max(position, read.destination.data()), '\0');
+    position = std::to_address(read.destination.end());
+  }
+  std::fill(position, std::to_address(data.end()), '\0');
+}
+
 }  // namespace
 
 Result<InodePtr> Reader::get_inode(InodeId inode) const {
-  return View(*state_, snapshot_, mode_).get_inode(inode);
+  return reject_deleted_file(View(*state_, snapshot_, mode_).get_inode(inode));
 }
 
 Result<AclPath> Reader::get_acl_path(InodeId directory) const {
@@ -70,11 +81,12 @@ Result<InodePtr> Reader::read_file(InodeId inode, uint64_t offset, size_t length
   View view(*state_, snapshot_, mode_);
   BlobReads failed_reads;
   while (true) {
-    TRY_ASSIGN(InodePtr file, view.get_regular_file(inode));
+    TRY_ASSIGN(InodePtr file, reject_deleted_file(view.get_regular_file(inode)));
     const auto plan_read = [&](const InodePtr& current) {
       file = current;
       const uint64_t size = file->attributes().size();
-      data.assign(offset < size ? std::min(length, size - offset) : 0, '\0');
+      const size_t data_size = offset < size ? std::min(length, size - offset) : 0;
+      data.resize_and_overwrite(data_size, [=](char*, size_t) { return data_size; });
       return plan_file_read(view, file, offset, data);
     };
     const bool uses_one_node = offset + length <= kPageBytes;
@@ -85,7 +97,10 @@ Result<InodePtr> Reader::read_file(InodeId inode, uint64_t offset, size_t length
                                                      : store::CachePolicy::kNoFill;
     if (mode_ == ReadMode::kMemoryOnly) policy = store::CachePolicy::kMemoryOnly;
     Result<> result = execute_reads(state_->get_store().get_blob_reader(), reads, policy);
-    if (result) return file;
+    if (result) {
+      fill_holes(reads, data);
+      return file;
+    }
     // The cleaner may have removed a segment since the plan was made. Then the next plan differs.
     if (result.error().code != ErrorCode::kIo || have_same_blobs(reads, failed_reads)) {
       return std::unexpected(std::move(result).error());
@@ -98,6 +113,9 @@ Result<std::optional<uint64_t>> Reader::seek_file(InodeId inode, uint64_t offset
                                                   bool seeks_hole) const {
   View view(*state_, snapshot_, mode_);
   TRY_ASSIGN(InodePtr file, view.get_regular_file(inode));
+  // The search for a hole reads every page before it, which would stall an event loop.
+  if (seeks_hole && mode_ == ReadMode::kMemoryOnly && is_large_file(*file))
+    return store::make_would_block_error();
   return read_consistently(
       view, std::move(file), [&](const InodePtr& current) -> Result<std::optional<uint64_t>> {
         const uint64_t size = current->attributes().size();

@@ -7,6 +7,7 @@
 // VolumeMetadata.staging shows the progress and survives a restart.
 #pragma once
 
+#include "store/space_reservation.h"
 #include "volume/volume.h"
 
 namespace cellfs::volume {
@@ -15,14 +16,17 @@ namespace cellfs::volume {
 // discards what this one staged, sealed or not, and this one then fails with kFenced.
 class Receiver {
  public:
-  // `guard` runs in every commit.
-  explicit Receiver(VolumePtr volume, TransactionHook guard = {});
+  // `guard` runs in every commit. The stream uses up `reservation`, which is from the volume's
+  // partition, and then free space. Without one, it reserves the growth that its header announces.
+  explicit Receiver(VolumePtr volume, TransactionHook guard = {},
+                    std::shared_ptr<store::SpaceReservation> reservation = {});
   ~Receiver();  // Does not block, and discards nothing.
 
   // Takes the records of one stream, from the header on, as stream::Decoder returns them.
   Result<> add_record(pb::StreamRecord record);
   // Makes the staged stream durable, in one commit with `hook`.
   Result<> seal(const TransactionHook& hook = {});
+  uint64_t get_received_bytes() const;  // Of the submitted records, uncompressed.
 
  private:
   class Implementation;

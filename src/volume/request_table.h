@@ -4,7 +4,10 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <mutex>
+#include <set>
 #include <unordered_map>
+#include <utility>
+#include <vector>
 
 #include "base/clock.h"
 #include "store/batch.h"
@@ -28,9 +31,9 @@ class RequestTable {
   void add_record(pb::ExecutedRequest record, store::Batch& batch);
   void load_record(pb::ExecutedRequest record);
   std::vector<pb::ExecutedRequest> list_records(StorageId volume);
+  void erase_records(StorageId volume, store::Batch& batch);
   // Loading counts as activity. A jump of the wall clock must not let a retry execute again.
   void erase_idle_sessions(TimePoint idle_since, store::Batch& batch);
-  uint64_t get_added_count() const { return added_count_; }
 
  private:
   struct Session {
@@ -47,6 +50,10 @@ class RequestTable {
   struct Shard {
     std::mutex mutex;
     boost::unordered_flat_map<SessionId, Session> sessions;
+    std::set<std::pair<StorageId, SessionId>> sessions_by_volume;  // Those that had a record of it.
+
+    void index_session(SessionId id, const Session& session, StorageId volume);
+    std::vector<SessionId> list_sessions(StorageId volume) const;
   };
 
   Shard& get_shard(SessionId session) {
@@ -59,7 +66,6 @@ class RequestTable {
   std::array<Shard, 251> shards_;
   std::mutex users_mutex_;  // Follows a shard's lock.
   std::unordered_map<PrincipalId, std::atomic<size_t>> record_counts_by_user_;
-  std::atomic<uint64_t> added_count_ = 0;
 };
 
 }  // namespace cellfs::volume

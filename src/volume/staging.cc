@@ -1,5 +1,6 @@
 #include "volume/staging.h"
 
+#include "volume/deferred_erasure.h"
 #include "volume/entry_tree.h"
 #include "volume/file_data.h"
 #include "volume/inode_changes.h"
@@ -36,6 +37,14 @@ Result<> begin_staging(ChangeSet& changes, const pb::StreamHeader& header) {
   staging.set_base_used_bytes(usage.used_bytes);
   staging.set_base_file_count(usage.file_count);
   return {};
+}
+
+Result<> check_accepts_records(const ChangeSet& changes) {
+  // Without a header, both IDs are 0.
+  const pb::Staging& staging = changes.get_metadata().staging();
+  if (staging.snapshot().id() != staging.base_snapshot_id() && !staging.is_sealed()) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "a record follows no header that names a new snapshot");
 }
 
 Result<> stage_removal(ChangeSet& changes, InodeId inode) {
@@ -99,6 +108,11 @@ Result<> roll_back_node(ChangeSet& changes, const VersionKey& change, bool has_b
     TRY_ASSIGN(old_node, changes.get_state().load_version(change));
     if (old_node) changes.erase_old_version({change, old_node});
     changes.erase_change_key(change);
+    // A node that was erased, and created again in a later epoch, has a second change.
+    if (!old_node) {
+      const SnapshotId base{changes.get_metadata().staging().base_snapshot_id()};
+      TRY_ASSIGN(old_node, View(changes.get_state(), base).get_node(change.node));
+    }
   }
   if (change.node == NodeKey::for_inode(change.node.inode)) {
     TRY(set_is_orphan(changes, change.node.inode,
@@ -112,12 +126,12 @@ Result<> roll_back_node(ChangeSet& changes, const VersionKey& change, bool has_b
 Result<> stage_record(ChangeSet& changes, InodeId inode, const pb::StreamRecord& record,
                       store::Stream stream) {
   if (record.has_header()) return begin_staging(changes, record.header());
-  // This also holds without a header, when both are 0.
-  const pb::Staging& staging = changes.get_metadata().staging();
-  if (staging.snapshot().id() == staging.base_snapshot_id() || staging.is_sealed()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "a record follows no header that names a new snapshot");
-  }
+  TRY(check_accepts_records(changes));
+  return apply_record(changes, inode, record, stream);
+}
+
+Result<> apply_record(ChangeSet& changes, InodeId inode, const pb::StreamRecord& record,
+                      store::Stream stream) {
   switch (record.record_case()) {
     case pb::StreamRecord::kInode:
       return stage_inode(changes, record.inode());
@@ -130,6 +144,15 @@ Result<> stage_record(ChangeSet& changes, InodeId inode, const pb::StreamRecord&
     default:
       return make_error(ErrorCode::kInvalidArgument, "unknown type of stream record");
   }
+}
+
+Result<bool> stage_truncation_step(ChangeSet& changes, InodeId file, uint64_t size) {
+  TRY(check_accepts_records(changes));
+  TRY_ASSIGN(const NodePtr node, changes.get_node(NodeKey::for_inode(file)));
+  if (!node || !is_large_file(*node)) return true;
+  TRY_ASSIGN(const auto next_page,
+             erase_pages(changes, file, size, kMaxFileBytes, kErasureStepPageCount));
+  return !next_page;
 }
 
 Result<SnapshotPin> publish_staging(ChangeSet& changes) {

@@ -10,6 +10,13 @@ namespace cellfs::volume {
 // Applies one record. `inode` is that of the last inode record.
 Result<> stage_record(ChangeSet& changes, InodeId inode, const pb::StreamRecord& record,
                       store::Stream stream);
+// The same outside a staged stream, for any record but a header.
+Result<> apply_record(ChangeSet& changes, InodeId inode, const pb::StreamRecord& record,
+                      store::Stream stream);
+
+// Erases a bounded part of a large file's data beyond `size`, ahead of the record that drops it.
+// Returns whether that record can erase the rest.
+Result<bool> stage_truncation_step(ChangeSet& changes, InodeId file, uint64_t size);
 
 // Makes a sealed stream visible.
 Result<SnapshotPin> publish_staging(ChangeSet& changes);

@@ -51,6 +51,8 @@ class Transaction {
   }
   Result<InodePtr> get_inode(InodeId inode);  // kStale if it does not exist.
   Result<AclPath> get_acl_path(InodeId directory);
+  // True also if the snapshot is not yet durable.
+  Result<bool> may_be_in_snapshot(InodeId inode, SnapshotId snapshot);
   Result<LookupResult> lookup(InodeId directory, std::string_view name);
 
   // Creates the root directory of a new volume.
@@ -67,6 +69,8 @@ class Transaction {
   Result<> rename_entry(const Rename& rename);
   Result<> delete_orphan(InodeId inode);  // Does nothing unless the inode is an orphan.
 
+  // Whether any byte of the range lies within the file and outside its holes.
+  Result<bool> has_data(InodeId inode, uint64_t offset, uint64_t length);
   Result<> write_file(InodeId inode, uint64_t offset, std::string_view data);
   Result<> punch_hole(InodeId inode, uint64_t offset, uint64_t length);
   Result<> set_attributes(InodeId inode, const pb::AttributeChanges& changes);
@@ -80,12 +84,16 @@ class Transaction {
   Result<std::string> get_record(RecordTable table, uint64_t id);
   Result<> set_record(RecordTable table, uint64_t id, std::string value);
   Result<> import_records(const pb::VolumeRecords& records);
+  // Forgets the volume's executed requests. The body must then succeed.
+  void erase_request_results();
 
   pb::VolumeDescriptor& edit_descriptor();
   void set_settings(const pb::VolumeSettings& settings);
   // Constant time. An unchanged volume reuses its last snapshot. No change of contents may follow
   // in the same transaction. While a stream is staged, this pins the stream's base.
   Result<SnapshotPin> create_snapshot();
+  // No later snapshot gets an ID below `epoch`.
+  void raise_epoch(uint64_t epoch);
   // Moves `label` to `snapshot`. A snapshot without labels or pins is deleted in the background.
   Result<> set_label(std::string_view label, SnapshotId snapshot);
   void remove_label(std::string_view label);

@@ -1,4 +1,5 @@
 // The operations of a Transaction on names.
+#include "volume/deferred_erasure.h"
 #include "volume/entry_tree.h"
 #include "volume/inode_changes.h"
 #include "volume/transaction.h"
@@ -54,7 +55,7 @@ Result<InodePtr> check_new_name(Transaction& transaction, InodeId directory,
   TRY_ASSIGN(LookupResult result, transaction.lookup(directory, name));
   if (result.child) return make_error(ErrorCode::kExists, "'{}' already exists", name);
   TRY(validate_name(name));
-  TRY(transaction.get_change_set().get_state().get_store().check_free_space());
+  TRY(transaction.get_change_set().check_space(store::SpaceUse::kData));
   return std::move(result.directory);
 }
 
@@ -164,13 +165,14 @@ Result<> Transaction::remove_entry(InodeId directory, std::string_view name, boo
   } else if (is_directory) {
     return make_error(ErrorCode::kNotDirectory, "'{}' is not a directory", name);
   }
+  TRY(changes_.check_removal_space(*child));
   TRY(erase_name(changes_, directory, name, *child));
 
   const InodeId inode = get_inode_id(*child);
   const uint32_t link_count = is_directory ? 0 : child->attributes().link_count() - 1;
   if (link_count == 0) {
     if (!keeps_orphan || child->attributes().type() != pb::FILE_TYPE_REGULAR)
-      return erase_inode(changes_, inode);
+      return delete_inode(changes_, inode);
     TRY(set_is_orphan(changes_, inode, true));
   }
   TRY_ASSIGN(pb::Node* const node, touch_inode(changes_, inode));
@@ -201,8 +203,11 @@ Result<> Transaction::rename_entry(const Rename& rename) {
       TRY(check_not_within(changes_, source_directory, get_inode_id(*target)));
   }
 
-  if (target && !is_exchange)
+  if (target && !is_exchange) {
     TRY(remove_entry(target_directory, target_name, is_directory(*source), keeps_orphan));
+  } else {
+    TRY(changes_.check_space(store::SpaceUse::kMetadata));
+  }
   TRY(erase_name(changes_, source_directory, source_name, *source));
   if (is_exchange) {
     TRY(erase_name(changes_, target_directory, target_name, *target));
@@ -215,7 +220,7 @@ Result<> Transaction::delete_orphan(InodeId inode) {
   TRY_ASSIGN(const NodePtr node, changes_.get_node(NodeKey::for_inode(inode)));
   if (!node || node->attributes().link_count() > 0) return {};
   TRY(touch_inode(changes_, inode));
-  return erase_inode(changes_, inode);
+  return delete_inode(changes_, inode);
 }
 
 }  // namespace cellfs::volume

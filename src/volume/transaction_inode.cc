@@ -1,8 +1,10 @@
 // The operations of a Transaction on the data and attributes of one inode.
 #include <sys/stat.h>
 
+#include "volume/deferred_erasure.h"
 #include "volume/file_data.h"
 #include "volume/inode_changes.h"
+#include "volume/reader.h"
 #include "volume/transaction.h"
 
 namespace cellfs::volume {
@@ -21,7 +23,7 @@ Result<> set_file_size(ChangeSet& changes, InodeId inode, uint64_t size) {
   TRY(validate_file_range(size, 0));
   TRY(changes.get_regular_file(inode));
   TRY_ASSIGN(pb::Attributes* const attributes, touch_contents(changes, inode));
-  TRY(erase_data(changes, inode, size, attributes->size()));
+  TRY(delete_data(changes, inode, size, attributes->size()));
   attributes->set_size(size);
   return {};
 }
@@ -51,10 +53,32 @@ Result<> validate_extended_attributes(const pb::Node& node) {
 
 }  // namespace
 
-Result<InodePtr> Transaction::get_inode(InodeId inode) { return changes_.get_inode(inode); }
+Result<InodePtr> Transaction::get_inode(InodeId inode) {
+  return reject_deleted_file(changes_.get_inode(inode));
+}
 
 Result<AclPath> Transaction::get_acl_path(InodeId directory) {
   return changes_.get_acl_path(directory);
+}
+
+Result<bool> Transaction::may_be_in_snapshot(InodeId inode, SnapshotId snapshot) {
+  if (changes_.get_state().is_created_after(inode, snapshot)) return false;
+  const Reader reader(changes_.get_state(), changes_.get_read_mode(), snapshot);
+  for (const InodeId id : {kRootInode, inode}) {
+    const Result<InodePtr> result = reader.get_inode(id);
+    if (result) continue;
+    if (result.error().code == ErrorCode::kWouldBlock) return std::unexpected(result.error());
+    return id == kRootInode || result.error().code != ErrorCode::kStale;
+  }
+  return true;
+}
+
+Result<bool> Transaction::has_data(InodeId inode, uint64_t offset, uint64_t length) {
+  TRY_ASSIGN(const InodePtr file, changes_.get_regular_file(inode));
+  const uint64_t size = file->attributes().size();
+  if (offset >= size) return false;
+  TRY_ASSIGN(const uint64_t data_offset, find_data(changes_, file, offset));
+  return data_offset < size && data_offset - offset < length;
 }
 
 Result<> Transaction::write_file(InodeId inode, uint64_t offset, std::string_view data) {
@@ -63,9 +87,10 @@ Result<> Transaction::write_file(InodeId inode, uint64_t offset, std::string_vie
                       kMaxIoBytes);
   }
   TRY(validate_file_range(offset, data.size()));
-  TRY(changes_.get_regular_file(inode));
+  TRY_ASSIGN(const InodePtr file, changes_.get_regular_file(inode));
   if (data.empty()) return {};
-  TRY(changes_.get_state().get_store().check_free_space());
+  TRY(check_no_hidden_pages(*file, offset, offset + data.size()));
+  TRY(changes_.check_space(store::SpaceUse::kData));
   TRY_ASSIGN(pb::Attributes* const attributes, touch_contents(changes_, inode));
 
   const auto check_quota = [&, previous_bytes = get_usage().used_bytes](uint64_t used_bytes) {
@@ -84,11 +109,16 @@ Result<> Transaction::punch_hole(InodeId inode, uint64_t offset, uint64_t length
   TRY_ASSIGN(const InodePtr file, changes_.get_regular_file(inode));
   const uint64_t size = file->attributes().size();
   if (offset >= size || length == 0) return {};
+  TRY(changes_.check_removal_space(*file));
   TRY(touch_contents(changes_, inode));
-  return erase_data(changes_, inode, offset, offset + std::min(length, size - offset));
+  return delete_data(changes_, inode, offset, offset + std::min(length, size - offset));
 }
 
 Result<> Transaction::set_attributes(InodeId inode, const pb::AttributeChanges& changes) {
+  TRY_ASSIGN(const InodePtr current, changes_.get_inode(inode));
+  const bool is_truncation = changes.has_size() && changes.size() < current->attributes().size();
+  TRY(is_truncation ? changes_.check_removal_space(*current)
+                    : changes_.check_space(store::SpaceUse::kMetadata));
   if (changes.has_size()) TRY(set_file_size(changes_, inode, changes.size()));
   TRY_ASSIGN(pb::Node* const node, touch_inode(changes_, inode));
   pb::Attributes& attributes = *node->mutable_attributes();
@@ -113,6 +143,7 @@ Result<> Transaction::set_parent(InodeId file, InodeId directory) {
 
 Result<> Transaction::set_acl(InodeId directory, const pb::Acl& acl) {
   TRY(changes_.get_directory(directory));
+  TRY(changes_.check_space(store::SpaceUse::kMetadata));
   TRY_ASSIGN(pb::Node* const node, touch_inode(changes_, directory));
   const uint64_t previous_bytes = get_usage().used_bytes;
   assign_acl(changes_, *node, acl);
@@ -123,25 +154,26 @@ Result<> Transaction::set_extended_attribute(InodeId inode, std::string_view nam
                                              std::optional<std::string_view> value) {
   TRY_ASSIGN(pb::Node* const node, touch_inode(changes_, inode));
   uint64_t& used_bytes = changes_.get_usage().used_bytes;
-  const auto update_usage = [&,
-                             other_bytes = used_bytes - get_metadata_bytes(get_metadata(), *node)] {
+  const auto update_usage = [&, other_bytes = used_bytes - get_metadata_bytes(*node)] {
     const uint64_t previous_bytes =
-        std::exchange(used_bytes, other_bytes + get_metadata_bytes(get_metadata(), *node));
+        std::exchange(used_bytes, other_bytes + get_metadata_bytes(*node));
     return check_byte_quota(changes_, previous_bytes, used_bytes, credit_.byte_count);
   };
   auto& attributes = *node->mutable_extended_attributes();
   int index = 0;
   while (index < attributes.size() && attributes[index].name() < name) ++index;
-  bool needs_space = true;
+  store::SpaceUse space_use = store::SpaceUse::kData;
   if (index < attributes.size() && attributes[index].name() == name) {
-    needs_space = value && value->size() > attributes[index].value().size();
+    // Removing a hard link shrinks an attribute, and must work on a full disk.
+    const size_t old_size = attributes[index].value().size();
+    if (!value || value->size() < old_size) space_use = store::SpaceUse::kRemoval;
+    if (value && value->size() == old_size) space_use = store::SpaceUse::kMetadata;
     attributes.DeleteSubrange(index, 1);
   } else if (!value) {
     return make_error(ErrorCode::kNoAttribute, "there is no attribute '{}'", name);
   }
+  TRY(changes_.check_space(space_use));
   if (!value) return update_usage();
-  // Removing a hard link shrinks an attribute, and must work on a full disk.
-  if (needs_space) TRY(changes_.get_state().get_store().check_free_space());
   pb::ExtendedAttribute& attribute = *attributes.Add();
   attribute.mutable_name()->assign(name);
   attribute.mutable_value()->assign(*value);

@@ -1,4 +1,5 @@
 // The operations of a Transaction on records, settings and snapshots.
+#include "volume/deferred_erasure.h"
 #include "volume/inode_changes.h"
 #include "volume/transaction.h"
 
@@ -25,6 +26,15 @@ Result<> Transaction::import_records(const pb::VolumeRecords& records) {
   return {};
 }
 
+void Transaction::erase_request_results() {
+  const VolumeState& state = changes_.get_state();
+  state.get_context().requests.erase_records(state.get_id(), changes_.get_batch());
+}
+
+void Transaction::raise_epoch(uint64_t epoch) {
+  if (epoch > get_metadata().epoch()) changes_.edit_metadata().set_epoch(epoch);
+}
+
 pb::VolumeDescriptor& Transaction::edit_descriptor() {
   return *changes_.edit_metadata().mutable_volume();
 }
@@ -48,6 +58,8 @@ Result<SnapshotPin> Transaction::create_snapshot() {
     return make_error(ErrorCode::kTooLarge, "the volume has the maximum of {} snapshots",
                       kMaxSnapshotCount);
   }
+  // The snapshot that starts a repair must not depend on intact page lists.
+  if (!get_metadata().has_lost_metadata()) TRY(require_no_hidden_pages(changes_));
   pb::VolumeMetadata& metadata = changes_.edit_metadata();
   pb::Snapshot& snapshot = *metadata.add_snapshots();
   snapshot.set_id(metadata.epoch());

@@ -9,18 +9,20 @@
 namespace cellfs::volume {
 
 // Sequences and watermarks belong to the session, across all volumes. A result is kept until the
-// watermark passes it, or the session has sent no mutation for an hour.
+// watermark passes it, or the session is idle for kRequestRetention and retention_end_ns is past.
 struct RequestId {
   SessionId session{};
   uint64_t sequence = 0;
   uint64_t watermark = 0;
   PrincipalId user{};  // Whose limit the retained result counts against.
+  int64_t retention_end_ns = 0;
 };
 
 struct Commit {
   std::string result;         // What the body returned.
   bool is_duplicate = false;  // The body did not run, and `result` is that of the first execution.
   uint64_t position = 0;      // The partition's durable position.
+  uint64_t logged_bytes = 0;
   VolumeInfo info;
 };
 
@@ -41,6 +43,11 @@ struct Mutation {
 
   // The body takes too long for an event loop, so it runs only on a worker thread, and once.
   bool is_long_running = false;
+  // Charged for the logged bytes. While checkpoints lag, the heaviest users get kBusy.
+  std::optional<PrincipalId> user;
+  // Optional. Runs before on_done, when this disk has done its part and a mirror may still delay
+  // it.
+  std::move_only_function<void(uint64_t logged_bytes)> on_mirror_wait;
 };
 
 // A read-write volume, a read-only copy or a staging area. Thread-safe. It and its pins may outlive

@@ -25,7 +25,9 @@ VolumeState::VolumeState(PartitionContext& context, StorageId id, const VolumeIn
       id_(id),
       durable_info_(info),
       has_durable_staging_(info.metadata->has_staging()),
+      record_keys_(!info.metadata->has_used_records()),
       latest_info_(info),
+      first_new_inode_{info.usage.next_inode},
       is_stored_(is_stored) {
   for (const pb::Snapshot& snapshot : info.metadata->snapshots())
     pin_latest_snapshot(snapshot, /*is_new=*/true);
@@ -103,7 +105,7 @@ Result<NodePtr> VolumeState::resolve_node(NodeKey key, SnapshotId snapshot, Read
       if (snapshot == kLiveView) return nullptr;
     }
 
-    if (key.is_record() && !metadata.has_used_records() && !pending_nodes_.contains(key))
+    if (key.is_record() && !record_keys_.may_contain(key) && !pending_nodes_.contains(key))
       return nullptr;
 
     NodeCacheKey cache_key{id_, key};
@@ -120,8 +122,13 @@ Result<NodePtr> VolumeState::resolve_node(NodeKey key, SnapshotId snapshot, Read
 
     if (mode == ReadMode::kMemoryOnly) return store::make_would_block_error();
     const uint32_t publication_count = get_publication_count(key);
+    const bool needs_record_keys = key.is_record() && !record_keys_.is_complete();
     lock.unlock();
+    if (needs_record_keys) load_record_keys();
     TRY_ASSIGN(NodePtr node, load_node(cache_key));
+    if (node && snapshot == kLiveView && visibility == Visibility::kDurable &&
+        key == NodeKey::for_inode(key.inode) && context_.node_cache.is_half_empty(cache_key))
+      load_adjacent_inodes(key.inode);
     lock.lock();
     // The store has a commit slightly before it is published.
     const bool may_be_unpublished = !live_node && pending_nodes_.contains(key);
@@ -158,6 +165,51 @@ Result<NodePtr> VolumeState::load_node(const NodeCacheKey& key) const {
   TRY_ASSIGN(const std::vector<NodeVersion> versions, load_versions(key.node, epoch, 1));
   if (versions.empty() || versions.front().node->birth_epoch() > epoch) return nullptr;
   return versions.front().node;
+}
+
+// After a start, each of them would otherwise cost two thread switches, although they share a block
+// of the tables. Errors are left to their own lookups.
+void VolumeState::load_adjacent_inodes(InodeId inode) {
+  constexpr uint64_t kInodeCount = 32;
+  const auto make_bound = [&](uint64_t group) {
+    return make_node_key(id_, {NodeKey::for_inode(InodeId{group * kInodeCount}), 0});
+  };
+  const uint64_t group = std::to_underlying(inode) / kInodeCount;
+  store::KeyRange range{make_bound(group), make_bound(group + 1)};
+  std::shared_lock lock(mutex_);
+  const auto previous_counts = publication_counts_;
+  lock.unlock();
+  const auto entries = get_store().get_index().scan(range, 2 * kInodeCount);
+  if (!entries) return;
+  for (const store::KeyValue& entry : *entries) {
+    const auto [key, death_epoch] = parse_node_key(entry.key);
+    if (death_epoch != kLiveEpoch) continue;
+    Result<NodePtr> node = parse_node(entry.value);
+    const size_t index = hash_value(key) % previous_counts.size();
+    lock.lock();
+    if (node && !pending_nodes_.contains(key) &&
+        publication_counts_[index] == previous_counts[index])
+      add_to_cache({id_, key}, *std::move(node));
+    lock.unlock();
+  }
+}
+
+// After a failure the set stays incomplete, and each lookup reports its own error.
+void VolumeState::load_record_keys() {
+  std::unique_lock lock(mutex_);
+  const std::optional<uint64_t> token = record_keys_.start_scan();
+  if (!token) return;
+  lock.unlock();
+  store::Cursor cursor(get_store().get_index(), make_volume_range(id_, VolumeTable::kRecords));
+  std::vector<NodeKey> keys;
+  while (keys.size() <= RecordKeySet::kMaxKeyCount) {
+    const auto entry = cursor.read_next();
+    if (!entry) return;
+    if (*entry == nullptr) break;
+    keys.push_back(parse_node_key((*entry)->key).node);
+  }
+  lock.lock();
+  record_keys_.finish_scan(*token, keys);
 }
 
 Result<NodePtr> VolumeState::load_version(const VersionKey& key) const {

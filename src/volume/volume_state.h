@@ -3,8 +3,10 @@
 #include <boost/container/small_vector.hpp>
 #include <list>
 
+#include "volume/commit_mirror.h"
 #include "volume/node_source.h"
 #include "volume/partition_context.h"
+#include "volume/record_key_set.h"
 #include "volume/spinning_shared_mutex.h"
 
 namespace cellfs::volume {
@@ -39,6 +41,8 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   PartitionContext& get_context() const { return context_; }
   store::Store& get_store() const { return *context_.store; }
   StorageId get_id() const { return id_; }
+  // Charged for the commits that no user requested. Distinct from all users' accounts.
+  store::AccountId get_maintenance_account() const { return id_ + (uint64_t{1} << 32); }
   VolumeInfo get_info() const;
 
   // Reading the durable state.
@@ -54,7 +58,13 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   void mutate(Mutation mutation, ReadMode mode);
   // For the running transaction.
   Result<NodePtr> get_latest_node(NodeKey key, ReadMode mode);
+  // Needs no read, and may return false for an inode that is newer.
+  bool is_created_after(InodeId inode, SnapshotId snapshot) const {
+    return snapshot < SnapshotId{latest_info_.metadata->epoch()} && inode >= first_new_inode_;
+  }
   bool are_acl_paths_durable() const { return pending_acl_change_count_ == 0; }
+  bool has_mirror() const { return mirror_ != nullptr; }
+  Result<> attach_mirror(std::shared_ptr<CommitMirror> mirror);
 
   Result<SnapshotPin> pin_snapshot(SnapshotId snapshot) const;
   // For the running transaction, whose snapshots need not be durable.
@@ -83,6 +93,8 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   Result<NodePtr> resolve_node(NodeKey key, SnapshotId snapshot, ReadMode mode,
                                Visibility visibility);
   Result<NodePtr> load_node(const NodeCacheKey& key) const;
+  void load_record_keys();
+  void load_adjacent_inodes(InodeId inode);
   // These need mutex_.
   Result<> check_view_locked(SnapshotId snapshot) const;
   std::optional<NodePtr> find_in_memory(const NodeCacheKey& key, ReadMode mode,
@@ -101,8 +113,12 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   std::optional<Mutation> take_queued_mutation();
   // Returns false, and leaves `mutation` intact, if it must run on a worker.
   bool try_mutation(Mutation& mutation, ReadMode mode);
+  store::AccountId get_account(const Mutation& mutation) const;
   void complete_without_change(Mutation& mutation, Result<Commit> outcome);
   void commit_changes(Mutation& mutation, ChangeSet& changes, std::string result);
+  std::string prepare_mirroring(const ChangeSet& changes);
+  void submit_batch(Mutation& mutation, store::Batch batch, std::string mirrored_commit,
+                    store::CommitCallback callback);
   void add_pending_nodes(const Publication& publication);
   void publish(const Publication& publication);
 
@@ -121,6 +137,7 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
   boost::unordered_flat_map<NodeKey, PendingNode> pending_nodes_;
   // By hash of the key. A node that was read from the store is current if its count is unchanged.
   std::array<uint32_t, 64> publication_counts_{};
+  RecordKeySet record_keys_;
   std::map<SnapshotId, SnapshotPin> pins_;  // A snapshot is pinned while its value has a copy.
 
   std::mutex queue_mutex_;
@@ -129,7 +146,9 @@ class VolumeState : public std::enable_shared_from_this<VolumeState> {
 
   // Used only by the running transaction.
   VolumeInfo latest_info_;
+  InodeId first_new_inode_;  // This one and all later ones are from the latest epoch.
   bool is_stored_;
+  std::shared_ptr<CommitMirror> mirror_;  // With one, "durable" means in both copies.
 
   std::atomic<size_t> pending_commit_count_ = 0;
 };

@@ -1,5 +1,11 @@
 // How a VolumeState runs, commits and publishes transactions.
+#include "base/busy_error.h"
+#include "base/log.h"
+#include "store/background_work.h"
+#include "store/thread_usage.h"
 #include "volume/change_set.h"
+#include "volume/deferred_erasure.h"
+#include "volume/mirrored_commit.h"
 #include "volume/volume_state.h"
 
 namespace cellfs::volume {
@@ -7,6 +13,44 @@ namespace {
 
 // How many queued mutations a caller of mutate runs before it leaves the rest to a worker.
 constexpr size_t kMaxInlineMutationCount = 8;
+
+// Even a call that changes nothing logs its result, so every call waits for a lagging cleaner.
+Result<> check_admission(store::Store& store, store::AccountId account) {
+  TRY(store.get_disk_space().check_space(store::SpaceUse::kRemoval));
+  return store.check_log_admission(account);
+}
+
+// A user's permit covers only the write, so the reads are charged afterwards.
+Result<std::string> run_body(store::Store& store, Mutation& mutation, Transaction& transaction,
+                             ReadMode mode) {
+  if (mode == ReadMode::kMemoryOnly || !mutation.user) return mutation.body(transaction);
+  const int64_t previous_bytes = store::read_thread_usage().read_bytes;
+  Result<std::string> result = mutation.body(transaction);
+  store.get_disk_queue().charge_transfer({static_cast<uint32_t>(*mutation.user),
+                                          store::DiskDirection::kRead,
+                                          store::read_thread_usage().read_bytes - previous_bytes});
+  return result;
+}
+
+// A copy that another has replaced must report nothing that depends on an unconfirmed commit.
+void guard_outcome(Mutation& mutation, std::shared_ptr<CommitMirror> mirror) {
+  mutation.on_done = [mirror = std::move(mirror),
+                      on_done = std::move(mutation.on_done)](Result<Commit> commit) mutable {
+    if (!mirror->is_acknowledgeable())
+      commit = make_error(ErrorCode::kOutcomeUnknown, "the volume has failed over");
+    on_done(std::move(commit));
+  };
+}
+
+// A failure of its commit also fails every later mutation, so only the body reports `status`.
+Mutation make_erasure_step(Result<>& status) {
+  const auto erase_pages = [&status](Transaction& transaction) -> Result<std::string> {
+    status = erase_some_hidden_pages(transaction.get_change_set());
+    if (!status) return std::unexpected(status.error());
+    return {};
+  };
+  return {.body = erase_pages, .on_done = [](const Result<Commit>&) {}};
+}
 
 }  // namespace
 
@@ -21,6 +65,7 @@ void VolumeState::mutate(Mutation mutation, ReadMode mode) {
 void VolumeState::run_mutations(Mutation mutation, ReadMode mode, size_t max_count) {
   // A completion may drop the caller's reference.
   std::shared_ptr<VolumeState> self = shared_from_this();
+  const store::NoWaitScope no_wait;  // The volume's other mutations wait for this thread.
   for (size_t count = 0; count < max_count; ++count) {
     if (!try_mutation(mutation, mode)) break;
     std::optional<Mutation> next = take_queued_mutation();
@@ -43,6 +88,7 @@ std::optional<Mutation> VolumeState::take_queued_mutation() {
 
 bool VolumeState::try_mutation(Mutation& mutation, ReadMode mode) {
   if (mutation.is_long_running && mode == ReadMode::kMemoryOnly) return false;
+  if (mirror_ && mirror_->is_drained()) mirror_.reset();
   if (mutation.request) {
     auto earlier_result = context_.requests.find_result(*mutation.request);
     if (!earlier_result) {
@@ -63,13 +109,30 @@ bool VolumeState::try_mutation(Mutation& mutation, ReadMode mode) {
     return true;
   }
 
+  // Maintenance waits in MutationGroup instead.
+  if (mutation.user) {
+    if (Result<> admission = check_admission(get_store(), get_account(mutation)); !admission) {
+      mutation.on_done(std::unexpected(std::move(admission).error()));
+      return true;
+    }
+  }
+
   ChangeSet changes(*this, latest_info_, mode);
   if (!is_stored_) changes.edit_metadata();
   Transaction transaction(changes);
-  Result<std::string> result = mutation.body(transaction);
+  Result<std::string> result = run_body(get_store(), mutation, transaction, mode);
   if (!result) {
     if (result.error().code == ErrorCode::kWouldBlock && mode == ReadMode::kMemoryOnly)
       return false;
+    if (is_hidden_pages_error(result.error())) {
+      if (mode == ReadMode::kMemoryOnly) return false;
+      Result<> status;
+      Mutation step = make_erasure_step(status);
+      try_mutation(step, mode);
+      status ? mutate(std::move(mutation), mode)  // Behind the mutations that have waited.
+             : complete_without_change(mutation, std::unexpected(status.error()));
+      return true;
+    }
     complete_without_change(mutation, std::unexpected(std::move(result).error()));
   } else if (changes.is_empty() && !mutation.request) {
     complete_without_change(mutation, Commit{.result = *std::move(result)});
@@ -79,9 +142,14 @@ bool VolumeState::try_mutation(Mutation& mutation, ReadMode mode) {
   return true;
 }
 
+store::AccountId VolumeState::get_account(const Mutation& mutation) const {
+  return mutation.user ? static_cast<uint32_t>(*mutation.user) : get_maintenance_account();
+}
+
 // The outcome may depend on earlier transactions, so it waits until they are durable.
 void VolumeState::complete_without_change(Mutation& mutation, Result<Commit> outcome) {
   if (outcome) outcome->info = latest_info_;
+  if (mirror_) guard_outcome(mutation, mirror_);
   auto complete = [on_done = std::move(mutation.on_done),
                    outcome = std::move(outcome)](const Result<uint64_t>& position) mutable {
     if (!position) return on_done(std::unexpected(position.error()));
@@ -89,7 +157,7 @@ void VolumeState::complete_without_change(Mutation& mutation, Result<Commit> out
     on_done(std::move(outcome));
   };
   if (pending_commit_count_ == 0) return complete(get_store().get_durable_position());
-  get_store().commit({}, id_, std::move(complete));
+  submit_batch(mutation, {}, {}, std::move(complete));
 }
 
 void VolumeState::commit_changes(Mutation& mutation, ChangeSet& changes, std::string result) {
@@ -99,22 +167,60 @@ void VolumeState::commit_changes(Mutation& mutation, ChangeSet& changes, std::st
     record.set_sequence(request->sequence);
     record.set_watermark(std::min(request->watermark, request->sequence));
     record.set_result(result);
+    record.set_retention_end_ns(request->retention_end_ns);
+  }
+  std::string mirrored_commit;
+  if (mirror_) {
+    guard_outcome(mutation, mirror_);
+    mirrored_commit = prepare_mirroring(changes);
   }
   auto [batch, publication] = changes.finish();
+  get_store().charge_account(get_account(mutation), batch);
+  const uint64_t logged_bytes = batch.get_logged_bytes();
+  if (publication.info.metadata->epoch() != latest_info_.metadata->epoch())
+    first_new_inode_ = InodeId{publication.info.usage.next_inode};
   latest_info_ = publication.info;
   is_stored_ = true;
   add_pending_nodes(publication);
-  get_store().commit(
-      std::move(batch), id_,
-      [self = shared_from_this(), publication = std::move(publication), result = std::move(result),
-       on_done = std::move(mutation.on_done)](const Result<uint64_t>& position) mutable {
-        if (!position) return on_done(std::unexpected(position.error()));
-        self->publish(publication);
-        on_done(Commit{.result = std::move(result),
-                       .position = *position,
-                       .info = std::move(publication.info)});
-        self->get_store().get_blob_reader().remove_from_cache(publication.replaced_blobs);
-      });
+  submit_batch(mutation, std::move(batch), std::move(mirrored_commit),
+               [self = shared_from_this(), logged_bytes, publication = std::move(publication),
+                result = std::move(result),
+                on_done = std::move(mutation.on_done)](const Result<uint64_t>& position) mutable {
+                 if (!position) return on_done(std::unexpected(position.error()));
+                 self->publish(publication);
+                 on_done(Commit{.result = std::move(result),
+                                .position = *position,
+                                .logged_bytes = logged_bytes,
+                                .info = std::move(publication.info)});
+                 self->get_store().get_blob_reader().remove_from_cache(publication.replaced_blobs);
+               });
+}
+
+std::string VolumeState::prepare_mirroring(const ChangeSet& changes) {
+  Result<std::string> commit = encode_commit(changes);
+  if (commit) return *std::move(commit);
+  log_warning("volume {}: {}", latest_info_.metadata->volume().name(), commit.error().message);
+  mirror_->mark_failed();
+  return {};
+}
+
+void VolumeState::submit_batch(Mutation& mutation, store::Batch batch, std::string mirrored_commit,
+                               store::CommitCallback callback) {
+  if (mirror_) callback = mirror_->add_commit(std::move(mirrored_commit), std::move(callback));
+  if (mirror_ && mutation.on_mirror_wait) {
+    callback = [on_wait = std::move(mutation.on_mirror_wait), on_synced = std::move(callback),
+                logged_bytes = batch.get_logged_bytes()](const Result<uint64_t>& position) mutable {
+      on_wait(logged_bytes);
+      on_synced(position);
+    };
+  }
+  get_store().commit(std::move(batch), id_, std::move(callback));
+}
+
+Result<> VolumeState::attach_mirror(std::shared_ptr<CommitMirror> mirror) {
+  if (mirror_) return make_busy_error(10ms, "the volume's previous mirror has pending commits");
+  mirror_ = std::move(mirror);
+  return {};
 }
 
 void VolumeState::add_pending_nodes(const Publication& publication) {
@@ -150,6 +256,7 @@ void VolumeState::publish(const Publication& publication) {
     --pending_acl_change_count_;
   }
   for (const Publication::NodeChange& change : publication.live_nodes) {
+    if (change.key.is_record()) record_keys_.apply_change(change.key, change.after != nullptr);
     const auto pending = pending_nodes_.find(change.key);
     if (--pending->second.commit_count > 0) {
       pending->second.durable = change.after;

@@ -1,1 +1,1 @@
-"""The fault campaign: see docs/fault-campaign.md."""
+"""The fault campaign: see docs/internals/fault-campaign.md."""

@@ -4,14 +4,13 @@ import contextlib
 import errno
 import functools
 import json
-import os
 import shutil
 import signal
 import tempfile
 import time
 
 from campaign.mount import Mount
-from campaign.testbed import CLIENTS, FILE_SERVERS, HOSTS
+from campaign.testbed import CLIENTS, FILE_SERVERS, HOSTS, SERVERS
 from support.cell import wait_until
 
 LEASE_S = 5
@@ -58,9 +57,19 @@ def stop_server(testbed, host, generator):
 
 @contextlib.contextmanager
 def stop_node(testbed, host, generator):
-    os.killpg(testbed.supervisors[host].pid, signal.SIGSTOP)
+    testbed.signal_processes(host, signal.SIGSTOP)
     yield
-    os.killpg(testbed.supervisors[host].pid, signal.SIGCONT)
+    testbed.signal_processes(host, signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def stop_mounts(testbed, host, generator):
+    """Freezes the daemons that actors' constructors started, but not their watchdogs."""
+    for daemon in testbed.mount_daemons[host]:
+        daemon.send_signal(signal.SIGSTOP)
+    yield
+    for daemon in testbed.mount_daemons[host]:
+        daemon.send_signal(signal.SIGCONT)
 
 
 @contextlib.contextmanager
@@ -110,6 +119,17 @@ def cut_power_at_directory_change(testbed, host, generator):
 
 def isolate_host(testbed, host, generator):
     return testbed.network.drop_packets(list_cut_links([host]))
+
+
+def isolate_from_servers(testbed, host, generator):
+    """One client still reaches the host, while the others follow its volumes' standbys."""
+    others = [other for other in [*SERVERS, *CLIENTS[1:]] if other != host]
+    return testbed.network.drop_packets(list_links([host], others) + list_links(others, [host]))
+
+
+def isolate_with_client(testbed, host, generator):
+    """That client cannot learn of a failover."""
+    return testbed.network.drop_packets(list_cut_links([host, CLIENTS[1]]))
 
 
 def split_network(testbed, host, generator):
@@ -226,6 +246,9 @@ def corrupt_disk(testbed, host, generator):
 def empty_disk(testbed, host, generator):
     with generator.choice([kill_node, cut_power])(testbed, host, generator):
         testbed.disks[host].replace_contents()
+        if host in FILE_SERVERS:
+            assert testbed.start_program(host, "cellfs-fileserver", "--initialize", "--config",
+                                         testbed.get_node_config_path(host)).wait() == 0
         yield
 
 
@@ -242,6 +265,25 @@ def roll_back_disk(testbed, host, generator, outage=kill_node):
 def roll_back_machine(testbed, host, generator):
     """Also loses the runtime directory, so the machine holds no evidence of the rollback."""
     return roll_back_disk(testbed, host, generator, cut_power)
+
+
+@contextlib.contextmanager
+def lose_protected_disk(testbed, host, generator):
+    """Empties or rolls back the disk of a rebooting machine, unless the database says that it has
+    the only current copy of a volume with a standby."""
+    with tempfile.TemporaryDirectory(dir=testbed.directory) as image:
+        testbed.stop_server(host)
+        shutil.copytree(testbed.disks[host].path, image, dirs_exist_ok=True)
+        testbed.resume_node(host)
+        yield
+        with cut_power(testbed, host, generator):
+            listing = testbed.run("volume", "list", "--json", status=None)
+            if listing.returncode == 0 and not listing.stderr and not any(
+                    volume["server"] == host and volume["standby_state"] == "out_of_sync"
+                    for volume in json.loads(listing.stdout)):
+                testbed.disks[host].replace_contents(generator.choice([image, image, None]))
+                assert testbed.start_program(host, "cellfs-fileserver", "--initialize", "--config",
+                                             testbed.get_node_config_path(host)).wait() == 0
 
 
 @contextlib.contextmanager

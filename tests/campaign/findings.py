@@ -9,6 +9,7 @@ class Findings:
     maxima: collections.Counter = dataclasses.field(default_factory=collections.Counter)
     violations: list = dataclasses.field(default_factory=list)
     disk_errors: list = dataclasses.field(default_factory=list)  # Not yet compared with the faults.
+    symptoms: list = dataclasses.field(default_factory=list)  # Likewise.
 
     def merge(self, other):
         self.fault_counts.update(other.fault_counts)
@@ -16,6 +17,7 @@ class Findings:
         self.maxima |= other.maxima
         self.violations += other.violations
         self.disk_errors += other.disk_errors
+        self.symptoms += other.symptoms
 
     def check_limit(self, name, value, limit):
         self.maxima |= {name: value}

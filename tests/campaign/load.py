@@ -28,10 +28,13 @@ class Load:
         self.rate_scale = options.rate_scale
         self.directory = options.directory
         self.workload_path = self.directory / "workload.toml"
-        self.workload_path.write_text("\n".join([
+        workload = "\n".join([
             f"seed = {options.seed}\nduration_s = {options.duration + scenario.load_extension_s}",
             *((WORKLOAD_DIRECTORY / f"{name}.toml").read_text() for name in scenario.workloads),
-            *map(RELEASE_EVENT.format, range(options.duration))]))
+            *map(RELEASE_EVENT.format, range(options.duration))])
+        if scenario.has_standbys:
+            workload = workload.replace("[[volume_groups]]", "[[volume_groups]]\nstandby = true")
+        self.workload_path.write_text(workload)
         key_path = testbed.directory / "secrets/token-signing.key"
         fill = self.start_program(CLIENTS[0], "fill", "--token-key-file", key_path)
         assert fill.wait() == 0, self.get_log_path(CLIENTS[0]).read_text()

@@ -30,6 +30,7 @@ class Mount:
                     self.host, "cellfs", "mount", self.path, "--volume", self.volume,
                     "--cache-directory", self.testbed.disks[self.host].path / self.volume,
                     "--foreground", token_file=token_file, stderr=log_file)
+                self.testbed.mount_daemons[self.host].append(self.daemon)
                 wait_until(lambda: is_mounted(self.path) or self.daemon.poll() is not None,
                            timeout_s=200)
 

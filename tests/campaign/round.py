@@ -13,6 +13,7 @@ from campaign import recovery
 from campaign.disk_errors import find_spurious_errors
 from campaign.findings import Findings
 from campaign.load import Load
+from campaign.outages import is_explained
 from campaign.scenarios import SCENARIOS
 from campaign.schedule import Scheduler, draw_schedule, format_time
 from campaign.testbed import Testbed
@@ -39,10 +40,14 @@ def fork_actor(actor):
     return connection
 
 
-def check_disk_errors(findings, disk_faults):
-    errors, findings.disk_errors = findings.disk_errors, []
-    findings.operation_counts["disk_error"] += len(errors)
-    for error in find_spurious_errors(errors, disk_faults)[:MAX_REPORTED_ERROR_COUNT]:
+def compare_errors_with_faults(findings, scheduler):
+    findings.operation_counts["disk_error"] += len(findings.disk_errors)
+    findings.operation_counts.update(symptom.kind for symptom in findings.symptoms)
+    errors = [symptom for symptom in findings.symptoms
+              if not is_explained(symptom, scheduler.fault_intervals)]
+    errors += find_spurious_errors(findings.disk_errors, scheduler.disk_faults)
+    findings.disk_errors, findings.symptoms = [], []
+    for error in errors[:MAX_REPORTED_ERROR_COUNT]:
         findings.violations.append(f"spurious_error: {error.kind} from {format_time(error.begin)} "
                                    f"to {format_time(error.end)}: {error.message}")
 
@@ -50,6 +55,8 @@ def check_disk_errors(findings, disk_faults):
 def run_scenario(options, findings):
     scenario = SCENARIOS[options.scenario]
     testbed = Testbed(options.directory / "cell", scenario.partitions)
+    if scenario.has_standbys:
+        testbed.run("volume", "default-standby", "on")
     load = Load(testbed, scenario, options)
     actors = [make_actor(testbed, options.seed) for make_actor in scenario.actors
               if options.only_actors is None or make_actor.__name__ in options.only_actors]
@@ -66,7 +73,7 @@ def run_scenario(options, findings):
     for connection in connections:
         findings.merge(connection.recv())
     findings.merge(load.collect_findings())
-    check_disk_errors(findings, scheduler.disk_faults)
+    compare_errors_with_faults(findings, scheduler)
 
     try:
         recovery.wait_for_recovery(testbed)

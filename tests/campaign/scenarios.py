@@ -5,16 +5,21 @@ from collections.abc import Callable
 
 from campaign import faults
 from campaign.actors.access import AccessActor
-from campaign.actors.administration import DirectoryActor, PlacementActor
+from campaign.actors.administration import CallbackActor, DirectoryActor, PlacementActor
 from campaign.actors.claims import ClaimActor
+from campaign.actors.descriptors import AppendActor, DescriptorActor
+from campaign.actors.jobs import ExpiringJobActor, JobActor
 from campaign.actors.locations import LocationActor
 from campaign.actors.mounts import MountActor
+from campaign.actors.names import OpenRaceActor, VolumeNameActor
 from campaign.actors.progress import MajorityActor, ProgressActor
+from campaign.actors.recovery_commands import RecoveryCommandActor, destroy_disk, unmount_disk
 from campaign.actors.remounts import CacheActor, ReleaseMountActor
 from campaign.actors.repository import RepositoryActor
 from campaign.actors.rewrites import RepairActor, RestoreActor
 from campaign.actors.rollbacks import RollbackActor
 from campaign.actors.snapshots import SnapshotActor
+from campaign.actors.space import SpaceActor, accept_full_disk_errors
 from campaign.actors.tools import StrictToolActor, ToolActor
 from campaign.actors.trees import TreeActor
 from campaign.schedule import FOLLOWERS, SYNC_SITE, FaultSequence
@@ -27,6 +32,7 @@ RESTARTS = [*[faults.restart_server, faults.end_supervisor] * 2, faults.stop_nod
             faults.crash_server]
 INTERRUPTED_STARTS = [*[faults.cut_power_at_directory_change, faults.fail_disk_intermittently] * 2,
                       faults.start_on_full_disk]
+MOUNT_USERS = (DescriptorActor, AppendActor, OpenRaceActor, VolumeNameActor, ExpiringJobActor)
 
 
 @dataclasses.dataclass
@@ -41,6 +47,7 @@ class Scenario:
     min_duration_s: int = 0
     # The load outlasts the faults. Its verification restores dumps, which needs every server.
     load_extension_s: int = 3
+    has_standbys: bool = False  # For the volumes of the load and of the actors.
 
 
 def check_failover(result, findings):
@@ -51,6 +58,13 @@ def check_failover(result, findings):
 def report_failed_operations(result, findings):
     findings.maxima["failed_operations_without_server_faults"] = sum(
         count for group in result["groups"].values() for count in group["failures"].values())
+
+
+def check_no_timeout(result, findings):
+    findings.violations += [
+        f"spurious_error: {count} operations of {name} ended with {reason} without a fault"
+        for name, group in result["groups"].items() for reason, count in group["failures"].items()
+        if reason not in ("backlog_full", "busy")]
 
 
 def check_overload_limits(result, findings):
@@ -101,6 +115,10 @@ SCENARIOS = {
         FaultSequence([faults.fail_disk, faults.fill_disk, faults.slow_disk], targets, (0.1, 3))
         for targets in (FILE_SERVERS, FILE_SERVERS, LOCATION_SERVERS)
     ]),
+    "full_disks": Scenario([
+        FaultSequence(faults.CRASH_FAULTS, FILE_SERVERS, (0.05, 1), (1, 4)),
+        FaultSequence([faults.cut_power_at_directory_change], FILE_SERVERS, (0.3, 2), (2, 6)),
+    ], actors=(SpaceActor,), check_load_result=accept_full_disk_errors, load_extension_s=10),
     "repairs": Scenario([
         FaultSequence(faults.CRASH_FAULTS, FILE_SERVERS, (0.05, 0.5), (0.5, 3)),
         FaultSequence(faults.SERVER_FAULTS, SERVERS, (0.1, 3)),
@@ -139,6 +157,11 @@ SCENARIOS = {
                       (0.1, 3)),
     ], actors=(ReleaseMountActor,),
         load_options=("--faulted-node", "all", "--lost-server", LOST_SERVER)),
+    "recovery_commands": Scenario([
+        FaultSequence([destroy_disk, unmount_disk], [LOST_SERVER], (0.5, 8), (4, 9)),
+        FaultSequence([*faults.CRASH_FAULTS, *faults.NETWORK_FAULTS], SERVERS, (0.1, 2), (1, 3)),
+    ], actors=(RecoveryCommandActor,),
+        load_options=("--faulted-node", "all", "--lost-server", LOST_SERVER)),
     "promotions": Scenario([
         FaultSequence([faults.promote_copy], [LOST_SERVER], (8, 10)),
         *[FaultSequence([faults.crash_server, *faults.NETWORK_FAULTS], targets, (0.1, 2))
@@ -164,6 +187,26 @@ SCENARIOS = {
         FaultSequence(OUTAGES, FILE_SERVERS[2:], (21, 26), (2, 5)),
         FaultSequence(faults.NETWORK_FAULTS, CLIENTS[:1], (1, 8), (1, 5)),
     ], min_duration_s=32),
+    "healthy_mounts": Scenario([], actors=MOUNT_USERS, load_options=(),
+                               check_load_result=check_no_timeout),
+    "lost_callbacks": Scenario([
+        FaultSequence([faults.crash_server, faults.restart_server, faults.reset_connections],
+                      FILE_SERVERS[:2], (0.05, 0.5), (4, 10)),
+    ], actors=(*MOUNT_USERS, CallbackActor)),
+    "mount_outages": Scenario([
+        FaultSequence([*OUTAGES, faults.drop_replies, faults.slow_disk],
+                      [FILE_SERVERS[0], LOST_SERVER], (0.5, 8), (2, 6)),
+        FaultSequence([*faults.NETWORK_FAULTS, *[faults.stop_mounts] * 2], CLIENTS[1:], (0.5, 9),
+                      (0.5, 3)),
+        FaultSequence(OUTAGES, [SYNC_SITE], (0.5, 4), (4, 10)),
+    ], actors=MOUNT_USERS),
+    "absent_mounts": Scenario([
+        FaultSequence([faults.isolate_host, faults.stop_mounts], CLIENTS[1:2], (22, 24), (1, 4)),
+        FaultSequence([faults.isolate_host, faults.stop_mounts], CLIENTS[2:], (4, 7), (4, 8)),
+    ], actors=MOUNT_USERS, min_duration_s=32),
+    "slow_reboot": Scenario([
+        FaultSequence([faults.kill_node, faults.cut_power], [LOST_SERVER], (130, 130), (5, 5)),
+    ], actors=(JobActor, ExpiringJobActor), min_duration_s=140),
     "hardest_case": Scenario([
         FaultSequence(OUTAGES, [SYNC_SITE], (1, 6), (1, 3)),
         # A split would also separate clients from file servers, and no limit could hold.
@@ -173,5 +216,21 @@ SCENARIOS = {
     ], workloads=("shared", "overload"), load_options=("--faulted-node", "sync-site"),
         check_load_result=check_overload_limits),
 }
+# Without LocationActor, in whose model only a move changes a volume's server.
+SCENARIOS["standby_mixed"] = dataclasses.replace(
+    SCENARIOS["mixed"], actors=(ClaimActor, MountActor, TreeActor, ReleaseMountActor, ToolActor),
+    has_standbys=True)
+SCENARIOS["standby_partitions"] = Scenario([
+    FaultSequence([faults.cut_one_way, faults.isolate_from_servers, faults.stop_server,
+                   faults.isolate_with_client], FILE_SERVERS, (1, 9), (1, 3)),
+    FaultSequence([*faults.NETWORK_FAULTS, faults.drop_replies, faults.reset_connections],
+                  FILE_SERVERS, (0.5, 4), (2, 6)),
+    FaultSequence(OUTAGES, [SYNC_SITE], (0.5, 4), (2, 8)),
+], actors=(MountActor, TreeActor, SnapshotActor, AppendActor), has_standbys=True)
+SCENARIOS["standby_lost_disks"] = Scenario([
+    FaultSequence([faults.lose_protected_disk], [LOST_SERVER], (0.3, 3), (2, 5)),
+    FaultSequence(faults.CRASH_FAULTS, [SYNC_SITE], (0.1, 3), (1, 4)),
+], actors=(), load_options=("--faulted-node", "all", "--lost-server", LOST_SERVER),
+    has_standbys=True)
 SCENARIOS["retry_storm"] = dataclasses.replace(SCENARIOS["hardest_case"],
                                                workloads=("shared", "retry_storm"))

@@ -61,6 +61,7 @@ class Scheduler:
     def __init__(self, testbed):
         self.testbed = testbed
         self.disk_faults = []
+        self.fault_intervals = []
         # A host has any number of network faults, and one other fault at a time.
         self.host_locks = {host: threading.Lock() for host in HOSTS}
         self.control_channels = {node: Bridge(testbed, node, node, "control_address")
@@ -103,6 +104,7 @@ class Scheduler:
             with injection.fault(self.testbed, host, random.Random(injection.seed)):
                 time.sleep(max(0, end_time - time.monotonic()))
             log_step("end")
+        self.fault_intervals.append((begin_time, time.monotonic()))
         if host in FILE_SERVERS and (kinds := ERROR_KINDS_BY_FAULT.get(injection.fault)):
             repair_time = math.inf if injection.fault is corrupt_disk else time.monotonic()
             self.disk_faults.append(DiskFault(kinds, host, begin_time, repair_time))

@@ -27,8 +27,7 @@ def list_thread_states(pid):
     states = set()
     for path in glob.glob(f"/proc/{pid}/task/*/stat"):
         with contextlib.suppress(ProcessLookupError, FileNotFoundError):
-            state, _, group_id = Path(path).read_text().rpartition(")")[2].split()[:3]
-            states.add((int(group_id), state))
+            states.add(Path(path).read_text().rpartition(")")[2].split()[0])
     return states
 
 
@@ -40,6 +39,7 @@ class Testbed(Cell):
         self.file_server_section = FILE_SERVER_SECTION.format(list(partitions))
         self.network = Network()
         self.supervisors = {}
+        self.mount_daemons = {host: [] for host in CLIENTS}
         for host in HOSTS:
             self.network.add_host(host)
         inventory_path = directory.with_name("inventory.toml")
@@ -94,23 +94,41 @@ class Testbed(Cell):
         with log_path.open("ab") as log_file:
             self.supervisors[node] = self.start_program(
                 node, "cellfs-supervisor", "--config", self.get_node_config_path(node), *options,
-                stdout=log_file, stderr=log_file, process_group=0)
+                stdout=log_file, stderr=log_file)
+
+    def signal_processes(self, node, signal_number):
+        """Signals the supervisor, and its children, which have their own process groups. Returns
+        the children's IDs."""
+        supervisor = self.supervisors[node]
+        supervisor.send_signal(signal.SIGSTOP)  # It can neither start nor reap a child now.
+        listing = subprocess.run(["pgrep", "--parent", str(supervisor.pid)], capture_output=True)
+        child_pids = list(map(int, listing.stdout.split()))
+        for pid in child_pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal_number)
+        supervisor.send_signal(signal_number)
+        return child_pids
 
     def kill_processes(self, node):
-        """Kills the supervisor and the server."""
-        supervisor = self.supervisors.pop(node)
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(supervisor.pid, signal.SIGKILL)
-        supervisor.wait()
-        wait_until(lambda: all(group_id != supervisor.pid or state == "Z"
-                               for group_id, state in list_thread_states("[0-9]*")))
+        """Returns when the supervisor and the server can no longer change the disk."""
+        pids = self.signal_processes(node, signal.SIGKILL)
+        self.supervisors.pop(node).wait()
+        with contextlib.suppress(FileNotFoundError):
+            pids.append(self.get_pid(node))  # The supervisor may have been killed earlier.
+        wait_until(lambda: all(list_thread_states(pid) <= {"Z"} for pid in pids),
+                   description=f"the exit of {node}")
 
     def clear_runtime_directory(self, node):
         shutil.rmtree(self.directory / f"nodes/{node}/run", ignore_errors=True)
 
     def stop_server(self, node):
-        self.pause_node(node)
-        wait_until(lambda: all(state == "T" for _, state in list_thread_states(self.get_pid(node))))
+        """Waits for a server that is still starting."""
+        def try_stop():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                self.pause_node(node)
+                return list_thread_states(self.get_pid(node)) == {"T"}
+
+        wait_until(try_stop, description=f"the stop of {node}")
 
     def signal_server(self, node, signal_number):
         """Does nothing while the server is not running."""

@@ -1,13 +1,21 @@
 """The campaign's own checkers, on histories with a known verdict."""
 
+import contextlib
+import errno
+import os
+import random
 import subprocess
 
 import pytest
 
 from campaign.actors.claims import Call, find_claim_violations
-from campaign.actors.mounts import overlaps_outage
+from campaign.actors.descriptors import find_append_violations
+from campaign.actors.mounts import encode_number, overlaps_outage
+from campaign.actors.names import ReplacedFile, check_refusal
 from campaign.disk_errors import DiskError, DiskFault, find_spurious_errors
+from campaign.file_model import OPEN_MODES, CheckedFile, FileModel, WrongResult
 from campaign.linearizability import ABSENT, Command, Entry, is_linearizable
+from campaign.outages import Symptom, is_explained
 from support.cell import REPOSITORY_ROOT
 
 ENTRY = Entry(id=7, server="a", quota_bytes=1, release=0)
@@ -69,6 +77,76 @@ def test_lost_lock_needs_an_outage_of_its_mount():
     error = DiskError("EIO", "the lock was lost", 0, 30)
     assert overlaps_outage(error, [(1, 2), (3, 25)])
     assert not overlaps_outage(error, [(second, second + 1) for second in range(0, 30, 5)])
+
+
+@pytest.mark.parametrize("kind, fault_intervals, is_expected_explained", [
+    ("delay", [], False),
+    ("delay", [(0, 90), (170, 200)], False),
+    ("delay", [(90, 120)], False),
+    ("delay", [(90, 150), (95, 105)], True),
+    ("delay", [(120, 121), (140, 141)], True),
+    ("expiry", [], False),
+    ("expiry", [(0, 105)], False),
+    ("expiry", [(110, 115), (130, 135)], False),
+    ("expiry", [(110, 115), (118, 123)], True),
+])
+def test_symptom_verdict(kind, fault_intervals, is_expected_explained):
+    assert is_explained(Symptom(kind, "", 100, 160), fault_intervals) == is_expected_explained
+
+
+def test_file_model_agrees_with_a_local_file_system(tmp_path):
+    generator, model, path = random.Random(1), FileModel(), tmp_path / "file"
+    path.touch()
+    with contextlib.ExitStack() as stack:
+        # A local file system requires aligned buffers for O_DIRECT.
+        files = [stack.enter_context(contextlib.closing(CheckedFile(path, mode, model, "local")))
+                 for mode in OPEN_MODES if "O_DIRECT" not in mode]
+        for _ in range(2000):
+            generator.choice(files).perform_operation(generator)
+    assert model.contents and path.read_bytes() == model.contents
+
+
+@pytest.mark.parametrize("operation, stored_contents", [
+    *((name, b"newer") for name in ("seek_end", "read_attributes", "write_at_end", "send_file")),
+    *((name, b"old") for name in ("read_file", "send_file", "read_mapping")),
+    ("read_mapping", b""),
+])
+def test_file_model_detects_a_wrong_result(tmp_path, operation, stored_contents):
+    model, path = FileModel(), tmp_path / "file"
+    model.apply_write(b"new", 0)
+    path.write_bytes(stored_contents)
+    with contextlib.closing(CheckedFile(path, "O_RDWR", model, "local")) as file:
+        file.map_file(None)
+        with pytest.raises(WrongResult if stored_contents else OSError):
+            getattr(file, operation)(random.Random(1))
+
+
+@pytest.mark.parametrize("numbers, expected_count", [
+    ([1, 0], 0), ([0, 2, 1], 0), ([0, 2], 1), ([0, 1, 2, 2], 1), ([0, 1, 3], 1)])
+def test_append_verdict(numbers, expected_count):
+    log = b"".join(map(encode_number, numbers))
+    assert len(find_append_violations(log, range(3), {0, 1})) == expected_count
+
+
+@pytest.mark.parametrize("has_gaps", [False, True])
+def test_replaced_file_must_be_current_and_linked(tmp_path, has_gaps):
+    file, generator = ReplacedFile("file", has_gaps), random.Random(1)
+    file.write_version(tmp_path, 1)
+    file.read_version(tmp_path, generator)
+    file.min_number = 2
+    with pytest.raises(WrongResult):
+        file.read_version(tmp_path, generator)
+    (tmp_path / file.name).unlink()
+    with pytest.raises(FileNotFoundError):
+        file.read_version(tmp_path, generator)
+
+
+def test_refusal_verdict(tmp_path):
+    check_refusal(errno.EEXIST, os.mkdir, tmp_path)
+    with pytest.raises(FileExistsError):
+        check_refusal(errno.EROFS, os.mkdir, tmp_path)
+    with pytest.raises(WrongResult):
+        check_refusal(errno.EROFS, os.mkdir, tmp_path / "new")
 
 
 @pytest.mark.parametrize("frame, expected_status", [(ROCKSDB_FRAME, 0), (OWN_FRAME, 1)])

@@ -2,59 +2,13 @@
 
 import errno
 import itertools
-import os
-import select
-import shutil
-import signal
 import time
 
 import pytest
 
-from campaign.disk import Settings, get_layer_environment
-from support.cell import run_cellfs, wait_until
+from support.cell import wait_until
+from support.faulty_disk import FAULTY_SERVER, HEALTHY_SERVER, FaultyDisk
 from support.volumes import show_volume, wait_for_jobs
-
-FAULTY_SERVER = "file-1"
-HEALTHY_SERVER = "file-0"
-
-
-class FaultyDisk:
-    """The configured partition of FAULTY_SERVER."""
-
-    def __init__(self, cell, directory):
-        self.cell = cell
-        self.path = cell.get_data_directory(FAULTY_SERVER)
-        self.settings_path = directory / "settings"
-        self.settings_path.write_bytes(bytes(Settings()))
-        self.environment = cell.get_environment() | get_layer_environment(self.path, directory)
-        # The server inherits that environment only from a new supervisor.
-        pid_path = cell.directory / "nodes" / FAULTY_SERVER / "run/supervisor.pid"
-        supervisor = os.pidfd_open(int(pid_path.read_text()))
-        signal.pidfd_send_signal(supervisor, signal.SIGTERM)
-        select.select([supervisor], [], [])
-        os.close(supervisor)
-        self.restart_server()
-
-    def write_settings(self, **values):
-        with self.settings_path.open("r+b") as file:
-            file.write(bytes(Settings(**values)))
-
-    def kill_server(self):
-        self.write_settings()
-        self.cell.kill_node(FAULTY_SERVER)
-
-    def erase_contents(self):
-        self.kill_server()
-        shutil.rmtree(self.path)
-        self.path.mkdir()
-
-    def restart_server(self):
-        self.kill_server()
-        run_cellfs("cluster", "start", self.cell.directory, FAULTY_SERVER,
-                   environment=self.environment)
-
-    def count_failures(self):
-        return sum("has stopped" in line for line in self.cell.read_log_lines())
 
 
 @pytest.fixture(name="disk")
@@ -110,8 +64,8 @@ def test_volume_stays_online_if_the_server_first_starts_without_the_disk(disk, t
     (tmp_path / "second").mkdir()
     store = disk.cell.run_json("partition", "add", FAULTY_SERVER, tmp_path / "second")["store"]
     disk.restart_server()
-    disk.cell.create_volume("--server", FAULTY_SERVER)  # It registers its stores before a job.
-    disk.cell.run("partition", "retire", FAULTY_SERVER, store, "--force")
+    wait_until(lambda: disk.cell.run("partition", "retire", FAULTY_SERVER, store, "--force",
+                                     status=None).returncode == 0, description="its registration")
     wait_until(lambda: any("retired" in row["problem"]
                            for row in disk.cell.run_json("partition", "list", FAULTY_SERVER)))
     state_path = disk.path / "server-state"

@@ -2,17 +2,15 @@
 
 import collections
 import concurrent.futures
-import contextlib
 import itertools
 import os
 import shutil
-import subprocess
 import threading
 import time
 
 import pytest
 
-from support.cell import Cell, wait_until
+from support.cell import wait_until
 from support.identity import run_enrolled_node
 
 
@@ -108,22 +106,8 @@ def test_member_with_a_lost_disk_does_not_outvote_a_committed_change(start_cell,
     assert {volume, cell.create_volume()} <= list_volume_names(cell)
 
 
-@pytest.fixture
-def isolated_cell(tmp_path):
-    """A cell on its own file system, whose free space no other test changes."""
-    if os.geteuid() != 0:
-        pytest.skip("requires root")
-    with contextlib.ExitStack() as stack:
-        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8g", "cell", tmp_path], check=True)
-        stack.callback(subprocess.run, ["umount", "--lazy", tmp_path], check=True)
-        cell = Cell(tmp_path / "cell")
-        cell.start()
-        stack.callback(cell.stop)
-        yield cell
-
-
-def test_idle_cell_writes_nothing_while_its_disk_usage_drifts(isolated_cell):
-    cell = isolated_cell
+def test_idle_cell_writes_nothing_while_its_disk_usage_drifts(start_isolated_cell):
+    cell = start_isolated_cell()
     log_path = cell.get_data_directory("file-0").parent / "growing.log"
     # Longer than the 5 s between a file server's registrations.
     indexes = collections.deque(maxlen=12)
@@ -152,6 +136,26 @@ def test_rebooted_majority_waits_for_the_last_member_or_an_administrator(start_c
         cell.run("location", "vouch", node)
     cell.wait_for_sync_site()
     assert {cell.create_volume(), "root.cell"} == list_volume_names(cell)
+
+
+def test_jobs_run_and_no_id_is_reused_after_a_vouch_that_loses_changes(start_cell):
+    cell = start_cell()
+    cell.kill_node("location-0")
+    cell.wait_for_sync_site()
+    cell.run("volume", "create", *(f"lost{index}" for index in range(10)))
+    cell.run("user", "create", "lost9")
+    lost_ids = {kind: cell.run_json(kind, "show", "lost9")["id"] for kind in ("volume", "user")}
+    cell.kill_node("location-1")
+    cell.kill_node("location-2")
+    shutil.rmtree(cell.get_data_directory("location-1"))
+    cell.start_node("location-0")
+    cell.start_node("location-1")
+    cell.run("location", "vouch", "location-1")
+    wait_until_ready(cell, "location-1")
+    for kind, lost_id in lost_ids.items():
+        cell.run(kind, "create", "later")
+        assert cell.run_json(kind, "show", "later")["id"] > lost_id
+    cell.write_file("later:/file", b"contents")
 
 
 def test_new_member_gets_a_snapshot_and_replaces_the_sync_site(start_cell):

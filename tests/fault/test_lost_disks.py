@@ -249,3 +249,18 @@ def test_server_is_removed_only_when_it_holds_nothing(start_cell):
     cell.kill_node("file-1")
     cell.run("server", "remove", "file-1")
     assert [row["server"] for row in cell.run_json("partition", "list")] == ["file-0"]
+
+
+def test_status_omits_removed_servers_until_they_return(start_cell):
+    def list_nodes():
+        return [node["name"] for node in cell.run_json("status", "--wait")["nodes"]]
+
+    cell = start_cell(file_servers=2)
+    cell.run("location", "remove", "location-2")
+    for node in "location-2", "file-1":
+        cell.kill_node(node)
+    cell.run("server", "remove", "file-1")
+    wait_until(lambda: cell.run_json("status")["is_healthy"])
+    assert list_nodes() == ["file-0", "location-0", "location-1"]
+    cell.start_node("file-1")
+    wait_until(lambda: "file-1" in list_nodes())

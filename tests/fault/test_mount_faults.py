@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from support.cell import wait_until
+from support.cell import BIN_DIRECTORY, wait_until
 from support.mount import expect_errno, is_mounted, read_with_sendfile, try_lock
 
 LEASE_S = 5
@@ -88,20 +88,6 @@ def test_read_times_out_instead_of_using_the_cache_of_a_frozen_server(cell, volu
         cell.resume_node("file-1")
 
 
-def test_failed_background_write_is_reported_at_fsync_and_close(cell, volume, start_mount):
-    mount = start_mount(cell, volume, "--outage-timeout", 1)
-    descriptor = os.open(mount.path / "file", os.O_WRONLY)
-    os.write(descriptor, b"saved")
-    os.fsync(descriptor)
-    cell.pause_node("file-1")
-    os.write(descriptor, b"lost")
-    wait_until(lambda: "cannot write" in mount.log_path.read_text())
-    cell.resume_node("file-1")
-    for finish in (os.fsync, os.close):
-        with expect_errno(errno.ETIMEDOUT):
-            finish(descriptor)
-
-
 def test_cached_software_works_with_every_server_down(cell, volume, start_mount):
     cell.run("volume", "add-replica", volume, "file-0", "file-1")
     cell.run("volume", "release", volume)
@@ -175,3 +161,16 @@ def test_read_fails_if_the_daemon_is_killed_during_a_purge_by_its_watchdog(cell,
         mount.process.kill()
         with expect_errno(errno.ENOTCONN, errno.ECONNABORTED):
             read.result()
+
+
+def test_forced_unmount_succeeds_if_the_daemon_unmounts_first(cell, volume, start_mount):
+    mount = start_mount(cell, volume)
+    command = ["strace", "--trace=umount2", "--inject=umount2:delay_enter=2s",
+               BIN_DIRECTORY / "cellfs", "unmount", "--force", mount.path]
+    # LeakSanitizer fails in a traced process.
+    environment = cell.get_environment() | {"ASAN_OPTIONS": "detect_leaks=0"}
+    with subprocess.Popen(command, env=environment, stderr=subprocess.PIPE) as unmount:
+        assert unmount.stderr.read(7) == b"umount2"
+        mount.process.terminate()
+        errors = unmount.stderr.read()
+    assert unmount.returncode == 0, errors

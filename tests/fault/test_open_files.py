@@ -1,8 +1,10 @@
 """What servers keep, and free, for files that clients have open."""
 
+import errno
 import fcntl
 import os
 import random
+import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +13,7 @@ from contextlib import ExitStack
 import pytest
 
 from support.cell import wait_until
+from support.mount import expect_errno
 from support.volumes import show_volume, wait_for_replicas
 
 HOLD_DURATION_S = 20
@@ -49,6 +52,43 @@ def test_killed_upload_leaves_no_name_and_frees_its_quota(cell):
         upload.kill()
     assert cell.run_json("file", "ls", f"{name}:/") == []
     wait_until(lambda: show_volume(cell, name)["used_bytes"] < 1 << 20)
+
+
+def test_file_that_is_opened_during_its_replacement_stays_readable(cell, start_mount):
+    root = start_mount(cell, cell.create_volume()).path
+    (root / "file").write_bytes(b"contents")
+
+    def replace_file():
+        for _ in range(200):
+            (root / "temporary").write_bytes(b"contents")
+            (root / "temporary").rename(root / "file")
+
+    with ThreadPoolExecutor() as executor:
+        replacement = executor.submit(replace_file)
+        while not replacement.done():
+            with (root / "file").open("rb", buffering=0) as file:
+                os.listdir(root)  # Waits for a rename that is in progress.
+                assert file.read() == b"contents"
+        replacement.result()
+
+
+def test_quota_returns_at_once_unless_the_removed_file_is_open(cell, start_mount):
+    name = cell.create_volume("--quota", "1M")
+    path, other_path = (start_mount(cell, name).path / "file" for _ in range(2))
+    contents = random.randbytes(700_000)
+    for _ in range(4):
+        path.write_bytes(contents)
+        assert other_path.stat().st_size == len(contents)
+        path.unlink()
+    path.write_bytes(contents)
+    with other_path.open("rb") as file:
+        path.unlink()
+        wait_until(lambda: shutil.disk_usage(path.parent).free < len(contents))
+        with expect_errno(errno.EDQUOT):
+            path.write_bytes(contents)
+        path.unlink()
+        assert file.read() == contents
+    wait_until(lambda: show_volume(cell, name)["used_bytes"] == 0)
 
 
 def test_move_carries_more_locks_than_one_call_holds(cell, start_mount):

@@ -4,8 +4,8 @@ set(parser_sources
     client/disk_cache.cc store/checkpoint_file.cc
     location/storage/record_format.cc maintenance/afs/converter.cc maintenance/afs/directory.cc
     maintenance/afs/dump_reader.cc maintenance/afs/protection.cc maintenance/pack.cc
-    rpc/record_cipher.cc rpc/server_connection.cc rpc/server_handshake.cc rpc/transport.cc
-    store/frame.cc stream/stream.cc)
+    rpc/tls/record_cipher.cc rpc/server/server_connection.cc rpc/server/connection_calls.cc
+    rpc/transport.cc store/frame.cc stream/stream.cc)
 list(TRANSFORM parser_sources PREPEND ${PROJECT_SOURCE_DIR}/src/)
 add_executable(parser_fuzzer parser_fuzzer.cc ${parser_sources})
 set_target_properties(parser_fuzzer PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})

@@ -16,7 +16,7 @@
 #include "maintenance/afs/converter.h"
 #include "maintenance/afs/protection.h"
 #include "maintenance/pack.h"
-#include "rpc/record_cipher.h"
+#include "rpc/tls/record_cipher.h"
 #include "store/checkpoint_file.h"
 #include "store/encoding.h"
 #include "store/frame.h"
@@ -87,7 +87,8 @@ void fuzz_afs_dump(const std::string& input) {
   maintenance::afs::DumpReader reader(make_chunk_reader(input));
   const auto header = reader.read_volume_header();
   if (!header || !*header) return;
-  maintenance::afs::Converter converter(reader, **header, {}, "bench.test");
+  maintenance::afs::Converter converter(
+      reader, [](int32_t id) { return id % 2 == 0; }, **header, {}, "bench.test");
   std::string bytes;
   const Result<> converted = stream::encode_stream(converter, [&](std::string_view chunk) {
     bytes += chunk;
@@ -140,14 +141,14 @@ void fuzz_checkpoint(const std::string& input) {
 // After any damage to its files, the cache must return a prefix of the stored data.
 void fuzz_disk_cache(const std::string& input) {
   const TemporaryDirectory directory;
-  rpc::EventLoop loop;
+  EventLoop loop;
   const auto open_cache = [&] {
     return client::open_disk_cache(loop, directory.get_path(), kGiB, "cell").value();
   };
   const std::string data = std::string(client::kBlockBytes, 'a') + "last block";
   pb::Attributes file;
   file.set_size(data.size());
-  open_cache()->store_data({}, file, 0, data);
+  open_cache()->store_data({}, file, 0, data, nullptr);
 
   FuzzedDataProvider masks(reinterpret_cast<const uint8_t*>(input.data()), input.size());
   for (const std::string extension : {"index", "data"}) {

@@ -3,12 +3,13 @@
 # and follows the manual, with this machine as every host.
 set -euxo pipefail
 cd /packages
+export DEBIAN_FRONTEND=noninteractive
 trap '(($? == 0)) || { journalctl --no-pager --lines 80; tail /var/log/{cellfs/*,samba/log.*}; }' EXIT
 
 # Usage: print_blocks PAGE LANGUAGE
 print_blocks() {
   awk -v start="\`\`\`$2" '/^```/ { is_inside = $0 == start; next } is_inside' \
-    "/usr/share/doc/cellfs/docs/$1"
+    "/usr/share/doc/cellfs/docs/operator/$1"
 }
 
 run_page() { bash -eux -c "$(print_blocks "$1" sh)"; }
@@ -20,6 +21,7 @@ test_installation() {
   apt-get install -qq --no-install-recommends ./*.deb
   expect_output --quota man cellfs-volume-create
   expect_output --new-cell man cellfs-supervisor
+  test -s /usr/share/doc/cellfs/CHANGELOG.md
   test -s /usr/share/bash-completion/completions/cellfs
   systemd-analyze verify cellfs-node@fs1.service cellfs-mount@srv-cell.service cellfs-sleep.service
 }
@@ -49,6 +51,16 @@ test_login_mount() {
   run_page lab-machines.md
   expect_output first su --login ada --command \
     'cellfs login --from-file ada.token && sleep 3 && cat /cell/users/ada/notes'
+  useradd ben
+  su ben --command 'setsid --fork sleep 30'
+  test -e /run/cellfs-users/ben/private/token
+  timeout 300 sh -c 'while test -e /run/cellfs-users/ben/private/token; do sleep 1; done'
+}
+
+test_sleep_unit() {
+  systemd-run --wait --property Requires=cellfs-sleep.service --property After=cellfs-sleep.service \
+    test -e /run/cellfs-sleep
+  timeout 60 sh -c 'while test -e /run/cellfs-sleep; do sleep 1; done'
 }
 
 test_samba() {
@@ -74,7 +86,12 @@ test_upgrade() {
     sed -i -E 's/^Version: .*/&+next/; s/cellfs-client \(= [^)]*/&+next/' "$package/DEBIAN/control"
     dpkg-deb -Znone --build "$package" "/tmp/$package.deb"
   done
+  # As 0.1.0 left the profile.
+  sed -i 's/pam_cellfs.so/pam_exec.so seteuid/' /usr/share/pam-configs/cellfs
+  pam-auth-update --package
+  grep pam_exec /etc/pam.d/common-session
   dpkg --install /tmp/{client,server}.deb
+  grep pam_cellfs /etc/pam.d/common-session
   expect_output deleted readlink "/proc/$server_pid/exe"
   for node in db1 fs1 backup1; do
     systemctl restart "cellfs-node@$node"
@@ -98,7 +115,7 @@ test_deployment
 # A run is slow, so one failure does not hide the next.
 set +e
 failure_count=0
-for name in user_without_root login_mount samba upgrade removal; do
+for name in user_without_root login_mount sleep_unit samba upgrade removal; do
   (set -e && "test_$name")
   failure_count=$((failure_count + ($? != 0)))
 done

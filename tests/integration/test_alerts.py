@@ -34,6 +34,8 @@ CASES = {
                        ('cellfs_volumes{state="online"}', "9", "10")],
     "VolumesNeedRepair": [('cellfs_volumes{state="needs_repair"}', "1", "0")],
     "ReplicasLagging": [("cellfs_lagging_replicas", "1", "0")],
+    "StandbysOutOfSync": [('cellfs_standby_volumes{state="out_of_sync"}', "1", "0")],
+    "FailoverBlocked": [('cellfs_volumes{state="awaiting_failover"}', "1", "0")],
     "NightlyOverdue": [("cellfs_nightly_end_timestamp_seconds", "0", "21600")],
     "NightlyFailures": [("cellfs_nightly_failures", "1", "0")],
     "UnrepairedDamage": [("cellfs_nightly_damaged_volumes", "1", "0")],
@@ -70,7 +72,7 @@ def test_alert_fires_only_on_its_condition(name, tmp_path):
 def test_every_alert_has_a_test_and_a_remedy():
     names = re.findall(r"alert: Cellfs(\w+)", ALERTS_PATH.read_text())
     assert names == list(CASES)
-    page = (REPOSITORY_ROOT / "docs/monitoring.md").read_text()
+    page = (REPOSITORY_ROOT / "docs/operator/monitoring.md").read_text()
     assert names == re.findall(r"^\| `Cellfs(\w+)`", page, re.MULTILINE)
 
 

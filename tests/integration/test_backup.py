@@ -42,7 +42,8 @@ def test_chain_stays_bounded_and_survives_pruning_and_catalog_loss(volume):
     assert volume.read_backup() == volume.files
 
     assert volume.run_backup("prune")["removed_count"] > 60
-    assert len(volume.run_backup("list", volume.name)) <= 2  # Two if the test spans midnight.
+    dates = [row["time"][:10] for row in volume.run_backup("list", volume.name)]
+    assert all(dates.count(date) <= 2 for date in dates)  # A day's first and last dump.
     (volume.repository / "catalog.sqlite").write_bytes(random.randbytes(10000))
     assert volume.run_backup("verify")["problems"] == []
     volume.write_file("after", b"pruning")
@@ -223,3 +224,17 @@ def test_repository_on_read_only_storage_is_readable(volume, tmp_path):
         "--repository", volume.repository, "--output", tmp_path / "output",
     ], check=True)
     assert read_tree(tmp_path / "output") == volume.files
+
+
+def test_extracted_directory_has_files_that_are_older_than_it(cell, tmp_path):
+    name, repository = cell.create_volume(), tmp_path / "dumps"
+    cell.write_file(f"{name}:/older", b"older")
+    cell.write_file(f"{name}:/outside", b"outside")
+    cell.run("file", "mkdir", f"{name}:/directory")
+    cell.run("file", "mv", f"{name}:/older", f"{name}:/directory/older")
+    cell.write_file(f"{name}:/directory/newer", b"newer")
+    cell.run("backup", "run", "--volume", name, "--repository", repository)
+    cell.run("backup", "extract", name, "--repository", repository, "--path", "/directory",
+             "--output", tmp_path / "output")
+    contents = {path.name: path.read_bytes() for path in (tmp_path / "output").iterdir()}
+    assert contents == {"older": b"older", "newer": b"newer"}

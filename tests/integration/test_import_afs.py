@@ -2,10 +2,12 @@
 
 import os
 import struct
+import subprocess
 
 import pytest
 
 from support.cell import REPOSITORY_ROOT, wait_until
+from support.identity import create_user, issue_token
 
 DATA_DIRECTORY = REPOSITORY_ROOT / "tests/data/openafs"
 FULL_DUMP = DATA_DIRECTORY / "full.dump"
@@ -33,6 +35,12 @@ def test_full_dump_keeps_contents_and_metadata(cell, start_mount):
     check_volume(cell, "full")
     cell.run("volume", "create", "tools")
     cell.write_file("tools:/tool", b"tool")
+    token = create_user(cell, "reader")
+    for volume in "full", "tools":
+        cell.run("acl", "set", f"{volume}:/", "reader", "read")
+
+    root = start_mount(cell, "full", token_file=token).path
+    assert (root / "tools/tool").read_text() == (root / "tools.rw/tool").read_text() == "tool"
 
     root = start_mount(cell, "full").path
     status = (root / "notes").stat()
@@ -42,7 +50,6 @@ def test_full_dump_keeps_contents_and_metadata(cell, start_mount):
     assert (root / "digits").read_bytes() == b"0123456789" * 3000
     assert (root / "caf\udce9").read_text() == "latin-1 name\n"
     assert os.readlink(root / "symlink") == "notes"
-    assert (root / "tools/tool").read_text() == (root / "tools.rw/tool").read_text() == "tool"
     assert [path.read_text() == path.name for path in (root / "many").iterdir()] == [True] * 120
     usage = os.statvfs(root)
     assert usage.f_blocks * usage.f_frsize == 50000 * 1024
@@ -76,6 +83,34 @@ def test_import_never_overwrites_other_work(cell):
     name = cell.create_volume()
     cell.write_file(f"{name}:/work", b"work")
     assert b"was not imported" in get_import_error(cell, name, FULL_DUMP)
+
+
+def has_unread_request(cell, node, process):
+    """Whether `process` has sent bytes that the paused `node` has not read."""
+    address = "%s:%d" % cell.get_address(node)
+    output = subprocess.check_output(
+        ["ss", "-Htnp", "state", "established", f"( src {address} or dst {address} )"], text=True)
+    rows = [line.split() for line in output.splitlines()]
+    local_addresses = [row[2] for row in rows if f"pid={process.pid}," in row[-1]]
+    return any(row[3] in local_addresses and int(row[0]) > 0 for row in rows)
+
+
+def test_import_keeps_a_write_that_follows_its_check(start_cell, start_mount):
+    cell = start_cell(location_servers=1)
+    import_dumps(cell, "home", FULL_DUMP)
+    root = start_mount(cell, "home").path
+    # Pausing the servers in turn holds the import between its check and the start of its job.
+    cell.pause_node("file-0")
+    with cell.start_command("volume", "import-afs", "home", INCREMENTAL_DUMP,
+                            stderr=subprocess.PIPE) as command:
+        wait_until(lambda: has_unread_request(cell, "file-0", command))
+        cell.pause_node("location-0")
+        cell.resume_node("file-0")
+        wait_until(lambda: has_unread_request(cell, "location-0", command))
+        (root / "work").write_text("work")
+        cell.resume_node("location-0")
+        assert b"was changed meanwhile" in command.stderr.read()
+    assert cell.read_file("home:/work") == b"work"
 
 
 def test_large_unnamed_file_goes_to_lost_and_found(cell):
@@ -140,3 +175,42 @@ def test_group_member_without_an_entry_is_reported(cell, tmp_path, line_end):
     (problem,) = cell.run_json("user", "import-afs", tmp_path / "groups", status=3)["problems"]
     assert problem.startswith("banned: member ID 7002")
     assert cell.run_json("group", "show", "banned")["members"] == ["listed"]
+
+
+def test_ids_of_a_dump_give_no_rights_to_other_users(start_cell, tmp_path):
+    cell = start_cell()
+    cell.run("user", "create", "first", "earlier")  # The second gets the ID of the volume's owner.
+    changes = import_dumps(cell, "home", FULL_DUMP)["access_changes"]
+    assert any("ID 1001 belongs to someone else" in change["change"] for change in changes)
+    check_volume(cell, "home")
+    cell.run("user", "create", "next", "later")
+    assert cell.run_json("user", "show", "later")["id"] > 1003
+    cell.run("group", "create", "reused", "--id=-301", status=1)
+    for user in "earlier", "next", "later":
+        cell.run("file", "ls", "home:/", token_file=issue_token(cell, user), status=1)
+
+    (tmp_path / "groups").write_text("student:friends 2/0 -301 -204 -204\n")
+    assert cell.run_json("user", "import-afs", tmp_path / "groups")["created_count"] == 1
+
+
+def test_groups_that_mean_something_else_here_are_reported(cell, tmp_path):
+    (tmp_path / "groups").write_text(
+        "helpdesk 128/20 7101 -204 -204\n"
+        "system:backup 2/0 -205 -204 -204\n   helpdesk 7101\n"
+        "system:banned 2/0 -7100 -204 -204\n   helpdesk 7101\n")
+    report = cell.run_json("user", "import-afs", tmp_path / "groups", status=3)
+    assert len(report["problems"]) == 2
+    assert cell.run_json("group", "show", "system:backup")["members"] == []
+    assert cell.run_json("group", "show", "afs-group-7100")["members"] == ["helpdesk"]
+
+
+def test_ids_of_an_earlier_import_can_be_reserved(cell, start_cell, tmp_path):
+    import_dumps(cell, "earlier", FULL_DUMP)
+    cell.run("volume", "dump", "earlier", "--output", tmp_path / "dump")
+    other_cell = start_cell(location_servers=1)
+    other_cell.run("volume", "restore", "earlier", "--input", tmp_path / "dump")
+    assert other_cell.run_json("cell", "reserve-afs-ids")["reserved_count"] == 3
+    for user_id in 1001, 1003:
+        other_cell.run("user", "create", "reused", "--id", user_id, status=1)
+    other_cell.run("group", "create", "reused", "--id=-301", status=1)
+    assert other_cell.run_json("cell", "reserve-afs-ids")["reserved_count"] == 0

@@ -1,73 +1,23 @@
 """Login against MIT's KDC, which the test runs on loopback."""
 
-import os
 import shutil
-import subprocess
-import tomllib
 
 import pytest
 
-from support.cell import REPOSITORY_ROOT, wait_until
-
-REALM = "CELLFS.TEST"
-KDC_PORT = 18088
-KDC_PREFIX = REPOSITORY_ROOT / "build/unpacked/krb5-kdc/usr"
-ADMIN_SERVER_PREFIX = REPOSITORY_ROOT / "build/unpacked/krb5-admin-server/usr"
-CONFIGURATION = """
-[libdefaults]
-default_realm = {realm}
-dns_lookup_kdc = false
-dns_lookup_realm = false
-[kdcdefaults]
-kdc_listen = {address}
-kdc_tcp_listen = {address}
-[dbmodules]
-db_module_dir = {plugin_directory}
-[realms]
-{realm} = {{
-  kdc = {address}
-  database_name = {directory}/principals
-  key_stash_file = {directory}/stash
-}}
-"""
-
-
-def create_realm(directory):
-    subprocess.run(["kdb5_util", "create", "-s", "-P", "test"], check=True)
-    for principal, keytab in [("cellfs/local", "service"), ("host/other", "service"),
-                              ("alice", "alice"), ("alice/root", "instance"), ("bob", "bob")]:
-        subprocess.run(["kadmin.local", "addprinc", "-randkey", principal], check=True)
-        subprocess.run(["kadmin.local", "ktadd", "-k", directory / keytab, principal], check=True)
+from support.cell import wait_until
+from support.kerberos import add_principal, run_realm
 
 
 @pytest.fixture(scope="module")
 def cell(start_module_cell):
     cell = start_module_cell(location_servers=1)
-    config_path = cell.get_node_config_path("location-0")
-    host = tomllib.loads(config_path.read_text())["node"]["address"].split(":")[0]
-    profile_path = cell.directory / "krb5.conf"
-    profile_path.write_text(CONFIGURATION.format(
-        realm=REALM, address=f"{host}:{KDC_PORT}", directory=cell.directory,
-        plugin_directory=next(KDC_PREFIX.glob("lib/*/krb5/plugins/kdb"))))
-    with pytest.MonkeyPatch.context() as patch:
-        for prefix in KDC_PREFIX, ADMIN_SERVER_PREFIX:
-            patch.setenv("PATH", str(prefix / "sbin"), prepend=os.pathsep)
-        patch.setenv("KRB5_CONFIG", str(profile_path))
-        patch.setenv("KRB5_KDC_PROFILE", str(profile_path))
-        patch.setenv("KRB5CCNAME", str(cell.directory / "tickets"))
-        create_realm(cell.directory)
-        config_path.write_text(config_path.read_text().replace("[location_server]", (
-            f'[location_server]\nkerberos_keytab_file = "{cell.directory}/service"\n'
-            'login_lifetime = "12s"')))
-        cell.run("server", "restart", "location-0")
+    with run_realm(cell, login_lifetime="12s"):
+        for principal, keytab in [("host/other", "service"), ("alice/root", "instance"),
+                                  ("bob", "bob"), ("carol/admin", "slash"), ("carol.admin", "dot"),
+                                  ("host/web.cellfs.test", "host")]:
+            add_principal(principal, cell.directory / keytab)
         cell.run("user", "create", "alice", "bob")
-        with subprocess.Popen(["krb5kdc", "-n"]) as kdc:
-            try:
-                wait_until(lambda: subprocess.call(
-                    ["kinit", "-k", "-t", cell.directory / "alice", "alice"]) == 0)
-                yield cell
-            finally:
-                kdc.kill()
+        yield cell
 
 
 def test_ticket_gives_a_token_that_logout_revokes_with_its_renewals(cell, tmp_path):
@@ -104,6 +54,21 @@ def test_keytab_login_needs_an_enabled_user_of_exactly_that_name(cell, tmp_path)
     assert b"Kerberos" in log_in("missing", 1).stderr
     cell.run("user", "disable", "bob")
     assert b"disabled" in log_in("bob", 1).stderr
+
+
+def test_imported_users_keep_the_name_mapping_of_openafs(cell, tmp_path):
+    def log_in(keytab, status=0):
+        return cell.run("login", "--keytab", cell.directory / keytab,
+                        token_file=tmp_path / "token", status=status).stdout
+
+    users = tmp_path / "users"
+    users.write_text("carol.admin 128/20 7001 -204 -204\nrcmd.web 128/20 7002 -204 -204\n")
+    cell.run("user", "import-afs", users)
+    assert b"carol.admin" in log_in("slash")
+    assert b"rcmd.web" in log_in("host")
+    log_in("dot", status=1)
+    cell.run("user", "import-afs", users, "--allow-dotted-principals")
+    assert b"carol.admin" in log_in("dot")
 
 
 def test_login_and_logout_leave_the_administrator_token(cell):

@@ -107,6 +107,37 @@ def test_dump_with_injected_damage_is_no_violation(start_load, tmp_path):
     assert result["verification"]["restored_dump_count"] == 2
 
 
+def test_failed_tool_fails_the_run(start_load, tmp_path):
+    events = [{"at_s": 1, "action": "backup", "volume_group": "data"}]
+    load = start_load("run", write_workload(tmp_path, events), tmp_path)
+    wait_until((tmp_path / "load").exists, description="the run's directory")
+    (tmp_path / "load/repository-0").write_text("not a directory")
+    (problem,) = load.wait_for_result(1)["problems"]
+    assert "the backup event at 1 s failed without a fault" in problem
+
+
+def test_failed_mutations_and_wrong_modes_fail_the_run(
+        start_load, start_cell, start_mount, tmp_path):
+    cell = start_cell(file_servers=3)
+    workload = write_workload(tmp_path)
+    options = ["--config", cell.config_path, "--run-name", "first"]
+    key_file = cell.directory / "secrets/token-signing.key"
+    start_load("fill", workload, tmp_path, *options, "--token-key-file", key_file).wait_for_output()
+    (start_mount(cell, volume="first.data.0").path / "directory-0").chmod(0o775)
+    cell.run("volume", "set", "first.data.1", "--quota", "1K")
+    result = start_load("run", workload, tmp_path, *options).wait_for_result(1)
+    assert any("unexpected mode 775" in text for text in result["violation_examples"])
+    (problem,) = result["problems"]
+    assert "group writer failed without a fault" in problem and "EDQUOT" in problem
+
+
+def test_node_event_on_an_existing_cell_must_be_declared(start_load, tmp_path):
+    workload = write_workload(tmp_path, [{"at_s": 0, "action": "kill", "node": "file-0"}])
+    load = start_load("run", workload, tmp_path, "--config", tmp_path / "admin.toml",
+                      "--run-name", "first", "--faulted-node", "sync-site")
+    assert "declare it with --faulted-node file-0" in load.wait_for_output(1)
+
+
 def test_shards_get_one_merged_result(start_load, start_cell, tmp_path):
     cell = start_cell(file_servers=3)
     workload = write_workload(tmp_path, [RELEASE])
@@ -147,6 +178,7 @@ def test_shards_divide_the_fill_and_the_backup(start_load, start_cell, tmp_path)
     ("replicas = 2", "replicas = 0", "read_only requires"),
     ("[[0, 300]]", "[[5, 300], [1, 300]]", "ascending"),
     ('"single"', '"any"', "spread, single"),
+    ("replicas = 2", "replicas = 2\nstandby = 1", "standby"),
     ("file-0", "file-3", "sync-site, file-0"),
 ])
 def test_bad_workload_is_rejected_with_its_line(start_load, tmp_path, old, new, message):

@@ -3,31 +3,45 @@
 import functools
 import os
 import re
+import shutil
 import subprocess
 
 import pytest
 
-from support.cell import BIN_DIRECTORY, REPOSITORY_ROOT, run_cellfs
+from support.cell import BIN_DIRECTORY, REPOSITORY_ROOT, run_cellfs, wait_until
 from support.mount import is_mounted, run_program
 
-PAGES = [REPOSITORY_ROOT / "README.md", *sorted(REPOSITORY_ROOT.glob("docs/*.md"))]
+JOURNAL_INDEX = REPOSITORY_ROOT / "journal/README.md"
+PAGES = [REPOSITORY_ROOT / "README.md", REPOSITORY_ROOT / "CHANGELOG.md", JOURNAL_INDEX,
+         *sorted(REPOSITORY_ROOT.glob("docs/**/*.md"))]
 CODE_BLOCK = re.compile(r"^```(\w*)\n(.*?)^```", re.MULTILINE | re.DOTALL)
-each_page = pytest.mark.parametrize("page", PAGES, ids=lambda path: path.name)
+# The magic strings of stored formats look like commands.
+PAGES_WITH_COMMANDS = [page for page in PAGES if page.parent.name != "formats"]
 
 
-def read_script(page):
-    return "".join(text for kind, text in CODE_BLOCK.findall(page.read_text()) if kind == "sh")
+def get_page_id(page):
+    return str(page.relative_to(REPOSITORY_ROOT))
+
+
+def read_script_blocks(page):
+    return [text for kind, text in CODE_BLOCK.findall(page.read_text()) if kind == "sh"]
 
 
 @pytest.fixture
 def run_page(tmp_path, start_mount):
-    """run_page(name, ...) runs a page's commands with `tmp_path` as the home directory."""
-    def run(name, config_path="", setup="", replacements=()):
+    """run_page(name, ...) runs a page's `sh` blocks, or only the one at `block_index`.
+
+    `tmp_path` is the home directory and replaces /srv. `user` selects a token of create_users.
+    """
+    def run(name, config_path="", setup="", replacements=(), block_index=None, user=None):
         environment = {"HOME": tmp_path, "PATH": f"{BIN_DIRECTORY}:{os.defpath}",
                        "CELLFS_CONFIG": config_path}
+        if user:
+            environment["CELLFS_TOKEN_FILE"] = tmp_path / f"{user}.token"
+        blocks = read_script_blocks(REPOSITORY_ROOT / name)
+        script = "".join(blocks) if block_index is None else blocks[block_index]
         # `set -e` ignores a failure to the left of &&.
-        script = read_script(REPOSITORY_ROOT / name).replace(" && ", "; ")
-        for old, new in replacements:
+        for old, new in [(" && ", "; "), *replacements]:
             script = script.replace(old, new)
         script = f"{setup}\n{script}".replace("/srv/", f"{tmp_path}/")
         return run_program("bash", "-euxo", "pipefail", "-c", script, cwd=tmp_path, env=environment)
@@ -37,6 +51,21 @@ def run_page(tmp_path, start_mount):
         run_cellfs("unmount", path, "--force")
 
 
+@pytest.fixture
+def create_users(tmp_path):
+    """create_users(cell, *names) does step 4 of deployment.md, and returns the token files."""
+    def create(cell, *names):
+        (tmp_path / "people.csv").write_text("\n".join(["user", *names]))
+        cell.run("user", "import", tmp_path / "people.csv")
+        for name in names:
+            cell.run("user", "token", name, "--output", tmp_path / f"{name}.token")
+        cell.run("volume", "add-replica", "root.cell", "file-0")
+        cell.run("volume", "release", "root.cell")
+        return [tmp_path / f"{name}.token" for name in names]
+
+    return create
+
+
 def test_readme(run_page, tmp_path):
     try:
         assert "\nhello\n" in run_page("README.md")
@@ -44,48 +73,125 @@ def test_readme(run_page, tmp_path):
         run_cellfs("cluster", "down", tmp_path / "cell")
 
 
-def test_user_guide(run_page, start_cell, tmp_path):
+def test_home(run_page, start_cell, create_users):
     cell = start_cell(location_servers=1)
-    (tmp_path / "people.csv").write_text("user\nada\nben\n")
-    cell.run("user", "import", tmp_path / "people.csv")
-    for user in ("ada", "ben"):
-        cell.run("user", "token", user, "--output", tmp_path / f"{user}.token")
+    _, ben_token = create_users(cell, "ada", "ben")
     cell.write_file("user.ada:/thesis.tex", b"draft")
     cell.run("volume", "snapshot", "user.ada")
     cell.run("file", "rm", "user.ada:/thesis.tex")
 
-    run_page("docs/user-guide.md", cell.directory / "client.toml")
+    run_page("docs/user/user-guide.md", cell.directory / "client.toml")
     assert cell.read_file("user.ada:/thesis-yesterday.tex") == b"draft"
-    cell.write_file("user.ada:/paper/section", b"text", token_file=tmp_path / "ben.token")
+    cell.write_file("user.ada:/paper/section", b"text", token_file=ben_token)
 
 
-def test_operations(run_page, start_cell, tmp_path):
-    cell = start_cell(file_servers=2)
-    (tmp_path / "cell").symlink_to(cell.directory)
-    assert run_page("docs/operations.md", cell.config_path).endswith("saved\n")
+def test_course_with_drop_box(run_page, start_cell, create_users, tmp_path):
+    cell = start_cell(location_servers=1)
+    _, ben_token, cleo_token = create_users(cell, "ada", "ben", "cleo")
+    run_block = functools.partial(run_page, "docs/operator/course.md", cell.config_path)
+    run_block(block_index=0)
+    run_block(block_index=1, user="ada", setup="echo exercise > sheet1.pdf")
+
+    course_path = "root.cell:/courses/algebra"
+    handout_path, answer_path = f"{course_path}/handouts/sheet1.pdf", f"{course_path}/submit/ben"
+    assert cell.read_file(handout_path, token_file=ben_token) == b"exercise\n"
+    cell.write_file(answer_path, b"answer", token_file=ben_token)
+    assert cell.read_file(answer_path, token_file=ben_token) == b"answer"
+    cell.read_file(answer_path, token_file=cleo_token, status=1)
+    cell.write_file(answer_path, b"forged", token_file=cleo_token, status=1)
+    cell.run("file", "rm", answer_path, token_file=ben_token, status=1)
+
+    run_block(block_index=2, user="ada")
+    assert (tmp_path / "submissions/ben").read_bytes() == b"answer"
+    cell.write_file(f"{course_path}/submit/cleo", b"late", token_file=cleo_token, status=1)
 
 
-# For each reference page: what its examples assume, and their stand-ins on a local cell.
-EXAMPLES = {
-    "file-commands.md": ("""
-        cellfs user create ben; cellfs volume create user.ana software; mkdir thesis data
-        for path in work/thesis public slides; do cellfs file mkdir --parents user.ana:/$path; done
-        cellfs volume snapshot user.ana""", []),
-    "release-and-move.md": ("""
-        cellfs volume create user.ada software.gcc --server file-0
-        cellfs volume add-replica software.gcc file-3; cellfs volume release software.gcc""", []),
-    "volume-entries.md": ("cellfs user create alice; cellfs group create compilers", [
-        ("purge user.alice", "remove sw.python; cellfs volume purge sw.python"),
-        ("show 17", "show 1"), ("cellfs job cancel 17", "")]),
-    "backup.md": ("", [("file-7", "file-0")]),
-    "overload.md": ("cellfs user create alice", [
-        ("top  ", "top --count 1"), ("5s", "1s"), ("[", ""), ("]", "")]),
+def test_publishing_software(run_page, start_cell, create_users):
+    cell = start_cell(file_servers=2, location_servers=1)
+    _, ben_token = create_users(cell, "ada", "ben")
+    run_block = functools.partial(run_page, "docs/operator/software.md", cell.config_path)
+    run_block(block_index=0)
+    run_block(block_index=1, user="ada", setup="mkdir gcc-12 gcc-13; touch gcc-{12,13}/cc")
+
+    def list_versions():
+        path = "root.cell.readonly:/software/gcc"
+        entries = cell.run_json("file", "ls", path, token_file=ben_token)
+        return sorted(entry["name"] for entry in entries)
+
+    wait_until(lambda: list_versions() == ["12", "13"])
+    run_block(block_index=2)
+    wait_until(lambda: list_versions() == ["12"])
+
+
+def test_import_and_leaver(run_page, start_cell, create_users, tmp_path):
+    cell = start_cell(location_servers=1)
+    create_users(cell, "ada")
+    name = "docs/operator/users.md"
+    blocks = dict(CODE_BLOCK.findall((REPOSITORY_ROOT / name).read_text()))
+    (tmp_path / "students.csv").write_text(blocks["csv"])
+    run_page(name, cell.config_path, block_index=0)
+    run_page(name, cell.config_path, block_index=1)
+    bob_token = tmp_path / "bob.token"
+    cell.run("user", "token", "bob", "--output", bob_token)
+    cell.write_file("root.cell:/users/bob/notes", b"text", token_file=bob_token)
+
+    run_page(name, cell.config_path, block_index=2)
+    assert "notes" in run_program("tar", "tf", tmp_path / "bob.tar")
+    cell.run("volume", "list", token_file=bob_token, status=1)
+    cell.run("volume", "undelete", "user.bob")
+    assert cell.read_file("user.bob:/notes") == b"text"
+
+
+def test_restoring_files(run_page, start_cell, create_users):
+    cell = start_cell(location_servers=1)
+    [token] = create_users(cell, "ada")
+    cell.write_file("user.ada:/thesis/chapter", b"draft", token_file=token)
+    run_page("docs/operator/backup.md", cell.config_path, block_index=0)
+    cell.run("file", "rm", "--recursive", "user.ada:/thesis")
+    run_page("docs/operator/backup.md", cell.config_path, block_index=1)
+    assert cell.read_file("user.ada:/thesis/chapter", token_file=token) == b"draft"
+
+
+def test_lost_disk_and_dead_server(run_page, start_cell, tmp_path):
+    cell = start_cell(file_servers=4, location_servers=1)
+    paths = [f"{cell.create_volume('--server', node)}:/file" for node in ("file-1", "file-2")]
+    for path in paths:
+        cell.write_file(path, b"saved")
+    cell.run("backup", "run", "--repository", tmp_path / "backup")
+    run_block = functools.partial(run_page, "docs/operator/recovery.md", cell.config_path)
+
+    data_directory = cell.get_data_directory("file-1")
+    cell.run("server", "stop", "file-1")
+    shutil.rmtree(data_directory)
+    data_directory.mkdir()
+    cell.run("server", "start", "file-1")
+    run_block(block_index=0, replacements=[("/srv/cellfs/a", str(data_directory))])
+
+    store_id = cell.run("partition", "list", "file-2").stdout.splitlines()[1].split()[1].decode()
+    cell.kill_node("file-2")
+    run_block(block_index=1, replacements=[("5f0c2a9d41b7e683", store_id)])
+    assert [cell.read_file(path) for path in paths] == [b"saved", b"saved"]
+
+
+# The shell commands that create what each page's examples assume.
+EXAMPLE_SETUPS = {
+    "user/access.md": "cellfs file mkdir user.ana:/public; cellfs file mkdir user.ana:/slides",
+    "user/file-commands.md": """mkdir thesis data
+        cellfs file mkdir --parents user.ana:/work/thesis; cellfs volume snapshot user.ana""",
+    "user/mount.md": "cellfs volume create user.ada",
+    "operator/operations.md": "mkdir -p /srv/cellfs/b",
+    "operator/overload.md": "",
+    "operator/standby.md": "",
+    "operator/upgrade.md": "",  # tests/compatibility opens the cell that 0.1.0 stored.
+    "operator/volumes.md": "",
 }
 
 
-@pytest.mark.parametrize("name", EXAMPLES)
-def test_examples_succeed(name, start_cell, run_page):
-    run_page(f"docs/{name}", start_cell(file_servers=4).config_path, *EXAMPLES[name])
+@pytest.mark.parametrize("name", EXAMPLE_SETUPS)
+def test_examples_succeed(name, start_cell, create_users, run_page):
+    cell = start_cell(file_servers=3, location_servers=1)
+    create_users(cell, "alice", "ana", "ben")
+    run_page(f"docs/{name}", cell.config_path, EXAMPLE_SETUPS[name])
 
 
 @functools.cache
@@ -109,10 +215,11 @@ def test_completion():
     assert complete_words("mount", "") == set()
 
 
-@each_page
+@pytest.mark.parametrize("page", PAGES_WITH_COMMANDS, ids=get_page_id)
 def test_commands_and_options_exist(page):
     inline_code = re.findall(r"`([^`]+)`", CODE_BLOCK.sub("", page.read_text()))
-    for line in inline_code + read_script(page).replace("\\\n", "").splitlines():
+    script = "".join(read_script_blocks(page))
+    for line in inline_code + script.replace("\\\n", "").splitlines():
         for command in re.findall(r"(?:^|[|&] )cellfs\s+([a-z][^#|&]*)", line):
             noun, *words = command.split()
             assert noun in complete_words(""), line
@@ -122,7 +229,7 @@ def test_commands_and_options_exist(page):
             assert options <= complete_words(noun, *verb, "--"), line
 
 
-@each_page
+@pytest.mark.parametrize("page", PAGES, ids=get_page_id)
 def test_links_resolve(page):
     for name, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", page.read_text()):
         target = page.parent / name if name else page

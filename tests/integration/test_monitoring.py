@@ -11,7 +11,7 @@ import time
 import pytest
 
 from support.cell import REPOSITORY_ROOT, wait_until
-from support.deployment import SECTIONS, initialize_cell, run_nodes
+from support.deployment import DEFAULT_NODES, initialize_cell, run_nodes
 from support.monitoring import (ALERTS_PATH, DASHBOARD_PATH, PROMTOOL_PATH, fetch_endpoint,
                                 fetch_metrics)
 from support.volumes import replace_disk, write_continuously
@@ -58,18 +58,18 @@ def test_new_cell_has_a_root_volume_and_shows_its_load(deployed_cell):
 
 def test_every_documented_or_queried_metric_is_exported(deployed_cell):
     exported_names = set()
-    for node in SECTIONS:
+    for node in DEFAULT_NODES:
         wait_until(lambda: fetch_endpoint(deployed_cell, node, "/health")[0] == 200)
         text = fetch_endpoint(deployed_cell, node, "/metrics")[1]
         exported_names.update(re.findall(r"cellfs_\w+", text))
         findings = subprocess.run([PROMTOOL_PATH, "check", "metrics"], input=text, text=True,
                                   capture_output=True).stderr.splitlines()
         assert [line for line in findings if not line.endswith("no help text")] == []
-    for path in (ALERTS_PATH, DASHBOARD_PATH, REPOSITORY_ROOT / "docs/monitoring.md"):
+    for path in (ALERTS_PATH, DASHBOARD_PATH, REPOSITORY_ROOT / "docs/operator/monitoring.md"):
         assert set(re.findall(r"cellfs_\w+", path.read_text())) - exported_names == set()
     groups = json.loads((deployed_cell.directory / "prometheus-targets.json").read_text())
     assert [group["targets"][0] for group in groups] == [
-        "%s:%d" % deployed_cell.get_address(node, "metrics_address") for node in SECTIONS]
+        "%s:%d" % deployed_cell.get_address(node, "metrics_address") for node in DEFAULT_NODES]
 
 
 def test_unrepaired_damage_and_an_overdue_run_are_reported(deployed_cell):

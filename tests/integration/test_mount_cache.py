@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.cell import run_cellfs
-from support.mount import run_program
+from support.mount import CHANGE_COUNT, run_program
 
 MIB = 1 << 20
 
@@ -104,7 +104,7 @@ def test_random_io_on_a_file_larger_than_the_memory_cache(small_cache_mounts):
 
 
 def test_large_directory_is_read_correctly_in_any_order(mount_pair):
-    names = [str(index) for index in range(5000)]
+    names = [str(index) for index in range(17 * CHANGE_COUNT)]
     first, second = mount_pair
     for suffix in ("old", "newer"):
         with ThreadPoolExecutor(8) as executor:

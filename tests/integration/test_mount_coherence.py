@@ -7,9 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.mount import read_with_sendfile
-
-CHANGE_COUNT = int(os.environ.get("CELLFS_MOUNT_CHANGE_COUNT", 300))
+from support.mount import CHANGE_COUNT, read_with_sendfile
 
 
 def test_cached_names_listings_and_attributes(mount_pair):
@@ -70,6 +68,9 @@ def check_versions_during_changes(publish_version, read_version, reader_count=2)
     def read_versions():
         while (minimum_version := acknowledged_version.value) < CHANGE_COUNT:
             assert read_version() >= minimum_version
+        # xdist may run tests on a _thread thread. Python 3.11's threading._shutdown then fails in a
+        # forked child, which exits with status 1 and no traceback.
+        os._exit(0)
 
     readers = [context.Process(target=read_versions) for _ in range(reader_count)]
     for reader in readers:

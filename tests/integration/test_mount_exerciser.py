@@ -7,9 +7,8 @@ import random
 
 import pytest
 
-from support.mount import call_libc, read_with_sendfile
+from support.mount import CHANGE_COUNT, call_libc, read_with_sendfile
 
-OPERATION_COUNT = int(os.environ.get("CELLFS_MOUNT_CHANGE_COUNT", 300))
 MAX_OFFSET = 300_000
 MAX_LENGTH = 50_000  # Fits a pipe.
 PUNCH_HOLE_AND_KEEP_SIZE = 3
@@ -65,7 +64,7 @@ def test_every_read_matches_a_model(mount_pair, seed):
     expected = bytearray(b"initial")
     first.write_bytes(expected)
     with open(first, "r+b") as writer, open(second, "rb") as reader:
-        for _ in range(OPERATION_COUNT):
+        for _ in range(CHANGE_COUNT):
             change_file(generator, writer.fileno(), expected)
             if generator.random() < 0.2:
                 with open(generator.choice([first, second]), "ab", buffering=0) as appender:

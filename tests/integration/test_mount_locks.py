@@ -2,10 +2,12 @@
 
 import errno
 import fcntl
+import mmap
 import os
 import signal
 import struct
 import subprocess
+import tempfile
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
@@ -74,3 +76,29 @@ def test_signal_interrupts_a_waiter_and_leaves_no_lock(paths):
         assert killed.returncode == -signal.SIGKILL
         fcntl.flock(holder, fcntl.LOCK_UN)
         assert try_lock(holder)
+
+
+def test_later_changes_carry_the_releases_of_mapping_locks(start_cell, start_mount):
+    cell = start_cell(file_servers=1)
+    cell.run("volume", "create", "objects")
+    first, second = (start_mount(cell, "objects").path for _ in range(2))
+    file_count = 300
+
+    def count_calls():
+        metrics = cell.run_json("server", "status", "file-0")["metrics"]
+        return next(metric["value"] for metric in metrics
+                    if metric["name"] == "cellfs_rpc_received_calls_total")
+
+    # Each release finds a mutation, unless the machine stalls the mount for the whole delay.
+    def has_one_call_per_file():
+        directory = tempfile.mkdtemp(dir=first)
+        previous_count = count_calls()
+        for index in range(file_count):
+            open(f"{directory}/{index}", "x+b").close()
+        return file_count <= count_calls() - previous_count < 1.5 * file_count
+
+    wait_until(has_one_call_per_file)
+    for path in next(second.iterdir()).iterdir():
+        with open(path, "r+b") as file:
+            file.truncate(1)
+            mmap.mmap(file.fileno(), 0).close()

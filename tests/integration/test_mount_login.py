@@ -1,79 +1,48 @@
 """Several local accounts on one machine, logged in through the PAM files in packaging/login."""
 
 import os
-import re
 import shutil
 import subprocess
-import sys
-import tempfile
-import tomllib
+import time
 import uuid
 from pathlib import Path
 
 import pytest
 
-from support.cell import BIN_DIRECTORY, REPOSITORY_ROOT, run_cellfs
-from support.mount import is_mounted, run_program
+from support.lab_machine import run_lab_machine
+from support.mount import run_program
 
 pytestmark = pytest.mark.skipif(
     os.geteuid() != 0 or not os.path.exists("/dev/fuse"), reason="requires root and /dev/fuse"
 )
 
 
-class LabMachine:
-    """Installs the login files below `root`, so that the machine's own PAM files stay unchanged."""
-
-    def __init__(self, cell, root):
-        self.root = root
-        self.users = []
-        root.chmod(0o755)
-        (root / "namespace.d").mkdir()
-        for source in (REPOSITORY_ROOT / "packaging/login").iterdir():
-            text = source.read_text().replace("/usr/bin/cellfs", str(BIN_DIRECTORY / "cellfs"))
-            text = re.sub(r"(?<=[ =\"])(/usr/libexec/cellfs|/etc/cellfs|/run|/var)/|(?<=\n)/",
-                          f"{root}/", text)
-            Path(shutil.copy(source, root)).write_text(text)
-        shutil.move(root / "namespace.conf", root / "namespace.d")
-        rules = (root / "pam-profile").read_text().split("Session:\n")[1]
-        (root / "login").write_text(rules.replace("\t", "session ").replace("optional", "required"))
-        config = cell.config_path.read_text()
-        (root / "client.toml").write_text(config)
-        authority_file = tomllib.loads(config)["cell"]["certificate_authority_file"]
-        (root / authority_file).parent.mkdir(exist_ok=True)
-        shutil.copyfile(cell.directory / authority_file, root / authority_file)
-
-    def add_user(self):
-        user = f"cellfs{uuid.uuid4().hex[:8]}"
-        run_program("useradd", "--no-create-home", "--no-log-init", user)
-        self.users.append(user)
-        return user
-
-    def get_mount_path(self, user):
-        return self.root / "cellfs-users" / user / "mount"
-
-    def make_login_command(self, user, script):
-        return [
-            "unshare", "--mount", "--propagation", "unchanged", "sh", "-ec",
-            # Only this bind mount is private to the login. / is then shared, as under systemd.
-            'mount --make-private /; mount --bind "$0/namespace.d" /etc/security/namespace.d; '
-            'mount --make-shared /; exec "$@"', self.root,
-            sys.executable, REPOSITORY_ROOT / "tests/support/pam_login.py", self.root, user,
-            "/bin/sh", "-ec", script,
-        ]
+@pytest.fixture(scope="module")
+def cell(start_module_cell):
+    return start_module_cell(location_servers=1)
 
 
 @pytest.fixture
-def machine(cell):
-    # pam_namespace would cover any directory below the world-writable /tmp with a bind mount.
-    root = Path(tempfile.mkdtemp(prefix="cellfs-lab-", dir="/run"))
-    run_program("mount", "--make-shared", "-t", "tmpfs", "tmpfs", root)
-    lab_machine = LabMachine(cell, root)
-    yield lab_machine
-    for user in lab_machine.users:
-        run_cellfs("unmount", lab_machine.get_mount_path(user), "--force", status=None)
-        run_program("userdel", "--force", user)
-    run_program("umount", "--lazy", root)
-    root.rmdir()
+def machine(cell, tmp_path):
+    with run_lab_machine(cell, tmp_path) as lab_machine:
+        (lab_machine.root / "etc/pam.d/login").write_text("@include common-session\n")
+        yield lab_machine
+
+
+def add_user(machine):
+    user = f"cellfs{uuid.uuid4().hex[:8]}"
+    machine.run("useradd", "--no-create-home", "--no-log-init", user)
+    return user
+
+
+def set_session_variables(machine, text):
+    (machine.root / "etc/environment").write_text(text)
+    rules = machine.root / "etc/pam.d/login"
+    rules.write_text("session required pam_env.so\n" + rules.read_text())
+
+
+def has_mount(machine, user):
+    return f" /run/cellfs-users/{user}/mount " in machine.run("cat", "/proc/self/mounts")
 
 
 def create_home(cell, user, token_path):
@@ -85,9 +54,9 @@ def create_home(cell, user, token_path):
 
 
 def test_each_user_has_a_private_view_at_the_same_path(cell, machine, tmp_path):
-    first, second = machine.add_user(), machine.add_user()
-    store_token = {user: create_home(cell, user, tmp_path / user) for user in machine.users}
-    secret = machine.root / "cell" / first / "secret"
+    first, second = add_user(machine), add_user(machine)
+    store_token = {user: create_home(cell, user, tmp_path / user) for user in (first, second)}
+    secret = Path("/cell") / first / "secret"
     first_command = machine.make_login_command(
         first, f"{store_token[first]}; echo data >{secret}; stat -c %U {secret}; cat >/dev/null"
     )
@@ -97,28 +66,54 @@ def test_each_user_has_a_private_view_at_the_same_path(cell, machine, tmp_path):
         assert run_program(*machine.make_login_command(first, f"cat {secret}")) == "data\n"
 
         forbidden_paths = [
-            secret, secret.with_name("missing"), machine.get_mount_path(first) / first / "secret",
-            machine.root / "cache/cellfs-users" / first / "mount.log",
-            machine.root / "cellfs-users" / first / "private/token",
+            secret, secret.with_name("missing"), f"/run/cellfs-users/{first}/mount/{first}/secret",
+            f"/var/cache/cellfs-users/{first}/mount.log",
+            f"/run/cellfs-users/{first}/private/token",
         ]
         output = run_program(*machine.make_login_command(
-            second, f"{store_token[second]}; touch {machine.root}/cell/{second}/own; "
+            second, f"{store_token[second]}; touch /cell/{second}/own; "
             + "".join(f"! stat {path} 2>&1; " for path in forbidden_paths)
         ))
         assert output.count("Permission denied") == len(forbidden_paths), output
-        assert is_mounted(machine.get_mount_path(first))
-        assert not is_mounted(machine.get_mount_path(second))
+        assert has_mount(machine, first)
+        assert not has_mount(machine, second)
     assert first_login.returncode == 0
-    assert not is_mounted(machine.get_mount_path(first))
+    assert not has_mount(machine, first)
+
+
+def test_mount_of_a_nested_login_serves_other_logins(cell, machine, tmp_path):
+    first, second = add_user(machine), add_user(machine)
+    store_token = create_home(cell, second, tmp_path / second)
+    (machine.root / "etc/pam.d/su").write_text(
+        "auth required pam_permit.so\naccount required pam_permit.so\n@include common-session\n")
+    script = f"su {second} -c '{store_token}; echo data >/cell/{second}/file; echo $?; cat'"
+    with subprocess.Popen(machine.make_login_command(first, script), stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, text=True) as nested_login:
+        assert nested_login.stdout.readline() == "0\n"
+        command = machine.make_login_command(second, f"cat /cell/{second}/file")
+        assert run_program(*command) == "data\n"
+
+
+def test_zombie_does_not_keep_a_mount(machine):
+    user = add_user(machine)
+    command = machine.make_command("python3", "-uc", f"""
+import os, subprocess
+zombie = subprocess.Popen(["true"], user="{user}")
+print(os.waitid(os.P_PID, zombie.pid, os.WEXITED | os.WNOWAIT).si_status)
+os.read(0, 1)""")
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as parent:
+        assert parent.stdout.readline() == b"0\n"
+        run_program(*machine.make_login_command(user, "true"))
+        assert not has_mount(machine, user)
 
 
 def test_mode_bits_apply_and_setuid_is_ignored(cell, machine, start_mount, tmp_path):
-    user = machine.add_user()
+    user = add_user(machine)
     store_token = create_home(cell, user, tmp_path / user)
     program = Path(shutil.copy("/usr/bin/id", start_mount(cell).path / user))
     program.chmod(0o4755)
     output = run_program(*machine.make_login_command(user, f"""
-        {store_token}; cd {machine.root}/cell/{user}
+        {store_token}; cd /cell/{user}
         ./id -un
         umask 222; echo data >file; mkdir directory
         for path in file directory; do test -w $path || echo unwritable; done
@@ -126,3 +121,38 @@ def test_mode_bits_apply_and_setuid_is_ignored(cell, machine, start_mount, tmp_p
         cat file
     """))
     assert output.split() == [user, "unwritable", "unwritable", "refused", "refused", "data"]
+
+
+def test_session_variables_reach_only_processes_of_the_user(machine):
+    user = add_user(machine)
+    set_session_variables(machine, "CHOSEN=by-user\nKRB5CCNAME=FILE:by-user\n")
+    records = machine.root / "records"
+    records.mkdir()
+    records.chmod(0o777)
+    record_process = "cat /proc/$$/environ /proc/$$/cmdline >>/records/$(id -un)\n"
+    wrapper, hook = records / "cellfs", machine.root / "usr/libexec/cellfs/pam-hook"
+    wrapper.write_text(f'#!/bin/sh\n{record_process}exec /usr/bin/cellfs "$@"\n')
+    wrapper.chmod(0o755)
+    hook.write_text(hook.read_text().replace("/usr/bin/cellfs", "/records/cellfs")
+                    .replace("\n", "\n" + record_process, 1))
+    run_program(*machine.make_login_command(user, 'test "$CHOSEN" = by-user'))
+    root_record = (records / "root").read_text()
+    assert "close_session" in root_record and "by-user" not in root_record
+    assert "KRB5CCNAME=FILE:by-user" in (records / user).read_text()
+
+
+@pytest.mark.time_limit
+def test_logins_do_not_wait_for_an_outage_and_get_their_files_afterwards(cell, machine):
+    cell.write_file("root.cell:/motd", b"welcome")
+    set_session_variables(machine, "KRB5CCNAME=MEMORY:empty\n")
+    script = "echo ready; cat >/dev/null; cd /cell; test -d .; cat motd"
+    commands = [machine.make_login_command(add_user(machine), script) for _ in range(3)]
+    cell.kill_node("location-0")
+    start_time = time.monotonic()
+    logins = [subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+              for command in commands]
+    lines = [login.stdout.readline() for login in logins]
+    elapsed_s = time.monotonic() - start_time
+    cell.start_node("location-0")
+    assert [login.communicate()[0] for login in logins] == ["welcome"] * 3
+    assert lines == ["ready\n"] * 3 and elapsed_s < 3

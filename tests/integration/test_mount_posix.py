@@ -13,10 +13,11 @@ import pytest
 from support.cell import wait_until
 from support.identity import create_user
 from support.mount import (
-    RENAME_EXCHANGE, RENAME_NOREPLACE, expect_errno, rename_with_flags, run_program,
+    RENAME_EXCHANGE, RENAME_NOREPLACE, call_libc, expect_errno, rename_with_flags, run_program,
 )
 
 MIB = 1 << 20
+AT_SYMLINK_FOLLOW = 0x400
 
 
 def test_rename_forms(mount_pair):
@@ -112,6 +113,7 @@ def test_shared_mapping_is_coherent_after_msync(mount_pair):
             mmap.mmap(second_writer.fileno(), 0)
 
 
+@pytest.mark.time_limit  # An open waits only briefly for the other mount's release.
 def test_writable_mapping_passes_between_mounts_at_close(mount_pair):
     for index in range(6):
         with open(mount_pair[index % 2] / "file", "r+b" if index else "x+b") as file:
@@ -254,7 +256,9 @@ def test_quota_is_reported_at_write_and_by_statfs(cell, start_mount):
         (root / "excess").touch()
 
 
-def test_read_only_file_cannot_be_truncated_by_path(cell, start_mount):
+@pytest.fixture
+def mount_of_nobody(cell, start_mount):
+    """A mount of the local user nobody, with one read-only file."""
     if os.geteuid() != 0:
         pytest.skip("requires root")
     mount = start_mount(cell, cell.create_volume())
@@ -268,7 +272,49 @@ def test_read_only_file_cannot_be_truncated_by_path(cell, start_mount):
     mount.token_file = directory / "admin.token"
     mount.options += ("--local-user", "nobody", "--config", directory / "client.toml")
     mount.start()
+    return mount.path
+
+
+def run_as_nobody(*arguments):
+    return run_program(*arguments, user="nobody", group="nogroup")
+
+
+def test_read_only_file_cannot_be_truncated_by_path(mount_of_nobody):
     script = "import ctypes, os, sys; ctypes.CDLL(None).truncate(os.fsencode(sys.argv[1]), 0)"
-    run_program("/usr/bin/python3", "-c", script, mount.path / "file", user="nobody",
-                group="nogroup")
-    assert run_program("cat", mount.path / "file", user="nobody", group="nogroup") == "contents"
+    run_as_nobody("/usr/bin/python3", "-c", script, mount_of_nobody / "file")
+    assert run_as_nobody("cat", mount_of_nobody / "file") == "contents"
+
+
+def test_root_of_a_user_namespace_overrides_mode_bits(mount_of_nobody):
+    run_as_nobody("unshare", "--map-root-user", "truncate", "--size=3", mount_of_nobody / "file")
+    assert run_as_nobody("cat", mount_of_nobody / "file") == "con"
+
+
+def test_mount_of_a_local_user_admits_callers_by_effective_user(mount_of_nobody):
+    path = mount_of_nobody / "file"
+    for _ in range(2):  # The second time, the kernel may have cached the file.
+        assert run_program("setpriv", "--euid", "nobody", "cat", path) == "contents"
+        for command in ["stat", path], ["cat", path], ["ls", path.parent], ["rm", "-f", path]:
+            result = subprocess.run(command, user="daemon", capture_output=True)
+            assert b"Permission denied" in result.stderr
+    assert run_program("stat", "--format=%F", path.parents[1], user="daemon") == "directory\n"
+
+
+def test_temporary_file_has_no_name_until_it_is_linked(mount_pair):
+    root, other_root = mount_pair
+    (root / "directory").mkdir()
+    (root / "directory/existing").touch()
+    with open(os.open(root, os.O_TMPFILE | os.O_RDWR), "r+b", buffering=0) as file:
+        file.write(b"contents")
+        assert os.fstat(file.fileno()).st_nlink == 0
+        assert os.listdir(other_root) == ["directory"]
+
+        def link_file(name):
+            call_libc("linkat", -1, f"/proc/self/fd/{file.fileno()}".encode(),
+                      -1, bytes(root / "directory" / name), AT_SYMLINK_FOLLOW)
+
+        with expect_errno(errno.EEXIST):
+            link_file("existing")
+        link_file("new")
+    assert (other_root / "directory/new").read_bytes() == b"contents"
+    assert (other_root / "directory/new").stat().st_nlink == 1

@@ -128,14 +128,15 @@ def test_lost_cell_is_restored_under_a_running_mount(start_cell, start_mount, tm
         for directory in ("data", "run"):
             shutil.rmtree(cell.directory / "nodes" / node / directory)
         cell.get_data_directory(node).mkdir()
-        if node.startswith("location"):
-            subprocess.run([BIN_DIRECTORY / "cellfs-locationd", "--initialize", "--config",
-                            cell.get_node_config_path(node)], check=True)
+        program = "cellfs-locationd" if node.startswith("location") else "cellfs-fileserver"
+        subprocess.run([BIN_DIRECTORY / program, "--initialize", "--config",
+                        cell.get_node_config_path(node)], check=True)
     with contextlib.ExitStack() as supervisors:
         for node in cell.get_nodes():
             supervisors.enter_context(run_supervisor(cell.get_node_config_path(node)))
         wait_until(lambda: all(node["is_ready"] for node in cell.get_nodes().values()))
         wait_until(lambda: cell.run("file", "ls", "root.cell:/", status=None).returncode == 0)
+        wait_until(lambda: len(cell.run_json("partition", "list")) == 2)
         refusal = cell.run("backup", "run", "--repository", volume.repository, status=1)
         assert b"restore-cell" in refusal.stderr
         assert volume.run_backup("restore-cell")["restored_count"] == 2

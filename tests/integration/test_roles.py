@@ -26,6 +26,7 @@ TABLE = [
     (ANYONE, "TestLock RenewHolds AwaitAcknowledgement RenewLease SurrenderLease PresentReceipts"),
     (ANYONE, "LookupVolume ListServers ConfirmMajority GetIdentity LogIn EnrolServer"),
     (USERS, "ListVolumes StartJob WatchJobs ListJobs CancelJob RenewToken DiffVolume"),
+    (USERS, "AwaitNameChange"),
     (USERS, "LookupPrincipals ListPrincipals CreatePrincipals UpdatePrincipal ChangeGroupMembers"),
     (OPERATORS, "UpdateVolume AllocateIds UndeleteVolume RetireStore UpdateServer ListTokenKeys"),
     (OPERATORS, "SampleLoad SetUserCap AcceptLoss AddPartition"),
@@ -38,12 +39,19 @@ TABLE = [
     (BACKUP, "BeginRestore WriteRestore CommitRestore"),
     (BACKUP | SERVERS, "OpenDump ReadDump FollowPrincipals"),
     (SERVERS, "RegisterServer FollowVolumes ReportProgress StageRelease StageMove DecideMove"),
+    (SERVERS, "MeasureDifference"),
+    (SERVERS, "ProposeStandbyChanges PrepareStandby FillStandby RenewStandbyLease ShipCommits"),
+    (SERVERS, "GetPairPosition CheckStandby"),
+    (OPERATORS, "SetStandby SetStandbyDefault"),
+    (SERVERS, "ReportLoad"),
+    (OPERATORS, "ChangeTemporaryReplicas"),
     (MEMBERS, "DeliverRaftMessages ForwardCommand ReadSnapshot"),
     (ADMINISTRATORS, "IssueTokens InviteServer RevokeServer UpdateTokenKeys DamageVolume"),
-    (ADMINISTRATORS, "ChangeMember VouchForDisk ImportDatabase ListAuditRecords"),
+    (ADMINISTRATORS, "ChangeMember VouchForDisk ImportDatabase ListAuditRecords SkipLostNumbers"),
 ]
 ALLOWED_CALLERS = {method: callers for callers, methods in TABLE for method in methods.split()}
-NOTIFICATIONS = {"Invalidate"}
+INTERNAL_COMMANDS = {"ChangeTemporaryReplicas", "SkipLostNumbers"}  # No port serves them.
+NOTIFICATIONS = {"Invalidate", "QueryOpenFiles"}
 
 # Values of ErrorCode.
 INVALID_ARGUMENT, UNSUPPORTED, UNAUTHENTICATED, ACCESS_DENIED = 2, 3, 5, 6
@@ -112,7 +120,7 @@ def call_methods(cell, token_file, method_ids):
 def get_expected_codes(method, caller):
     if caller in INVALID_CALLERS:
         return {UNAUTHENTICATED}
-    if method in NOTIFICATIONS:
+    if method in NOTIFICATIONS or method in INTERNAL_COMMANDS:
         return set()
     if caller in ALLOWED_CALLERS[method]:
         return {INVALID_ARGUMENT}

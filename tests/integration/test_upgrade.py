@@ -1,7 +1,8 @@
 """A rolling upgrade under load.
 
 The cell starts from the programs in CELLFS_PREVIOUS_BIN_DIRECTORY, which is the previous release's
-before a release. Without it, the upgrade is from a copy of this build.
+before a release. Without it, the upgrade is from a copy of this build. The wire protocol of both
+must match, so 0.1.0 does not qualify; tests/compatibility opens its stored data.
 """
 
 import os

@@ -113,6 +113,121 @@ TEST_F(AccessTest, ADropBoxShowsEachUserOnlyTheirOwnData) {
   EXPECT_FALSE(outsider_.can_read(file));
 }
 
+TEST_F(AccessTest, APrivateDirectoryClosesItsTreeInCachesAndSnapshots) {
+  const uint64_t directory = member_.create_directory(public_, "directory");
+  const uint64_t inner = member_.create_directory(directory, "inner");
+  const uint64_t file = member_.create_file(inner, "file");
+  owner_elsewhere_.view = take_snapshot();
+  outsider_.is_mount = true;
+  ASSERT_TRUE(outsider_.can_read(file));
+  EXPECT_EQ(owner_.get_error<pb::SetAttributes>("inode: {} changes <mode: 0700>", directory),
+            ErrorCode::kNotPermitted);
+
+  const auto chmod =
+      member_.start_call<pb::SetAttributes>("inode: {} changes <mode: 0700>", directory);
+  while (outsider_.wait_for_invalidation().inode() != 0) {
+  }
+  outsider_.confirm_invalidations();
+  EXPECT_OK(chmod.wait_for_reply());
+  outsider_.is_mount = false;
+  for (RawClient* client : {&outsider_, &owner_, &owner_elsewhere_}) {
+    EXPECT_FALSE(client->can_read(file));
+    EXPECT_EQ(client->get_error<pb::ListDirectory>("directory: {}", directory), kDenied);
+  }
+  expect_no_mutation(owner_, inner, file);
+  EXPECT_TRUE(member_.can_read(file));
+
+  member_.call<pb::RemoveFile>("directory: {} name: 'file'", inner);
+  member_.call<pb::RemoveFile>("directory: {} name: 'inner' is_directory: true", directory);
+  member_.call<pb::RemoveFile>("directory: {} name: 'directory' is_directory: true", public_);
+  EXPECT_FALSE(owner_elsewhere_.can_read(file));
+}
+
+TEST_F(AccessTest, APrivateSubmissionIsOpenToThoseWhoAdministerTheDropBox) {
+  const uint64_t moved = member_.create_file(team_, "moved", 0600);
+  const uint64_t unsubmitted = member_.create_file(team_, "unsubmitted", 0600);
+  set_rights("/private", "member", "li");
+  set_rights("/private", "outsider", "read");
+  const uint64_t directory = member_.create_directory(private_, "directory");
+  member_.call<pb::SetAttributes>("inode: {} changes <mode: 0700>", directory);
+  EXPECT_EQ(move_name(member_, "moved", team_, private_), std::nullopt);
+  for (const uint64_t file : {moved, member_.create_file(directory, "file", 0600)}) {
+    EXPECT_TRUE(owner_.can_read(file));
+    EXPECT_FALSE(outsider_.can_read(file));
+  }
+  set_rights("/team", "member", "li");
+  EXPECT_FALSE(owner_.can_read(unsubmitted));
+}
+
+TEST_F(AccessTest, AnonymousClientsCannotReadTheirSubmissions) {
+  set_rights("/", "system:anyuser", "li");
+  RawClient anonymous("", view_);
+  const uint64_t file = anonymous.create_file(kRoot, "file", 0600);
+  anonymous.call<pb::WriteFile>("inode: {} data: 'x'", file);
+  EXPECT_FALSE(anonymous.can_read(file));
+  EXPECT_TRUE(owner_.can_read(file));
+}
+
+TEST_F(AccessTest, AnonymousClientsChangeOnlyTheirOwnSubmissions) {
+  set_rights("/", "system:anyuser", "li");
+  RawClient author("", view_);
+  RawClient other("", view_);
+  const uint64_t file = author.create_file(kRoot, "file");
+  EXPECT_EQ(other.get_error<pb::WriteFile>("inode: {} data: 'x'", file), kDenied);
+  EXPECT_EQ(other.get_error<pb::SetAttributes>("inode: {} changes <size: 0>", file), kDenied);
+  author.call<pb::WriteFile>("inode: {} data: 'x'", file);
+  set_rights("/", "system:anyuser", "liw");
+  other.call<pb::WriteFile>("inode: {} data: 'x'", file);
+}
+
+TEST_F(AccessTest, AnOverflowOfTheAccessHistoryReopensNoSnapshot) {
+  const uint64_t restricted = member_.create_file(public_, "restricted");
+  // The history keeps 32 changes for the inodes whose numbers are equal modulo 256.
+  std::vector<uint64_t> later_files;
+  std::string last_name;
+  for (int index = 0; later_files.size() < 33; ++index) {
+    last_name = std::to_string(index);
+    const uint64_t file = member_.create_file(public_, last_name);
+    if (file % 256 == restricted % 256) later_files.push_back(file);
+  }
+  const uint64_t unrestricted = later_files.back();
+  later_files.pop_back();
+  const pb::VolumeView snapshot = take_snapshot();
+  member_.call<pb::SetAttributes>("inode: {} changes <mode: 0600>", restricted);
+  member_.call<pb::RemoveFile>("directory: {} name: 'restricted'", public_);
+  member_.call<pb::RemoveFile>("directory: {} name: '{}'", public_, last_name);
+  outsider_.view = snapshot;
+  EXPECT_TRUE(outsider_.can_read(unrestricted));
+  for (const uint64_t file : later_files) {
+    member_.call<pb::SetAttributes>("inode: {} changes <mode: 0600>", file);
+  }
+  member_.view = snapshot;
+  for (const uint64_t file : {restricted, unrestricted}) {
+    EXPECT_FALSE(outsider_.can_read(file));
+    EXPECT_TRUE(member_.can_read(file));
+  }
+}
+
+TEST_F(AccessTest, DeletingARestrictedFileDoesNotReopenItsSnapshots) {
+  const uint64_t restricted = member_.create_file(public_, "restricted");
+  const uint64_t moved = member_.create_file(public_, "moved");
+  const uint64_t unrestricted = member_.create_file(public_, "unrestricted");
+  const pb::VolumeView snapshot = take_snapshot();
+  member_.call<pb::SetAttributes>("inode: {} changes <mode: 0600>", restricted);
+  EXPECT_EQ(move_name(member_, "moved", public_, team_), std::nullopt);
+  member_.call<pb::RemoveFile>("directory: {} name: 'restricted'", public_);
+  member_.call<pb::RemoveFile>("directory: {} name: 'unrestricted'", public_);
+  member_.call<pb::RemoveFile>("directory: {} name: 'moved'", team_);
+  move_volume();
+  owner_.view = member_.view = outsider_.view = snapshot;
+  EXPECT_TRUE(outsider_.can_read(unrestricted));
+  EXPECT_FALSE(outsider_.can_read(restricted));
+  EXPECT_FALSE(outsider_.can_read(moved));
+  EXPECT_FALSE(owner_.can_read(restricted));
+  EXPECT_TRUE(owner_.can_read(moved));
+  EXPECT_TRUE(member_.can_read(restricted));
+}
+
 TEST_F(AccessTest, OnlyTheOwnerMovesOrLinksToAWiderDirectory) {
   const uint64_t file = owner_.create_file(team_, "file");
   const uint64_t inner = owner_.create_directory(team_, "inner");
@@ -137,13 +252,21 @@ TEST_F(AccessTest, OnlyTheOwnerMovesOrLinksToAWiderDirectory) {
 TEST_F(AccessTest, AHardLinkTakesOverWhenTheFirstNameIsRemoved) {
   const uint64_t file = owner_.create_file(private_, "file");
   owner_.call<pb::LinkFile>("inode: {} directory: {} name: 'link'", file, public_);
-  EXPECT_FALSE(outsider_.can_read(file));
+  EXPECT_TRUE(outsider_.can_read(file));
+  EXPECT_EQ(member_.get_error<pb::WriteFile>("inode: {} data: 'x'", file), kDenied);
   EXPECT_TRUE(owner_.call<pb::GetExtendedAttributes>("inode: {}", file).attributes().empty());
 
   EXPECT_EQ(move_name(owner_, "link", public_, team_), std::nullopt);
+  EXPECT_FALSE(outsider_.can_read(file));
   owner_.call<pb::RemoveFile>("directory: {} name: 'file'", private_);
   owner_.call<pb::RemoveFile>("directory: 1 name: 'private' is_directory: true");
   EXPECT_TRUE(member_.can_read(file));
+  EXPECT_FALSE(outsider_.can_read(file));
+}
+
+TEST_F(AccessTest, AHardLinkToAnotherUsersFileSharesNothing) {
+  const uint64_t file = member_.create_file(team_, "file");
+  owner_.call<pb::LinkFile>("inode: {} directory: {} name: 'link'", file, public_);
   EXPECT_FALSE(outsider_.can_read(file));
 }
 

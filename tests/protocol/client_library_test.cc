@@ -193,9 +193,23 @@ TEST_F(ClientLibraryTest, ReleaseRefetchesOnlyTheChangedFileAndLeavesReadersOnTh
   put_file("007", "changed");
   release_volume();
   wait_until([&] { return read_files(*client, released_).at("007") == "changed"; });
-  // The release number, the change list, the listing, and the file's attributes and data.
-  EXPECT_LE(requests_.size(), 5U);
+  // The release number with the change list, the listing, and the file's attributes and data.
+  EXPECT_LE(requests_.size(), 4U);
   EXPECT_EQ(read_files(*client, old_view), old_files);
+}
+
+TEST_F(ClientLibraryTest, ReaderLearnsOfANewCopyFromAFileServer) {
+  put_file("file", "contents");
+  run_command({"volume", "add-replica", volume_name_, "file-0"});
+  release_volume();
+  const auto client = create_client({.cache_bytes = 0});
+  read_files(*client, released_);
+  const VolumeLocation& location = *client->get_locations().find_location(live_.volume);
+  run_command({"volume", "add-replica", volume_name_, "file-1"});
+  wait_until([&] {
+    read_files(*client, released_);
+    return location.replicas.size() == 2;
+  });
 }
 
 TEST_F(ClientLibraryTest, NewClientTakesUnchangedDataFromTheDiskCache) {

@@ -135,7 +135,10 @@ TEST_F(CoherenceTest, AFileThatAMountFindsDuringItsRemovalStaysReadable) {
 }
 
 TEST_F(CoherenceTest, AnOrphanLastsUntilItIsClosed) {
-  owner_.call<pb::RemoveFile>("directory: 1 name: 'file' keeps_orphan: true");
+  owner_.is_mount = true;
+  owner_.call<pb::RemoveFile>("directory: 1 name: 'file'");
+  owner_.call<pb::RenewHolds>("open_orphans: {} answered_sequence: {}", file_,
+                              owner_.wait_for_query().sequence());
   owner_.call<pb::WriteFile>("inode: {} data: 'C'", file_);
   EXPECT_EQ(read_file(), "Contents");
   owner_.call<pb::RenewHolds>("closed_orphans: {}", file_);
@@ -147,8 +150,9 @@ TEST_F(CoherenceTest, AnotherMountKeepsAFileThatItHasOpen) {
   cache_file();
   owner_.call<pb::RemoveFile>("directory: 1 name: 'file' header <reply_when_durable: true>");
   EXPECT_TRUE(reader_.wait_for_invalidation().is_orphan());
-  reader_.call<pb::RenewHolds>("open_orphans: {}", file_);
   reader_.confirm_invalidations();
+  reader_.call<pb::RenewHolds>("open_orphans: {} answered_sequence: {}", file_,
+                               reader_.wait_for_query().sequence());
   run_loop_for(3s);
   EXPECT_EQ(read_file(), "contents");
   reader_.call<pb::RenewHolds>("closed_orphans: {}", file_);
@@ -164,6 +168,30 @@ TEST_F(CoherenceTest, RepliesReportTheRemainingQuota) {
             ErrorCode::kQuotaExceeded);
   EXPECT_EQ(owner_.call<pb::RemoveFile>("directory: 1 name: 'file'").header().available_bytes(),
             quota_bytes);
+}
+
+// The server searches a volume for orphans shortly after its first mutation.
+TEST_F(CoherenceTest, FilesThatAreNamedDuringTheSearchForOrphansCountAgainstTheQuota) {
+  const auto get_available_bytes = [&] {
+    return owner_.call<pb::SetAttributes>("inode: {}", file_).header().available_bytes();
+  };
+  const uint64_t initial_bytes = get_available_bytes();
+  std::deque<PendingCall<pb::CreateFile>> creations;
+  std::vector<PendingCall<pb::LinkFile>> links;
+  for (const TimePoint end_time = Clock::now() + 600ms; Clock::now() < end_time;) {
+    creations.push_back(owner_.start_call<pb::CreateFile>(
+        "directory: 1 name: 'unnamed' type: 1 mode: CREATE_MODE_UNNAMED data: 'data'"));
+    if (creations.size() < 16) continue;
+    links.push_back(owner_.start_call<pb::LinkFile>(
+        "directory: 1 name: 'named' inode: {} publishes_unnamed: true",
+        get_value(creations.front().wait_for_reply()).child().attributes().inode()));
+    creations.pop_front();
+  }
+  for (const auto& creation : creations) get_value(creation.wait_for_reply());
+  for (const auto& link : links) get_value(link.wait_for_reply());
+
+  const uint64_t file_count = creations.size() + 1;
+  EXPECT_EQ(get_available_bytes(), initial_bytes - 4 * file_count);
 }
 
 TEST_F(CoherenceTest, CompoundCallsReturnOrReplaceSmallFiles) {

@@ -2,7 +2,7 @@
 
 #include "base/process.h"
 #include "base/random.h"
-#include "client/location_client.h"
+#include "location_client/location_client.h"
 
 namespace cellfs {
 namespace {
@@ -32,13 +32,13 @@ const auto* const kEnvironment = ::testing::AddGlobalTestEnvironment(new CellEnv
 
 }  // namespace
 
-rpc::EventLoop& get_test_loop() {
-  static rpc::EventLoop loop;
+EventLoop& get_test_loop() {
+  static EventLoop loop;
   return loop;
 }
 
 void run_loop_for(Duration duration) {
-  rpc::Timer timer(get_test_loop());
+  Timer timer(get_test_loop());
   timer.start_at(Clock::now() + duration, [] { get_test_loop().stop(); });
   get_test_loop().run();
 }
@@ -78,7 +78,11 @@ void RawClient::connect_to(const std::string& server) {
   const auto node = std::ranges::find(get_cell().get_nodes(), server, &NodeConfig::name);
   channel_ = std::make_unique<rpc::Channel>(get_test_loop(), credentials,
                                             Endpoint{server, node->address}, session_);
-  channel_->set_notification_handler([this](uint32_t, std::string_view payload) {
+  channel_->set_notification_handler([this](uint32_t method_id, std::string_view payload) {
+    if (method_id == rpc::get_declaration<pb::QueryOpenFiles>().id()) {
+      query_ = get_value(rpc::Channel::parse_payload<pb::QueryOpenFiles::Request>(payload));
+      return;
+    }
     const auto request = get_value(rpc::Channel::parse_payload<pb::Invalidate::Request>(payload));
     invalidations_.insert(invalidations_.end(), request.invalidations().begin(),
                           request.invalidations().end());
@@ -108,6 +112,11 @@ pb::Invalidation RawClient::wait_for_invalidation() {
   pb::Invalidation invalidation = invalidations_.front();
   invalidations_.pop_front();
   return invalidation;
+}
+
+pb::QueryOpenFiles::Request RawClient::wait_for_query() {
+  wait_until([&] { return query_.has_value(); });
+  return *std::exchange(query_, std::nullopt);
 }
 
 void RawClient::confirm_invalidations() {

@@ -6,7 +6,7 @@
 #include <deque>
 
 #include "proto/file.pb.h"
-#include "rpc/channel.h"
+#include "rpc/client/channel.h"
 #include "supervisor/local_cell.h"
 #include "support/testing.h"
 
@@ -14,7 +14,7 @@ namespace cellfs {
 
 inline constexpr uint64_t kRoot = 1;
 
-rpc::EventLoop& get_test_loop();
+EventLoop& get_test_loop();
 void run_loop_for(Duration duration);
 void wait_until(const std::function<bool()>& condition);
 
@@ -52,6 +52,7 @@ class RawClient {
       *request.mutable_header()->mutable_view() = view;
       request.mutable_header()->set_requests_callback(is_mount);
       request.mutable_header()->set_tracks_names(is_mount);
+      request.mutable_header()->set_reports_open_files(is_mount);
     } else if constexpr (requires { request.view(); }) {
       *request.mutable_view() = view;
     }
@@ -83,6 +84,7 @@ class RawClient {
 
   pb::Invalidation wait_for_invalidation();
   void confirm_invalidations();
+  pb::QueryOpenFiles::Request wait_for_query();
 
   pb::VolumeView view;
   bool is_mount = false;
@@ -97,6 +99,7 @@ class RawClient {
   std::string token_;
   SessionId session_;
   std::deque<pb::Invalidation> invalidations_;
+  std::optional<pb::QueryOpenFiles::Request> query_;
   std::unique_ptr<rpc::Channel> channel_;
 };
 

@@ -1,6 +1,6 @@
 // Well-formed requests that would cost a server far more than their size suggests.
 #include "base/limits.h"
-#include "client/location_client.h"
+#include "location_client/location_client.h"
 #include "proto/identity.pb.h"
 #include "protocol/fixture.h"
 

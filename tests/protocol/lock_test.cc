@@ -33,6 +33,28 @@ TEST_F(LockTest, AnUnlockResumesAWaiter) {
   EXPECT_OK(set_lock(other_, kExclusive));
 }
 
+TEST_F(LockTest, AMutationOfAnotherFileReleasesLocksOnlyIfItSucceedsAndHasTheirToken) {
+  const auto create_and_release = [&](RawClient& client, std::string_view name, uint64_t token) {
+    return client.get_error<pb::CreateFile>(
+        "directory: 1 name: '{}' type: 1 header <released_locks <inode: {} lock_token: {}>>", name,
+        file_, token);
+  };
+  const uint64_t old_token = get_value(set_lock(owner_, kExclusive)).lock_token();
+  const uint64_t token = get_value(set_lock(owner_, kExclusive)).lock_token();
+  EXPECT_EQ(create_and_release(owner_, "a", old_token), std::nullopt);
+  EXPECT_EQ(create_and_release(other_, "b", token), std::nullopt);
+  EXPECT_NE(create_and_release(owner_, "a", token), std::nullopt);
+  EXPECT_EQ(get_error_code(set_lock(other_, kExclusive)), ErrorCode::kLocked);
+
+  const auto waiter = wait_for_unlock(other_);
+  EXPECT_EQ(create_and_release(owner_, "c", token), std::nullopt);
+  EXPECT_FALSE(get_value(waiter.wait_for_reply()).has_conflict());
+  const uint64_t other_token = get_value(set_lock(other_, kExclusive)).lock_token();
+  other_.call<pb::SetLock>("header <released_locks <inode: {} lock_token: {}>>", file_,
+                           other_token);
+  EXPECT_OK(set_lock(owner_, kExclusive));
+}
+
 TEST_F(LockTest, AMappingConflictsOnlyWithMappings) {
   constexpr std::string_view kMapping = "kind: LOCK_KIND_MAPPING mode: LOCK_MODE_EXCLUSIVE";
   const auto created =
@@ -46,8 +68,13 @@ TEST_F(LockTest, AMappingConflictsOnlyWithMappings) {
 
 TEST_F(LockTest, HoldsSurviveARestartAndAMoveUntilTheirClientIsDead) {
   const uint64_t token = get_value(set_lock(owner_, kExclusive)).lock_token();
-  const uint64_t orphan = owner_.create_file(kRoot, "orphan");
-  owner_.call<pb::RemoveFile>("directory: 1 name: 'orphan' keeps_orphan: true");
+  const uint64_t orphan =
+      owner_
+          .call<pb::CreateFile>(
+              "directory: 1 name: 'orphan' data: 'contents' type: 1 mode: CREATE_MODE_UNNAMED")
+          .child()
+          .attributes()
+          .inode();
   const auto write_under_lock = [&] {
     return owner_.get_error<pb::WriteFile>("inode: {} data: 'x' header <lock_token: {}>", file_,
                                            token);

@@ -15,8 +15,11 @@ TEST_F(SnapshotTest, ManualBackupKeepsMoreNightlySnapshotsThanTheDefault) {
   }
   const TemporaryDirectory repository;
   run_cellfs({"backup", "run", "--repository", repository.get_path(), "--volume", volume_name_});
+  for (int day = 1; day <= 20; ++day) {
+    const std::string name = fmt::format("nightly-2000-01-{:02}", day);
+    EXPECT_NO_THROW(run_cellfs({"volume", "delete-snapshot", volume_name_, name})) << name;
+  }
   EXPECT_ANY_THROW(run_cellfs({"volume", "delete-snapshot", volume_name_, "nightly-2000-01-01"}));
-  EXPECT_NO_THROW(run_cellfs({"volume", "delete-snapshot", volume_name_, "nightly-2000-01-02"}));
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-"""Cells that come from `cellfs cell init`, with one node of each kind."""
+"""Cells that come from `cellfs cell init`."""
 
 import contextlib
 import random
@@ -8,11 +8,13 @@ from support.cell import Cell, run_cellfs, run_supervisor
 SECTIONS = {
     "location-0": 'location_server = { data_directory = "data" }',
     "file-0": 'file_server = { data_directories = ["data"], allow_damage_injection = true }',
+    "file-1": 'port = 7130\nfile_server = { data_directories = ["data"] }',
     "backup-0": 'nightly = { repository = "data", scrub_period_days = 1 }',
 }
+DEFAULT_NODES = ("location-0", "file-0", "backup-0")
 
 
-def initialize_cell(directory, nodes=tuple(SECTIONS), host=None):
+def initialize_cell(directory, nodes=DEFAULT_NODES, host=None):
     """Writes the cell's files into `directory`. `host` defaults to a random loopback address."""
     host = host or "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
     inventory = 'name = "example.edu"\n' + "".join(f"""
@@ -24,12 +26,12 @@ def initialize_cell(directory, nodes=tuple(SECTIONS), host=None):
         supervisor = {{ log_directory = "log" }}
         {SECTIONS[node]}
         """ for node in nodes)
-    directory.mkdir()
+    directory.mkdir(exist_ok=True)
     (directory / "inventory.toml").write_text(inventory)
     run_cellfs("cell", "init", directory / "inventory.toml", "--output", directory)
     cell = Cell(directory)
     for node in nodes:
-        cell.get_data_directory(node).mkdir()
+        cell.get_data_directory(node).mkdir(exist_ok=True)
     return cell
 
 

@@ -6,8 +6,8 @@
 #include <atomic>
 #include <charconv>
 
-#include "rpc/channel.h"
-#include "rpc/server.h"
+#include "rpc/client/channel.h"
+#include "rpc/server/server.h"
 
 namespace cellfs::rpc {
 

@@ -17,6 +17,8 @@ from support.cell import wait_until
 
 RENAME_NOREPLACE = 1
 RENAME_EXCHANGE = 2
+# scripts/test_kernel.sh shortens the stress tests, because its CPUs are emulated.
+CHANGE_COUNT = int(os.environ.get("CELLFS_MOUNT_CHANGE_COUNT", 300))
 LIBC = ctypes.CDLL(None, use_errno=True)
 
 
@@ -43,6 +45,14 @@ def read_with_sendfile(descriptor, length, offset):
     read_end, write_end = os.pipe()
     with open(read_end, "rb") as reader, open(write_end, "wb"):
         return reader.read(os.sendfile(write_end, descriptor, offset, length))
+
+
+def get_kernel_size(descriptor):
+    """The size that the kernel holds. It sends no request."""
+    at_empty_path, at_statx_dont_sync, statx_size = 0x1000, 0x4000, 0x200
+    fields = (ctypes.c_uint64 * 32)()
+    call_libc("statx", descriptor, b"", at_empty_path | at_statx_dont_sync, statx_size, fields)
+    return fields[5]
 
 
 def is_mounted(path):

@@ -45,6 +45,7 @@ class Operations:
         with contextlib.ExitStack() as stack:
             for descriptor in set(self.descriptors) - {-1}:
                 stack.callback(os.close, descriptor)
+            self.descriptors = [-1] * DESCRIPTOR_COUNT
 
     def has_unlinked_file(self):
         return any(os.fstat(descriptor).st_nlink == 0

@@ -3,10 +3,11 @@
 import contextlib
 import random
 import shutil
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from support.cell import wait_until
+from support.cell import BIN_DIRECTORY, wait_until
 
 
 def show_volume(cell, name):
@@ -25,13 +26,22 @@ def wait_for_replicas(cell, name):
     wait_until(are_current, description="the read-only copies")
 
 
+def wait_for_standby(cell, name):
+    """Returns the volume once its standby is in sync."""
+    def get_protected_volume():
+        volume = show_volume(cell, name)
+        return volume["standby"]["is_in_sync"] and volume["state"] == "online" and volume
+
+    return wait_until(get_protected_volume, description=f"the standby of {name}")
+
+
 def wait_for_jobs(cell):
     wait_until(lambda: not cell.run_json("job", "list"), description="the end of all jobs")
 
 
 def count_stored_copies(cell, server):
     """Includes hidden copies."""
-    return sum(row["volume_count"] for row in cell.run_json("partition", "list", server))
+    return sum(row["volume_count"] or 0 for row in cell.run_json("partition", "list", server))
 
 
 def list_snapshot_names(cell, name):
@@ -55,6 +65,21 @@ def get_tree(cell, source, directory):
     files = {path.name: path.read_bytes() for path in directory.iterdir()}
     shutil.rmtree(directory)
     return files
+
+
+def retire_server(cell, node):
+    """Kills the server, and retires its only partition."""
+    (partition,) = cell.run_json("partition", "list", node)
+    cell.kill_node(node)
+    cell.run("partition", "retire", node, partition["store"])
+
+
+def lose_database(cell):
+    cell.kill_node("location-0")
+    shutil.rmtree(cell.get_data_directory("location-0"))
+    subprocess.run([BIN_DIRECTORY / "cellfs-locationd", "--initialize", "--config",
+                    cell.get_node_config_path("location-0")], check=True)
+    cell.start_node("location-0")
 
 
 def save_disk(cell, node, directory):

@@ -6,7 +6,7 @@
 #include <google/protobuf/unknown_field_set.h>
 
 #include "base/daemon.h"
-#include "rpc/channel.h"
+#include "rpc/client/channel.h"
 
 namespace cellfs {
 namespace {
@@ -31,7 +31,7 @@ Task<ErrorCode> call_method(rpc::Channel& channel, uint32_t method_id) {
 Result<> call_methods(const std::vector<std::string>& arguments) {
   TRY_ASSIGN(const Config config, load_config(arguments.at(0)));
   TRY_ASSIGN(const auto credentials, rpc::load_credentials(config.cell, arguments.at(1)));
-  rpc::EventLoop loop;
+  EventLoop loop;
   rpc::Channel channel(loop, credentials, {arguments.at(2), arguments.at(3)}, SessionId{0});
   for (const std::string& method_id : std::span(arguments).subspan(4)) {
     const ErrorCode code = run_to_completion(loop, call_method(channel, std::stoul(method_id)));

@@ -27,9 +27,10 @@ void Record::set_attributes(const pb::Attributes& attributes) {
 }
 
 std::string format_record(const Record& record) {
-  constexpr std::array kKindNames = {
-      "status",         "read",         "list",         "list",      "write",  "append",
-      "set_attributes", "entry change", "missing name", "I/O error", "damage", "release start"};
+  constexpr std::array kKindNames = {"status",       "read",      "list",           "list",
+                                     "write",        "append",    "set_attributes", "entry change",
+                                     "missing name", "I/O error", "damage",         "release start",
+                                     "check"};
   const std::string view = record.release == 0 ? "read-write volume"
                            : record.release >= kFirstDumpView
                                ? "restored dump"

@@ -25,9 +25,10 @@ enum class RecordKind : uint8_t {
   kChangeEntries,     // `value` is the change of the directory's sum.
   // The remaining kinds have no version.
   kMissingName,  // Only `release` matters.
-  kIoError,      // Correct only for a file with a kDamage record.
+  kIoError,      // Correct only for a file with a kDamage record. `value` is the view's kind.
   kDamage,
   kReleaseStart,  // The release command was started for the volume.
+  kCheckPassed,   // A check of the volume reported no remaining damage.
 };
 
 // Results from a restored dump are checked like a release, with a number from this one up.

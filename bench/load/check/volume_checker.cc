@@ -5,6 +5,8 @@
 #include <set>
 #include <tuple>
 
+#include "proto/file.pb.h"
+
 namespace cellfs::load {
 namespace {
 
@@ -22,6 +24,7 @@ class VolumeChecker {
 
   void check_records(std::span<Record> records) {
     check_io_errors(records);
+    check_damage_detection(records);
     check_release_order(records);
     backdate_release_reads(records);
     std::ranges::sort(records, {}, [](const Record& record) {
@@ -63,6 +66,31 @@ class VolumeChecker {
     for (const Record& record : records) {
       if (record.kind == RecordKind::kIoError && !damaged_inodes.contains(record.inode)) {
         report_violation(Violation::kLostWrite, record, "in a file that was not damaged");
+      }
+    }
+  }
+
+  // Damage that the final read-back finds has existed since its file's last kDamage record.
+  void check_damage_detection(std::span<const Record> records) {
+    std::map<InodeId, const Record*> last_damages;
+    const Record* last_check = nullptr;
+    for (const Record& record : records) {
+      if (record.kind != RecordKind::kDamage && record.kind != RecordKind::kCheckPassed) continue;
+      const Record*& last =
+          record.kind == RecordKind::kDamage ? last_damages[record.inode] : last_check;
+      if (!last || last->begin_ns < record.begin_ns) last = &record;
+    }
+    for (const Record& record : records) {
+      if (record.kind != RecordKind::kIoError || !record.is_final || record.release != 0 ||
+          record.value != pb::VIEW_KIND_READ_WRITE || !last_damages.contains(record.inode)) {
+        continue;
+      }
+      ++(*report_.mutable_verification_counts())["remaining_damage_count"];
+      if (last_check && ends_before(*last_damages[record.inode], *last_check)) {
+        report_.add_problems(fmt::format(
+            "volume {}: the check that began {:.3f} s after the start missed the damage of inode "
+            "{}",
+            options_.volume_name, last_check->begin_ns / 1e9, std::to_underlying(record.inode)));
       }
     }
   }

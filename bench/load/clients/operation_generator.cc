@@ -1,5 +1,7 @@
 #include "load/clients/operation_generator.h"
 
+#include "client/mount_profile.h"
+
 namespace cellfs::load {
 namespace {
 
@@ -46,9 +48,9 @@ OperationChoice OperationGenerator::choose_operation(const SimulatedClient& clie
   return choice;
 }
 
-Task<Result<>> OperationGenerator::perform_operation(SimulatedClient& client,
-                                                     OperationChoice choice,
-                                                     client::CallOptions options) {
+Task<Result<uint64_t>> OperationGenerator::perform_operation(SimulatedClient& client,
+                                                             OperationChoice choice,
+                                                             client::CallOptions options) {
   RecordedAccess access{
       .recorder = recorder_,
       .client = client.get_client(),
@@ -56,7 +58,8 @@ Task<Result<>> OperationGenerator::perform_operation(SimulatedClient& client,
                .kind = group_.is_read_only ? pb::VIEW_KIND_RELEASE : pb::VIEW_KIND_READ_WRITE},
       .options = options,
       .prototype = {.volume = choice.volume, .client = group_.first_client + client.get_index()}};
-  co_return co_await start_operation(access, choice);
+  CO_TRY(co_await start_operation(access, choice));
+  co_return access.data_bytes;
 }
 
 Task<Result<>> OperationGenerator::start_operation(RecordedAccess& access,
@@ -79,6 +82,7 @@ Task<Result<>> OperationGenerator::start_operation(RecordedAccess& access,
     case Operation::kList:
       return access.list_directory(directory);
     case Operation::kRead:
+      if (group_.uses_cache) access.options = client::apply_page_read_profile(access.options);
       return access.read_file(file.inode, offset, choice.length);
     case Operation::kWrite:
       return access.write_file(file.inode, offset, choice.length, random_());
@@ -103,6 +107,8 @@ Task<Result<>> OperationGenerator::change_names(RecordedAccess& access, Operatio
   }
   if (operation != Operation::kRemove) {
     target = std::make_shared<CreatedName>(volume, directory, fmt::format("new-{:x}", random_()));
+    target->owner =
+        source ? source->owner : group_.get_user_id(access.prototype.client - group_.first_client);
   }
   Result<> result = co_await (!source   ? access.create_file(*target)
                               : !target ? access.remove_file(*source)

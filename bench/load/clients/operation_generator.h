@@ -24,9 +24,9 @@ class OperationGenerator {
   OperationGenerator(const ClientGroup& group, Recorder& recorder, uint64_t seed);
 
   OperationChoice choose_operation(const SimulatedClient& client);
-  // Start it, if at all, before the next choice.
-  Task<Result<>> perform_operation(SimulatedClient& client, OperationChoice choice,
-                                   client::CallOptions options);
+  // Start it, if at all, before the next choice. Returns the bytes read or written.
+  Task<Result<uint64_t>> perform_operation(SimulatedClient& client, OperationChoice choice,
+                                           client::CallOptions options);
 
  private:
   using CreatedNames = std::deque<std::shared_ptr<CreatedName>>;

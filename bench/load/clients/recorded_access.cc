@@ -48,6 +48,8 @@ Task<Result<>> RecordedAccess::lookup_created_name(const CreatedName& entry) {
                                  was_removed ? "removal" : "creation"));
   } else if (result->child && result->child->get_inode() != entry.inode) {
     report_violation(Violation::kWrongData, record, entry.name + " has another inode");
+  } else if (result->child) {
+    check_ownership(record, result->child->attributes, /*is_directory=*/false, entry.owner);
   }
   co_return Result<>{};
 }
@@ -74,6 +76,7 @@ Task<Result<>> RecordedAccess::read_file(InodeId inode, uint64_t offset, uint64_
     auto result = co_await client.read_file(view, inode, record.offset, record.length, options);
     if (!result) co_return finish_failure(record, std::move(result).error());
     record.value = compute_checksum(result->data);
+    data_bytes += result->data.size();
     finish_read(record, result->status);
     if (result->data.size() < record.length) break;
   }
@@ -97,6 +100,7 @@ Task<Result<>> RecordedAccess::write_file(InodeId inode, std::optional<uint64_t>
     if (loses_reply) reply = make_error(ErrorCode::kOutcomeUnknown, "injected fault");
     if (!reply) co_return finish_failure(record, std::move(reply).error());
     if (!offset) record.offset = reply->offset();
+    data_bytes += record.length;
     finish_mutation(record, reply->status());
   }
   co_return Result<>{};
@@ -122,6 +126,7 @@ Task<Result<>> RecordedAccess::create_file(CreatedName& entry) {
   request.mutable_attributes()->set_mode(kFileMode);
   auto reply = co_await client.mutate<pb::CreateFile>(view, std::move(request), options);
   if (!reply) co_return finish_failure(record, std::move(reply).error());
+  check_ownership(record, reply->child().attributes(), /*is_directory=*/false, entry.owner);
   entry.inode = InodeId{reply->child().attributes().inode()};
   finish_mutation(record, reply->directory());
   co_return Result<>{};
@@ -186,11 +191,13 @@ void RecordedAccess::finish_read(Record& record, const client::Status& status) {
   if (status.get_inode() != record.inode) {
     report_violation(Violation::kWrongData, record, "the reply has another inode");
   }
+  check_ownership(record, status.attributes, record.is_directory());
   finish_record(record, status.view.number);
 }
 
 void RecordedAccess::finish_mutation(Record& record, const pb::FileStatus& status) {
   record.set_attributes(status.attributes());
+  check_ownership(record, status.attributes(), record.is_directory());
   if (record.kind != RecordKind::kSetAttributes) {
     record.previous_data_version = status.previous_data_version();
   }
@@ -207,12 +214,27 @@ std::unexpected<Error> RecordedAccess::finish_failure(Record& record, Error erro
                             record.begin_ns);
   } else if (is_damage_error(error.code)) {
     record.kind = RecordKind::kIoError;
+    record.value = view.kind;
     finish_record(record);
   } else if (error.code == ErrorCode::kNotFound || error.code == ErrorCode::kExists) {
     // No operation names a missing inode or a name that is in use.
     report_violation(Violation::kWrongData, record, error.message);
   }
   return std::unexpected(std::move(error));
+}
+
+// No operation changes a mode, an owner or a group.
+void RecordedAccess::check_ownership(const Record& record, const pb::Attributes& attributes,
+                                     bool is_directory, int32_t expected_owner) {
+  const uint32_t mode = attributes.mode();
+  if (InodeId{attributes.inode()} == kRootInode ||
+      (mode == (is_directory ? kDirectoryMode : kFileMode) &&
+       attributes.owner() == expected_owner && attributes.group() == kInitialGroup)) {
+    return;
+  }
+  report_violation(Violation::kWrongData, record,
+                   fmt::format("inode {} has the unexpected mode {:o}, owner {} or group {}",
+                               attributes.inode(), mode, attributes.owner(), attributes.group()));
 }
 
 void RecordedAccess::report_violation(Violation kind, const Record& record,

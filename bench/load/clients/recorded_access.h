@@ -30,6 +30,7 @@ struct CreatedName {
   InodeId directory{};
   std::string name;
   InodeId inode{};
+  int32_t owner = 0;
   bool is_removal_started = false;
   bool is_removed = false;
 };
@@ -42,6 +43,7 @@ struct RecordedAccess {
   client::CallOptions options;
   // Has `volume`, `client` and `is_final`; for a restored dump also `release` and `begin_ns`.
   Record prototype;
+  uint64_t data_bytes = 0;  // Read or written so far.
 
   Task<Result<>> stat_file(InodeId inode);
   // A name that never changes. `expected_inode` is empty if it must be missing.
@@ -65,6 +67,8 @@ struct RecordedAccess {
   void finish_read(Record& record, const client::Status& status);
   void finish_mutation(Record& record, const pb::FileStatus& status);
   std::unexpected<Error> finish_failure(Record& record, Error error);
+  void check_ownership(const Record& record, const pb::Attributes& attributes, bool is_directory,
+                       int32_t expected_owner = kInitialOwner);
   void report_violation(Violation kind, const Record& record, std::string_view reason);
 };
 

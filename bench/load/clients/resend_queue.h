@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace cellfs::load {
 
@@ -11,7 +11,7 @@ namespace cellfs::load {
 // their measured time would be the generator's instead of the server's. Used on the loop's thread.
 class ResendQueue {
  public:
-  explicit ResendQueue(rpc::EventLoop& loop) : loop_(loop) {}
+  explicit ResendQueue(EventLoop& loop) : loop_(loop) {}
 
   Completion<> wait_for_turn() {
     if (waiters_.empty()) schedule_batch();
@@ -34,7 +34,7 @@ class ResendQueue {
     });
   }
 
-  rpc::EventLoop& loop_;
+  EventLoop& loop_;
   std::deque<Completion<>> waiters_;
 };
 

@@ -6,9 +6,8 @@
 #include <vector>
 
 #include "client/client.h"
+#include "load/clients/group_meter.h"
 #include "load/clients/resend_queue.h"
-#include "load/report/statistics.h"
-#include "load/workload/workload.h"
 
 namespace cellfs::load {
 
@@ -17,7 +16,7 @@ class SimulatedClient {
  public:
   SimulatedClient(const ClientGroup& group, uint32_t index, rpc::Credentials credentials,
                   const std::shared_ptr<client::LocationCache>& locations,
-                  ResendQueue& resend_queue, Histogram& busy_replies);
+                  ResendQueue& resend_queue, GroupMeter& meter);
   SimulatedClient(const SimulatedClient&) = delete;
   SimulatedClient& operator=(const SimulatedClient&) = delete;
   ~SimulatedClient();
@@ -37,6 +36,9 @@ class SimulatedClient {
  private:
   client::ClientOptions make_options();
   void prepare_channel(rpc::Channel& channel);
+  void start_measured_call(rpc::Channel& channel, const pb::MethodDeclaration& method,
+                           const rpc::Message& request, TimePoint deadline,
+                           rpc::Channel::ReplyCallback on_reply);
   Task<> run_storm_call(rpc::Channel& own_channel, const pb::MethodDeclaration& method,
                         std::unique_ptr<rpc::Message> request, TimePoint deadline,
                         rpc::Channel::ReplyCallback on_reply);
@@ -47,7 +49,7 @@ class SimulatedClient {
   uint32_t index_;
   rpc::Credentials credentials_;
   ResendQueue& resend_queue_;
-  Histogram& busy_replies_;
+  GroupMeter& meter_;
   bool is_paused_ = false;
   bool is_closing_ = false;
   uint32_t pause_count_ = 0;

@@ -2,11 +2,11 @@
 
 #include <sched.h>
 
-#include <cstring>
 #include <set>
 
 #include "base/log.h"
 #include "load/clients/group_meter.h"
+#include "load/clients/mount_worker.h"
 #include "load/clients/operation_generator.h"
 
 namespace cellfs::load {
@@ -22,40 +22,27 @@ constexpr size_t kMaxOutstandingPerGroup = 262'144;
 constexpr size_t kMinOutstandingPerClient = 64;
 constexpr size_t kMaxOutstandingBytesPerWorker = 512 * kMiB;
 
-std::string_view get_failure_reason(ErrorCode code) {
-  switch (code) {
-    case ErrorCode::kBusy:
-      return "busy";
-    case ErrorCode::kOutcomeUnknown:
-      return "outcome_unknown";
-    default:
-      return strerrorname_np(to_errno(code));
-  }
-}
-
 class Worker {
  public:
-  Worker(const RunPlan& plan, const pb::WorkerTask& task)
+  Worker(const RunPlan& plan, const ClientGroup& group, const std::vector<uint32_t>& client_indexes)
       : plan_(plan),
-        group_(plan.workload.client_groups[task.group_index()]),
-        first_index_(plan.get_client_shard_index() +
-                     plan.get_client_shard_count() * task.worker_index()),
+        group_(group),
+        first_index_(client_indexes.front()),
         random_(derive_seed(~plan.workload.seed, group_.first_client + first_index_)),
         history_(plan.get_history_directory(), plan.shard_index, plan.shard_count),
         recorder_{plan, report_, [this](const Record& record) { history_.add_record(record); },
                   FaultInjector(plan.injected_fault)},
         generator_(group_, recorder_, random_()),
-        meter_(plan, (*report_.mutable_groups())[group_.name]) {
+        meter_(plan, group_, report_) {
     const auto get_credentials = [&](uint32_t index) {
       return rpc::Credentials{plan.credentials.tls,
                               plan.dataset.tokens[group_.first_client + index]};
     };
     const auto locations = std::make_shared<client::LocationCache>(
         loop_, get_credentials(first_index_), plan.cell.location_servers);
-    for (uint32_t index = first_index_; index < group_.count;
-         index += plan.get_client_shard_count() * task.worker_count()) {
+    for (const uint32_t index : client_indexes) {
       clients_.emplace_back(group_, index, get_credentials(index), locations, resend_queue_,
-                            *report_.mutable_busy_replies());
+                            meter_);
     }
   }
 
@@ -89,7 +76,12 @@ class Worker {
       SimulatedClient& client = clients_[random_.draw_index(clients_.size())];
       if (client.is_paused()) continue;
       meter_.add_arrival(scheduled_time, batch_time);
-      if (batch_time - scheduled_time <= kMaxGeneratorLag) offer_operation(client, scheduled_time);
+      if (batch_time - scheduled_time <= kMaxGeneratorLag) {
+        offer_operation(client, scheduled_time);
+      } else {
+        meter_.add_late_arrival(Operation(draw_weighted_index(random_, group_.cumulative_mix)),
+                                scheduled_time);
+      }
     }
   }
 
@@ -102,13 +94,15 @@ class Worker {
       spawn_task(run_operation(client, choice, scheduled_time));
     } else {
       meter_.add_outcome({.operation = choice.operation,
+                          .volume = choice.volume,
                           .scheduled_time = scheduled_time,
                           .failure = "backlog_full"});
     }
   }
 
   Task<> run_operation(SimulatedClient& client, OperationChoice choice, TimePoint scheduled_time) {
-    OperationOutcome outcome{.operation = choice.operation, .scheduled_time = scheduled_time};
+    OperationOutcome outcome{
+        .operation = choice.operation, .volume = choice.volume, .scheduled_time = scheduled_time};
     const bool mutates = is_mutation(choice.operation);
     const TimePoint deadline =
         std::min(scheduled_time + kFailureLatency,
@@ -117,16 +111,17 @@ class Worker {
     const uint32_t pause_count = client.get_pause_count();
     ++client.outstanding_count;
     outstanding_bytes_ += buffered_bytes;
-    const Result<> result = co_await generator_.perform_operation(
+    const Result<uint64_t> result = co_await generator_.perform_operation(
         client, choice, {.deadline = deadline, .trace = &outcome.trace});
     --client.outstanding_count;
     outstanding_bytes_ -= buffered_bytes;
 
     outcome.was_client_paused = client.get_pause_count() != pause_count;
+    outcome.data_bytes = result.value_or(0);
     if (!result) {
       const Error& error = result.error();
-      outcome.is_data_damaged =
-          is_damage_error(error.code) && plan_.workload.is_target_of_corruption(choice.volume);
+      outcome.is_data_damaged = is_damage_error(error.code) &&
+                                plan_.workload.is_event_target(Action::kCorrupt, choice.volume);
       if (!outcome.is_data_damaged) outcome.failure = get_failure_reason(error.code);
       if (logged_errors_.insert(error.code).second) {
         log_info("first error with code {}: {}", std::to_underlying(error.code), error.message);
@@ -172,6 +167,12 @@ class Worker {
       while (client.outstanding_count > 0 || !resend_queue_.is_empty())
         co_await loop_.sleep_for(5ms);
     }
+    // Otherwise the last mutations of other workers would wait for these leases to expire.
+    std::vector<Task<>> surrenders;
+    surrenders.reserve(clients_.size());
+    for (SimulatedClient& client : clients_)
+      surrenders.push_back(client.get_client().surrender_leases());
+    co_await wait_for_all(std::move(surrenders));
   }
 
   const RunPlan& plan_;
@@ -185,7 +186,7 @@ class Worker {
   GroupMeter meter_;
   std::set<ErrorCode> logged_errors_;
   uint64_t outstanding_bytes_ = 0;
-  rpc::EventLoop loop_;
+  EventLoop loop_;
   ResendQueue resend_queue_{loop_};
   std::deque<SimulatedClient> clients_;
 };
@@ -200,10 +201,27 @@ Result<RunPlan> load_plan(const pb::WorkerTask& task) {
   if (task.has_injected_fault()) plan.injected_fault = Violation(task.injected_fault());
   TRY(plan.load_cell_config(task.config_file()));
   TRY_ASSIGN(plan.workload, load_workload(task.workload_file()));
+  plan.workload.volume_prefix = task.volume_prefix();
+  plan.workload.window_s = task.window_s();
+  TRY(add_mount_groups(plan.workload, task.mount_count()));
+  plan.lost_servers = {task.lost_servers().begin(), task.lost_servers().end()};
+  plan.faulted_nodes = {task.faulted_nodes().begin(), task.faulted_nodes().end()};
+  plan.faults = FaultSchedule(plan.workload, plan.faulted_nodes);
   const size_t volume_group = plan.workload.client_groups.at(task.group_index()).volume_group;
   TRY_ASSIGN(plan.dataset, load_manifest(plan.workload, plan.get_manifest_path(),
                                          &plan.workload.volume_groups[volume_group]));
   return plan;
+}
+
+std::vector<uint32_t> list_client_indexes(const RunPlan& plan, const pb::WorkerTask& task) {
+  const ClientGroup& group = plan.workload.client_groups[task.group_index()];
+  const ShardPosition shard = plan.find_shard_position(group).value();
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = shard.index + shard.count * task.worker_index(); index < group.count;
+       index += shard.count * task.worker_count()) {
+    indexes.push_back(index);
+  }
+  return indexes;
 }
 
 Result<TimePoint> wait_for_start_time(const Path& worker_directory) {
@@ -225,10 +243,19 @@ Result<> run_worker(const Path& worker_directory) {
     sched_setscheduler(0, SCHED_BATCH, &parameters);
   }
   TRY_ASSIGN(RunPlan plan, load_plan(task));
-  Worker worker(plan, task);
-  TRY_ASSIGN(plan.start_time, wait_for_start_time(worker_directory));
-  TRY_ASSIGN(pb::RunReport report, worker.run_clients());
-  return save_report(std::move(report), worker_directory / kWorkerReportFile);
+  const auto run_clients = [&](auto& worker) -> Result<> {
+    TRY_ASSIGN(plan.start_time, wait_for_start_time(worker_directory));
+    TRY_ASSIGN(pb::RunReport report, worker.run_clients());
+    return save_report(std::move(report), worker_directory / kWorkerReportFile);
+  };
+  const ClientGroup& group = plan.workload.client_groups[task.group_index()];
+  if (plan.workload.volume_groups[group.volume_group].is_for_mounts) {
+    MountWorker worker(plan, group, list_client_indexes(plan, task), worker_directory);
+    TRY(worker.start_mounts());
+    return run_clients(worker);
+  }
+  Worker worker(plan, group, list_client_indexes(plan, task));
+  return run_clients(worker);
 }
 
 }  // namespace cellfs::load

@@ -17,8 +17,7 @@ std::string read_last_line(const Path& path) {
 
 }  // namespace
 
-Task<std::optional<int>> wait_for_process(rpc::EventLoop& loop, Process& process,
-                                          TimePoint deadline) {
+Task<std::optional<int>> wait_for_process(EventLoop& loop, Process& process, TimePoint deadline) {
   while (Clock::now() < deadline) {
     if (const std::optional<int> status = process.wait_for_exit(0s)) co_return status;
     co_await loop.sleep_for(2ms);

@@ -11,8 +11,7 @@
 namespace cellfs::load {
 
 // Returns the exit status, or kills the process at `deadline` and returns nothing.
-Task<std::optional<int>> wait_for_process(rpc::EventLoop& loop, Process& process,
-                                          TimePoint deadline);
+Task<std::optional<int>> wait_for_process(EventLoop& loop, Process& process, TimePoint deadline);
 
 struct ToolResult {
   int exit_status = 0;
@@ -23,7 +22,7 @@ struct ToolResult {
 // Runs `cellfs` commands against the plan's cell.
 class ToolRunner {
  public:
-  ToolRunner(rpc::EventLoop& loop, const RunPlan& plan) : loop_(loop), plan_(plan) {}
+  ToolRunner(EventLoop& loop, const RunPlan& plan) : loop_(loop), plan_(plan) {}
 
   // Fails with kCancelled if kill_tools ended the process, and with kTimeout if it hung.
   Task<Result<ToolResult>> run_tool(std::vector<std::string> arguments);
@@ -33,7 +32,7 @@ class ToolRunner {
   size_t kill_tools();
 
  private:
-  rpc::EventLoop& loop_;
+  EventLoop& loop_;
   const RunPlan& plan_;
   std::set<Process*> processes_;
 };

@@ -11,7 +11,7 @@ constexpr Duration kProbeTimeout = 1s;
 
 }  // namespace
 
-ClaimProbe::ClaimProbe(rpc::EventLoop& loop, const RunPlan& plan, const Endpoint& server,
+ClaimProbe::ClaimProbe(EventLoop& loop, const RunPlan& plan, const Endpoint& server,
                        VolumeId volume, pb::RunReport& report)
     : plan_(plan),
       volume_(volume),

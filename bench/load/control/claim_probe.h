@@ -11,7 +11,7 @@ namespace cellfs::load {
 // Samples the claims of the real tools, and contends with itself for a volume that no client uses.
 class ClaimProbe {
  public:
-  ClaimProbe(rpc::EventLoop& loop, const RunPlan& plan, const Endpoint& server, VolumeId volume,
+  ClaimProbe(EventLoop& loop, const RunPlan& plan, const Endpoint& server, VolumeId volume,
              pb::RunReport& report);
 
   // A call that fails proves nothing, so faults raise no alarm.

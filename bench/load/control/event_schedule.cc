@@ -31,7 +31,7 @@ Task<Result<>> EventSchedule::run_events(Completion<> clients_finished) {
     ++running_count_;
     spawn_task(run_event(index), [this] { --running_count_; });
   }
-  rpc::Timer drain_timer(loop_);
+  Timer drain_timer(loop_);
   drain_timer.start_at(plan_.get_end_time() + kDrainTimeout,
                        [clients_finished] { clients_finished.set_value(); });
   co_await clients_finished;
@@ -53,6 +53,7 @@ Task<> EventSchedule::run_event(uint32_t index) {
       result = co_await maintenance_.run_event(event, outcome);
     } else if (node_faults_) {
       result = co_await node_faults_->apply_event(event, *outcome.mutable_node());
+      record_failure(plan_, plan_.to_time_point(event.at_s), result, outcome);
     }
     outcome.set_run_count(outcome.run_count() + 1);
     outcome.set_finished_s(plan_.to_workload_time(Clock::now()));

@@ -20,7 +20,7 @@ class EventSchedule {
   Task<> run_event(uint32_t index);
   Task<> wait_for_servers();
 
-  rpc::EventLoop& loop_;
+  EventLoop& loop_;
   client::LocationClient& locations_;
   const RunPlan& plan_;
   ServerMonitor& monitor_;

@@ -11,9 +11,28 @@ constexpr char kStartName[] = "start";
 constexpr Duration kStartDelay = 3s;       // For the other shards to fetch the start time.
 constexpr int kPublicationTimeFactor = 5;  // A slow cell needs longer to publish it.
 
+Result<> check_shard_options(const RunPlan& plan) {
+  const uint32_t client_shard_count = plan.shard_count - plan.tool_shard_count;
+  if (client_shard_count < plan.workload.host_groups.size()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "each of the {} host groups needs a shard with clients, but there are {}",
+                      plan.workload.host_groups.size(), client_shard_count);
+  }
+  for (const Event& event : plan.workload.events) {
+    if (is_node_action(event.action) &&
+        !is_declared_node(plan.faulted_nodes, event.node, is_location_node(event.node))) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the event '{0} {1}' is not executed on an existing cell: inject it from "
+                        "outside, and declare it with --faulted-node {1}",
+                        kActionNames[std::to_underlying(event.action)], event.node);
+    }
+  }
+  return {};
+}
+
 Result<ShardExchange> open_exchange(RunPlan& plan, const RunOptions& options) {
   TRY(plan.load_cell_config(options.config_file));
-  rpc::EventLoop loop;
+  EventLoop loop;
   client::LocationClient locations(loop, plan.credentials, plan.cell.location_servers);
   TRY_ASSIGN(std::vector<std::string> servers,
              run_to_completion(loop, list_file_servers(locations, plan.workload)));
@@ -102,6 +121,7 @@ Result<> fill_and_publish(RunPlan& plan, const RunOptions& options) {
 }
 
 Result<pb::RunReport> run_on_existing_cell(RunPlan& plan, const RunOptions& options) {
+  TRY(check_shard_options(plan));
   TRY_ASSIGN(ShardExchange exchange, open_exchange(plan, options));
   if (exchange.is_published(kStartName)) {
     return make_error(ErrorCode::kExists, "--run-name {} was used before: a run needs new volumes",
@@ -127,8 +147,7 @@ Result<pb::RunReport> run_on_existing_cell(RunPlan& plan, const RunOptions& opti
   };
   return run_shard(plan, {.exchange = &exchange,
                           .agree_on_start_time = agree_on_start_time,
-                          .clock_skew = Duration(std::llround(options.clock_skew_s * 1e9)),
-                          .faulted_nodes = options.faulted_nodes});
+                          .clock_skew = Duration(std::llround(options.clock_skew_s * 1e9))});
 }
 
 }  // namespace cellfs::load

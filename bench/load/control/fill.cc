@@ -4,15 +4,14 @@
 
 #include "auth/acl.h"
 #include "base/log.h"
-#include "client/transfer.h"
 #include "load/check/history.h"
 #include "load/control/parallel_clients.h"
+#include "tree_copy/transfer.h"
 
 namespace cellfs::load {
 namespace {
 
 constexpr Duration kStepTimeout = 10min;
-constexpr int32_t kFirstUserId = 1'000'000'000;  // Far above those of real users.
 constexpr Duration kTokenLifetime = 72h;
 constexpr size_t kVolumesPerThread = 6;
 constexpr size_t kCallsPerVolume = 16;
@@ -20,19 +19,13 @@ constexpr size_t kConcurrentReleases = 32;
 
 pb::NewVolume place_volume(const Workload& workload, uint32_t volume,
                            const std::vector<std::string>& servers) {
-  const VolumeGroup& group = workload.get_volume_group(volume);
-  const uint32_t rank = volume - group.first_volume;
-  const size_t primary = group.is_spread ? rank % servers.size() : 0;
+  const std::vector<size_t> indexes = list_volume_servers(workload, volume);
   pb::NewVolume request;
   request.set_name(workload.get_volume_name(volume));
-  request.set_server(servers[primary]);
-  // The read-write volume's server gets a copy only if every server needs one.
-  const size_t other_count = servers.size() - 1;
-  for (size_t copy = 0; copy < group.replica_count; ++copy) {
-    const size_t distance =
-        copy < other_count ? 1 + (copy + (group.is_spread ? 0 : rank)) % other_count : 0;
-    request.add_replica_servers(servers[(primary + distance) % servers.size()]);
-  }
+  request.set_server(servers[indexes.front()]);
+  request.set_wants_standby(workload.get_volume_group(volume).has_standby);
+  for (const size_t index : std::span(indexes).subspan(1))
+    request.add_replica_servers(servers[index]);
   return request;
 }
 
@@ -46,6 +39,7 @@ Task<Result<>> create_volumes(client::LocationClient& locations, RunPlan& plan) 
   for (const std::string& server : servers) {
     requests.emplace_back().set_name(get_service_volume_name(workload, server));
     requests.back().set_server(server);
+    requests.back().set_wants_standby(false);
   }
   auto entries =
       co_await locations.create_volumes(std::move(requests), Clock::now() + kStepTimeout);
@@ -60,12 +54,20 @@ Task<Result<>> create_volumes(client::LocationClient& locations, RunPlan& plan) 
   co_return Result<>{};
 }
 
+pb::AttributeChanges make_initial_attributes(uint32_t mode) {
+  pb::AttributeChanges attributes;
+  attributes.set_mode(mode);
+  attributes.set_owner(kInitialOwner);
+  attributes.set_group(kInitialGroup);
+  return attributes;
+}
+
 Task<Result<>> create_directory(client::Client& client, InitialVolume& volume, size_t index) {
   pb::CreateFile::Request request;
   request.set_directory(std::to_underlying(kRootInode));
   request.set_name(get_directory_name(index));
   request.set_type(pb::FILE_TYPE_DIRECTORY);
-  request.mutable_attributes()->set_mode(0777);
+  *request.mutable_attributes() = make_initial_attributes(kDirectoryMode);
   CO_TRY_ASSIGN(const auto reply,
                 co_await client.mutate<pb::CreateFile>({volume.id}, std::move(request)));
   volume.directories[index] = InodeId{reply.child().attributes().inode()};
@@ -82,7 +84,7 @@ Task<Result<>> create_file(client::Client& client, InitialVolume& volume, size_t
   request.set_directory(std::to_underlying(volume.directories[file.directory_index]));
   request.set_name(get_file_name(index));
   request.set_type(pb::FILE_TYPE_REGULAR);
-  request.mutable_attributes()->set_mode(kFileMode);
+  *request.mutable_attributes() = make_initial_attributes(kFileMode);
   request.mutable_attributes()->set_access_time_ns(kInitialAccessTimeNs);
   request.set_data(generate_chunk(0));
   CO_TRY_ASSIGN(const auto reply,
@@ -122,10 +124,22 @@ Task<Result<>> fill_volumes(client::Client& client, RunPlan& plan,
   co_return Result<>{};
 }
 
+Task<Result<>> wait_for_standby(client::LocationClient& locations, VolumeId id) {
+  const TimePoint deadline = Clock::now() + kStepTimeout;
+  while (true) {
+    CO_TRY_ASSIGN(const auto reply,
+                  co_await locations.lookup_volume(id, client::Consistency::kAnyMember, deadline));
+    if (reply.volume().standby().is_in_sync()) co_return Result<>{};
+    co_await locations.get_loop().sleep_for(20ms);
+  }
+}
+
 Task<Result<>> release_volume(client::LocationClient& locations, const RunPlan& plan,
                               uint32_t volume) {
-  if (plan.workload.get_volume_group(volume).replica_count == 0) co_return Result<>{};
+  const VolumeGroup& group = plan.workload.get_volume_group(volume);
   const VolumeId id = plan.dataset.volumes[volume].id;
+  if (group.has_standby) CO_TRY(co_await wait_for_standby(locations, id));
+  if (group.replica_count == 0) co_return Result<>{};
   const TimePoint deadline = Clock::now() + kStepTimeout;
   CO_TRY_ASSIGN(const pb::VolumeEntry entry,
                 co_await locations.start_job(id, pb::JOB_KIND_RELEASE, "", deadline));
@@ -144,7 +158,7 @@ std::vector<std::string> issue_tokens(const Workload& workload, const auth::Toke
   for (const ClientGroup& group : workload.client_groups) {
     for (uint32_t index = 0; index < group.count; ++index) {
       pb::TokenClaims claims;
-      claims.set_user(kFirstUserId + group.first_client + index % group.user_count);
+      claims.set_user(group.get_user_id(index));
       claims.set_name(fmt::format("{}-{}", group.name, index % group.user_count));
       tokens.push_back(signer.issue_token(std::move(claims), kTokenLifetime));
     }
@@ -156,7 +170,7 @@ std::vector<std::string> issue_tokens(const Workload& workload, const auth::Toke
 
 Result<> create_dataset(RunPlan& plan, const auth::TokenSigner& signer) {
   log_info("creating {} volumes", plan.workload.get_volume_count());
-  rpc::EventLoop loop;
+  EventLoop loop;
   client::LocationClient locations(loop, plan.credentials, plan.cell.location_servers);
   auto tokens = std::async(std::launch::async, [&] { return issue_tokens(plan.workload, signer); });
   TRY(run_to_completion(loop, create_volumes(locations, plan)));
@@ -175,7 +189,7 @@ Result<> fill_shard_volumes(RunPlan& plan) {
 
 Result<> release_dataset(const RunPlan& plan) {
   log_info("releasing the replicated volumes");
-  rpc::EventLoop loop;
+  EventLoop loop;
   client::LocationClient locations(loop, plan.credentials, plan.cell.location_servers);
   TRY(run_to_completion(loop, client::run_until_error(plan.dataset.volumes.size(),
                                                       kConcurrentReleases, [&](size_t volume) {
@@ -203,7 +217,7 @@ Task<Result<std::vector<std::string>>> list_file_servers(client::LocationClient&
     co_return make_error(ErrorCode::kInvalidArgument, "file_servers is {}, but the cell has {}",
                          workload.file_server_count, names.size());
   }
-  std::ranges::sort(names, {}, [](std::string_view name) { return std::pair(name.size(), name); });
+  std::ranges::sort(names, {}, get_server_sort_key);
   names.resize(workload.file_server_count);
   co_return names;
 }

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "auth/token.h"
-#include "client/location_client.h"
 #include "load/run_plan.h"
+#include "location_client/location_client.h"
 
 namespace cellfs::load {
 

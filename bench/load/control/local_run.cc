@@ -53,7 +53,8 @@ Result<std::vector<int>> assign_cpus(std::vector<int> cpus, std::optional<size_t
   return cpus;
 }
 
-Result<pb::RunReport> fill_and_run(RunPlan& plan, const supervisor::LocalCell& cell) {
+Result<pb::RunReport> fill_and_run(RunPlan& plan, const supervisor::LocalCell& cell,
+                                   Testbed& testbed) {
   TRY(cell.start_all(kCellStartTimeout));
   TRY(plan.load_cell_config(cell.get_admin_config_path()));
   TRY_ASSIGN(const auth::TokenSigner signer, cell.load_token_signer());
@@ -62,9 +63,10 @@ Result<pb::RunReport> fill_and_run(RunPlan& plan, const supervisor::LocalCell& c
   TRY(fill_shard_volumes(plan));
   TRY(release_dataset(plan));
   const Duration fill_duration = Clock::now() - begin_time;
-  TRY_ASSIGN(pb::RunReport report, run_shard(plan, {.local_cell = &cell, .agree_on_start_time = [] {
-                                                      return Clock::now() + kStartDelay;
-                                                    }}));
+  TRY_ASSIGN(pb::RunReport report,
+             run_shard(plan, {.local_cell = &cell, .testbed = &testbed, .agree_on_start_time = [] {
+                                return Clock::now() + kStartDelay;
+                              }}));
   (*report.mutable_phase_durations_s())["fill"] = to_seconds(fill_duration);
   return report;
 }
@@ -78,11 +80,12 @@ Result<pb::RunReport> run_on_local_cell(RunPlan& plan, const RunOptions& options
       .file_server_settings = fmt::format("{}", fmt::join(options.file_server_settings, "\n")),
       .stops_with_creator = true};
   const std::vector<int> all_cpus = get_thread_cpus();
-  TRY_ASSIGN(const auto shared_cpus, assign_cpus(all_cpus, options.server_cpu_count, cell_options));
+  TRY_ASSIGN(auto shared_cpus, assign_cpus(all_cpus, options.server_cpu_count, cell_options));
+  TRY_ASSIGN(Testbed testbed, Testbed::create(plan, options, cell_options, shared_cpus));
   TRY_ASSIGN(const auto cell,
              supervisor::LocalCell::create(plan.directory.parent_path() / "cell", cell_options));
   set_thread_cpus(shared_cpus);
-  Result<pb::RunReport> report = fill_and_run(plan, cell);
+  Result<pb::RunReport> report = fill_and_run(plan, cell, testbed);
   set_thread_cpus(all_cpus);
   if (const Result<> stopped = cell.stop_all(); !stopped)
     log_warning("{}", stopped.error().message);

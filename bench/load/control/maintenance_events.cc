@@ -34,6 +34,16 @@ Task<> keep_first_error(Task<Result<>> task, Result<>& status) {
 
 }  // namespace
 
+void record_failure(const RunPlan& plan, TimePoint begin_time, const Result<>& result,
+                    pb::RunReport::Event& outcome, std::optional<uint32_t> volume) {
+  if (result || result.error().code == ErrorCode::kCancelled) return;
+  pb::RunReport::Event::Failure& failure = *outcome.add_failures();
+  failure.set_begin_s(plan.to_workload_time(begin_time));
+  failure.set_end_s(plan.to_workload_time(Clock::now()));
+  failure.set_message(result.error().message);
+  if (volume) failure.set_volume(*volume);
+}
+
 MaintenanceEvents::MaintenanceEvents(client::Client& client, Recorder& recorder)
     : client_(client),
       recorder_(recorder),
@@ -47,8 +57,11 @@ Task<Result<>> MaintenanceEvents::run_event(const Event& event, pb::RunReport::E
     if (runners_[std::to_underlying(event.tool)].kill_tools() > 0) co_return Result<>{};
     co_return make_error(ErrorCode::kNotFound, "the tool was not running");
   }
-  co_return co_await (is_batch_action(event.action) ? run_batch_tool(event, outcome)
-                                                    : run_for_each_volume(event));
+  if (!is_batch_action(event.action)) co_return co_await run_for_each_volume(event, outcome);
+  const TimePoint begin_time = Clock::now();
+  Result<> result = co_await run_batch_tool(event, outcome);
+  record_failure(plan_, begin_time, result, outcome);
+  co_return result;
 }
 
 Task<Result<>> MaintenanceEvents::run_batch_tool(const Event& event,
@@ -81,11 +94,19 @@ Task<Result<>> MaintenanceEvents::run_batch_tool(const Event& event,
   if (outcome.first_tool_result().empty()) {
     *outcome.mutable_first_tool_result() = outcome.last_tool_result();
   }
-  if (event.action == Action::kBackup) {
+  const auto report = nlohmann::json::parse(result.output);
+  if (const auto& failures = report.at("failures"); !failures.empty()) {
+    record_failure(plan_, plan_.start_time + Duration(begin_ns),
+                   make_error(ErrorCode::kInternal, "{} volumes failed, the first with {}",
+                              failures.size(), failures.front().dump()),
+                   outcome);
+  }
+  if (event.action == Action::kCheck) {
+    record_passed_checks(event, begin_ns, result.output);
+  } else {
     Backup& backup = backups_[&event];
     if (summary["failed_count"] == 0) backup = {.complete_run_begin_ns = begin_ns};
     if (!plan_.allows_io_errors) co_return Result<>{};
-    const auto report = nlohmann::json::parse(result.output);
     for (const std::string name : report.at("damaged")) {
       backup.damaged_volumes.insert(name);
       recorder_.add_disk_error("damaged_dump", name, begin_ns);
@@ -94,17 +115,41 @@ Task<Result<>> MaintenanceEvents::run_batch_tool(const Event& event,
   co_return Result<>{};
 }
 
+void MaintenanceEvents::record_passed_checks(const Event& event, int64_t begin_ns,
+                                             const std::string& output) {
+  const auto report = nlohmann::json::parse(output);
+  auto reported_names = report.at("damaged").get<std::set<std::string>>();
+  for (const std::string name : report.at("repaired")) reported_names.erase(name);
+  for (const auto& failure : report.at("failures"))
+    reported_names.insert(failure.at("volume").get<std::string>());
+  for (uint32_t rank = 0; rank < event.count; ++rank) {
+    const uint32_t volume = workload_.volume_groups[event.group].first_volume + rank;
+    if (workload_.is_event_target(Action::kCorrupt, volume) && is_in_tool_shard(volume) &&
+        !reported_names.contains(workload_.get_volume_name(volume))) {
+      recorder_.add_record(
+          {.begin_ns = begin_ns, .volume = volume, .kind = RecordKind::kCheckPassed});
+    }
+  }
+}
+
 // A failed volume stops no other, but kill_tool ends the event.
-Task<Result<>> MaintenanceEvents::run_for_each_volume(const Event& event) {
+Task<Result<>> MaintenanceEvents::run_for_each_volume(const Event& event,
+                                                      pb::RunReport::Event& outcome) {
   Result<> status;
   co_await run_concurrently(event.count, kConcurrentVolumeTools, [&](size_t rank) {
     const uint32_t volume = workload_.volume_groups[event.group].first_volume + rank;
-    return keep_first_error(event.action == Action::kCorrupt
-                                ? damage_volume(volume)
-                                : run_volume_tool(event.action, volume),
-                            status);
+    return keep_first_error(run_for_volume(event.action, volume, outcome), status);
   });
   co_return status;
+}
+
+Task<Result<>> MaintenanceEvents::run_for_volume(Action action, uint32_t volume,
+                                                 pb::RunReport::Event& outcome) {
+  const TimePoint begin_time = Clock::now();
+  Result<> result = co_await (action == Action::kCorrupt ? damage_volume(volume)
+                                                         : run_volume_tool(action, volume));
+  record_failure(plan_, begin_time, result, outcome, volume);
+  co_return result;
 }
 
 Task<Result<>> MaintenanceEvents::run_volume_tool(Action action, uint32_t volume) {
@@ -143,7 +188,12 @@ Task<Result<>> MaintenanceEvents::damage_volume(uint32_t volume) {
   const auto reply = co_await channel.call_until_admitted<pb::DamageVolume>(
       request, Clock::now() + kFailureLatency);
   const auto record_damage = [&](InodeId inode) {
-    recorder_.add_record({.inode = inode, .volume = volume, .kind = RecordKind::kDamage});
+    const int64_t time_ns = plan_.get_elapsed_ns();
+    recorder_.add_record({.begin_ns = time_ns,
+                          .end_ns = time_ns,
+                          .inode = inode,
+                          .volume = volume,
+                          .kind = RecordKind::kDamage});
   };
   if (!reply && reply.error().code == ErrorCode::kOutcomeUnknown) record_damage(kUnknownInode);
   CO_TRY(reply);
@@ -204,8 +254,8 @@ Task<Result<>> MaintenanceEvents::restore_and_read(const Event& event, uint32_t 
   }
   CO_TRY_ASSIGN(const ToolResult result, co_await runners_.front().run_tool(std::move(arguments)));
   // The history then decides whether each unreadable file was damaged on purpose.
-  const bool is_expected_damage =
-      result.exit_status == kIncompleteExitStatus && workload_.is_target_of_corruption(volume);
+  const bool is_expected_damage = result.exit_status == kIncompleteExitStatus &&
+                                  workload_.is_event_target(Action::kCorrupt, volume);
   if (result.exit_status != 0 && !is_expected_damage) {
     co_return make_error(ErrorCode::kInternal, "{}", result.error);
   }

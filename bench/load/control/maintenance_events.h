@@ -8,6 +8,10 @@
 
 namespace cellfs::load {
 
+// Adds a failure that ends now to `outcome`, unless `result` is a success or comes from kill_tool.
+void record_failure(const RunPlan& plan, TimePoint begin_time, const Result<>& result,
+                    pb::RunReport::Event& outcome, std::optional<uint32_t> volume = {});
+
 class MaintenanceEvents {
  public:
   // `client` is an administrator's.
@@ -24,7 +28,9 @@ class MaintenanceEvents {
   };
 
   Task<Result<>> run_batch_tool(const Event& event, pb::RunReport::Event& outcome);
-  Task<Result<>> run_for_each_volume(const Event& event);
+  void record_passed_checks(const Event& event, int64_t begin_ns, const std::string& output);
+  Task<Result<>> run_for_each_volume(const Event& event, pb::RunReport::Event& outcome);
+  Task<Result<>> run_for_volume(Action action, uint32_t volume, pb::RunReport::Event& outcome);
   Task<Result<>> run_volume_tool(Action action, uint32_t volume);
   Task<Result<std::string>> choose_move_target(uint32_t volume);
   Task<Result<>> damage_volume(uint32_t volume);

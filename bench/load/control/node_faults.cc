@@ -7,12 +7,9 @@ namespace {
 
 constexpr Duration kElectionTimeout = 5s;
 
-bool is_recovery(Action action) { return action == Action::kResume || action == Action::kStart; }
-
 }  // namespace
 
-NodeFaults::NodeFaults(rpc::EventLoop& loop, const supervisor::LocalCell& cell,
-                       ServerMonitor& monitor)
+NodeFaults::NodeFaults(EventLoop& loop, const supervisor::LocalCell& cell, ServerMonitor& monitor)
     : loop_(loop), cell_(cell), monitor_(monitor) {}
 
 Task<Result<>> NodeFaults::apply_event(const Event& event, std::string& node) {
@@ -31,7 +28,7 @@ Task<> NodeFaults::undo_faults() {
 }
 
 Task<Result<std::string>> NodeFaults::resolve_sync_site(Action action) {
-  if (is_recovery(action)) {
+  if (is_recovery_action(action)) {
     if (!last_sync_site_.empty()) co_return last_sync_site_;
     co_return make_error(ErrorCode::kNotFound, "no earlier event has hit the sync site");
   }
@@ -48,12 +45,12 @@ Task<Result<std::string>> NodeFaults::resolve_sync_site(Action action) {
 
 Task<Result<>> NodeFaults::apply_action(Action action, std::string node) {
   Node& entry = nodes_[node];
-  co_return co_await rpc::run_on_pool(loop_, entry.thread,
-                                      [&] { return control_node(action, node, entry.state); });
+  co_return co_await run_on_pool(loop_, entry.thread,
+                                 [&] { return control_node(action, node, entry.state); });
 }
 
 Result<> NodeFaults::control_node(Action action, const std::string& node, NodeState& state) {
-  if (is_recovery(action)) {
+  if (is_recovery_action(action)) {
     if (state != (action == Action::kResume ? NodeState::kPaused : NodeState::kDown)) return {};
     state = NodeState::kRunning;
     const Result<> result =

@@ -10,7 +10,7 @@ namespace cellfs::load {
 
 class NodeFaults {
  public:
-  NodeFaults(rpc::EventLoop& loop, const supervisor::LocalCell& cell, ServerMonitor& monitor);
+  NodeFaults(EventLoop& loop, const supervisor::LocalCell& cell, ServerMonitor& monitor);
 
   // Sets `node` to the node that the event resolved to.
   Task<Result<>> apply_event(const Event& event, std::string& node);
@@ -29,7 +29,7 @@ class NodeFaults {
     ThreadPool thread{"node-faults", 1};    // Keeps the node's actions in order.
   };
 
-  rpc::EventLoop& loop_;
+  EventLoop& loop_;
   const supervisor::LocalCell& cell_;
   ServerMonitor& monitor_;
   std::map<std::string, Node> nodes_;

@@ -8,7 +8,7 @@
 
 namespace cellfs::load {
 
-client::Client make_administrator_client(rpc::EventLoop& loop, const RunPlan& plan);
+client::Client make_administrator_client(EventLoop& loop, const RunPlan& plan);
 
 // Runs `work` on a thread for each of several CPUs, with an administrator's uncached client.
 // Blocks, and returns the first error.

@@ -14,7 +14,7 @@ namespace cellfs::load {
 // Has its own thread, so that nothing else in this process adds to the measured times. Thread-safe.
 class ServerMonitor {
  public:
-  ServerMonitor(const RunPlan& plan, std::vector<pb::ServerEntry> servers);
+  ServerMonitor(const RunPlan& plan, std::vector<pb::ServerEntry> servers, bool is_cell_local);
 
   // While a node is faulted on purpose, its silence and its exit are not counted.
   void set_faulted(const std::string& node, bool is_faulted);
@@ -32,21 +32,28 @@ class ServerMonitor {
     std::optional<pb::ServerStatus> status;  // The latest since the last fault.
     bool has_answered_last_probe = false;
     bool is_responsive = false;
-    TimePoint wait_start_time;               // When the oldest unanswered probe was sent.
-    std::map<std::string, double> counters;  // Their last values, by metric name.
+    TimePoint wait_start_time;  // When the oldest unanswered probe was sent.
+  };
+
+  struct Sample {
+    double time_s = 0;
+    std::map<std::string, double> counters;  // By key of the result.
   };
 
   void run_probes(const std::stop_token& stop);
-  Task<> probe_control_channel(rpc::EventLoop& loop, const pb::ServerEntry& server,
+  Task<> probe_control_channel(EventLoop& loop, const pb::ServerEntry& server,
                                std::stop_token stop);
-  Task<> probe_claims(rpc::EventLoop& loop, const pb::ServerEntry& server, VolumeId volume,
+  Task<> probe_claims(EventLoop& loop, const pb::ServerEntry& server, VolumeId volume,
                       std::stop_token stop);
   void record_probe(const std::string& name, TimePoint send_time, const pb::ServerStatus* status);
   void record_metrics(const std::string& name, const pb::ServerStatus& status, TimePoint time);
+  void record_counters(const std::string& name, const Sample& sample);
 
   const RunPlan& plan_;
   const std::vector<pb::ServerEntry> servers_;
-  pb::RunReport report_;  // Belongs to thread_ until finish.
+  const bool is_cell_local_;
+  pb::RunReport report_;                        // Belongs to thread_ until finish.
+  std::map<std::string, Sample> last_samples_;  // By node. Belongs to thread_.
   std::mutex mutex_;
   std::map<std::string, Node> nodes_;
   std::jthread thread_;

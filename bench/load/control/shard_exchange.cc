@@ -112,7 +112,7 @@ std::string ShardExchange::get_remote_path(const std::string& name) const {
 
 Result<> ShardExchange::run_file_command(const std::string& verb, const std::string& source,
                                          const std::string& target) {
-  rpc::EventLoop loop;
+  EventLoop loop;
   ToolRunner runner(loop, plan_);
   return run_to_completion(loop, runner.run_checked({"file", verb, source, target}));
 }

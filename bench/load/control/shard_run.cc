@@ -30,24 +30,21 @@ Task<Result<std::vector<pb::ServerEntry>>> wait_for_control_addresses(
 }
 
 void mark_external_faults(const RunPlan& plan, const std::vector<pb::ServerEntry>& servers,
-                          std::set<std::string> nodes, ServerMonitor& monitor) {
-  nodes.insert(plan.lost_servers.begin(), plan.lost_servers.end());
-  for (const Event& event : plan.workload.events) nodes.insert(event.node);
+                          ServerMonitor& monitor) {
   for (const pb::ServerEntry& server : servers) {
-    const bool can_be_sync_site = server.kind() == pb::SERVER_KIND_LOCATION;
-    monitor.set_faulted(server.name(),
-                        nodes.contains(server.name()) || nodes.contains("all") ||
-                            (can_be_sync_site && nodes.contains(std::string(kSyncSiteNode))));
+    monitor.set_faulted(server.name(), is_declared_node(plan.faulted_nodes, server.name(),
+                                                        server.kind() == pb::SERVER_KIND_LOCATION));
   }
 }
 
-Task<Result<>> run_clients_and_events(WorkerPool& workers, EventSchedule& events,
+Task<Result<>> run_clients_and_events(WorkerPool& workers, EventSchedule& events, Testbed* testbed,
                                       pb::RunReport& report) {
   const Completion<> clients_finished;
   const Completion<Result<>> events_result;
   spawn_task(events.run_events(clients_finished),
              [events_result](Result<> result) { events_result.set_value(std::move(result)); });
   Result<> clients_result = co_await workers.run_clients(report);
+  if (clients_result && testbed) clients_result = testbed->remove_limits();
   clients_finished.set_value();
   CO_TRY(co_await events_result);
   co_return clients_result;
@@ -73,7 +70,7 @@ Result<> verify_run(const RunPlan& plan, ShardExchange* exchange, VerificationOp
 }  // namespace
 
 Result<pb::RunReport> run_shard(RunPlan& plan, const ShardRunOptions& options) {
-  rpc::EventLoop loop;
+  EventLoop loop;
   client::Client client = make_administrator_client(loop, plan);
   std::vector<pb::ServerEntry> servers;  // Only shard 0 watches them.
   if (plan.shard_index == 0) {
@@ -81,7 +78,8 @@ Result<pb::RunReport> run_shard(RunPlan& plan, const ShardRunOptions& options) {
     TRY_ASSIGN(servers, run_to_completion(loop, wait_for_control_addresses(locations)));
   }
   WorkerPool workers(loop, plan);
-  TRY(run_to_completion(loop, workers.start_workers()));
+  TRY(run_to_completion(loop, workers.start_workers(options.testbed)));
+  if (options.testbed) TRY(options.testbed->apply_limits());
   TRY_ASSIGN(plan.start_time, options.agree_on_start_time());
   log_info("running for {:g} s after {:g} s of warm-up", plan.workload.duration_s,
            plan.workload.warmup_s);
@@ -89,12 +87,10 @@ Result<pb::RunReport> run_shard(RunPlan& plan, const ShardRunOptions& options) {
   pb::RunReport report;
   std::optional<ServerMonitor> monitor;
   if (plan.has_tools()) {
-    monitor.emplace(plan, servers);
-    if (!options.local_cell) {
-      mark_external_faults(plan, servers, options.faulted_nodes, *monitor);
-    }
+    monitor.emplace(plan, servers, /*is_cell_local=*/options.local_cell != nullptr);
+    mark_external_faults(plan, servers, *monitor);
     EventSchedule events(client, plan, *monitor, options.local_cell, report);
-    TRY(run_to_completion(loop, run_clients_and_events(workers, events, report)));
+    TRY(run_to_completion(loop, run_clients_and_events(workers, events, options.testbed, report)));
   } else {
     TRY(run_to_completion(loop, workers.run_clients(report)));
   }

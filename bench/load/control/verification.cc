@@ -4,10 +4,10 @@
 #include <mutex>
 #include <unordered_map>
 
-#include "client/transfer.h"
 #include "load/check/volume_checker.h"
 #include "load/control/parallel_clients.h"
 #include "load/report/statistics.h"
+#include "tree_copy/transfer.h"
 
 namespace cellfs::load {
 namespace {
@@ -97,6 +97,7 @@ class Verifier {
 
   Task<> read_back_volume(client::Client& client, Recorder& recorder, uint32_t volume,
                           std::set<uint32_t>& replaced_volumes) {
+    if (plan_.workload.get_volume_group(volume).is_for_mounts) co_return;
     auto& counts = *recorder.report.mutable_verification_counts();
     const VolumeId id = plan_.dataset.volumes[volume].id;
     const auto location =
@@ -107,7 +108,8 @@ class Verifier {
       replaced_volumes.insert(volume);
       co_return;
     }
-    if (location && plan_.lost_servers.contains((*location)->server.name)) {
+    if (location && plan_.lost_servers.contains((*location)->server.name) &&
+        !plan_.workload.get_volume_group(volume).has_standby) {
       ++counts["wiped_volume_count"];
     } else {
       co_await read_back_view(client, recorder, volume, {id});

@@ -4,19 +4,19 @@
 #include <vector>
 
 #include "base/process.h"
-#include "load/run_plan.h"
+#include "load/testbed/testbed.h"
 
 namespace cellfs::load {
 
 class WorkerPool {
  public:
-  WorkerPool(rpc::EventLoop& loop, const RunPlan& plan) : loop_(loop), plan_(plan) {}
+  WorkerPool(EventLoop& loop, const RunPlan& plan) : loop_(loop), plan_(plan) {}
   WorkerPool(const WorkerPool&) = delete;
   WorkerPool& operator=(const WorkerPool&) = delete;
   ~WorkerPool();  // Kills the workers.
 
-  // Returns when every worker is ready.
-  Task<Result<>> start_workers();
+  // Returns when every worker is ready. `testbed` is null for an existing cell.
+  Task<Result<>> start_workers(Testbed* testbed);
   // Runs the clients from the plan's start_time, and merges their reports into `report`.
   Task<Result<>> run_clients(pb::RunReport& report);
 
@@ -26,9 +26,9 @@ class WorkerPool {
     Process process;
   };
 
-  Result<> start_worker(const pb::WorkerTask& task);
+  Result<> start_worker(const pb::WorkerTask& task, Testbed* testbed);
 
-  rpc::EventLoop& loop_;
+  EventLoop& loop_;
   const RunPlan& plan_;
   std::vector<Worker> workers_;
 };

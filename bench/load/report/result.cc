@@ -32,28 +32,73 @@ Json convert_statistics(const Statistics& statistics, double duration_s) {
   result["goodput_per_s"] = get_count(statistics, Counter::kGood) / duration_s;
   result["read"] = convert_histogram(statistics.read());
   result["mutation"] = convert_histogram(statistics.mutation());
+  result["first_response_p99_ms"] = get_percentile_ms(statistics.first_response(), 99);
+  result["first_response_max_ms"] = statistics.first_response().max_us() / 1e3;
   return result;
 }
 
-Json convert_group(const pb::RunReport::Group& group, double duration_s) {
+// Each element of `series` covers `step_s`, of which `window_s` is a multiple.
+Json convert_windows(const TimeSeries& series, int step_s, int window_s, double duration_s) {
+  Json windows = Json::array();
+  for (int begin_s = 0; begin_s < duration_s; begin_s += window_s) {
+    Statistics total;
+    const int end_index = std::min(series.size(), (begin_s + window_s) / step_s);
+    for (int index = begin_s / step_s; index < end_index; ++index) {
+      merge_statistics(total, series[index]);
+    }
+    windows.push_back(convert_statistics(total, std::min<double>(window_s, duration_s - begin_s)));
+  }
+  return windows;
+}
+
+void add_ratios(Json& result, const Statistics& total) {
+  const auto divide = [&](double count, Counter divisor) {
+    return count / std::max<uint64_t>(1, get_count(total, divisor));
+  };
+  const uint64_t call_count = get_count(total, Counter::kServerCalls);
+  result["calls_per_operation"] = divide(call_count, Counter::kOperations);
+  result["calls_per_miss"] = divide(call_count, Counter::kMisses);
+  result["bytes_per_operation"] =
+      divide(get_count(total, Counter::kRequestBytes) + get_count(total, Counter::kReplyBytes),
+             Counter::kOperations);
+}
+
+Json convert_series(const TimeSeries& series, int step_s, const Workload& workload) {
   Statistics total;
-  for (const Statistics& statistics : group.by_second()) merge_statistics(total, statistics);
-  Json result = convert_statistics(total, duration_s);
-  const double offered_count = get_count(total, Counter::kOperations);
+  for (const Statistics& statistics : series) merge_statistics(total, statistics);
+  Json result = convert_statistics(total, workload.duration_s);
+  add_ratios(result, total);
+  for (const auto& [name, window_s] : {std::pair("second", 1), {"window", workload.window_s}}) {
+    if (window_s < step_s) continue;
+    Json windows = convert_windows(series, step_s, window_s, workload.duration_s);
+    for (const char* kind : {"read", "mutation"}) {
+      double worst_ms = 0;
+      for (const Json& window : windows)
+        worst_ms = std::max<double>(worst_ms, window[kind]["p99_ms"]);
+      result[kind][fmt::format("worst_{}_p99_ms", name)] = worst_ms;
+    }
+    result[fmt::format("by_{}", name)] = std::move(windows);
+  }
+  return result;
+}
+
+Json convert_group(const pb::RunReport::Group& group, const Workload& workload) {
+  Json result = convert_series(group.by_second(), 1, workload);
+  const double offered_count = result["operation_count"];
   result["offered_fraction"] =
       group.scheduled_count() == 0 ? 1 : offered_count / group.scheduled_count();
   result["generator_lag"] = convert_histogram(group.generator_lag());
   result["failures"] = sort_by_key(group.failure_counts());
-  result["by_second"] = Json::array();
-  for (int second = 0; second < group.by_second_size(); ++second) {
-    result["by_second"].push_back(
-        convert_statistics(group.by_second(second), std::min(1.0, duration_s - second)));
+  result["by_server"] = Json::object();
+  for (const auto& [name, series] : sort_by_key(group.by_server())) {
+    result["by_server"][name] =
+        convert_series(series.steps(), workload.get_server_step_s(), workload);
   }
-  for (const auto& [key, map] : {std::pair("by_server", &group.by_server()),
-                                 std::pair("by_operation", &group.by_operation())}) {
+  for (const auto& [key, map] : {std::pair("by_operation", &group.by_operation()),
+                                 std::pair("by_method", &group.by_method())}) {
     result[key] = Json::object();
     for (const auto& [name, statistics] : sort_by_key(*map)) {
-      result[key][name] = convert_statistics(statistics, duration_s);
+      result[key][name] = convert_statistics(statistics, workload.duration_s);
     }
   }
   return result;
@@ -75,6 +120,7 @@ Json convert_event(const Workload& workload, const Event& event,
                                                       : workload.volume_groups[event.group].name;
   }
   if (!outcome.error().empty()) result["error"] = outcome.error();
+  if (!outcome.failures().empty()) result["first_failure"] = outcome.failures(0).message();
   if (!outcome.first_tool_result().empty()) {
     result["first_tool_result"] = sort_by_key(outcome.first_tool_result());
     result["last_tool_result"] = sort_by_key(outcome.last_tool_result());
@@ -83,16 +129,22 @@ Json convert_event(const Workload& workload, const Event& event,
 }
 
 Json convert_server(const pb::RunReport::Server& server) {
-  Json by_second = Json::array();
+  std::map<std::string, uint64_t> totals;
   for (const pb::RunReport::Server::Second& second : server.by_second()) {
-    by_second.push_back({{"received_call_count", second.received_call_count()},
-                         {"max_rss_bytes", second.max_rss_bytes()}});
+    for (const auto& [key, count] : second.counters()) totals[key] += count;
   }
-  return {{"cpu_s", server.cpu_s()},
-          {"max_rss_bytes", server.max_rss_bytes()},
-          {"max_connections", server.max_connections()},
-          {"control_reply_max_ms", server.control_reply_max_ms()},
-          {"by_second", std::move(by_second)}};
+  Json result = {{"cpu_s", server.cpu_s()},
+                 {"max_rss_bytes", server.max_rss_bytes()},
+                 {"max_connections", server.max_connections()},
+                 {"control_reply_max_ms", server.control_reply_max_ms()}};
+  result.update(Json(totals));
+  Json& by_second = result["by_second"] = Json::array();
+  for (pb::RunReport::Server::Second second : server.by_second()) {
+    by_second.push_back({{"max_rss_bytes", second.max_rss_bytes()}});
+    for (const auto& [key, total] : totals)
+      by_second.back()[key] = (*second.mutable_counters())[key];
+  }
+  return result;
 }
 
 }  // namespace
@@ -101,8 +153,16 @@ Json build_result(const Workload& workload, double rate_scale, pb::RunReport rep
   Json groups;
   double offered_fraction = 1;  // The least of any group, so that a large group hides no other.
   double goodput_per_s = 0;
+  pb::RunReport::Group ordinary_users;
   for (const ClientGroup& group : workload.client_groups) {
-    Json entry = convert_group((*report.mutable_groups())[group.name], workload.duration_s);
+    const pb::RunReport::Group& measured = (*report.mutable_groups())[group.name];
+    if (!group.is_heavy) merge_group(ordinary_users, measured);
+    Json entry = {{"is_heavy", group.is_heavy}};
+    entry.update(convert_group(measured, workload));
+    if (const uint64_t count = entry["unexplained_failure_count"]; count > 0) {
+      report.add_problems(fmt::format("{} operations of group {} failed without a fault: {}", count,
+                                      group.name, entry["failures"].dump()));
+    }
     const double fraction = entry["offered_fraction"];
     if (fraction < kMinOfferedFraction) {
       report.add_problems(
@@ -145,6 +205,7 @@ Json build_result(const Workload& workload, double rate_scale, pb::RunReport rep
 
   return {{"name", workload.name},
           {"duration_s", workload.duration_s},
+          {"window_s", workload.window_s},
           {"rate_scale", rate_scale},
           {"offered_fraction", offered_fraction},
           {"is_valid", report.problems().empty()},
@@ -161,6 +222,7 @@ Json build_result(const Workload& workload, double rate_scale, pb::RunReport rep
           {"control_reply_max_ms", control_reply_max_ms},
           {"events", std::move(events)},
           {"servers", std::move(servers)},
+          {"ordinary_users", convert_group(ordinary_users, workload)},
           {"groups", std::move(groups)}};
 }
 

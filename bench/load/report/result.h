@@ -1,4 +1,4 @@
-// The result of a run, for scripts and for people (docs/load.md).
+// The result of a run, for scripts and for people (docs/internals/load.md).
 #pragma once
 
 #include <nlohmann/json.hpp>

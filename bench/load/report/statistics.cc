@@ -9,7 +9,7 @@
 namespace cellfs::load {
 namespace {
 
-constexpr uint32_t kReportVersion = 1;
+constexpr uint32_t kReportVersion = 2;
 constexpr int kPrecisionBits = 6;  // Each power of two of microseconds has 64 buckets.
 
 int get_bucket_index(uint64_t microseconds) {
@@ -45,16 +45,11 @@ void merge_map(Map* total, const Map& part, Merge merge) {
 
 void merge_sum(uint64_t& total, uint64_t part) { total += part; }
 
-void merge_group(pb::RunReport::Group& total, const pb::RunReport::Group& part) {
-  for (int second = 0; second < part.by_second_size(); ++second) {
-    if (second == total.by_second_size()) total.add_by_second();
-    merge_statistics(*total.mutable_by_second(second), part.by_second(second));
+void merge_series(TimeSeries& total, const TimeSeries& part) {
+  for (int index = 0; index < part.size(); ++index) {
+    if (index == total.size()) total.Add();
+    merge_statistics(total[index], part[index]);
   }
-  merge_map(total.mutable_by_server(), part.by_server(), merge_statistics);
-  merge_map(total.mutable_by_operation(), part.by_operation(), merge_statistics);
-  merge_map(total.mutable_failure_counts(), part.failure_counts(), merge_sum);
-  total.set_scheduled_count(total.scheduled_count() + part.scheduled_count());
-  merge_histogram(*total.mutable_generator_lag(), part.generator_lag());
 }
 
 // The tool shards work in parallel: their counts add, and the longest duration is the total's.
@@ -73,6 +68,7 @@ void merge_event(pb::RunReport::Event& total, const pb::RunReport::Event& part) 
   total.set_finished_s(std::max(total.finished_s(), part.finished_s()));
   total.set_run_count(std::max(total.run_count(), part.run_count()));
   if (total.error().empty()) total.set_error(part.error());
+  total.mutable_failures()->MergeFrom(part.failures());
   if (total.node().empty()) total.set_node(part.node());
   merge_tool_result(*total.mutable_first_tool_result(), part.first_tool_result());
   merge_tool_result(*total.mutable_last_tool_result(), part.last_tool_result());
@@ -120,6 +116,19 @@ void merge_statistics(Statistics& total, const Statistics& part) {
   merge_counts(*total.mutable_counters(), part.counters());
   merge_histogram(*total.mutable_read(), part.read());
   merge_histogram(*total.mutable_mutation(), part.mutation());
+  merge_histogram(*total.mutable_first_response(), part.first_response());
+}
+
+void merge_group(pb::RunReport::Group& total, const pb::RunReport::Group& part) {
+  merge_series(*total.mutable_by_second(), part.by_second());
+  merge_map(total.mutable_by_server(), part.by_server(), [](auto& merged, const auto& series) {
+    merge_series(*merged.mutable_steps(), series.steps());
+  });
+  merge_map(total.mutable_by_operation(), part.by_operation(), merge_statistics);
+  merge_map(total.mutable_by_method(), part.by_method(), merge_statistics);
+  merge_map(total.mutable_failure_counts(), part.failure_counts(), merge_sum);
+  total.set_scheduled_count(total.scheduled_count() + part.scheduled_count());
+  merge_histogram(*total.mutable_generator_lag(), part.generator_lag());
 }
 
 void merge_report(pb::RunReport& total, const pb::RunReport& part) {

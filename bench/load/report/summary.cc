@@ -26,6 +26,24 @@ void print_groups(const Json& result) {
   }
 }
 
+void print_calls(const Json& result) {
+  fmt::print("\n{:32}{:^20}{:^20}{:>16}\n", "", "refused/s by", "worst second's p99",
+             "first response");
+  fmt::print("{:12}{:>12}{:>8}{:>10}{:>10}{:>10}{:>10}{:>16}\n", "group", "completed/s", "MB/s",
+             "server", "library", "read", "mutation", "max, ms");
+  const double duration_s = result["duration_s"];
+  for (const auto& [name, group] : result["groups"].items()) {
+    fmt::print("{:12}{:12.0f}{:8.1f}{:10.0f}{:10.0f}{:10.1f}{:10.1f}{:16.1f}{}\n", name,
+               get_number(group, "completed_count") / duration_s,
+               get_number(group, "data_bytes") / duration_s / 1e6,
+               get_number(group, "server_refusal_count") / duration_s,
+               get_number(group, "local_refusal_count") / duration_s,
+               get_number(group["read"], "worst_second_p99_ms"),
+               get_number(group["mutation"], "worst_second_p99_ms"),
+               get_number(group, "first_response_max_ms"), group["is_heavy"] ? "  heavy" : "");
+  }
+}
+
 std::string format_event_result(const Json& event) {
   if (event["succeeded"] == false) return event.value("error", "not run");
   std::string text = "succeeded";
@@ -49,11 +67,15 @@ void print_events(const Json& events) {
   }
 }
 
-void print_servers(const Json& servers) {
-  fmt::print("\n{:12}{:>8}{:>12}{:>13}\n", "server", "CPU s", "memory", "connections");
-  for (const auto& [name, server] : servers.items()) {
-    fmt::print("{:12}{:8.1f}{:>12}{:13.0f}\n", name, get_number(server, "cpu_s"),
-               format_size(server["max_rss_bytes"]), get_number(server, "max_connections"));
+void print_servers(const Json& result) {
+  fmt::print("\n{:12}{:>8}{:>12}{:>13}{:>12}{:>18}\n", "server", "CPU s", "memory", "connections",
+             "received/s", "maintenance MB/s");
+  const double duration_s = result["duration_s"];
+  for (const auto& [name, server] : result["servers"].items()) {
+    fmt::print("{:12}{:8.1f}{:>12}{:13.0f}{:12.0f}{:18.1f}\n", name, get_number(server, "cpu_s"),
+               format_size(server["max_rss_bytes"]), get_number(server, "max_connections"),
+               get_number(server, "received_call_count") / duration_s,
+               get_number(server, "maintenance_bytes") / duration_s / 1e6);
   }
 }
 
@@ -80,8 +102,9 @@ void print_summary(const Json& result) {
              result.value("name", ""), get_number(result, "duration_s"),
              get_number(result, "rate_scale"), get_number(result, "offered_fraction") * 100);
   print_groups(result);
+  print_calls(result);
   print_events(result["events"]);
-  print_servers(result["servers"]);
+  print_servers(result);
   print_verdict(result);
 }
 

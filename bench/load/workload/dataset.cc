@@ -31,6 +31,23 @@ InitialVolume plan_volume(const Workload& workload, uint32_t volume) {
   return plan;
 }
 
+std::vector<size_t> list_volume_servers(const Workload& workload, uint32_t volume) {
+  const VolumeGroup& group = workload.get_volume_group(volume);
+  const uint32_t rank = volume - group.first_volume;
+  const bool is_spread = group.placement != Placement::kSingle;
+  const size_t first_server = group.placement == Placement::kOthers ? 1 : 0;
+  std::vector<size_t> servers = {
+      is_spread ? first_server + rank % (workload.file_server_count - first_server) : 0};
+  // The read-write volume's server gets a copy only if every server needs one.
+  const size_t other_count = workload.file_server_count - 1;
+  for (size_t copy = 0; copy < group.replica_count; ++copy) {
+    const size_t distance =
+        copy < other_count ? 1 + (copy + (is_spread ? 0 : rank)) % other_count : 0;
+    servers.push_back((servers.front() + distance) % workload.file_server_count);
+  }
+  return servers;
+}
+
 std::string get_service_volume_name(const Workload& workload, std::string_view server) {
   return fmt::format("{}load.{}", workload.volume_prefix, server);
 }

@@ -11,6 +11,10 @@
 namespace cellfs::load {
 
 inline constexpr uint32_t kFileMode = 0666;
+inline constexpr uint32_t kDirectoryMode = 0777;
+// Of the initial files and directories. Created files inherit the group.
+inline constexpr int32_t kInitialOwner = 999'999'999;
+inline constexpr int32_t kInitialGroup = 999'999'998;
 
 // Files are in order of popularity.
 struct InitialFile {
@@ -34,6 +38,12 @@ struct Dataset {
 
 // The shape of one volume, with at least one file. Filling the cell assigns the IDs.
 InitialVolume plan_volume(const Workload& workload, uint32_t volume);
+
+// The indexes of the file servers of the read-write volume and then of each copy.
+std::vector<size_t> list_volume_servers(const Workload& workload, uint32_t volume);
+
+// Orders a cell's file servers as the workload's file-0, file-1...
+inline auto get_server_sort_key(std::string_view name) { return std::pair(name.size(), name); }
 
 std::string get_service_volume_name(const Workload& workload, std::string_view server);
 std::string get_directory_name(uint64_t directory_index);

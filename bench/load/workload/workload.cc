@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/config.h"
 #include "base/limits.h"
@@ -16,6 +17,11 @@ constexpr int64_t kMaxFileSize = 4 * kGiB;
 constexpr int64_t kMaxIoSize = 256 * kMiB;
 constexpr double kMaxTimeS = 86'400;
 constexpr double kMaxRate = 1e9;
+constexpr double kMaxServerSeconds = 2000;
+constexpr double kOperationsPerSPerMount = 50;
+// A user whose peak demand reaches either rate is heavy by default.
+constexpr double kHeavyOperationsPerS = 1000;
+constexpr double kHeavyBytesPerS = 20e6;
 
 // Records an unknown key as the file's error, which load_workload returns.
 void reject_unknown_keys(const ConfigTable& table) { std::ignore = table.check_keys(); }
@@ -124,7 +130,15 @@ VolumeGroup parse_volume_group(const ConfigTable& table, const Workload& workloa
   group.first_volume = workload.get_volume_count();
   group.count = table.get_integer("count", 1, kMaxCount - group.first_volume);
   group.replica_count = table.get_integer("replicas", 0, workload.file_server_count, 0);
-  group.is_spread = !parse_alternative(table, "placement", "spread", "single");
+  group.has_standby = table.get_bool("standby", false);
+  if (group.has_standby && workload.file_server_count < 2) {
+    table.reject_value("standby", "a standby requires at least 2 file servers");
+  }
+  group.placement = static_cast<Placement>(
+      parse_choice(table, "placement", {"spread", "single", "others"}, "spread"));
+  if (group.placement == Placement::kOthers && workload.file_server_count < 2) {
+    table.reject_value("placement", "others requires at least 2 file servers");
+  }
   group.files_per_volume = parse_distribution(table, "files_per_volume", 0, kMaxCount);
   group.files_per_directory = parse_distribution(table, "files_per_directory", 0, kMaxCount);
   group.file_size_bytes = parse_distribution(table, "file_size_bytes", 0, kMaxFileSize);
@@ -132,7 +146,22 @@ VolumeGroup parse_volume_group(const ConfigTable& table, const Workload& workloa
   return group;
 }
 
-ClientGroup parse_client_group(const ConfigTable& table, const Workload& workload) {
+bool has_heavy_demand(const ClientGroup& group) {
+  double peak_rate = 0;
+  for (const RatePoint& point : group.rate) peak_rate = std::max(peak_rate, point.operations_per_s);
+  const double user_rate = peak_rate / std::min(group.user_count, group.count);
+  const double mean_bytes = group.get_mix_share(Operation::kRead, Operation::kAppend) *
+                            group.io_size_bytes.estimate_mean();
+  return user_rate >= kHeavyOperationsPerS || user_rate * mean_bytes >= kHeavyBytesPerS;
+}
+
+uint32_t parse_host_group(const ConfigTable& table, std::vector<std::string>& names) {
+  const std::string name = table.get_string("host_group", "");
+  if (std::ranges::count(names, name) == 0) names.push_back(name);
+  return std::ranges::find(names, name) - names.begin();
+}
+
+ClientGroup parse_client_group(const ConfigTable& table, Workload& workload) {
   ClientGroup group;
   group.name = parse_group_name(table, workload.client_groups);
   group.first_client = workload.get_client_count();
@@ -151,6 +180,8 @@ ClientGroup parse_client_group(const ConfigTable& table, const Workload& workloa
                             : Distribution{.minimum = 4 * kKiB, .maximum = 4 * kKiB};
   group.rate = parse_rate(table);
   group.cumulative_mix = parse_mix(table);
+  group.host_group = parse_host_group(table, workload.host_groups);
+  group.is_heavy = table.get_bool("heavy", group.is_storm || has_heavy_demand(group));
   if (group.is_read_only) {
     if (workload.volume_groups[group.volume_group].replica_count == 0) {
       table.reject_value("access", "read_only requires a volume group with replicas");
@@ -202,6 +233,17 @@ Event parse_event(const ConfigTable& table, const Workload& workload) {
 
 }  // namespace
 
+double ClientGroup::get_mix_share(Operation first, Operation last) const {
+  return (cumulative_mix[std::to_underlying(last)] -
+          cumulative_mix[std::to_underlying(first) - 1]) /
+         cumulative_mix.back();
+}
+
+int32_t ClientGroup::get_user_id(uint32_t client_index) const {
+  constexpr int32_t kFirstUserId = 1'000'000'000;  // Far above those of real users.
+  return kFirstUserId + first_client + client_index % user_count;
+}
+
 uint32_t Workload::get_volume_count() const {
   return volume_groups.empty() ? 0 : volume_groups.back().first_volume + volume_groups.back().count;
 }
@@ -220,11 +262,54 @@ std::string Workload::get_volume_name(uint32_t volume) const {
   return fmt::format("{}{}.{}", volume_prefix, group.name, volume - group.first_volume);
 }
 
-bool Workload::is_target_of_corruption(uint32_t volume) const {
+bool Workload::is_event_target(const Event& event, uint32_t volume) const {
+  return event.action <= Action::kCorrupt &&
+         volume - volume_groups[event.group].first_volume < event.count;
+}
+
+bool Workload::is_event_target(Action action, uint32_t volume) const {
   return std::ranges::any_of(events, [&](const Event& event) {
-    return event.action == Action::kCorrupt &&
-           volume - volume_groups[event.group].first_volume < event.count;
+    return event.action == action && is_event_target(event, volume);
   });
+}
+
+int Workload::get_server_step_s() const {
+  return file_server_count * duration_s <= kMaxServerSeconds ? 1 : window_s;
+}
+
+Result<> add_mount_groups(Workload& workload, uint32_t mount_count) {
+  if (mount_count == 0) return {};
+  const std::string name = "mounts";
+  if (std::ranges::count(workload.client_groups, name, &ClientGroup::name) > 0 ||
+      std::ranges::count(workload.volume_groups, name, &VolumeGroup::name) > 0) {
+    return make_error(ErrorCode::kInvalidArgument, "--mounts: {} already has a group named {}",
+                      workload.path.string(), name);
+  }
+  const Distribution sizes{.minimum = 1, .maximum = 256 * kKiB, .median = 4 * kKiB, .sigma = 1};
+  std::vector<double> mix = {38, 16, 5, 2, 24, 7, 2, 2, 2, 1, 1};  // Indexed by Operation.
+  std::partial_sum(mix.begin(), mix.end(), mix.begin());
+  // The mounts share the hosts of the first group of ordinary users.
+  const auto neighbor =
+      std::ranges::min_element(workload.client_groups, {}, &ClientGroup::is_heavy);
+  workload.client_groups.push_back({.name = name,
+                                    .count = mount_count,
+                                    .first_client = workload.get_client_count(),
+                                    .user_count = mount_count,
+                                    .volume_group = workload.volume_groups.size(),
+                                    .host_group = neighbor->host_group,
+                                    .uses_own_volume = true,
+                                    .io_size_bytes = sizes,
+                                    .rate = {{0, kOperationsPerSPerMount * mount_count}},
+                                    .cumulative_mix = std::move(mix)});
+  workload.volume_groups.push_back({.name = name,
+                                    .count = mount_count,
+                                    .first_volume = workload.get_volume_count(),
+                                    .placement = Placement::kSingle,
+                                    .is_for_mounts = true,
+                                    .files_per_volume = {.minimum = 1000, .maximum = 1000},
+                                    .files_per_directory = {.minimum = 12, .maximum = 12},
+                                    .file_size_bytes = sizes});
+  return {};
 }
 
 Result<Workload> load_workload(const Path& path) {

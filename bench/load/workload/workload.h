@@ -1,4 +1,4 @@
-// A workload file (docs/load.md).
+// A workload file (docs/internals/load.md).
 #pragma once
 
 #include <array>
@@ -52,6 +52,9 @@ inline constexpr auto kActionNames = std::to_array<std::string_view>(
 constexpr bool is_node_action(Action action) {
   return action >= Action::kKill && action <= Action::kWipe;
 }
+constexpr bool is_recovery_action(Action action) {
+  return action == Action::kResume || action == Action::kStart;
+}
 constexpr bool is_client_action(Action action) { return action >= Action::kPauseClients; }
 constexpr bool is_batch_action(Action action) {
   return action == Action::kBackup || action == Action::kCheck;
@@ -60,12 +63,21 @@ constexpr bool is_batch_action(Action action) {
 inline constexpr size_t kMaxStormConnections = 20;  // Besides a client's own.
 inline constexpr std::string_view kSyncSiteNode = "sync-site";
 
+constexpr bool is_location_node(std::string_view node) {
+  return node == kSyncSiteNode || node.starts_with("location-");
+}
+
+// Of read-write volumes: on all file servers, on file-0, or on all but file-0.
+enum class Placement { kSpread, kSingle, kOthers };
+
 struct VolumeGroup {
   std::string name;
   uint32_t count = 0;
   uint32_t first_volume = 0;  // Volumes are indexed across groups, and by popularity within one.
   uint32_t replica_count = 0;
-  bool is_spread = true;
+  bool has_standby = false;
+  Placement placement = Placement::kSpread;
+  bool is_for_mounts = false;  // Its users are real mounts, which check their own results.
   Distribution files_per_volume;
   Distribution files_per_directory;
   Distribution file_size_bytes;
@@ -77,15 +89,21 @@ struct ClientGroup {
   uint32_t first_client = 0;  // Clients are indexed across groups.
   uint32_t user_count = 0;
   size_t volume_group = 0;
+  uint32_t host_group = 0;  // An index into Workload::host_groups.
   bool is_read_only = false;
   bool uses_cache = true;
   bool is_storm = false;
+  bool is_heavy = false;  // It overloads on purpose, so its operations may time out.
   bool uses_own_volume = false;
   double volume_exponent = 0;  // Of the Zipf distribution.
   double file_exponent = 0;
   Distribution io_size_bytes;
   std::vector<RatePoint> rate;
   std::vector<double> cumulative_mix;  // Indexed by Operation.
+
+  // The share of the operations from `first`, which is not kStat, to `last`.
+  double get_mix_share(Operation first, Operation last) const;
+  int32_t get_user_id(uint32_t client_index) const;
 };
 
 struct Event {
@@ -109,16 +127,24 @@ struct Workload {
   std::vector<VolumeGroup> volume_groups;
   std::vector<ClientGroup> client_groups;
   std::vector<Event> events;
-  std::string volume_prefix;  // Not from the file: it separates the runs in an existing cell.
+  std::vector<std::string> host_groups;
+  // From the command line.
+  std::string volume_prefix;  // Separates the runs in an existing cell.
+  int window_s = 10;          // The length of the entries of the result's by_window.
 
   uint32_t get_volume_count() const;
   uint32_t get_client_count() const;
   const VolumeGroup& get_volume_group(uint32_t volume) const;
   std::string get_volume_name(uint32_t volume) const;
-  bool is_target_of_corruption(uint32_t volume) const;
+  bool is_event_target(const Event& event, uint32_t volume) const;
+  bool is_event_target(Action action, uint32_t volume) const;
+  // The resolution of each server's statistics: 1, or window_s in a large run, to bound memory.
+  int get_server_step_s() const;
 };
 
 // Errors name the file, line and key.
 Result<Workload> load_workload(const Path& path);
+// Adds the client group and the volume group of --mounts, unless `mount_count` is 0.
+[[nodiscard]] Result<> add_mount_groups(Workload& workload, uint32_t mount_count);
 
 }  // namespace cellfs::load

@@ -1,13 +1,19 @@
 #include "fileserver/calls/access.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
-#include <vector>
+#include <memory>
+
+#include "fileserver/calls/access_history.h"
+#include "fileserver/calls/hard_links.h"
 
 namespace cellfs::fileserver {
 namespace {
 
 using auth::AclEntries;
 using auth::Rights;
+using volume::DirectoryAccess;
 using volume::Inode;
 using volume::InodePtr;
 
@@ -18,6 +24,11 @@ constexpr Rights kDataRights = auth::kReadRight | auth::kWriteRight | auth::kLoc
 Rights get_role_rights(const auth::Identity& identity) {
   if (identity.has_role(pb::ROLE_ADMINISTRATOR)) return auth::kAllRights;
   return identity.has_role(pb::ROLE_BACKUP) || identity.has_role(pb::ROLE_SERVER) ? kReadRights : 0;
+}
+
+// What `i` gives on one's own files. All anonymous clients are one owner, so they cannot read.
+Rights get_owner_rights(const auth::Identity& identity) {
+  return identity.user == auth::kAnonymousUser ? kDataRights & ~auth::kReadRight : kDataRights;
 }
 
 bool is_stale(const auto& result) { return !result && result.error().code == ErrorCode::kStale; }
@@ -51,17 +62,22 @@ AclEntries get_acl(const Inode& directory) { return auth::get_acl_entries(direct
 std::unexpected<Error> make_denial(const auth::Identity& identity, const Inode& inode,
                                    Rights alternatives) {
   return make_error(ErrorCode::kAccessDenied,
-                    "permission denied: {} lacks the right '{}' on inode {}", identity.name,
-                    auth::format_rights(alternatives), inode.attributes().inode());
+                    "permission denied: {} lacks the right '{}' on the {}", identity.name,
+                    auth::format_rights(alternatives), is_directory(inode) ? "directory" : "file");
 }
 
 }  // namespace
 
 Result<Rights> AccessChecker::get_rights(const Inode& inode) {
   const Rights role_rights = get_role_rights(identity_);
-  if (role_rights == auth::kAllRights) return role_rights;
+  if (role_rights == auth::kAllRights) {
+    // The missing right makes the client check the creator: see client/mount_point_trust.h.
+    const bool is_foreign_mount_point =
+        inode.attributes().type() == pb::FILE_TYPE_MOUNT_POINT && !is_owner(inode.attributes());
+    return is_foreign_mount_point ? role_rights & ~auth::kLookupRight : role_rights;
+  }
   TRY_ASSIGN(Rights rights, get_own_view_rights(inode));
-  if (live_ != nullptr && !is_volume_owner()) {
+  if (live_ != nullptr && rights != 0) {
     TRY_ASSIGN(const Rights live_rights, get_live_rights(inode));
     rights &= live_rights;
   }
@@ -103,7 +119,8 @@ Result<> AccessChecker::require_transfer(const Inode& inode, const Inode& direct
   TRY(require_visibility(inode));
   if (get_parent(inode) == get_inode_id(directory) ||
       get_role_rights(identity_) == auth::kAllRights ||
-      PrincipalId{inode.attributes().owner()} == identity_.user) {
+      (PrincipalId{inode.attributes().owner()} == identity_.user &&
+       identity_.user != auth::kAnonymousUser)) {
     return {};
   }
   TRY_ASSIGN(const InodePtr parent, source_.get_inode(get_parent(inode)));
@@ -117,25 +134,32 @@ Result<> AccessChecker::require_transfer(const Inode& inode, const Inode& direct
   }
   return make_error(
       ErrorCode::kAccessDenied,
-      "permission denied: directory {} would widen access to inode {}, which {} does not own",
-      directory.attributes().inode(), inode.attributes().inode(), identity_.name);
+      "permission denied: the target directory would widen access to what {} does not own",
+      identity_.name);
 }
 
 Result<bool> AccessChecker::is_lookup_subset(InodeId directory, InodeId other) {
   TRY_ASSIGN(const volume::AclPath path, source_.get_acl_path(directory));
   TRY_ASSIGN(const volume::AclPath other_path, source_.get_acl_path(other));
-  return std::ranges::all_of(other_path, [&](const AclEntries& other_acl) {
-    return std::ranges::any_of(path, [&](const AclEntries& acl) {
-      return is_acl_subset(acl, other_acl, auth::kLookupRight);
+  return std::ranges::all_of(other_path, [&](const DirectoryAccess& other_access) {
+    return std::ranges::any_of(path, [&](const DirectoryAccess& access) {
+      return other_access.is_private
+                 ? access == other_access
+                 : is_acl_subset(access.acl, other_access.acl, auth::kLookupRight);
     });
   });
 }
 
-// The rights that the directory's own ACL gives, without regard to its ancestors.
-Rights AccessChecker::evaluate_directory(const AclEntries& acl) {
-  Rights rights = auth::evaluate_acl(acl, identity_);
+// The rights that the directory's own ACL and mode give, without regard to its ancestors.
+Rights AccessChecker::evaluate_directory(const DirectoryAccess& directory) {
+  Rights rights = auth::evaluate_acl(directory.acl, identity_);
   if (rights != auth::kAllRights && is_volume_owner()) {
-    rights |= auth::kAdministerRight | (live_ != nullptr ? kReadRights : auth::kLookupRight);
+    rights |= auth::kAdministerRight | (reads_snapshot_ ? kReadRights : auth::kLookupRight);
+  }
+  if (directory.is_private && !identity_.matches_principal(directory.owner) &&
+      !(directory.is_root && is_volume_owner()) &&
+      !(directory.is_submission && (rights & auth::kAdministerRight) != 0)) {
+    return 0;
   }
   return (rights & auth::kLookupRight) != 0 ? rights : rights & auth::kAdministerRight;
 }
@@ -144,9 +168,9 @@ Result<Rights> AccessChecker::get_directory_rights(InodeId directory) {
   if (directory == memoized_directory_) return memoized_rights_;
   TRY_ASSIGN(const volume::AclPath path, source_.get_acl_path(directory));
   Rights rights = 0;
-  for (const AclEntries& acl : path) {
-    const Rights own_rights = evaluate_directory(acl);
-    if (&acl == &path.front()) rights = own_rights;
+  for (const DirectoryAccess& access : path) {
+    const Rights own_rights = evaluate_directory(access);
+    if (&access == &path.front()) rights = own_rights;
     if ((own_rights & auth::kLookupRight) == 0) rights = 0;
   }
   memoized_directory_ = directory;
@@ -159,43 +183,96 @@ Result<Rights> AccessChecker::get_own_view_rights(const Inode& inode) {
       TRY_ASSIGN(const Rights parent_rights, get_directory_rights(get_parent(inode)));
       if (parent_rights == 0) return 0;
     }
-    const Rights rights = evaluate_directory(get_acl(inode));
+    const Rights rights = evaluate_directory(volume::get_directory_access(inode));
     memoized_directory_ = get_inode_id(inode);
     memoized_rights_ = (rights & auth::kLookupRight) != 0 ? rights : 0;
     return rights;
   }
   const Result<Rights> directory_rights = get_directory_rights(get_parent(inode));
   // An open orphan can outlive its directory.
-  if (is_stale(directory_rights)) {
-    const bool is_owner = PrincipalId{inode.attributes().owner()} == identity_.user;
-    if (inode.attributes().link_count() == 0)
-      return is_owner ? kDataRights | auth::kLookupRight : 0;
+  if (is_stale(directory_rights) && inode.attributes().link_count() == 0) {
+    return is_owner(inode.attributes()) ? get_owner_rights(identity_) | auth::kLookupRight : 0;
   }
-  TRY_ASSIGN(const Rights rights, directory_rights);
-  return derive_file_rights(inode.attributes(), rights);
+  TRY_ASSIGN(Rights rights, directory_rights);
+  if (inode.attributes().link_count() > 1 && (rights & kReadRights) != kReadRights) {
+    TRY_ASSIGN(const auto directories, list_sharing_directories(inode));
+    for (const InodeId directory : directories) {
+      const Result<Rights> shared_rights = get_directory_rights(directory);
+      if (!is_stale(shared_rights)) TRY(shared_rights);
+      rights |= shared_rights.value_or(0) & kReadRights;
+    }
+  }
+  return derive_file_rights(inode, rights);
 }
 
 // What the caller could do today with an inode of a snapshot.
 Result<Rights> AccessChecker::get_live_rights(const Inode& inode) {
   const Result<InodePtr> live_inode = live_->source_.get_inode(get_inode_id(inode));
-  if (live_inode) return live_->get_own_view_rights(**live_inode);
-  if (!is_stale(live_inode)) return std::unexpected(live_inode.error());
-  if (is_directory(inode)) return 0;
-  const Result<Rights> directory_rights = live_->get_directory_rights(get_parent(inode));
-  if (is_stale(directory_rights)) return 0;
-  TRY_ASSIGN(const Rights rights, directory_rights);
-  return derive_file_rights(inode.attributes(), rights);
-}
-
-Rights AccessChecker::derive_file_rights(const pb::Attributes& file,
-                                         Rights directory_rights) const {
-  if (PrincipalId{file.owner()} == identity_.user) {
-    return (directory_rights & auth::kInsertRight) != 0 ? directory_rights | kDataRights
-                                                        : directory_rights;
+  if (!live_inode && !is_stale(live_inode)) return std::unexpected(live_inode.error());
+  if (live_inode && (*live_inode)->attributes().link_count() > 0) {
+    return live_->get_own_view_rights(**live_inode);
   }
-  return auth::is_private_file(file) ? directory_rights & ~kDataRights : directory_rights;
+  return get_deleted_inode_rights(get_inode_id(inode));
 }
 
-bool AccessChecker::is_volume_owner() { return source_.get_volume_owner() == identity_.user; }
+// The inode is governed as if it still were where it was deleted, and so are deleted ancestors.
+// The last ACL of a deleted directory is unknown, so only the volume's owner can enter one.
+Result<Rights> AccessChecker::get_deleted_inode_rights(InodeId inode) {
+  TRY_ASSIGN(const InodePtr deleted, find_deleted_inode(inode));
+  InodePtr ancestor = deleted;
+  for (size_t depth = 0; ancestor && depth <= volume::kMaxDirectoryDepth; ++depth) {
+    if (is_directory(*ancestor) &&
+        (!is_volume_owner() || evaluate_directory(volume::get_directory_access(*ancestor)) == 0)) {
+      return 0;
+    }
+    const Result<Rights> parent_rights = live_->get_directory_rights(get_parent(*ancestor));
+    if (!is_stale(parent_rights)) {
+      TRY_ASSIGN(const Rights rights, parent_rights);
+      return derive_file_rights(*deleted, rights);
+    }
+    TRY_ASSIGN(ancestor, find_deleted_inode(get_parent(*ancestor)));
+  }
+  // The path is unknown, and may have been private.
+  TRY_ASSIGN(const InodePtr last_known, deleted ? deleted : source_.get_inode(inode));
+  return is_owner(last_known->attributes()) ? auth::kAllRights : 0;
+}
+
+// Returns the snapshot's inode with the attributes that it last had, or null if those are unknown.
+Result<InodePtr> AccessChecker::find_deleted_inode(InodeId inode) {
+  const Result<InodePtr> result = source_.get_inode(inode);
+  if (is_stale(result)) return InodePtr();
+  TRY_ASSIGN(const InodePtr original, result);
+  TRY_ASSIGN(const AccessChange change,
+             find_access_change(live_->source_, inode, source_.get_snapshot()));
+  if (!change.attributes) return change.may_be_dropped ? InodePtr() : original;
+  const auto changed = std::make_shared<pb::Node>(*original);
+  *changed->mutable_attributes() = *change.attributes;
+  return InodePtr(changed);
+}
+
+Rights AccessChecker::derive_file_rights(const Inode& file, Rights directory_rights) const {
+  if (PrincipalId{file.attributes().owner()} == identity_.user) {
+    return (directory_rights & auth::kInsertRight) != 0
+               ? directory_rights | get_owner_rights(identity_)
+               : directory_rights;
+  }
+  const bool is_private =
+      auth::is_private_file(file.attributes()) &&
+      !((directory_rights & auth::kAdministerRight) != 0 && volume::is_submission(file));
+  if (is_private) return directory_rights & ~kDataRights;
+  // As in OpenAFS, others cannot read what the owner bits deny to the owner.
+  return (file.attributes().mode() & (S_IRUSR | S_IXUSR)) == 0
+             ? directory_rights & ~auth::kReadRight
+             : directory_rights;
+}
+
+bool AccessChecker::is_owner(const pb::Attributes& attributes) {
+  return identity_.matches_principal(PrincipalId{attributes.owner()}) ||
+         (InodeId{attributes.inode()} == kRootInode && is_volume_owner());
+}
+
+bool AccessChecker::is_volume_owner() {
+  return identity_.matches_principal(source_.get_volume_owner());
+}
 
 }  // namespace cellfs::fileserver

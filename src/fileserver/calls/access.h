@@ -1,4 +1,4 @@
-// The access rules of docs/access.md.
+// The access rules of docs/user/access.md.
 #pragma once
 
 #include "volume/acl_path.h"
@@ -11,7 +11,9 @@ class InodeSource {
   virtual ~InodeSource() = default;
   virtual Result<volume::InodePtr> get_inode(InodeId inode) = 0;
   virtual Result<volume::AclPath> get_acl_path(InodeId directory) = 0;
+  virtual Result<std::string> get_record(volume::RecordTable table, uint64_t id) = 0;
   virtual PrincipalId get_volume_owner() = 0;
+  virtual SnapshotId get_snapshot() { return volume::kLiveView; }
 };
 
 // Evaluates one caller's rights during one call. Errors of the source are passed on.
@@ -19,7 +21,9 @@ class AccessChecker {
  public:
   // If `source` is a snapshot, `live` checks the same caller in the live volume.
   AccessChecker(const auth::Identity& identity, InodeSource& source, AccessChecker* live = nullptr)
-      : identity_(identity), source_(source), live_(live) {}
+      : identity_(identity), source_(source), live_(live), reads_snapshot_(live != nullptr) {
+    if (live != nullptr) live->reads_snapshot_ = true;
+  }
 
   Result<auth::Rights> get_rights(const volume::Inode& inode);
   // Returns the caller's rights, or kAccessDenied unless they include one of `alternatives`.
@@ -34,18 +38,24 @@ class AccessChecker {
   Result<> require_transfer(const volume::Inode& inode, const volume::Inode& directory);
   // Whether everyone who can look up in `directory` can certainly also do so in `other`.
   Result<bool> is_lookup_subset(InodeId directory, InodeId other);
+  // Whether the caller is the inode's owner, or in the group that is. The volume's owner also owns
+  // its root.
+  bool is_owner(const pb::Attributes& attributes);
 
  private:
-  auth::Rights evaluate_directory(const auth::AclEntries& acl);
+  auth::Rights evaluate_directory(const volume::DirectoryAccess& directory);
   Result<auth::Rights> get_directory_rights(InodeId directory);
   Result<auth::Rights> get_own_view_rights(const volume::Inode& inode);
   Result<auth::Rights> get_live_rights(const volume::Inode& inode);
-  auth::Rights derive_file_rights(const pb::Attributes& file, auth::Rights directory_rights) const;
+  Result<auth::Rights> get_deleted_inode_rights(InodeId inode);
+  Result<volume::InodePtr> find_deleted_inode(InodeId inode);
+  auth::Rights derive_file_rights(const volume::Inode& file, auth::Rights directory_rights) const;
   bool is_volume_owner();
 
   const auth::Identity& identity_;
   InodeSource& source_;
   AccessChecker* live_;
+  bool reads_snapshot_;
   // The last result of get_directory_rights, which serves all entries of a listing.
   InodeId memoized_directory_{};
   auth::Rights memoized_rights_ = 0;

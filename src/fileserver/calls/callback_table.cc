@@ -8,35 +8,8 @@
 namespace cellfs::fileserver {
 namespace {
 
-// Change frequency is a leaky bucket, measured in time: each change adds kChangeWeight.
-constexpr Duration kChangeWeight = 250ms;
-constexpr Duration kVolatileLevel = (CallbackTable::kVolatileChangeCount - 1) * kChangeWeight;
-constexpr Duration kMaxLevel = 2 * kVolatileLevel;
-
-// A mount with open files renews its lease, so one whose lease has lapsed is idle or unreachable.
-bool may_have_open_files(const Session& session, TimePoint now) {
-  return session.tracks_names() &&
-         session.has_valid_lease(now - CallbackTable::kMaxAbsenceDuration);
-}
-
-// Mounts that may have a file open without its callback.
-class UnnotifiedMounts {
- public:
-  void add_session(const Session& session, TimePoint now) {
-    if (!session.tracks_names()) return;
-    const SessionId id = session.get_key().session;
-    sole_session_ = now >= expiry_ || sole_session_ == id ? std::optional(id) : std::nullopt;
-    expiry_ = now + CallbackTable::kMaxAbsenceDuration;
-  }
-
-  bool has_other_than(const Session* session, TimePoint now) const {
-    return now < expiry_ && (session == nullptr || sole_session_ != session->get_key().session);
-  }
-
- private:
-  TimePoint expiry_;
-  std::optional<SessionId> sole_session_;
-};
+// Callbacks that a client waits for may exceed the table's size by this fraction.
+constexpr size_t kReserveDivisor = 8;
 
 struct ObjectKeyHash {
   size_t operator()(ObjectKey key) const {
@@ -77,34 +50,11 @@ struct CallbackTable::Holder {
 
 struct CallbackTable::Entry {
   boost::container::small_vector<Holder, 1> holders;  // Sorted by session.
-  TimePoint drain_time;                               // When the leaky bucket is empty.
-  SessionId last_writer{};
-  uint8_t last_writer_change_count = 0;
+  ChangeHistory history;
   bool is_withdrawn = false;
-  uint16_t deletion_count = 0;
-  UnnotifiedMounts unnotified_mounts;
 
-  bool is_volatile(TimePoint now) const { return drain_time > now + kVolatileLevel; }
   bool is_unused(TimePoint now) const {
-    return holders.empty() && drain_time <= now && !is_withdrawn && deletion_count == 0 &&
-           !unnotified_mounts.has_other_than(nullptr, now);
-  }
-
-  // A session's own changes do not break its callback, so a sole writer may always have one.
-  bool accepts_callback(const Grant& grant, bool is_contended, TimePoint now) const {
-    const bool is_sole_writer = grant.session->get_key().session == last_writer &&
-                                last_writer_change_count == kVolatileChangeCount;
-    const bool is_unstable = is_contended || (is_volatile(now) && !is_sole_writer);
-    return !is_withdrawn && (!is_unstable || grant.includes_volatile_objects);
-  }
-
-  void record_change(const Session* writer, bool broke_callback, TimePoint now) {
-    const SessionId writer_id = writer != nullptr ? writer->get_key().session : SessionId{};
-    if (std::exchange(last_writer, writer_id) != writer_id) last_writer_change_count = 0;
-    if (last_writer_change_count < kVolatileChangeCount) ++last_writer_change_count;
-    if (broke_callback || is_volatile(now)) {
-      drain_time = std::min(std::max(drain_time, now) + kChangeWeight, now + kMaxLevel);
-    }
+    return holders.empty() && history.is_empty(now) && !is_withdrawn;
   }
 };
 
@@ -116,8 +66,9 @@ struct alignas(64) CallbackTable::Shard {
 
 CallbackTable::CallbackTable(const CallbackTableOptions& options)
     : shard_share_(std::max<size_t>(options.max_callback_count / options.shard_count, 1)),
-      recovery_end_(options.recovery_end),
-      shards_(options.shard_count) {}
+      shards_(options.shard_count) {
+  recovery_hold_.add_lease({.expiry = options.recovery_end});
+}
 
 CallbackTable::~CallbackTable() = default;
 
@@ -134,28 +85,26 @@ CallbackTable::Grant CallbackTable::begin_call(std::shared_ptr<Session> session,
 }
 
 bool CallbackTable::add_callback(const Grant& grant, ObjectKey key, bool may_read, TimePoint now,
-                                 bool is_contended) {
+                                 Duration time_since_change) {
+  if (!grant.allows_callbacks) return false;
   const std::shared_ptr<Session>& session = grant.session;
-  if (!grant.allows_callbacks) {
-    if (session) record_refusal(*session, key.volume, now);
-    return false;
-  }
   Shard& shard = get_shard(key);
-  std::unique_lock lock(shard.mutex);
+  const std::scoped_lock lock(shard.mutex);
   Entry& entry = shard.entries[key];
-  if (!entry.accepts_callback(grant, is_contended, now)) {
-    entry.unnotified_mounts.add_session(*session, now);
+  auto holder = std::ranges::lower_bound(entry.holders, session, {}, &Holder::session);
+  const bool is_new_holder = holder == entry.holders.end() || holder->session != session;
+  size_t capacity = shard_share_ * shards_.size();
+  if (grant.request.is_required || key.inode == kWholeVolume)
+    capacity += capacity / kReserveDivisor;
+  const bool has_capacity = !is_new_holder || holder_count_ < capacity;
+  if (entry.is_withdrawn || !has_capacity ||
+      !should_grant_callback(session->get_key().session, grant.request, entry.history,
+                             time_since_change, now)) {
+    if (entry.is_unused(now)) shard.entries.erase(key);
     return false;
   }
 
-  auto holder = std::ranges::lower_bound(entry.holders, session, {}, &Holder::session);
-  if (holder == entry.holders.end() || holder->session != session) {
-    if (holder_count_ >= shard_share_ * shards_.size()) {
-      if (entry.is_unused(now)) shard.entries.erase(key);
-      lock.unlock();
-      record_refusal(*session, key.volume, now);
-      return false;
-    }
+  if (is_new_holder) {
     holder = entry.holders.insert(holder, Holder{.session = session});
     ++shard.holder_count;
     ++holder_count_;
@@ -164,7 +113,7 @@ bool CallbackTable::add_callback(const Grant& grant, ObjectKey key, bool may_rea
   holder->may_read = may_read;
   holder->grant_sequence = std::max(holder->grant_sequence, grant.lease.invalidation_sequence());
   holder->tracking_end = TimePoint::max();
-  return key.inode != kWholeVolume || session->add_volume_callback(key.volume);
+  return key.inode != kWholeVolume || session->add_volume_callback(key.volume, now);
 }
 
 CallbackTable::BreakResult CallbackTable::break_callbacks(ObjectKey key,
@@ -172,7 +121,7 @@ CallbackTable::BreakResult CallbackTable::break_callbacks(ObjectKey key,
                                                           const Session* writer,
                                                           const std::shared_ptr<Barrier>& barrier,
                                                           TimePoint now) {
-  BreakResult result{.is_outstanding = await_recovery(barrier, now)};
+  BreakResult result{.is_outstanding = await_recovery(key, barrier, now)};
   Shard& shard = get_shard(key);
   const std::scoped_lock lock(shard.mutex);
   const auto iterator = shard.entries.find(key);
@@ -185,16 +134,12 @@ CallbackTable::BreakResult CallbackTable::break_callbacks(ObjectKey key,
     if (!holder.has_callback || holder.session.get() == writer || holder.session->is_ended())
       continue;
     holder.invalidate(make_invalidation(key, details), now, notifies);
-    const bool learns_of_orphan = details.is_orphan() && holder.session->has_valid_lease(now);
-    if (key.inode != kWholeVolume && !learns_of_orphan &&
-        may_have_open_files(*holder.session, now)) {
-      entry.unnotified_mounts.add_session(*holder.session, now);
-    }
     ++result.invalidation_count;
   }
   if (result.invalidation_count > 0) invalidation_count_ += result.invalidation_count;
   if (key.inode != kWholeVolume && key.inode != kCurrentRelease) {
-    entry.record_change(writer, result.invalidation_count > 0, now);
+    entry.history.record_change(writer != nullptr ? writer->get_key().session : SessionId{},
+                                result.invalidation_count > 0, now);
   }
   result.is_outstanding |= await_holders(shard, entry, barrier, now);
   if (entry.is_unused(now)) shard.entries.erase(iterator);
@@ -203,7 +148,7 @@ CallbackTable::BreakResult CallbackTable::break_callbacks(ObjectKey key,
 
 bool CallbackTable::await_invalidations(ObjectKey key, const std::shared_ptr<Barrier>& barrier,
                                         TimePoint now) {
-  const bool is_recovering = await_recovery(barrier, now);
+  const bool is_recovering = await_recovery(key, barrier, now);
   Shard& shard = get_shard(key);
   const std::scoped_lock lock(shard.mutex);
   const auto entry = shard.entries.find(key);
@@ -216,58 +161,6 @@ void CallbackTable::set_withdrawn(VolumeId volume, bool is_withdrawn) {
   Shard& shard = get_shard(key);
   const std::scoped_lock lock(shard.mutex);
   shard.entries[key].is_withdrawn = is_withdrawn;
-}
-
-bool CallbackTable::begin_deletion(ObjectKey file, const Session* writer, TimePoint now) {
-  Shard& shard = get_shard(file);
-  std::unique_lock lock(shard.mutex);
-  Entry& entry = shard.entries[file];
-  for (Holder& holder : entry.holders) {
-    if (holder.session.get() == writer || !holder.session->tracks_names()) continue;
-    if (may_have_open_files(*holder.session, now)) return false;
-    // The mount could renew its lease before the commit, and open the file from its cache.
-    if (holder.has_callback) holder.invalidate(make_invalidation(file, {}), now);
-  }
-  ++entry.deletion_count;
-  lock.unlock();
-  if (!has_unnotified_mount(file, writer, now)) return true;
-  end_deletion(file, now);
-  return false;
-}
-
-void CallbackTable::end_deletion(ObjectKey file, TimePoint now) {
-  Shard& shard = get_shard(file);
-  const std::scoped_lock lock(shard.mutex);
-  Entry& entry = shard.entries.at(file);
-  --entry.deletion_count;
-  if (entry.is_unused(now)) shard.entries.erase(file);
-}
-
-bool CallbackTable::is_being_deleted(ObjectKey file) {
-  Shard& shard = get_shard(file);
-  const std::scoped_lock lock(shard.mutex);
-  const auto entry = shard.entries.find(file);
-  return entry != shard.entries.end() && entry->second.deletion_count > 0;
-}
-
-bool CallbackTable::has_unnotified_mount(ObjectKey file, const Session* writer, TimePoint now) {
-  return std::ranges::any_of(std::array{file, ObjectKey{file.volume, kWholeVolume}},
-                             [&](ObjectKey key) {
-                               Shard& shard = get_shard(key);
-                               const std::scoped_lock lock(shard.mutex);
-                               const auto entry = shard.entries.find(key);
-                               return entry != shard.entries.end() &&
-                                      entry->second.unnotified_mounts.has_other_than(writer, now);
-                             });
-}
-
-// Records it for the whole volume, because a refusal must not grow the table by an entry.
-void CallbackTable::record_refusal(const Session& session, VolumeId volume, TimePoint now) {
-  if (!session.tracks_names()) return;
-  const ObjectKey key{volume, kWholeVolume};
-  Shard& shard = get_shard(key);
-  const std::scoped_lock lock(shard.mutex);
-  shard.entries[key].unnotified_mounts.add_session(session, now);
 }
 
 void CallbackTable::advance_time(TimePoint now) {
@@ -320,23 +213,19 @@ bool CallbackTable::await_holders(Shard& shard, Entry& entry,
   return is_any_outstanding;
 }
 
-bool CallbackTable::await_recovery(const std::shared_ptr<Barrier>& barrier, TimePoint now) {
-  if (now >= recovery_end_) return false;
-  const std::scoped_lock lock(waiting_mutex_);
-  if (barrier) {
-    barrier->mark_expired();
-    recovery_barriers_.push_back(barrier);
-  }
-  return true;
+// The readers of a release are not recorded, so no check-in accounts for them.
+bool CallbackTable::await_recovery(ObjectKey key, const std::shared_ptr<Barrier>& barrier,
+                                   TimePoint now) {
+  return key.inode == kCurrentRelease ? recovery_hold_.hold_until_expiry(barrier, now)
+                                      : recovery_hold_.hold_for_volume(key.volume, barrier, now);
 }
 
 void CallbackTable::expire_barriers(TimePoint now) {
-  std::vector<std::shared_ptr<Barrier>> released;  // Destroyed after the lock.
+  recovery_hold_.expire_leases(now);
   std::set<std::shared_ptr<Session>> sessions;
   {
     const std::scoped_lock lock(waiting_mutex_);
     sessions.swap(awaited_sessions_);
-    if (now >= recovery_end_) released.swap(recovery_barriers_);
   }
   std::erase_if(sessions, [&](const auto& session) { return !session->expire_barriers(now); });
   const std::scoped_lock lock(waiting_mutex_);

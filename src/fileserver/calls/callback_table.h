@@ -11,6 +11,8 @@
 #include <set>
 #include <vector>
 
+#include "fileserver/calls/callback_policy.h"
+#include "fileserver/calls/recovery_hold.h"
 #include "fileserver/calls/session.h"
 
 namespace cellfs::fileserver {
@@ -29,19 +31,14 @@ struct ObjectKey {
 struct CallbackTableOptions {
   size_t max_callback_count = size_t{1} << 21;
   size_t shard_count = 1024;
-  // Until then, clients may hold leases of an earlier process, so no barrier is released.
+  // Until then, unknown clients may hold leases of an earlier process, so no barrier is released.
   TimePoint recovery_end;
 };
 
 class CallbackTable {
  public:
-  // An object gets no new callbacks after this many changes in quick succession that each broke
-  // one.
-  static constexpr int kVolatileChangeCount = 5;
   // For this long after a directory's first change, a session that tracks names keeps its callback.
   static constexpr Duration kNameTrackingDuration = 2s;
-  // A mount that is unreachable for at most this long keeps its open files.
-  static constexpr Duration kMaxAbsenceDuration = 20s;
   // More readers of a release would all call at once if notified. They learn of a new release from
   // their next call or renewal instead, so within one lease.
   static constexpr size_t kMaxNotifiedReaderCount = 256;
@@ -51,9 +48,7 @@ class CallbackTable {
     std::shared_ptr<Session> session;
     pb::LeaseState lease;
     bool allows_callbacks = false;
-    bool includes_volatile_objects = false;
-    // The user is heavy, so its confirmations could delay the volume's other writers.
-    bool delays_other_writers = false;
+    CallbackRequest request = {};
   };
 
   struct BreakResult {
@@ -69,10 +64,10 @@ class CallbackTable {
   Grant begin_call(
       std::shared_ptr<Session> session, VolumeId volume, TimePoint now,
       const std::function<bool()>& is_authorized = [] { return true; });
-  // Returns false if the table is full, or the object changes often or `is_contended`. Only a
-  // holder that `may_read` is told names in the invalidation.
+  // Returns false if the table is full or should_grant_callback refuses. Only a holder that
+  // `may_read` is told names in the invalidation.
   bool add_callback(const Grant& grant, ObjectKey key, bool may_read, TimePoint now,
-                    bool is_contended = false);
+                    Duration time_since_change = Duration::max());
 
   // Sends `details`, completed with `key`, to every holder but `writer`. `barrier` is held until no
   // invalidation of `key` is outstanding, earlier ones included. Both may be null.
@@ -84,14 +79,7 @@ class CallbackTable {
   // While a volume is withdrawn, begin_call allows no callbacks once kWholeVolume has been broken.
   void set_withdrawn(VolumeId volume, bool is_withdrawn);
 
-  // Opening a file is no call, so any mount that has seen the file may have it open. Returns false
-  // if that is true of a mount other than `writer`. Otherwise is_being_deleted holds until
-  // end_deletion, and a mount that checks it after add_callback cannot open the file unnoticed.
-  bool begin_deletion(ObjectKey file, const Session* writer, TimePoint now);
-  void end_deletion(ObjectKey file, TimePoint now);
-  bool is_being_deleted(ObjectKey file);
-  // Whether a mount other than `writer` recently lost, or was refused, the file's callback.
-  bool has_unnotified_mount(ObjectKey file, const Session* writer, TimePoint now);
+  RecoveryHold& get_recovery_hold() { return recovery_hold_; }
 
   // Releases barriers whose leases have run out, and makes room in the table. Call it often, from
   // one thread.
@@ -108,17 +96,16 @@ class CallbackTable {
   struct Shard;
 
   Shard& get_shard(ObjectKey key);
-  void record_refusal(const Session& session, VolumeId volume, TimePoint now);
   bool await_holders(Shard& shard, Entry& entry, const std::shared_ptr<Barrier>& barrier,
                      TimePoint now);
-  bool await_recovery(const std::shared_ptr<Barrier>& barrier, TimePoint now);
+  bool await_recovery(ObjectKey key, const std::shared_ptr<Barrier>& barrier, TimePoint now);
   void expire_barriers(TimePoint now);
   void remove_unused_entries(Shard& shard, TimePoint now);
   void evict_callbacks(Shard& shard, TimePoint now);
 
   // A shard may exceed its share while the table has room: one object's holders are in one shard.
   const size_t shard_share_;
-  const TimePoint recovery_end_;
+  RecoveryHold recovery_hold_;
   std::vector<Shard> shards_;
   size_t next_swept_index_ = 0;
   alignas(64) std::atomic<size_t> holder_count_ = 0;
@@ -127,7 +114,6 @@ class CallbackTable {
 
   std::mutex waiting_mutex_;  // Follows a shard's lock.
   std::set<std::shared_ptr<Session>> awaited_sessions_;
-  std::vector<std::shared_ptr<Barrier>> recovery_barriers_;
 };
 
 }  // namespace cellfs::fileserver

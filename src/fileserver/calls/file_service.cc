@@ -1,5 +1,7 @@
 #include "fileserver/calls/file_service.h"
 
+#include "base/mapped_value.h"
+#include "base/metrics.h"
 #include "base/periodic_thread.h"
 #include "fileserver/calls/handlers.h"
 
@@ -10,13 +12,23 @@ constexpr Duration kLeaseCheckInterval = 50ms;
 constexpr Duration kHoldCheckInterval = 250ms;
 constexpr Duration kRecallCheckInterval = 10ms;
 
+void break_callbacks(ServiceState& state, ObjectKey key, FileService::Callback on_done) {
+  std::shared_ptr<Barrier> barrier;
+  if (on_done) {
+    barrier =
+        std::make_shared<Barrier>([on_done = std::move(on_done)](bool) mutable { on_done(); });
+  }
+  state.callbacks.break_callbacks(key, {}, nullptr, barrier, Clock::now());
+}
+
 }  // namespace
 
 Result<std::unique_ptr<FileService>> FileService::create(const FileServiceOptions& options,
                                                          VolumeTable& volumes) {
   TRY_ASSIGN(auto horizon, LeaseHorizon::open(options.runtime_directory / "lease_horizon"));
-  return std::unique_ptr<FileService>(
-      new FileService(std::make_unique<ServiceState>(options, volumes, std::move(horizon))));
+  TRY_ASSIGN(auto records, map_value<LeaseRecordFile>(options.runtime_directory / "leases-v1"));
+  return std::unique_ptr<FileService>(new FileService(
+      std::make_unique<ServiceState>(options, volumes, std::move(horizon), std::move(records))));
 }
 
 FileService::FileService(std::unique_ptr<ServiceState> service_state)
@@ -31,6 +43,9 @@ FileService::FileService(std::unique_ptr<ServiceState> service_state)
       start_periodic_thread("holds", kHoldCheckInterval, [&state](const std::stop_token&) {
         state.holds.remove_expired_holds(Clock::now());
         state.file_waiters.resume_all_waiters();
+        for (const auto& [session, query] : state.open_files.advance_time(Clock::now())) {
+          session->send_query(query);
+        }
       }));
   // This one waits for disks.
   state.timer_threads.push_back(
@@ -52,22 +67,14 @@ void FileService::collect_status(pb::ServerStatus& status) const {
   add_metric(status, "cellfs_file_invalidations_total", state_->callbacks.get_invalidation_count());
   add_metric(status, "cellfs_file_callback_evictions_total",
              state_->callbacks.get_eviction_count());
-  for (const ServiceState::QueueSlot& slot : state_->queue_slots) {
-    if (!slot.is_ready) continue;
-    slot.queues->disk_reads.collect_status(status);
-    slot.queues->bulk_reads.collect_status(status);
-    slot.queues->commits.collect_status(status);
-  }
 }
 
 void FileService::break_volume_callbacks(VolumeId volume, Callback on_done) {
-  const auto barrier =
-      std::make_shared<Barrier>([on_done = std::move(on_done)](bool) mutable { on_done(); });
-  state_->callbacks.break_callbacks({volume, kWholeVolume}, {}, nullptr, barrier, Clock::now());
+  break_callbacks(*state_, {volume, kWholeVolume}, std::move(on_done));
 }
 
-void FileService::break_release_callbacks(VolumeId volume) {
-  state_->callbacks.break_callbacks({volume, kCurrentRelease}, {}, nullptr, nullptr, Clock::now());
+void FileService::break_release_callbacks(VolumeId volume, Callback on_done) {
+  break_callbacks(*state_, {volume, kCurrentRelease}, std::move(on_done));
 }
 
 void FileService::withdraw_callbacks(VolumeId volume, Callback on_done) {
@@ -77,6 +84,7 @@ void FileService::withdraw_callbacks(VolumeId volume, Callback on_done) {
 
 void FileService::resume_callbacks(VolumeId volume) {
   state_->holds.forget_volume(volume);
+  state_->open_files.forget_volume(volume);
   start_grace_period(volume);
   state_->orphans.forget_volume(volume);
   state_->callbacks.set_withdrawn(volume, false);
@@ -88,6 +96,7 @@ void FileService::recall_callbacks() {
     std::this_thread::sleep_for(kRecallCheckInterval);
   }
   state_->are_callbacks_recalled = true;
+  state_->sessions.finish_recall();
   state_->horizon.retract();
 }
 
@@ -95,8 +104,16 @@ TimePoint FileService::get_inherited_lease_end() const {
   return state_->start_time + state_->lease_duration;
 }
 
+void FileService::inherit_leases(VolumeId volume, TimePoint service_end) {
+  state_->horizon.inherit(service_end + state_->lease_duration);
+  state_->callbacks.get_recovery_hold().add_lease(
+      {.volumes = std::vector{volume}, .expiry = service_end + state_->lease_duration});
+}
+
+void FileService::set_renewal_deadline(TimePoint deadline) { state_->renewal_deadline = deadline; }
+
 void FileService::start_grace_period(VolumeId volume) {
-  state_->holds.start_grace_period(volume, Clock::now());
+  state_->open_files.start_grace_period(volume, Clock::now());
 }
 
 std::vector<uint64_t> FileService::list_releases_in_use(VolumeId volume) const {

@@ -8,7 +8,7 @@
 #include "base/clock.h"
 #include "base/file.h"
 #include "base/ids.h"
-#include "rpc/server.h"
+#include "rpc/server/server.h"
 
 namespace cellfs::fileserver {
 
@@ -16,10 +16,10 @@ class VolumeTable;
 struct ServiceState;
 
 struct FileServiceOptions {
-  // Holds the time until which this process's leases last, for its successor.
+  // Holds the record of this process's leases, for its successor.
   Path runtime_directory;
-  // False if no earlier process can have served this server's volumes: every store is new or empty.
-  bool has_existing_volumes = true;
+  // False if no process can have served this server's volumes since the machine booted.
+  bool may_inherit_leases = true;
   Duration lease_duration = 5s;
   size_t max_callback_count = size_t{1} << 21;
 };
@@ -41,8 +41,8 @@ class FileService {
   // Call after a restore, repair or removal has changed a read-write volume. `on_done` runs within
   // one lease, when no client uses what it cached before.
   void break_volume_callbacks(VolumeId volume, Callback on_done);
-  // Call after a copy has switched to a new release.
-  void break_release_callbacks(VolumeId volume);
+  // Call after a copy has switched to a new release or name.
+  void break_release_callbacks(VolumeId volume, Callback on_done = {});
 
   // Breaks the volume's callbacks and grants no more. A handoff must wait for `on_done`.
   void withdraw_callbacks(VolumeId volume, Callback on_done);
@@ -54,7 +54,12 @@ class FileService {
   void recall_callbacks();
   // When every lease of an earlier process has ended, even one of which no record remains.
   TimePoint get_inherited_lease_end() const;
-  // For a volume that an earlier process served. See HoldTable::start_grace_period.
+  // Another server renewed leases on `volume` until `service_end`. Acknowledgements wait for them.
+  void inherit_leases(VolumeId volume, TimePoint service_end);
+  // No lease is renewed from `deadline` on. Before it moves a deadline that has passed, the caller
+  // withdraws the callbacks of the volumes that another server may have taken over.
+  void set_renewal_deadline(TimePoint deadline);
+  // For a volume that an earlier process served. See OpenFileTable.
   void start_grace_period(VolumeId volume);
 
   // The releases that clients have renewed in the last 20 s, ascending. Clients renew every 5 s, so

@@ -1,5 +1,6 @@
 #include "fileserver/calls/hard_links.h"
 
+#include "base/repeated_field.h"
 #include "fileserver/calls/access.h"
 #include "proto/file_records.pb.h"
 
@@ -7,6 +8,7 @@ namespace cellfs::fileserver {
 namespace {
 
 constexpr std::string_view kAttributeName = "cellfs.links";
+constexpr int kMaxSharingDirectoryCount = 32;  // Bounds the cost of an access check.
 
 Result<pb::LinkDirectories> read_link_directories(const volume::Inode& inode) {
   pb::LinkDirectories directories;
@@ -21,17 +23,32 @@ Result<pb::LinkDirectories> read_link_directories(const volume::Inode& inode) {
 
 }  // namespace
 
+Result<std::vector<InodeId>> list_sharing_directories(const volume::Inode& file) {
+  TRY_ASSIGN(const pb::LinkDirectories directories, read_link_directories(file));
+  std::vector<InodeId> ids;
+  for (const uint64_t directory : directories.sharing_directories())
+    ids.push_back(InodeId{directory});
+  return ids;
+}
+
 Result<> record_link_change(volume::Transaction& transaction, InodeId file,
                             std::optional<InodeId> old_directory,
-                            std::optional<InodeId> new_directory) {
+                            std::optional<InodeId> new_directory, PrincipalId caller) {
   const Result<volume::InodePtr> result = transaction.get_inode(file);
   if (!result && result.error().code == ErrorCode::kStale) return {};
   TRY_ASSIGN(const volume::InodePtr inode, result);
   TRY_ASSIGN(pb::LinkDirectories directories, read_link_directories(*inode));
   auto& link_counts = *directories.mutable_link_counts();
+  auto& sharing = *directories.mutable_sharing_directories();
   const bool has_attribute = !link_counts.empty();
   if (new_directory && new_directory != get_parent(*inode)) {
-    ++link_counts[std::to_underlying(*new_directory)];
+    const uint64_t directory = std::to_underlying(*new_directory);
+    ++link_counts[directory];
+    if (PrincipalId{inode->attributes().owner()} == caller && caller != auth::kAnonymousUser &&
+        !find_element(sharing, directory)) {
+      if (sharing.size() >= kMaxSharingDirectoryCount) sharing.erase(sharing.begin());
+      sharing.Add(directory);
+    }
   }
   if (link_counts.empty()) return {};
 
@@ -49,6 +66,7 @@ Result<> record_link_change(volume::Transaction& transaction, InodeId file,
     TRY(transaction.set_parent(file, InodeId{oldest_directory}));
     link_counts.erase(oldest_directory);
   }
+  erase_elements(sharing, [&](uint64_t directory) { return !link_counts.contains(directory); });
   if (!link_counts.empty()) {
     return transaction.set_extended_attribute(file, kAttributeName,
                                               directories.SerializeAsString());

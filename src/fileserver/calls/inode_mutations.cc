@@ -5,13 +5,28 @@
 #include "fileserver/calls/hard_links.h"
 #include "fileserver/calls/lock_record.h"
 #include "fileserver/calls/mutations.h"
+#include "fileserver/calls/ownership.h"
 
 namespace cellfs::fileserver {
 namespace {
 
+constexpr int kMaxReleasedLockCount = 256;
+
 Result<pb::LockRecord> load_locks(MutationContext& context, InodeId file) {
   return parse_lock_record(
       context.transaction.get_record(volume::RecordTable::kLocks, std::to_underlying(file)));
+}
+
+// Returns the caller's token.
+Result<uint64_t> store_locks(MutationContext& context, InodeId file, const pb::LockRecord& record) {
+  TRY(context.transaction.set_record(volume::RecordTable::kLocks, std::to_underlying(file),
+                                     record.SerializeAsString()));
+  const ObjectKey key = context.make_key(file);
+  const uint64_t lock_token = get_lock_token(record, context.session_key);
+  lock_token != 0 ? context.holds.hold_locks(key, context.session_key, Clock::now())
+                  : context.holds.release_locks(key, context.session_key);
+  context.effects.relocked_files.push_back(file);
+  return lock_token;
 }
 
 Result<> check_lock_token(MutationContext& context, InodeId file) {
@@ -34,6 +49,7 @@ Result<pb::Attributes> authorize_change(MutationContext& context, uint64_t inode
       alternatives |= auth::kInsertRight;
   }
   TRY(context.access.require_rights(*inode, alternatives));
+  TRY(check_anonymous_change(context, *inode));
   TRY(check_lock_token(context, id));
   return inode->attributes();
 }
@@ -68,8 +84,16 @@ Result<> change_attributes(MutationContext& context, const pb::Attributes& curre
                            const pb::AttributeChanges& changes) {
   if (changes.has_owner() && changes.owner() != current.owner() &&
       !context.identity.has_role(pb::ROLE_ADMINISTRATOR)) {
-    return make_error(ErrorCode::kNotPermitted,
-                      "only an administrator can change the owner of inode {}", current.inode());
+    return make_error(ErrorCode::kNotPermitted, "only an administrator can change an owner");
+  }
+  // Others would lock themselves out, along with those who administer the directory.
+  if (changes.has_mode() && current.type() == pb::FILE_TYPE_DIRECTORY &&
+      !context.identity.has_role(pb::ROLE_ADMINISTRATOR) && !context.access.is_owner(current)) {
+    pb::Attributes changed = current;
+    changed.set_mode(changes.mode());
+    if (auth::is_private_directory(changed) && !auth::is_private_directory(current)) {
+      return make_error(ErrorCode::kNotPermitted, "only its owner can make a directory private");
+    }
   }
   return context.transaction.set_attributes(InodeId{current.inode()}, changes);
 }
@@ -84,19 +108,40 @@ Result<uint64_t> change_lock(MutationContext& context, InodeId file, const pb::F
                  [&](const SessionKey& holder) {
                    return context.holds.is_lock_holder_alive(key, holder, now);
                  }));
-  TRY(context.transaction.set_record(volume::RecordTable::kLocks, std::to_underlying(file),
-                                     record.SerializeAsString()));
-  const uint64_t lock_token = get_lock_token(record, context.session_key);
-  lock_token != 0 ? context.holds.hold_locks(key, context.session_key, now)
-                  : context.holds.release_locks(key, context.session_key);
-  context.effects.relocked_file = file;
-  return lock_token;
+  return store_locks(context, file, record);
+}
+
+Result<> release_locks(MutationContext& context) {
+  const auto& releases = context.header.released_locks();
+  if (releases.size() > kMaxReleasedLockCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "released_locks has {} elements; the limit is {}", releases.size(),
+                      kMaxReleasedLockCount);
+  }
+  for (const pb::ReleasedLocks& release : releases) {
+    const InodeId file{release.inode()};
+    TRY_ASSIGN(pb::LockRecord record, load_locks(context, file));
+    const uint64_t lock_token = get_lock_token(record, context.session_key);
+    if (lock_token == 0 || lock_token != release.lock_token()) continue;
+    remove_locks(record, context.session_key);
+    TRY(store_locks(context, file, record));
+  }
+  return {};
 }
 
 Result<> execute_call(MutationContext& context, const pb::WriteFile::Request& request,
                       pb::WriteFile::Reply& reply) {
   TRY_ASSIGN(const pb::Attributes previous, authorize_change(context, request.inode()));
   reply.set_offset(request.is_append() ? previous.size() : request.offset());
+  if (request.forbids_overwrite()) {
+    TRY_ASSIGN(const bool has_data,
+               context.transaction.has_data(InodeId{request.inode()}, reply.offset(),
+                                            request.data().size()));
+    if (has_data)
+      return make_error(ErrorCode::kConflict,
+                        "another client has written at offset {}, and this write may be an append",
+                        reply.offset());
+  }
   TRY(context.transaction.write_file(InodeId{request.inode()}, reply.offset(), request.data()));
   if (request.has_attributes()) TRY(change_attributes(context, previous, request.attributes()));
   return context.report_change(previous, *reply.mutable_status());
@@ -137,7 +182,9 @@ Result<> execute_call(MutationContext& context, const pb::SetExtendedAttribute::
                       pb::SetExtendedAttribute::Reply& reply) {
   const InodeId id{request.inode()};
   TRY_ASSIGN(const pb::Attributes previous, authorize_change(context, request.inode()));
-  if (request.name().starts_with(volume::kReservedAttributePrefix)) {
+  const bool is_restore = request.name() == volume::kSubmissionAttribute &&
+                          context.identity.has_role(pb::ROLE_ADMINISTRATOR);
+  if (request.name().starts_with(volume::kReservedAttributePrefix) && !is_restore) {
     return make_error(ErrorCode::kNotPermitted, "attribute '{}' is reserved", request.name());
   }
   TRY_ASSIGN(const volume::InodePtr inode, context.transaction.get_inode(id));
@@ -157,6 +204,7 @@ Result<> execute_call(MutationContext& context, const pb::SetExtendedAttribute::
 
 Result<> execute_call(MutationContext& context, const pb::SetLock::Request& request,
                       pb::SetLock::Reply& reply) {
+  if (request.inode() == 0 && context.header.released_locks_size() > 0) return {};
   const InodeId id{request.inode()};
   // An unlock needs no right, because the caller may have lost it.
   if (request.lock().mode() != pb::LOCK_MODE_UNLOCKED) {

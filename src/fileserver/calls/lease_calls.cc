@@ -8,12 +8,19 @@ constexpr int kMaxAwaitedInodeCount = 4096;
 
 void renew_lease(ServiceState& state, rpc::Call call, const pb::RenewLease::Request& request) {
   const TimePoint now = Clock::now();
+  const bool may_renew = now < state.renewal_deadline.load();
+  if (request.confirmed_sequence() == UINT64_MAX) {
+    const SessionKey key = get_session_key(call);
+    state.callbacks.get_recovery_hold().check_in({key.session, key.user, request.callback_epoch()});
+    return call.send_reply(pb::RenewLease::Reply());
+  }
   std::shared_ptr<Session> session;
   pb::RenewLease::Reply reply;
   do {  // The renewal itself ends a session whose invalidations overflowed.
     session = state.open_session(call);
     reply = session->renew_lease(request, now);
   } while (session->is_ended());
+  if (!may_renew) reply.mutable_lease()->clear_lease_ms();
   state.record_lease(*session, now);
   call.send_reply(reply);
 }
@@ -32,12 +39,9 @@ void await_acknowledgement(ServiceState& state, rpc::Call call,
   const VolumeId volume{request.view().volume_id()};
   call.set_volume(volume);
   call.mark_parked();
-  const PrincipalId user = call.get_identity().user;
-  const auto barrier = std::make_shared<Barrier>(
-      [call = std::move(call)](bool) mutable {
-        call.send_reply(pb::AwaitAcknowledgement::Reply());
-      },
-      user);
+  const auto barrier = std::make_shared<Barrier>([call = std::move(call)](bool) mutable {
+    call.send_reply(pb::AwaitAcknowledgement::Reply());
+  });
   const TimePoint now = Clock::now();
   for (const uint64_t inode : std::set(request.inodes().begin(), request.inodes().end())) {
     state.callbacks.await_invalidations({volume, InodeId{inode}}, barrier, now);

@@ -1,6 +1,5 @@
-// The time at which the last lease on a read-write volume expires, kept in a runtime file. After a
-// crash, the next process holds acknowledgements until then, and so not at all if no lease was
-// valid.
+// The time at which the last lease on a read-write volume that has no LeaseRecord expires, kept in
+// a runtime file. After a crash, the next process holds all acknowledgements until then.
 #pragma once
 
 #include <atomic>
@@ -18,11 +17,13 @@ class LeaseHorizon {
 
   // Returns when the leases of earlier processes have certainly expired. Call it once, before
   // extend.
-  TimePoint recover(bool has_existing_volumes, Duration lease_duration, TimePoint now);
+  TimePoint recover(bool may_inherit_leases, Duration lease_duration, TimePoint now);
   // Call it before the reply that grants the lease is sent.
   void extend(TimePoint lease_expiry);
+  // Like extend, for the leases of another server. retract does not undo it.
+  void inherit(TimePoint lease_expiry);
   // Undoes every extend. The leases of earlier processes still count.
-  void retract() { *horizon_ = recovery_end_; }
+  void retract();
 
  private:
   explicit LeaseHorizon(std::shared_ptr<std::atomic<TimePoint>> horizon)
@@ -30,6 +31,8 @@ class LeaseHorizon {
 
   std::shared_ptr<std::atomic<TimePoint>> horizon_;  // Zero in a new file.
   TimePoint recovery_end_;
+  std::unique_ptr<std::atomic<TimePoint>> inherited_end_ =
+      std::make_unique<std::atomic<TimePoint>>();
 };
 
 }  // namespace cellfs::fileserver

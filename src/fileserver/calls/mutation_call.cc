@@ -1,8 +1,17 @@
 // The path of a mutation: resolve the volume, take a commit permit, run the transaction, break
 // callbacks once it is durable, and reply when the invalidations are confirmed. No thread waits.
+#include <algorithm>
+#include <array>
+
+#include "base/bytes.h"
+#include "base/checksum.h"
 #include "base/prefetch.h"
+#include "base/request_retention.h"
+#include "base/saturation.h"
 #include "fileserver/calls/handlers.h"
 #include "fileserver/calls/mutations.h"
+#include "fileserver/calls/serial_client.h"
+#include "store/commit_polling.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -10,30 +19,9 @@ namespace {
 constexpr size_t kCommitUnitBytes = 16 * kKiB;
 constexpr Duration kCommitUnitCost = 20us;    // CPU time in the commit and compaction threads.
 constexpr Duration kInvalidationCost = 25us;  // A notification, and the call that confirms it.
-constexpr Duration kOrphanNoticeDuration = 2s;
-constexpr uint64_t kMaxSerialUnitCount = 8;
-constexpr Duration kMaxSerialGap = 4ms;
-constexpr Duration kSerialPollDuration = 5ms;
-
-// Recognizes a client that has this loop to itself and sends each mutation right after the last
-// reply, as tar and rm do. Wake-ups are a large part of its time, so the server polls for it.
-class SerialClientDetector {
- public:
-  void record_commit(SessionId session) {
-    session_ = session;
-    commit_time_ = Clock::now();
-  }
-
-  // Returns whether the mutation continues a series.
-  bool record_mutation(SessionId session) {
-    return std::exchange(session_, std::nullopt) == session &&
-           Clock::now() - commit_time_ < kMaxSerialGap;
-  }
-
- private:
-  std::optional<SessionId> session_;
-  TimePoint commit_time_;
-};
+// Beyond this size, data costs other threads little: the loop copies it, and nothing compacts it.
+constexpr size_t kMaxChargedRequestBytes = 64 * kKiB;
+constexpr int64_t kMaxSerialRequestBytes = 128 * kKiB;
 
 thread_local SerialClientDetector serial_client_detector;
 
@@ -46,6 +34,9 @@ class TransactionSource : public InodeSource {
   }
   Result<volume::AclPath> get_acl_path(InodeId directory) override {
     return transaction_.get_acl_path(directory);
+  }
+  Result<std::string> get_record(volume::RecordTable table, uint64_t id) override {
+    return transaction_.get_record(table, id);
   }
   PrincipalId get_volume_owner() override {
     return PrincipalId{transaction_.get_metadata().settings().owner()};
@@ -75,27 +66,32 @@ class MutationCall : public std::enable_shared_from_this<MutationCall> {
   VolumeId get_volume() const { return VolumeId{header_.view().volume_id()}; }
 
   void request_permit();
-  void submit_transaction(rpc::FairSemaphore::Permit permit);
+  void poll_for_serial_client();
+  void submit_transaction(store::DiskQueue::PermitPtr permit);
+  void release_permit(uint64_t logged_bytes);
   Result<std::string> run_transaction(volume::Transaction& transaction);
+  void add_quota_credit(volume::Transaction& transaction);
   void end_deletion();
   void handle_failure(const Error& error);
   void prefetch_completion() const;
   void finish_commit(const volume::Commit& commit);
   Result<> restore_result(const std::string& stored_result);
   void fill_reply_header(const volume::Commit& commit);
-  void hold_orphans(const SessionKey& session, Duration duration);
+  void add_orphans();
   void break_callbacks();
   void handle_acknowledgement(bool waited_for_expiry);
 
   ServiceState& state_;
   rpc::Call call_;
-  rpc::EventLoop& loop_;
+  EventLoop& loop_;
   pb::MutationHeader header_;
+  int64_t request_bytes_ = 0;
   uint64_t unit_count_ = 0;
-  bool has_complete_credit_ = true;  // See OrphanCollector::is_searched.
+  bool has_complete_credit_ = true;  // No orphan that may be closed counts against the quota.
   std::shared_ptr<Session> session_;
   CallbackTable::Grant grant_;
   ResolvedView view_;
+  store::DiskQueue::PermitPtr permit_;
   MutationEffects effects_;
   bool has_replied_ = false;
 };
@@ -103,13 +99,16 @@ class MutationCall : public std::enable_shared_from_this<MutationCall> {
 void MutationCall::start(pb::MutationHeader header, size_t request_bytes) {
   header_ = std::move(header);
   call_.set_volume(get_volume());
+  state_.volumes.get_load_meter().record_call({get_volume()},
+                                              LoadMeter::kMutationCost + request_bytes);
   if (header_.view().kind() != pb::VIEW_KIND_READ_WRITE) {
     return call_.send_error(
         make_error(ErrorCode::kReadOnly, "releases and snapshots are read-only").error());
   }
   session_ = header_.requests_callback() ? state_.open_session(call_) : state_.find_session(call_);
   if (session_) session_->update_options(header_.tracks_names(), header_.abandoned_sequence());
-  unit_count_ = 1 + request_bytes / kCommitUnitBytes;
+  request_bytes_ = request_bytes;
+  unit_count_ = 1 + std::min(request_bytes, kMaxChargedRequestBytes) / kCommitUnitBytes;
   request_permit();
 }
 
@@ -121,41 +120,54 @@ void MutationCall::request_permit() {
     ReaderSource source(*view_.copy, volume::ReadMode::kMemoryOnly, volume::kLiveView);
     const AccessChecker access(call_.get_identity(), source);
     grant_ = state_.begin_call(session_, header_.view(), access, Clock::now());
-    // A mount's kernel caches a new file without asking for its callback again.
-    grant_.delays_other_writers =
-        !header_.tracks_names() && state_.delays_other_writers(call_, get_volume());
+    grant_.request.delays_other_writers = state_.delays_other_writers(call_, get_volume());
+    if (header_.reports_open_files()) state_.track_open_files(session_, header_.view(), access);
   }
   state_.orphans.track_volume(get_volume());
-  if (serial_client_detector.record_mutation(get_session_key(call_).session) &&
-      unit_count_ <= kMaxSerialUnitCount) {
-    const TimePoint poll_end_time = Clock::now() + kSerialPollDuration;
-    loop_.poll_until(poll_end_time);
-    view_.copy->partition->get_storage().poll_until(poll_end_time);
-  }
-  state_.get_queues(view_).commits.acquire(
-      rpc::Demand::from_call(call_, unit_count_),
-      [self = shared_from_this()](Result<rpc::FairSemaphore::Permit> permit) {
+  poll_for_serial_client();
+  view_.copy->partition->get_storage().get_disk_queue().request_permit(
+      make_disk_demand(call_, store::DiskDirection::kWrite, request_bytes_),
+      call_.get_arrival_time(),
+      [self = shared_from_this()](Result<store::DiskQueue::PermitPtr> permit) {
         permit ? self->submit_transaction(*std::move(permit))
                : self->call_.send_error(permit.error());
       });
 }
 
-void MutationCall::submit_transaction(rpc::FairSemaphore::Permit permit) {
+void MutationCall::poll_for_serial_client() {
+  const TimePoint now = call_.get_arrival_time();
+  if (!serial_client_detector.record_mutation(get_session_key(call_).session, now) ||
+      request_bytes_ > kMaxSerialRequestBytes || is_process_saturated(now)) {
+    return;
+  }
+  const TimePoint end_time = now + SerialClientDetector::kPollDuration;
+  loop_.poll_until(end_time);
+  store::commit_poll_end_time = end_time;
+}
+
+void MutationCall::submit_transaction(store::DiskQueue::PermitPtr permit) {
   call_.add_cost(unit_count_ * kCommitUnitCost);
   volume::Mutation mutation;
   const SessionKey key = get_session_key(call_);
+  mutation.user = key.user;
   if (key.session != SessionId{}) {
-    // Two users who choose the same session ID must not get each other's results.
-    const SessionId session{std::to_underlying(key.session) ^ static_cast<uint64_t>(key.user)
-                                                                  << 32};
-    mutation.request = {session, header_.sequence(), header_.watermark(), key.user};
+    // Two users who choose the same session ID must not get each other's results. Each volume has
+    // its own watermark, so that a mutation that waits for another server retains nothing here.
+    const std::array fields = {std::to_underlying(key.session), static_cast<uint64_t>(key.user),
+                               header_.view().volume_id()};
+    mutation.request = {
+        SessionId{compute_checksum(as_bytes(fields))}, header_.sequence(), header_.watermark(),
+        key.user,
+        header_.retains_result() ? get_wall_time_ns() + kLongRequestRetention.count() : 0};
   }
   mutation.body = [this](volume::Transaction& transaction) { return run_transaction(transaction); };
+  permit_ = std::move(permit);
+  // A slow standby must not occupy this disk's queue.
+  mutation.on_mirror_wait = [this](uint64_t logged_bytes) { release_permit(logged_bytes); };
   // The rest runs on the call's loop, so that the commit thread does no work for any one user.
-  mutation.on_done = [self = shared_from_this(),
-                      permit = std::move(permit)](Result<volume::Commit> commit) mutable {
-    permit = {};
-    rpc::EventLoop& loop = self->loop_;
+  mutation.on_done = [self = shared_from_this()](Result<volume::Commit> commit) mutable {
+    self->release_permit(commit ? commit->logged_bytes : 0);
+    EventLoop& loop = self->loop_;
     loop.post([self = std::move(self), commit = std::move(commit)] {
       commit ? self->finish_commit(*commit) : self->handle_failure(commit.error());
     });
@@ -164,26 +176,32 @@ void MutationCall::submit_transaction(rpc::FairSemaphore::Permit permit) {
   volume->mutate(std::move(mutation));
 }
 
+// A small request can log a large inode, and bulk data is not logged.
+void MutationCall::release_permit(uint64_t logged_bytes) {
+  if (const store::DiskQueue::PermitPtr permit = std::move(permit_))
+    permit->transferred_bytes = std::max<int64_t>(permit->transferred_bytes, logged_bytes);
+}
+
 Result<std::string> MutationCall::run_transaction(volume::Transaction& transaction) {
   end_deletion();  // Of a run that missed the cache.
   TRY(view_.check_writable());
   effects_ = {};
-  if (const pb::VolumeSettings& settings = transaction.get_metadata().settings();
-      settings.quota_bytes() != 0 || settings.quota_files() != 0) {
-    has_complete_credit_ = state_.holds.get_remaining_grace(get_volume(), Clock::now()) == 0s ||
-                           state_.orphans.is_searched(get_volume());
-    transaction.add_quota_credit(state_.orphans.get_quota_credit(get_volume()));
-  }
+  add_quota_credit(transaction);
   TransactionSource source(transaction);
   AccessChecker access(call_.get_identity(), source);
-  MutationContext context{
-      transaction,    access, call_.get_identity(), header_,      get_session_key(call_),
-      session_.get(), grant_, state_.callbacks,     state_.holds, effects_};
+  MutationContext context{transaction,
+                          access,
+                          call_.get_identity(),
+                          header_,
+                          get_session_key(call_),
+                          session_.get(),
+                          state_.callbacks,
+                          state_.holds,
+                          state_.open_files,
+                          effects_};
+  TRY(release_locks(context));
   if (const Result<> result = execute_method(context); !result) {
     return std::unexpected(access.redact_error(result.error()));
-  }
-  if (const auto& orphan = effects_.credited_orphan) {
-    state_.orphans.add_quota_credit(make_key(orphan->first), orphan->second);
   }
 
   pb::MutationResult result;
@@ -194,9 +212,29 @@ Result<std::string> MutationCall::run_transaction(volume::Transaction& transacti
   return stored_result;
 }
 
+// An orphan counts against the quota only while it is known to be open. The credit is at most the
+// quota itself, which bounds what a user can store by answering queries late.
+void MutationCall::add_quota_credit(volume::Transaction& transaction) {
+  const pb::VolumeSettings& settings = transaction.get_metadata().settings();
+  if (settings.quota_bytes() == 0 && settings.quota_files() == 0) return;
+  has_complete_credit_ = !state_.open_files.is_in_grace_period(get_volume(), Clock::now()) ||
+                         state_.orphans.is_searched(get_volume());
+  const auto limit_credit = [&](uint64_t count, uint64_t quota) {
+    if (quota == 0 || count <= quota) return count;
+    has_complete_credit_ = false;
+    return quota;
+  };
+  const OpenFileTable::UnheldUsage usage = state_.open_files.get_unheld_usage(get_volume());
+  // No answer can free adopted orphans early, so a limit on them would stall the volume.
+  transaction.add_quota_credit({usage.adopted_byte_count, usage.adopted_file_count});
+  transaction.add_quota_credit(
+      {limit_credit(usage.byte_count - usage.adopted_byte_count, settings.quota_bytes()),
+       limit_credit(usage.file_count - usage.adopted_file_count, settings.quota_files())});
+}
+
 void MutationCall::end_deletion() {
   if (const auto file = std::exchange(effects_.deleted_file, std::nullopt)) {
-    state_.callbacks.end_deletion(make_key(*file), Clock::now());
+    state_.open_files.end_deletion(make_key(*file));
     state_.file_waiters.resume_waiters(make_key(*file));
   }
 }
@@ -208,6 +246,7 @@ void MutationCall::handle_failure(const Error& error) {
       result ? self->request_permit() : self->call_.send_error(result.error());
     });
   } else if (error.code == ErrorCode::kQuotaExceeded && !has_complete_credit_) {
+    state_.open_files.forget_absent_holders(get_volume());
     call_.send_error({.code = ErrorCode::kBusy, .message = "the volume's usage is being counted"});
   } else {
     call_.send_error(error);
@@ -221,18 +260,25 @@ void MutationCall::prefetch_completion() const {
   prefetch_object(&header_.view());
   for (const pb::FileStatus* status : effects_.statuses) prefetch_object(&status->attributes());
   for (const pb::Invalidation& change : effects_.changes) prefetch_object(&change);
-  call_.prefetch_connection();
 }
 
 void MutationCall::finish_commit(const volume::Commit& commit) {
   prefetch_completion();
   end_deletion();
   release_request();
-  serial_client_detector.record_commit(get_session_key(call_).session);
+  serial_client_detector.record_commit(get_session_key(call_).session, Clock::now());
+  const uint64_t logged_unit_count = commit.logged_bytes / kCommitUnitBytes;
+  if (logged_unit_count > unit_count_)
+    call_.add_cost((logged_unit_count - unit_count_) * kCommitUnitCost);
   if (commit.is_duplicate) {
+    // A copy that its standby has replaced may have the only record of the first execution.
+    if (!view_.is_still_served())
+      return call_.send_error(
+          {.code = ErrorCode::kOutcomeUnknown, .message = "the volume has changed"});
     if (const Result<> result = restore_result(commit.result); !result)
       return call_.send_error(result.error());
   }
+  add_orphans();
   fill_reply_header(commit);
   if (grant_.allows_callbacks) {
     const volume::Reader reader = view_.get_reader(volume::ReadMode::kMemoryOnly);
@@ -240,9 +286,8 @@ void MutationCall::finish_commit(const volume::Commit& commit) {
     for (pb::FileStatus* status : effects_.statuses)
       state_.grant_callback(grant_, get_volume(), reader, *status, now);
   }
-  if (effects_.keeps_orphan) hold_orphans(get_session_key(call_), HoldTable::kHoldDuration);
-  hold_orphans(HoldTable::kUnknownSession, HoldTable::kHoldDuration);
-  if (effects_.relocked_file) state_.file_waiters.resume_waiters(make_key(*effects_.relocked_file));
+  for (const InodeId file : effects_.relocked_files)
+    state_.file_waiters.resume_waiters(make_key(file));
   break_callbacks();
 }
 
@@ -253,7 +298,8 @@ Result<> MutationCall::restore_result(const std::string& stored_result) {
     return make_error(ErrorCode::kOutcomeUnknown, "sequence {} was used by another method",
                       header_.sequence());
   }
-  effects_ = {.changes = std::move(*result.mutable_changes()), .keeps_orphan = true};
+  effects_ = {.changes = std::move(*result.mutable_changes()),
+              .is_orphan_held = !header_.reports_open_files()};
   return {};
 }
 
@@ -262,30 +308,33 @@ void MutationCall::fill_reply_header(const volume::Commit& commit) {
   if (grant_.session) *header.mutable_lease() = grant_.lease;
   if (const uint64_t quota_bytes = commit.info.metadata->settings().quota_bytes()) {
     uint64_t used_bytes = commit.info.usage.used_bytes;
-    used_bytes -= std::min(used_bytes, state_.orphans.get_quota_credit(get_volume()).byte_count);
+    used_bytes -= std::min(used_bytes, state_.open_files.get_unheld_usage(get_volume()).byte_count);
     header.set_available_bytes(quota_bytes - std::min(quota_bytes, used_bytes));
   }
+  header.set_is_server_isolated(state_.volumes.is_isolated(call_.get_arrival_time()));
   view_.copy->partition->make_receipt(commit.position, *header.mutable_receipt());
 }
 
-void MutationCall::hold_orphans(const SessionKey& session, Duration duration) {
+void MutationCall::add_orphans() {
   for (const pb::Invalidation& change : effects_.changes) {
-    if (change.is_orphan())
-      state_.holds.add_orphan(make_key(InodeId{change.inode()}), session, Clock::now() + duration);
+    if (!change.is_orphan()) continue;
+    const ObjectKey file = make_key(InodeId{change.inode()});
+    state_.open_files.add_orphan(file, effects_.orphan_byte_count);
+    if (effects_.is_orphan_held) {
+      state_.open_files.hold_orphan(file, get_session_key(call_), Clock::now());
+    }
   }
 }
 
 void MutationCall::break_callbacks() {
-  const PrincipalId user = call_.get_identity().user;
-  const auto barrier = std::make_shared<Barrier>(
-      [self = shared_from_this()](bool waited_for_expiry) {
+  const auto barrier =
+      std::make_shared<Barrier>([self = shared_from_this()](bool waited_for_expiry) {
         self->handle_acknowledgement(waited_for_expiry);
-      },
-      user);
+      });
   const Session* writer =
       session_ && !session_->has_abandoned(header_.sequence()) ? session_.get() : nullptr;
   const TimePoint now = Clock::now();
-  state_.writers.record_mutation(get_volume(), user, now);
+  state_.writers.record_mutation(get_volume(), call_.get_identity().user, now);
   bool is_outstanding = false;
   for (pb::Invalidation& change : effects_.changes) {
     const auto result = state_.callbacks.break_callbacks(make_key(InodeId{change.inode()}), change,
@@ -300,13 +349,8 @@ void MutationCall::break_callbacks() {
 
 void MutationCall::handle_acknowledgement(bool waited_for_expiry) {
   for (const pb::Invalidation& change : effects_.changes) {
-    const ObjectKey key = make_key(InodeId{change.inode()});
-    if (change.is_orphan() && !waited_for_expiry &&
-        !state_.callbacks.has_unnotified_mount(key, session_.get(), Clock::now())) {
-      const TimePoint now = Clock::now();
-      state_.holds.renew_orphan(
-          key, HoldTable::kUnknownSession,
-          now + state_.holds.get_remaining_grace(key.volume, now) + kOrphanNoticeDuration);
+    if (change.is_orphan()) {
+      state_.open_files.schedule_query(make_key(InodeId{change.inode()}), Clock::now());
     }
   }
   if (has_replied_) return;

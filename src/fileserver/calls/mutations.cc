@@ -1,6 +1,29 @@
 #include "fileserver/calls/mutations.h"
 
+#include "fileserver/calls/access_history.h"
+
 namespace cellfs::fileserver {
+namespace {
+
+bool is_private(const pb::Attributes& attributes) {
+  return auth::is_private_file(attributes) || auth::is_private_directory(attributes);
+}
+
+// Makes a change of an inode's owner, mode or parent reach snapshots and cached descendants.
+Result<> propagate_access_change(MutationContext& context, const pb::Attributes& previous,
+                                 const pb::Attributes& current) {
+  const bool changes_privacy =
+      previous.owner() != current.owner() || is_private(previous) != is_private(current);
+  // Nobody has cached the contents of a directory that becomes accessible, as each that tar
+  // creates.
+  if (changes_privacy && auth::is_private_directory(current)) {
+    context.effects.changes.Add()->set_inode(std::to_underlying(kWholeVolume));
+  }
+  if (!changes_privacy && previous.parent() == current.parent()) return {};
+  return record_access_change(context.transaction, current);
+}
+
+}  // namespace
 
 Result<volume::InodePtr> MutationContext::get_authorized_inode(InodeId inode,
                                                                auth::Rights alternatives) {
@@ -30,7 +53,8 @@ Result<> MutationContext::report_change(const pb::Attributes& previous, pb::File
                                         pb::Invalidation details) {
   details.set_inode(previous.inode());
   effects.changes.Add(std::move(details));
-  return report_status(previous, status);
+  TRY(report_status(previous, status));
+  return propagate_access_change(*this, previous, status.attributes());
 }
 
 }  // namespace cellfs::fileserver

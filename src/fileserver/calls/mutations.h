@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "fileserver/calls/access.h"
-#include "fileserver/calls/hold_table.h"
+#include "fileserver/calls/open_file_table.h"
 #include "proto/file_records.pb.h"
 #include "volume/transaction.h"
 
@@ -17,12 +17,12 @@ inline constexpr int kMaxAclEntryCount = 256;
 struct MutationEffects {
   google::protobuf::RepeatedPtrField<pb::Invalidation> changes;
   std::vector<pb::FileStatus*> statuses;  // Within the reply. Each may get a callback.
-  bool keeps_orphan = false;              // The caller holds the orphan that is among `changes`.
-  std::optional<InodeId> relocked_file;
-  // The inode and bytes of an orphan that only the grace period keeps.
-  std::optional<std::pair<InodeId, uint64_t>> credited_orphan;
-  std::optional<InodeId>
-      deleted_file;  // From CallbackTable::begin_deletion. Also set after a failure.
+  // Of the orphan that is among `changes`.
+  uint64_t orphan_byte_count = 0;
+  bool is_orphan_held = false;  // By the caller.
+  std::vector<InodeId> relocked_files;
+  // From OpenFileTable::begin_deletion. Also set after a failure.
+  std::optional<InodeId> deleted_file;
 };
 
 struct MutationContext {
@@ -32,9 +32,9 @@ struct MutationContext {
   const pb::MutationHeader& header;
   SessionKey session_key;
   const Session* session;  // Null for a client without callbacks.
-  const CallbackTable::Grant& grant;
   CallbackTable& callbacks;
   HoldTable& holds;
+  OpenFileTable& open_files;
   MutationEffects& effects;
 
   ObjectKey make_key(InodeId inode) const { return {VolumeId{header.view().volume_id()}, inode}; }
@@ -68,5 +68,7 @@ Result<> change_attributes(MutationContext& context, const pb::Attributes& curre
                            const pb::AttributeChanges& changes);
 // Returns the caller's new lock token. Checks no rights.
 Result<uint64_t> change_lock(MutationContext& context, InodeId file, const pb::FileLock& lock);
+// Applies MutationHeader.released_locks.
+Result<> release_locks(MutationContext& context);
 
 }  // namespace cellfs::fileserver

@@ -2,6 +2,7 @@
 #include "base/file_types.h"
 #include "fileserver/calls/hard_links.h"
 #include "fileserver/calls/mutations.h"
+#include "fileserver/calls/ownership.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -40,23 +41,28 @@ Result<> require_transfer(MutationContext& context, InodeId inode, InodeId direc
   return context.access.require_transfer(*moved, *target);
 }
 
+// Returns false if a client may have the file open.
+bool begin_deletion(MutationContext& context, InodeId file) {
+  const ObjectKey key = context.make_key(file);
+  const TimePoint now = Clock::now();
+  if (context.open_files.may_be_open(key, now)) return false;
+  // An idle client could renew its lease before the commit, and open the file from its cache.
+  context.callbacks.break_callbacks(key, {}, context.session, nullptr, now);
+  if (!context.open_files.begin_deletion(key, now)) return false;
+  context.effects.deleted_file = file;
+  return true;
+}
+
 // Whether the child must outlive its last name, because a client may have it open.
-Result<bool> needs_orphan(MutationContext& context, const Name& name, bool is_open_in_caller) {
+Result<bool> needs_orphan(MutationContext& context, const Name& name) {
   if (name.child->type() != pb::FILE_TYPE_REGULAR || name.child->link_count() != 1) return false;
-  context.effects.keeps_orphan = is_open_in_caller;
   TRY_ASSIGN(const std::string locks,
              context.transaction.get_record(volume::RecordTable::kLocks, name.child->inode()));
-  const ObjectKey key = context.make_key(name.get_child_id());
-  const TimePoint now = Clock::now();
-  if (is_open_in_caller || !locks.empty()) return true;
-  if (context.holds.get_remaining_grace(key.volume, now) > 0s) {
-    context.effects.credited_orphan = {key.inode, name.child->allocated_bytes()};
-    context.transaction.add_quota_credit({name.child->allocated_bytes(), 1});
-    return true;
-  }
-  if (!context.callbacks.begin_deletion(key, context.session, now)) return true;
-  context.effects.deleted_file = name.get_child_id();
-  return false;
+  const bool is_held = context.effects.is_orphan_held;
+  if (!is_held && locks.empty() && begin_deletion(context, name.get_child_id())) return false;
+  context.effects.orphan_byte_count = name.child->allocated_bytes();
+  if (!is_held) context.transaction.add_quota_credit({name.child->allocated_bytes(), 1});
+  return true;
 }
 
 // Reports a change of `names`, which are in one directory.
@@ -72,26 +78,18 @@ Result<> report_former_child(MutationContext& context, const Name& name,
                              std::optional<InodeId> new_directory, bool is_orphan,
                              pb::FileStatus& status) {
   TRY(record_link_change(context.transaction, name.get_child_id(), name.get_directory_id(),
-                         new_directory));
+                         new_directory, context.identity.user));
+  if (new_directory && new_directory != name.get_directory_id()) {
+    TRY(record_submission(context, name.get_child_id(), *new_directory));
+  }
   pb::Invalidation details;
   details.set_is_orphan(is_orphan);
   return context.report_change(*name.child, status, std::move(details));
 }
 
-// The caller is about to have the file open, so a removal in the next transaction must keep it.
-Result<> report_opened_child(MutationContext& context, const pb::Attributes& previous,
-                             pb::FileStatus& status) {
-  TRY(context.report_status(previous, status));
-  if (status.attributes().type() == pb::FILE_TYPE_REGULAR) {
-    context.callbacks.add_callback(context.grant, context.make_key(InodeId{previous.inode()}),
-                                   false, Clock::now());
-  }
-  return {};
-}
-
 Result<> remove_name(MutationContext& context, const Name& name, bool is_directory,
-                     bool is_open_in_caller, pb::FileStatus& child_status) {
-  TRY_ASSIGN(const bool is_orphan, needs_orphan(context, name, is_open_in_caller));
+                     pb::FileStatus& child_status) {
+  TRY_ASSIGN(const bool is_orphan, needs_orphan(context, name));
   TRY(context.transaction.remove_entry(name.get_directory_id(), name.text, is_directory,
                                        is_orphan));
   return report_former_child(context, name, std::nullopt, is_orphan, child_status);
@@ -116,15 +114,25 @@ Result<> create_child(MutationContext& context, const Name& name,
     return make_error(ErrorCode::kNotPermitted,
                       "only an administrator can create the device file '{}'", name.text);
   }
+  TRY_ASSIGN(const PrincipalId owner, choose_owner(context, name.get_directory_id(), name.child));
   const volume::NewInode new_inode{
       .type = request.type(),
       .mode = get_default_mode(request.type()),
-      .owner = std::to_underlying(context.identity.user),
+      // A mount point's owner decides whether administrators follow it.
+      .owner = std::to_underlying(request.type() == pb::FILE_TYPE_MOUNT_POINT ||
+                                          is_device(request.type())
+                                      ? context.identity.user
+                                      : owner),
       .group = name.directory.group(),
       .target = request.target(),
       .device_number = is_device(request.type()) ? request.device_number() : 0};
   TRY_ASSIGN(const InodeId child,
              context.transaction.create_inode(name.get_directory_id(), name.text, new_inode));
+  context.open_files.record_creation(context.make_key(child));
+  // No check of an administrator's rights would notice a tree that is too deep.
+  if (request.type() == pb::FILE_TYPE_DIRECTORY) TRY(context.transaction.get_acl_path(child));
+  TRY(record_submission(context, child, name.get_directory_id()));
+  TRY(record_anonymous_creator(context, child));
   pb::Attributes initial;
   initial.set_inode(std::to_underlying(child));
   initial.set_owner(new_inode.owner);
@@ -134,7 +142,7 @@ Result<> create_child(MutationContext& context, const Name& name,
     TRY_ASSIGN(const uint64_t lock_token, change_lock(context, child, request.lock()));
     reply.set_lock_token(lock_token);
   }
-  return report_opened_child(context, initial, *reply.mutable_child());
+  return context.report_status(initial, *reply.mutable_child());
 }
 
 // Rights depend on every ancestor, so moving a directory can change them throughout its tree.
@@ -159,13 +167,14 @@ Result<> authorize_rename(MutationContext& context, const Name& source, const Na
 Result<> remove_replaced_name(MutationContext& context, const Name& name,
                               pb::FileStatus& child_status) {
   TRY(context.get_authorized_inode(name.get_directory_id(), auth::kDeleteRight));
-  return remove_name(context, name, false, false, child_status);
+  return remove_name(context, name, false, child_status);
 }
 
 Result<> require_unnamed_file(const MutationContext& context, const pb::Attributes& file,
                               const Name& name) {
   if (file.link_count() == 0 && file.parent() == name.directory.inode() &&
-      PrincipalId{file.owner()} == context.identity.user) {
+      (PrincipalId{file.owner()} == context.identity.user ||
+       context.identity.has_role(pb::ROLE_ADMINISTRATOR))) {
     return {};
   }
   return make_error(ErrorCode::kAccessDenied,
@@ -181,7 +190,7 @@ Result<> execute_call(MutationContext& context, const pb::CreateFile::Request& r
              find_name(context, request.directory(), request.name(), auth::kLookupRight));
   if (name.child && request.mode() == pb::CREATE_MODE_OPEN) {
     reply.set_is_existing(true);
-    TRY(report_opened_child(context, *name.child, *reply.mutable_child()));
+    TRY(context.report_status(*name.child, *reply.mutable_child()));
     return context.report_status(name.directory, *reply.mutable_directory());
   }
   if (name.child && request.mode() != pb::CREATE_MODE_REPLACE) {
@@ -192,7 +201,8 @@ Result<> execute_call(MutationContext& context, const pb::CreateFile::Request& r
   TRY(create_child(context, name, request, reply));
   if (request.mode() == pb::CREATE_MODE_UNNAMED) {
     const Name created{name.text, name.directory, reply.child().attributes()};
-    TRY(remove_name(context, created, false, true, *reply.mutable_child()));
+    context.effects.is_orphan_held = true;
+    TRY(remove_name(context, created, false, *reply.mutable_child()));
   }
   return report_directory(context, {&name}, *reply.mutable_directory());
 }
@@ -200,8 +210,7 @@ Result<> execute_call(MutationContext& context, const pb::CreateFile::Request& r
 Result<> execute_call(MutationContext& context, const pb::RemoveFile::Request& request,
                       pb::RemoveFile::Reply& reply) {
   TRY_ASSIGN(const Name name, find_removable_name(context, request.directory(), request.name()));
-  TRY(remove_name(context, name, request.is_directory(), request.keeps_orphan(),
-                  *reply.mutable_child()));
+  TRY(remove_name(context, name, request.is_directory(), *reply.mutable_child()));
   return report_directory(context, {&name}, *reply.mutable_directory());
 }
 
@@ -219,7 +228,7 @@ Result<> execute_call(MutationContext& context, const pb::RenameFile::Request& r
 
   bool is_orphan = false;
   if (target.child && !is_exchange && !is_same_inode) {
-    TRY_ASSIGN(is_orphan, needs_orphan(context, target, request.keeps_orphan()));
+    TRY_ASSIGN(is_orphan, needs_orphan(context, target));
   }
   TRY(context.transaction.rename_entry(
       {source_directory, source.text, target_directory, target.text, request.mode(), is_orphan}));
@@ -257,15 +266,24 @@ Result<> execute_call(MutationContext& context, const pb::LinkFile::Request& req
   const pb::Attributes previous = inode->attributes();
   if (request.publishes_unnamed()) {
     TRY(require_unnamed_file(context, previous, name));
+    TRY_ASSIGN(const PrincipalId owner, choose_owner(context, name.get_directory_id(), name.child));
+    pb::AttributeChanges changes;
+    changes.set_owner(std::to_underlying(owner));
+    TRY(context.transaction.set_attributes(file, changes));
     if (name.child) TRY(remove_replaced_name(context, name, *reply.mutable_replaced()));
   }
-  TRY(context.transaction.link_inode(file, name.get_directory_id(), name.text,
-                                     request.publishes_unnamed()));
-  TRY(record_link_change(context.transaction, file, std::nullopt, name.get_directory_id()));
+  const ObjectKey key = context.make_key(file);
+  const bool links_orphan =
+      previous.link_count() == 0 &&
+      (request.publishes_unnamed() ||
+       context.open_files.may_hold_orphan(key, context.session_key, Clock::now()));
+  TRY(context.transaction.link_inode(file, name.get_directory_id(), name.text, links_orphan));
+  TRY(record_link_change(context.transaction, file, std::nullopt, name.get_directory_id(),
+                         context.identity.user));
   TRY(context.report_change(previous, *reply.mutable_child()));
   TRY(report_directory(context, {&name}, *reply.mutable_directory()));
   // Last, because the body cannot fail after it. After the commit, it could overtake a removal.
-  if (request.publishes_unnamed()) context.holds.forget_orphan(context.make_key(file));
+  if (links_orphan) context.open_files.forget_orphans(key.volume, {&file, 1});
   return {};
 }
 

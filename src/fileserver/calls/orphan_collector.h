@@ -4,7 +4,7 @@
 #include <mutex>
 #include <vector>
 
-#include "fileserver/calls/hold_table.h"
+#include "fileserver/calls/open_file_table.h"
 #include "fileserver/volume_table.h"
 #include "volume/transaction.h"
 
@@ -13,41 +13,30 @@ namespace cellfs::fileserver {
 // Deletes files that have no name and that no client holds open. Thread-safe.
 class OrphanCollector {
  public:
-  OrphanCollector(VolumeTable& volumes, HoldTable& holds) : volumes_(volumes), holds_(holds) {}
+  OrphanCollector(VolumeTable& volumes, OpenFileTable& open_files)
+      : volumes_(volumes), open_files_(open_files) {}
 
   // The first call for a volume queues a search for orphans from before a restart or a move.
   void track_volume(VolumeId volume);
   void forget_volume(VolumeId volume);
 
-  // Exempts an orphan that only the grace period keeps from the quotas, until it is deleted or has
-  // proved to be open.
-  void add_quota_credit(ObjectKey orphan, uint64_t byte_count);
-  volume::QuotaCredit get_quota_credit(VolumeId volume);
-  // Until then, the orphans from before a restart or a move have no credit.
+  // Until then, the orphans from before a restart or a move count against the quota.
   bool is_searched(VolumeId volume);
 
   // Blocks. Call it periodically.
   void collect_orphans();
 
  private:
-  struct VolumeCredit {
-    std::map<InodeId, uint64_t> bytes_by_inode;
-    uint64_t byte_count = 0;
-    TimePoint expiry;
-  };
-
-  void remove_quota_credits(std::span<const ObjectKey> orphans);
   Result<ResolvedView> resolve_volume(VolumeId volume) const;
   Result<> find_stored_orphans(VolumeId volume);
-  Result<> delete_orphans(std::span<const ObjectKey> orphans);
+  Result<> delete_orphans(VolumeId volume, std::span<const InodeId> inodes);
 
   VolumeTable& volumes_;
-  HoldTable& holds_;
+  OpenFileTable& open_files_;
   std::mutex mutex_;
   boost::unordered_flat_set<VolumeId> tracked_volumes_;
   boost::unordered_flat_set<VolumeId> searched_volumes_;
   std::vector<VolumeId> unsearched_volumes_;
-  std::map<VolumeId, VolumeCredit> credits_;
 };
 
 }  // namespace cellfs::fileserver

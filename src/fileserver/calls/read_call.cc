@@ -7,12 +7,12 @@ namespace cellfs::fileserver {
 namespace {
 
 constexpr Duration kDiskReadCost = 40us;  // The CPU time of two thread switches and a read.
-constexpr size_t kMinBulkReadBytes = 256 * kKiB;
+constexpr int64_t kMetadataReadBytes = 16 * kKiB;
 
-bool is_bulk_read(const pb::ReadFile::Request& request) {
-  return request.length() >= kMinBulkReadBytes;
+int64_t get_data_bytes(const pb::ReadFile::Request& request) {
+  return std::min<uint64_t>(request.length(), kMiB);
 }
-bool is_bulk_read(const rpc::Message&) { return false; }
+int64_t get_data_bytes(const rpc::Message&) { return 0; }
 
 // Lives on the stack, and moves to the heap only when it has to wait.
 template <typename Method>
@@ -22,6 +22,7 @@ class ReadCall {
       : state_(&state), call_(std::move(call)), request_(std::move(request)) {
     const pb::ReadHeader& header = request_.header();
     call_.set_volume(get_volume());
+    if (header.view().kind() == pb::VIEW_KIND_RELEASE) call_.mark_replicated();
     if (header.requests_callback()) {
       session_ = state.open_session(call_);
       session_->update_options(header.tracks_names(), header.abandoned_sequence());
@@ -49,10 +50,17 @@ class ReadCall {
       const Error error = context.access.redact_error(result.error());
       return error.code == ErrorCode::kWouldBlock ? read_from_disk(*view) : call_.send_error(error);
     }
+    // Listing the directory that holds a mount point also asks for attributes.
+    if constexpr (std::same_as<Method, pb::Lookup> || std::same_as<Method, pb::ListDirectory> ||
+                  std::same_as<Method, pb::ReadFile>) {
+      view->record_use();
+    }
     if (context.awaited_file)
       return wait_for_change(context.make_key(*context.awaited_file), change_count);
     if (session_ || view->release != 0) context.fill_header(*reply.mutable_header());
     call_.send_reply(reply);
+    state_->volumes.get_load_meter().record_call({get_volume(), view->release != 0},
+                                                 LoadMeter::kReadCost + reply.GetCachedSize());
   }
 
  private:
@@ -67,10 +75,11 @@ class ReadCall {
 
   void read_from_disk(const ResolvedView& view) {
     call_.add_cost(kDiskReadCost);
-    const auto demand = rpc::Demand::from_call(call_);
-    PartitionQueues& queues = state_->get_queues(view);
-    rpc::FairExecutor& executor = is_bulk_read(request_) ? queues.bulk_reads : queues.disk_reads;
-    executor.submit(demand, suspend_call(volume::ReadMode::kBlocking));
+    const auto demand = make_disk_demand(call_, store::DiskDirection::kRead,
+                                         kMetadataReadBytes + get_data_bytes(request_));
+    const TimePoint arrival_time = call_.get_arrival_time();
+    DiskReader& reader = state_->get_disk_reader(view);
+    reader.submit_read(demand, arrival_time, suspend_call(volume::ReadMode::kBlocking));
   }
 
   void wait_for_change(ObjectKey file, uint64_t change_count) {
@@ -80,7 +89,7 @@ class ReadCall {
                                   .error());
     }
     call_.mark_parked();
-    rpc::EventLoop& loop = call_.get_loop();
+    EventLoop& loop = call_.get_loop();
     FileWaiters& waiters = state_->file_waiters;
     waiters.add_waiter(file, change_count, [&loop, self = std::move(*this)]() mutable {
       loop.post([self = std::move(self)]() mutable { std::move(self).run(); });

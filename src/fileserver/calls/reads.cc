@@ -32,6 +32,7 @@ Result<> describe_inode(ReadContext& context, InodeId id, uint32_t max_data_byte
   TRY_ASSIGN(const InodePtr inode, context.get_reader().get_inode(id));
   TRY_ASSIGN(const Rights rights, context.access.require_visibility(*inode));
   context.fill_status(*inode, rights, status);
+  context.await_deletion(status);
   return context.inline_data(max_data_bytes, status);
 }
 
@@ -62,14 +63,26 @@ ReadContext::ReadContext(ServiceState& state, const rpc::Call& call, const pb::R
   if (!session) return;
   grant_time_ = Clock::now();
   grant_ = state.begin_call(std::move(session), header.view(), access, grant_time_);
-  grant_.includes_volatile_objects = header.requires_callback();
-  grant_.delays_other_writers =
+  if (header.reports_open_files()) state.track_open_files(grant_.session, header.view(), access);
+  grant_.request.is_required = header.requires_callback();
+  grant_.request.delays_other_writers =
       state.delays_other_writers(call, VolumeId{header.view().volume_id()});
 }
 
-void ReadContext::fill_header(pb::ReadReplyHeader& reply_header) const {
+void ReadContext::fill_header(pb::ReadReplyHeader& reply_header) {
   if (grant_.session) *reply_header.mutable_lease() = grant_.lease;
   reply_header.set_release(view.release);
+  if (grant_.session && view.release != 0) {
+    reply_header.set_has_release_callback(header.has_expected_volume_name() &&
+                                          header.expected_volume_name() == view.copy->name &&
+                                          add_release_callback());
+    reply_header.set_identity_digest(compute_identity_digest(call.get_identity()));
+  }
+  reply_header.set_server_load(static_cast<uint32_t>(call.get_server_load()));
+  if (view.replica_list != nullptr && header.replica_generation() != 0 &&
+      view.replica_list->generation() > header.replica_generation()) {
+    *reply_header.mutable_replica_list() = *view.replica_list;
+  }
 }
 
 void ReadContext::fill_status(const volume::Inode& inode, Rights rights, pb::FileStatus& status) {
@@ -81,12 +94,12 @@ void ReadContext::fill_status(const volume::Inode& inode, Rights rights, pb::Fil
 }
 
 void ReadContext::await_deletion(const pb::FileStatus& status) {
-  if (!grant_.session || !grant_.session->tracks_names() || view.snapshot != volume::kLiveView ||
+  if (!header.reports_open_files() || view.snapshot != volume::kLiveView ||
       status.attributes().type() != pb::FILE_TYPE_REGULAR) {
     return;
   }
   const InodeId file{status.attributes().inode()};
-  const bool is_being_deleted = state.callbacks.is_being_deleted(make_key(file));
+  const bool is_being_deleted = state.open_files.is_being_deleted(make_key(file));
   const Result<InodePtr> inode = get_reader().get_inode(file);
   if (is_being_deleted || (!inode && inode.error().code == ErrorCode::kStale)) awaited_file = file;
 }
@@ -116,14 +129,12 @@ bool ReadContext::add_release_callback() {
     return false;
   }
   const Result<ResolvedView> current = state.volumes.resolve_view(header.view(), true);
-  return current && current->release == view.release;
+  return current && current->release == view.release && current->copy->name == view.copy->name;
 }
 
 Result<> execute_call(ReadContext& context, const pb::GetAttributes::Request& request,
                       pb::GetAttributes::Reply& reply) {
-  TRY(describe_inode(context, InodeId{request.inode()}, 0, *reply.mutable_status()));
-  context.await_deletion(reply.status());
-  return {};
+  return describe_inode(context, InodeId{request.inode()}, 0, *reply.mutable_status());
 }
 
 Result<> execute_call(ReadContext& context, const pb::GetManyAttributes::Request& request,
@@ -195,8 +206,7 @@ Result<> execute_call(ReadContext& context, const pb::GetAcl::Request& request,
   TRY_ASSIGN(const InodePtr inode, context.get_reader().get_inode(InodeId{request.directory()}));
   TRY(context.access.require_rights(*inode, auth::kLookupRight | auth::kAdministerRight));
   if (!is_directory(*inode))
-    return make_error(ErrorCode::kNotDirectory, "inode {} is not a directory, so it has no ACL",
-                      request.directory());
+    return make_error(ErrorCode::kNotDirectory, "only a directory has an ACL");
   *reply.mutable_acl() = inode->acl();
   return {};
 }
@@ -232,7 +242,17 @@ Result<> execute_call(ReadContext& context, const pb::GetVolumeInfo::Request& re
   const pb::ViewKind kind = request.header().view().kind();
   reply.set_incarnation(context.view.copy->incarnation);
   reply.set_release(context.view.release);
-  reply.set_has_callback(kind == pb::VIEW_KIND_RELEASE && context.add_release_callback());
+  reply.set_has_callback(kind == pb::VIEW_KIND_RELEASE ? context.add_release_callback()
+                                                       : context.has_volume_callback());
+  reply.set_has_other_name(!request.expected_name().empty() &&
+                           request.expected_name() != context.view.copy->name);
+  reply.set_latest_release(context.view.copy->latest_release);
+  if (request.base_release() != 0 && request.base_release() < context.view.release) {
+    pb::ListChanges::Request changes;
+    *changes.mutable_header() = request.header();
+    changes.set_base_number(request.base_release());
+    TRY(ignore_inode_error(execute_call(context, changes, *reply.mutable_changes())));
+  }
 
   const volume::VolumeInfo info = context.view.copy->volume->get_info();
   const Result<> access = context.access.require_volume_access();
@@ -240,8 +260,13 @@ Result<> execute_call(ReadContext& context, const pb::GetVolumeInfo::Request& re
     return kind == pb::VIEW_KIND_SNAPSHOT ? access : ignore_inode_error(access);
   }
   reply.set_volume_version(info.usage.version);
-  reply.set_used_bytes(info.usage.used_bytes);
-  reply.set_file_count(info.usage.file_count);
+  OpenFileTable::UnheldUsage unheld;
+  if (kind == pb::VIEW_KIND_READ_WRITE) {
+    unheld =
+        context.state.open_files.get_unheld_usage(VolumeId{request.header().view().volume_id()});
+  }
+  reply.set_used_bytes(info.usage.used_bytes - std::min(info.usage.used_bytes, unheld.byte_count));
+  reply.set_file_count(info.usage.file_count - std::min(info.usage.file_count, unheld.file_count));
   *reply.mutable_settings() = info.metadata->settings();
   if (kind != pb::VIEW_KIND_SNAPSHOT) return {};
   for (const pb::Snapshot& snapshot : info.metadata->snapshots()) {
@@ -322,11 +347,7 @@ Result<> execute_call(ReadContext& context, const pb::RenewHolds::Request& reque
     }
   }
   context.state.orphans.track_volume(volume);
-  for (const uint64_t inode : request.open_orphans()) {
-    holds.renew_orphan({volume, InodeId{inode}}, session, now + HoldTable::kHoldDuration);
-  }
-  for (const uint64_t inode : request.closed_orphans())
-    holds.renew_orphan({volume, InodeId{inode}}, session, now);
+  context.state.open_files.apply_report(volume, session, request, now);
   return {};
 }
 

@@ -16,16 +16,18 @@ class ReadContext {
   const volume::Reader& get_reader() const { return source_.get_reader(); }
   ObjectKey make_key(InodeId inode) const { return {VolumeId{header.view().volume_id()}, inode}; }
 
-  void fill_header(pb::ReadReplyHeader& reply_header) const;
+  void fill_header(pb::ReadReplyHeader& reply_header);
   // Adds a callback if the call requested one.
   void fill_status(const volume::Inode& inode, auth::Rights rights, pb::FileStatus& status);
-  // Makes a mount's call run again after a concurrent deletion of the file in a filled status, so
-  // that the mount does not open a file that the deletion will not keep for it.
+  // Makes the call run again after a concurrent deletion of the file in a filled status, so
+  // that the client does not open a file that the deletion will not keep for it.
   void await_deletion(const pb::FileStatus& status);
   // Adds the contents of a small file to a filled status.
   Result<> inline_data(uint32_t max_data_bytes, pb::FileStatus& status);
   // Returns whether the session has a callback on the release that `view` resolved to.
   bool add_release_callback();
+  // In a read-write view: whether the session has the callback on the whole volume.
+  bool has_volume_callback() const { return grant_.allows_callbacks; }
 
   ServiceState& state;
   const rpc::Call& call;

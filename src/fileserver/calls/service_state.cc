@@ -8,10 +8,6 @@
 namespace cellfs::fileserver {
 namespace {
 
-constexpr size_t kDiskThreadCount = 32;
-constexpr size_t kBulkReadThreadCount = 8;
-constexpr uint64_t kCommitUnitCount = 512;
-
 struct ConnectionState {
   std::shared_ptr<Session> session;
   std::shared_ptr<const auth::Identity> identity;  // For which `session` was looked up.
@@ -28,41 +24,44 @@ bool is_current(const ConnectionState& connection, const rpc::Call& call) {
          !(connection.session && connection.session->is_ended());
 }
 
+template <typename Method>
+auto make_notifier(const rpc::Call& call) {
+  return [weak_peer = std::weak_ptr(call.get_peer())](const Method::Request& request) {
+    if (const auto peer = weak_peer.lock()) {
+      peer->send_notification(rpc::get_declaration<Method>(), request);
+    }
+  };
+}
+
 void bind_session(ConnectionState& connection, const rpc::Call& call,
                   std::shared_ptr<Session> session) {
   connection = {std::move(session), call.get_shared_identity()};
   if (!connection.session) return;
-  connection.session->set_notifier(
-      [weak_peer = std::weak_ptr(call.get_peer())](const pb::Invalidate::Request& request) {
-        if (const auto peer = weak_peer.lock()) {
-          peer->send_notification(rpc::get_declaration<pb::Invalidate>(), request);
-        }
-      });
-  connection.session->set_wait_observer(
-      [weak_peer = std::weak_ptr(call.get_peer())](bool is_awaited) {
-        if (const auto peer = weak_peer.lock()) peer->set_awaited(is_awaited);
-      });
-  const auth::Identity& identity = call.get_identity();
-  connection.session->update_identity(
-      boost::hash_value(std::tie(identity.groups, identity.role_mask)), Clock::now());
+  connection.session->set_notifier(make_notifier<pb::Invalidate>(call));
+  connection.session->set_query_sender(make_notifier<pb::QueryOpenFiles>(call));
+  connection.session->update_identity(compute_identity_digest(call.get_identity()), Clock::now());
 }
 
 }  // namespace
 
-PartitionQueues::PartitionQueues(size_t index)
-    : disk_reads(fmt::format("read-{}", index), kDiskThreadCount),
-      bulk_reads(fmt::format("bulk-read-{}", index), kBulkReadThreadCount, ThreadPriority::kLow),
-      commits(fmt::format("commit-{}", index), kCommitUnitCount) {}
+uint64_t compute_identity_digest(const auth::Identity& identity) {
+  return boost::hash_value(std::tie(identity.groups, identity.role_mask));
+}
 
 ServiceState::ServiceState(const FileServiceOptions& options, VolumeTable& volume_table,
-                           LeaseHorizon lease_horizon)
+                           LeaseHorizon lease_horizon, std::shared_ptr<LeaseRecordFile> record_file)
     : lease_duration(options.lease_duration),
       volumes(volume_table),
       horizon(std::move(lease_horizon)),
-      sessions(lease_duration, generate_random_id() / 2 + 1),
+      lease_record_file(std::move(record_file)),
+      sessions(lease_duration, generate_random_id() / 2 + 1, &lease_records),
+      open_files(generate_random_id() / 2),
       callbacks({.max_callback_count = options.max_callback_count,
                  .recovery_end =
-                     horizon.recover(options.has_existing_volumes, lease_duration, Clock::now())}) {
+                     horizon.recover(options.may_inherit_leases, lease_duration, Clock::now())}) {
+  for (const InheritedLease& lease : lease_records.get_inherited_leases())
+    callbacks.get_recovery_hold().add_lease(lease);
+  callbacks.get_recovery_hold().expire_leases(Clock::now());
 }
 
 std::shared_ptr<Session> ServiceState::open_session(const rpc::Call& call) {
@@ -83,6 +82,7 @@ std::shared_ptr<Session> ServiceState::find_session(const rpc::Call& call) {
 CallbackTable::Grant ServiceState::begin_call(std::shared_ptr<Session> session,
                                               const pb::VolumeView& view,
                                               const AccessChecker& access, TimePoint now) {
+  const bool may_renew = now < renewal_deadline.load();
   CallbackTable::Grant grant;
   if (view.kind() == pb::VIEW_KIND_READ_WRITE) {
     // A copy, because no invalidation covers the rights that it memoizes before the callback
@@ -96,8 +96,17 @@ CallbackTable::Grant ServiceState::begin_call(std::shared_ptr<Session> session,
     grant.lease = session->begin_call(VolumeId{view.volume_id()}, now).lease;
     grant.session = std::move(session);
   }
+  if (!may_renew) grant.lease.clear_lease_ms();
   record_lease(*grant.session, now);
   return grant;
+}
+
+void ServiceState::track_open_files(const std::shared_ptr<Session>& session,
+                                    const pb::VolumeView& view, const AccessChecker& access) {
+  const VolumeId volume{view.volume_id()};
+  if (view.kind() != pb::VIEW_KIND_READ_WRITE || session->is_reporting_open_files(volume)) return;
+  // A check that would block makes a read run again, and a mutation follows a read of its volume.
+  if (AccessChecker(access).require_volume_access()) open_files.add_session(volume, session);
 }
 
 bool ServiceState::delays_other_writers(const rpc::Call& call, VolumeId volume) const {
@@ -106,7 +115,7 @@ bool ServiceState::delays_other_writers(const rpc::Call& call, VolumeId volume) 
 }
 
 void ServiceState::record_lease(const Session& session, TimePoint now) {
-  if (session.is_caching_mutable_data() && !are_callbacks_recalled) {
+  if (session.has_unrecorded_lease() && !are_callbacks_recalled) {
     horizon.extend(now + lease_duration);
   }
 }
@@ -114,32 +123,29 @@ void ServiceState::record_lease(const Session& session, TimePoint now) {
 void ServiceState::grant_callback(const CallbackTable::Grant& grant, VolumeId volume,
                                   const volume::Reader& reader, pb::FileStatus& status,
                                   TimePoint now) {
+  if (!grant.allows_callbacks) return;
   const pb::Attributes& attributes = status.attributes();
   const InodeId inode{attributes.inode()};
   const auth::Rights read_right =
       attributes.type() == pb::FILE_TYPE_DIRECTORY ? auth::kLookupRight : auth::kReadRight;
-  // Stable objects are always cached, or else cache misses could keep an overload going.
-  const bool is_contended =
-      grant.delays_other_writers &&
-      Duration(get_wall_time_ns() - attributes.change_time_ns()) < RecentWriters::kDuration;
+  const Duration time_since_change(get_wall_time_ns() - attributes.change_time_ns());
   const bool may_read = (status.rights() & read_right) != 0;
-  if (!callbacks.add_callback(grant, {volume, inode}, may_read, now, is_contended)) return;
+  if (!callbacks.add_callback(grant, {volume, inode}, may_read, now, time_since_change)) return;
   const Result<volume::InodePtr> current = reader.get_inode(inode);
   status.set_has_callback(current && (*current)->attributes().version() == attributes.version());
 }
 
-PartitionQueues& ServiceState::get_queues(const ResolvedView& view) {
-  const size_t index = view.copy->partition->get_index();
-  QueueSlot& slot = queue_slots[index];
+DiskReader& ServiceState::get_disk_reader(const ResolvedView& view) {
+  const ServedPartition& partition = *view.copy->partition;
+  ReaderSlot& slot = reader_slots[partition.get_index()];
   std::call_once(slot.once, [&] {
-    // On another thread, so that the queues' threads do not inherit an event loop's single CPU.
+    // On another thread, so that the reader's threads do not inherit an event loop's single CPU.
     std::thread([&] {
       unpin_thread();
-      slot.queues.emplace(index);
+      slot.reader.emplace(partition.get_storage().get_disk_queue());
     }).join();
-    slot.is_ready = true;
   });
-  return *slot.queues;
+  return *slot.reader;
 }
 
 }  // namespace cellfs::fileserver

@@ -4,29 +4,23 @@
 #include <array>
 
 #include "fileserver/calls/access.h"
+#include "fileserver/calls/disk_reader.h"
 #include "fileserver/calls/file_service.h"
 #include "fileserver/calls/file_waiters.h"
 #include "fileserver/calls/lease_horizon.h"
 #include "fileserver/calls/orphan_collector.h"
 #include "fileserver/calls/recent_writers.h"
 #include "fileserver/calls/session_table.h"
-#include "rpc/fair_semaphore.h"
+#include "rpc/server/server.h"
 
 namespace cellfs::fileserver {
 
-// Each disk has its own queues, so that a stuck one refuses only its own calls.
-struct PartitionQueues {
-  explicit PartitionQueues(size_t index);
-
-  rpc::FairExecutor disk_reads;
-  // Large reads are mostly CPU time, so their threads must not crowd out an event loop.
-  rpc::FairExecutor bulk_reads;
-  rpc::FairSemaphore commits;
-};
+// Further sessions that cache read-write volumes are covered by the LeaseHorizon.
+using LeaseRecordFile = std::array<LeaseRecord, 32'768>;
 
 struct ServiceState {
   ServiceState(const FileServiceOptions& options, VolumeTable& volume_table,
-               LeaseHorizon lease_horizon);
+               LeaseHorizon lease_horizon, std::shared_ptr<LeaseRecordFile> record_file);
 
   // These run on the call's loop. They bind the session to the call's connection and identity.
   std::shared_ptr<Session> open_session(const rpc::Call& call);
@@ -35,7 +29,10 @@ struct ServiceState {
   // Renews the lease. The grant allows callbacks on inodes only in a read-write view.
   CallbackTable::Grant begin_call(std::shared_ptr<Session> session, const pb::VolumeView& view,
                                   const AccessChecker& access, TimePoint now);
-  // The value of Grant::delays_other_writers.
+  // Call it after begin_call if the header has reports_open_files.
+  void track_open_files(const std::shared_ptr<Session>& session, const pb::VolumeView& view,
+                        const AccessChecker& access);
+  // The value of CallbackRequest::delays_other_writers.
   bool delays_other_writers(const rpc::Call& call, VolumeId volume) const;
 
   // Call it before sending a reply that may have renewed the lease at `now`.
@@ -44,27 +41,31 @@ struct ServiceState {
   void grant_callback(const CallbackTable::Grant& grant, VolumeId volume,
                       const volume::Reader& reader, pb::FileStatus& status, TimePoint now);
 
-  PartitionQueues& get_queues(const ResolvedView& view);
+  DiskReader& get_disk_reader(const ResolvedView& view);
 
   const Duration lease_duration;
   const TimePoint start_time = Clock::now();
   VolumeTable& volumes;
   LeaseHorizon horizon;
+  const std::shared_ptr<LeaseRecordFile> lease_record_file;
+  LeaseRecordTable lease_records{*lease_record_file, lease_duration, start_time};
   std::atomic<bool> are_callbacks_recalled = false;  // Leases then cover no read-write volume.
+  // Check it before a session is sampled. See FileService::set_renewal_deadline.
+  std::atomic<TimePoint> renewal_deadline = TimePoint::max();
   SessionTable sessions;
   HoldTable holds;
+  OpenFileTable open_files;
   CallbackTable callbacks;
   RecentWriters writers;
-  OrphanCollector orphans{volumes, holds};
+  OrphanCollector orphans{volumes, open_files};
 
   FileWaiters file_waiters;
 
-  struct QueueSlot {
+  struct ReaderSlot {
     std::once_flag once;
-    std::optional<PartitionQueues> queues;
-    std::atomic<bool> is_ready = false;
+    std::optional<DiskReader> reader;
   };
-  std::array<QueueSlot, kMaxPartitionCount> queue_slots;
+  std::array<ReaderSlot, kMaxPartitionCount> reader_slots;
   std::vector<std::jthread> timer_threads;
 };
 
@@ -82,18 +83,26 @@ inline Result<> check_count(std::string_view field, size_t count, size_t max_cou
 class ReaderSource : public InodeSource {
  public:
   ReaderSource(const ServedCopy& copy, volume::ReadMode mode, SnapshotId snapshot)
-      : reader_(copy.volume->get_reader(mode, snapshot)), owner_(copy.owner) {}
+      : reader_(copy.volume->get_reader(mode, snapshot)), owner_(copy.owner), snapshot_(snapshot) {}
 
   const volume::Reader& get_reader() const { return reader_; }
   Result<volume::InodePtr> get_inode(InodeId inode) override { return reader_.get_inode(inode); }
   Result<volume::AclPath> get_acl_path(InodeId directory) override {
     return reader_.get_acl_path(directory);
   }
+  Result<std::string> get_record(volume::RecordTable table, uint64_t id) override {
+    return reader_.get_record(table, id);
+  }
   PrincipalId get_volume_owner() override { return owner_; }
+  SnapshotId get_snapshot() override { return snapshot_; }
 
  private:
   volume::Reader reader_;
   PrincipalId owner_;
+  SnapshotId snapshot_;
 };
+
+// Changes with the groups and roles.
+uint64_t compute_identity_digest(const auth::Identity& identity);
 
 }  // namespace cellfs::fileserver

@@ -19,17 +19,22 @@ std::vector<T> extract_if(std::vector<T>& elements, Predicate predicate) {
 
 }  // namespace
 
-Session::Session(SessionKey key, uint64_t epoch, Duration lease_duration, TimePoint now)
-    : key_(key), epoch_(epoch), lease_duration_(lease_duration), lease_expiry_(now) {}
+Session::Session(SessionKey key, uint64_t epoch, Duration lease_duration, TimePoint now,
+                 LeaseRecordTable* records)
+    : key_(key),
+      epoch_(epoch),
+      lease_duration_(lease_duration),
+      records_(records),
+      lease_expiry_(now) {}
 
 void Session::set_notifier(Notifier notifier) {
   const std::scoped_lock lock(mutex_);
   notifier_ = std::move(notifier);
 }
 
-void Session::set_wait_observer(WaitObserver observer) {
+void Session::set_query_sender(QuerySender sender) {
   const std::scoped_lock lock(mutex_);
-  wait_observer_ = std::move(observer);
+  query_sender_ = std::move(sender);
 }
 
 void Session::update_options(bool tracks_names, uint64_t abandoned_sequence) {
@@ -66,7 +71,6 @@ pb::RenewLease::Reply Session::renew_lease(const pb::RenewLease::Request& reques
     confirmed_sequence_ = sequence;
     released =
         extract_if(waiters_, [&](const Waiter& waiter) { return waiter.sequence <= sequence; });
-    if (wait_observer_ && has_other_user(released)) wait_observer_(has_other_user(waiters_));
   }
   pb::RenewLease::Reply reply;
   bool is_overdue = false;
@@ -79,12 +83,40 @@ pb::RenewLease::Reply Session::renew_lease(const pb::RenewLease::Request& reques
   return reply;
 }
 
-bool Session::add_volume_callback(VolumeId volume) {
+bool Session::add_volume_callback(VolumeId volume, TimePoint now) {
   const std::scoped_lock lock(mutex_);
   if (is_recalled_) return false;
   volume_callbacks_[volume].is_registered = true;
-  is_caching_mutable_data_ = true;
+  if (!std::exchange(is_caching_mutable_data_, true) && !is_ended_) {
+    if (records_ != nullptr)
+      record_ = records_->allocate_record({key_.session, key_.user, epoch_}, now);
+    has_unrecorded_lease_ = record_ == nullptr;
+  }
+  if (record_ != nullptr) {
+    record_->add_volume(volume);
+    record_->set_expiry(lease_expiry_);
+  }
   return true;
+}
+
+void Session::finish_recall() {
+  const std::scoped_lock lock(mutex_);
+  release_record();
+}
+
+bool Session::is_reporting_open_files(VolumeId volume) const {
+  const std::scoped_lock lock(mutex_);
+  return reported_volumes_.contains(volume);
+}
+
+void Session::mark_reporting_open_files(VolumeId volume) {
+  const std::scoped_lock lock(mutex_);
+  reported_volumes_.insert(volume);
+}
+
+void Session::send_query(const pb::QueryOpenFiles::Request& query) const {
+  const std::scoped_lock lock(mutex_);
+  if (query_sender_) query_sender_(query);
 }
 
 uint64_t Session::issue_invalidation(pb::Invalidation invalidation, uint64_t grant_sequence,
@@ -129,7 +161,6 @@ bool Session::hold_barrier(uint64_t sequence, const std::shared_ptr<Barrier>& ba
   const TimePoint deadline = get_deadline(sequence);
   if (now >= deadline) return false;
   waiters_.push_back({sequence, deadline, barrier});
-  if (wait_observer_ && barrier->get_user() != key_.user) wait_observer_(true);
   return true;
 }
 
@@ -161,6 +192,11 @@ bool Session::has_valid_lease(TimePoint now) const {
   return !is_ended_ && now < lease_expiry_;
 }
 
+TimePoint Session::get_lease_expiry() const {
+  const std::scoped_lock lock(mutex_);
+  return lease_expiry_;
+}
+
 bool Session::is_congested(TimePoint now) const {
   const std::scoped_lock lock(mutex_);
   return now < lease_expiry_ && unconfirmed_.size() >= kBacklogCount;
@@ -170,6 +206,7 @@ void Session::surrender_lease() {
   std::vector<Waiter> released;  // Destroyed after the lock.
   const std::scoped_lock lock(mutex_);
   released.swap(waiters_);
+  lease_expiry_ = TimePoint::min();
   mark_ended();
 }
 
@@ -185,6 +222,7 @@ pb::LeaseState Session::make_lease_state(bool renews, TimePoint now) {
   state.set_invalidation_sequence(issued_sequence_);
   if (renews && !is_ended_) {
     lease_expiry_ = std::max(lease_expiry_, now + lease_duration_);
+    if (record_ != nullptr) record_->set_expiry(lease_expiry_);
     state.set_lease_ms(to_milliseconds(lease_duration_ - lease_duration_ / kClockDriftDivisor));
   }
   return state;
@@ -204,15 +242,15 @@ void Session::end_if_overflowed(TimePoint now) {
   if (has_overflowed() && lease_expiry_ <= now) mark_ended();
 }
 
-bool Session::has_other_user(std::span<const Waiter> waiters) const {
-  return std::ranges::any_of(
-      waiters, [&](const Waiter& waiter) { return waiter.barrier->get_user() != key_.user; });
-}
-
 void Session::mark_ended() {
   is_ended_ = true;
   notifier_ = nullptr;
   unconfirmed_ = std::vector<Unconfirmed>();
+  release_record();
+}
+
+void Session::release_record() {
+  if (record_ != nullptr) records_->release_record(*std::exchange(record_, nullptr));
 }
 
 }  // namespace cellfs::fileserver

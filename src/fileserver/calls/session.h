@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -12,6 +13,7 @@
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "fileserver/calls/lease_record.h"
 #include "proto/file.pb.h"
 
 namespace cellfs::fileserver {
@@ -30,17 +32,13 @@ class Barrier {
  public:
   using Callback = std::move_only_function<void(bool waited_for_expiry)>;
 
-  // `user` is the one who waits.
-  explicit Barrier(Callback on_release, PrincipalId user = {})
-      : on_release_(std::move(on_release)), user_(user) {}
+  explicit Barrier(Callback on_release) : on_release_(std::move(on_release)) {}
   ~Barrier() { on_release_(waited_for_expiry_); }
 
   void mark_expired() { waited_for_expiry_ = true; }
-  PrincipalId get_user() const { return user_; }
 
  private:
   Callback on_release_;
-  PrincipalId user_;
   std::atomic<bool> waited_for_expiry_ = false;
 };
 
@@ -55,8 +53,7 @@ class Session {
 
   // Runs under the session's lock, and may lose the message.
   using Notifier = std::function<void(const pb::Invalidate::Request&)>;
-  // Learns whether another user waits for a confirmation. Runs under the session's lock.
-  using WaitObserver = std::function<void(bool is_awaited)>;
+  using QuerySender = std::function<void(const pb::QueryOpenFiles::Request&)>;  // Likewise.
 
   struct Sample {
     pb::LeaseState lease;
@@ -64,12 +61,14 @@ class Session {
     bool has_volume_callback = false;
   };
 
-  Session(SessionKey key, uint64_t epoch, Duration lease_duration, TimePoint now);
+  // `records` may be null, and must otherwise outlive the session's calls.
+  Session(SessionKey key, uint64_t epoch, Duration lease_duration, TimePoint now,
+          LeaseRecordTable* records = nullptr);
 
   const SessionKey& get_key() const { return key_; }
   bool is_ended() const { return is_ended_; }
   void set_notifier(Notifier notifier);
-  void set_wait_observer(WaitObserver observer);
+  void set_query_sender(QuerySender sender);
 
   // Records the header fields of a call. It must precede the call's callbacks.
   void update_options(bool tracks_names, uint64_t abandoned_sequence);
@@ -89,9 +88,17 @@ class Session {
 
   // Mirrors the callback on a whole volume, so that calls need not lock that volume's shared entry.
   // Returns false after recall_callbacks.
-  bool add_volume_callback(VolumeId volume);
-  // Whether the client may ever have cached part of a read-write volume.
-  bool is_caching_mutable_data() const { return is_caching_mutable_data_; }
+  bool add_volume_callback(VolumeId volume, TimePoint now);
+  // Whether the client may have cached part of a read-write volume without a LeaseRecord.
+  bool has_unrecorded_lease() const { return has_unrecorded_lease_; }
+  // Call it once the invalidations of recall_callbacks are no longer outstanding.
+  void finish_recall();
+
+  // Mirror OpenFileTable::add_session, for the same reason.
+  bool is_reporting_open_files(VolumeId volume) const;
+  void mark_reporting_open_files(VolumeId volume);
+  // Also without a valid lease, so that an idle client can answer.
+  void send_query(const pb::QueryOpenFiles::Request& query) const;
 
   // Queues `invalidation`, sends it if `notifies` and the lease is valid, and returns its sequence.
   // If a wider invalidation has ended the callback since `grant_sequence`, returns that one's
@@ -110,6 +117,8 @@ class Session {
   uint64_t recall_callbacks(TimePoint now);
 
   bool has_valid_lease(TimePoint now) const;
+  // Also of a session that has ended, but TimePoint::min() after a surrender.
+  TimePoint get_lease_expiry() const;
   // Whether an optional invalidation could push a client with a valid lease into overflow.
   bool is_congested(TimePoint now) const;
 
@@ -142,21 +151,24 @@ class Session {
   bool has_overflowed() const;
   void end_if_overflowed(TimePoint now);
   void mark_ended();
-  bool has_other_user(std::span<const Waiter> waiters) const;
+  void release_record();
 
   const SessionKey key_;
   const uint64_t epoch_;
   const Duration lease_duration_;
+  LeaseRecordTable* const records_;
   std::atomic<bool> is_ended_ = false;
   std::atomic<bool> tracks_names_ = false;
-  std::atomic<bool> is_caching_mutable_data_ = false;
+  std::atomic<bool> has_unrecorded_lease_ = false;
   std::atomic<uint64_t> abandoned_sequence_ = 0;
   std::atomic<uint64_t> identity_digest_ = 0;
 
   mutable std::mutex mutex_;
   Notifier notifier_;
-  WaitObserver wait_observer_;
+  QuerySender query_sender_;
   bool is_recalled_ = false;
+  bool is_caching_mutable_data_ = false;
+  LeaseRecord* record_ = nullptr;
   TimePoint lease_expiry_;
   uint64_t issued_sequence_ = 0;
   uint64_t confirmed_sequence_ = 0;
@@ -164,6 +176,7 @@ class Session {
   std::vector<Waiter> waiters_;
   uint64_t identity_sequence_ = 0;  // Of the last invalidation of everything.
   boost::container::flat_map<VolumeId, VolumeCallback> volume_callbacks_;
+  boost::container::flat_set<VolumeId> reported_volumes_;
 };
 
 }  // namespace cellfs::fileserver

@@ -19,7 +19,7 @@ std::shared_ptr<Session> SessionTable::open_session(const SessionKey& key, TimeP
   const std::scoped_lock lock(mutex_);
   std::shared_ptr<Session>& session = sessions_[key];
   if (!session || session->is_ended()) {
-    session = std::make_shared<Session>(key, next_epoch_++, lease_duration_, now);
+    session = std::make_shared<Session>(key, next_epoch_++, lease_duration_, now, records_);
     if (is_recalling_) session->recall_callbacks(now);
   }
   session_count_ = sessions_.size();
@@ -52,6 +52,11 @@ bool SessionTable::is_recall_complete(TimePoint now) const {
   return std::ranges::none_of(recall_sequences_, [now](const auto& entry) {
     return entry.first->is_outstanding(entry.second, now);
   });
+}
+
+void SessionTable::finish_recall() {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [session, sequence] : recall_sequences_) session->finish_recall();
 }
 
 }  // namespace cellfs::fileserver

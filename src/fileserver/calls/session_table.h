@@ -17,8 +17,8 @@ class SessionTable {
   static constexpr size_t kMaxIdleSessionCount = 100'000;
 
   // Epochs rise from `first_epoch`, which must be far from those of earlier processes.
-  SessionTable(Duration lease_duration, uint64_t first_epoch)
-      : lease_duration_(lease_duration), next_epoch_(first_epoch) {}
+  SessionTable(Duration lease_duration, uint64_t first_epoch, LeaseRecordTable* records = nullptr)
+      : lease_duration_(lease_duration), records_(records), next_epoch_(first_epoch) {}
 
   // Returns null if the client has no session, or it has ended.
   std::shared_ptr<Session> find_session(const SessionKey& key) const;
@@ -31,11 +31,14 @@ class SessionTable {
   void start_recall(TimePoint now);
   // After start_recall: whether no client can use what it cached from a read-write volume.
   bool is_recall_complete(TimePoint now) const;
+  // After is_recall_complete: releases the lease records.
+  void finish_recall();
 
   size_t get_session_count() const { return session_count_; }  // Takes no lock.
 
  private:
   const Duration lease_duration_;
+  LeaseRecordTable* const records_;
   std::atomic<size_t> session_count_ = 0;
 
   mutable std::mutex mutex_;

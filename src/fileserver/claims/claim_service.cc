@@ -34,6 +34,16 @@ void ClaimService::expire_claims() {
   update_table([&](TimePoint now) { table_.expire_claims(now); });
 }
 
+uint64_t ClaimService::get_last_fencing_number() const {
+  const std::scoped_lock lock(mutex_);
+  return table_.get_last_fencing_number();
+}
+
+void ClaimService::skip_fencing_numbers(uint64_t fencing_number) {
+  const std::scoped_lock lock(mutex_);
+  table_.skip_fencing_numbers(fencing_number);
+}
+
 volume::TransactionHook ClaimService::make_guard(const ClaimGrant& grant,
                                                  volume::TransactionHook body) {
   return [this, volume = grant.request.volume, fencing_number = grant.fencing_number,

@@ -28,6 +28,8 @@ class ClaimService {
   void release_claim(VolumeId volume, uint64_t fencing_number);
   void drop_connection(const void* connection);
   void expire_claims();
+  uint64_t get_last_fencing_number() const;
+  void skip_fencing_numbers(uint64_t fencing_number);
 
   // Returns a hook that fails with kFenced after the claim has ended. Otherwise it renews the claim
   // and runs `body`, if there is one.

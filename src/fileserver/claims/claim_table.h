@@ -1,6 +1,7 @@
 // Exclusive claims on volumes: a state machine without I/O. Not thread-safe.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <string>
 #include <vector>
@@ -55,6 +56,12 @@ class ClaimTable {
   void release_claim(VolumeId volume, uint64_t fencing_number, TimePoint now);
   void drop_connection(const void* connection, TimePoint now);
   void expire_claims(TimePoint now);
+
+  uint64_t get_last_fencing_number() const { return last_fencing_number_; }
+  // Later claims get higher numbers than `fencing_number`, which another server has granted.
+  void skip_fencing_numbers(uint64_t fencing_number) {
+    last_fencing_number_ = std::max(last_fencing_number_, fencing_number);
+  }
 
   ClaimOutput take_output() { return std::exchange(output_, {}); }
   const ClaimGrant* find_claim(VolumeId volume) const;

@@ -1,9 +1,16 @@
 // The steps of a move, on the source and on the target. jobs/move_protocol.h has its decisions.
 #pragma once
 
+#include "fileserver/jobs/move_protocol.h"
 #include "fileserver/jobs/steps.h"
 
 namespace cellfs::fileserver {
+
+// Repeats `send_round`, which returns its bytes, until little is left to send. The volume's writers
+// pause as `throttle` says, until it is destroyed.
+Task<Result<>> run_copy_rounds(Context& context, LocalVolume& local,
+                               std::shared_ptr<WriterThrottle> throttle,
+                               std::function<Task<Result<uint64_t>>()> send_round);
 
 // Sends the volume with its snapshots and records, and hands it off. The only completion that it
 // returns is a failure, after which the volume serves here.

@@ -62,6 +62,7 @@ inline void mark_sealed(pb::CopyState& target, const pb::StageMove::Request& req
   target.set_fencing_number(request.fencing_number());
   target.set_is_rolled_back(request.is_rolled_back());
   target.set_is_removed(request.is_removed());
+  target.set_last_use_time_ns(request.last_use_time_ns());
 }
 
 // Puts the part of `records` that follows the request's current part into it.
@@ -99,6 +100,26 @@ inline TargetAction plan_target_action(const VolumeFacts& target,
                              decision.fencing_number() == target.incoming->state.fencing_number();
   return is_handed_off ? TargetAction::kPublish : TargetAction::kDiscard;
 }
+
+// Writers that keep up with the transfer would leave too much for any handoff. So after each large
+// round that has not halved the difference, their mutations pause for twice as long.
+class WriterThrottle {
+ public:
+  static constexpr Duration kRunDuration = 10ms;  // Between two pauses.
+  static constexpr Duration kMaxPauseDuration = 640ms;
+  static constexpr uint64_t kMinRoundBytes = 32 * kMiB;
+
+  void finish_round(uint64_t sent_bytes) {
+    if (sent_bytes >= kMinRoundBytes && sent_bytes > previous_bytes_ / 2)
+      pause_duration_ = std::clamp(2 * pause_duration_, 4 * kRunDuration, kMaxPauseDuration);
+    previous_bytes_ = sent_bytes;
+  }
+  Duration get_pause_duration() const { return pause_duration_; }
+
+ private:
+  uint64_t previous_bytes_ = UINT64_MAX;
+  Duration pause_duration_{};
+};
 
 // Decides when little enough is left to send under the claim. The last difference takes about as
 // long as the one before it, because that is how long its changes had to accumulate.

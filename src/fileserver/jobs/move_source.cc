@@ -1,7 +1,13 @@
+#include <tuple>
+#include <vector>
 #include "base/log.h"
+#include "fileserver/jobs/cancellation.h"
 #include "fileserver/jobs/move.h"
 #include "fileserver/jobs/move_protocol.h"
 #include "fileserver/jobs/pull.h"
+#include "fileserver/standby/fill.h"
+#include "fileserver/standby/standby_control.h"
+#include "fileserver/volumes/last_use.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -9,6 +15,24 @@ namespace {
 constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kUnreachableTimeout = 60s;
 constexpr int kMaxHandoffAttemptCount = 10;
+
+Task<Result<pb::StageMove::Reply>> call_stage_move(rpc::Channel& target,
+                                                   pb::StageMove::Request request,
+                                                   TimePoint deadline) {
+  co_return co_await target.call_until_admitted<pb::StageMove>(request, deadline);
+}
+
+// Runs until `throttle` is destroyed.
+Task<> pause_writers(Context& context, LocalVolume& local,
+                     std::weak_ptr<const WriterThrottle> throttle) {
+  while (!throttle.expired()) {
+    ScopeGuard write_block = context.volumes.block_writes(local);
+    const Duration pause_duration = throttle.lock()->get_pause_duration();
+    co_await context.loop.sleep_for(pause_duration);
+    write_block.reset();
+    co_await context.loop.sleep_for(WriterThrottle::kRunDuration);
+  }
+}
 
 // Brings the target's hidden copy up to date.
 class MoveSender {
@@ -18,8 +42,17 @@ class MoveSender {
 
   // On failure the volume is not handed off, unless its partition has failed.
   Task<Result<>> attempt_move() {
+    const TimePoint queueing_time = Clock::now();
+    CO_TRY_ASSIGN(
+        ScopeGuard permit,
+        co_await acquire_job_permit(context_, local_, entry_.job().id(), context_.move_permits));
+    CO_TRY_ASSIGN(const ScopeGuard no_fill, co_await impose_demand(JobDemand::kNoFill));
+    reply_time_ += Clock::now() - queueing_time;
     sent_snapshot_ = {};  // The target skips what it has.
     CO_TRY(co_await send_until_converged());
+    permit.reset();  // The rest transfers little, and mostly waits for clients.
+    CO_TRY(co_await prepare_departure());
+    CO_TRY_ASSIGN(const ScopeGuard single_copy, co_await impose_demand(JobDemand::kSingleCopy));
     const ScopeGuard withdrawal =
         make_scope_guard([this] { context_.files.resume_callbacks(local_.id); });
     co_await wait_for_callback(context_.loop, [this](auto on_done) {
@@ -29,8 +62,22 @@ class MoveSender {
     co_return co_await hand_off();
   }
 
+  // Returns when the standby's term has ended. A promotion also ends the job.
+  Task<Result<>> attempt_switchover() {
+    CO_TRY(co_await prepare_departure());
+    // This commit waits for the standby, and so gets one evicted that has just failed.
+    CO_TRY(co_await run_until_cancelled(
+        context_.volumes.commit(copy_, [](volume::Transaction& transaction) {
+          transaction.raise_epoch(transaction.get_metadata().epoch() + 1);
+          return Result<>{};
+        })));
+    if (local_.entry && is_switchover(*local_.entry))
+      std::ignore = co_await impose_demand(JobDemand::kSwitchover);
+    co_return {};
+  }
+
   bool should_retry() const {
-    return handoff_attempt_count_ < kMaxHandoffAttemptCount &&
+    return !has_stalled_ && handoff_attempt_count_ < kMaxHandoffAttemptCount &&
            Clock::now() - reply_time_ < kUnreachableTimeout;
   }
 
@@ -40,61 +87,104 @@ class MoveSender {
     LabelChanges labels;
     if (base_) labels[make_job_label(entry_.job().id())] = SnapshotId{base_->id()};
     CO_TRY_ASSIGN(const volume::SnapshotPin newest,
-                  co_await context_.volumes.take_snapshot(copy_, labels));
+                  co_await run_until_cancelled(context_.volumes.take_snapshot(copy_, labels)));
     pb::StageMove::Request request;
     request.set_job_id(entry_.job().id());
     request.set_store_id(entry_.job().target_store_id());
-    pb::StageMove::Request last_request = request;
-
+    std::vector<volume::SnapshotPin> unsent_snapshots;
     const auto metadata = copy_.get_metadata();
     for (const pb::Snapshot& snapshot : metadata->snapshots()) {
       if (std::ranges::none_of(snapshot.labels(), moves_with_volume)) continue;
-      if (fencing_number != 0) *last_request.add_snapshots() = snapshot;
+      *request.add_snapshots() = snapshot;
       if (SnapshotId{snapshot.id()} <= sent_snapshot_ || snapshot.id() >= newest->id()) continue;
       const auto pin = copy_.volume->pin_snapshot(SnapshotId{snapshot.id()});
-      if (pin) CO_TRY(co_await send_snapshot(request, *pin, deadline));
+      if (pin) unsent_snapshots.push_back(*pin);
     }
+    if (required_bytes_ == 0) {
+      CO_TRY_ASSIGN(required_bytes_, co_await measure_snapshots(unsent_snapshots, newest));
+    }
+    request.set_required_bytes(required_bytes_);
+    for (const volume::SnapshotPin& pin : unsent_snapshots)
+      CO_TRY(co_await send_snapshot(request, pin, deadline));
     if (fencing_number != 0) {
       CO_TRY_ASSIGN(const pb::VolumeRecords records,
                     co_await context_.workers.run_work(*copy_.partition, WorkKind::kUrgent, [this] {
                       return copy_.volume->export_records();
                     }));
-      last_request.set_fencing_number(fencing_number);
-      last_request.set_is_rolled_back(copy_.is_handed_off());
-      last_request.set_is_removed(entry_.purge_time_ns() != 0);
+      request.set_fencing_number(fencing_number);
+      request.set_is_rolled_back(copy_.is_handed_off());
+      request.set_last_use_time_ns(get_last_use_time_ns(context_, local_));
+      request.set_is_removed(entry_.purge_time_ns() != 0);
       const std::string bytes = records.SerializeAsString();
-      set_next_records_part(last_request, bytes);
-      while (last_request.has_more_records()) {
-        CO_TRY(co_await send_snapshot(last_request, newest, deadline));
+      set_next_records_part(request, bytes);
+      while (request.has_more_records()) {
+        CO_TRY(co_await send_snapshot(request, newest, deadline));
         // Unlike a difference, the records would be no smaller in another attempt.
         deadline = std::max(deadline, Clock::now() + kMaxHandoffDuration);
-        set_next_records_part(last_request, bytes);
+        set_next_records_part(request, bytes);
       }
     }
-    co_return co_await send_snapshot(std::move(last_request), newest, deadline);
+    co_return co_await send_snapshot(std::move(request), newest, deadline);
   }
 
  private:
+  template <typename T>
+  Task<Result<T>> run_until_cancelled(Task<Result<T>> task) {
+    return run_cancellable(context_, local_, entry_.job().id(), std::move(task));
+  }
+
+  Task<Result<ScopeGuard>> impose_demand(JobDemand demand) {
+    return context_.standbys->impose_demand(local_.id, entry_.job().id(), demand, TimePoint::max());
+  }
+
+  Task<Result<>> prepare_departure() {
+    // Readers of open files wait during the withdrawal, so absent clients' leases must end first.
+    co_await break_callbacks(context_, local_.id);
+    if (!local_.standby_lease_expiry) co_return {};
+    // The volume has one copy from its departure until the standby has caught up from this base.
+    co_return co_await run_until_cancelled(advance_standby_base(context_, copy_));
+  }
+
+  Task<Result<uint64_t>> measure_snapshots(std::vector<volume::SnapshotPin> pins,
+                                           volume::SnapshotPin newest) {
+    pins.push_back(std::move(newest));
+    uint64_t total_bytes = 0;
+    SnapshotId base{};
+    for (const volume::SnapshotPin& pin : pins) {
+      const SnapshotId snapshot{pin->id()};
+      CO_TRY_ASSIGN(const uint64_t byte_count, co_await run_until_cancelled(measure_difference(
+                                                   context_, local_, copy_, base, snapshot)));
+      total_bytes += byte_count;
+      base = snapshot;
+    }
+    reply_time_ = Clock::now();
+    co_return total_bytes;
+  }
+
+  Task<Result<uint64_t>> send_unsealed_round() {
+    const uint64_t sent_bytes = local_.sent_bytes;
+    CO_TRY(co_await send_round(0, Clock::now() + kTransferTimeout));
+    co_return local_.sent_bytes - sent_bytes;
+  }
+
   Task<Result<>> send_until_converged() {
-    CopyRounds rounds;
-    TimePoint start_time;
-    do {
-      start_time = Clock::now();
-      CO_TRY(co_await send_round(0, start_time + kTransferTimeout));
-    } while (!rounds.finish_round(Clock::now() - start_time));
-    co_return {};
+    return run_copy_rounds(context_, local_, throttle_, [this] { return send_unsealed_round(); });
   }
 
   Task<Result<>> send_snapshot(pb::StageMove::Request request, volume::SnapshotPin pin,
                                TimePoint deadline) {
-    if (!local_.is_job_active(entry_.job().id())) {
-      co_return make_error(ErrorCode::kCancelled, "job {} was cancelled", entry_.job().id());
-    }
     CO_TRY_ASSIGN(rpc::Channel* const target, get_target());
     *request.mutable_source() = make_source(context_, copy_, SnapshotId{pin->id()});
     const uint64_t sent_bytes = local_.sent_bytes;
-    const auto reply = co_await target->call_until_admitted<pb::StageMove>(request, deadline);
-    if (reply || local_.sent_bytes != sent_bytes) reply_time_ = Clock::now();
+    const TimePoint start_time = Clock::now();
+    const auto reply =
+        co_await run_until_cancelled(call_stage_move(*target, std::move(request), deadline));
+    has_stalled_ = !reply && reply.error().code == ErrorCode::kTimeout &&
+                   Clock::now() - start_time > kStallTimeout;
+    if (reply || local_.sent_bytes != sent_bytes) {
+      reply_time_ = Clock::now();
+      possible_bases_.push_back(pin);
+    }
     CO_TRY(reply);
     target_store_id_ = reply->store_id();
     // The target may not have heard of it yet.
@@ -104,6 +194,7 @@ class MoveSender {
     }
     sent_snapshot_ = SnapshotId{pin->id()};
     if (!base_ || base_->id() < pin->id()) base_ = std::move(pin);
+    std::erase_if(possible_bases_, [&](const auto& base) { return base->id() <= base_->id(); });
     co_return {};
   }
 
@@ -147,28 +238,50 @@ class MoveSender {
   StoredCopy copy_;
   SnapshotId sent_snapshot_{};  // In this attempt.
   volume::SnapshotPin base_;    // The newest that the target has confirmed.
+  // Later ones that it may have. If its base were deleted, it would need a full copy.
+  std::vector<volume::SnapshotPin> possible_bases_;
   uint64_t target_store_id_ = 0;
+  uint64_t required_bytes_ = 0;
+  bool has_stalled_ = false;
+  std::shared_ptr<WriterThrottle> throttle_ = std::make_shared<WriterThrottle>();
   TimePoint reply_time_ = Clock::now();
   int handoff_attempt_count_ = 0;
 };
 
 }  // namespace
 
+Task<Result<>> run_copy_rounds(Context& context, LocalVolume& local,
+                               std::shared_ptr<WriterThrottle> throttle,
+                               std::function<Task<Result<uint64_t>>()> send_round) {
+  CopyRounds rounds;
+  TimePoint start_time;
+  do {
+    start_time = Clock::now();
+    CO_TRY_ASSIGN(const uint64_t sent_bytes, co_await send_round());
+    const bool was_throttled = throttle->get_pause_duration() > 0s;
+    throttle->finish_round(sent_bytes);
+    if (!was_throttled && throttle->get_pause_duration() > 0s)
+      spawn_task(pause_writers(context, local, throttle));
+  } while (!rounds.finish_round(Clock::now() - start_time));
+  co_return {};
+}
+
 Task<StepResult> copy_to_target(Context& context, LocalVolume& local,
                                 const pb::VolumeEntry& entry) {
-  ScopeGuard permit = co_await context.move_permits.acquire_permit(context.loop);
   MoveSender sender(context, local, entry);
   while (true) {
-    const Result<> moved = co_await sender.attempt_move();
+    const Result<> moved =
+        co_await (is_switchover(entry) ? sender.attempt_switchover() : sender.attempt_move());
     // A failed sync may have stored the handoff, so only the plan can tell what follows.
     if (moved || !local.read_write || !check_movable(local.read_write.get_facts()))
       co_return std::nullopt;
     log_warning("cannot move volume {}: {}", entry.name(), moved.error().message);
     const bool can_succeed = is_transient(moved.error()) || moved.error().code == ErrorCode::kStale;
-    if (!can_succeed || !sender.should_retry()) co_return make_completion(entry, moved);
-    permit.reset();
+    if (!can_succeed || !sender.should_retry()) {
+      local.failed_move_job_id = entry.job().id();
+      co_return make_completion(entry, moved);
+    }
     co_await context.loop.sleep_for(kRetryInterval);
-    permit = co_await context.move_permits.acquire_permit(context.loop);
   }
 }
 

@@ -1,6 +1,10 @@
+#include <algorithm>
+#include <tuple>
+#include "base/busy_error.h"
 #include "fileserver/jobs/move.h"
 #include "fileserver/jobs/move_protocol.h"
 #include "fileserver/jobs/pull.h"
+#include "volume/size_estimate.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -9,21 +13,64 @@ namespace {
 // would leave those of an aborted attempt behind.
 constexpr uint64_t kSealedRecordsId = 1;
 
+// A smaller round leaves what it has replaced to the background reclaimer.
+constexpr uint64_t kMinCollectedRoundBytes = 4 * kMiB;
+
+std::string make_round_label(uint64_t job_id, uint64_t snapshot_id) {
+  return fmt::format("{}/{}", make_job_label(job_id), snapshot_id);
+}
+
+// Deletes the snapshots of earlier rounds, except those that move with the volume.
+Result<> drop_earlier_rounds(volume::Transaction& transaction,
+                             const pb::StageMove::Request& request) {
+  LabelChanges labels = list_labels(transaction.get_metadata(), kJobLabelPrefix);
+  for (const pb::Snapshot& snapshot : request.snapshots())
+    labels.erase(make_round_label(request.job_id(), snapshot.id()));
+  for (const auto& [label, snapshot] : labels) transaction.remove_label(label);
+  return {};
+}
+
 Task<Result<>> receive_snapshot(Context& context, LocalVolume& local,
                                 const pb::StageMove::Request& request) {
   const pb::SnapshotSource& source = request.source();
   if (!local.incoming.is_usable() || local.incoming.get_state().job_id() != request.job_id()) {
     CO_TRY(co_await context.volumes.remove_copy(local, local.incoming));
-    CO_TRY_ASSIGN(local.incoming, create_hidden_copy(context, source, /*is_replica=*/false,
-                                                     request.job_id(), request.store_id()));
+    CO_TRY_ASSIGN(local.incoming,
+                  create_hidden_copy(context, source, /*is_replica=*/false, request.job_id(),
+                                     request.store_id(), request.required_bytes()));
   }
   const SnapshotId received = get_labelled_snapshot(*local.incoming.get_metadata(), kReceivedLabel);
   if (SnapshotId{source.snapshot_id()} <= received) co_return {};
   const WorkKind kind = request.fencing_number() != 0 ? WorkKind::kUrgent : WorkKind::kTransfer;
-  CO_TRY(co_await pull_difference(context, local.incoming, source, kind));
-  co_return co_await publish_received(
-      context, local.incoming,
-      fmt::format("{}/{}", make_job_label(request.job_id()), source.snapshot_id()));
+  const StoredCopy copy = local.incoming;
+  volume::Partition& storage = copy.partition->get_storage();
+  if (!local.incoming_reservation) {
+    // After a restart, the copy already has a part of the volume.
+    const uint64_t stored_bytes = std::min(
+        request.required_bytes(), volume::estimate_stored_bytes(copy.volume->get_info().usage));
+    CO_TRY_ASSIGN(local.incoming_reservation,
+                  storage.reserve_space(request.required_bytes() - stored_bytes));
+  }
+  // A failure concerns another volume, or recurs in the next round.
+  const auto collect_garbage = [&] {
+    return context.workers.run_work(*copy.partition, kind,
+                                    [&] { return storage.collect_garbage(); });
+  };
+  const bool follows_aborted_handoff =
+      kind != WorkKind::kUrgent && copy.get_state().fencing_number() != 0;
+  if (follows_aborted_handoff) std::ignore = co_await collect_garbage();
+  CO_TRY_ASSIGN(const uint64_t round_bytes,
+                co_await pull_difference(context, copy, source, kind, local.incoming_reservation));
+  CO_TRY(co_await publish_received(
+      context, copy, make_round_label(request.job_id(), source.snapshot_id()),
+      [&](volume::Transaction& transaction) { return drop_earlier_rounds(transaction, request); }));
+  // The data that this round has replaced must be free before the next round adds more.
+  if (received == SnapshotId{} || kind == WorkKind::kUrgent ||
+      round_bytes < std::max(kMinCollectedRoundBytes, request.required_bytes() / 16)) {
+    co_return {};
+  }
+  std::ignore = co_await collect_garbage();
+  co_return {};
 }
 
 // kStale if the copy lacks one of the source's snapshots, or is past them.
@@ -53,6 +100,7 @@ ReplyTask<pb::StageMove> stage_move(Context& context, rpc::Call& call,
   LocalVolume& local = context.volumes.get_volume(VolumeId{request.source().volume_id()});
   ++local.transfer_count;
   const ScopeGuard lock = co_await local.incoming_lock.acquire_permit(context.loop);
+  if (local.standby) co_return make_busy_error(10ms, "the standby's copy is being removed");
   CO_TRY(check_stage_order(local.get_facts(), request));
   Result<> result = co_await receive_snapshot(context, local, request);
   if (result) result = add_records_part(local.incoming_records, request);
@@ -73,7 +121,9 @@ ReplyTask<pb::StageMove> stage_move(Context& context, rpc::Call& call,
   co_return reply;
 }
 
-Result<> publish_copy(volume::Transaction& transaction) {
+// `name` differs from the staged one if the volume was renamed during the move.
+Result<> publish_copy(const std::string& name, volume::Transaction& transaction) {
+  transaction.edit_descriptor().set_name(name);
   TRY_ASSIGN(const std::string bytes,
              transaction.get_record(volume::RecordTable::kServer, kSealedRecordsId));
   pb::VolumeRecords records;
@@ -104,9 +154,13 @@ ReplyTask<pb::DecideMove> decide_move(Context& context, rpc::Call& call,
       CO_TRY(co_await context.volumes.remove_copy(local, local.incoming));
       co_return reply;
     case TargetAction::kPublish:
+      CO_TRY(co_await inherit_fencing_number(context, local.incoming, decision.fencing_number()));
       context.files.resume_callbacks(local.id);
-      CO_TRY(co_await context.volumes.activate_copy(local, local.incoming, local.read_write,
-                                                    publish_copy));
+      CO_TRY(co_await context.volumes.activate_copy(
+          local, local.incoming, local.read_write,
+          std::bind_front(publish_copy, local.entry
+                                            ? local.entry->name()
+                                            : local.incoming.get_metadata()->volume().name())));
       break;
     case TargetAction::kConfirm:
       break;

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "fileserver/jobs/move_protocol.h"
+#include "fileserver/standby/protocol.h"
+#include "location_client/surviving_copy.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -39,6 +41,10 @@ bool has_all_acknowledged_changes(const CopyFacts& copy) {
          !copy.state.is_rolled_back();
 }
 
+bool is_survivor(const pb::VolumeEntry& entry, const CopyFacts& copy) {
+  return client::accepts_surviving_copy(entry, copy.get_incarnation(), copy.store_id);
+}
+
 // The entry names another server, or there is none.
 Step plan_foreign_step(const pb::Job& job, const CopyFacts& copy, bool is_unlisted) {
   if (!copy.partition_health) return Step::kNone;
@@ -59,10 +65,7 @@ Step plan_prerequisite_step(const pb::VolumeEntry& entry, const CopyFacts& copy,
     return is_moving ? Step::kNone : Step::kMarkRolledBack;
   }
   if (entry.job().adopts_copy()) return Step::kNone;
-  if (entry.exported_incarnation() != 0 && copy.get_incarnation() >= entry.exported_incarnation() &&
-      has_all_acknowledged_changes(copy)) {
-    return Step::kOfferCopy;
-  }
+  if (is_survivor(entry, copy) && has_all_acknowledged_changes(copy)) return Step::kOfferCopy;
   const bool is_superseded = copy.get_incarnation() < entry.incarnation() ||
                              (!entry.has_job() && entry.store_id() != copy.store_id);
   if (is_superseded && !copy.state.is_rolled_back()) return Step::kMarkRolledBack;
@@ -102,6 +105,15 @@ Step plan_job_step(const pb::Job& job, const VolumeFacts& facts) {
 
 }  // namespace
 
+bool awaits_standby_step(const std::string& server, const pb::VolumeEntry* entry,
+                         const VolumeFacts& facts) {
+  const std::optional<CopyFacts>& copy = facts.read_write;
+  const bool is_paired = copy && copy->partition_health && copy->state.paired_term() != 0;
+  if (entry == nullptr || entry->server() != server) return is_paired;
+  return (is_paired || entry->standby().is_in_sync()) &&
+         (!facts.is_mirrored || needs_single_copy(*entry));
+}
+
 bool requires_current_entry(Step step) {
   return step == Step::kDisown || step == Step::kOfferCopy || step == Step::kDropVolume ||
          step == Step::kDropIncoming || step == Step::kDiscardRelease || step == Step::kDropReplica;
@@ -112,6 +124,7 @@ Step plan_volume_step(const std::string& server, const pb::VolumeEntry* entry,
   const pb::Job& job = entry != nullptr ? entry->job() : pb::Job::default_instance();
   const bool is_owner = entry != nullptr && entry->server() == server;
   if (facts.has_displaced_copy) return Step::kRetainCopy;
+  if (awaits_standby_step(server, entry, facts)) return Step::kNone;
   // The volume can move back here before this server has seen the end of the move that took it.
   if (job.id() != 0 && facts.read_write && facts.read_write->state.job_id() > job.id())
     return Step::kNone;
@@ -121,9 +134,13 @@ Step plan_volume_step(const std::string& server, const pb::VolumeEntry* entry,
         is_owner && !facts.read_write && facts.incoming->state.fencing_number() != 0;
     if (!is_last_copy) return Step::kDropIncoming;
   }
-  if (!is_owner)
-    return facts.read_write ? plan_foreign_step(job, *facts.read_write, facts.is_unlisted)
-                            : Step::kNone;
+  if (!is_owner) {
+    if (!facts.read_write) return Step::kNone;
+    // After the export, the volume may have come to the server of its standby or a read-only copy.
+    return plan_foreign_step(
+        job, *facts.read_write,
+        facts.is_unlisted || (entry != nullptr && is_survivor(*entry, *facts.read_write)));
+  }
   if (facts.read_write) {
     const Step step = plan_prerequisite_step(*entry, *facts.read_write, facts.is_claimed);
     if (step != Step::kNone) return step;
@@ -178,6 +195,8 @@ LabelChanges plan_label_changes(const pb::VolumeEntry& entry, const CopyFacts& c
   for (const auto& [label, snapshot] : list_labels(metadata, kJobLabelPrefix)) {
     if (label != make_job_label(entry.job().id())) changes[label] = {};
   }
+  if (!entry.has_standby() && volume::find_snapshot(metadata, kStandbyLabel))
+    changes[kStandbyLabel] = {};
   // A further restored difference needs unchanged contents.
   const pb::Snapshot* received = volume::find_snapshot(metadata, kReceivedLabel);
   if (received != nullptr && received->volume_version() != copy.version) {

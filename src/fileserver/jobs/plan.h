@@ -37,6 +37,10 @@ enum class Step {
   kDropReplica,
 };
 
+// Whether the read-write volume must not change until its standby is evicted or promoted.
+bool awaits_standby_step(const std::string& server, const pb::VolumeEntry* entry,
+                         const VolumeFacts& facts);
+
 // Whether the step is safe only if `entry` is at least as new as the facts. Another server can
 // stage data here before this one has seen the job.
 bool requires_current_entry(Step step);

@@ -1,8 +1,11 @@
 #include "fileserver/jobs/pull.h"
 
+#include <tuple>
+#include "base/repeated_field.h"
 #include "fileserver/volumes/labels.h"
 #include "proto/maintenance.pb.h"
 #include "volume/receiver.h"
+#include "volume/size_estimate.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -21,7 +24,42 @@ Result<> stage_intact_records(stream::Decoder& decoder, volume::Receiver& receiv
   });
 }
 
+Task<Result<uint64_t>> receive_dump(Context& context, rpc::Channel& channel,
+                                    pb::OpenDump::Reply opened, StoredCopy copy, WorkKind kind,
+                                    std::shared_ptr<store::SpaceReservation> reservation) {
+  stream::Decoder decoder;
+  volume::Receiver receiver(copy.volume, {}, std::move(reservation));
+  pb::ReadDump::Request read;
+  read.set_dump_id(opened.dump_id());
+  stream::Chunk chunk{std::move(*opened.mutable_chunk()), opened.is_complete()};
+  while (!chunk.is_last) {
+    // The next chunk travels while this one is stored.
+    read.set_chunk_index(read.chunk_index() + 1);
+    const Completion<Result<pb::ReadDump::Reply>> fetched;
+    spawn_task(channel.call_until_admitted<pb::ReadDump>(read, Clock::now() + kChunkTimeout),
+               [fetched](auto reply) { fetched.set_value(std::move(reply)); });
+    const Result<> stored = co_await context.workers.run_work(*copy.partition, kind, [&] {
+      return stage_intact_records(decoder, receiver, chunk.bytes);
+    });
+    CO_TRY_ASSIGN(auto reply, co_await fetched);
+    CO_TRY(stored);
+    chunk = {std::move(*reply.mutable_chunk()), reply.is_complete()};
+  }
+  co_return co_await context.workers.run_work(*copy.partition, kind, [&]() -> Result<uint64_t> {
+    TRY(stage_intact_records(decoder, receiver, chunk.bytes));
+    TRY(decoder.check_complete());
+    TRY(receiver.seal());
+    return receiver.get_received_bytes();
+  });
+}
+
 }  // namespace
+
+WorkKind choose_transfer_kind(const LocalVolume& local, const std::string& receiver) {
+  if (!has_temporary_replica_on(local.entry.get(), receiver)) return WorkKind::kTransfer;
+  const auto* replica = find_element(local.entry->replicas(), receiver, &pb::ReplicaEntry::server);
+  return replica->release() == 0 ? WorkKind::kFill : WorkKind::kTransfer;
+}
 
 pb::SnapshotSource make_source(const Context& context, const StoredCopy& copy,
                                SnapshotId snapshot) {
@@ -36,8 +74,9 @@ pb::SnapshotSource make_source(const Context& context, const StoredCopy& copy,
   return source;
 }
 
-Task<Result<>> pull_difference(Context& context, StoredCopy copy, pb::SnapshotSource source,
-                               WorkKind kind) {
+Task<Result<uint64_t>> pull_difference(Context& context, StoredCopy copy, pb::SnapshotSource source,
+                                       WorkKind kind,
+                                       std::shared_ptr<store::SpaceReservation> reservation) {
   if (!source.address().empty()) context.peers.set_address(source.server(), source.address());
   CO_TRY_ASSIGN(rpc::Channel* const channel, context.peers.get_channel(source.server()));
   pb::OpenDump::Request open;
@@ -47,32 +86,60 @@ Task<Result<>> pull_difference(Context& context, StoredCopy copy, pb::SnapshotSo
   open.set_snapshot_id(source.snapshot_id());
   open.set_base_snapshot_id(
       std::to_underlying(get_labelled_snapshot(*copy.get_metadata(), kReceivedLabel)));
+  if (!reservation) {
+    pb::MeasureDifference::Request measure;
+    *measure.mutable_source() = source;
+    measure.set_base_snapshot_id(open.base_snapshot_id());
+    const auto measured = co_await channel->call_until_admitted<pb::MeasureDifference>(
+        measure, Clock::now() + kChunkTimeout);
+    // If the measurement fails, as for a huge volume, the receiver uses the stream header's
+    // estimate.
+    if (measured) {
+      CO_TRY_ASSIGN(reservation,
+                    copy.partition->get_storage().reserve_space(measured->required_bytes()));
+    } else if (measured.error().code == ErrorCode::kUnavailable) {
+      co_return std::unexpected(measured.error());
+    }
+  }
   CO_TRY_ASSIGN(auto opened, co_await channel->call_until_admitted<pb::OpenDump>(
                                  open, Clock::now() + kChunkTimeout));
 
-  stream::Decoder decoder;
-  volume::Receiver receiver(copy.volume);
-  pb::ReadDump::Request read;
-  read.set_dump_id(opened.dump_id());
-  stream::Chunk chunk{std::move(*opened.mutable_chunk()), opened.is_complete()};
-  while (!chunk.is_last) {
-    // The next chunk travels while this one is stored.
-    read.set_chunk_index(read.chunk_index() + 1);
-    const Completion<Result<pb::ReadDump::Reply>> fetched;
-    spawn_task(channel->call_until_admitted<pb::ReadDump>(read, Clock::now() + kChunkTimeout),
-               [fetched](auto reply) { fetched.set_value(std::move(reply)); });
-    const Result<> stored = co_await context.workers.run_work(*copy.partition, kind, [&] {
-      return stage_intact_records(decoder, receiver, chunk.bytes);
+  const Result<uint64_t> received = co_await receive_dump(context, *channel, std::move(opened),
+                                                          copy, kind, std::move(reservation));
+  if (!received) {
+    std::ignore = co_await context.workers.run_work(*copy.partition, kind, [&]() -> Result<> {
+      const auto metadata = copy.get_metadata();
+      if (!metadata->has_staging() || metadata->staging().is_sealed()) return {};
+      return volume::discard_staged(*copy.volume);
     });
-    CO_TRY_ASSIGN(auto reply, co_await fetched);
-    CO_TRY(stored);
-    chunk = {std::move(*reply.mutable_chunk()), reply.is_complete()};
   }
-  co_return co_await context.workers.run_work(*copy.partition, kind, [&]() -> Result<> {
-    TRY(stage_intact_records(decoder, receiver, chunk.bytes));
-    TRY(decoder.check_complete());
-    return receiver.seal();
-  });
+  co_return received;
+}
+
+Task<Result<uint64_t>> measure_difference(Context& context, LocalVolume& local, StoredCopy copy,
+                                          SnapshotId base, SnapshotId snapshot, WorkKind kind) {
+  if (base >= snapshot) co_return 0;
+  volume::DifferenceMeter meter(copy.volume, base, snapshot);
+  for (bool is_complete = false; !is_complete; ++local.measurement_step_count) {
+    CO_TRY_ASSIGN(is_complete, co_await context.workers.run_work(*copy.partition, kind,
+                                                                 [&] { return meter.run_step(); }));
+  }
+  co_return meter.get_byte_count();
+}
+
+ReplyTask<pb::MeasureDifference> handle_measure_difference(Context& context, rpc::Call& call,
+                                                           pb::MeasureDifference::Request request) {
+  call.mark_parked();
+  const pb::SnapshotSource& source = request.source();
+  CO_TRY_ASSIGN(LocalVolume* const local, context.volumes.find_volume(source.volume_id()));
+  const StoredCopy copy = source.is_replica() ? local->replica : local->read_write;
+  pb::MeasureDifference::Reply reply;
+  if (!copy.is_usable()) co_return reply;
+  const Result<uint64_t> byte_count = co_await measure_difference(
+      context, *local, copy, SnapshotId{request.base_snapshot_id()},
+      SnapshotId{source.snapshot_id()}, choose_transfer_kind(*local, call.get_identity().name));
+  reply.set_required_bytes(byte_count.value_or(0));
+  co_return reply;
 }
 
 bool is_transient(const Error& error) {
@@ -102,17 +169,23 @@ Task<Result<>> publish_received(Context& context, StoredCopy copy, std::string l
   co_return {};
 }
 
-Result<StoredCopy> create_hidden_copy(Context& context, const pb::SnapshotSource& source,
-                                      bool is_replica, uint64_t job_id, uint64_t store_id) {
+pb::VolumeDescriptor make_descriptor(const pb::SnapshotSource& source) {
   pb::VolumeDescriptor descriptor;
   descriptor.set_id(source.volume_id());
   descriptor.set_name(source.volume_name());
   descriptor.set_incarnation(source.incarnation());
+  return descriptor;
+}
+
+Result<StoredCopy> create_hidden_copy(Context& context, const pb::SnapshotSource& source,
+                                      bool is_replica, uint64_t job_id, uint64_t store_id,
+                                      uint64_t required_bytes) {
+  pb::VolumeDescriptor descriptor = make_descriptor(source);
   descriptor.set_is_replica(is_replica);
   pb::CopyState state;
   state.set_phase(pb::COPY_PHASE_STAGED);
   state.set_job_id(job_id);
-  return context.volumes.create_copy(descriptor, state, store_id);
+  return context.volumes.create_copy(descriptor, state, store_id, required_bytes);
 }
 
 }  // namespace cellfs::fileserver

@@ -9,12 +9,25 @@ namespace cellfs::fileserver {
 // The deadline of a call that lasts as long as a transfer. A silent connection ends it sooner.
 inline constexpr Duration kTransferTimeout = 24h;
 
+// For both ends of a release's transfer to the server `receiver`.
+WorkKind choose_transfer_kind(const LocalVolume& local, const std::string& receiver);
+
 // The caller's own read-write volume as a source.
 pb::SnapshotSource make_source(const Context& context, const StoredCopy& copy, SnapshotId snapshot);
 
 // Stages and seals in `copy` the difference from the snapshot that it received last, if any.
-Task<Result<>> pull_difference(Context& context, StoredCopy copy, pb::SnapshotSource source,
-                               WorkKind kind);
+// Returns the size of the stream. Without a `reservation`, it first reserves the space that the
+// source measures. After a failure, it discards what it has staged.
+Task<Result<uint64_t>> pull_difference(Context& context, StoredCopy copy, pb::SnapshotSource source,
+                                       WorkKind kind,
+                                       std::shared_ptr<store::SpaceReservation> reservation = {});
+
+// The disk space that the receiver of a difference of `copy`, a member of `local`, needs.
+Task<Result<uint64_t>> measure_difference(Context& context, LocalVolume& local, StoredCopy copy,
+                                          SnapshotId base, SnapshotId snapshot,
+                                          WorkKind kind = WorkKind::kTransfer);
+ReplyTask<pb::MeasureDifference> handle_measure_difference(Context& context, rpc::Call& call,
+                                                           pb::MeasureDifference::Request request);
 
 // Whether the same call can succeed later.
 bool is_transient(const Error& error);
@@ -26,8 +39,10 @@ bool needs_full_stream(const Error& error);
 Task<Result<>> publish_received(Context& context, StoredCopy copy, std::string label,
                                 volume::TransactionHook hook = {});
 
+pb::VolumeDescriptor make_descriptor(const pb::SnapshotSource& source);
 // An empty copy that file calls do not see.
 Result<StoredCopy> create_hidden_copy(Context& context, const pb::SnapshotSource& source,
-                                      bool is_replica, uint64_t job_id = 0, uint64_t store_id = 0);
+                                      bool is_replica, uint64_t job_id = 0, uint64_t store_id = 0,
+                                      uint64_t required_bytes = 0);
 
 }  // namespace cellfs::fileserver

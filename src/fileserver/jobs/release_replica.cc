@@ -1,3 +1,4 @@
+#include "base/repeated_field.h"
 #include "fileserver/jobs/pull.h"
 #include "fileserver/jobs/release.h"
 
@@ -28,17 +29,21 @@ bool is_staged(const LocalVolume& local, const pb::SnapshotSource& source) {
 // Requires local.replica_lock. Afterwards is_staged holds.
 Task<Result<>> stage_snapshot(Context& context, LocalVolume& local, pb::SnapshotSource source) {
   if (is_staged(local, source)) co_return {};
+  const WorkKind kind = choose_transfer_kind(local, context.self.name);
   if (can_extend(local.replica, source)) {
-    auto pulled = co_await pull_difference(context, local.replica, source, WorkKind::kTransfer);
-    if (pulled || !needs_full_stream(pulled.error())) co_return pulled;
+    auto pulled = co_await pull_difference(context, local.replica, source, kind);
+    if (pulled) co_return {};
+    if (!needs_full_stream(pulled.error())) co_return std::unexpected(pulled.error());
   }
   if (!can_extend(local.staged_replica, source)) {
     CO_TRY(co_await context.volumes.remove_copy(local, local.staged_replica));
     CO_TRY_ASSIGN(local.staged_replica, create_hidden_copy(context, source, /*is_replica=*/true));
   }
-  const auto pulled =
-      co_await pull_difference(context, local.staged_replica, source, WorkKind::kTransfer);
-  if (!pulled && needs_full_stream(pulled.error())) {
+  const auto pulled = co_await pull_difference(context, local.staged_replica, source, kind);
+  // The next attempt may choose another partition. A copy that holds a release must stay.
+  const bool needs_other_partition = !pulled && pulled.error().code == ErrorCode::kNoSpace &&
+                                     local.staged_replica.get_metadata()->snapshots().empty();
+  if (needs_other_partition || (!pulled && needs_full_stream(pulled.error()))) {
     CO_TRY(co_await context.volumes.remove_copy(local, local.staged_replica));
   }
   CO_TRY(pulled);
@@ -49,6 +54,15 @@ Task<Result<>> stage_from_any_holder(Context& context, LocalVolume& local,
                                      const pb::VolumeEntry& entry, pb::SnapshotSource source) {
   if (is_staged(local, source)) co_return {};
   const ScopeGuard permit = co_await context.catch_up_permits.acquire_permit(context.loop);
+  const auto* self = find_element(entry.replicas(), context.self.name, &pb::ReplicaEntry::server);
+  const auto* preferred =
+      find_element(entry.replicas(), self->fill_server(), &pb::ReplicaEntry::server);
+  if (preferred != nullptr) {
+    pb::SnapshotSource copy = source;
+    copy.set_server(preferred->server());
+    copy.set_is_replica(true);
+    if (co_await stage_snapshot(context, local, std::move(copy))) co_return {};
+  }
   source.set_server(entry.server());
   Result<> result = co_await stage_snapshot(context, local, source);
   source.set_is_replica(true);
@@ -115,6 +129,11 @@ ReplyTask<pb::StageRelease> stage_release(Context& context, rpc::Call& call,
 }  // namespace
 
 Task<Result<>> catch_up_replica(Context& context, LocalVolume& local) {
+  if (local.replica && is_lagging_temporary_replica(local.entry.get(), context.self.name,
+                                                    *local.replica.get_metadata())) {
+    context.volumes.publish_volume(local);
+    context.files.break_release_callbacks(local.id);
+  }
   const ScopeGuard lock = co_await local.replica_lock.acquire_permit(context.loop);
   const auto entry = local.entry;
   if (plan_replica_step(context.self.name, entry.get(), local.get_facts()) != Step::kCatchUp) {
@@ -126,6 +145,7 @@ Task<Result<>> catch_up_replica(Context& context, LocalVolume& local) {
 
 void add_replica_handlers(rpc::Server& server, Context& context) {
   add_task_handler<pb::StageRelease>(server, context, stage_release);
+  add_task_handler<pb::MeasureDifference>(server, context, handle_measure_difference);
 }
 
 }  // namespace cellfs::fileserver

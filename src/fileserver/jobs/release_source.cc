@@ -1,3 +1,4 @@
+#include "fileserver/jobs/cancellation.h"
 #include "fileserver/jobs/pull.h"
 #include "fileserver/jobs/release.h"
 #include "fileserver/jobs/release_quorum.h"
@@ -5,8 +6,8 @@
 namespace cellfs::fileserver {
 namespace {
 
-constexpr Duration kProgressCheckInterval = 100ms;
 constexpr Duration kRetryInterval = 20ms;
+constexpr Duration kTemporaryStagingTimeout = 500ms;
 
 // Shared with the calls to the copies, which can outlast the release.
 struct StagingRound {
@@ -60,9 +61,14 @@ Task<Result<>> stage_on_copy(Context& context, std::string server,
 }
 
 std::shared_ptr<StagingRound> start_staging(Context& context, const pb::VolumeEntry& entry,
-                                            const pb::SnapshotSource& source) {
+                                            const pb::SnapshotSource& source,
+                                            bool selects_temporary) {
   std::vector<std::string> servers;
-  for (const pb::ReplicaEntry& replica : entry.replicas()) servers.push_back(replica.server());
+  for (const pb::ReplicaEntry& replica : entry.replicas()) {
+    // A temporary copy that is being filled catches up afterwards.
+    if (replica.is_temporary() && replica.release() == 0) continue;
+    if (replica.is_temporary() == selects_temporary) servers.push_back(replica.server());
+  }
   auto round =
       std::make_shared<StagingRound>(ReleaseQuorum(context.self.name, servers, Clock::now()));
   pb::StageRelease::Request request;
@@ -78,24 +84,41 @@ std::shared_ptr<StagingRound> start_staging(Context& context, const pb::VolumeEn
   return round;
 }
 
+// They follow the configured copies, so that they take none of the source's link from those. A
+// small release thus keeps them in service. Returns those that have sealed it in time.
+Task<std::vector<std::string>> stage_on_temporary_copies(Context& context,
+                                                         const pb::VolumeEntry& entry,
+                                                         const pb::SnapshotSource& source) {
+  const auto round = start_staging(context, entry, source, /*selects_temporary=*/true);
+  const TimePoint deadline = Clock::now() + kTemporaryStagingTimeout;
+  while (Clock::now() < deadline &&
+         round->quorum.get_decision(Clock::now()) == ReleaseQuorum::Decision::kWait) {
+    co_await round->changed.wait_for(context.loop, deadline - Clock::now());
+  }
+  co_return round->quorum.get_sealed_copies();
+}
+
 }  // namespace
 
 Task<StepResult> release_volume(Context& context, LocalVolume& local,
                                 const pb::VolumeEntry& entry) {
   const StoredCopy copy = local.read_write;
-  const ScopeGuard permit = co_await context.release_permits.acquire_permit(context.loop);
+  CO_TRY_ASSIGN(
+      const ScopeGuard permit,
+      co_await acquire_job_permit(context, local, entry.job().id(), context.release_permits));
   const Result<SnapshotId> snapshot = co_await take_snapshot(context, copy, entry);
   if (!snapshot) {
     if (is_transient(snapshot.error())) co_return std::unexpected(snapshot.error());
     co_return make_completion(entry, std::unexpected(snapshot.error()));
   }
 
-  const auto round = start_staging(context, entry, make_source(context, copy, *snapshot));
+  const pb::SnapshotSource source = make_source(context, copy, *snapshot);
+  const auto round = start_staging(context, entry, source, /*selects_temporary=*/false);
   ReleaseQuorum& quorum = round->quorum;
   while (quorum.get_decision(Clock::now()) == ReleaseQuorum::Decision::kWait) {
-    const uint64_t sent_bytes = local.sent_bytes;
+    const uint64_t progress = local.get_progress();
     co_await round->changed.wait_for(context.loop, kProgressCheckInterval);
-    if (local.sent_bytes != sent_bytes) quorum.record_progress(Clock::now());
+    if (local.get_progress() != progress) quorum.record_progress(Clock::now());
     if (!local.is_job_active(entry.job().id())) co_return std::nullopt;
   }
   if (quorum.get_decision(Clock::now()) == ReleaseQuorum::Decision::kFail) {
@@ -105,6 +128,8 @@ Task<StepResult> release_volume(Context& context, LocalVolume& local,
   pb::JobCompletion completion = make_completion(entry);
   completion.set_snapshot_id(std::to_underlying(*snapshot));
   for (const std::string& server : quorum.get_sealed_copies())
+    completion.add_sealed_servers(server);
+  for (const std::string& server : co_await stage_on_temporary_copies(context, entry, source))
     completion.add_sealed_servers(server);
   co_return completion;
 }

@@ -9,8 +9,6 @@
 namespace cellfs::fileserver {
 namespace {
 
-constexpr Duration kHandoffListingDuration = 60s;
-
 Result<> create_root(volume::Transaction& transaction, const pb::VolumeEntry& entry) {
   pb::Acl acl;
   const auto grant_rights = [&](PrincipalId principal, auth::Rights rights) {
@@ -48,10 +46,13 @@ Task<Result<>> update_copy(Context& context, LocalVolume& local, const pb::Volum
         return apply_label_changes(transaction, labels);
       }));
   context.volumes.publish_volume(local);
-  if (is_removed || labels.contains(make_release_label(entry.release()))) {
-    context.files.break_release_callbacks(local.id);
+  const bool loses_name = is_removed || facts.metadata->volume().name() != entry.name();
+  const bool adds_release = labels.contains(make_release_label(entry.release()));
+  if (loses_name || adds_release) context.files.break_release_callbacks(local.id);
+  // Mount points lead to the first release instead of the read-write volume.
+  if (loses_name || changes_owner || (adds_release && get_current_release(*facts.metadata) == 0)) {
+    context.files.break_volume_callbacks(local.id, [] {});
   }
-  if (is_removed || changes_owner) context.files.break_volume_callbacks(local.id, [] {});
   co_return {};
 }
 
@@ -74,8 +75,7 @@ Task<Result<>> remove_volume(Context& context, LocalVolume& local) {
                                              {local.id, context.self.name, "remove"}));
   local.moved_to.reset();
   if (local.read_write && local.read_write.get_state().has_handed_off_to()) {
-    local.moved_to = local.read_write.get_state().handed_off_to();
-    local.listing_expiry_time = Clock::now() + kHandoffListingDuration;
+    local.set_redirect(local.read_write.get_state().handed_off_to());
   }
   CO_TRY(co_await context.volumes.remove_copy(local, local.read_write));
   context.files.break_volume_callbacks(local.id, [] {});

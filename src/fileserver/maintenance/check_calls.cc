@@ -1,5 +1,8 @@
 #include "base/log.h"
+#include "fileserver/jobs/cancellation.h"
+#include "fileserver/jobs/pull.h"
 #include "fileserver/maintenance/handlers.h"
+#include "fileserver/standby/standby_control.h"
 #include "volume/check.h"
 
 namespace cellfs::fileserver {
@@ -20,8 +23,7 @@ Task<Result<pb::CheckResult>> check_copy(Context& context, uint64_t volume_id,
   CO_TRY_ASSIGN(const StoredCopy copy, find_checkable_copy(context, *local, request.is_replica()));
   const uint64_t repair_count = local->repair_count;
   auto result = co_await context.workers.run_work(*copy.partition, WorkKind::kCheck, [&] {
-    return volume::check_volume(*copy.volume, request.scrubs_data(),
-                                [&] { context.workers.yield_to_users(); });
+    return volume::check_volume(*copy.volume, request.scrubs_data());
   });
   // If the volume has left meanwhile, the tool needs the redirect.
   if (!result) CO_TRY(find_checkable_copy(context, *local, request.is_replica()));
@@ -43,13 +45,60 @@ Task<Result<pb::CheckResult>> check_copy(Context& context, uint64_t volume_id,
   co_return result;
 }
 
+bool has_damage(const pb::CheckResult& result) {
+  return !result.structure_problems().empty() || !result.damaged_ranges().empty();
+}
+
+ReplyTask<pb::CheckStandby> request_standby_check(Context& context, StoredCopy copy,
+                                                  std::string server,
+                                                  pb::CheckStandby::Request request) {
+  CO_TRY_ASSIGN(const volume::SnapshotPin pin, co_await context.volumes.take_snapshot(copy));
+  request.set_snapshot_id(pin->id());
+  CO_TRY_ASSIGN(rpc::Channel* const channel, context.peers.get_channel(server));
+  co_return co_await channel->call_until_admitted<pb::CheckStandby>(
+      request, Clock::now() + kTransferTimeout);
+}
+
+// Checks an in-sync standby meanwhile. One that is evicted first gets no result.
+Task<Result<pb::CheckResult>> check_copies(Context& context, uint64_t volume_id,
+                                           const pb::CheckVolumes::Request& request) {
+  CO_TRY_ASSIGN(const LocalVolume* const local, context.volumes.find_volume(volume_id));
+  const auto entry = local->entry;
+  if (request.is_replica() || !local->standby_lease_expiry || !entry ||
+      !entry->standby().is_in_sync()) {
+    co_return co_await check_copy(context, volume_id, request);
+  }
+  const auto check_term = [local, entry]() -> Result<> {
+    if (local->entry && local->entry->standby_term() == entry->standby_term()) return {};
+    return make_error(ErrorCode::kUnavailable, "the standby was evicted");
+  };
+  pb::CheckStandby::Request standby_request;
+  standby_request.set_volume_id(volume_id);
+  standby_request.set_scrubs_data(request.scrubs_data());
+  const auto pending = start_task(run_interruptible(
+      context.loop,
+      request_standby_check(context, local->read_write, entry->standby().server(), standby_request),
+      check_term));
+  CO_TRY_ASSIGN(pb::CheckResult result, co_await check_copy(context, volume_id, request));
+  const auto reply = co_await pending;
+  if (!reply && is_transient(reply.error())) co_return result;
+  result.set_standby_server(entry->standby().server());
+  if (reply) *result.mutable_standby() = reply->result();
+  if (!reply) *result.mutable_standby()->mutable_error() = to_proto(reply.error());
+  // A damaged volume may yet be repaired from the rest of its standby.
+  if (has_damage(result.standby()) && !has_damage(result))
+    context.standbys->discard_standby(local->id, entry->standby_term());
+  co_return result;
+}
+
 Task<> check_volume(Context& context, const rpc::Call& call, uint64_t volume_id,
                     const pb::CheckVolumes::Request& request, pb::CheckResult& result) {
   Result<pb::CheckResult> checked = make_error(ErrorCode::kTimeout, "the call's deadline passed");
   if (Clock::now() < call.get_deadline())
-    checked = co_await check_copy(context, volume_id, request);
+    checked = co_await check_copies(context, volume_id, request);
   if (checked) {
     result = *std::move(checked);
+    context.scrubbed_bytes += result.scrubbed_bytes();
   } else {
     *result.mutable_error() = to_proto(checked.error());
   }
@@ -95,7 +144,8 @@ ReplyTask<pb::RepairVolume> repair_volume(Context& context, rpc::Call& call,
                 context.claims.renew_claim(local->id, request.fencing_number()));
   CO_TRY_ASSIGN(const StoredCopy copy, find_checkable_copy(context, *local, /*is_replica=*/false));
   pb::RepairVolume::Reply reply;
-  if (request.rebuilds_structure()) {
+  // Damaged structure makes a paired copy fail over, and the intact one takes its place.
+  if (request.rebuilds_structure() && !local->is_paired()) {
     CO_TRY_ASSIGN(const auto actions, co_await rebuild_structure(context, *local, copy, grant));
     reply.mutable_actions()->Add(actions.begin(), actions.end());
     if (!actions.empty()) co_await break_callbacks(context, local->id);

@@ -1,4 +1,5 @@
 #include "base/random.h"
+#include "fileserver/jobs/pull.h"
 #include "fileserver/maintenance/handlers.h"
 #include "fileserver/volumes/labels.h"
 
@@ -12,18 +13,28 @@ struct Dump {
   StoredCopy copy;
   uint64_t job_id = 0;  // If another file server pulls it during a job.
   std::shared_ptr<rpc::Peer> peer;
+  std::string receiver;                          // The file server that pulls it, if any.
   std::unique_ptr<stream::RecordSource> source;  // Pins the snapshots.
   stream::Encoder encoder;
   uint64_t next_index = 0;
   Completion<Result<stream::Chunk>> next_chunk;
   bool has_reader = false;
-  std::optional<rpc::Timer> expiry_timer;
+  std::optional<Timer> expiry_timer;
 };
 
 using Dumps = std::map<uint64_t, std::shared_ptr<Dump>>;
 
 Result<StoredCopy> find_source_copy(Context& context, const LocalVolume& local,
                                     const pb::OpenDump::Request& request) {
+  if (request.is_standby()) {
+    // An in-sync standby gets all its snapshots from the primary.
+    if (local.standby.is_usable() && local.entry &&
+        (request.snapshot_id() != 0 || !local.entry->standby().is_in_sync())) {
+      return local.standby;
+    }
+    return make_error(ErrorCode::kNotFound, "{} has no such standby of volume {}",
+                      context.self.name, local.get_name());
+  }
   auto copy = context.volumes.get_online_copy(local, request.is_replica());
   if (request.incarnation() == 0) return copy;
   // A file server names an exact snapshot, which a removed or handed-off volume can still supply.
@@ -57,6 +68,7 @@ void prefetch_chunk(Context& context, const std::shared_ptr<Dump>& dump) {
   if (dump->job_id != 0) {
     kind = dump->local->write_block_count > 0 ? WorkKind::kUrgent : WorkKind::kTransfer;
   }
+  if (choose_transfer_kind(*dump->local, dump->receiver) == WorkKind::kFill) kind = WorkKind::kFill;
   dump->next_chunk = {};
   const auto encode_chunk = [&state = *dump] {
     return stream::encode_next_chunk(*state.source, state.encoder);
@@ -72,8 +84,7 @@ Task<Result<Reply>> read_chunk(Dumps& dumps, Context& context, uint64_t dump_id,
   dump->expiry_timer.reset();
   Result<stream::Chunk> chunk = co_await Completion(dump->next_chunk);
   dump->has_reader = false;
-  const auto& entry = dump->local->entry;
-  if (entry && entry->job().id() == dump->job_id && !dump->local->is_job_active(dump->job_id)) {
+  if (dump->local->is_transfer_cancelled(dump->job_id)) {
     chunk = make_error(ErrorCode::kCancelled, "job {} was cancelled", dump->job_id);
   }
   if (!chunk || chunk->is_last) {
@@ -86,7 +97,7 @@ Task<Result<Reply>> read_chunk(Dumps& dumps, Context& context, uint64_t dump_id,
   }
   if (!chunk) co_return std::unexpected(chunk.error());
   if (dump->job_id != 0) dump->local->sent_bytes += chunk->bytes.size();
-  context.workers.charge_transport(chunk->bytes.size());
+  if (dump->job_id == 0) context.dumped_bytes += chunk->bytes.size();
   reply.set_chunk(std::move(chunk->bytes));
   reply.set_is_complete(chunk->is_last);
   co_return reply;
@@ -110,6 +121,7 @@ ReplyTask<pb::OpenDump> open_dump(std::shared_ptr<Dumps> dumps, Context& context
   if (request.incarnation() != 0 && dump->local->entry)
     dump->job_id = dump->local->entry->job().id();
   dump->peer = call.get_peer();
+  if (call.get_identity().user == auth::kServerUser) dump->receiver = call.get_identity().name;
   prefetch_chunk(context, dump);
 
   pb::OpenDump::Reply reply;

@@ -11,6 +11,7 @@ inline constexpr int kMaxBatchSize = 10'000;  // Volumes or labels in one call.
 
 void add_claim_handlers(rpc::Server& server, Context& context);
 void add_listing_handlers(rpc::Server& server, Context& context);
+void add_name_handlers(rpc::Server& server, Context& context);
 void add_snapshot_handlers(rpc::Server& server, Context& context);
 void add_diff_handlers(rpc::Server& server, Context& context);
 void add_dump_handlers(rpc::Server& server, Context& context);

@@ -1,5 +1,6 @@
 #include "fileserver/maintenance/handlers.h"
 #include "fileserver/volumes/labels.h"
+#include "fileserver/volumes/last_use.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -22,6 +23,7 @@ std::optional<pb::VolumeState> get_volume_state(Context& context, const LocalVol
   switch (online.error().code) {
     case ErrorCode::kNeedsRepair:
       return pb::VOLUME_STATE_NEEDS_REPAIR;
+    case ErrorCode::kUnavailable:
     case ErrorCode::kOffline:
       if (is_created_by_running_restore(local)) return std::nullopt;
       return pb::VOLUME_STATE_OFFLINE;
@@ -58,7 +60,9 @@ size_t add_copies(Context& context, const LocalVolume& local, bool includes_snap
     result.set_id(std::to_underlying(local.id));
     result.set_name(local.get_name());
     result.set_is_replica(is_replica);
+    result.set_call_cost(is_replica ? local.release_call_cost : local.read_write_call_cost);
     result.set_state(*state);
+    result.set_last_use_time_ns(get_last_use_time_ns(context, local));
     const StoredCopy& copy = is_replica ? local.replica : local.read_write;
     if (copy) describe_contents(copy, includes_snapshots, result);
     if (state == pb::VOLUME_STATE_HANDED_OFF) {

@@ -3,6 +3,7 @@
 #include "fileserver/jobs/steps.h"
 #include "fileserver/maintenance/handlers.h"
 #include "fileserver/maintenance/restore_sink.h"
+#include "fileserver/standby/standby_control.h"
 #include "fileserver/volumes/labels.h"
 #include "volume/check.h"
 
@@ -10,6 +11,7 @@ namespace cellfs::fileserver {
 namespace {
 
 constexpr Duration kJobArrivalTimeout = 5s;
+constexpr Duration kEvictionTimeout = 30s;
 
 struct Restore {
   LocalVolume* local = nullptr;
@@ -19,12 +21,14 @@ struct Restore {
   StoredCopy target;
   bool is_full = false;
   bool keeps_replaced = true;
+  bool requires_lost = false;
   bool is_copying_snapshots = false;
   Result<> snapshot_status;  // Of copying the replaced volume's snapshots.
   RestoreSink sink;
   uint64_t next_index = 0;
   Result<> status;  // The first failure.
   TaskSemaphore lock{1};
+  ScopeGuard single_copy;
 };
 
 // By fencing number. An element ends with its claim.
@@ -33,6 +37,7 @@ using Restores = std::map<uint64_t, std::shared_ptr<Restore>>;
 Result<> check_job(const Context& context, const LocalVolume& local, uint64_t job_id) {
   if (local.is_job_active(job_id) && local.entry->job().kind() == pb::JOB_KIND_RESTORE &&
       local.entry->server() == context.self.name &&
+      !awaits_standby_step(context.self.name, local.entry.get(), local.get_facts()) &&
       !(local.read_write && local.read_write.get_state().job_id() == job_id)) {
     return {};
   }
@@ -65,6 +70,21 @@ Task<Result<LocalVolume*>> wait_for_job(Context& context, uint64_t volume_id, ui
   }
 }
 
+// The standby protects the old contents until the last moment, so a failed restore costs nothing.
+Task<Result<ScopeGuard>> evict_standby(Context& context, const LocalVolume& local,
+                                       uint64_t job_id) {
+  return context.standbys->impose_demand(local.id, job_id, JobDemand::kSingleCopy,
+                                         Clock::now() + kEvictionTimeout);
+}
+
+Result<> check_contents_are_lost(const LocalVolume& local) {
+  if (!local.read_write.is_usable()) return {};
+  const CopyFacts copy = local.read_write.get_facts();
+  if (copy.state.is_rolled_back() || copy.get_incarnation() < local.entry->incarnation()) return {};
+  return make_error(ErrorCode::kExists, "volume {} has its current contents again",
+                    local.get_name());
+}
+
 uint64_t get_next_incarnation(const LocalVolume& local) {
   const uint64_t stored = local.read_write ? local.read_write.get_facts().get_incarnation() : 0;
   return std::max(stored, local.entry->incarnation()) + 1;
@@ -94,6 +114,8 @@ ReplyTask<pb::BeginRestore> begin_restore(std::shared_ptr<Restores> restores, Co
   restore->keeps_replaced = !request.discards_replaced();
   CO_TRY_ASSIGN(restore->local,
                 co_await wait_for_job(context, request.volume_id(), request.job_id()));
+  restore->requires_lost = request.requires_lost();
+  if (restore->requires_lost) CO_TRY(check_contents_are_lost(*restore->local));
   pb::AcquireClaim::Request claim;
   claim.set_volume_id(request.volume_id());
   claim.set_holder(request.holder());
@@ -175,6 +197,8 @@ Task<Result<>> store_chunk(Context& context, Restore& restore, std::string chunk
   if (restore.is_full) {
     CO_TRY(co_await prepare_full_restore(context, restore));
   } else {
+    CO_TRY_ASSIGN(restore.single_copy,
+                  co_await evict_standby(context, *restore.local, restore.job_id));
     CO_TRY_ASSIGN(restore.target, context.volumes.get_online_copy(*restore.local));
   }
   const volume::TransactionHook guard = context.claims.make_guard(restore.grant);
@@ -196,7 +220,7 @@ ReplyTask<pb::WriteRestore> write_restore(std::shared_ptr<Restores> restores, Co
     co_return make_busy_error(5ms, fmt::format("chunk {} must come first", restore->next_index));
   }
   ++restore->next_index;
-  context.workers.charge_transport(request.chunk().size());
+  restore->local->sent_bytes += request.chunk().size();
   spawn_task(store_chunk(context, *restore, std::move(*request.mutable_chunk())),
              [held = std::pair(restore, lock)](Result<> status) { held.first->status = status; });
   co_return {};
@@ -209,7 +233,9 @@ Task<Result<>> publish_restore(Context& context, Restore& restore) {
   LocalVolume& local = *restore.local;
   CO_TRY(co_await context.workers.run_work(*restore.target.partition, WorkKind::kUrgent,
                                            [&] { return restore.sink.seal(); }));
+  CO_TRY_ASSIGN(restore.single_copy, co_await evict_standby(context, local, restore.job_id));
   CO_TRY_ASSIGN(const auto hook, make_publish_hook(context, local, restore.job_id, restore.grant));
+  if (restore.requires_lost) CO_TRY(check_contents_are_lost(local));
   const ScopeGuard write_block = context.volumes.block_writes(local);
   if (!restore.is_full) co_return co_await publish_received(context, restore.target, {}, hook);
   CO_TRY(co_await publish_received(context, restore.target, {}));
@@ -247,6 +273,8 @@ Task<> end_restore(Context& context, std::shared_ptr<Restore> restore) {
 Task<Result<>> adopt_contents(Context& context, LocalVolume& local,
                               const pb::AcceptLoss::Request& request,
                               pb::AcceptLoss::Reply& reply) {
+  CO_TRY_ASSIGN(const ScopeGuard single_copy,
+                co_await evict_standby(context, local, request.job_id()));
   ClaimRequest claim_request = make_job_claim(*local.entry, "accept loss");
   claim_request.blocks_mutations = true;
   CO_TRY_ASSIGN(const ScopedClaim claim,

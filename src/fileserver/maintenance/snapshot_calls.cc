@@ -63,9 +63,11 @@ Task<> clone_volume(Context& context, const std::string& holder,
     result.set_incarnation(transaction.get_metadata().volume().incarnation());
     LabelChanges labels;
     for (const std::string& label : request.labels()) {
-      if (request.requires_new_labels() &&
-          volume::find_snapshot(transaction.get_metadata(), label)) {
-        return make_error(ErrorCode::kExists, "snapshot '{}' already exists", label);
+      if (volume::find_snapshot(transaction.get_metadata(), label)) {
+        if (request.requires_new_labels())
+          return make_error(ErrorCode::kExists, "snapshot '{}' already exists", label);
+        const std::string& prefix = request.pruned_label_prefix();
+        if (!prefix.empty() && label.starts_with(prefix)) continue;  // Only retention removes it.
       }
       labels[label] = SnapshotId{pin->id()};
     }

@@ -1,6 +1,8 @@
 #include "fileserver/reconciler/location_link.h"
 
 #include "base/log.h"
+#include "base/repeated_field.h"
+#include "base/retirement.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -9,7 +11,9 @@ using client::Consistency;
 
 constexpr Duration kCallTimeout = 10s;
 constexpr Duration kStartupTimeout = 700ms;
+constexpr Duration kMaxStartupTimeout = 3s;
 constexpr Duration kPollDuration = 1s;
+static_assert(2 * kPollDuration < kIsolationTimeout);
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kRegistrationCheckInterval = 100ms;
 constexpr Duration kRegistrationInterval = 5s;
@@ -73,14 +77,22 @@ void LocationLink::start(Observer observer) {
   spawn_task(send_reports());
 }
 
-Task<> LocationLink::verify_partitions() {
-  for (const Consistency consistency : {Consistency::kLinearizable, Consistency::kAnyMember}) {
-    const auto reply = co_await client_.list_servers(consistency, Clock::now() + kStartupTimeout);
-    if (!reply) continue;
-    for (const pb::ServerEntry& server : reply->servers()) observe_server(server);
-    co_return;
+Task<std::optional<pb::ServerEntry>> LocationLink::fetch_registration() {
+  // The timeout grows, so that a slow network delays the start but cannot prevent it.
+  for (Duration timeout = kStartupTimeout;; timeout = std::min(2 * timeout, kMaxStartupTimeout)) {
+    for (const Consistency consistency : {Consistency::kLinearizable, Consistency::kAnyMember}) {
+      const auto reply = co_await client_.list_servers(consistency, Clock::now() + timeout);
+      if (!reply || (consistency == Consistency::kAnyMember &&
+                     reply->freshness().leader_contact_age_ms() == UINT32_MAX)) {
+        continue;
+      }
+      observe_servers(*reply);
+      const auto* self = find_element(reply->servers(), node_.name, &pb::ServerEntry::name);
+      co_return self != nullptr ? *self : pb::ServerEntry();
+    }
+    if (is_fetch_cancelled_) co_return std::nullopt;
+    co_await context_.loop.sleep_for(kRetryInterval);
   }
-  log_warning("no location server answers; the partitions will be verified when one does");
 }
 
 void LocationLink::request_current_entries() {
@@ -112,6 +124,11 @@ void LocationLink::report_progress(std::vector<pb::JobProgress> progress) {
   report_added_.notify();
 }
 
+ReplyTask<pb::ProposeStandbyChanges> LocationLink::propose_standby_changes(
+    pb::ProposeStandbyChanges::Request request) {
+  return client_.write<pb::ProposeStandbyChanges>(std::move(request), Clock::now() + kCallTimeout);
+}
+
 Task<> LocationLink::follow_entries() {
   while (true) {
     if (!co_await fetch_entries(kPollDuration)) co_await context_.loop.sleep_for(kRetryInterval);
@@ -124,15 +141,31 @@ Task<Result<>> LocationLink::fetch_entries(Duration max_wait) {
   request.set_cell_incarnation(position_.first);
   request.set_after_index(position_.second);
   request.set_max_wait_ms(to_milliseconds(max_wait));
+  const TimePoint send_time = Clock::now();
   CO_TRY_ASSIGN(const auto reply,
-                co_await client_.follow_volumes(request, Clock::now() + kCallTimeout));
+                co_await client_.follow_volumes(request, send_time + kCallTimeout));
+  CO_TRY(check_database(reply.freshness()));
   contact_time_ = Clock::now();
   const std::pair position(reply.freshness().cell_incarnation(), reply.freshness().applied_index());
-  if (position <= position_) co_return {};
-  position_ = position;
-  for (const pb::ServerEntry& server : reply.servers()) observe_server(server);
-  observer_.on_entries(reply);
+  if (position < position_) co_return {};
+  // The first write after an upgrade sets the ID, and may leave the position unchanged.
+  if (reply.freshness().database_id() != 0) database_id_ = reply.freshness().database_id();
+  if (std::exchange(position_, position) != position) {
+    for (const pb::ServerEntry& server : reply.servers()) observe_server(server);
+    observer_.on_entries(reply);
+  }
+  // The reply may have waited while this process was frozen.
+  context_.table.set_isolation_time(send_time + kIsolationTimeout);
   co_return {};
+}
+
+Result<> LocationLink::check_database(const pb::Freshness& freshness) const {
+  const uint64_t id = freshness.database_id();
+  if (id == 0 || database_id_ == 0 || id == database_id_ ||
+      freshness.cell_incarnation() > position_.first) {
+    return {};
+  }
+  return make_error(ErrorCode::kStale, "the location database was initialized again");
 }
 
 Task<> LocationLink::confirm_entries() {
@@ -151,6 +184,7 @@ Task<> LocationLink::confirm_entries() {
 Task<Result<>> LocationLink::fetch_committed_entries() {
   CO_TRY_ASSIGN(const auto reply, co_await client_.list_servers(Consistency::kLinearizable,
                                                                 Clock::now() + kCallTimeout));
+  CO_TRY(check_database(reply.freshness()));
   const std::pair committed(reply.freshness().cell_incarnation(),
                             reply.freshness().applied_index());
   while (position_ < committed) CO_TRY(co_await fetch_entries(5ms));
@@ -170,6 +204,7 @@ Task<> LocationLink::register_server() {
                         (Clock::now() >= next_time && has_usage_changed(entry, *registered));
     if (is_due) {
       request.set_last_volume_id(find_last_volume_id(context_.volumes));
+      request.set_database_id(database_id_);
       const auto reply =
           co_await client_.write<pb::RegisterServer>(request, Clock::now() + kCallTimeout);
       if (reply) {
@@ -187,6 +222,7 @@ Task<> LocationLink::register_server() {
 pb::ReportProgress::Request LocationLink::make_report() {
   pb::ReportProgress::Request request;
   request.set_server(node_.name);
+  request.set_database_id(database_id_);
   copy_batch(completions_, *request.mutable_completions());
   copy_batch(copies_, *request.mutable_copies());
   while (!releases_.empty() && std::cmp_less(request.replicas_size(), client::kLocationBatchSize)) {
@@ -233,6 +269,12 @@ pb::ServerEntry LocationLink::make_server_entry() const {
     *entry.add_stores() = partition->make_store_entry();
   }
   return entry;
+}
+
+void LocationLink::observe_servers(const pb::ListServers::Reply& reply) {
+  for (const pb::ServerEntry& server : reply.servers()) observe_server(server);
+  for (const uint64_t store_id : reply.retired_store_ids())
+    context_.volumes.observe_retirement(store_id);
 }
 
 void LocationLink::observe_server(const pb::ServerEntry& server) {

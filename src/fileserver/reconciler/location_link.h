@@ -1,11 +1,14 @@
 // The file server's only access to the volume entries of the location database. Everything runs in
-// the background on the manager's loop, and is retried until it succeeds.
+// the background on the manager's loop, and is retried until it succeeds. A database that was
+// initialized again gets only registrations, until an import has raised its cell incarnation.
 #pragma once
 
 #include <deque>
+#include <optional>
 
-#include "client/location_client.h"
 #include "fileserver/volumes/context.h"
+#include "location_client/location_client.h"
+#include "proto/standby.pb.h"
 
 namespace cellfs::fileserver {
 
@@ -21,8 +24,11 @@ class LocationLink {
   LocationLink(Context& context, const Config& config, rpc::Credentials credentials);
 
   void start(Observer observer);
-  // Compares the partitions with their registrations, in the freshest member that answers soon.
-  Task<> verify_partitions();
+  // Waits for a majority, or for a member that has been part of one since it started, and returns
+  // this server's registration. It exposes the partitions that are retired or rolled back.
+  // Returns nothing after cancel_registration_fetch.
+  Task<std::optional<pb::ServerEntry>> fetch_registration();
+  void cancel_registration_fetch() { is_fetch_cancelled_ = true; }
 
   // The entries received include every change that was committed before this time.
   TimePoint get_current_time() const { return current_time_; }
@@ -34,8 +40,12 @@ class LocationLink {
   Task<pb::VolumeResult> report_copy(pb::CopyReport report);
   void report_release(VolumeId volume, uint64_t release);
   void report_progress(std::vector<pb::JobProgress> progress);
+  // Makes one attempt.
+  ReplyTask<pb::ProposeStandbyChanges> propose_standby_changes(
+      pb::ProposeStandbyChanges::Request request);
 
   TimePoint get_contact_time() const { return contact_time_; }
+  std::vector<Endpoint> get_members() const { return client_.get_members(); }
 
  private:
   template <typename Report>
@@ -46,19 +56,23 @@ class LocationLink {
 
   Task<> follow_entries();
   Task<Result<>> fetch_entries(Duration max_wait);
+  Result<> check_database(const pb::Freshness& freshness) const;
   Task<> confirm_entries();
   Task<Result<>> fetch_committed_entries();
   Task<> register_server();
   Task<> send_reports();
   pb::ReportProgress::Request make_report();
   pb::ServerEntry make_server_entry() const;
+  void observe_servers(const pb::ListServers::Reply& reply);
   void observe_server(const pb::ServerEntry& server);
 
   Context& context_;
   NodeConfig node_;
   client::LocationClient client_;
   Observer observer_;
+  bool is_fetch_cancelled_ = false;
   std::pair<uint64_t, uint64_t> position_;  // Cell incarnation and log index of the entries.
+  uint64_t database_id_ = 0;                // Of the entries.
   TimePoint contact_time_ = Clock::now();
   TimePoint current_time_{};
   TimePoint requested_time_ = Clock::now();

@@ -1,6 +1,7 @@
 #include "fileserver/reconciler/reconciler.h"
 
 #include "base/log.h"
+#include "fileserver/volumes/last_use.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -15,7 +16,27 @@ constexpr Duration kProgressInterval = 1s;
 
 bool names_server(const pb::VolumeEntry& entry, const std::string& server) {
   return entry.server() == server || entry.job().target_server() == server ||
-         has_replica_on(entry, server);
+         entry.standby().server() == server || has_replica_on(entry, server);
+}
+
+void publish_replica_list(Context& context, const pb::VolumeEntry& entry) {
+  pb::ReplicaList list;
+  list.set_generation(entry.generation());
+  for (const pb::ReplicaEntry& replica : entry.replicas()) {
+    if (replica.is_temporary() && replica.release() == 0) continue;  // It has no data yet.
+    const Result<std::string> address = context.peers.get_address(replica.server());
+    if (!address) return;
+    pb::ReplicaList::Replica& listed = *list.add_replicas();
+    listed.set_server(replica.server());
+    listed.set_address(*address);
+  }
+  context.table.publish_replica_list(VolumeId{entry.id()}, std::move(list));
+}
+
+std::vector<ClaimGrant> list_restore_claims(const Context& context) {
+  std::vector<ClaimGrant> grants = context.claims.list_claims();
+  std::erase_if(grants, [](const ClaimGrant& grant) { return grant.request.purpose != "restore"; });
+  return grants;
 }
 
 pb::CopyReport make_copy_report(const CopyFacts& copy, bool is_displaced) {
@@ -52,6 +73,7 @@ void Reconciler::start() {
   link_.start({std::bind_front(&Reconciler::apply_entries, this), schedule_all});
   spawn_task(sweep_volumes());
   spawn_task(report_progress());
+  spawn_task(store_last_use_times(context_));
 }
 
 void Reconciler::apply_entries(const pb::FollowVolumes::Reply& reply) {
@@ -104,12 +126,20 @@ void Reconciler::apply_entry(VolumeId id, const pb::VolumeEntry* entry) {
                     ? std::make_shared<pb::VolumeEntry>(*entry)
                     : nullptr;
   tracked.reported_release.reset();
+  if (local.entry && local.entry->job().is_cancel_requested()) {
+    // A tool that waits for its input would renew the claim for ever.
+    for (const ClaimGrant& grant : list_restore_claims(context_)) {
+      if (grant.request.volume == id) context_.claims.release_claim(id, grant.fencing_number);
+    }
+  }
   if (!local.read_write) context_.volumes.publish_volume(local);
+  if (entry != nullptr && entry->release() != 0) publish_replica_list(context_, *entry);
   schedule_volume(tracked);
 }
 
 void Reconciler::schedule_volume(TrackedVolume& tracked) {
   context_.loop.defer([this, &tracked] {
+    observer_(*tracked.local, tracked.is_unlisted);
     for (StepRunner* runner : {&tracked.read_write, &tracked.replica}) {
       if (runner->is_running) {
         runner->changed.notify();
@@ -166,13 +196,12 @@ Task<Result<>> Reconciler::execute_step(LocalVolume& local, Step step) {
   if (!completion) co_return {};
 
   // The step has returned, and so has released its claims.
-  const pb::VolumeResult result = co_await link_.report_completion(*std::move(completion));
-  const Error error = from_proto(result.error());
-  if (result.error().code() != 0 && error.code != ErrorCode::kStale &&
-      error.code != ErrorCode::kNoSuchVolume) {
-    co_return add_context(error, "the location database refused a job's completion");
-  }
-  apply_entry(local.id, result.volume().id() != 0 ? &result.volume() : nullptr);
+  const pb::VolumeResult result = co_await link_.report_completion(*completion);
+  if (!result.has_error()) apply_entry(local.id, result.has_volume() ? &result.volume() : nullptr);
+  // Otherwise the job has ended, or is one of a lost database. Only the poll can tell a volume that
+  // has left this server from one that the imported database has yet to adopt.
+  while (local.entry && local.entry->job().id() == completion->job_id())
+    co_await tracked_.at(local.id).read_write.changed.wait_for(context_.loop, kMaxRetryDelay);
   co_return {};
 }
 
@@ -262,6 +291,14 @@ Task<> Reconciler::report_progress() {
   while (true) {
     co_await context_.loop.sleep_for(kProgressInterval);
     std::vector<pb::JobProgress> reports;
+    for (const ClaimGrant& grant : list_restore_claims(context_)) {
+      const LocalVolume& local = context_.volumes.get_volume(grant.request.volume);
+      if (!local.entry) continue;
+      pb::JobProgress& progress = reports.emplace_back();
+      progress.set_job_id(local.entry->job().id());
+      progress.set_step("receiving");
+      progress.set_done_bytes(local.sent_bytes);
+    }
     for (const LocalVolume* local : transferring_) {
       if (!local->entry || !local->read_write || local->sent_bytes == 0) continue;
       pb::JobProgress& progress = reports.emplace_back();

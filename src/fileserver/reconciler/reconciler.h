@@ -11,7 +11,14 @@ class Reconciler {
  public:
   Reconciler(Context& context, LocationLink& link) : context_(context), link_(link) {}
 
+  // Runs after a volume's entry has changed. See VolumeFacts::is_unlisted.
+  using Observer = std::function<void(LocalVolume&, bool is_unlisted)>;
+  void set_observer(Observer observer) { observer_ = std::move(observer); }
   void start();
+  // For a volume that the observer has seen.
+  void replan_volume(VolumeId id) { schedule_volume(tracked_.at(id)); }
+  // `entry` is null if the volume was removed or has left this server.
+  void apply_entry(VolumeId id, const pb::VolumeEntry* entry);
 
  private:
   // Runs one copy's steps in turn. A slow read-only copy does not delay the read-write volume.
@@ -32,8 +39,6 @@ class Reconciler {
   };
 
   void apply_entries(const pb::FollowVolumes::Reply& reply);
-  // `entry` is null if the volume was removed or has left this server.
-  void apply_entry(VolumeId id, const pb::VolumeEntry* entry);
   void track_unlisted_volumes();
   void schedule_volume(TrackedVolume& tracked);
   Task<> run_steps(TrackedVolume& tracked, StepRunner& runner);
@@ -50,6 +55,7 @@ class Reconciler {
 
   Context& context_;
   LocationLink& link_;
+  Observer observer_;
   uint64_t cell_incarnation_ = 0;
   uint64_t imported_incarnation_ = 0;   // The last one whose unlisted volumes were tracked.
   uint64_t last_inherited_job_id_ = 0;  // Of the jobs that an earlier process may have seen.

@@ -3,14 +3,19 @@
 #include "fileserver/calls/file_service.h"
 #include "fileserver/volumes/local_volumes.h"
 #include "fileserver/volumes/workers.h"
-#include "rpc/channel.h"
+#include "rpc/client/channel.h"
 
 namespace cellfs::fileserver {
+
+class StandbyControl;
+
+// Each kind has its own connection, so that no lease waits behind a transfer.
+enum class PeerTraffic { kJobs, kStandbyLease };
 
 // Connections to the other file servers.
 class Peers {
  public:
-  Peers(rpc::EventLoop& loop, rpc::Credentials credentials)
+  Peers(EventLoop& loop, rpc::Credentials credentials)
       : loop_(loop), credentials_(std::move(credentials)) {}
 
   void set_address(const std::string& server, const std::string& address) {
@@ -20,41 +25,52 @@ class Peers {
   void mark_retired(uint64_t store_id) { retired_store_ids_.insert(store_id); }
   bool is_retired(uint64_t store_id) const { return retired_store_ids_.contains(store_id); }
 
-  // The channel lives as long as this object.
-  Result<rpc::Channel*> get_channel(const std::string& server) {
+  Result<std::string> get_address(const std::string& server) const {
     const auto found = addresses_.find(server);
     if (found == addresses_.end()) {
       return make_error(ErrorCode::kUnavailable, "the address of {} is unknown", server);
     }
-    const Endpoint endpoint{server, found->second};
-    return &channels_.try_emplace(*found, loop_, credentials_, endpoint, SessionId{}).first->second;
+    return found->second;
+  }
+
+  // The channel lives as long as this object.
+  Result<rpc::Channel*> get_channel(const std::string& server,
+                                    PeerTraffic traffic = PeerTraffic::kJobs) {
+    TRY_ASSIGN(const std::string address, get_address(server));
+    const Endpoint endpoint{server, address};
+    return &channels_
+                .try_emplace({server, address, traffic}, loop_, credentials_, endpoint, SessionId{})
+                .first->second;
   }
 
  private:
-  rpc::EventLoop& loop_;
+  EventLoop& loop_;
   rpc::Credentials credentials_;
   std::map<std::string, std::string> addresses_;
   std::set<uint64_t> retired_store_ids_;
-  std::map<std::pair<std::string, std::string>, rpc::Channel> channels_;
+  std::map<std::tuple<std::string, std::string, PeerTraffic>, rpc::Channel> channels_;
 };
 
 // Everything that job steps and maintenance calls can reach, on the manager's loop. Only they take
 // claims, and nothing here leads to the location database, so no claim holder can wait for it.
 struct Context {
   Endpoint self;
-  rpc::EventLoop& loop;
+  EventLoop& loop;
   VolumeTable& table;
   LocalVolumes& volumes;
   ClaimService& claims;
   Workers& workers;
   Peers& peers;
   FileService& files;
+  StandbyControl* standbys = nullptr;  // Set before the loop runs any task.
   // These bound the transfers in progress, and so their buffers.
   TaskSemaphore release_permits{16};
   TaskSemaphore move_permits{8};
   TaskSemaphore catch_up_permits{16};
   size_t opening_partition_count = 0;  // Their volumes are not known yet.
   size_t closed_partition_count = 0;   // Those, and the ones that failed to open.
+  uint64_t dumped_bytes = 0;           // Sent to tools, not to other file servers.
+  uint64_t scrubbed_bytes = 0;
 };
 
 // Registers a coroutine, handler(context, call, request), that runs on the manager's loop.
@@ -73,10 +89,21 @@ template <typename Method>
 using ReplyTask = Task<Result<typename Method::Reply>>;
 
 // Calls start(on_done), and resumes on `loop` once any thread has run on_done.
-Task<> wait_for_callback(rpc::EventLoop& loop, auto start) {
+Task<> wait_for_callback(EventLoop& loop, auto start) {
   const Completion<> done;
   start([&loop, done] { loop.post([done] { done.set_value(); }); });
   co_await done;
+}
+
+// Makes later claims exceed a number that the previous server of `copy` may have granted.
+inline Task<Result<>> inherit_fencing_number(Context& context, StoredCopy copy,
+                                             uint64_t fencing_number) {
+  if (fencing_number <= context.claims.get_last_fencing_number()) co_return {};
+  CO_TRY(co_await context.workers.run_work(*copy.partition, WorkKind::kUrgent, [&] {
+    return copy.partition->reserve_fencing_numbers(fencing_number);
+  }));
+  context.claims.skip_fencing_numbers(fencing_number);
+  co_return {};
 }
 
 // Returns when no client uses what it cached of the read-write volume.

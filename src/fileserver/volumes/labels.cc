@@ -15,7 +15,8 @@ bool is_user_label(std::string_view label) {
 }
 
 bool is_reserved_label(std::string_view label) {
-  return !moves_with_volume(label) || label.starts_with(kReleaseLabelPrefix);
+  return !moves_with_volume(label) || label.starts_with(kReleaseLabelPrefix) ||
+         label == kStandbyLabel;
 }
 
 bool moves_with_volume(std::string_view label) {

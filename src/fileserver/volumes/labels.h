@@ -11,6 +11,8 @@
 namespace cellfs::fileserver {
 
 inline constexpr std::string_view kJobLabelPrefix = "job/";
+// On a snapshot that the standby has too, from which it catches up after an outage.
+inline constexpr char kStandbyLabel[] = "standby";
 
 // Snapshot 0 removes the label.
 using LabelChanges = std::map<std::string, SnapshotId>;

@@ -7,6 +7,8 @@
 namespace cellfs::fileserver {
 namespace {
 
+constexpr Duration kHandoffListingDuration = 60s;
+
 pb::CopyState parse_state(const pb::VolumeDescriptor& descriptor) {
   pb::CopyState state;
   CHECK(state.ParseFromString(descriptor.server_state()));
@@ -14,6 +16,7 @@ pb::CopyState parse_state(const pb::VolumeDescriptor& descriptor) {
 }
 
 StoredCopy& select_slot(LocalVolume& local, const CopyFacts& copy) {
+  if (copy.state.phase() == pb::COPY_PHASE_STANDBY) return local.standby;
   const bool is_staged = copy.state.phase() == pb::COPY_PHASE_STAGED;
   if (copy.metadata->volume().is_replica()) return is_staged ? local.staged_replica : local.replica;
   return is_staged ? local.incoming : local.read_write;
@@ -22,7 +25,7 @@ StoredCopy& select_slot(LocalVolume& local, const CopyFacts& copy) {
 auto get_recency(const CopyFacts& copy) {
   return std::tuple(copy.partition_health.has_value(), copy.get_incarnation(), copy.state.job_id(),
                     get_current_release(*copy.metadata), !copy.state.is_rolled_back(),
-                    copy.version);
+                    copy.metadata->epoch(), copy.version);
 }
 
 }  // namespace
@@ -51,12 +54,19 @@ std::string LocalVolume::get_name() const {
   return copy ? copy.get_metadata()->volume().name() : std::to_string(std::to_underlying(id));
 }
 
+void LocalVolume::set_redirect(pb::Redirect redirect) {
+  moved_to = std::move(redirect);
+  listing_expiry_time = Clock::now() + kHandoffListingDuration;
+}
+
 VolumeFacts LocalVolume::get_facts() const {
   const auto describe_copy = [](const StoredCopy& copy) {
     return copy ? std::optional(copy.get_facts()) : std::nullopt;
   };
-  return {describe_copy(read_write), describe_copy(incoming), describe_copy(replica),
-          describe_copy(staged_replica)};
+  VolumeFacts facts{describe_copy(read_write), describe_copy(incoming), describe_copy(replica),
+                    describe_copy(staged_replica)};
+  facts.is_mirrored = standby_lease_expiry != nullptr;
+  return facts;
 }
 
 StoredCopy LocalVolume::find_displaced_copy() const {
@@ -64,7 +74,7 @@ StoredCopy LocalVolume::find_displaced_copy() const {
   return found == displaced.end() ? StoredCopy() : *found;
 }
 
-LocalVolumes::LocalVolumes(std::string server_name, rpc::EventLoop& loop, VolumeTable& table,
+LocalVolumes::LocalVolumes(std::string server_name, EventLoop& loop, VolumeTable& table,
                            ClaimService& claims)
     : server_name_(std::move(server_name)), loop_(loop), table_(table), claims_(claims) {
   claims.add_observer([this](const ClaimGrant& grant, bool /*has_ended*/) {
@@ -106,14 +116,39 @@ void LocalVolumes::observe_registration(const pb::StoreEntry& store) {
   }
 }
 
+void LocalVolumes::observe_retirement(uint64_t store_id) {
+  pb::StoreEntry store;
+  store.set_store_id(store_id);
+  store.set_is_retired(true);
+  observe_registration(store);
+}
+
+void LocalVolumes::publish_replicas(ServedPartition& partition) {
+  for (const volume::VolumePtr& volume : partition.get_storage().list_volumes()) {
+    const StoredCopy copy{volume, &partition};
+    const CopyFacts facts = copy.get_facts();
+    LocalVolume local;
+    local.id = VolumeId{facts.metadata->volume().id()};
+    select_slot(local, facts) = copy;
+    if (!local.replica) continue;
+    table_.publish_route(
+        local.id,
+        {make_error(ErrorCode::kUnavailable, "{} is waiting for a location server", server_name_),
+         make_served_copy(local, true)},
+        false);
+  }
+}
+
 // Weighted by free space, so that a burst of new volumes spreads over the disks.
-Result<ServedPartition*> LocalVolumes::choose_partition(uint64_t store_id) const {
+Result<ServedPartition*> LocalVolumes::choose_partition(uint64_t store_id,
+                                                        uint64_t required_bytes) const {
   ServedPartition* chosen = nullptr;
   uint64_t total_weight = 0;
   for (ServedPartition* partition : partitions_) {
     if (store_id != 0 && partition->get_store_id() != store_id) continue;
     if (!partition->check_usable()) continue;
-    const uint64_t weight = partition->get_storage().get_space_usage().available_bytes + 1;
+    const uint64_t available_bytes = partition->get_storage().get_space_usage().available_bytes;
+    const uint64_t weight = available_bytes < required_bytes ? 1 : available_bytes + 1;
     total_weight += weight;
     if (generate_random_id() % total_weight < weight) chosen = partition;
   }
@@ -123,8 +158,9 @@ Result<ServedPartition*> LocalVolumes::choose_partition(uint64_t store_id) const
 }
 
 Result<StoredCopy> LocalVolumes::create_copy(pb::VolumeDescriptor descriptor,
-                                             const pb::CopyState& state, uint64_t store_id) {
-  TRY_ASSIGN(ServedPartition* const partition, choose_partition(store_id));
+                                             const pb::CopyState& state, uint64_t store_id,
+                                             uint64_t required_bytes) {
+  TRY_ASSIGN(ServedPartition* const partition, choose_partition(store_id, required_bytes));
   descriptor.set_server_state(state.SerializeAsString());
   return StoredCopy{partition->get_storage().create_volume(descriptor), partition};
 }
@@ -154,13 +190,17 @@ Result<StoredCopy> LocalVolumes::get_online_copy(const LocalVolume& local, bool 
   }
   const StoredCopy& copy = is_replica ? local.replica : local.read_write;
   if (!copy) return make_absence_error(local);
-  TRY(check_online(copy.get_facts()));
+  const CopyFacts facts = copy.get_facts();
+  if (facts.state.paired_term() != 0 && (!local.standby_lease_expiry || !check_movable(facts)))
+    return make_failover_error(local.id);
+  TRY(check_online(facts));
   return copy;
 }
 
 std::unexpected<Error> LocalVolumes::make_absence_error(const LocalVolume& local) const {
   const std::string name = local.get_name();
   if (local.entry && local.entry->server() == server_name_ && local.entry->purge_time_ns() == 0) {
+    if (local.standby || local.entry->standby().is_in_sync()) return make_failover_error(local.id);
     if (local.entry->job().kind() == pb::JOB_KIND_CREATE) {
       return make_error(ErrorCode::kClaimed, "volume {} is being created", name);
     }
@@ -174,8 +214,17 @@ std::unexpected<Error> LocalVolumes::make_absence_error(const LocalVolume& local
 Result<ServedCopy> LocalVolumes::make_served_copy(LocalVolume& local, bool is_replica) {
   TRY_ASSIGN(const StoredCopy copy, get_online_copy(local, is_replica));
   const auto metadata = copy.get_metadata();
+  // A release does not wait for temporary copies, so they must not prolong the previous one.
+  if (is_replica && is_lagging_temporary_replica(local.entry.get(), server_name_, *metadata)) {
+    return make_error(ErrorCode::kReleaseMissing, "this copy of volume {} lacks release {}",
+                      local.get_name(), local.entry->release());
+  }
   ServedCopy served{copy.volume, copy.partition, metadata->volume().incarnation(),
                     list_releases(*metadata), PrincipalId{metadata->settings().owner()}};
+  if (!is_replica) served.lease_expiry = local.standby_lease_expiry;
+  served.name = metadata->volume().name();
+  served.latest_release =
+      std::max(get_current_release(*metadata), local.entry ? local.entry->release() : 0);
   std::erase_if(local.supersession_times, [&](const auto& item) {
     return item.first.first == is_replica && !served.releases.contains(item.first.second);
   });
@@ -187,6 +236,7 @@ Result<ServedCopy> LocalVolumes::make_served_copy(LocalVolume& local, bool is_re
 }
 
 void LocalVolumes::publish_volume(LocalVolume& local) {
+  if (!local.incoming) local.incoming_reservation.reset();
   const bool is_writable = local.read_write && local.write_block_count == 0 &&
                            !claims_.are_mutations_blocked(local.id) &&
                            !local.read_write.get_metadata()->has_staging();

@@ -33,6 +33,11 @@ struct LocalVolume {
   StoredCopy read_write;
   StoredCopy incoming;           // The hidden target of a move.
   std::string incoming_records;  // What has arrived of the VolumeRecords that will seal it.
+  // What `incoming` has yet to receive. publish_volume releases it when that slot is empty.
+  std::shared_ptr<store::SpaceReservation> incoming_reservation;
+  StoredCopy standby;  // Hidden until it is promoted.
+  // Of a paired `read_write`. Without it, such a copy does not serve.
+  std::shared_ptr<const std::atomic<TimePoint>> standby_lease_expiry;
   StoredCopy replica;
   StoredCopy staged_replica;  // Receives a full stream, and then replaces `replica`.
   // Former read-write copies, until each has become a removed volume with its own ID.
@@ -46,19 +51,33 @@ struct LocalVolume {
   TimePoint listing_expiry_time{};        // Until when tools are told of `moved_to`.
   TimePoint restore_deadline{};           // When a restore job without a claim is abandoned.
   uint64_t sent_bytes = 0;                // To other file servers, for the current job.
+  uint64_t measurement_step_count = 0;    // Of differences that are about to be sent.
+  uint64_t failed_move_job_id = 0;        // Its target may still be pulling.
   uint64_t transfer_count = 0;            // Rises whenever another server starts to stage data.
   uint64_t last_release_job_id = 0;       // That staged data here.
   uint64_t repair_count = 0;              // Rises when a repair starts or ends.
   uint64_t uncertain_handoff_job_id = 0;  // Whose handoff commit had a failed write or sync.
+  uint64_t read_write_call_cost = 0;      // Sums of the LoadMeter's costs.
+  uint64_t release_call_cost = 0;
   size_t write_block_count = 0;
+  std::shared_ptr<const pb::VolumeEntry> announced_entry;  // By the last AwaitNameChange.
   // When a copy stopped serving a release as its current one, by (is_replica, release).
   std::map<std::pair<bool, uint64_t>, TimePoint> supersession_times;
 
   std::string get_name() const;
+  bool is_paired() const { return read_write && read_write.get_state().paired_term() != 0; }
+  void set_redirect(pb::Redirect redirect);
   VolumeFacts get_facts() const;           // Of the copies alone.
   StoredCopy find_displaced_copy() const;  // On a usable partition.
   uint64_t get_replica_release() const {
     return replica ? get_current_release(*replica.get_metadata()) : 0;
+  }
+  // Changes while a transfer from this server advances.
+  uint64_t get_progress() const { return sent_bytes + measurement_step_count; }
+  // A read-only copy may go on pulling after its release job has succeeded.
+  bool is_transfer_cancelled(uint64_t job_id) const {
+    if (job_id != 0 && job_id == failed_move_job_id) return true;
+    return entry && entry->job().id() == job_id && !is_job_active(job_id);
   }
   // False once the job is cancelled. A move cannot be cancelled after its handoff.
   bool is_job_active(uint64_t job_id) const {
@@ -70,16 +89,19 @@ struct LocalVolume {
 
 class LocalVolumes {
  public:
-  LocalVolumes(std::string server_name, rpc::EventLoop& loop, VolumeTable& table,
-               ClaimService& claims);
+  LocalVolumes(std::string server_name, EventLoop& loop, VolumeTable& table, ClaimService& claims);
 
   void add_partition(ServedPartition& partition);
   // Detects that a partition is rolled back or retired, also one that is added later.
   void observe_registration(const pb::StoreEntry& store);
+  void observe_retirement(uint64_t store_id);
+  // Serves only the read-only copies of `partition`, until add_partition.
+  void publish_replicas(ServedPartition& partition);
   const std::vector<ServedPartition*>& get_partitions() const { return partitions_; }
-  // Creates a volume without contents. `store_id` 0 selects a usable partition by free space.
+  // Creates a volume without contents. `store_id` 0 selects a usable partition by free space,
+  // if possible one with `required_bytes` available.
   Result<StoredCopy> create_copy(pb::VolumeDescriptor descriptor, const pb::CopyState& state,
-                                 uint64_t store_id = 0);
+                                 uint64_t store_id = 0, uint64_t required_bytes = 0);
 
   LocalVolume& get_volume(VolumeId id);
   Result<LocalVolume*> find_volume(uint64_t id);  // kNoSuchVolume.
@@ -109,12 +131,12 @@ class LocalVolumes {
   Task<Result<>> reassign_copy(LocalVolume& local, StoredCopy copy, pb::VolumeEntry entry);
 
  private:
-  Result<ServedPartition*> choose_partition(uint64_t store_id) const;
+  Result<ServedPartition*> choose_partition(uint64_t store_id, uint64_t required_bytes) const;
   std::unexpected<Error> make_absence_error(const LocalVolume& local) const;
   Result<ServedCopy> make_served_copy(LocalVolume& local, bool is_replica);
 
   std::string server_name_;
-  rpc::EventLoop& loop_;
+  EventLoop& loop_;
   VolumeTable& table_;
   ClaimService& claims_;
   std::vector<ServedPartition*> partitions_;

@@ -3,7 +3,7 @@
 
 #include <list>
 
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace cellfs::fileserver {
 
@@ -19,9 +19,9 @@ class Signal {
  public:
   void notify() { Completion<>(wake_).set_value(); }
 
-  Task<> wait_for(rpc::EventLoop& loop, Duration timeout) {
+  Task<> wait_for(EventLoop& loop, Duration timeout) {
     const Completion<> wake = wake_ = {};
-    rpc::Timer timer(loop);
+    Timer timer(loop);
     timer.start_at(Clock::now() + timeout, [wake] { Completion<>(wake).set_value(); });
     co_await wake;
   }
@@ -35,7 +35,7 @@ class TaskSemaphore {
  public:
   explicit TaskSemaphore(size_t permit_count) : free_count_(permit_count) {}
 
-  Task<ScopeGuard> acquire_permit(rpc::EventLoop& loop) {
+  Task<ScopeGuard> acquire_permit(EventLoop& loop) {
     if (free_count_ > 0) {
       --free_count_;
     } else {
@@ -48,7 +48,7 @@ class TaskSemaphore {
   bool is_exhausted() const { return free_count_ == 0; }
 
  private:
-  void release_permit(rpc::EventLoop& loop) {
+  void release_permit(EventLoop& loop) {
     if (waiters_.empty()) {
       ++free_count_;
       return;

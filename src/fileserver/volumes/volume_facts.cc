@@ -1,5 +1,8 @@
 #include "fileserver/volumes/volume_facts.h"
 
+#include "base/repeated_field.h"
+#include "fileserver/volumes/labels.h"
+
 namespace cellfs::fileserver {
 namespace {
 
@@ -12,6 +15,20 @@ std::unexpected<Error> make_absence_error(const CopyFacts& copy) {
 
 bool has_replica_on(const pb::VolumeEntry& entry, const std::string& server) {
   return std::ranges::count(entry.replicas(), server, &pb::ReplicaEntry::server) > 0;
+}
+
+bool has_temporary_replica_on(const pb::VolumeEntry* entry, const std::string& server) {
+  if (entry == nullptr) return false;
+  const auto* replica = find_element(entry->replicas(), server, &pb::ReplicaEntry::server);
+  return replica != nullptr && replica->is_temporary();
+}
+
+bool is_lagging_temporary_replica(const pb::VolumeEntry* entry, const std::string& server,
+                                  const pb::VolumeMetadata& replica) {
+  const pb::Staging& staging = replica.staging();
+  return has_temporary_replica_on(entry, server) &&
+         get_current_release(replica) < entry->release() &&
+         (!staging.is_sealed() || staging.snapshot().id() != entry->release_snapshot_id());
 }
 
 Result<> check_online(const CopyFacts& copy) {

@@ -29,9 +29,14 @@ struct VolumeFacts {
   bool is_restore_abandoned = false;
   bool has_displaced_copy = false;  // On a usable partition.
   bool is_unlisted = false;  // The database was imported from an export that lacks the volume.
+  bool is_mirrored = false;  // The standby gets the commits of `read_write`.
 };
 
 bool has_replica_on(const pb::VolumeEntry& entry, const std::string& server);
+bool has_temporary_replica_on(const pb::VolumeEntry* entry, const std::string& server);
+// Whether it is a temporary copy that has neither published nor sealed the entry's release.
+bool is_lagging_temporary_replica(const pb::VolumeEntry* entry, const std::string& server,
+                                  const pb::VolumeMetadata& replica);
 
 // Fails with the error that file calls get: kOffline, kMoved, kNoSuchVolume or kNeedsRepair.
 Result<> check_online(const CopyFacts& copy);

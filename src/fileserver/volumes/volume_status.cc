@@ -3,7 +3,12 @@
 namespace cellfs::fileserver {
 namespace {
 
-using VolumeList = std::vector<const LocalVolume*>;
+bool is_replica_lagging(const Context& context, const LocalVolume& local) {
+  if (!local.entry || !has_replica_on(*local.entry, context.self.name)) return false;
+  return local.get_replica_release() < local.entry->release();
+}
+
+}  // namespace
 
 void add_volume_problem(pb::ServerStatus& status, const VolumeList& volumes,
                         std::string_view condition, std::string remedy) {
@@ -13,13 +18,6 @@ void add_volume_problem(pb::ServerStatus& status, const VolumeList& volumes,
   add_problem(status, fmt::format("{}: {}{}", condition, volumes.front()->get_name(), others),
               std::move(remedy));
 }
-
-bool is_replica_lagging(const Context& context, const LocalVolume& local) {
-  if (!local.entry || !has_replica_on(*local.entry, context.self.name)) return false;
-  return local.get_replica_release() < local.entry->release();
-}
-
-}  // namespace
 
 void collect_volume_status(Context& context, pb::ServerStatus& status) {
   size_t online_count = 0;
@@ -43,10 +41,19 @@ void collect_volume_status(Context& context, pb::ServerStatus& status) {
   add_metric(status, "cellfs_replicas", replica_count);
   add_metric(status, "cellfs_lagging_replicas", lagging_count);
   add_metric(status, "cellfs_server_jobs", job_count);
+  add_metric(status, "cellfs_maintenance_bytes_total", context.dumped_bytes, {{"kind", "dump"}});
+  add_metric(status, "cellfs_maintenance_bytes_total", context.scrubbed_bytes, {{"kind", "check"}});
   add_metric(status, "cellfs_claims", context.claims.list_claims().size());
-  add_volume_problem(status, offline, "offline volumes",
-                     "Run `cellfs backup restore`, `cellfs volume promote` or `cellfs volume "
-                     "accept-loss`.");
+  add_volume_problem(
+      status, offline, "offline volumes",
+      "Mount or repair any disk that `cellfs partition list` shows as missing or failed. "
+      "If it is lost, run `cellfs backup restore-server`, `cellfs volume promote` or `cellfs "
+      "volume accept-loss`.");
+  const VolumeList& undecided = refusing[ErrorCode::kUnavailable];
+  add_metric(status, "cellfs_volumes", undecided.size(), {{"state", "awaiting_failover"}});
+  add_volume_problem(status, undecided, "volumes that wait for their other copy",
+                     "Start the location servers and the other server that `cellfs volume show` "
+                     "names. If its disk is lost, run `cellfs partition retire`.");
   add_volume_problem(status, damaged, "volumes that need repair", "Run `cellfs check run`.");
 }
 

@@ -7,4 +7,10 @@ namespace cellfs::fileserver {
 // Adds the metrics and problems of the volumes and their claims. Runs on the manager's loop.
 void collect_volume_status(Context& context, pb::ServerStatus& status);
 
+using VolumeList = std::vector<const LocalVolume*>;
+
+// Does nothing if `volumes` is empty.
+void add_volume_problem(pb::ServerStatus& status, const VolumeList& volumes,
+                        std::string_view condition, std::string remedy);
+
 }  // namespace cellfs::fileserver

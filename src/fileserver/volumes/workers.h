@@ -1,12 +1,11 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 
-#include "base/thread_priority.h"
+#include "base/thread_pool.h"
 #include "fileserver/served_partition.h"
-#include "fileserver/volumes/pacer.h"
-#include "rpc/event_loop.h"
+#include "runtime/event_loop.h"
+#include "store/background_work.h"
 
 namespace cellfs::fileserver {
 
@@ -14,47 +13,42 @@ enum class WorkKind {
   kDump,
   kCheck,
   kTransfer,  // Releases, moves and restores.
-  kUrgent,    // Users wait for it, so it is not paced.
+  kUrgent,    // It is short and users wait for it, so it does not queue.
+  kFill,      // Of a temporary copy. Users wait for it, so it does not queue behind maintenance.
 };
 
 // The threads that run blocking maintenance work. Each partition has its own for each kind of work,
 // so neither a stuck disk nor a long check delays anything else. Used on the manager's loop.
 class Workers {
  public:
-  Workers(rpc::EventLoop& loop, size_t cpu_count) : loop_(loop), pacer_(cpu_count) {}
+  explicit Workers(EventLoop& loop) : loop_(loop) {}
 
   template <typename Work, typename T = std::invoke_result_t<Work>>
   Task<T> run_work(const ServedPartition& partition, WorkKind kind, Work work) {
     const Completion<T> completion;
-    get_pool(partition, kind).post([this, kind, &work, completion] {
-      if (kind != WorkKind::kUrgent) set_thread_priority(ThreadPriority::kLow);
+    get_pool(partition, kind).post([this, &partition, kind, &work, completion] {
+      if (kind != WorkKind::kUrgent) {
+        store::set_background_account(
+            &partition.get_storage().get_disk_queue(),
+            kind == WorkKind::kFill ? sched::kUrgentAccount : sched::kMaintenanceAccount);
+      }
+      if (kind == WorkKind::kDump || kind == WorkKind::kCheck) store::mark_nightly_thread();
       loop_.post(
           [completion, value = work()]() mutable { completion.set_value(std::move(value)); });
-      if (kind != WorkKind::kUrgent) yield_to_users();
+      store::yield_to_users();
     });
     co_return co_await completion;
   }
 
-  // On a worker thread: sleeps in proportion to the CPU time that it used since the last call.
-  void yield_to_users();
-  // Charges maintenance for a chunk that an event loop sends or receives. Thread-safe.
-  void charge_transport(size_t byte_count);
-  // Call periodically with the number of file calls so far.
-  void sample_load(uint64_t call_count);
-
  private:
-  struct LoadSample {
-    TimePoint time;
-    Duration cpu_time{};
-    uint64_t call_count = 0;
-  };
+  static constexpr size_t kThreadsPerPool = 4;
 
-  ThreadPool& get_pool(const ServedPartition& partition, WorkKind kind);
+  ThreadPool& get_pool(const ServedPartition& partition, WorkKind kind) {
+    return pools_.try_emplace({partition.get_index(), kind}, "maintenance", kThreadsPerPool)
+        .first->second;
+  }
 
-  rpc::EventLoop& loop_;
-  LoadSample last_sample_;
-  std::mutex mutex_;
-  Pacer pacer_;  // Guarded by mutex_.
+  EventLoop& loop_;
   std::map<std::pair<size_t, WorkKind>, ThreadPool> pools_;
 };
 

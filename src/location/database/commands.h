@@ -3,6 +3,8 @@
 #pragma once
 
 #include "location/database/database.h"
+#include "proto/placement.pb.h"
+#include "proto/standby.pb.h"
 
 namespace cellfs::location {
 
@@ -26,6 +28,8 @@ Reply<pb::CreateVolumes> execute(const Transaction& transaction,
                                  const pb::CreateVolumes::Request& request);
 Reply<pb::UpdateVolume> execute(const Transaction& transaction,
                                 const pb::UpdateVolume::Request& request);
+Reply<pb::ChangeTemporaryReplicas> execute(const Transaction& transaction,
+                                           const pb::ChangeTemporaryReplicas::Request& request);
 Reply<pb::AllocateIds> execute(const Transaction& transaction,
                                const pb::AllocateIds::Request& request);
 Reply<pb::RemoveVolume> execute(const Transaction& transaction,
@@ -60,6 +64,14 @@ Reply<pb::UpdateTokenKeys> execute(const Transaction& transaction,
                                    const pb::UpdateTokenKeys::Request& request);
 Reply<pb::ImportDatabase> execute(const Transaction& transaction,
                                   const pb::ImportDatabase::Request& request);
+Reply<pb::SkipLostNumbers> execute(const Transaction& transaction,
+                                   const pb::SkipLostNumbers::Request& request);
+Reply<pb::SetStandby> execute(const Transaction& transaction,
+                              const pb::SetStandby::Request& request);
+Reply<pb::SetStandbyDefault> execute(const Transaction& transaction,
+                                     const pb::SetStandbyDefault::Request& request);
+Reply<pb::ProposeStandbyChanges> execute(const Transaction& transaction,
+                                         const pb::ProposeStandbyChanges::Request& request);
 
 template <typename... Methods>
 struct MethodList {
@@ -72,8 +84,11 @@ using WriteMethods =
                pb::UndeleteVolume, pb::StartJob, pb::CancelJob, pb::ReportProgress,
                pb::RegisterServer, pb::RetireStore, pb::UpdateServer, pb::ChangeMember,
                pb::CreatePrincipals, pb::UpdatePrincipal, pb::ChangeGroupMembers, pb::RevokeServer,
-               pb::UpdateTokenKeys, pb::ImportDatabase>;
+               pb::UpdateTokenKeys, pb::ImportDatabase, pb::SetStandby, pb::SetStandbyDefault,
+               pb::ProposeStandbyChanges>;
 // Their replies hold claims. The member that received the call signs them, so no token is stored.
 using SigningWriteMethods = MethodList<pb::IssueTokens, pb::InviteServer>;
+// Only members issue these, so no server has a handler for them.
+using InternalWriteMethods = MethodList<pb::ChangeTemporaryReplicas, pb::SkipLostNumbers>;
 
 }  // namespace cellfs::location

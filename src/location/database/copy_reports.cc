@@ -1,6 +1,7 @@
 // Entries for the read-write copies that file servers hold and the database does not know.
 #include "base/retention.h"
 #include "location/database/operations.h"
+#include "location_client/surviving_copy.h"
 
 namespace cellfs::location {
 namespace {
@@ -34,9 +35,9 @@ const pb::VolumeEntry* adopt_copy(const Transaction& transaction, const pb::Copy
   Database& database = transaction.database;
   const pb::VolumeEntry& copy = report.volume();
   const pb::VolumeEntry* imported = database.volumes.find_by_id(copy.id());
-  const bool is_survivor = imported ? imported->exported_incarnation() != 0 &&
-                                          copy.incarnation() >= imported->exported_incarnation()
-                                    : !database.volumes.has_ever_held(copy.id());
+  const bool is_survivor =
+      imported ? client::accepts_surviving_copy(*imported, copy.incarnation(), copy.store_id())
+               : !database.volumes.has_ever_held(copy.id());
   if (!is_survivor) return imported;
 
   pb::VolumeEntry entry = imported ? *imported : pb::VolumeEntry();
@@ -48,6 +49,8 @@ const pb::VolumeEntry* adopt_copy(const Transaction& transaction, const pb::Copy
   }
   entry.set_incarnation(std::max(
       {entry.incarnation(), copy.incarnation() + 1, database.counters.cell_incarnation()}));
+  if (entry.standby().server() == transaction.command.user_name())
+    assign_standby(database, entry, entry.server());
   entry.set_server(transaction.command.user_name());
   entry.set_store_id(copy.store_id());
   *entry.mutable_settings() = copy.settings();

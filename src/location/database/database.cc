@@ -49,6 +49,7 @@ const std::map<uint32_t, Handler>& get_handlers() {
     };
     WriteMethods::visit_each(add_handler);
     SigningWriteMethods::visit_each(add_handler);
+    InternalWriteMethods::visit_each(add_handler);
     return handlers;
   }();
   return kHandlers;
@@ -133,6 +134,8 @@ Result<> apply_entry(Database& database, const pb::LogEntry& entry) {
     *database.applied.mutable_configuration() = entry.configuration();
     database.counters.set_servers_generation(database.allocate_generation());
   }
+  if (database.counters.database_id() == 0)
+    database.counters.set_database_id(command.new_database_id());
   const Transaction transaction{database, command};
   if (command.time_ns() != 0) advance_time(transaction);
   if (command.method_id() != 0) execute_once(transaction, get_handlers().at(command.method_id()));

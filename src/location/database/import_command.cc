@@ -1,4 +1,4 @@
-// Rebuilds a lost cell's database from an export.
+// Rebuilds a lost cell's database from an export, or continues one that has lost changes.
 #include "auth/token.h"
 #include "base/repeated_field.h"
 #include "location/database/operations.h"
@@ -10,8 +10,15 @@ namespace {
 // The lost cell may have given out further IDs after the export, and tokens still carry them.
 constexpr int32_t kSkippedIdCount = 100'000;
 
-// The incarnation and the counters follow the time, so that they exceed those of the lost cell and
+// The counters and the incarnation follow the time, so that they exceed those of the lost cell and
 // of any earlier restore from the same export.
+void advance_counters(const Transaction& transaction) {
+  pb::DatabaseCounters& counters = transaction.database.counters;
+  const Duration time(transaction.command.time_ns());
+  counters.set_generation(std::max<uint64_t>(counters.generation(), time / 1us));
+  counters.set_last_job_id(std::max<uint64_t>(counters.last_job_id(), time / 1ms));
+}
+
 void start_incarnation(const Transaction& transaction, const pb::DatabaseExport& part) {
   Database& database = transaction.database;
   pb::DatabaseCounters& counters = database.counters;
@@ -19,8 +26,7 @@ void start_incarnation(const Transaction& transaction, const pb::DatabaseExport&
   counters.set_cell_incarnation(
       std::max<uint64_t>({counters.cell_incarnation() + 1, part.cell_incarnation() + 1,
                           static_cast<uint64_t>(time / 1s)}));
-  counters.set_generation(std::max<uint64_t>(counters.generation(), time / 1us));
-  counters.set_last_job_id(std::max<uint64_t>(counters.last_job_id(), time / 1ms));
+  advance_counters(transaction);
   database.token_keys = part.token_keys();
   database.token_keys.set_generation(database.allocate_generation());
 }
@@ -36,12 +42,13 @@ void import_principal(Database& database, const pb::Principal& principal) {
   store_principal(database, principal);
 }
 
-// A volume that the new cell already has, such as its root, stays where it is.
-Result<> import_volume(const Transaction& transaction, pb::VolumeEntry entry) {
+// A volume that the new cell already has, such as its root, stays where it is, unless the lost
+// cell's copy has survived on another store.
+Result<> import_volume(const Transaction& transaction, pb::VolumeEntry entry, bool keeps_existing) {
   Database& database = transaction.database;
   const pb::VolumeEntry* existing = database.volumes.find_by_id(entry.id());
   if (existing && existing->incarnation() > entry.incarnation()) return {};
-  if (existing) {
+  if (existing && !keeps_existing) {
     entry.clear_exported_incarnation();
   } else if (entry.exported_incarnation() == 0) {
     entry.set_exported_incarnation(entry.incarnation());
@@ -52,6 +59,7 @@ Result<> import_volume(const Transaction& transaction, pb::VolumeEntry entry) {
   entry.clear_release();
   entry.clear_release_incarnation();
   entry.clear_release_snapshot_id();
+  erase_elements(*entry.mutable_replicas(), std::mem_fn(&pb::ReplicaEntry::is_temporary));
   const auto replicas = std::exchange(*entry.mutable_replicas(), {});
   if (existing) {
     entry.set_server(existing->server());
@@ -64,6 +72,13 @@ Result<> import_volume(const Transaction& transaction, pb::VolumeEntry entry) {
       entry.add_replicas()->set_server(replica.server());
     }
   }
+  entry.clear_promoted_term();
+  if (entry.has_standby()) {
+    std::string server = entry.standby().server();
+    if (server == entry.server() || !find_file_server(database, server))
+      server = choose_standby_server(transaction, entry).value_or("");
+    assign_standby(database, entry, server);
+  }
   // A smaller cell gets as many copies as it can hold.
   std::ignore = add_automatic_replicas(transaction, entry, replicas.size() - entry.replicas_size());
   database.counters.set_last_volume_id(
@@ -75,7 +90,8 @@ Result<> import_volume(const Transaction& transaction, pb::VolumeEntry entry) {
 Result<> check_import(const Transaction& transaction, const pb::DatabaseExport& part) {
   const Database& database = transaction.database;
   TRY(check_batch_size(part.volumes_size() + part.principals_size()));
-  TRY(choose_server(transaction, {}));
+  if (!choose_server(transaction, {}))
+    return make_error(ErrorCode::kNoSpace, "no file server has registered a usable partition");
   for (const std::string& key : part.token_keys().added_public_keys()) {
     TRY(auth::get_public_key_id(key));
   }
@@ -105,19 +121,82 @@ Result<> check_import(const Transaction& transaction, const pb::DatabaseExport& 
   return {};
 }
 
-}  // namespace
+// kExists if the database is the one that `part` was exported from.
+Result<> check_cell_is_new(const Database& database, const pb::DatabaseExport& part) {
+  for (const pb::VolumeEntry& exported : part.volumes()) {
+    if (!database.volumes.has_ever_held(exported.id())) continue;
+    // A new cell creates a root volume of its own.
+    const pb::VolumeEntry* existing = database.volumes.find_by_id(exported.id());
+    const bool has_exported_store = std::ranges::any_of(database.servers, [&](const auto& item) {
+      return find_element(item.second.stores(), exported.store_id(), &pb::StoreEntry::store_id) !=
+             nullptr;
+    });
+    if (existing && existing->name() == kRootVolumeName &&
+        (!has_exported_store || existing->generation() < exported.generation())) {
+      continue;
+    }
+    return make_error(ErrorCode::kExists,
+                      "this cell is not new: it has used the ID {} of volume {}. Import into a new "
+                      "cell, or run `cellfs backup restore-server` or `cellfs backup restore`",
+                      exported.id(), exported.name());
+  }
+  return {};
+}
 
-Reply<pb::ImportDatabase> execute(const Transaction& transaction,
-                                  const pb::ImportDatabase::Request& request) {
-  const pb::DatabaseExport& part = request.part();
+// What the cell has had since its import is at least as new as any export.
+pb::DatabaseExport select_unknown_records(const Database& database, pb::DatabaseExport part) {
+  part.clear_cell_incarnation();
+  erase_elements(*part.mutable_volumes(), [&](const pb::VolumeEntry& entry) {
+    return database.volumes.has_ever_held(entry.id());
+  });
+  erase_elements(*part.mutable_principals(), [&](const pb::Principal& principal) {
+    const pb::Principal* existing = database.directory.find_by_id(principal.id());
+    return existing && existing->name() == principal.name() &&
+           existing->generation() > database.counters.import_generation();
+  });
+  return part;
+}
+
+Result<> import_part(const Transaction& transaction, const pb::DatabaseExport& part,
+                     bool keeps_existing, bool is_complete) {
   TRY(check_import(transaction, part));
   if (part.cell_incarnation() != 0) start_incarnation(transaction, part);
   for (const pb::Principal& principal : part.principals()) {
     import_principal(transaction.database, principal);
   }
-  for (const pb::VolumeEntry& entry : part.volumes()) TRY(import_volume(transaction, entry));
-  transaction.database.counters.set_is_import_complete(!request.has_more());
+  for (const pb::VolumeEntry& entry : part.volumes())
+    TRY(import_volume(transaction, entry, keeps_existing));
+  transaction.database.counters.set_is_import_complete(is_complete);
   transaction.database.allocate_generation();  // File servers ignore a reply without a new index.
+  return {};
+}
+
+}  // namespace
+
+Reply<pb::ImportDatabase> execute(const Transaction& transaction,
+                                  const pb::ImportDatabase::Request& request) {
+  Database& database = transaction.database;
+  pb::DatabaseCounters& counters = database.counters;
+  if (request.keeps_existing() && counters.cell_incarnation() > 1) {
+    TRY(import_part(transaction, select_unknown_records(database, request.part()),
+                    /*keeps_existing=*/true, counters.is_import_complete() || !request.has_more()));
+    return {};
+  }
+  const uint64_t generation = counters.generation();
+  if (request.keeps_existing()) TRY(check_cell_is_new(database, request.part()));
+  TRY(import_part(transaction, request.part(), request.keeps_existing(), !request.has_more()));
+  if (request.keeps_existing()) counters.set_import_generation(generation);
+  return {};
+}
+
+Reply<pb::SkipLostNumbers> execute(const Transaction& transaction,
+                                   const pb::SkipLostNumbers::Request& /*request*/) {
+  advance_counters(transaction);
+  pb::DatabaseCounters& counters = transaction.database.counters;
+  if (counters.last_volume_id() != 0)  // Otherwise the root volume is still to be created.
+    counters.set_last_volume_id(counters.last_volume_id() + kSkippedIdCount);
+  counters.set_last_user_id(counters.last_user_id() + kSkippedIdCount);
+  counters.set_last_group_id(counters.last_group_id() - kSkippedIdCount);
   return {};
 }
 

@@ -22,6 +22,19 @@ Result<> check_job_role(const Transaction& transaction, const pb::VolumeEntry& e
                     kind == pb::JOB_KIND_RELEASE ? " or a maintainer of the volume" : "");
 }
 
+Result<> check_expected_state(const pb::StartJob::Request& request, const pb::VolumeEntry& entry) {
+  const auto make_stale_error = [&](std::string_view event) {
+    return make_error(ErrorCode::kStale, "volume {} was {} meanwhile", entry.name(), event);
+  };
+  if (request.expected_incarnation() != 0 && request.expected_incarnation() != entry.incarnation())
+    return make_stale_error("restored");
+  if (request.expected_release() != 0 && request.expected_release() != entry.release())
+    return make_stale_error("released");
+  if (request.requires_removed() && entry.purge_time_ns() == 0)
+    return make_stale_error("undeleted");
+  return {};
+}
+
 Result<> prepare_release(const Transaction& transaction, const pb::StartJob::Request& request,
                          pb::VolumeEntry& entry) {
   if (request.source_release() > entry.release()) {
@@ -43,16 +56,26 @@ Result<> prepare_move(const Transaction& transaction, const pb::StartJob::Reques
   pb::Job& job = attach_job(transaction, entry, request.kind());
   job.set_target_server(request.target_server());
   job.set_target_store_id(request.target_store_id());
+  // The target drops such a standby, so a delayed proposal must not mark it in sync.
+  if (request.target_server() == entry.standby().server() && !entry.standby().is_in_sync())
+    assign_standby(transaction.database, entry, request.target_server());
   return {};
 }
 
 Result<> prepare_restore(const Transaction& transaction, const pb::StartJob::Request& request,
                          pb::VolumeEntry& entry) {
-  const Database& database = transaction.database;
+  Database& database = transaction.database;
+  TRY(check_standby_is_redundant(transaction, entry));
   if (has_lost_store(database, entry)) entry.clear_store_id();
   if (!request.target_server().empty() && request.target_server() != entry.server()) {
     TRY(find_file_server(database, request.target_server()));
     TRY(check_store_is_lost(database, entry));
+    // Commands that an earlier release logged have no expected_incarnation.
+    if (request.expected_incarnation() != 0 && entry.lost_server().empty())
+      entry.set_lost_server(entry.server());
+    if (request.target_server() == entry.standby().server())
+      assign_standby(database, entry, entry.server());
+    entry.clear_promoted_term();
     entry.set_server(request.target_server());
   }
   attach_job(transaction, entry, request.kind());
@@ -105,6 +128,15 @@ void record_replica(const Transaction& transaction, const pb::ReplicaReport& rep
   store_volume(transaction.database, *std::move(entry));
 }
 
+void record_progress(const Transaction& transaction, pb::JobProgress progress) {
+  if (!transaction.database.volumes.get_entries_by_job_id().contains(progress.job_id())) return;
+  pb::JobProgress& stored = transaction.database.job_progress[progress.job_id()];
+  progress.set_change_time_ns(progress.done_bytes() == stored.done_bytes()
+                                  ? stored.change_time_ns()
+                                  : transaction.command.time_ns());
+  stored = std::move(progress);
+}
+
 }  // namespace
 
 Reply<pb::StartJob> execute(const Transaction& transaction, const pb::StartJob::Request& request) {
@@ -116,6 +148,7 @@ Reply<pb::StartJob> execute(const Transaction& transaction, const pb::StartJob::
                                         : copy_volume(transaction.database, request.volume_id()));
   TRY(check_job_role(transaction, entry, request.kind()));
   TRY(check_no_job(entry));
+  TRY(check_expected_state(request, entry));
   pb::StartJob::Reply reply;
   TRY_ASSIGN(*reply.mutable_volume(), start_job(transaction, request, std::move(entry)));
   return reply;
@@ -147,6 +180,8 @@ Reply<pb::CancelJob> execute(const Transaction& transaction,
 Reply<pb::ReportProgress> execute(const Transaction& transaction,
                                   const pb::ReportProgress::Request& request) {
   TRY(check_batch_size(std::max(request.completions_size(), request.copies_size())));
+  if (is_other_database(transaction.database, request.database_id()))
+    return make_error(ErrorCode::kStale, "the report is for the jobs of a lost database");
   pb::ReportProgress::Reply reply;
   for (const pb::JobCompletion& completion : request.completions()) {
     *reply.add_results() = complete_job(transaction, completion);
@@ -156,11 +191,7 @@ Reply<pb::ReportProgress> execute(const Transaction& transaction,
     if (const auto* entry = register_copy(transaction, report)) *result.mutable_volume() = *entry;
   }
   for (const pb::ReplicaReport& report : request.replicas()) record_replica(transaction, report);
-  for (const pb::JobProgress& progress : request.progress()) {
-    if (transaction.database.volumes.get_entries_by_job_id().contains(progress.job_id())) {
-      transaction.database.job_progress[progress.job_id()] = progress;
-    }
-  }
+  for (const pb::JobProgress& progress : request.progress()) record_progress(transaction, progress);
   return reply;
 }
 

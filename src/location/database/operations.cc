@@ -1,6 +1,7 @@
 #include "location/database/operations.h"
 
 #include "base/clock.h"
+#include "base/repeated_field.h"
 #include "location/database/placement.h"
 
 namespace cellfs::location {
@@ -17,9 +18,13 @@ void record_job_result(pb::VolumeEntry& entry, pb::JobCompletion& completion) {
     completion.set_release(entry.release());
     return;
   }
+  if (job.kind() == pb::JOB_KIND_MOVE && job.server() != entry.server())
+    return;  // The move's target was promoted as the standby.
+  entry.clear_promoted_term();
   if (completion.store_id() != 0) entry.set_store_id(completion.store_id());
   if (job.kind() == pb::JOB_KIND_MOVE) entry.set_server(job.target_server());
   if (job.kind() == pb::JOB_KIND_RESTORE) {
+    entry.clear_lost_server();
     entry.set_incarnation(completion.incarnation() != 0
                               ? std::max(completion.incarnation(), entry.incarnation())
                               : entry.incarnation() + 1);
@@ -34,6 +39,10 @@ Result<> check_batch_size(size_t item_count) {
                     kMaxBatchSize);
 }
 
+bool is_other_database(const Database& database, uint64_t database_id) {
+  return database_id != 0 && database_id != database.counters.database_id();
+}
+
 Result<pb::VolumeEntry> copy_volume(const Database& database, uint64_t id) {
   const pb::VolumeEntry* entry = database.volumes.find_by_id(id);
   if (entry && entry->purge_time_ns() == 0) return *entry;
@@ -45,11 +54,19 @@ const pb::VolumeEntry& store_volume(Database& database, pb::VolumeEntry entry) {
   return database.volumes.put(std::move(entry));
 }
 
+void add_configured_replica(pb::VolumeEntry& entry, const std::string& server) {
+  auto* replica = find_element(*entry.mutable_replicas(), server, &pb::ReplicaEntry::server);
+  if (!replica) replica = entry.add_replicas();
+  replica->set_server(server);
+  replica->clear_is_temporary();
+  replica->clear_fill_server();
+}
+
 Result<> add_automatic_replicas(const Transaction& transaction, pb::VolumeEntry& entry,
                                 size_t count) {
   for (; count > 0; --count) {
     TRY_ASSIGN(const std::string server, choose_server(transaction, entry));
-    entry.add_replicas()->set_server(server);
+    add_configured_replica(entry, server);
   }
   return {};
 }
@@ -115,6 +132,8 @@ void end_job(Database& database, pb::VolumeEntry entry, pb::JobCompletion comple
     database.volumes.erase(entry.id(), database.allocate_generation());
   } else {
     if (!completion.has_error()) record_job_result(entry, completion);
+    // A move to the standby's server exchanges the two.
+    if (entry.standby().server() == entry.server()) assign_standby(database, entry, job.server());
     if (is_removal) schedule_purge(database, entry, kRemovalRetryDelay);
     entry.clear_job();
     store_volume(database, std::move(entry));

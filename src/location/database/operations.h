@@ -9,10 +9,14 @@ namespace cellfs::location {
 inline constexpr size_t kMaxBatchSize = 10'000;
 
 Result<> check_batch_size(size_t item_count);
+// Whether a server that sent `database_id` still follows a lost database.
+bool is_other_database(const Database& database, uint64_t database_id);
 
 // A copy of the entry of a volume that is not removed, to change and pass to store_volume.
 Result<pb::VolumeEntry> copy_volume(const Database& database, uint64_t id);
 const pb::VolumeEntry& store_volume(Database& database, pb::VolumeEntry entry);
+// Does nothing if `server` has a configured copy. A temporary one becomes configured.
+void add_configured_replica(pb::VolumeEntry& entry, const std::string& server);
 Result<> add_automatic_replicas(const Transaction& transaction, pb::VolumeEntry& entry,
                                 size_t count);
 void store_principal(Database& database, pb::Principal principal);
@@ -21,6 +25,13 @@ Result<const pb::ServerEntry*> find_file_server(const Database& database, const 
 // Whether no server can come back with the read-write volume's contents.
 bool has_lost_store(const Database& database, const pb::VolumeEntry& entry);
 Result<> check_store_is_lost(const Database& database, const pb::VolumeEntry& entry);
+// Records a store's registration. Its position never falls.
+void merge_store(pb::ServerEntry& server, const pb::StoreEntry& reported);
+
+// Starts a term with an out-of-sync standby on `server`, or with none if that is empty.
+void assign_standby(Database& database, pb::VolumeEntry& entry, const std::string& server);
+// kConflict if the standby is in sync, and the volume's server is silent or has lost its store.
+Result<> check_standby_is_redundant(const Transaction& transaction, const pb::VolumeEntry& entry);
 
 Result<> check_no_job(const pb::VolumeEntry& entry);
 pb::Job& attach_job(const Transaction& transaction, pb::VolumeEntry& entry, pb::JobKind kind);

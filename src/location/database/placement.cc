@@ -1,19 +1,27 @@
 #include "location/database/placement.h"
 
+#include <algorithm>
 #include <optional>
+#include <utility>
+#include <vector>
 
+#include "base/checksum.h"
 #include "base/limits.h"
 
 namespace cellfs::location {
 namespace {
 
 constexpr uint64_t kNearlyFullPercent = 90;
+// A nearly full server takes a copy that fits this many times below kFullPercent.
+constexpr uint64_t kFreeSpaceFactor = 20;
+constexpr uint64_t kFullPercent = 98;
 
 // Lower is better.
 struct Score {
   bool is_unresponsive = false;
   bool is_nearly_full = false;
   size_t zone_replica_count = 0;
+  bool is_busy = false;
   bool is_in_source_zone = false;
   bool is_source = false;
   uint64_t volumes_per_pebibyte = 0;
@@ -21,9 +29,8 @@ struct Score {
   auto operator<=>(const Score&) const = default;
 };
 
-std::optional<Score> score_server(const Transaction& transaction, const pb::VolumeEntry& entry,
-                                  const pb::ServerEntry& server) {
-  const Database& database = transaction.database;
+// The capacity and the used bytes.
+std::pair<uint64_t, uint64_t> sum_space(const pb::ServerEntry& server) {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
   for (const pb::StoreEntry& store : server.stores()) {
@@ -31,6 +38,13 @@ std::optional<Score> score_server(const Transaction& transaction, const pb::Volu
     capacity_bytes += std::max<uint64_t>(1, store.capacity_bytes());
     used_bytes += store.used_bytes();
   }
+  return {capacity_bytes, used_bytes};
+}
+
+std::optional<Score> score_server(const Transaction& transaction, const pb::VolumeEntry& entry,
+                                  const pb::ServerEntry& server) {
+  const Database& database = transaction.database;
+  const auto [capacity_bytes, used_bytes] = sum_space(server);
   if (server.is_draining() || capacity_bytes == 0) return std::nullopt;
 
   const auto& unresponsive = transaction.command.unresponsive_servers();
@@ -38,12 +52,14 @@ std::optional<Score> score_server(const Transaction& transaction, const pb::Volu
   Score score{
       .is_unresponsive = std::count(unresponsive.begin(), unresponsive.end(), server.name()) > 0,
       .is_nearly_full = used_bytes > capacity_bytes / 100 * kNearlyFullPercent,
+      .is_busy = std::ranges::count(transaction.command.busy_servers(), server.name()) > 0,
       .is_in_source_zone =
           !entry.server().empty() && database.servers.at(entry.server()).zone() == server.zone(),
       .is_source = entry.server() == server.name(),
       .volumes_per_pebibyte = volume_count * kMiB / (capacity_bytes / kGiB + 1),
   };
   for (const pb::ReplicaEntry& replica : entry.replicas()) {
+    if (replica.is_temporary()) continue;
     if (replica.server() == server.name()) return std::nullopt;
     if (database.servers.at(replica.server()).zone() == server.zone()) ++score.zone_replica_count;
   }
@@ -51,6 +67,14 @@ std::optional<Score> score_server(const Transaction& transaction, const pb::Volu
 }
 
 }  // namespace
+
+bool can_store_copy(const pb::ServerEntry& server, uint64_t byte_count) {
+  const auto [capacity_bytes, used_bytes] = sum_space(server);
+  const bool is_negligible =
+      used_bytes + kFreeSpaceFactor * byte_count < capacity_bytes / 100 * kFullPercent;
+  return !server.is_draining() &&
+         (is_negligible || used_bytes + byte_count < capacity_bytes / 100 * kNearlyFullPercent);
+}
 
 Result<std::string> choose_server(const Transaction& transaction, const pb::VolumeEntry& entry) {
   std::optional<std::pair<Score, std::string_view>> best;
@@ -61,6 +85,38 @@ Result<std::string> choose_server(const Transaction& transaction, const pb::Volu
   if (best) return std::string(best->second);
   return make_error(ErrorCode::kNoSpace, "no file server can take {}volume {}",
                     entry.server().empty() ? "" : "a further copy of ", entry.name());
+}
+
+// Always taking the emptiest server would pair servers up, and a failure would double the load of
+// one. So the choice is between two pseudo-random ones.
+Result<std::string> choose_standby_server(const Transaction& transaction,
+                                          const pb::VolumeEntry& entry) {
+  struct Candidate {
+    Score score;  // Without the load.
+    uint64_t hash = 0;
+    uint64_t load = 0;
+    std::string_view name;
+
+    auto operator<=>(const Candidate&) const = default;
+  };
+  pb::VolumeEntry without_replicas;
+  without_replicas.set_server(entry.server());
+  std::vector<Candidate> candidates;
+  for (const auto& [name, server] : transaction.database.servers) {
+    std::optional<Score> score = score_server(transaction, without_replicas, server);
+    if (!score || score->is_source || name == entry.standby().server()) continue;
+    const uint64_t load = std::exchange(score->volumes_per_pebibyte, 0);
+    candidates.push_back(
+        {*score, compute_checksum(fmt::format("{} {}", entry.id(), name)), load, name});
+  }
+  if (candidates.empty()) {
+    return make_error(ErrorCode::kNoSpace, "no other file server can take a standby of volume {}",
+                      entry.name());
+  }
+  std::ranges::sort(candidates);
+  const bool prefers_second = candidates.size() > 1 && candidates[1].score == candidates[0].score &&
+                              candidates[1].load < candidates[0].load - candidates[0].load / 8;
+  return std::string(candidates[prefers_second ? 1 : 0].name);
 }
 
 }  // namespace cellfs::location

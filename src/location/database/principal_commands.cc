@@ -62,12 +62,46 @@ int32_t allocate_principal_id(Database& database, bool is_group) {
   return id;
 }
 
+bool is_imported(pb::IdOrigin origin) {
+  return origin == pb::ID_ORIGIN_AFS || origin == pb::ID_ORIGIN_AFS_DOTTED;
+}
+
+Result<> reserve_id(const Transaction& transaction, int32_t id) {
+  if (!transaction.has_role(pb::ROLE_OPERATOR) && !transaction.has_role(pb::ROLE_BACKUP)) {
+    return make_error(ErrorCode::kAccessDenied, "only those who import volumes can reserve IDs");
+  }
+  if (id == 0 || transaction.database.directory.find_by_id(id)) {
+    return make_error(ErrorCode::kConflict, "ID {} is not free", id);
+  }
+  pb::Principal reservation;
+  reservation.set_id(id);
+  reservation.set_is_removed(true);
+  reservation.set_origin(pb::ID_ORIGIN_RESERVED);
+  store_principal(transaction.database, std::move(reservation));
+  return {};
+}
+
+// Records whether the holder of an ID is the one who has it in OpenAFS.
+void classify_holder(Database& database, const pb::NewPrincipal& imported) {
+  const pb::Principal* holder = database.directory.find_by_id(imported.id());
+  if (!holder || holder->is_removed()) return;
+  pb::Principal classified = *holder;
+  if (holder->name() == imported.name()) {
+    classified.set_origin(imported.origin());
+  } else if (!is_imported(holder->origin())) {
+    classified.set_origin(pb::ID_ORIGIN_LOCAL);
+  }
+  if (classified.origin() != holder->origin()) store_principal(database, std::move(classified));
+}
+
 Result<> create_principal(const Transaction& transaction, const pb::NewPrincipal& request) {
   Database& database = transaction.database;
+  if (request.origin() == pb::ID_ORIGIN_RESERVED) return reserve_id(transaction, request.id());
   const char* kind = request.is_group() ? "group" : "user";
   TRY((request.is_group() ? validate_group_name : validate_user_name)(request.name()));
   if (!transaction.has_role(pb::ROLE_ADMINISTRATOR))
     TRY(check_personal_group(transaction, request));
+  if (is_imported(request.origin())) classify_holder(database, request);
   if (database.directory.find_by_name(request.name())) {
     return make_error(ErrorCode::kExists, "a user or group named {} exists", request.name());
   }
@@ -80,12 +114,21 @@ Result<> create_principal(const Transaction& transaction, const pb::NewPrincipal
                       request.id());
   }
   if (const pb::Principal* holder = database.directory.find_by_id(request.id())) {
-    return make_error(ErrorCode::kConflict, "ID {} belongs to {}", request.id(), holder->name());
+    if (holder->origin() != pb::ID_ORIGIN_RESERVED) {
+      return make_error(ErrorCode::kConflict, "ID {} belongs to {}", request.id(), holder->name());
+    }
+    if (!is_imported(request.origin())) {
+      return make_error(ErrorCode::kConflict,
+                        "ID {} has rights in an imported OpenAFS volume, so only `cellfs user "
+                        "import-afs` can assign it",
+                        request.id());
+    }
   }
   pb::Principal principal;
   principal.set_id(request.id() != 0 ? request.id()
                                      : allocate_principal_id(database, request.is_group()));
   principal.set_name(request.name());
+  principal.set_origin(request.origin());
   if (request.is_group()) {
     principal.set_owner(request.owner() != 0 ? request.owner() : transaction.command.user());
   }

@@ -22,6 +22,7 @@ pb::Principal copy_for_caller(const auth::Identity& caller, const pb::Principal*
   summary.set_name(principal->name());
   summary.set_owner(principal->owner());
   summary.set_is_removed(principal->is_removed());
+  summary.set_origin(principal->origin());
   return summary;
 }
 

@@ -1,5 +1,7 @@
 #include "base/repeated_field.h"
 #include "location/database/operations.h"
+#include "location/database/placement.h"
+#include "location/database/standby_rules.h"
 
 namespace cellfs::location {
 namespace {
@@ -22,10 +24,46 @@ void store_server(Database& database, pb::ServerEntry server) {
   stored = std::move(server);
 }
 
-void erase_server(Database& database, const std::string& name) {
+void erase_server(Database& database, const std::string& name, bool records_removal) {
   database.servers.erase(name);
+  if (records_removal && !find_element(database.counters.removed_servers(), name))
+    database.counters.add_removed_servers(name);
   database.counters.set_servers_generation(database.allocate_generation());
 }
+
+// Forgets the copies that a server without a usable store cannot hand over. Changes nothing while
+// a live read-write volume or a job names the server.
+Result<> drop_lost_copies(const Transaction& transaction, const std::string& server) {
+  Database& database = transaction.database;
+  std::vector<pb::VolumeEntry> entries;
+  for (const auto& [id, entry] : database.volumes.get_entries()) {
+    if (std::ranges::count(list_named_servers(entry), server) == 0) continue;
+    TRY(check_no_job(entry));
+    if (entry.server() == server && entry.purge_time_ns() == 0) {
+      return make_error(ErrorCode::kNotEmpty,
+                        "volume {0} is still assigned to {1}: run `cellfs backup restore-server "
+                        "{1} --to NODE`, or `cellfs volume remove {0}`",
+                        entry.name(), server);
+    }
+    entries.push_back(entry);
+  }
+  for (pb::VolumeEntry& entry : entries) {
+    if (entry.server() == server) {
+      start_removal(transaction, std::move(entry));
+      continue;
+    }
+    if (entry.standby().server() == server)
+      assign_standby(database, entry, choose_standby_server(transaction, entry).value_or(""));
+    if (erase_elements(*entry.mutable_replicas(),
+                       [&](const auto& replica) { return replica.server() == server; })) {
+      std::ignore = add_automatic_replicas(transaction, entry, 1);  // Each server may have a copy.
+    }
+    store_volume(database, std::move(entry));
+  }
+  return {};
+}
+
+}  // namespace
 
 void merge_store(pb::ServerEntry& server, const pb::StoreEntry& reported) {
   pb::StoreEntry* store =
@@ -39,8 +77,6 @@ void merge_store(pb::ServerEntry& server, const pb::StoreEntry& reported) {
     store->set_durable_position(known.durable_position());
   }
 }
-
-}  // namespace
 
 Reply<pb::RegisterServer> execute(const Transaction& transaction,
                                   const pb::RegisterServer::Request& request) {
@@ -65,9 +101,18 @@ Reply<pb::RegisterServer> execute(const Transaction& transaction,
     store.clear_used_bytes();
   }
   for (const pb::StoreEntry& store : reported.stores()) merge_store(server, store);
-  store_server(transaction.database, std::move(server));
   pb::DatabaseCounters& counters = transaction.database.counters;
-  counters.set_last_volume_id(std::max(counters.last_volume_id(), request.last_volume_id()));
+  for (pb::StoreEntry& store : *server.mutable_stores()) {
+    if (find_element(counters.retired_store_ids(), store.store_id())) store.set_is_retired(true);
+  }
+  erase_elements(*counters.mutable_removed_servers(),
+                 [&](const std::string& name) { return name == reported.name(); });
+  store_server(transaction.database, std::move(server));
+  // A lost database had a root volume, even if this server holds no volume.
+  const uint64_t min_volume_id =
+      is_other_database(transaction.database, request.database_id()) ? 1 : 0;
+  counters.set_last_volume_id(
+      std::max({counters.last_volume_id(), request.last_volume_id(), min_volume_id}));
   return reply;
 }
 
@@ -85,6 +130,14 @@ Reply<pb::RetireStore> execute(const Transaction& transaction,
   store->set_is_retired(true);
   store_server(database, std::move(server));
 
+  for (const auto& [generation, id] :
+       auto(database.volumes.get_feed(request.server()).ids_by_generation)) {
+    const pb::VolumeEntry* entry = database.volumes.find_by_id(id);
+    if (!entry || entry->standby().store_id() != request.store_id()) continue;
+    pb::VolumeEntry evicted = *entry;
+    end_standby_term(evicted, database.allocate_generation());
+    store_volume(database, std::move(evicted));
+  }
   // A move stays, because its target may already serve the volume.
   for (const auto& [job_id, entry] : std::map(database.volumes.get_entries_by_job_id())) {
     if (entry->store_id() != request.store_id()) continue;
@@ -107,13 +160,22 @@ Reply<pb::UpdateServer> execute(const Transaction& transaction,
     store_server(database, std::move(server));
     return {};
   }
-  if (const size_t count = database.volumes.get_feed(request.server()).get_volume_count()) {
-    return make_error(ErrorCode::kNotEmpty,
-                      "{} still holds {} volumes or copies: run `cellfs server drain`, and see "
-                      "`cellfs volume list --removed`",
-                      request.server(), count);
+  std::vector<uint64_t> retired_ids;
+  for (const pb::StoreEntry& store : stored->stores()) {
+    if (request.drops_lost_copies() && store.is_retired()) retired_ids.push_back(store.store_id());
   }
-  erase_server(database, request.server());
+  if (!retired_ids.empty() && std::ssize(retired_ids) == stored->stores_size())
+    TRY(drop_lost_copies(transaction, request.server()));
+  if (const size_t count = database.volumes.get_feed(request.server()).get_volume_count()) {
+    return make_error(
+        ErrorCode::kNotEmpty,
+        "{} still holds {} volumes or copies: run `cellfs server drain`, and see "
+        "`cellfs volume list --removed`; if the server is dead, run `cellfs partition "
+        "retire` for each of its partitions",
+        request.server(), count);
+  }
+  database.counters.mutable_retired_store_ids()->Add(retired_ids.begin(), retired_ids.end());
+  erase_server(database, request.server(), request.drops_lost_copies());
   return {};
 }
 
@@ -121,7 +183,7 @@ Reply<pb::UpdateServer> execute(const Transaction& transaction,
 Reply<pb::ChangeMember> execute(const Transaction& transaction,
                                 const pb::ChangeMember::Request& request) {
   if (request.address().empty() && !find_file_server(transaction.database, request.name())) {
-    erase_server(transaction.database, request.name());
+    erase_server(transaction.database, request.name(), request.records_removal());
   }
   return {};
 }

@@ -23,11 +23,11 @@ Result<> add_replicas(const Transaction& transaction, pb::VolumeEntry& entry, co
                       size_t automatic_count) {
   for (const std::string& server : servers) {
     TRY(find_file_server(transaction.database, server));
-    if (!find_element(entry.replicas(), server, &pb::ReplicaEntry::server)) {
-      entry.add_replicas()->set_server(server);
-    }
+    add_configured_replica(entry, server);
   }
-  if (entry.replicas_size() + automatic_count > kMaxReplicaCount) {
+  const size_t configured_count =
+      std::ranges::count(entry.replicas(), false, &pb::ReplicaEntry::is_temporary);
+  if (configured_count + automatic_count > kMaxReplicaCount) {
     return make_error(ErrorCode::kTooLarge, "a volume can have at most {} read-only copies",
                       kMaxReplicaCount);
   }
@@ -71,6 +71,10 @@ Result<pb::VolumeEntry> create_volume(const Transaction& transaction, const pb::
     entry.set_server(volume.server());
   }
   TRY(add_replicas(transaction, entry, volume.replica_servers(), volume.automatic_replica_count()));
+  if (volume.has_wants_standby() ? volume.wants_standby() : database.counters.adds_standbys()) {
+    TRY_ASSIGN(const std::string standby_server, choose_standby_server(transaction, entry));
+    assign_standby(database, entry, standby_server);
+  }
 
   database.counters.set_last_volume_id(std::max(last_id, entry.id()));
   attach_job(transaction, entry,

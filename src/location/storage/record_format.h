@@ -1,4 +1,4 @@
-// The framing of the log and snapshot files (docs/formats/location.md).
+// The framing of the log and snapshot files (docs/internals/formats/location.md).
 #pragma once
 
 #include <google/protobuf/message_lite.h>

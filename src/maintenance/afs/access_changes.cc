@@ -46,18 +46,19 @@ std::vector<std::string> describe_file_changes(const pb::Attributes& file,
       return {"the mount point names its volume by number, and cannot be entered"};
     }
   }
-  if (file.type() != pb::FILE_TYPE_REGULAR) return {};
   std::vector<std::string> changes;
-  if ((file.mode() & (S_ISUID | S_ISGID)) != 0)
+  if (file.type() == pb::FILE_TYPE_REGULAR && (file.mode() & (S_ISUID | S_ISGID)) != 0)
     changes.emplace_back("the set-ID bits have no effect");
+  const bool is_private_directory = auth::is_private_directory(file);
   const auto grants_others_data = [&](const pb::AclEntry& entry) {
     return entry.principal() != file.owner() &&
-           grants_rights(entry, auth::kReadRight | auth::kWriteRight);
+           grants_rights(entry, is_private_directory ? auth::kAllRights
+                                                     : auth::kReadRight | auth::kWriteRight);
   };
-  if (auth::is_private_file(file) &&
+  if ((is_private_directory || auth::is_private_file(file)) &&
       std::ranges::any_of(directory_acl.entries(), grants_others_data)) {
-    changes.push_back(
-        fmt::format("mode {:04o} makes the file private to ID {}", file.mode(), file.owner()));
+    changes.push_back(fmt::format("mode {:04o} makes the {} private to ID {}", file.mode(),
+                                  is_private_directory ? "directory" : "file", file.owner()));
   }
   return changes;
 }

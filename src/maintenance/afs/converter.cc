@@ -3,6 +3,7 @@
 #include "auth/acl.h"
 #include "base/clock.h"
 #include "base/limits.h"
+#include "base/repeated_field.h"
 #include "maintenance/afs/access_changes.h"
 #include "maintenance/afs/directory.h"
 
@@ -11,33 +12,83 @@ namespace {
 
 constexpr uint64_t kRoot = std::to_underlying(kRootInode);
 constexpr uint64_t kLostAndFound = 2;
+// Not 0, whose mount points administrators follow.
+constexpr int32_t kNoOwner = std::to_underlying(auth::kServerUser);
 
 uint64_t get_inode(uint64_t vnode_number) {
   return vnode_number <= 1 ? vnode_number : vnode_number + 1;
 }
 
+std::string describe_id_conflict(int32_t id, std::string_view subject) {
+  return fmt::format("ID {} belongs to someone else in this cell, so {} is dropped", id, subject);
+}
+
 }  // namespace
 
-pb::VolumeSettings get_settings(const VolumeHeader& header) {
+Converter::Converter(DumpReader& reader, IdClaimer claim_id, VolumeHeader header, BaseVolume base,
+                     std::string cell_name)
+    : reader_(reader),
+      claim_id_(std::move(claim_id)),
+      header_(header),
+      base_(std::move(base)),
+      cell_name_(std::move(cell_name)) {}
+
+pb::VolumeSettings Converter::get_settings() const {
   pb::VolumeSettings settings;
-  settings.set_owner(header.owner);
-  settings.set_quota_bytes(header.quota_kib * kKiB);
+  settings.set_owner(header_.owner);
+  settings.set_quota_bytes(header_.quota_kib * kKiB);
   return settings;
 }
 
-Converter::Converter(DumpReader& reader, VolumeHeader header, BaseVolume base,
-                     std::string cell_name)
-    : reader_(reader), header_(header), base_(std::move(base)), cell_name_(std::move(cell_name)) {
+Result<> Converter::claim_owner(pb::Attributes& attributes) {
+  TRY_ASSIGN(const bool is_claimed, claim_id_(attributes.owner()));
+  if (is_claimed) return {};
+  report_changes(attributes.inode(), {describe_id_conflict(attributes.owner(), "the owner")});
+  attributes.set_owner(kNoOwner);
+  return {};
+}
+
+Result<> Converter::claim_acl(uint64_t inode, pb::Acl& acl) {
+  auth::Rights allowed_rights = auth::kAllRights;
+  for (pb::AclEntry& entry : *acl.mutable_entries()) {
+    TRY_ASSIGN(const bool is_claimed, claim_id_(entry.principal()));
+    if (is_claimed) continue;
+    report_changes(inode, {describe_id_conflict(entry.principal(), "its ACL entry")});
+    if (entry.is_negative()) {
+      allowed_rights &= ~entry.rights();
+      report_changes(
+          inode,
+          {fmt::format("the rights '{}', which that entry denied, are withheld from everyone",
+                       auth::format_rights(entry.rights()))});
+    }
+    entry.set_rights(0);
+  }
+  for (pb::AclEntry& entry : *acl.mutable_entries()) {
+    entry.set_rights(entry.rights() & (entry.is_negative() ? auth::kAllRights : allowed_rights));
+  }
+  erase_elements(*acl.mutable_entries(),
+                 [](const pb::AclEntry& entry) { return entry.rights() == 0; });
+  return {};
+}
+
+Result<> Converter::convert_header() {
+  TRY_ASSIGN(const bool is_claimed, claim_id_(header_.owner));
+  if (!is_claimed) {
+    report_changes(kRoot, {describe_id_conflict(header_.owner, "the volume's owner")});
+    header_.owner = std::to_underlying(auth::kAdministratorsGroup);
+  }
   pb::StreamHeader& stream_header = *records_.emplace_back().mutable_header();
   stream_header.set_is_unordered(true);
   stream_header.set_base_snapshot_id(base_.snapshot.id());
   stream_header.mutable_snapshot()->set_id(base_.snapshot.id() + 1);
   stream_header.mutable_snapshot()->set_volume_version(base_.snapshot.volume_version() + 1);
   stream_header.mutable_snapshot()->set_creation_time_ns(get_wall_time_ns());
-  *stream_header.mutable_settings() = get_settings(header);
+  *stream_header.mutable_settings() = get_settings();
+  return {};
 }
 
 Result<std::optional<pb::StreamRecord>> Converter::read_record() {
+  if (!std::exchange(is_header_converted_, true)) TRY(convert_header());
   while (records_.empty() && next_directory_ != directories_.end()) TRY(convert_next_part());
   if (records_.empty()) return std::nullopt;
   pb::StreamRecord record = std::move(records_.front());
@@ -136,7 +187,7 @@ Result<> Converter::link_subtree(uint64_t top_inode) {
 void Converter::adopt_orphan(uint64_t inode) {
   if (!directories_.contains(kLostAndFound)) {
     *directories_[kLostAndFound].inode.mutable_attributes() =
-        make_attributes({.mode = 0700, .owner = header_.owner}, pb::FILE_TYPE_DIRECTORY);
+        make_attributes({.mode = 0750, .owner = header_.owner}, pb::FILE_TYPE_DIRECTORY);
     std::string name = "lost+found";
     while (!directories_[kRoot].entries.emplace(name, kLostAndFound).second) name += "+";
     links_[kLostAndFound] = {kRoot, name, 1, pb::FILE_TYPE_DIRECTORY};
@@ -161,6 +212,7 @@ Result<> Converter::convert_file(const Vnode& vnode) {
     return {};  // Unchanged.
   attributes.set_parent(link.parent);
   attributes.set_link_count(link.count);
+  TRY(claim_owner(attributes));
   *records_.emplace_back().mutable_inode()->mutable_attributes() = std::move(attributes);
   data_offset_ = 0;
   return {};
@@ -205,12 +257,13 @@ Result<> Converter::convert_directory(uint64_t inode, const Directory& directory
 
   pb::StreamInode& record = *records_.emplace_back().mutable_inode();
   record = directory.inode;
-  for (pb::AclEntry& entry : *record.mutable_acl()->mutable_entries())
-    entry.set_rights(entry.rights() & auth::kAllRights);
+  TRY(claim_acl(inode, *record.mutable_acl()));
   pb::Attributes& attributes = *record.mutable_attributes();
   attributes.set_inode(inode);
   attributes.set_parent(links_[inode].parent);
   attributes.set_link_count(2);
+  TRY(claim_owner(attributes));
+  report_changes(inode, describe_file_changes(attributes, record.acl()));
 
   Entries entries = directory.entries;
   for (const auto& [name, child] : base_.directories[inode]) entries.emplace(name, 0);

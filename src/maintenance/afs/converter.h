@@ -2,6 +2,7 @@
 // time.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -31,11 +32,15 @@ struct AccessChange {
 // entries need the types of the files. Vnodes that no directory names go to lost+found.
 class Converter : public stream::RecordSource {
  public:
+  using IdClaimer = std::function<Result<bool>(int32_t id)>;  // See IdGuard::claim_id.
+
   // Mount points that name `cell_name` become local ones.
-  Converter(DumpReader& reader, VolumeHeader header, BaseVolume base, std::string cell_name);
+  Converter(DumpReader& reader, IdClaimer claim_id, VolumeHeader header, BaseVolume base,
+            std::string cell_name);
 
   Result<std::optional<pb::StreamRecord>> read_record() override;
   const std::vector<AccessChange>& get_access_changes() const { return access_changes_; }
+  pb::VolumeSettings get_settings() const;  // Final once a record has been read.
 
  private:
   struct Directory {
@@ -50,7 +55,11 @@ class Converter : public stream::RecordSource {
     pb::FileType type = pb::FILE_TYPE_UNSPECIFIED;  // Set when the vnode is read.
   };
 
+  Result<> convert_header();
   Result<> convert_next_part();
+  // Both remove what would go to another holder of an ID.
+  Result<> claim_owner(pb::Attributes& attributes);
+  Result<> claim_acl(uint64_t inode, pb::Acl& acl);
   Result<> read_directory(const Vnode& vnode);
   Result<> link_directories();
   Result<> link_subtree(uint64_t top_inode);
@@ -62,7 +71,9 @@ class Converter : public stream::RecordSource {
   void report_changes(uint64_t inode, const std::vector<std::string>& descriptions);
 
   DumpReader& reader_;
+  IdClaimer claim_id_;
   VolumeHeader header_;
+  bool is_header_converted_ = false;
   BaseVolume base_;  // Loses each inode that the dump has.
   std::string cell_name_;
   std::deque<pb::StreamRecord> records_;
@@ -73,7 +84,5 @@ class Converter : public stream::RecordSource {
   std::optional<std::map<uint64_t, Directory>::iterator> next_directory_;
   std::vector<AccessChange> access_changes_;
 };
-
-pb::VolumeSettings get_settings(const VolumeHeader& header);
 
 }  // namespace cellfs::maintenance::afs

@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include "base/snapshot_labels.h"
+#include "maintenance/afs/id_guard.h"
 #include "maintenance/restore.h"
 #include "proto/file.pb.h"
 
@@ -88,7 +89,6 @@ class BaseReader {
   BaseReader(Tool& tool, const CurrentVolume& volume) : tool_(tool), volume_(volume) {}
 
   Task<Result<BaseVolume>> read_volume() {
-    base_.snapshot = *find_import_snapshot(volume_.local);
     while (!next_level_.empty() && status_) {
       const std::vector<uint64_t> level = std::exchange(next_level_, {});
       co_await run_concurrently(level.size(), kListingConcurrency,
@@ -145,20 +145,28 @@ Task<Result<>> import_section(Tool& tool, const ImportTarget& target, DumpReader
   BaseVolume base;
   if (!is_full) {
     CO_TRY_ASSIGN(base, co_await BaseReader(tool, volume).read_volume());
+    base.snapshot = *find_import_snapshot(volume.local);
   }
-  Converter converter(reader, header, std::move(base), target.afs_cell_name);
+  IdGuard ids(tool);
+  Converter converter(reader, std::bind_front(&IdGuard::claim_id, &ids), header, std::move(base),
+                      target.afs_cell_name);
   const bool is_new = volume.entry.id() == 0;
-  CO_TRY(co_await restore_volume(
-      tool, {target.name, is_new ? target.server : "", /*discards_current=*/true}, converter));
+  RestoreTarget restore_target{target.name, is_new ? target.server : "", /*discards_current=*/true,
+                               /*must_be_new=*/is_new};
+  if (!is_new) {
+    restore_target.expected_entry = volume.entry;
+    restore_target.expected_version = volume.local.volume_version();
+  }
+  CO_TRY(co_await restore_volume(tool, restore_target, converter));
   ++report.applied_count;
   report.access_changes = converter.get_access_changes();
   if (is_new ||
-      volume.entry.settings().SerializeAsString() == get_settings(header).SerializeAsString())
+      volume.entry.settings().SerializeAsString() == converter.get_settings().SerializeAsString())
     co_return {};
 
   pb::UpdateVolume::Request request;
   request.set_volume_id(volume.entry.id());
-  *request.mutable_settings() = get_settings(header);
+  *request.mutable_settings() = converter.get_settings();
   CO_TRY(co_await tool.get_location().write<pb::UpdateVolume>(request, tool.get_deadline()));
   co_return {};
 }
@@ -179,6 +187,28 @@ Task<Result<>> import_dump(Tool& tool, ImportTarget target, const File& dump,
 Task<Result<std::string>> get_next_dump_time(Tool& tool, std::string name) {
   CO_TRY_ASSIGN(const CurrentVolume volume, co_await read_current_volume(tool, std::move(name)));
   co_return format_dump_time(volume.dump_time_s);
+}
+
+Task<Result<std::set<int32_t>>> list_imported_ids(Tool& tool, std::string name) {
+  CO_TRY_ASSIGN(const CurrentVolume volume, co_await read_current_volume(tool, name));
+  if (volume.afs_volume_id == 0) co_return std::set<int32_t>();
+  CO_TRY_ASSIGN(BaseVolume contents, co_await BaseReader(tool, volume).read_volume());
+  auto root_request = make_read_request<pb::GetAttributes>(volume);
+  root_request.set_inode(std::to_underlying(kRootInode));
+  CO_TRY_ASSIGN(const auto root,
+                co_await tool.call<pb::GetAttributes>(volume.entry.server(), root_request));
+  contents.inodes[root_request.inode()] = root.status().attributes();
+  std::set<int32_t> ids = {volume.entry.settings().owner()};
+  for (const auto& [inode, attributes] : contents.inodes) {
+    ids.insert(attributes.owner());
+    if (attributes.type() != pb::FILE_TYPE_DIRECTORY) continue;
+    auto request = make_read_request<pb::GetAcl>(volume);
+    request.set_directory(inode);
+    CO_TRY_ASSIGN(const auto reply, co_await tool.call<pb::GetAcl>(volume.entry.server(), request));
+    for (const pb::AclEntry& entry : reply.acl().entries()) ids.insert(entry.principal());
+  }
+  ids.erase(0);
+  co_return ids;
 }
 
 }  // namespace cellfs::maintenance::afs

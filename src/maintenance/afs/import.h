@@ -2,6 +2,8 @@
 // can be repeated or continued at any time.
 #pragma once
 
+#include <set>
+
 #include "maintenance/afs/converter.h"
 #include "maintenance/tool.h"
 
@@ -25,5 +27,8 @@ Task<Result<>> import_dump(Tool& tool, ImportTarget target, const File& dump, Im
 
 // The argument of `vos dump -time` for the volume's next dump: "0" before the first.
 Task<Result<std::string>> get_next_dump_time(Tool& tool, std::string name);
+
+// The owners and ACL entries in the volume, or nothing if it was not imported.
+Task<Result<std::set<int32_t>>> list_imported_ids(Tool& tool, std::string name);
 
 }  // namespace cellfs::maintenance::afs

@@ -1,4 +1,5 @@
-// Imports many volumes, with their read-only sites, as a manifest describes (docs/openafs.md).
+// Imports many volumes, with their read-only sites, as a manifest describes
+// (docs/operator/openafs.md).
 #pragma once
 
 #include "maintenance/afs/import.h"

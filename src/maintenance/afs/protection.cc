@@ -4,7 +4,7 @@
 #include <sstream>
 
 #include "auth/identity.h"
-#include "client/identity_calls.h"
+#include "location_client/identity_calls.h"
 
 namespace cellfs::maintenance::afs {
 namespace {
@@ -72,6 +72,54 @@ void map_system_entries(ProtectionDatabase& database) {
   }
 }
 
+// Removes the memberships that cellfs refuses or that would mean more here, and describes them.
+void drop_unsupported_members(ProtectionDatabase& database, ProtectionReport& report) {
+  for (auto& [id, group] : database) {
+    const bool gives_role = PrincipalId{id} == auth::kBackupGroup;
+    std::erase_if(group.members, [&](int32_t member) {
+      if (!database.contains(member)) return false;
+      const bool is_implicit = PrincipalId{member} == auth::kAnyUserGroup ||
+                               PrincipalId{member} == auth::kAuthenticatedUsersGroup ||
+                               PrincipalId{member} == auth::kAnonymousUser;
+      if (!gives_role && !is_implicit) return false;
+      report.problems.push_back(
+          fmt::format("{}: member {} is left out, because {}", group.name, database.at(member).name,
+                      gives_role ? "here this group can read and replace every volume"
+                                 : "it cannot be in a group"));
+      return true;
+    });
+  }
+}
+
+// Creates the entries `ids`, and returns those whose name or ID is taken or invalid.
+Task<Result<std::vector<int32_t>>> create_entries(Tool& tool, const ProtectionDatabase& database,
+                                                  std::vector<int32_t> ids, pb::IdOrigin origin,
+                                                  ProtectionReport& report) {
+  std::vector<pb::NewPrincipal> principals;
+  for (const int32_t id : ids) {
+    pb::NewPrincipal& principal = principals.emplace_back();
+    principal.set_name(database.at(id).name);
+    principal.set_id(id);
+    principal.set_is_group(id < 0);
+    principal.set_origin(origin);
+  }
+  CO_TRY_ASSIGN(const auto results, co_await client::create_principals(
+                                        tool.get_location(), principals, tool.get_deadline()));
+  std::vector<int32_t> failed_ids;
+  for (size_t index = 0; index < results.size(); ++index) {
+    const pb::NewPrincipal& principal = principals[index];
+    if (results[index].error().code() == 0) {
+      ++report.created_count;
+    } else if (results[index].principal().id() != principal.id() ||
+               results[index].principal().name() != principal.name()) {
+      report.problems.push_back(fmt::format("{} (ID {}): {}", principal.name(), principal.id(),
+                                            results[index].error().message()));
+      failed_ids.push_back(principal.id());
+    }
+  }
+  co_return failed_ids;
+}
+
 }  // namespace
 
 Result<ProtectionDatabase> parse_protection_database(const std::string& text) {
@@ -108,29 +156,28 @@ Result<ProtectionDatabase> parse_protection_database(const std::string& text) {
   return database;
 }
 
-Task<Result<ProtectionReport>> import_protection_database(Tool& tool, ProtectionDatabase database) {
+Task<Result<ProtectionReport>> import_protection_database(Tool& tool, ProtectionDatabase database,
+                                                          bool allows_dotted_principals) {
   map_system_entries(database);
-  std::vector<pb::NewPrincipal> principals;
-  for (const auto& [id, entry] : database) {
-    if (is_built_in(id)) continue;
-    pb::NewPrincipal& principal = principals.emplace_back();
-    principal.set_name(entry.name);
-    principal.set_id(id);
-    principal.set_is_group(id < 0);
-  }
-  CO_TRY_ASSIGN(const auto results, co_await client::create_principals(
-                                        tool.get_location(), principals, tool.get_deadline()));
-
   ProtectionReport report{.problems = describe_unlisted_members(database)};
-  for (size_t index = 0; index < results.size(); ++index) {
-    const pb::NewPrincipal& principal = principals[index];
-    if (results[index].error().code() == 0) {
-      ++report.created_count;
-    } else if (results[index].principal().id() != principal.id() ||
-               results[index].principal().name() != principal.name()) {
-      report.problems.push_back(fmt::format("{} (ID {}): {}", principal.name(), principal.id(),
-                                            results[index].error().message()));
-      database.erase(principal.id());
+  drop_unsupported_members(database, report);
+  const pb::IdOrigin origin =
+      allows_dotted_principals ? pb::ID_ORIGIN_AFS_DOTTED : pb::ID_ORIGIN_AFS;
+  std::vector<int32_t> ids;
+  for (const auto& [id, entry] : database) {
+    if (!is_built_in(id)) ids.push_back(id);
+  }
+  while (!ids.empty()) {
+    CO_TRY_ASSIGN(const auto failed_ids,
+                  co_await create_entries(tool, database, std::exchange(ids, {}), origin, report));
+    for (const int32_t id : failed_ids) {
+      // Without the group, its negative ACL entries would deny nothing.
+      const std::string substitute_name = fmt::format("afs-group{}", id);
+      if (id < 0 && std::exchange(database[id].name, substitute_name) != substitute_name) {
+        ids.push_back(id);
+      } else {
+        database.erase(id);
+      }
     }
   }
   std::vector<int32_t> group_ids;

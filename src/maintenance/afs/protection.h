@@ -22,7 +22,9 @@ struct ProtectionReport {
 };
 
 // Keeps the numeric IDs. An entry whose name or ID is taken by another is reported and left out,
-// with its memberships. Repeating it is harmless; it removes nothing.
-Task<Result<ProtectionReport>> import_protection_database(Tool& tool, ProtectionDatabase database);
+// with its memberships; a group whose ID is free gets another name. Repeating it is harmless; it
+// removes nothing.
+Task<Result<ProtectionReport>> import_protection_database(Tool& tool, ProtectionDatabase database,
+                                                          bool allows_dotted_principals);
 
 }  // namespace cellfs::maintenance::afs

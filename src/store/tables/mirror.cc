@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "base/limits.h"
+#include "store/background_work.h"
 
 namespace cellfs::store {
 namespace {
@@ -29,6 +30,7 @@ Result<> copy_durably(const Path& source_path, const Path& target_path, uint64_t
       return make_error(ErrorCode::kCorrupt, "{} is truncated", source_path.string());
     TRY(target.write(buffer));
     TRY(target.sync_data());
+    yield_to_users();
   }
   posix_fadvise(target.get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
   if (rename(temporary_path.c_str(), target_path.c_str()) != 0)

@@ -9,7 +9,7 @@
 
 #include "base/limits.h"
 #include "base/log.h"
-#include "base/thread_priority.h"
+#include "store/background_work.h"
 #include "store/tables/ingestion_guard.h"
 
 namespace cellfs::store {
@@ -31,17 +31,26 @@ class ErrorLogger : public rocksdb::Logger {
 // Keeps every key. It is the only code of ours that a compaction runs often.
 class YieldingFilter : public rocksdb::CompactionFilter {
  public:
+  explicit YieldingFilter(DiskQueue* disk_queue) : disk_queue_(disk_queue) {}
+
   bool Filter(int /*level*/, const rocksdb::Slice& /*key*/, const rocksdb::Slice& /*value*/,
               std::string* /*new_value*/, bool* /*is_changed*/) const override {
-    set_thread_priority(ThreadPriority::kDeferrable);
-    yield_if_low_priority();
+    set_background_account(disk_queue_, sched::kUrgentAccount);
+    yield_to_users();
     return false;
   }
 
   const char* Name() const override { return "YieldingFilter"; }
+
+ private:
+  DiskQueue* disk_queue_;
 };
 
 }  // namespace
+
+std::unique_ptr<rocksdb::CompactionFilter> make_yielding_filter(DiskQueue* disk_queue) {
+  return std::make_unique<YieldingFilter>(disk_queue);
+}
 
 rocksdb::Options make_database_options(std::shared_ptr<rocksdb::Cache> block_cache) {
   rocksdb::BlockBasedTableOptions table;
@@ -68,8 +77,6 @@ rocksdb::Options make_database_options(std::shared_ptr<rocksdb::Cache> block_cac
   options.write_buffer_size = 64 * kKiB;
   options.allow_fallocate = false;
   options.info_log = std::make_shared<ErrorLogger>();
-  static const auto* const filter = new YieldingFilter;  // Outlives the compaction threads.
-  options.compaction_filter = filter;
   // Every change writes a new manifest, so the mirror never copies one that has decayed.
   options.max_manifest_file_size = 1;
   options.stats_dump_period_sec = 0;

@@ -1,10 +1,15 @@
 #pragma once
 
+#include <rocksdb/compaction_filter.h>
 #include <rocksdb/db.h>
 
 #include "base/file.h"
+#include "store/disk_queue.h"
 
 namespace cellfs::store {
+
+// Makes compactions background work of `disk_queue`, which may be null.
+std::unique_ptr<rocksdb::CompactionFilter> make_yielding_filter(DiskQueue* disk_queue);
 
 rocksdb::Options make_database_options(std::shared_ptr<rocksdb::Cache> block_cache);
 

@@ -8,7 +8,7 @@
 #include <mutex>
 
 #include "base/log.h"
-#include "base/thread_priority.h"
+#include "store/background_work.h"
 #include "store/encoding.h"
 #include "store/tables/ingestion_guard.h"
 #include "store/tables/mirror.h"
@@ -64,8 +64,9 @@ std::unexpected<Error> make_outdated_error(const Path& path) {
 }  // namespace
 
 Result<std::unique_ptr<TableSet>> TableSet::open(const Path& directory, size_t cache_bytes,
-                                                 uint64_t generation) {
+                                                 uint64_t generation, DiskQueue* disk_queue) {
   std::unique_ptr<TableSet> tables(new TableSet(directory, cache_bytes, generation));
+  tables->compaction_filter_ = make_yielding_filter(disk_queue);
   TRY(tables->open_or_recover());
   return tables;
 }
@@ -140,6 +141,15 @@ Result<std::vector<KeyValue>> TableSet::scan(const KeyRange& range, size_t max_c
   });
 }
 
+uint64_t TableSet::count_uncompacted_tables() {
+  const std::shared_lock lock(mutex_);
+  if (!database_ || get_property(*database_, rocksdb::DB::Properties::kNumRunningCompactions) == 0)
+    return 0;
+  std::string count;
+  CHECK(database_->GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &count));
+  return std::stoull(count);
+}
+
 Result<> TableSet::ingest(std::span<const TableUpdate> updates) {
   TRY(run_with_recovery([&]() -> Result<> {
     TRY(write_table(updates));
@@ -162,7 +172,7 @@ Result<> TableSet::write_table(std::span<const TableUpdate> updates) {
                                 /*invalidate_page_cache=*/false);
   TRY(to_result(writer.Open(path)));
   for (const auto& [key, value] : updates) {
-    yield_if_low_priority();
+    yield_to_users();
     TRY(to_result(value ? writer.Put(key, *value) : writer.Delete(key)));
   }
   TRY(to_result(writer.Put(kGenerationKey, as_bytes(generation_ + 1))));
@@ -220,6 +230,7 @@ Result<> TableSet::open_or_recover() {
 
 Result<std::unique_ptr<rocksdb::DB>> TableSet::open_current(const Path& path) const {
   rocksdb::Options options = make_database_options(block_cache_);
+  options.compaction_filter = compaction_filter_.get();
   options.create_if_missing = generation_ == 0;
   if (options.create_if_missing) TRY(make_directories(path));  // Otherwise RocksDB logs an error.
   TRY_ASSIGN(auto database, open_database(options, path));

@@ -8,10 +8,12 @@
 
 #include "base/file.h"
 #include "proto/store.pb.h"
+#include "store/disk_queue.h"
 #include "store/key_range.h"
 
 namespace rocksdb {
 class Cache;
+class CompactionFilter;
 class DB;
 }  // namespace rocksdb
 
@@ -32,12 +34,15 @@ class TableSet {
   // `generation` is what get_generation last returned, or 0 for a new store. It exposes lost
   // tables.
   static Result<std::unique_ptr<TableSet>> open(const Path& directory, size_t cache_bytes,
-                                                uint64_t generation);
+                                                uint64_t generation,
+                                                DiskQueue* disk_queue = nullptr);
   ~TableSet();
 
   Result<std::optional<std::string>> get(std::string_view key);
   Result<std::vector<KeyValue>> scan(const KeyRange& range, size_t max_count);
   void set_cache_bytes(size_t cache_bytes);
+  // The ingested tables that wait for a compaction. 0 unless one is running, as on a full disk.
+  uint64_t count_uncompacted_tables();
 
   // The rest are called by one thread at a time.
 
@@ -75,6 +80,7 @@ class TableSet {
   const Path damage_marker_path_;
   const Path report_path_;
   const std::shared_ptr<rocksdb::Cache> block_cache_;
+  std::unique_ptr<rocksdb::CompactionFilter> compaction_filter_;
 
   std::shared_mutex mutex_;  // Exclusive while database_ is replaced.
   std::unique_ptr<rocksdb::DB> database_;

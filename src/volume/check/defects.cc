@@ -1,7 +1,6 @@
 #include "volume/check/defects.h"
 
 #include <algorithm>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
 namespace cellfs::volume {
@@ -11,7 +10,7 @@ namespace {
 class TreeChecker {
  public:
   TreeChecker(const Survey& survey, std::vector<Defect>& defects)
-      : inodes_(survey.inodes), defects_(defects) {}
+      : survey_(survey), inodes_(survey.inodes), defects_(defects), name_counts_(inodes_.size()) {}
 
   void check_tree() {
     if (inodes_.contains(kRootInode)) {
@@ -20,23 +19,27 @@ class TreeChecker {
     } else {
       defects_.push_back({.kind = DefectKind::kMissingRoot});
     }
-    if (name_counts_.size() < inodes_.size()) walk_unreachable_subtrees();
+    if (std::ranges::count(name_counts_, 0U) > 0) walk_unreachable_subtrees();
     for (const auto& [id, inode] : inodes_) {
-      if (inode.type != pb::FILE_TYPE_DIRECTORY) check_link_count(id, name_counts_[id]);
+      if (inode.type != pb::FILE_TYPE_DIRECTORY) check_link_count(id, get_name_count(id));
     }
   }
 
  private:
+  uint32_t& get_name_count(InodeId inode) {
+    return name_counts_[inodes_.index_of(inodes_.find(inode))];
+  }
+
   void walk_subtree(InodeId root) {
-    ++name_counts_[root];
+    ++get_name_count(root);
     if (inodes_.at(root).type != pb::FILE_TYPE_DIRECTORY) return;
     std::vector<InodeId> directories{root};
     while (!directories.empty()) {
       const InodeId directory = directories.back();
       directories.pop_back();
       const size_t earlier_count = directories.size();
-      for (const Entry& entry : inodes_.at(directory).entries)
-        check_entry(directory, entry, directories);
+      survey_.visit_entries(
+          directory, [&](const Entry& entry) { check_entry(directory, entry, directories); });
       check_link_count(directory, 2 + directories.size() - earlier_count);
     }
   }
@@ -45,10 +48,10 @@ class TreeChecker {
     const auto child = inodes_.find(entry.inode);
     const bool is_directory =
         child != inodes_.end() && child->second.type == pb::FILE_TYPE_DIRECTORY;
-    if (child == inodes_.end() || (is_directory && name_counts_.contains(entry.inode))) {
+    if (child == inodes_.end() || (is_directory && get_name_count(entry.inode) > 0)) {
       return defects_.push_back({DefectKind::kDanglingEntry, directory, entry});
     }
-    ++name_counts_[entry.inode];
+    ++get_name_count(entry.inode);
     if (entry.type != child->second.type) {
       defects_.push_back(
           {DefectKind::kWrongEntryType, directory, {entry.name, entry.inode, child->second.type}});
@@ -61,11 +64,11 @@ class TreeChecker {
   void walk_unreachable_subtrees() {
     std::set<InodeId> named_inodes;
     for (const auto& [id, inode] : inodes_) {
-      if (name_counts_.contains(id)) continue;
-      for (const Entry& entry : inode.entries) named_inodes.insert(entry.inode);
+      if (get_name_count(id) > 0) continue;
+      survey_.visit_entries(id, [&](const Entry& entry) { named_inodes.insert(entry.inode); });
     }
     const auto add_subtree = [this](InodeId id) {
-      if (name_counts_.contains(id)) return;
+      if (get_name_count(id) > 0) return;
       defects_.push_back({.kind = DefectKind::kUnreachableInode, .inode = id});
       walk_subtree(id);
     };
@@ -89,9 +92,10 @@ class TreeChecker {
     defects_.push_back({DefectKind::kWrongLinkCount, inode, {}, link_count});
   }
 
-  const std::map<InodeId, SurveyedInode>& inodes_;
+  const Survey& survey_;
+  const SurveyedInodes& inodes_;
   std::vector<Defect>& defects_;
-  boost::unordered_flat_map<InodeId, uint32_t> name_counts_;  // Of the inodes that were reached.
+  std::vector<uint32_t> name_counts_;  // By index in inodes_. 0: not reached.
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "volume/check/survey.h"
 
+#include "store/background_work.h"
 #include "volume/entry_tree.h"
 #include "volume/inode_changes.h"
 #include "volume/node_differences.h"
@@ -7,28 +8,25 @@
 namespace cellfs::volume {
 namespace {
 
-constexpr Duration kYieldInterval = 1ms;
-
 // Takes the nodes of one inode in key order, and checks that they agree.
 class InodeSurveyor {
  public:
-  explicit InodeSurveyor(const pb::VolumeMetadata& volume) : volume_(volume) {}
-
-  void add_node(NodeKey key, const pb::Node& node) {
+  void add_node(NodeKey key, const pb::Node& node, Survey& survey) {
     if (key.node == 0) {
       const pb::Attributes& attributes = node.attributes();
-      inode_ = {attributes.type(),
-                attributes.link_count(),
-                InodeId{attributes.parent()},
-                {},
+      inode_ = {attributes.type(), attributes.link_count(), InodeId{attributes.parent()},
                 get_inode_id(node) != key.inode};
       size_ = attributes.size();
-      metadata_bytes_ = get_metadata_bytes(volume_, node);
+      metadata_bytes_ = get_metadata_bytes(node);
       recorded_bytes_ = attributes.allocated_bytes();
     } else {
       present_nodes_.push_back(key.node);
     }
-    for (Entry& entry : get_node_entries(node)) add_entry(node, std::move(entry));
+    if (inode_.type == pb::FILE_TYPE_DIRECTORY && node.tree_height() == 0) {
+      if (!node.entries().empty()) survey.directory_leaves.emplace(key.inode, node.entries());
+    } else {
+      for (const Entry& entry : get_node_entries(node)) add_reference(node, entry);
+    }
     uint32_t previous_end = 0;
     for (const Extent& extent : get_extents(&node)) {
       inode_.is_malformed |=
@@ -44,22 +42,19 @@ class InodeSurveyor {
                            referenced_nodes_ != present_nodes_ ||
                            allocated_bytes_ != recorded_bytes_;
     survey.used_bytes += allocated_bytes_ + metadata_bytes_;
-    survey.inodes.emplace_hint(survey.inodes.end(), id, std::move(inode_));
+    survey.inodes.emplace_hint(survey.inodes.end(), id, inode_);
   }
 
  private:
-  void add_entry(const pb::Node& node, Entry entry) {
+  void add_reference(const pb::Node& node, const Entry& entry) {
     const uint64_t value = std::to_underlying(entry.inode);
     if (node.tree_height() > 0) {
       referenced_nodes_.push_back(value);
-    } else if (inode_.type == pb::FILE_TYPE_DIRECTORY) {
-      inode_.entries.push_back(std::move(entry));
     } else {
       referenced_nodes_.push_back(NodeKey::for_page({}, value).node);
     }
   }
 
-  const pb::VolumeMetadata& volume_;
   SurveyedInode inode_;
   uint64_t size_ = 0;
   uint64_t recorded_bytes_ = 0;
@@ -95,30 +90,27 @@ Result<> scrub_page(const NodeDifferences& nodes, NodeKey page, const pb::Node& 
 
 }  // namespace
 
-Result<Survey> survey_volume(const Volume& volume, bool scrubs_data,
-                             const std::function<void()>& yield) {
+Result<Survey> survey_volume(const Volume& volume, bool scrubs_data, SnapshotPin snapshot) {
   Survey survey;
-  TRY(volume.mutate_and_wait([&](Transaction& transaction) -> Result<> {
+  survey.snapshot = std::move(snapshot);
+  const auto take_snapshot = [&](Transaction& transaction) -> Result<> {
     TRY_ASSIGN(survey.snapshot, transaction.create_snapshot());
     if (!transaction.get_metadata().has_staging()) survey.recorded_usage = transaction.get_usage();
     return {};
-  }));
+  };
+  if (!survey.snapshot) TRY(volume.mutate_and_wait(take_snapshot));
   TRY_ASSIGN(NodeDifferences nodes,
              NodeDifferences::open(volume, {}, SnapshotId{survey.snapshot->id()}));
+  if (scrubs_data) nodes.enable_prefetching(store::CachePolicy::kBypass);
   TRY_ASSIGN(std::optional<NodeDifference> node, nodes.read_next());
-  const auto metadata = volume.get_info().metadata;
-  TimePoint yield_time = Clock::now() + kYieldInterval;
   while (node) {
     const InodeId inode = node->key.inode;
-    InodeSurveyor surveyor(*metadata);
+    InodeSurveyor surveyor;
     while (node && node->key.inode == inode) {
       survey.max_version = std::max(survey.max_version, node->target->attributes().version());
-      surveyor.add_node(node->key, *node->target);
+      surveyor.add_node(node->key, *node->target, survey);
       if (scrubs_data) TRY(scrub_page(nodes, node->key, *node->target, survey));
-      if (yield && Clock::now() >= yield_time) {
-        yield();
-        yield_time = Clock::now() + kYieldInterval;
-      }
+      store::yield_to_users();
       TRY_ASSIGN(node, nodes.read_next());
     }
     surveyor.finish(inode, survey);
@@ -132,16 +124,24 @@ Result<Survey> survey_volume(const Volume& volume, bool scrubs_data,
   return survey;
 }
 
+void Survey::visit_entries(InodeId directory,
+                           const std::function<void(const Entry&)>& visit) const {
+  pb::Node node;
+  for (auto [leaf, end] = directory_leaves.equal_range(directory); leaf != end; ++leaf) {
+    node.set_entries(leaf->second);
+    for (const Entry& entry : get_node_entries(node)) visit(entry);
+  }
+}
+
 PathIndex::PathIndex(const Survey& survey) {
   std::vector<InodeId> directories{kRootInode};
   while (!directories.empty()) {
-    const auto directory = survey.inodes.find(directories.back());
+    const InodeId directory = directories.back();
     directories.pop_back();
-    if (directory == survey.inodes.end()) continue;
-    for (const Entry& entry : directory->second.entries) {
-      if (links_.try_emplace(entry.inode, directory->first, entry.name).second)
+    survey.visit_entries(directory, [&](const Entry& entry) {
+      if (links_.try_emplace(entry.inode, directory, entry.name).second)
         directories.push_back(entry.inode);
-    }
+    });
   }
 }
 

@@ -1,6 +1,8 @@
 // Reads a whole snapshot once, and keeps what the consistency rules need.
 #pragma once
 
+#include <boost/container/deque.hpp>
+#include <boost/container/flat_map.hpp>
 #include <map>
 
 #include "proto/maintenance.pb.h"
@@ -13,13 +15,21 @@ struct SurveyedInode {
   pb::FileType type = pb::FILE_TYPE_UNSPECIFIED;  // Unspecified: node 0 is missing.
   uint32_t link_count = 0;
   InodeId parent{};
-  std::vector<Entry> entries;  // Of a directory.
-  bool is_malformed = false;   // Its nodes contradict each other.
+  bool is_malformed = false;  // Its nodes contradict each other.
 };
 
+// A deque, because a vector needs three times its size while it grows.
+using SurveyedInodes =
+    boost::container::flat_map<InodeId, SurveyedInode, std::less<>,
+                               boost::container::deque<std::pair<InodeId, SurveyedInode>>>;
+
 struct Survey {
+  void visit_entries(InodeId directory, const std::function<void(const Entry&)>& visit) const;
+
   SnapshotPin snapshot;
-  std::map<InodeId, SurveyedInode> inodes;
+  SurveyedInodes inodes;
+  std::multimap<InodeId, std::string>
+      directory_leaves;                       // Their entries stay encoded to save memory.
   std::optional<VolumeUsage> recorded_usage;  // Unknown while a stream is staged.
   uint64_t used_bytes = 0;
   uint64_t max_version = 0;
@@ -30,9 +40,8 @@ struct Survey {
   uint64_t scrubbed_bytes = 0;
 };
 
-// Blocks. Takes a temporary snapshot.
-Result<Survey> survey_volume(const Volume& volume, bool scrubs_data,
-                             const std::function<void()>& yield = {});
+// Blocks. Without a `snapshot`, it takes a temporary one.
+Result<Survey> survey_volume(const Volume& volume, bool scrubs_data, SnapshotPin snapshot = {});
 
 // Names inodes by one of their paths, or by number if they have none.
 class PathIndex {
@@ -41,7 +50,7 @@ class PathIndex {
   std::string get_path(InodeId inode) const;
 
  private:
-  std::map<InodeId, std::pair<InodeId, std::string_view>> links_;  // To a directory and a name.
+  std::map<InodeId, std::pair<InodeId, std::string>> links_;  // To a directory and a name.
 };
 
 }  // namespace cellfs::volume

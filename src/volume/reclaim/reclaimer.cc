@@ -2,7 +2,9 @@
 
 #include "base/log.h"
 #include "base/periodic_thread.h"
-#include "base/thread_priority.h"
+#include "base/request_retention.h"
+#include "store/background_work.h"
+#include "volume/deferred_erasure.h"
 #include "volume/reclaim/segment_cleaner.h"
 #include "volume/reclaim/snapshot_collector.h"
 #include "volume/staging.h"
@@ -11,17 +13,15 @@ namespace cellfs::volume {
 namespace {
 
 constexpr Duration kPassInterval = 500ms;
-constexpr Duration kMaxCleaningTime = 2s;  // Per pass, so that snapshots are still deleted.
-constexpr Duration kRequestLifetime = 1h;
+constexpr Duration kSpaceCheckInterval = 50ms;
+constexpr Duration kSelectionInterval = 5s;  // Without excess garbage.
+constexpr Duration kMaxTaskTime = 2s;        // Per pass, so that the other tasks still run.
 constexpr Duration kRequestExpiryInterval = 1min;
-
-// Above this rate of users' mutations, each step is followed by a pause of a multiple of its time.
-constexpr double kBusyRequestsPerSecond = 1000;
-constexpr int kPauseFactor = 4;
 
 constexpr size_t kPurgeBatchSize = 512;
 constexpr size_t kVolumesPerStep = 128;
-constexpr uint64_t kMinGarbageBytes = 2 * kMiB;
+// The cleaner copies at most this many bytes to free one.
+constexpr int64_t kMaxWriteAmplification = 64;
 
 Result<> erase_table(const VolumeState& volume, VolumeTable table,
                      const std::function<Result<>()>& pause) {
@@ -36,6 +36,8 @@ Result<> erase_table(const VolumeState& volume, VolumeTable table,
       TRY_ASSIGN(const NodePtr node, parse_node(entry.value));
       for (const store::BlobPointer& blob : get_owned_blobs(node.get())) batch.release_blob(blob);
     }
+    volume.get_store().wait_for_log_admission(volume.get_maintenance_account());
+    volume.get_store().charge_account(volume.get_maintenance_account(), batch);
     TRY(volume.get_store().commit_and_wait(std::move(batch)));
     TRY(pause());
   }
@@ -55,9 +57,10 @@ Result<> discard_abandoned_stream(const Volume& volume) {
 
 void Reclaimer::start() {
   thread_ = start_periodic_thread(
-      "volume-reclaim", kPassInterval, [this](const std::stop_token& stop_token) {
+      "volume-reclaim", kSpaceCheckInterval, [this](const std::stop_token& stop_token) {
         const std::lock_guard lock(pass_mutex_);
         stop_token_ = stop_token;
+        is_background_pass_ = true;
         if (!context_.store->check_health()) return;
         const Result<> result = run_background_pass();
         if (!result && result.error().code != ErrorCode::kCancelled &&
@@ -67,49 +70,65 @@ void Reclaimer::start() {
       });
 }
 
-Result<> Reclaimer::reclaim_all() {
-  ++waiting_caller_count_;
-  const std::lock_guard lock(pass_mutex_);
-  Result<> result = [this]() -> Result<> {
-    for (bool has_changed = true; has_changed;) {
-      TRY_ASSIGN(has_changed, collect_volumes());
-    }
-    TRY(context_.store->close_segments());
-    for (bool has_cleaned = true; has_cleaned;) {
-      TRY_ASSIGN(has_cleaned, clean_best_segment());
-    }
-    return {};
-  }();
-  --waiting_caller_count_;
-  return result;
+Result<> Reclaimer::collect_once() {
+  return run_without_pauses([this]() -> Result<bool> {
+    TRY(collect_volumes());
+    return false;
+  });
 }
 
-Result<> Reclaimer::run_background_pass() {
-  set_thread_priority(ThreadPriority::kLow);
-  step_start_time_ = Clock::now();
-  step_start_request_count_ = context_.requests.get_added_count();
-  TRY(expire_requests());
-  TRY(collect_volumes());
-  const TimePoint deadline = Clock::now() + kMaxCleaningTime;
-  while (has_excess_garbage() && Clock::now() < deadline) {
-    TRY_ASSIGN(const bool has_cleaned, clean_best_segment());
-    if (!has_cleaned) return close_segments_with_garbage();
-  }
+Result<> Reclaimer::reclaim_all() {
+  TRY(run_without_pauses([this] { return collect_volumes(); }));
+  TRY(context_.store->close_segments());
+  return run_without_pauses([this]() -> Result<bool> {
+    const std::optional<store::SegmentUsage> segment = select_segment().emptiest;
+    if (segment) TRY(clean_segment(*segment));
+    return segment.has_value();
+  });
+}
+
+// Repeats `run_step` while it returns true.
+Result<> Reclaimer::run_without_pauses(const std::function<Result<bool>()>& run_step) {
+  ++waiting_caller_count_;
+  const std::lock_guard lock(pass_mutex_);
+  is_background_pass_ = false;
+  Result<bool> has_more = true;
+  while (has_more.value_or(false)) has_more = run_step();
+  --waiting_caller_count_;
+  TRY(has_more);
   return {};
 }
 
-Result<> Reclaimer::pause() {
-  const Duration step_time = Clock::now() - step_start_time_;
-  const auto request_count =
-      static_cast<double>(context_.requests.get_added_count() - step_start_request_count_);
+Result<> Reclaimer::run_background_pass() {
+  if (Clock::now() < next_pass_time_ && !context_.store->get_disk_space().needs_cleaning())
+    return {};
+  update_account();
+  // Cleaning comes first, because the other tasks need space for their commits.
+  const Result<> cleaned = clean_segments();
+  next_pass_time_ = Clock::now() + kPassInterval;
+  TRY(expire_requests());
+  TRY(collect_volumes());
+  TRY(cleaned);
+  return {};
+}
+
+Result<> Reclaimer::finish_collection_step() {
+  if (context_.store->get_disk_space().needs_cleaning()) TRY(clean_segments());
+  return pause();
+}
+
+void Reclaimer::update_account() const {
   const store::SpaceUsage space = context_.store->get_space_usage();
-  const bool is_urgent =
-      waiting_caller_count_ > 0 || space.available_bytes + space.live_bytes < space.segment_bytes;
-  if (!is_urgent && request_count > kBusyRequestsPerSecond * to_seconds(step_time)) {
-    sleep_unless_stopped(stop_token_, kPauseFactor * step_time);
-  }
-  step_start_time_ = Clock::now();
-  step_start_request_count_ = context_.requests.get_added_count();
+  const bool is_urgent = waiting_caller_count_ > 0 ||
+                         space.available_bytes < space.capacity_bytes / 100 ||
+                         context_.store->get_disk_space().needs_cleaning();
+  store::set_background_account(&context_.store->get_disk_queue(),
+                                is_urgent ? sched::kUrgentAccount : sched::kMaintenanceAccount);
+}
+
+Result<> Reclaimer::pause() {
+  if (is_background_pass_) update_account();
+  store::yield_to_users();
   if (stop_token_.stop_requested())
     return make_error(ErrorCode::kCancelled, "the partition is closing");
   return {};
@@ -119,13 +138,14 @@ Result<> Reclaimer::expire_requests() {
   if (Clock::now() < next_expiry_time_) return {};
   next_expiry_time_ = Clock::now() + kRequestExpiryInterval;
   store::Batch batch;
-  context_.requests.erase_idle_sessions(Clock::now() - kRequestLifetime, batch);
+  context_.requests.erase_idle_sessions(Clock::now() - kRequestRetention, batch);
   return batch.get_operations().empty() ? Result<>()
                                         : context_.store->commit_and_wait(std::move(batch));
 }
 
 Result<bool> Reclaimer::collect_volumes() {
   std::vector<VolumePtr> volumes;
+  bool has_erased_pages = false;
   MutationGroup retirements(kVolumesPerStep);
   for (const VolumePtr& volume : catalog_.list_volumes()) {
     VolumeState& state = volume->get_state();
@@ -134,6 +154,11 @@ Result<bool> Reclaimer::collect_volumes() {
     } else if (state.needs_collection) {
       TRY(discard_abandoned_stream(*volume));
       state.needs_collection = false;
+      if (!volume->get_info().metadata->erasing_inodes().empty()) {
+        state.needs_collection = true;
+        // A volume that is staging a stream or is damaged must not block the others.
+        has_erased_pages |= run_deferred_erasures(*volume).has_value();
+      }
       const bool is_settled = retire_snapshots(*volume, retirements) &&
                               volume->get_info().metadata->deleted_snapshot_ids().empty();
       if (is_settled) continue;
@@ -146,7 +171,17 @@ Result<bool> Reclaimer::collect_volumes() {
     return volume->get_info().metadata->deleted_snapshot_ids().empty();
   });
   TRY(collect_history(volumes));
-  return !volumes.empty();
+  return has_erased_pages || !volumes.empty();
+}
+
+Result<> Reclaimer::run_deferred_erasures(const Volume& volume) {
+  const TimePoint deadline = Clock::now() + kMaxTaskTime;
+  while (!volume.get_info().metadata->erasing_inodes().empty() && Clock::now() < deadline) {
+    TRY(volume.mutate_and_wait(
+        [](Transaction& transaction) { return run_erasure_step(transaction.get_change_set()); }));
+    TRY(finish_collection_step());
+  }
+  return {};
 }
 
 Result<> Reclaimer::purge_volume(const Volume& volume) {
@@ -154,7 +189,7 @@ Result<> Reclaimer::purge_volume(const Volume& volume) {
   std::ignore = volume.mutate_and_wait({});
   const VolumeState& state = volume.get_state();
   for (const auto table : {VolumeTable::kNodes, VolumeTable::kChanges, VolumeTable::kRecords}) {
-    TRY(erase_table(state, table, [this] { return pause(); }));
+    TRY(erase_table(state, table, [this] { return finish_collection_step(); }));
   }
   store::Batch batch;
   for (const auto table : {CatalogTable::kMetadata, CatalogTable::kUsage, CatalogTable::kRemoved}) {
@@ -172,6 +207,7 @@ Result<> Reclaimer::collect_history(const std::vector<VolumePtr>& volumes) {
       collectors.emplace_back(**next_volume++);
     {
       const std::lock_guard lock(context_.history_mutex);
+      const store::NoWaitScope no_wait;
       MutationGroup commits(collectors.size());
       Result<> status;
       for (HistoryCollector& collector : collectors) {
@@ -181,7 +217,7 @@ Result<> Reclaimer::collect_history(const std::vector<VolumePtr>& volumes) {
       TRY(status);
     }
     std::erase_if(collectors, std::mem_fn(&HistoryCollector::is_done));
-    TRY(pause());
+    TRY(finish_collection_step());
   }
   return {};
 }
@@ -189,36 +225,78 @@ Result<> Reclaimer::collect_history(const std::vector<VolumePtr>& volumes) {
 // Leaves room for the tables within a total of 1.3 times the live data.
 bool Reclaimer::has_excess_garbage() const {
   const store::SpaceUsage space = context_.store->get_space_usage();
-  return space.segment_bytes > space.live_bytes + std::max(space.live_bytes / 6, kMinGarbageBytes);
+  return space.segment_bytes >
+             space.live_bytes + std::max(space.live_bytes / 6, store::kMinGarbageBytes) ||
+         context_.store->get_disk_space().needs_cleaning();
 }
 
-Result<> Reclaimer::close_segments_with_garbage() const {
-  const store::SpaceUsage space = context_.store->get_space_usage();
-  uint64_t open_garbage_bytes = space.segment_bytes - space.live_bytes;  // Modulo 2^64.
-  for (const store::SegmentUsage& segment : context_.store->list_cleanable_segments()) {
-    open_garbage_bytes -= segment.size - segment.live_bytes;
+Result<> Reclaimer::clean_segments() {
+  if (!has_excess_garbage() && Clock::now() < next_selection_time_) return {};
+  const TimePoint deadline = Clock::now() + kMaxTaskTime;
+  while (Clock::now() < deadline) {
+    const Result<bool> has_more = run_cleaning_step();
+    // kNoSuchVolume: a volume was removed during the step, and the next one skips its blobs.
+    if (has_more ? *has_more : has_more.error().code == ErrorCode::kNoSuchVolume) continue;
+    // Writers must not wait for a cleaner that fails.
+    if (!has_more) context_.store->get_disk_space().set_unreclaimable_bytes(UINT64_MAX);
+    next_selection_time_ = Clock::now() + (has_more ? kSelectionInterval : kPassInterval);
+    TRY(has_more);
+    break;
   }
-  if (std::cmp_less(static_cast<int64_t>(open_garbage_bytes), kMinGarbageBytes / 2)) return {};
-  return context_.store->close_segments();
+  return {};
 }
 
-Result<bool> Reclaimer::clean_best_segment() {
-  std::vector<store::SegmentUsage> segments = context_.store->list_cleanable_segments();
-  std::erase_if(segments, [this](const store::SegmentUsage& segment) {
-    if (unreadable_segments_.contains(segment.id)) return true;
-    const int64_t size_after_cleaning =
-        segment.live_bytes + segment.live_bytes / 10 + 16 * store::kBlockBytes;
-    return segment.live_bytes > 0 && (damaged_segments_.contains(segment.id) ||
-                                      std::cmp_less(segment.size, size_after_cleaning));
-  });
-  if (segments.empty()) return false;
-  const store::SegmentUsage segment =
-      std::ranges::min(segments, {}, [](const store::SegmentUsage& usage) {
-        return static_cast<double>(usage.live_bytes) / static_cast<double>(usage.size + 1);
-      });
+Reclaimer::SegmentSelection Reclaimer::select_segment() {
+  store::DiskSpace& disk_space = context_.store->get_disk_space();
+  const store::SpaceUsage space = disk_space.get_usage();
+  const auto get_live_fraction = [](const store::SegmentUsage& segment) {
+    return static_cast<double>(segment.live_bytes) / static_cast<double>(segment.size + 1);
+  };
+  SegmentSelection selection{.open_garbage_bytes =
+                                 static_cast<int64_t>(space.segment_bytes - space.live_bytes)};
+  int64_t unreclaimable_bytes = 0;
+  for (const store::SegmentUsage& segment : context_.store->list_cleanable_segments()) {
+    selection.open_garbage_bytes -= segment.get_garbage_bytes();
+    const bool is_worth_copying =
+        std::cmp_greater(segment.get_garbage_bytes(),
+                         segment.live_bytes / kMaxWriteAmplification + 8 * store::kBlockBytes) &&
+        std::cmp_less(segment.live_bytes, disk_space.get_writable_bytes() / 2) &&
+        !damaged_segments_.contains(segment.id);
+    if (unreadable_segments_.contains(segment.id) ||
+        (segment.live_bytes > 0 && !is_worth_copying)) {
+      unreclaimable_bytes += segment.get_garbage_bytes();
+    } else if (!selection.emptiest ||
+               get_live_fraction(segment) < get_live_fraction(*selection.emptiest)) {
+      selection.emptiest = segment;
+    }
+  }
+  disk_space.set_unreclaimable_bytes(std::max<int64_t>(unreclaimable_bytes, 0));
+  return selection;
+}
 
-  const Result<> result = clean_segment(segment);
-  if (result) return true;
+Result<bool> Reclaimer::run_cleaning_step() {
+  const auto [segment, open_garbage_bytes] = select_segment();
+  const bool is_nearly_empty =
+      segment && std::cmp_less_equal(segment->live_bytes, segment->size / 16);
+  if (!is_nearly_empty) {
+    if (!has_excess_garbage()) return false;
+    // Closing costs a checkpoint, so it precedes cleaning only while space is short.
+    const bool is_space_short = context_.store->get_disk_space().needs_cleaning();
+    if (std::cmp_greater(open_garbage_bytes, store::kMinGarbageBytes / 2) &&
+        Clock::now() >= next_closing_time_ &&
+        (!segment || (is_space_short && open_garbage_bytes > segment->get_garbage_bytes()))) {
+      TRY(context_.store->close_segments());
+      next_closing_time_ = Clock::now() + (is_space_short ? kSpaceCheckInterval : kPassInterval);
+      return true;
+    }
+  }
+  if (segment) TRY(clean_segment(*segment));
+  return segment.has_value();
+}
+
+Result<> Reclaimer::clean_segment(const store::SegmentUsage& segment) {
+  const Result<> result = relocate_and_remove(segment);
+  if (result) return {};
   // A bad sector in one segment must not keep all others from being cleaned.
   if (const ErrorCode code = result.error().code;
       code == ErrorCode::kIo || code == ErrorCode::kCorrupt || code == ErrorCode::kNotFound) {
@@ -227,7 +305,7 @@ Result<bool> Reclaimer::clean_best_segment() {
   return std::unexpected(result.error());
 }
 
-Result<> Reclaimer::clean_segment(const store::SegmentUsage& segment) {
+Result<> Reclaimer::relocate_and_remove(const store::SegmentUsage& segment) {
   store::Store& store = *context_.store;
   TRY_ASSIGN(const store::SegmentContents contents, store.list_blobs(segment.id));
   SegmentCleaner cleaner(context_, catalog_, contents.blobs);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <optional>
 #include <set>
 #include <thread>
 
@@ -7,8 +9,8 @@
 
 namespace cellfs::volume {
 
-// The background work that gives a partition's space back. While users are busy and space is
-// plentiful, it pauses between steps. Thread-safe.
+// The background work that gives a partition's space back. It has the share of maintenance
+// while space is plentiful, and is urgent otherwise. Thread-safe.
 class Reclaimer {
  public:
   Reclaimer(PartitionContext& context, Catalog& catalog) : context_(context), catalog_(catalog) {}
@@ -16,24 +18,38 @@ class Reclaimer {
   void start();
   // Blocks until nothing more can be reclaimed, without pausing.
   Result<> reclaim_all();
+  // Blocks for one pass over the volumes, without pausing or cleaning segments.
+  Result<> collect_once();
 
  private:
+  struct SegmentSelection {
+    std::optional<store::SegmentUsage> emptiest;  // Of those that are worth cleaning.
+    int64_t open_garbage_bytes = 0;               // In segments that are not cleanable yet.
+  };
+
+  Result<> run_without_pauses(const std::function<Result<bool>()>& run_step);
   Result<> run_background_pass();
+  void update_account() const;
   // Called between steps. kCancelled once the partition is closing.
   Result<> pause();
 
+  // Collecting fills the log, so a long collection must let the cleaner run.
+  Result<> finish_collection_step();
   Result<> expire_requests();
   // Returns whether it changed anything.
   Result<bool> collect_volumes();
   Result<> purge_volume(const Volume& volume);
+  Result<> run_deferred_erasures(const Volume& volume);
   Result<> collect_history(const std::vector<VolumePtr>& volumes);
 
   bool has_excess_garbage() const;
-  // Returns false if no segment is worth cleaning.
-  Result<bool> clean_best_segment();
+  Result<> clean_segments();
+  // Also tells the store how much garbage cannot be freed.
+  SegmentSelection select_segment();
+  // Cleans or closes segments. Returns false if neither is worthwhile.
+  Result<bool> run_cleaning_step();
   Result<> clean_segment(const store::SegmentUsage& segment);
-  // Makes the open segments cleanable if they hold enough garbage.
-  Result<> close_segments_with_garbage() const;
+  Result<> relocate_and_remove(const store::SegmentUsage& segment);
 
   PartitionContext& context_;
   Catalog& catalog_;
@@ -41,9 +57,11 @@ class Reclaimer {
 
   std::mutex pass_mutex_;  // Guards the rest.
   std::stop_token stop_token_;
-  TimePoint step_start_time_;
-  uint64_t step_start_request_count_ = 0;
+  bool is_background_pass_ = false;
   TimePoint next_expiry_time_;
+  TimePoint next_pass_time_;
+  TimePoint next_selection_time_;
+  TimePoint next_closing_time_;
   // Their frames are damaged, so not all of their live blobs can be found.
   std::set<store::SegmentId> damaged_segments_;
   std::set<store::SegmentId> unreadable_segments_;  // Skipped until the next start.

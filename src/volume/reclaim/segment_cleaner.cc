@@ -1,11 +1,12 @@
 #include "volume/reclaim/segment_cleaner.h"
 
+#include "store/background_work.h"
 #include "volume/mutation_group.h"
 
 namespace cellfs::volume {
 namespace {
 
-constexpr size_t kMaxStepBytes = 4 * kMiB;
+constexpr size_t kMaxStepBytes = 2 * kMiB;  // The disk's queue paces whole steps.
 constexpr size_t kMaxStepOwnerCount = 512;
 
 }  // namespace
@@ -19,6 +20,7 @@ SegmentCleaner::SegmentCleaner(PartitionContext& context, const Catalog& catalog
 
 Result<> SegmentCleaner::run_step() {
   const std::lock_guard lock(context_.history_mutex);
+  const store::NoWaitScope no_wait;
   store::Batch copies;
   TRY_ASSIGN(Plan plan, copy_blobs(copies));
   if (plan.empty()) return {};

@@ -25,10 +25,11 @@ class Actor:
     def is_running(self):
         return time.monotonic() < self.end_time
 
-    def run_threads(self, functions):
-        """Passes each function its own random generator."""
-        with ThreadPoolExecutor(len(functions)) as executor:
-            futures = [executor.submit(function, random.Random(f"{self.seed} {index}"))
+    def run_threads(self, functions, seed=None):
+        """Passes each function its own random generator, derived from `seed` or the round's."""
+        seed = self.seed if seed is None else seed
+        with ThreadPoolExecutor(max(1, len(functions))) as executor:
+            futures = [executor.submit(function, random.Random(f"{seed} {index}"))
                        for index, function in enumerate(functions)]
         for future in futures:
             future.result()

@@ -5,6 +5,7 @@ import itertools
 import time
 
 from campaign.actors.actor import Actor
+from campaign.actors.mount_user import CONTENDED_VOLUME
 from campaign.actors.tool_runner import ToolRunner
 from campaign.actors.tools import SOFTWARE_VOLUMES
 from campaign.testbed import CLIENTS, FILE_SERVERS
@@ -22,6 +23,21 @@ class PlacementActor(ToolRunner):
              for name in [*SOFTWARE_VOLUMES, "published"] for server in FILE_SERVERS],
             [["balance"], *(["server", "drain", server, *options]
                             for server in FILE_SERVERS[:2] for options in ([], ["--cancel"]))],
+        ]
+        self.run_threads([functools.partial(self.repeat_tool, commands)
+                          for commands in command_lists])
+
+
+class CallbackActor(ToolRunner):
+    """Ends the callbacks on CONTENDED_VOLUME without changing its files. It must follow an actor
+    that creates that volume."""
+
+    def run_operations(self):
+        command_lists = [
+            [["volume", "move", CONTENDED_VOLUME, server] for server in FILE_SERVERS[:2]],
+            [["volume", "snapshot", CONTENDED_VOLUME],
+             *(["acl", "set", f"{CONTENDED_VOLUME}:/", "system:authuser", rights]
+               for rights in ("read", "none"))],
         ]
         self.run_threads([functools.partial(self.repeat_tool, commands)
                           for commands in command_lists])

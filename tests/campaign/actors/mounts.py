@@ -13,19 +13,22 @@ import time
 
 from campaign.actors.actor import Actor
 from campaign.mount import Mount, record_disk_errors
+from campaign.outages import MIN_HOLD_DURATION_S
 from campaign.testbed import CLIENTS, FILE_SERVERS
 from support.cell import wait_until
 
 MOUNT_HOSTS = CLIENTS[1:]
 MOUNTED_VOLUME = "mounted"
-# Locks and removed open files last 20 s from their renewal, which is at most 6 s old.
-MIN_HOLD_DURATION_S = 14
 NUMBER_BYTES = 8
 PAGE_BYTES = 4096
 
 
 def encode_number(number):
     return b"%0*d" % (NUMBER_BYTES, number)
+
+
+def split_numbers(log):
+    return [log[start:start + NUMBER_BYTES] for start in range(0, len(log), NUMBER_BYTES)]
 
 
 def increment_under_lock(directory, hold_duration_s=0):
@@ -162,8 +165,7 @@ class MountActor(Actor):
     def check_log(self, directory):
         expected_numbers = list(self.appended_numbers)
         log = (directory / "log").read_bytes()
-        counts = collections.Counter(log[start:start + NUMBER_BYTES]
-                                     for start in range(0, len(log), NUMBER_BYTES))
+        counts = collections.Counter(split_numbers(log))
         self.findings.operation_counts["mount"] += 1
         for number in expected_numbers:
             if (count := counts[encode_number(number)]) != 1:

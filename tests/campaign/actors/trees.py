@@ -8,8 +8,9 @@ import shutil
 import time
 
 from campaign.actors.actor import Actor
-from campaign.actors.mounts import MIN_HOLD_DURATION_S, MOUNT_HOSTS, MOUNTED_VOLUME
+from campaign.actors.mounts import MOUNT_HOSTS, MOUNTED_VOLUME
 from campaign.mount import Mount, record_disk_errors
+from campaign.outages import MIN_HOLD_DURATION_S
 from support.random_operations import Operations
 
 OPERATIONS_PER_TREE = 200
@@ -19,6 +20,15 @@ ERRNOS_BY_TEXT = {os.strerror(number): number for number in errno.errorcode}
 def is_prefix(result, expected_result):
     return (isinstance(result, bytes) and isinstance(expected_result, bytes)
             and len(result) > 0 and expected_result.startswith(result))
+
+
+def close_after_stale_error(operations):
+    """close repeats the error of a write that could not be stored."""
+    try:
+        operations.close()
+    except OSError as error:
+        if error.errno != errno.ESTALE:
+            raise
 
 
 class TreeActor(Actor):
@@ -53,9 +63,11 @@ class TreeActor(Actor):
                 if result != expected_result or not self.is_running():
                     break
                 time.sleep(0.002)
-            if result == expected_result or (
-                    result == os.strerror(errno.ESTALE) and expected.has_unlinked_file()
+            if result == expected_result:
+                return
+            if (result == os.strerror(errno.ESTALE) and expected.has_unlinked_file()
                     and time.monotonic() >= earliest_unlink_time + MIN_HOLD_DURATION_S):
+                close_after_stale_error(actual)
                 return
             description = (f"operation {index} of seed {seed}, {name}, gave {result!r:.80} instead "
                            f"of {expected_result!r:.80} at {time.strftime('%T')}")

@@ -10,8 +10,9 @@
 #include "base/daemon.h"
 #include "base/random.h"
 #include "proto/control.pb.h"
+#include "proto/file.pb.h"
 #include "proto/maintenance.pb.h"
-#include "rpc/channel.h"
+#include "rpc/client/channel.h"
 
 namespace cellfs {
 namespace {
@@ -36,11 +37,12 @@ auto make_method_table() {
 }
 
 Result<> forward_calls(const Path& config_file, const Path& token_file, const Endpoint& server) {
-  const auto methods = make_method_table<pb::AcquireClaim, pb::RenewClaim, pb::ReleaseClaim,
-                                         pb::RepairVolume, pb::CloneVolumes, pb::GetServerStatus>();
+  const auto methods =
+      make_method_table<pb::AcquireClaim, pb::RenewClaim, pb::ReleaseClaim, pb::RepairVolume,
+                        pb::CloneVolumes, pb::GetServerStatus, pb::SetAttributes>();
   TRY_ASSIGN(const Config config, load_config(config_file));
   TRY_ASSIGN(const auto credentials, rpc::load_credentials(config.cell, token_file));
-  rpc::EventLoop loop;
+  EventLoop loop;
   rpc::Channel channel(loop, credentials, server, SessionId{generate_random_id()});
   std::string method;
   std::string request;

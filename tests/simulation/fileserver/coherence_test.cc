@@ -13,8 +13,13 @@ namespace {
 
 constexpr Duration kLease = 5s;
 constexpr Duration kTick = 50ms;
-constexpr VolumeId kVolume{1};
+constexpr uint64_t kVolumeCount = 3;
 constexpr uint64_t kInodeCount = 12;
+constexpr size_t kLeaseRecordCount = 5;  // Too few for the sessions of two processes.
+
+VolumeId get_volume(uint64_t inode) {
+  return VolumeId{1 + (inode - 1) * kVolumeCount / kInodeCount};
+}
 
 struct Counters {
   size_t stale_read_count = 0;
@@ -24,6 +29,8 @@ struct Counters {
   size_t eviction_count = 0;
   size_t handoff_count = 0;
   size_t planned_restart_count = 0;
+  size_t power_loss_count = 0;
+  size_t early_acknowledgement_count = 0;  // Within a fifth of a lease after a crash.
 };
 
 // Deliberate protocol errors, which show that the checker can fail.
@@ -32,7 +39,17 @@ enum class Defect {
   kNoWaitForConfirmation,
   kNoRecoveryHold,
   kNoWaitBeforeHandoff,
-  kNoWaitForRecall
+  kNoWaitForRecall,
+  kNoInheritedLeases,
+  kRecordsLostAtSecondCrash,
+  kOnlyFirstVolumeRecorded,
+  kCheckInBeforeKernelInvalidation
+};
+
+// What the kernel still answers from after the client has learned of a new epoch.
+struct KernelCache {
+  TimePoint expiry;
+  std::map<uint64_t, uint64_t> versions;  // By inode.
 };
 
 struct Client {
@@ -45,19 +62,26 @@ struct Client {
   std::map<uint64_t, uint64_t> cached_versions;        // By inode.
   std::map<uint64_t, uint64_t> invalidated_sequences;  // By inode.
   std::map<uint64_t, uint64_t> own_versions;           // By inode.
+  std::map<VolumeId, uint64_t> invalidated_volume_sequences;
+  std::map<uint64_t, KernelCache> ended_epoch_caches;  // By epoch.
   uint64_t last_sequence = 0;
   uint64_t abandoned_sequence = 0;
   std::set<uint64_t> pending_sequences;
 };
 
 struct Server {
-  Server(uint64_t first_epoch, TimePoint recovery_end)
+  Server(uint64_t first_epoch, TimePoint recovery_end, std::span<LeaseRecord> record_file,
+         TimePoint now)
       : recovery_end(recovery_end),
-        sessions(kLease, first_epoch),
+        horizon(recovery_end),
+        records(record_file, kLease, now),
+        sessions(kLease, first_epoch, &records),
         callbacks({.max_callback_count = 32, .shard_count = 1, .recovery_end = recovery_end}) {}
 
   TimePoint recovery_end;
+  TimePoint horizon;  // Of the leases without a record.
   bool is_stopping = false;
+  LeaseRecordTable records;
   SessionTable sessions;
   CallbackTable callbacks;
 };
@@ -106,7 +130,28 @@ class Simulation {
 
   void replace_server(TimePoint recovery_end) {
     if (server_) counters_.eviction_count += server_->callbacks.get_eviction_count();
-    server_ = std::make_unique<Server>(++server_generation_ << 32, recovery_end);
+    server_ =
+        std::make_unique<Server>(++server_generation_ << 32, recovery_end, record_file_, now_);
+    if (defect_ == Defect::kNoInheritedLeases) return;
+    for (InheritedLease lease : server_->records.get_inherited_leases()) {
+      if (defect_ == Defect::kOnlyFirstVolumeRecorded) lease.volumes->resize(1);
+      server_->callbacks.get_recovery_hold().add_lease(lease);
+    }
+    if (defect_ == Defect::kRecordsLostAtSecondCrash) clear_record_file();
+  }
+
+  void clear_record_file() {
+    for (LeaseRecord& record : record_file_) record.set_expiry({});
+  }
+
+  void crash_server() {
+    if (draw_below(2) == 0) {
+      crash_time_ = now_;
+      return replace_server(server_->horizon);
+    }
+    ++counters_.power_loss_count;
+    clear_record_file();
+    replace_server(defect_ == Defect::kNoRecoveryHold ? now_ : now_ + kLease);
   }
 
   std::shared_ptr<Barrier> make_barrier(Event on_release) {
@@ -121,9 +166,8 @@ class Simulation {
 
   void run_server_timer() {
     server_->callbacks.advance_time(now_);
-    if (draw_below(600) == 0)
-      replace_server(defect_ == Defect::kNoRecoveryHold ? now_ : now_ + kLease);
-    if (draw_below(600) == 0) hand_off_volume();
+    if (draw_below(300) == 0) crash_server();
+    if (draw_below(600) == 0) hand_off_volumes();
     if (server_->is_stopping || draw_below(600) == 0) advance_planned_restart();
     schedule_event(kTick, [this] { run_server_timer(); });
   }
@@ -132,20 +176,24 @@ class Simulation {
     if (!std::exchange(server_->is_stopping, true)) server_->sessions.start_recall(now_);
     if (defect_ != Defect::kNoWaitForRecall && !server_->sessions.is_recall_complete(now_)) return;
     ++counters_.planned_restart_count;
+    server_->sessions.finish_recall();
     replace_server(server_->recovery_end);
   }
 
-  void hand_off_volume() {
+  void hand_off_volumes() {
     const auto barrier = make_barrier([this] {
       schedule_server_step([this] {
         ++counters_.handoff_count;
+        clear_record_file();
         replace_server(now_);
       });
     });
-    server_->callbacks.set_withdrawn(kVolume, true);
-    server_->callbacks.break_callbacks({kVolume, kWholeVolume}, {}, nullptr,
-                                       defect_ == Defect::kNoWaitBeforeHandoff ? nullptr : barrier,
-                                       now_);
+    for (uint64_t volume = 1; volume <= kVolumeCount; ++volume) {
+      server_->callbacks.set_withdrawn(VolumeId{volume}, true);
+      server_->callbacks.break_callbacks(
+          {VolumeId{volume}, kWholeVolume}, {}, nullptr,
+          defect_ == Defect::kNoWaitBeforeHandoff ? nullptr : barrier, now_);
+    }
   }
 
   std::shared_ptr<Session> open_session(Client& client) {
@@ -160,8 +208,25 @@ class Simulation {
     return session;
   }
 
-  static bool adopt_epoch(Client& client, uint64_t epoch) {
+  void check_in(const Client& client, uint64_t epoch) {
+    send_message(client, [this, key = client.key, epoch] {
+      server_->callbacks.get_recovery_hold().check_in({key.session, key.user, epoch});
+    });
+  }
+
+  void end_epoch(Client& client) {
+    client.ended_epoch_caches[client.epoch] = {client.lease_expiry, client.cached_versions};
+    if (defect_ == Defect::kCheckInBeforeKernelInvalidation) check_in(client, client.epoch);
+    schedule_event(draw_delay(), [this, &client, epoch = client.epoch] {
+      client.ended_epoch_caches.erase(epoch);
+      check_in(client, epoch);
+    });
+  }
+
+  bool adopt_epoch(Client& client, uint64_t epoch) {
     if (epoch > client.epoch) {
+      end_epoch(client);
+      client.invalidated_volume_sequences.clear();
       client.epoch = epoch;
       client.applied_sequence = 0;
       client.lease_expiry = {};
@@ -181,9 +246,17 @@ class Simulation {
       if (invalidation.sequence() != client.applied_sequence + 1) continue;
       client.invalidated_sequences[invalidation.inode()] = ++client.applied_sequence;
       client.cached_versions.erase(invalidation.inode());
-      if (invalidation.inode() == 0) client.cached_versions.clear();
+      if (invalidation.inode() != 0) continue;
+      const VolumeId volume{invalidation.volume_id()};
+      client.invalidated_volume_sequences[volume] = client.applied_sequence;
+      std::erase_if(client.cached_versions,
+                    [&](const auto& entry) { return get_volume(entry.first) == volume; });
     }
     if (!invalidations.empty()) renew_lease(client);
+  }
+
+  void record_lease(const Session& session) {
+    if (session.has_unrecorded_lease()) server_->horizon = now_ + kLease;
   }
 
   void renew_lease(Client& client) {
@@ -191,7 +264,9 @@ class Simulation {
     request.set_callback_epoch(client.epoch);
     request.set_confirmed_sequence(client.applied_sequence);
     send_message(client, [this, &client, request, send_time = now_] {
-      const auto reply = open_session(client)->renew_lease(request, now_);
+      const auto session = open_session(client);
+      const auto reply = session->renew_lease(request, now_);
+      record_lease(*session);
       send_message(client, [this, &client, reply, send_time] {
         if (!adopt_epoch(client, reply.lease().callback_epoch())) return;
         apply_invalidations(client, reply.invalidations());
@@ -201,6 +276,10 @@ class Simulation {
   }
 
   void read_inode(Client& client, uint64_t inode) {
+    for (const auto& [epoch, cache] : client.ended_epoch_caches) {
+      counters_.stale_read_count += now_ < cache.expiry && cache.versions.contains(inode) &&
+                                    cache.versions.at(inode) < acknowledged_versions_[inode];
+    }
     if (now_ < client.lease_expiry && client.cached_versions.contains(inode)) {
       ++counters_.cache_hit_count;
       counters_.stale_read_count += client.cached_versions[inode] < acknowledged_versions_[inode];
@@ -211,15 +290,17 @@ class Simulation {
         client, [this, &client, inode, send_time = now_, abandoned = client.abandoned_sequence] {
           const auto session = open_session(client);
           session->update_options(false, abandoned);
-          const auto grant = server_->callbacks.begin_call(session, kVolume, now_);
-          const bool has_callback =
-              server_->callbacks.add_callback(grant, {kVolume, InodeId{inode}}, true, now_);
+          const auto grant = server_->callbacks.begin_call(session, get_volume(inode), now_);
+          const bool has_callback = server_->callbacks.add_callback(
+              grant, {get_volume(inode), InodeId{inode}}, true, now_);
+          record_lease(*session);
           schedule_server_step([=, this, &client] {
-            send_message(client, [=, &client, version = versions_[inode]] {
+            send_message(client, [=, this, &client, version = versions_[inode]] {
               if (!adopt_epoch(client, grant.lease.callback_epoch())) return;
               extend_lease(client, grant.lease, send_time);
               const uint64_t last_invalidation =
-                  std::max(client.invalidated_sequences[inode], client.invalidated_sequences[0]);
+                  std::max(client.invalidated_sequences[inode],
+                           client.invalidated_volume_sequences[get_volume(inode)]);
               if (has_callback && last_invalidation <= grant.lease.invalidation_sequence() &&
                   version >= client.own_versions[inode] && abandoned == client.abandoned_sequence) {
                 client.cached_versions[inode] = std::max(client.cached_versions[inode], version);
@@ -246,12 +327,20 @@ class Simulation {
         if (client.cached_versions.contains(inode)) {
           client.cached_versions[inode] = std::max(client.cached_versions[inode], version);
         }
+        // A mutation's reply passes through the kernel, which applies it (rule 5).
+        for (auto& [epoch, cache] : client.ended_epoch_caches) {
+          if (cache.versions.contains(inode))
+            cache.versions[inode] = std::max(cache.versions[inode], version);
+        }
         acknowledged_versions_[inode] = std::max(acknowledged_versions_[inode], version);
       };
       schedule_server_step([=, this, &client] {
-        const auto barrier = make_barrier([=, this, &client] { send_message(client, on_reply); });
+        const auto barrier = make_barrier([=, this, &client] {
+          counters_.early_acknowledgement_count += now_ < crash_time_ + kLease / 5;
+          send_message(client, on_reply);
+        });
         server_->callbacks.break_callbacks(
-            {kVolume, InodeId{inode}}, {},
+            {get_volume(inode), InodeId{inode}}, {},
             session->has_abandoned(sequence) ? nullptr : session.get(),
             defect_ == Defect::kNoWaitForConfirmation ? nullptr : barrier, now_);
       });
@@ -283,6 +372,8 @@ class Simulation {
   std::map<uint64_t, uint64_t> versions_;
   std::map<uint64_t, uint64_t> acknowledged_versions_;
   uint64_t server_generation_ = 0;
+  TimePoint crash_time_;
+  std::array<LeaseRecord, kLeaseRecordCount> record_file_;
   std::unique_ptr<Server> server_;
 };
 
@@ -298,11 +389,15 @@ TEST(CoherenceSimulation, CachedReadsSeeEveryAcknowledgedWrite) {
   EXPECT_GT(counters.eviction_count, 0);
   EXPECT_GT(counters.handoff_count, 0);
   EXPECT_GT(counters.planned_restart_count, 0);
+  EXPECT_GT(counters.power_loss_count, 0);
+  EXPECT_GT(counters.early_acknowledgement_count, 0);
 }
 
 TEST(CoherenceSimulation, DetectsEachMissingWait) {
-  for (const Defect defect : {Defect::kNoWaitForConfirmation, Defect::kNoRecoveryHold,
-                              Defect::kNoWaitBeforeHandoff, Defect::kNoWaitForRecall}) {
+  for (const Defect defect :
+       {Defect::kNoWaitForConfirmation, Defect::kNoRecoveryHold, Defect::kNoWaitBeforeHandoff,
+        Defect::kNoWaitForRecall, Defect::kNoInheritedLeases, Defect::kRecordsLostAtSecondCrash,
+        Defect::kOnlyFirstVolumeRecorded, Defect::kCheckInBeforeKernelInvalidation}) {
     Counters counters;
     for (uint64_t seed = 1; seed <= 200 && counters.stale_read_count == 0; ++seed) {
       Simulation(seed, defect, counters).run();

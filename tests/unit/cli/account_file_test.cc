@@ -8,7 +8,7 @@ namespace {
 
 TEST(AccountFile, SpreadsheetFormsGiveTheSameAccount) {
   for (const char* text : {
-           "user,quota,groups\nana,2G,a b",
+           "user,quota,groups\nana,2G,a; b",
            "User Name;QUOTA;Groups\r\n\r\n;;\r\n ana ;2 GB;\"a;b\"\r\n",
            "sep=;\nNew students, autumn;;\nlogin;quota;group;\nana;2g;a,b;\n",
            "Full name\tuser\tquota\tgroups\r\"A \"\"B\"\"\nC\"\tana\xc2\xa0\t2048M\ta|b\r",
@@ -22,11 +22,19 @@ TEST(AccountFile, SpreadsheetFormsGiveTheSameAccount) {
   }
 }
 
+TEST(AccountFile, SpacesSeparateGroupsOnRequest) {
+  const AccountFile file =
+      get_value(parse_account_file("login,uidNumber,groups\nana,7001,a b", true));
+  EXPECT_EQ(file.accounts.at(0).id, 7001);
+  EXPECT_THAT(file.accounts.at(0).groups, testing::ElementsAre("a", "b"));
+}
+
 TEST(AccountFile, ErrorNamesTheRowAndTheCause) {
   const std::pair<const char*, const char*> cases[] = {
       {"", "no header row"},
       {"ana,2G\n", "no header row"},
       {"user,uid\nana,5001.0\nTotal,5001\n", "row 3: 'Total'"},
+      {"user,groups\nana,Political Science\n", "row 2: 'Political Science' could be one group"},
       {"user,login\n", "row 1: column 'login'"},
       {"user,quota\r\n\r\nana,5000\r\n", "row 3: quota '5000' needs a unit"},
       {"user,quota\nana,1,5G\n", "row 2"},

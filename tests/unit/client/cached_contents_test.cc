@@ -16,6 +16,8 @@ TEST(CachedDataTest, MatchesAModelUnderRandomWritesTruncationsAndEvictions) {
   };
   std::string model;
   CachedData data;
+  std::vector<SharedSlice> slices;
+  std::string expected_shared_bytes;
   size_t hit_count = 0;
   for (int step = 0; step < 20000; ++step) {
     const size_t offset = draw_offset();
@@ -31,7 +33,14 @@ TEST(CachedDataTest, MatchesAModelUnderRandomWritesTruncationsAndEvictions) {
     } else if (action == 3) {
       data.shrink_to(length, offset);
       ASSERT_LE(data.get_byte_count(), length);
+    } else if (action == 4 && offset <= model.size()) {
+      data.add_buffer(offset, std::make_shared<std::string>(model.substr(offset, length)));
     } else if (const auto cached = data.read_range(offset, length)) {
+      // The previous slices have outlived all changes since the last hit.
+      std::string shared_bytes;
+      for (const SharedSlice& slice : slices) shared_bytes += slice.bytes;
+      ASSERT_TRUE(shared_bytes == std::exchange(expected_shared_bytes, *cached)) << step;
+      slices = data.share_range(offset, length).value();
       ASSERT_TRUE(*cached == model.substr(std::min(offset, model.size()), length)) << step;
       hit_count += !cached->empty();
     }
@@ -39,6 +48,17 @@ TEST(CachedDataTest, MatchesAModelUnderRandomWritesTruncationsAndEvictions) {
   EXPECT_GT(hit_count, 1000U);
   data.resize_file(0);
   EXPECT_EQ(data.get_byte_count(), 0U);
+}
+
+TEST(CachedDataTest, SharesABufferOfMissingBlocksAndKeepsItsOtherBlocksAfterAWrite) {
+  const auto buffer = std::make_shared<const std::string>(3 * kBlockBytes, 'a');
+  CachedData data(buffer->size());
+  data.add_buffer(0, buffer);
+  EXPECT_EQ(data.share_range(1, 2 * kBlockBytes).value().at(0).buffer, buffer);
+  data.write_range(kBlockBytes, "b");
+  EXPECT_EQ(data.read_range(kBlockBytes - 1, 3), "aba");
+  EXPECT_TRUE(data.has_range(0, buffer->size()));
+  EXPECT_EQ(buffer.use_count(), 1);
 }
 
 TEST(CachedDataTest, KeepsUnalignedAppendsCached) {

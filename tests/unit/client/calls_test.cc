@@ -46,7 +46,7 @@ TEST_F(CallsTest, ServerWithoutTheVolumeDoesNotProveItsRemoval) {
 TEST_F(CallsTest, LockKeepsItsRequestIdThroughALongOutage) {
   pb::FileLock lock;
   lock.set_mode(pb::LOCK_MODE_EXCLUSIVE);
-  const TimePoint deadline = Clock::now() + 1h;
+  const TimePoint deadline = Clock::now() + 1min;  // The longest attempt.
   const auto result = start_operation(
       client_->set_lock(client_->open_file(kReadWrite, kFile), lock, false, {deadline}));
   auto first = receive_call<pb::SetLock>();
@@ -56,6 +56,33 @@ TEST_F(CallsTest, LockKeepsItsRequestIdThroughALongOutage) {
   EXPECT_EQ(second.request.header().sequence(), first.request.header().sequence());
   second.send_reply();
   EXPECT_OK(wait_for_result(result));
+}
+
+TEST_F(CallsTest, RefusedUnlockIsRepeatedAndPrecedesTheNextLock) {
+  const OpenFile file = client_->open_file(kReadWrite, kFile);
+  const auto start_change = [&](pb::LockMode mode) {
+    pb::FileLock lock;
+    lock.set_mode(mode);
+    return start_operation(client_->set_lock(file, lock, false, {Clock::now() + 1h}));
+  };
+  const auto receive_change = [&](pb::LockMode expected_mode) {
+    auto call = receive_call<pb::SetLock>();
+    EXPECT_EQ(call.request.lock().mode(), expected_mode);
+    call.reply.set_lock_token(1);  // Another lock of the file remains.
+    return call;
+  };
+  const auto first_lock = start_change(pb::LOCK_MODE_EXCLUSIVE);
+  receive_change(pb::LOCK_MODE_EXCLUSIVE).send_reply();
+  EXPECT_OK(wait_for_result(first_lock));
+  const auto unlock = start_change(pb::LOCK_MODE_UNLOCKED);
+  receive_change(pb::LOCK_MODE_UNLOCKED).send_error(ErrorCode::kIo);
+  EXPECT_EQ(get_error_code(wait_for_result(unlock)), ErrorCode::kIo);
+  receive_change(pb::LOCK_MODE_UNLOCKED).send_error(ErrorCode::kIo);
+
+  const auto second_lock = start_change(pb::LOCK_MODE_SHARED);
+  receive_change(pb::LOCK_MODE_UNLOCKED).send_reply();
+  receive_change(pb::LOCK_MODE_SHARED).send_reply();
+  EXPECT_OK(wait_for_result(second_lock));
 }
 
 TEST_F(CallsTest, WatermarkStaysAtTheOldestPendingMutation) {
@@ -70,6 +97,42 @@ TEST_F(CallsTest, WatermarkStaysAtTheOldestPendingMutation) {
   auto third = receive_call<pb::WriteFile>();
   EXPECT_EQ(third.request.header().watermark(), third.request.header().sequence());
   third.send_reply();
+}
+
+TEST_F(CallsTest, MutationAfterAnAbandonedOneHasAWatermarkAboveIt) {
+  start_write();
+  auto oldest = receive_call<pb::WriteFile>();
+  Cancellation cancellation;
+  const auto interrupted = start_write({.cancellation = &cancellation});
+  const auto abandoned = receive_call<pb::WriteFile>();
+  cancellation.cancel();
+  EXPECT_EQ(get_error_code(wait_for_result(interrupted)), ErrorCode::kOutcomeUnknown);
+
+  const auto expired = start_write({.deadline = Clock::now() + 10ms});
+  const auto write = start_write();
+  ASSERT_EQ(std::ranges::count(attempts_, rpc::get_declaration<pb::WriteFile>().id(),
+                               &Attempt::method_id),
+            0);
+  EXPECT_EQ(get_error_code(wait_for_result(expired)), ErrorCode::kTimeout);
+  oldest.send_reply();
+  auto next = receive_call<pb::WriteFile>();
+  EXPECT_GT(next.request.header().watermark(), abandoned.request.header().sequence());
+  next.send_reply();
+  EXPECT_OK(wait_for_result(write));
+}
+
+TEST_F(CallsTest, PendingMutationDoesNotHoldBackTheWatermarkOfAnotherVolume) {
+  pb::LookupVolume::Reply location;
+  location.mutable_volume()->set_id(10);
+  location.mutable_volume()->set_server("file-1");
+  locations_->add_location(location);
+  start_write();
+  auto pending = receive_call<pb::WriteFile>();
+  start_operation(client_->mutate<pb::WriteFile>({VolumeId{10}}, {}));
+  auto other = receive_call<pb::WriteFile>();
+  EXPECT_EQ(other.request.header().watermark(), other.request.header().sequence());
+  other.send_reply();
+  pending.send_reply();
 }
 
 TEST_F(CallsTest, RefusalMeansNotExecutedOnlyIfEveryAttemptWasAnswered) {
@@ -113,38 +176,6 @@ TEST_F(CallsTest, ObeysTheRetryDelay) {
       std::unexpected(Error{.code = ErrorCode::kBusy, .retry_delay = 100ms}));
   receive_call<pb::WriteFile>().send_reply();
   EXPECT_GE(Clock::now() - start_time, 100ms);
-}
-
-TEST_F(CallsTest, ReleasesAllHeldCallsAtOnceAfterTheirVolumeHasMoved) {
-  create_client({.cache_bytes = 0});
-  start_write();
-  start_write();
-  receive_call<pb::WriteFile>().on_reply(
-      std::unexpected(Error{.code = ErrorCode::kBusy, .retry_delay = 1h}));
-  for (int count = 0; count < 100; ++count) start_write();
-  pb::Redirect redirect;
-  redirect.set_server("file-3");
-  redirect.set_address("unused");
-  redirect.set_generation(2);
-  locations_->apply_redirect(kReadWrite.volume, redirect);
-  receive_call<pb::WriteFile>().send_reply();
-  EXPECT_EQ(std::ranges::count(attempts_, "file-3", &Attempt::server), 100);
-}
-
-TEST_F(CallsTest, HoldsCallsBackAfterABusyReplyAndReleasesThemAsOthersAreAnswered) {
-  create_client({.cache_bytes = 0});
-  Cancellation cancellation;
-  start_write({.cancellation = &cancellation});
-  start_write({.cancellation = &cancellation});
-  receive_call<pb::WriteFile>().on_reply(
-      std::unexpected(Error{.code = ErrorCode::kBusy, .retry_delay = 1h}));
-  for (int count = 0; count < 100; ++count) start_write({.cancellation = &cancellation});
-  EXPECT_EQ(attempts_.size(), 1U);
-  receive_call<pb::WriteFile>().send_reply();
-  EXPECT_EQ(attempts_.size(), 2U);
-  for (int count = 0; count < 100; ++count) receive_call<pb::WriteFile>().send_reply();
-  EXPECT_TRUE(attempts_.empty());
-  cancellation.cancel();
 }
 
 TEST_F(CallsTest, RefusesCallsBeyondTheLimitAndCancelsPendingOnes) {
@@ -214,6 +245,62 @@ TEST_F(CallsTest, HedgesAStalledReadAndThenAvoidsItsServer) {
   auto later = receive_call<pb::GetAttributes>();
   EXPECT_NE(later.server, stalled.server);
   send_release_status(std::move(later), 1);
+}
+
+TEST_F(CallsTest, LearnsNewCopiesFromAReply) {
+  start_operation(client_->get_status(kReadOnly, kFile));
+  auto first = receive_call<pb::GetAttributes>();
+  pb::ReplicaList& list = *first.reply.mutable_header()->mutable_replica_list();
+  list.set_generation(7);
+  list.add_replicas()->set_server("file-3");
+  send_release_status(std::move(first), 1);
+  start_operation(client_->get_status(kReadOnly, kFile));
+  auto second = receive_call<pb::GetAttributes>();
+  EXPECT_EQ(second.server, "file-3");
+  EXPECT_EQ(second.request.header().replica_generation(), 7U);
+  send_release_status(std::move(second), 1);
+}
+
+TEST_F(CallsTest, AsksEveryCopyBeforeTheReadWriteServer) {
+  pb::ReplicaList list;
+  list.set_generation(7);
+  for (int index = 1; index <= 8; ++index)
+    list.add_replicas()->set_server(fmt::format("file-{}", index));
+  locations_->apply_replica_list(kReadOnly.volume, list);
+  start_operation(client_->get_status(kReadOnly, kFile));
+  for (int count = 0; count < list.replicas_size(); ++count) {
+    auto call = receive_call<pb::GetAttributes>();
+    EXPECT_NE(call.server, "file-0");
+    call.send_error(ErrorCode::kIo);
+  }
+  send_release_status(receive_call<pb::GetAttributes>(), 1);
+}
+
+TEST_F(CallsTest, AvoidsARemovedCopyWithoutALocationLookup) {
+  run_to_completion(loop_, loop_.sleep_for(150ms));  // Past the least interval between lookups.
+  const TimePoint lookup_time = locations_->find_location(kReadOnly.volume)->lookup_time;
+  start_operation(client_->get_status(kReadOnly, kFile));
+  auto declined = receive_call<pb::GetAttributes>();
+  declined.send_error(ErrorCode::kNoSuchVolume);
+  send_release_status(receive_call<pb::GetAttributes>(), 1);
+  start_operation(client_->get_status(kReadOnly, kFile));
+  auto later = receive_call<pb::GetAttributes>();
+  EXPECT_NE(later.server, declined.server);
+  send_release_status(std::move(later), 1);
+  EXPECT_EQ(locations_->find_location(kReadOnly.volume)->lookup_time, lookup_time);
+}
+
+TEST_F(CallsTest, LeavesACopyThatReportsLoad) {
+  std::set<std::string> servers;
+  wait_until([&] {
+    start_operation(client_->get_status(kReadOnly, kFile));
+    auto call = receive_call<pb::GetAttributes>();
+    servers.insert(call.server);
+    call.reply.mutable_header()->set_server_load(50);
+    send_release_status(std::move(call), 1);
+    return servers.size() > 1;
+  });
+  EXPECT_THAT(servers, testing::ElementsAre("file-1", "file-2"));
 }
 
 TEST_F(CallsTest, ErasesTheStateOfOldViewsUnlessTheyAreInUse) {

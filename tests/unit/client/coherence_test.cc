@@ -12,7 +12,6 @@ struct BlockingObserver : CacheObserver {
     invalidated_inodes.push_back(InodeId{invalidation.inode()});
     if (invalidation.inode() != 0) co_await done;
   }
-  void handle_lease_expiry(VolumeId /*volume*/) override { has_lease_expired = true; }
   Task<> prepare_release_switch(const ReleaseSwitch& /*change*/) override { co_await done; }
   void commit_release_switch(const ReleaseSwitch& change) override {
     committed_release = change.new_view.number;
@@ -20,7 +19,6 @@ struct BlockingObserver : CacheObserver {
 
   Completion<> done;
   std::vector<InodeId> invalidated_inodes;
-  bool has_lease_expired = false;
   uint64_t committed_release = 0;
 };
 
@@ -107,10 +105,11 @@ TEST_F(CoherenceTest, AbandonedMutationEndsCallbacksAndIsReportedToTheServer) {
   send_status(std::move(read), 1);
 }
 
-TEST_F(CoherenceTest, ExpiredLeaseEndsCacheHitsAndIsReportedForOpenFiles) {
+TEST_F(CoherenceTest, ExpiredLeaseEndsCacheHitsOfOpenFiles) {
   lease_.set_lease_ms(50);
   const OpenFile file = client_->open_file(fetch_status(kReadWrite, kFile, 1).view, kFile);
-  wait_until([&] { return observer_.has_lease_expired; });
+  const TimePoint lease_end = Clock::now() + 50ms;
+  wait_until([&] { return Clock::now() >= lease_end; });
   EXPECT_FALSE(is_cached(kReadWrite, kFile));
 }
 
@@ -137,6 +136,30 @@ TEST_F(CoherenceTest, SwitchesReleaseAfterTheObserverAndKeepsUnchangedInodes) {
   fetch_status(kReadOnly, kFile, 4);
   EXPECT_EQ(client_->find_status(kReadOnly, kFile).value().attributes.version(), 4U);
   EXPECT_EQ(fetch_status(staged.view, kFile, 5).view.number, 1U);
+}
+
+TEST_F(CoherenceTest, OneReplyBringsAReleaseAndItsChanges) {
+  observer_.done.set_value();
+  lease_.set_invalidation_sequence(1);
+  fetch_first_release();
+  fetch_status(kReadOnly, kOtherFile, 1);
+  send_invalidation(kReadOnly, InodeId{});
+  auto call = receive_call<pb::GetVolumeInfo>();
+  EXPECT_EQ(call.request.base_release(), 1U);
+  call.reply.set_release(2);
+  call.reply.set_has_callback(true);
+  call.reply.mutable_changes()->add_inodes(std::to_underlying(kFile));
+  call.reply.mutable_changes()->set_is_complete(true);
+  call.send_reply();
+  EXPECT_EQ(observer_.committed_release, 2U);
+  EXPECT_FALSE(is_cached(kReadOnly, kFile));
+  EXPECT_TRUE(is_cached(kReadOnly, kOtherFile));
+}
+
+TEST_F(CoherenceTest, ReadOfAReleaseRenewsTheLease) {
+  fetch_first_release();
+  lease_.set_lease_ms(3 * lease_.lease_ms());
+  EXPECT_GT(fetch_status(kReadOnly, kOtherFile, 1).cache_expiry, Clock::now() + 2h);
 }
 
 TEST_F(CoherenceTest, RemountDoesNotReturnToTheReleaseOfALaggingCopy) {

@@ -15,7 +15,7 @@ class DiskCacheTest : public testing::Test {
     reopen_cache();
     file_.set_inode(2);
     file_.set_size(data_.size());
-    cache_->store_data(kView, file_, 0, data_);
+    cache_->store_data(kView, file_, 0, data_, nullptr);
     reopen_cache();
   }
 
@@ -43,7 +43,7 @@ class DiskCacheTest : public testing::Test {
   }
 
   TemporaryDirectory directory_;
-  rpc::EventLoop loop_;
+  EventLoop loop_;
   std::shared_ptr<DiskCache> cache_;
   const std::string data_ = std::string(kBlockBytes, 'a') + std::string(kBlockBytes, 'b') + "tail";
   pb::Attributes file_;
@@ -62,7 +62,7 @@ TEST_F(DiskCacheTest, ServesOnlyTheSameCellIncarnationAndVersionAfterARestart) {
 TEST_F(DiskCacheTest, DamagedBlockIsAMissAndCanBeStoredAgain) {
   overwrite_byte(".data", kBlockBytes + 5, 'x');
   EXPECT_TRUE(load_file() == data_.substr(0, kBlockBytes));
-  cache_->store_data(kView, file_, 0, data_);
+  cache_->store_data(kView, file_, 0, data_, nullptr);
   reopen_cache();
   EXPECT_TRUE(load_file() == data_);
 }
@@ -81,7 +81,7 @@ TEST_F(DiskCacheTest, DamagedIndexNeverGivesWrongData) {
 TEST_F(DiskCacheTest, EvictsTheOldestDataToStayWithinItsSize) {
   for (uint64_t inode = 3; inode < 100; ++inode) {
     file_.set_inode(inode);
-    cache_->store_data(kView, file_, 0, data_);
+    cache_->store_data(kView, file_, 0, data_, nullptr);
   }
   reopen_cache();
   uint64_t total_bytes = 0;

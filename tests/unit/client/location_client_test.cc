@@ -1,4 +1,4 @@
-#include "client/location_client.h"
+#include "location_client/location_client.h"
 
 #include <list>
 #include <mutex>
@@ -27,7 +27,9 @@ class LocationClientTest : public testing::Test {
           [this, name](rpc::Call call, const auto&) { confirm_majority(name, std::move(call)); });
       server.add_handler<pb::AllocateIds>(
           [this](rpc::Call call, const auto& request) { call.send_result(answer_write(request)); });
-      server.add_handler<pb::LookupVolume>([name](rpc::Call call, const auto& request) {
+      server.add_handler<pb::LookupVolume>([this, name](rpc::Call call, const auto& request) {
+        const std::scoped_lock lock(mutex_);
+        if (silent_members_.contains(name)) return unanswered_calls_.push_back(std::move(call));
         pb::LookupVolume::Reply reply;
         reply.mutable_volume()->set_server(name);
         reply.mutable_freshness()->set_leader_contact_age_ms(request.name() == name ? 60'000 : 0);
@@ -68,7 +70,7 @@ class LocationClientTest : public testing::Test {
   std::vector<uint64_t> sequences_;
   std::vector<rpc::Call> unanswered_calls_;
   std::list<rpc::Server> servers_;
-  rpc::EventLoop loop_;
+  EventLoop loop_;
   std::optional<LocationClient> client_;
 };
 
@@ -92,6 +94,17 @@ TEST_F(LocationClientTest, LookupPassesOverAnIsolatedMember) {
     if (get_value(reply).volume().server() != preferred) return;
     ASSERT_GE(Clock::now() - start_time, 200ms);
   }
+}
+
+TEST_F(LocationClientTest, LookupsWithoutAMajorityDoNotEachWaitForSilentMembers) {
+  silent_members_ = "ab";
+  constexpr size_t kLookupCount = 40;
+  for (size_t index = 0; index < kLookupCount; ++index) {
+    ASSERT_OK(run_to_completion(
+        loop_, client_->lookup_volume("c", Consistency::kAnyMember, Clock::now() + 60s)));
+  }
+  const std::scoped_lock lock(mutex_);
+  EXPECT_LT(unanswered_calls_.size(), kLookupCount / 2);
 }
 
 TEST_F(LocationClientTest, RefusalNamesTheMembersThatAnswer) {

@@ -52,7 +52,7 @@ class ScriptedServersTest : public testing::Test {
       attempts_.push_back({channel.get_endpoint().name, method.id(), request.SerializeAsString(),
                            std::move(on_reply)});
     };
-    client_.emplace(loop_, rpc::Credentials{}, locations_, std::move(options));
+    client_.emplace(loop_, credentials_, locations_, std::move(options));
   }
 
   template <typename T>
@@ -126,9 +126,10 @@ class ScriptedServersTest : public testing::Test {
     rpc::Channel::ReplyCallback on_reply;
   };
 
-  rpc::EventLoop loop_;
+  EventLoop loop_;
   std::shared_ptr<LocationCache> locations_ =
       std::make_shared<LocationCache>(loop_, rpc::Credentials{}, std::vector<Endpoint>{});
+  rpc::Credentials credentials_;
   pb::LeaseState lease_;
   std::list<Attempt> attempts_;
   TimePoint last_deadline_;

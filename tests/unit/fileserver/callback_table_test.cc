@@ -9,7 +9,6 @@
 namespace cellfs::fileserver {
 namespace {
 
-using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 
 constexpr Duration kLease = 5s;
@@ -117,23 +116,22 @@ TEST_F(CallbackTableTest, ALapsedOrSurrenderedLeaseDelaysNobody) {
   EXPECT_EQ(confirm_invalidations(*reader_).size(), 1);
 }
 
-TEST_F(CallbackTableTest, ASessionIsAwaitedOnlyWhileAnotherUserWaitsForIt) {
-  std::vector<bool> states;
-  reader_->set_wait_observer([&](bool is_awaited) { states.push_back(is_awaited); });
-  for (const auto& waiter : {reader_, writer_}) {
-    ASSERT_TRUE(cache_object(reader_));
-    const auto barrier = std::make_shared<Barrier>([](bool) {}, waiter->get_key().user);
-    table_.break_callbacks(kObject, {}, nullptr, barrier, now_);
-    confirm_invalidations(*reader_);
-  }
-  EXPECT_THAT(states, ElementsAre(true, false));
+TEST_F(CallbackTableTest, AUserWhoDelaysOtherWritersCachesOnlyStableOrRequiredObjects) {
+  CallbackTable::Grant grant = table_.begin_call(reader_, kVolume, now_);
+  grant.request.delays_other_writers = true;
+  EXPECT_FALSE(table_.add_callback(grant, kObject, true, now_, RecentWriters::kDuration - 1s));
+  EXPECT_TRUE(table_.add_callback(grant, kObject, true, now_, RecentWriters::kDuration));
+  grant.request.is_required = true;
+  EXPECT_TRUE(table_.add_callback(grant, kObject, true, now_, 0s));
 }
 
-TEST_F(CallbackTableTest, AContendedObjectIsCachedOnlyIfRequired) {
+TEST_F(CallbackTableTest, AFullTableHasAReserveForRequiredCallbacks) {
+  ObjectKey key = kObject;
+  while (cache_object(writer_, key)) key.inode = InodeId{std::to_underlying(key.inode) + 1};
   CallbackTable::Grant grant = table_.begin_call(reader_, kVolume, now_);
-  EXPECT_FALSE(table_.add_callback(grant, kObject, true, now_, /*is_contended=*/true));
-  grant.includes_volatile_objects = true;
-  EXPECT_TRUE(table_.add_callback(grant, kObject, true, now_, /*is_contended=*/true));
+  EXPECT_FALSE(table_.add_callback(grant, key, true, now_));
+  grant.request.is_required = true;
+  EXPECT_TRUE(table_.add_callback(grant, key, true, now_));
 }
 
 TEST(RecentWritersTest, RemembersAnotherWriterForALimitedTime) {
@@ -151,7 +149,7 @@ TEST(RecentWritersTest, RemembersAnotherWriterForALimitedTime) {
 }
 
 TEST_F(CallbackTableTest, AVolatileObjectIsCachedOnlyByItsSoleWriterOrIfRequired) {
-  for (int index = 0; index < CallbackTable::kVolatileChangeCount; ++index) {
+  for (int index = 0; index < ChangeHistory::kVolatileChangeCount; ++index) {
     ASSERT_TRUE(cache_object(reader_));
     change_object(writer_.get());
     confirm_invalidations(*reader_);
@@ -159,7 +157,7 @@ TEST_F(CallbackTableTest, AVolatileObjectIsCachedOnlyByItsSoleWriterOrIfRequired
   EXPECT_FALSE(cache_object(reader_));
   EXPECT_TRUE(cache_object(writer_));
   CallbackTable::Grant grant = table_.begin_call(open_session(3), kVolume, now_);
-  grant.includes_volatile_objects = true;
+  grant.request.is_required = true;
   EXPECT_TRUE(table_.add_callback(grant, kObject, true, now_));
   advance_time(1s);
   EXPECT_TRUE(cache_object(reader_));
@@ -223,15 +221,6 @@ TEST(HoldTable, AnUnknownLockHolderGetsOneHold) {
   EXPECT_TRUE(holds.is_lock_holder_alive(kObject, {SessionId{1}}, start));
   EXPECT_FALSE(
       holds.is_lock_holder_alive(kObject, {SessionId{1}}, start + HoldTable::kHoldDuration));
-}
-
-TEST(HoldTable, AnOrphanLastsUntilItsLastHoldEnds) {
-  HoldTable holds;
-  const TimePoint start{1h};
-  holds.add_orphan(kObject, {SessionId{1}}, start + 1s);
-  holds.add_orphan(kObject, {SessionId{2}}, start + 2s);
-  EXPECT_THAT(holds.take_unheld_orphans(10, start + 1s), IsEmpty());
-  EXPECT_THAT(holds.take_unheld_orphans(10, start + 2s), ElementsAre(kObject));
 }
 
 TEST(LeaseHorizon, HoldsAcknowledgementsOnlyWhileALeaseCanBeValid) {

@@ -66,9 +66,10 @@ class PreemptedReadTest : public rpc::RpcTest {
                    .owner = kReader.user};
   pb::VolumeView view_;
   VolumeTable table_;
-  ServiceState state_{{.has_existing_volumes = false, .lease_duration = 1h},
+  ServiceState state_{{.may_inherit_leases = false, .lease_duration = 1h},
                       table_,
-                      get_value(LeaseHorizon::open(directory_.get_path() / "lease_horizon"))};
+                      get_value(LeaseHorizon::open(directory_.get_path() / "lease_horizon")),
+                      std::make_shared<LeaseRecordFile>()};
 };
 
 TEST_F(PreemptedReadTest, GetsACallbackIfTheCopyIsStillServed) {

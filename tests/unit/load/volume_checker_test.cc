@@ -3,6 +3,7 @@
 #include <map>
 
 #include "load/workload/sampling.h"
+#include "proto/file.pb.h"
 #include "support/testing.h"
 
 namespace cellfs::load {
@@ -231,6 +232,25 @@ TEST_F(VolumeCheckerTest, AcceptsAnIoErrorOnlyInADamagedFile) {
   EXPECT_THAT(check_history(), IsEmpty());
   error.inode = kOtherFile;
   EXPECT_THAT(check_history(), ElementsAre(Key("lost_write")));
+}
+
+TEST_F(VolumeCheckerTest, ACheckMustReportEarlierDamageThatStillExists) {
+  const Record damage{.inode = kFile, .kind = RecordKind::kDamage};
+  add_result(live_, damage);
+  add_result(live_, {.kind = RecordKind::kCheckPassed});
+  check_history();
+  EXPECT_THAT(report_.problems(), IsEmpty()) << "a user may have overwritten the damage";
+
+  add_result(live_, {.inode = kFile,
+                     .value = pb::VIEW_KIND_READ_WRITE,
+                     .kind = RecordKind::kIoError,
+                     .is_final = true});
+  check_history();
+  EXPECT_THAT(report_.problems(), ElementsAre(::testing::HasSubstr("missed the damage")));
+
+  add_result(live_, damage);
+  check_history();
+  EXPECT_THAT(report_.problems(), IsEmpty()) << "the file was damaged again after the check";
 }
 
 }  // namespace

@@ -2,7 +2,7 @@
 
 #include "location/database/queries.h"
 #include "location/storage/snapshot.h"
-#include "rpc/channel.h"
+#include "rpc/client/channel.h"
 #include "support/proto_text.h"
 #include "support/testing.h"
 

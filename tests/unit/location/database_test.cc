@@ -163,6 +163,31 @@ TEST_F(DatabaseTest, RestoreOnAnotherServerNeedsARetiredStore) {
   EXPECT_EQ(restored.incarnation(), 2U);
 }
 
+TEST_F(DatabaseTest, JobStartsOnlyInTheStateForWhichItWasChosen) {
+  create_volume("home");
+  for (const std::string kind : {"RESTORE", "RELEASE", "RELEASE"}) {
+    ASSERT_OK(write<pb::StartJob>("volume_id: 1 kind: JOB_KIND_" + kind));
+    complete_job(1);
+  }
+  for (const std::string fields : {"RESTORE expected_incarnation: 1", "RELEASE expected_release: 1",
+                                   "REMOVE requires_removed: true"}) {
+    EXPECT_EQ(get_error_code(write<pb::StartJob>("volume_id: 1 kind: JOB_KIND_" + fields)),
+              ErrorCode::kStale);
+  }
+}
+
+TEST_F(DatabaseTest, RepeatedImportAddsOnlyUnknownRecordsInTheSameIncarnation) {
+  const std::string prefix =
+      "keeps_existing: true part {cell_incarnation: 1 volumes {id: 5 name: 'home' incarnation: 1}";
+  ASSERT_OK(write<pb::ImportDatabase>(prefix + "}"));
+  const uint64_t incarnation = database_.counters.cell_incarnation();
+  ASSERT_OK(write<pb::RemoveVolume>("volume_id: 5"));
+  ASSERT_OK(write<pb::ImportDatabase>(prefix + " volumes {id: 6 name: 'later' incarnation: 1}}"));
+  EXPECT_EQ(database_.counters.cell_incarnation(), incarnation);
+  EXPECT_EQ(database_.volumes.find_by_id(5), nullptr);
+  EXPECT_EQ(get_entry(6).name(), "later");
+}
+
 TEST_F(DatabaseTest, ImportReusesNoNumberOfTheLostCell) {
   create_volume("root.cell");
   const std::string request = R"(part {cell_incarnation: 4 principals {id: 1500 name: 'alice'}

@@ -45,6 +45,15 @@ TEST(HistoryTest, RetainsTheLastPointOfEachDayWeekAndMonth) {
               ElementsAre(59, 87, 90, 94, 99, 100));
 }
 
+TEST(HistoryTest, LaterDumpsOfADayDoNotExpireTheNightlyOne) {
+  History history = make_daily_history(4);
+  for (pb::DumpEntry& dump : history) dump.set_time_ns(make_dump(0, 1).time_ns() + dump.state_id());
+  EXPECT_THAT(list_states(select_retained_points(history, {})), ElementsAre(1, 4));
+  history[1].set_is_nightly(true);
+  EXPECT_THAT(list_states(select_retained_points(history, {})), ElementsAre(2, 4));
+  EXPECT_THAT(list_states(select_retained_points(history, {1, 0, 0})), ElementsAre(4));
+}
+
 TEST(HistoryTest, RetainsTheLastPointBeforeDamage) {
   History history = make_daily_history(10);
   history[4].set_has_damage(true);

@@ -35,6 +35,33 @@ TEST(PlacementTest, BalanceFillsANewServerInProportionToItsCapacity) {
   EXPECT_NEAR(used_bytes["c"] / full.used_bytes, 1, 0.1);
 }
 
+ServerSpace make_loaded_server(std::string name, const std::vector<uint64_t>& call_costs) {
+  ServerSpace server = make_server(std::move(name), 1000, {});
+  for (const uint64_t cost : call_costs) {
+    server.volumes.push_back({.id = server.volumes.size(), .used_bytes = 10, .call_cost = cost});
+    server.call_cost += cost;
+  }
+  return server;
+}
+
+TEST(PlacementTest, LoadBalanceMovesTheOtherVolumesAwayFromAHotOne) {
+  ServerSpace full = make_loaded_server("full", {});
+  full.available_bytes = 105;
+  const auto moves = plan_load_balance(
+      {make_loaded_server("a", {900, 20, 10, 0}), full, make_loaded_server("b", {5})}, 0.1);
+  ASSERT_EQ(moves.size(), 2);
+  EXPECT_EQ(moves[0].volume.call_cost + moves[1].volume.call_cost, 30);
+  for (const PlannedMove& move : moves) EXPECT_EQ(move.target, "b");
+}
+
+TEST(PlacementTest, LoadBalanceUsesOnlyTheCostsOfTheMeasuredInterval) {
+  const std::vector earlier{make_loaded_server("a", {500, 500}), make_loaded_server("b", {0, 0})};
+  const std::vector later{make_loaded_server("a", {500, 500}), make_loaded_server("b", {50, 50})};
+  const auto moves = plan_load_balance(subtract_call_costs(later, earlier), 0.1);
+  ASSERT_EQ(moves.size(), 1);
+  EXPECT_EQ(moves[0].source, "b");
+}
+
 TEST(PlacementTest, BalanceDoesNotMerelyExchangeTheRolesOfTwoServers) {
   EXPECT_TRUE(plan_balance({make_server("a", 100, {50}), make_server("b", 100, {})}, 0.1).empty());
 }

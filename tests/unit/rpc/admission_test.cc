@@ -1,4 +1,4 @@
-#include "rpc/admission.h"
+#include "rpc/server/admission.h"
 
 #include "support/testing.h"
 
@@ -22,28 +22,6 @@ TEST(AdmissionTest, GreedyUsersLeaveMemoryForASmallCall) {
   EXPECT_TRUE(budget.can_admit(64 * kKiB, pb::CALL_CLASS_USER));
 }
 
-TEST(AdmissionTest, CreditsShrinkWithLongWaitsAndRecover) {
-  CreditWindow window;
-  for (int index = 0; index < 10; ++index) window.record_wait(30ms, true);
-  window.record_wait(0ms, true);
-  EXPECT_EQ(window.get_credit_count(), CreditWindow::kMinimumCreditCount);
-  for (int index = 0; index < 40; ++index) window.record_wait(0ms, false);
-  EXPECT_EQ(window.get_credit_count(), kMaxCreditCount);
-}
-
-TEST(AdmissionTest, ConcurrencyLimitFollowsRefusalsAndIgnoresStuckCalls) {
-  const TimePoint now(1h);
-  ConcurrencyLimit limit;
-  limit.add_credits(100);
-  limit.record_success(now);
-  EXPECT_FALSE(limit.is_exceeded(now));
-  for (int index = 0; index < 20; ++index) limit.record_refusal();
-  EXPECT_TRUE(limit.is_exceeded(now));
-  EXPECT_FALSE(limit.is_exceeded(now + 1s));
-  for (int index = 0; index < 200; ++index) limit.record_success(now);
-  EXPECT_FALSE(limit.is_exceeded(now));
-}
-
 int count_admissions(ConnectionThrottle& throttle, Digest token, TimePoint now) {
   int count = 0;
   for (int index = 0; index < 100; ++index)
@@ -58,7 +36,7 @@ TEST(AdmissionTest, OnlyRecentlyRefusedTokensConnectSlowly) {
   EXPECT_EQ(count_admissions(throttle, Digest{1}, now), 2);
   EXPECT_EQ(count_admissions(throttle, Digest{2}, now), 100);
   EXPECT_EQ(count_admissions(throttle, Digest{1}, now + 1s), 1);
-  EXPECT_EQ(count_admissions(throttle, Digest{1}, now + ConnectionThrottle::kDuration), 100);
+  EXPECT_EQ(count_admissions(throttle, Digest{1}, now + sched::kThrottleDuration), 100);
 }
 
 TEST(AdmissionTest, ThrottledTokenReplacesItsConnectionsDuringAStorm) {
@@ -71,6 +49,9 @@ TEST(AdmissionTest, ThrottledTokenReplacesItsConnectionsDuringAStorm) {
   for (int index = 0; index < 3; ++index) throttle.record_close(Digest{2});
   throttle.record_refusal(Digest{2}, now);
   EXPECT_EQ(count_admissions(throttle, Digest{2}, now), 3);
+  throttle.record_refusal(Digest{3}, now);
+  throttle.record_close(Digest{3}, /*has_kept_to_credit=*/false);
+  EXPECT_EQ(count_admissions(throttle, Digest{3}, now), 0);
 }
 
 TEST(AdmissionTest, CapEnforcesTheStricterRate) {

@@ -1,4 +1,4 @@
-#include "rpc/aes_gcm.h"
+#include "rpc/tls/aes_gcm.h"
 
 #include <gtest/gtest.h>
 
@@ -11,6 +11,11 @@ void check_round_trip(AesGcm& sender, AesGcm& receiver, size_t size) {
   const std::vector<uint8_t> expected(size, 'x');
   std::vector<uint8_t> ciphertext = expected;
   const AesGcm::Tag tag = sender.encrypt(nonce, header, ciphertext);
+  const std::array<AesGcm::Bytes, 2> parts{std::span(expected).first(size - 1),
+                                           std::span(expected).last(1)};
+  std::vector<uint8_t> joined_ciphertext(size);
+  EXPECT_EQ(sender.encrypt_parts(nonce, header, parts, joined_ciphertext.data()), tag);
+  EXPECT_EQ(joined_ciphertext, ciphertext);
 
   std::vector<uint8_t> plaintext(size);
   EXPECT_TRUE(receiver.decrypt(nonce, header, ciphertext, tag, plaintext.data()));

@@ -38,6 +38,27 @@ TEST_F(ChannelTest, SlowCallDoesNotBlockOthersOrOpenAConnection) {
   EXPECT_EQ(get_metric("cellfs_rpc_handshakes_total"), 1);
 }
 
+TEST_F(ChannelTest, CallIsAdmittedWhenItIsParked) {
+  start_server();
+  const auto channel = open_channel();
+  std::optional<Duration> admitted_duration;
+  wait_until([&] {
+    admitted_duration.reset();
+    channel->start_call(kHold, Payload(), TimePoint::max(), [&](const auto&) {
+      const TimePoint admission_time = channel->get_admission_time();
+      admitted_duration = Clock::now() - admission_time;
+    });
+    wait_until([&] { return admitted_duration || get_held_count() > 0; });
+    return !admitted_duration;  // Otherwise it was refused as busy.
+  });
+  Call call = std::move(take_held_calls(1)[0]);
+  call.mark_parked();
+  run_loop_for(100ms);
+  call.send_reply(Payload());
+  wait_until([&] { return admitted_duration.has_value(); });
+  EXPECT_GE(admitted_duration, 100ms);
+}
+
 TEST_F(ChannelTest, ResolvesHostNames) {
   start_server();
   endpoint_.address = fmt::format("localhost:{}", server_->get_port());
@@ -88,6 +109,13 @@ TEST_F(ChannelTest, TokenExpiresOnAnOpenConnection) {
   EXPECT_EQ(get_error_code(call_method(*channel)), ErrorCode::kUnauthenticated);
 }
 
+TEST_F(ChannelTest, RefusedLoginIsNoProgress) {
+  start_server();
+  const auto channel = open_channel("bad");
+  EXPECT_EQ(get_error_code(call_method(*channel)), ErrorCode::kUnauthenticated);
+  EXPECT_EQ(channel->get_progress_time(), TimePoint{});
+}
+
 TEST_F(ChannelTest, TokenIsReplacedOnlyByOneOfTheSameUser) {
   start_server();
   const auto channel = open_channel("7");
@@ -118,6 +146,17 @@ TEST_F(ChannelTest, DistinguishesUnsentCallsFromUnknownOutcomes) {
   calls[0].send_reply(Payload());
   EXPECT_EQ(get_error_code(wait_for_reply(interrupted)), ErrorCode::kOutcomeUnknown);
   EXPECT_EQ(get_error_code(call_method(*channel)), ErrorCode::kUnavailable);
+}
+
+TEST_F(ChannelTest, SentRequestTimesOutBesideOtherTransfers) {
+  start_server();
+  const auto channel = open_channel();
+  const std::string text(256 * kKiB, 'x');
+  wait_until([&] {
+    const PendingReply reply = start_call(*channel, kHold, text, 500ms);
+    wait_until([&] { return call_method(*channel, kEcho, text) && reply->has_value(); });
+    return get_error_code(**reply) == ErrorCode::kOutcomeUnknown;
+  });
 }
 
 TEST_F(ChannelTest, ReconnectsAfterARestart) {
@@ -151,7 +190,12 @@ TEST_F(ChannelTest, ClosesOnlyAWhollySilentConnection) {
       kCustom, [released = release.get_future().share()](Call, auto) { released.wait(); });
   start_server();
   const auto slow_channel = open_channel();
-  const PendingReply slow_reply = start_call(*slow_channel, kHold);
+  PendingReply slow_reply;
+  wait_until([&] {
+    slow_reply = start_call(*slow_channel, kHold);
+    wait_until([&] { return slow_reply->has_value() || get_held_count() > 0; });
+    return !slow_reply->has_value();  // Otherwise it was refused as busy.
+  });
   std::vector<Call> calls = take_held_calls(1);
 
   const TimePoint start_time = Clock::now();
@@ -164,6 +208,28 @@ TEST_F(ChannelTest, ClosesOnlyAWhollySilentConnection) {
 
   calls[0].send_reply(Payload());
   EXPECT_OK(wait_for_reply(slow_reply));
+}
+
+TEST_F(ChannelTest, ReservationFailsWhenTheServerStaysSilent) {
+  const auto blocking_method = declare_method(kCustom.id(), pb::CALL_CLASS_LEASE);  // Never shed.
+  std::promise<void> release;
+  const auto is_blocked = std::make_shared<std::atomic<bool>>();
+  server_->add_raw_handler(blocking_method,
+                           [is_blocked, released = release.get_future().share()](Call, auto) {
+                             *is_blocked = true;
+                             released.wait();
+                           });
+  start_server();
+  const auto channel = open_channel();
+  ASSERT_OK(call_method(*channel));
+  start_call(*channel, blocking_method);
+  wait_until([&] { return is_blocked->load(); });
+  run_loop_for(100ms);  // An unread probe would let the large request begin.
+  const auto result = std::make_shared<std::optional<ErrorCode>>();
+  channel->reserve_credit(kEcho, make_payload(std::string(kMiB, 'x')), TimePoint::max(),
+                          [result](const auto& credit) { *result = get_error_code(credit); });
+  wait_until([&] { return result->has_value(); });
+  EXPECT_EQ(*result, ErrorCode::kUnavailable);
 }
 
 TEST_F(ChannelTest, DeliversNotificationsAfterEarlierReplies) {

@@ -1,4 +1,4 @@
-#include "rpc/handshake_queue.h"
+#include "rpc/server/handshake_queue.h"
 
 #include "support/testing.h"
 

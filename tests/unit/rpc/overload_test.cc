@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/cpu_time.h"
-#include "rpc/refusal.h"
+#include "sched/parameters.h"
 #include "unit/rpc/raw_client.h"
 
 namespace cellfs::rpc {
@@ -18,11 +18,10 @@ void consume_cpu(Duration duration) {
   }
 }
 
-// Reads the replies or refusals of `call_count` calls. Returns false at a reset.
-bool read_answers(RawClient& client, size_t call_count) {
+// Reads the replies or refusals of `call_count` calls.
+void read_answers(RawClient& client, size_t call_count) {
   for (size_t answer_count = 0; answer_count < call_count;) {
     const RawClient::Frame frame = client.read_frame();
-    if (frame.header.type == FrameType::kReset) return false;
     if (frame.header.type == FrameType::kBusy) {
       answer_count += get_value(Channel::parse_payload<pb::Busy>(frame.payload)).call_ids_size();
     } else {
@@ -30,7 +29,6 @@ bool read_answers(RawClient& client, size_t call_count) {
       ++answer_count;
     }
   }
-  return true;
 }
 
 class OverloadTest : public RpcTest {
@@ -45,7 +43,7 @@ class OverloadTest : public RpcTest {
       const Reply reply = wait_for_reply(pending);
       if (reply) return false;
       EXPECT_EQ(reply.error().code, ErrorCode::kBusy) << reply.error().message;
-      EXPECT_GE(reply.error().retry_delay, kBusyRetryDelay);
+      EXPECT_GE(reply.error().retry_delay, sched::kBusyRetryDelay);
       return true;
     });
   }
@@ -71,7 +69,6 @@ TEST_F(OverloadTest, LightUserOvertakesAUserWithManyConnections) {
   std::vector<std::unique_ptr<Channel>> heavy_channels(50);
   for (auto& heavy_channel : heavy_channels) {
     heavy_channel = open_channel("1");
-    heavy_channel->ignore_credits();
     ASSERT_OK(call_method(*heavy_channel));
   }
   // A user counts as light until its cost is comparable to that of the handshakes.
@@ -116,110 +113,107 @@ TEST_F(OverloadTest, ShedsFloodsOfEveryClassButConsensus) {
   }
 }
 
-TEST_F(OverloadTest, ShedsABacklogOfCallsThatAreLargerThanOneRead) {
-  server_->add_raw_handler(kCustom, [](Call call, auto) {
-    std::this_thread::sleep_for(2 * kSocketQueueTimeout);
-    call.send_reply(Payload());
-  });
-  start_server();
-  const auto channel = open_channel();
-  channel->ignore_credits();
-  const std::string text(300 * kKiB, 'x');
-  // The kernel's receive buffer must first grow beyond one read.
-  wait_until([&] {
-    count_busy_replies(start_calls(*channel, 100, kEcho, text));
-    return count_busy_replies(start_calls(*channel, 20, kCustom, text)) > 0;
-  });
-}
-
-TEST_F(OverloadTest, ResetRefusesExactlyTheCallsThatWereNotExecuted) {
-  std::mutex executed_mutex;
-  std::multiset<size_t> executed_sizes;
+TEST_F(OverloadTest, ClientThatIgnoresCreditsIsDisconnectedAndLearnsWhatWasNotExecuted) {
+  std::multiset<std::string> executed_texts;
   server_->add_raw_handler(kCustom, [&](Call call, std::string_view payload) {
     consume_cpu(2ms);
-    std::this_thread::sleep_for(2 * kSocketQueueTimeout);
-    const std::scoped_lock lock(executed_mutex);
-    executed_sizes.insert(get_value(Channel::parse_payload<Payload>(payload)).value().size());
+    executed_texts.insert(get_value(Channel::parse_payload<Payload>(payload)).value());
     call.send_reply(Payload());
   });
   start_server();
   const auto channel = open_channel();
   channel->ignore_credits();
-  channel->set_disconnect_handler([] { ADD_FAILURE() << "a reset must keep the connection"; });
-  size_t next_size = 300 * kKiB;  // Identifies a call.
-  std::multiset<size_t> answered_sizes;
-  wait_until([&] {
-    std::map<size_t, PendingReply> replies;
-    for (; replies.size() < 200; ++next_size) {
-      replies[next_size] = start_call(*channel, kCustom, std::string(next_size, 'x'));
-    }
-    EXPECT_OK(wait_for_reply(start_call(*channel, kLeaseEcho)));
-    for (const auto& [size, reply] : replies) {
-      if (count_busy_replies({reply}) == 0) answered_sizes.insert(size);
-    }
-    // After a reset, the client does not upload the calls that it still holds.
-    return get_metric("cellfs_rpc_resets_total") >= 2 &&
-           get_metric("cellfs_rpc_received_calls_total") < channel->get_sent_call_count();
-  });
-  EXPECT_OK(call_method(*channel));
-  const std::scoped_lock lock(executed_mutex);
-  EXPECT_EQ(executed_sizes, answered_sizes);
-}
-
-TEST_F(OverloadTest, ClientOfVersion1GetsAnAnswerToEachCallInsteadOfAReset) {
-  server_->add_raw_handler(kCustom, [](Call call, auto) {
-    consume_cpu(2ms);
-    std::this_thread::sleep_for(2 * kSocketQueueTimeout);
-    call.send_reply(Payload());
-  });
-  start_server();
-  // Returns whether the server has answered every call.
-  const auto send_backlog = [&](uint32_t version) {
-    constexpr size_t kCallCount = 400;
-    RawClient client(*server_);
-    client.log_in("9", version, version);
-    for (size_t index = 0; index < kCallCount; ++index) {
-      client.send_call(kCustom, std::string(16 * kKiB, 'x'));
-    }
-    return read_answers(client, kCallCount);
-  };
-  EXPECT_TRUE(send_backlog(1));
-  wait_until([&] { return !send_backlog(kFirstVersionWithReset); });
-}
-
-TEST_F(OverloadTest, StallDoesNotShedLightUsers) {
-  server_->add_raw_handler(kCustom, [](Call call, auto) {
-    std::this_thread::sleep_for(10ms);
-    call.send_reply(Payload());
-  });
-  start_server();
-  std::list<RawClient> clients;
-  for (int user = 100; user < 130; ++user)
-    clients.emplace_back(*server_).log_in(std::to_string(user));
-  for (RawClient& client : clients) client.send_call(kCustom);
-  for (RawClient& client : clients) EXPECT_EQ(client.read_frame().header.type, FrameType::kReply);
+  std::map<std::string, PendingReply> replies;
+  for (int index = 0; index < 1000; ++index)
+    replies[std::to_string(index)] = start_call(*channel, kCustom, std::to_string(index));
+  std::multiset<std::string> answered_texts;
+  for (const auto& [text, reply] : replies) {
+    if (count_busy_replies({reply}) == 0) answered_texts.insert(text);
+  }
+  EXPECT_EQ(get_refusal_count("credit_exceeded"), 1);
+  server_->stop();
+  EXPECT_EQ(executed_texts, answered_texts);
 }
 
 TEST_F(OverloadTest, CreditsHoldCallsInTheClientExceptParkedAndLeaseCalls) {
   start_server();
   const auto channel = open_channel();
+  std::vector<Call> calls;
+  // Credit is withheld only while the user's calls wait for a resource that is not stuck.
   wait_until([&] {
-    const size_t previous_count = get_held_count();
-    const PendingReply reply = start_call(*channel, kHold);
-    wait_until([&] {
-      // A stall of the server shrinks the window, which only further input widens again.
-      EXPECT_OK(call_method(*channel, kLeaseEcho));
-      return reply->has_value() || get_held_count() > previous_count;
-    });
-    return get_held_count() == kMaxCreditCount;
+    start_calls(*channel, sched::kMaxGrantCallCount, kHold);
+    EXPECT_OK(call_method(*channel, kLeaseEcho));
+    std::ranges::move(take_held_calls(0), std::back_inserter(calls));
+    if (calls.size() <= 2 * sched::kMaxUserCallCount) return false;
+    calls.pop_back();
+    EXPECT_OK(call_method(*channel, kLeaseEcho));
+    const Reply reply = wait_for_reply(start_call(*channel, kEcho));
+    return !reply && reply.error().detail == Channel::kNoCreditDetail;
   });
-  const PendingReply queued_reply = start_call(*channel, kEcho);
-  EXPECT_OK(call_method(*channel, kLeaseEcho));
-  EXPECT_FALSE(queued_reply->has_value());
+  EXPECT_OK(call_method(*open_channel("8")));
 
-  std::vector<Call> calls = take_held_calls(kMaxCreditCount);
+  PendingReply reserved_reply;
+  channel->reserve_credit(kEcho, Payload(), TimePoint::max(), [&](const auto& result) {
+    EXPECT_OK(result);
+    const uint64_t sent_count = channel->get_sent_call_count();
+    reserved_reply = start_call(*channel, kEcho);
+    EXPECT_EQ(channel->get_sent_call_count(), sent_count + 1);
+  });
   for (Call& call : calls) call.mark_parked();
-  EXPECT_OK(wait_for_reply(queued_reply));
+  wait_until([&] { return reserved_reply != nullptr; });
+}
+
+TEST_F(OverloadTest, UnusedCreditPassesToEveryLaterReservation) {
+  start_server();
+  const auto channel = open_channel();
+  constexpr int kReservationCount = 100 * sched::kMaxGrantCallCount;
+  int credit_count = 0;
+  for (int index = 0; index < kReservationCount; ++index) {
+    channel->reserve_credit(kEcho, Payload(), TimePoint::max(),
+                            [&](const auto& result) { credit_count += result.has_value(); });
+  }
+  wait_until([&] { return credit_count == kReservationCount; });
+  EXPECT_EQ(channel->get_sent_call_count(), 0);
+}
+
+TEST_F(OverloadTest, DemandIsGrantedWhenItsReportWithdrawsTheAllowance) {
+  start_server();
+  RawClient client(*server_);
+  client.log_in();
+  client.send_call(kEcho);
+  client.read_frame_of_type(FrameType::kProbe);
+  std::this_thread::sleep_for(4 * sched::kCongestionDelay);
+  FrameQueue frames;
+  frames.push(*encode_frame({.type = FrameType::kProbe}));
+  frames.push_credits(FrameType::kDemand, {.call_count = 2});
+  frames.pop_bytes(0, [&](std::string_view bytes) { client.write_bytes(bytes); });
+  while (get_value(parse_credits(client.read_frame_of_type(FrameType::kCredit))).call_count != 2) {
+  }
+}
+
+TEST_F(OverloadTest, ReservationOutlastsItsConnection) {
+  start_server();
+  const auto channel = open_channel();
+  ASSERT_OK(call_method(*channel));
+  std::optional<bool> has_credit;
+  channel->reserve_credit(kEcho, Payload(), TimePoint::max(),
+                          [&](const auto& result) { has_credit = result.has_value(); });
+  channel->disconnect();
+  wait_until([&] { return has_credit.has_value(); });
+  EXPECT_EQ(has_credit, true);
+}
+
+TEST_F(OverloadTest, StuckCallsDoNotBlockTheirUserForLong) {
+  start_server();
+  const auto channel = open_channel();
+  wait_until([&] {
+    start_calls(*channel, sched::kMaxGrantCallCount, kHold);
+    return get_held_count() > 2 * sched::kMaxUserCallCount;
+  });
+  std::vector<Call> calls = take_held_calls(1);
+  calls.pop_back();
+  EXPECT_OK(call_method(*channel, kLeaseEcho));
+  EXPECT_OK(call_method(*channel));
 }
 
 TEST_F(OverloadTest, ClientQueueIsBounded) {
@@ -232,8 +226,6 @@ TEST_F(OverloadTest, ClientQueueIsBounded) {
 TEST_F(OverloadTest, StuckHandlersHoldBoundedMemory) {
   start_server();
   const auto channel = open_channel("1");
-  channel->ignore_credits();
-  // A reset drops the calls that the client has not uploaded yet, so one batch may not be enough.
   wait_until([&] {
     const size_t expected_count = get_held_count() + 64;
     const auto replies = start_calls(*channel, 64, kHold, std::string(kMiB, 'x'));
@@ -241,11 +233,10 @@ TEST_F(OverloadTest, StuckHandlersHoldBoundedMemory) {
     wait_until([&] {
       return get_held_count() + std::ranges::count_if(replies, is_answered) == expected_count;
     });
-    return get_metric("cellfs_rpc_received_calls_total") >= 64;
+    return get_held_count() > 4 && get_held_count() + 64 == expected_count;
   });
 
   EXPECT_LE(get_held_count() * kMiB, kMemoryBudget / 2);
-  EXPECT_GT(get_refusal_count("memory_share"), 0);
   EXPECT_OK(call_method(*open_channel("2"), kEcho, std::string(kMiB, 'x')));
 }
 
@@ -256,6 +247,8 @@ TEST_F(OverloadTest, HalfSentFramesHoldBoundedMemory) {
     clients.emplace_back(*server_).log_in(std::to_string(user));
     clients.back().write_header({.payload_size = kMaxFrameBytes,
                                  .type = FrameType::kCall,
+                                 .is_fragmented = 1,
+                                 .needs_credit = 1,
                                  .method_id = kEcho.id(),
                                  .timeout_ms = 60'000});
   }
@@ -279,7 +272,7 @@ TEST_F(OverloadTest, ClientThatNeverReadsStopsBeingServed) {
   run_loop_for(500ms);
   EXPECT_OK(call_method(*open_channel()));
   EXPECT_LT(served_count, 50);  // The kernel's socket buffers hold the rest.
-  EXPECT_TRUE(read_answers(client, 100));
+  read_answers(client, 100);
   client.send_call(method);
   EXPECT_GT(client.read_frame().payload.size(), kMiB);
 }
@@ -312,6 +305,7 @@ TEST_F(OverloadTest, UnreadRepliesBeyondTheBudgetCloseTheirConnection) {
   RawClient client(*server_);
   client.log_in();
   wait_until([&] {
+    client.acquire_call_credit();
     client.send_call(kHold);
     return get_held_count() >= 100;
   });
@@ -335,6 +329,21 @@ TEST_F(OverloadTest, IdleConnectionsCannotLockOtherUsersOut) {
   EXPECT_OK(call_method(*open_channel("3")));
   EXPECT_OK(call_method(*earlier_channel));
   EXPECT_LE(get_metric("cellfs_rpc_connections"), 20);
+}
+
+TEST_F(OverloadTest, CallIsBusyWhileItsHandshakeIsQueued) {
+  start_server();
+  std::list<RawClient> stalled_clients;
+  for (size_t index = 0; index < sched::kHandshakeSlotCount; ++index)
+    ASSERT_EQ(write(stalled_clients.emplace_back(*server_).get_socket(), "\x16", 1), 1);
+  const auto channel = open_channel();
+  const Reply reply = wait_for_reply(start_call(*channel, kEcho));
+  ASSERT_EQ(get_error_code(reply), ErrorCode::kBusy);
+  EXPECT_EQ(reply.error().detail, Channel::kNoCreditDetail);
+
+  stalled_clients.clear();
+  EXPECT_OK(call_method(*channel));
+  EXPECT_EQ(get_metric("cellfs_rpc_accepted_connections_total"), sched::kHandshakeSlotCount + 1);
 }
 
 TEST_F(OverloadTest, SessionKeepsItsResponsiveConnection) {

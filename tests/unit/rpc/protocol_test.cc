@@ -1,5 +1,5 @@
 // The server against a plain OpenSSL peer, and against malformed input.
-#include "rpc/record_cipher.h"
+#include "rpc/tls/record_cipher.h"
 #include "unit/rpc/raw_client.h"
 
 namespace cellfs::rpc {
@@ -34,6 +34,17 @@ TEST_F(ProtocolTest, InteroperatesWithOpenSslAcrossKeyUpdatesAndPadding) {
 
 TEST_F(ProtocolTest, RefusesAnUnknownVersion) {
   EXPECT_EQ(get_close_code(RawClient(*server_).log_in("9", 50)), ErrorCode::kUnsupportedVersion);
+}
+
+TEST_F(ProtocolTest, TellsAClientOfTheFirstReleaseToUpgrade) {
+  EXPECT_THAT(RawClient(*server_).log_in("9", 1, 2).payload, ::testing::HasSubstr("upgrade"));
+}
+
+TEST_F(ProtocolTest, RefusesAUserCallThatClaimsToNeedNoCredit) {
+  RawClient client(*server_);
+  client.log_in();
+  client.write_header({.type = FrameType::kCall, .method_id = kEcho.id(), .timeout_ms = 60'000});
+  EXPECT_EQ(get_close_code(client.read_frame()), ErrorCode::kInvalidArgument);
 }
 
 TEST_F(ProtocolTest, RefusesACallBeforeTheHello) {

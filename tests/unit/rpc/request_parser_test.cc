@@ -1,4 +1,4 @@
-#include "rpc/request_parser.h"
+#include "rpc/server/request_parser.h"
 
 #include "base/limits.h"
 #include "proto/file.pb.h"

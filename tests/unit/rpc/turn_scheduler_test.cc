@@ -1,45 +1,54 @@
-#include "rpc/turn_scheduler.h"
+#include "rpc/server/turn_scheduler.h"
 
 #include <deque>
+#include <thread>
+#include <vector>
 
 #include "support/testing.h"
 
 namespace cellfs::rpc {
 namespace {
 
-constexpr Duration kTurnCost = 50us;
+class TurnSchedulerTest : public ::testing::Test {
+ protected:
+  struct Client : TurnScheduler::Client {
+    explicit Client(TurnSchedulerTest& test) : test(test) {}
+    void run_turn(const Turn& turn) override {
+      test.turns_.push_back(turn);
+      if (test.scheduler_.get_waiting_count() == 0) test.loop_.stop();
+    }
 
-// Always ready, and never overdue.
-struct BusyClient : TurnScheduler::Client {
-  BusyClient(TurnScheduler& scheduler, double share, int& remaining_turn_count)
-      : scheduler(scheduler), flow(share), remaining_turn_count(remaining_turn_count) {
-    scheduler.schedule(flow, *this, TimePoint::max());
+    TurnSchedulerTest& test;
+  };
+
+  void schedule_turn(TimePoint expiry_time = TimePoint::max()) {
+    scheduler_.schedule(flow_, clients_.emplace_back(*this), expiry_time);
   }
 
-  void run_turn(const Turn& /*turn*/) override {
-    if (remaining_turn_count == 0) return;
-    --remaining_turn_count;
-    ++turn_count;
-    scheduler.charge(flow, kTurnCost);
-    scheduler.schedule(flow, *this, TimePoint::max());
-  }
-
-  TurnScheduler& scheduler;
-  FairQueue::Flow flow;
-  int& remaining_turn_count;
-  int turn_count = 0;
+  EventLoop loop_;
+  std::deque<Client> clients_;
+  TurnScheduler::Flow flow_;
+  TurnScheduler scheduler_{loop_};
+  std::vector<Turn> turns_;
 };
 
-TEST(TurnSchedulerTest, HandshakesGetAQuarterOfAThreadThatLightUsersFill) {
-  EventLoop loop;
-  TurnScheduler scheduler(loop);
-  int remaining_turn_count = 1000;
-  std::deque<BusyClient> users;
-  for (int index = 0; index < 2000; ++index) users.emplace_back(scheduler, 0, remaining_turn_count);
-  BusyClient handshakes(scheduler, 0.5, remaining_turn_count);
-  scheduler.set_handshake_flow(handshakes.flow);
-  while (scheduler.get_waiting_count() > 0) run_to_completion(loop, loop.sleep_for(1ms));
-  EXPECT_NEAR(handshakes.turn_count, 250, 2);
+TEST_F(TurnSchedulerTest, SheddingDisplacesAtMostEveryOtherTurn) {
+  schedule_turn();
+  for (int count = 0; count < 10; ++count) schedule_turn(Clock::now() - 1s);
+  loop_.run();
+  EXPECT_TRUE(turns_.at(0).is_shedding);
+  EXPECT_FALSE(turns_.at(1).is_shedding);
+}
+
+TEST_F(TurnSchedulerTest, IdleTimeRepaysDebt) {
+  schedule_turn();
+  loop_.run();
+  scheduler_.charge(flow_, sched::kLoopBurst);
+  EXPECT_FALSE(scheduler_.is_light(flow_));
+  std::this_thread::sleep_for(sched::kLoopBurst);
+  schedule_turn();
+  loop_.run();
+  EXPECT_TRUE(scheduler_.is_light(flow_));
 }
 
 }  // namespace

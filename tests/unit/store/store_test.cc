@@ -36,6 +36,34 @@ TEST_F(StoreTest, IndexMatchesMapAcrossCheckpointsAndReopening) {
   }
 }
 
+TEST_F(StoreTest, CheckpointsCoalesceUnreadUpdatesOfKeysOfAnySize) {
+  std::mt19937_64 random(1);
+  const std::string prefix(1, '\0');
+  Contents expected;
+  for (int round = 1; round <= 24; ++round) {
+    Batch batch;
+    for (int index = 0; index < 1000; ++index) {
+      std::string key = prefix + std::string(random() % 20, '\0');
+      while (random() % 3 != 0) key.push_back(random() % 2 == 0 ? '\0' : '\xfe');
+      const bool existed = expected.erase(key) > 0;
+      if (random() % 2 == 0) {
+        batch.erase(key);
+      } else {
+        const std::string& value = expected[key] = fmt::format("{:200}", random());
+        existed ? batch.put(key, value) : batch.insert(key, value);
+      }
+    }
+    ASSERT_OK(store_->commit_and_wait(std::move(batch)));
+    if (round % 3 == 0) ASSERT_OK(store_->write_checkpoint());
+    if (round % 3 != 0 && round % 7 != 0) continue;
+    Contents contents;
+    Cursor cursor(store_->get_index(), {prefix, prefix + "\xff"});
+    while (const KeyValue* entry = get_value(cursor.read_next()))
+      contents[entry->key] = entry->value;
+    ASSERT_EQ(contents, expected);
+  }
+}
+
 TEST_F(StoreTest, CommitsWithOneOrderingKeyWaitForEarlierBulkBlobs) {
   constexpr int kCount = 40;
   std::vector<int> order;

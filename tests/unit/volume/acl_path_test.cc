@@ -18,8 +18,8 @@ pb::Acl make_acl(int principal) {
 
 std::vector<int> list_principals(const AclPath& path) {
   std::vector<int> principals;
-  for (const auth::AclEntries& acl : path)
-    principals.push_back(std::to_underlying(acl.at(0).principal));
+  for (const DirectoryAccess& access : path)
+    principals.push_back(std::to_underlying(access.acl.at(0).principal));
   return principals;
 }
 

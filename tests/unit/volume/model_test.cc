@@ -4,6 +4,7 @@
 #include "store/cursor.h"
 #include "unit/volume/volume_fixture.h"
 #include "volume/change_set.h"
+#include "volume/mirrored_commit.h"
 
 namespace cellfs::volume {
 namespace {
@@ -153,6 +154,11 @@ class ModelTest : public VolumeFixture, public ::testing::WithParamInterface<int
     }
   }
 
+  void change_contents(std::optional<InodeId> file) {
+    if (file && choose_below(2) == 0) return change_file(*file);
+    change_names();
+  }
+
   // Sometimes stages the stream twice, or across a restart, before it is published.
   void release() {
     const Snapshot next{create_snapshot("next"), model_};
@@ -236,13 +242,7 @@ TEST_P(ModelTest, MatchesModel) {
 
   for (int step = 1; step <= 2000 && !HasFailure(); ++step) {
     const std::optional<InodeId> file = choose_inode(false);
-    if (choose_below(50) == 0) {
-      run_maintenance();
-    } else if (file && choose_below(2) == 0) {
-      change_file(*file);
-    } else {
-      change_names();
-    }
+    choose_below(50) == 0 ? run_maintenance() : change_contents(file);
     if (step % 400 == 0) verify_everything();
   }
 
@@ -258,6 +258,111 @@ TEST_P(ModelTest, MatchesModel) {
   EXPECT_TRUE(partition_->list_volumes().empty());
 }
 
+class MirrorTest : public ModelTest {
+ protected:
+  // Catches up from the snapshot labelled "base", if there is one.
+  void attach_standby() {
+    const SnapshotId next = create_snapshot("next");
+    ASSERT_OK(stage_records(standby_, read_difference(*volume_, base_, next)));
+    publish_with_label(*standby_, "next");
+    base_ = create_snapshot("base");
+    mirror_ = std::make_shared<CommitMirror>([] {});
+    mutate([&](Transaction& transaction) { return attach_mirror(transaction, mirror_); });
+  }
+
+  void ship_commits() {
+    ASSERT_OK(volume_->mutate_and_wait({}));
+    const auto [first_sequence, records] = mirror_->copy_backlog(SIZE_MAX);
+    for (const std::string& record : records) {
+      pb::MirroredCommit commit;
+      ASSERT_TRUE(commit.ParseFromString(record));
+      ASSERT_OK(standby_->mutate_and_wait(
+          [&](Transaction& transaction) { return apply_commit(transaction, commit); }));
+    }
+    mirror_->confirm_commits(first_sequence + records.size() - 1);
+    ASSERT_FALSE(mirror_->has_failed());
+  }
+
+  void delete_other_snapshots() {
+    const auto metadata = volume_->get_info().metadata;
+    for (const pb::Snapshot& snapshot : metadata->snapshots()) {
+      if (SnapshotId{snapshot.id()} == base_) continue;
+      for (const std::string& label : snapshot.labels()) remove_label(label);
+    }
+  }
+
+  // The old primary has changes and snapshots that the standby never got.
+  void fail_over() {
+    const Model shipped_model = model_;
+    for (int step = 0; step < 30; ++step) {
+      change_contents(choose_inode(false));
+      if (step % 10 == 0) create_snapshot("0");
+    }
+    mirror_->detach(/*is_acknowledgeable=*/true);
+    delete_other_snapshots();
+    ASSERT_OK(partition_->reclaim_space());
+    ASSERT_OK(revert_to_snapshot(*volume_, base_));
+    std::swap(volume_, standby_);
+    model_ = shipped_model;
+    delete_other_snapshots();
+    snapshots_.clear();
+    mutate([](Transaction& transaction) {
+      transaction.raise_epoch(transaction.get_metadata().epoch() + 100);
+      return Result<>{};
+    });
+    mutate([](Transaction& transaction) { return transaction.set_attributes(kRootInode, {}); });
+    attach_standby();
+  }
+
+  VolumePtr standby_ = create_empty_volume(kVolumeId, /*is_replica=*/false);
+  std::shared_ptr<CommitMirror> mirror_;
+  SnapshotId base_{};
+};
+
+TEST_P(MirrorTest, StandbyMatchesModelAcrossFailovers) {
+  random_.seed(GetParam());
+  attach_standby();
+  for (int step = 1; step <= 1000 && !HasFailure(); ++step) {
+    change_contents(choose_inode(false));
+    if (const std::string label = std::to_string(choose_below(40)); label == "0" || label == "1")
+      snapshots_[label] = {create_snapshot(label), model_};
+    if (step % 200 != 0) continue;
+    ship_commits();
+    std::swap(volume_, standby_);
+    verify_everything();
+    std::swap(volume_, standby_);
+    fail_over();
+    verify_live_bytes();
+  }
+}
+
+using HiddenPageMirrorTest = MirrorTest;
+
+TEST_F(HiddenPageMirrorTest, StandbyErasesPagesThatThePrimaryOnlyHides) {
+  constexpr uint64_t kPageCount = 700;
+  const InodeId file = create_file("sparse");
+  mutate([&](Transaction& transaction) -> Result<> {
+    for (uint64_t page = 0; page <= kPageCount; ++page)
+      TRY(transaction.write_file(file, page * kPageBytes, "x"));
+    return {};
+  });
+  attach_standby();
+  mutate([&](Transaction& transaction) {
+    return transaction.punch_hole(file, 1, kPageCount * kPageBytes - 100);
+  });
+  // Only the attachment and the hole, without the erasure that follows in the background.
+  const auto records = mirror_->copy_backlog(SIZE_MAX).second;
+  for (const std::string& record : records) {
+    pb::MirroredCommit commit;
+    ASSERT_TRUE(commit.ParseFromString(record));
+    ASSERT_OK(standby_->mutate_and_wait(
+        [&](Transaction& transaction) { return apply_commit(transaction, commit); }));
+    if (!commit.changes().empty()) break;
+  }
+  const InodePtr inode = get_value(standby_->get_reader(ReadMode::kBlocking).get_inode(file));
+  EXPECT_EQ(inode->attributes().allocated_bytes(), 2);
+}
+
 // A longer run: CELLFS_SEED_COUNT=500.
 int get_seed_count() {
   const char* count = std::getenv("CELLFS_SEED_COUNT");
@@ -265,6 +370,7 @@ int get_seed_count() {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ModelTest, ::testing::Range(0, get_seed_count()));
+INSTANTIATE_TEST_SUITE_P(Seeds, MirrorTest, ::testing::Range(0, get_seed_count()));
 
 }  // namespace
 }  // namespace cellfs::volume

@@ -22,6 +22,7 @@ class RequestLimitTest : public testing::Test {
     record.set_sequence(request.sequence);
     record.set_watermark(request.watermark);
     record.set_result("result");
+    record.set_retention_end_ns(request.retention_end_ns);
     table_.add_record(std::move(record), batch_);
     return {};
   }
@@ -39,8 +40,16 @@ TEST_F(RequestLimitTest, RefusesOnlyFurtherRecordsOfTheSameUser) {
 }
 
 TEST_F(RequestLimitTest, RecordsDoNotExpireByTheirWallTime) {
-  table_.erase_idle_sessions(Clock::now() - 1h, batch_);  // Their time_ns is 0.
+  table_.erase_idle_sessions(Clock::now() - 1h, batch_);  // Their retention_end_ns is 0.
   EXPECT_EQ(get_value(table_.find_result({SessionId{1}, 1, 0, kUser})), "result");
+}
+
+TEST_F(RequestLimitTest, IdleSessionKeepsRecordsUntilTheirRetentionEnds) {
+  const RequestId request{SessionId{1}, 2, 2, kUser, get_wall_time_ns() + Duration(1h).count()};
+  EXPECT_OK(execute_request(request));
+  table_.erase_idle_sessions(Clock::now() + 1s, batch_);
+  EXPECT_EQ(get_value(table_.find_result(request)), "result");
+  EXPECT_EQ(get_value(table_.find_result({SessionId{2}, 1, 0, kUser})), std::nullopt);
 }
 
 TEST_F(RequestLimitTest, ExpiredSessionsNoLongerCount) {

@@ -1,7 +1,6 @@
 #include <sys/mount.h>
 
 #include <thread>
-
 #include "support/file_damage.h"
 #include "unit/volume/volume_fixture.h"
 
@@ -95,8 +94,25 @@ class SmallDiskTest : public VolumeFixture {
     umount(directory_.get_path().c_str());
   }
 
+  // Repeats after kBusy, as clients do.
+  Result<> mutate_until_admitted(const TransactionHook& body) {
+    const TimePoint deadline = Clock::now() + 30s;
+    while (true) {
+      Result<> result = volume_->mutate_and_wait(body);
+      if (result || result.error().code != ErrorCode::kBusy || Clock::now() > deadline)
+        return result;
+      std::this_thread::sleep_for(5ms);
+    }
+  }
+
+  Result<> remove_until_admitted(const std::string& name) {
+    return mutate_until_admitted([&](Transaction& transaction) {
+      return transaction.remove_entry(kRootInode, name, /*is_directory=*/false);
+    });
+  }
+
   Result<> append_block() {
-    return volume_->mutate_and_wait([this](Transaction& transaction) {
+    return mutate_until_admitted([this](Transaction& transaction) {
       return transaction.write_file(file_, transaction.get_usage().used_bytes, block_);
     });
   }
@@ -110,7 +126,7 @@ class SmallDiskTest : public VolumeFixture {
   void expect_removal_frees_space() {
     expect_healthy(*volume_);
     reopen_partition();
-    remove_file("file");
+    ASSERT_OK(remove_until_admitted("file"));
     ASSERT_OK(partition_->reclaim_space());
     file_ = create_file("file");
     EXPECT_OK(append_block());
@@ -124,6 +140,63 @@ TEST_F(SmallDiskTest, FilledByUsers) {
   append_until_full();
   EXPECT_GT(volume_->get_info().usage.used_bytes, 90 * kMiB);
   expect_removal_frees_space();
+}
+
+TEST_F(SmallDiskTest, MetadataChangesCannotUseUpTheReserve) {
+  mutate([this](Transaction& transaction) {
+    return transaction.set_extended_attribute(file_, "name", block_.substr(0, 64 * kKiB));
+  });
+  append_until_full();
+  pb::AttributeChanges changes;
+  for (int count = 0; count < 1000; ++count) {  // They log four times the reserve.
+    changes.set_access_time_ns(count);
+    ASSERT_OK(mutate_until_admitted(
+        [&](Transaction& transaction) { return transaction.set_attributes(file_, changes); }));
+    ASSERT_GT(std::filesystem::space(options_.directory).available, 4 * kMiB);
+  }
+  expect_removal_frees_space();
+}
+
+TEST_F(SmallDiskTest, ScatteredRemovalsReturnTheirSpace) {
+  for (int index = 0; index < 700; ++index)
+    create_file(std::to_string(index), block_.substr(0, 128 * kKiB));
+  append_until_full();
+  for (int index = 0; index < 700; index += 14)
+    ASSERT_OK(remove_until_admitted(std::to_string(index)));
+  for (int count = 0; count < 3; ++count) EXPECT_OK(append_block());
+}
+
+TEST_F(SmallDiskTest, OnlyItsReceiverUsesAReservation) {
+  for (int count = 0; count < 30; ++count) ASSERT_OK(append_block());
+  const Records records = read_difference(*volume_, {}, create_snapshot("base"));
+  {
+    Receiver receiver(create_empty_volume(kVolumeId, /*is_replica=*/true), {},
+                      get_value(partition_->reserve_space(40 * kMiB)));
+    EXPECT_EQ(get_error_code(partition_->reserve_space(40 * kMiB)), ErrorCode::kNoSpace);
+    append_until_full();
+    for (const pb::StreamRecord& record : records) ASSERT_OK(receiver.add_record(record));
+    ASSERT_OK(receiver.seal());
+  }
+  EXPECT_OK(append_block());
+}
+
+TEST_F(SmallDiskTest, OnlyTheHeavyUserWaitsForACheckpoint) {
+  std::vector<InodeId> files;  // Their attributes are twice the backlog that starts a checkpoint.
+  while (files.size() < 110) files.push_back(create_file(std::to_string(files.size())));
+  const auto set_attributes = [&](Transaction& transaction) -> Result<> {
+    for (const InodeId file : files)
+      TRY(transaction.set_extended_attribute(file, "name", std::string(64 * kKiB, 'x')));
+    return {};
+  };
+  // A checkpoint can begin between two calls.
+  for (const TimePoint deadline = Clock::now() + 30s;;) {
+    ASSERT_LT(Clock::now(), deadline);
+    ASSERT_OK(partition_->reclaim_space());
+    ASSERT_OK(mutate_as(PrincipalId{1}, set_attributes));
+    const Result<Commit> heavy_commit = mutate_as(PrincipalId{1}, {});
+    ASSERT_OK(mutate_as(PrincipalId{2}, {}));
+    if (!heavy_commit && heavy_commit.error().code == ErrorCode::kBusy) break;
+  }
 }
 
 TEST_F(SmallDiskTest, FilledByAnotherProgram) {

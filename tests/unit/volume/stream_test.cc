@@ -131,6 +131,22 @@ TEST_F(StreamTest, RestartDiscardsAnUnsealedStream) {
   expect_healthy(*replica_);
 }
 
+TEST_F(StreamTest, SnapshotFindsDataThatWasRelocatedAfterADiscardedStream) {
+  const InodeId file = create_file("small", "old");
+  const SnapshotId base = create_snapshot("second");
+  ASSERT_OK(stage_records(replica_, read_difference(*volume_, base_, base)));
+  publish_with_label(*replica_, "release");
+  write_file(file, 0, "new");
+  const Records records = read_difference(*volume_, base, create_snapshot("next"));
+  const Reader reader = replica_->get_reader(ReadMode::kBlocking, base);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    ASSERT_OK(stage_records(replica_, records));
+    EXPECT_EQ(get_value(read_whole_file(reader, file)), "old");
+    ASSERT_OK(discard_staged(*replica_));
+    ASSERT_OK(partition_->reclaim_space());
+  }
+}
+
 TEST_F(StreamTest, RestartRemovesATemporaryVolume) {
   mutate([](Transaction& transaction) -> Result<> {
     transaction.edit_descriptor().set_is_temporary(true);

@@ -71,6 +71,24 @@ TEST_F(TransactionTest, DuplicateGetsTheFirstResultUntilTheWatermarkPasses) {
   EXPECT_EQ(resolve_path("second"), InodeId{});
 }
 
+TEST_F(TransactionTest, AnInodeIsOnlyInTheSnapshotsAfterItsCreation) {
+  const SnapshotId earlier = create_snapshot("earlier");
+  const InodeId file = create_file("file");
+  const auto expect_presence = [&](SnapshotId snapshot, bool expected) {
+    mutate([&](Transaction& transaction) -> Result<> {
+      TRY_ASSIGN(const bool is_present, transaction.may_be_in_snapshot(file, snapshot));
+      EXPECT_EQ(is_present, expected);
+      return {};
+    });
+  };
+  expect_presence(earlier, false);
+  const SnapshotId later = create_snapshot("later");
+  expect_presence(later, true);
+  reopen_partition();
+  expect_presence(earlier, false);
+  expect_presence(later, true);
+}
+
 TEST_F(TransactionTest, RecordsAndRequestsMoveToAnotherPartition) {
   const RequestId request{SessionId{9}, 1, 0};
   ASSERT_OK(try_create(*volume_, "file", request));

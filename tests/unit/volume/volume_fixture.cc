@@ -1,4 +1,5 @@
 #include "unit/volume/volume_fixture.h"
+#include <future>
 
 namespace cellfs::volume {
 
@@ -42,6 +43,21 @@ VolumePtr VolumeFixture::create_volume(uint64_t id) {
   EXPECT_OK(volume->mutate_and_wait(
       [](Transaction& transaction) { return transaction.create_root({}, {}); }));
   return volume;
+}
+
+Result<Commit> VolumeFixture::mutate_as(PrincipalId user, const TransactionHook& body) const {
+  std::promise<Result<Commit>> promise;
+  auto commit = promise.get_future();
+  Mutation mutation{.user = user};
+  mutation.body = [&](Transaction& transaction) -> Result<std::string> {
+    TRY(run_hook(body, transaction));
+    return {};
+  };
+  mutation.on_done = [promise = std::move(promise)](Result<Commit> result) mutable {
+    promise.set_value(std::move(result));
+  };
+  volume_->mutate(std::move(mutation));
+  return commit.get();
 }
 
 void VolumeFixture::mutate(const TransactionHook& body) {

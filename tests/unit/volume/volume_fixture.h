@@ -25,6 +25,8 @@ class VolumeFixture : public ::testing::Test {
   VolumePtr create_empty_volume(uint64_t id, bool is_replica);
   VolumePtr create_volume(uint64_t id);
 
+  Result<Commit> mutate_as(PrincipalId user, const TransactionHook& body) const;
+
   // These act on volume_, and throw on failure.
   void mutate(const TransactionHook& body);
   InodeId create_file(std::string_view name, std::string_view data = {},

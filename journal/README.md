@@ -1,0 +1,139 @@
+# Design journal
+
+Each entry records one decision: the problem, the options with their measurements, and the wrong guesses. Entries describe the code and the
+manual of their time; [the manual](../README.md#manual) describes the present. Each alternative is a patch that names its base commit.
+
+## Scheduling and overload
+
+- [Credits from one pool](scheduler.md)
+- [What each mechanism of the scheduler gains](scheduler-mechanisms.md)
+- [The largest single calls](large-calls.md)
+- [Collapses among equal users, and delay that is no queue](equal-users.md)
+  - Alternatives: [grant-bursts](alternatives/grant-bursts.patch)
+- [One scheduler for each disk](disk-scheduler.md)
+  - Alternatives: [disk-ablation](alternatives/disk-ablation.patch), [disk-overtaken-requests](alternatives/disk-overtaken-requests.patch), [disk-saturation](alternatives/disk-saturation.patch)
+- [Overload: fairness at the socket](overload.md). **Superseded** by [scheduler](scheduler.md)
+  - Alternatives: [overload-ablation](alternatives/overload-ablation.patch)
+- [Overload: backlogs that the scheduler did not see](overload-backlogs.md). **Superseded** by [scheduler](scheduler.md)
+- [Overload: resets, and where a busy reply's time went](overload-resets.md). **Superseded** by [scheduler](scheduler.md)
+  - Alternatives: [overload-slices](alternatives/overload-slices.patch), [overload-switches](alternatives/overload-switches.patch)
+- [The last causes of late busy replies](overload-late-refusals.md). **Superseded** by [scheduler](scheduler.md)
+  - Alternatives: [overload-batching](alternatives/overload-batching.patch)
+- [An overloading user who caches other users' files](overload-shared-files.md)
+- [Sharing a server's link](link-congestion.md). **Superseded** by [scheduler](scheduler.md)
+  - Alternatives: [link-pause-timers](alternatives/link-pause-timers.patch)
+- [Holding calls back in the client](client-backpressure.md). **Superseded** by [scheduler](scheduler.md)
+- [Pacing maintenance](maintenance-pacing.md). **Superseded** by [disk-scheduler](disk-scheduler.md)
+- [Near capacity: handshakes, background work and syncs](saturation.md). **Partly superseded** by [disk-scheduler](disk-scheduler.md)
+  - Alternatives: [saturation-variants](alternatives/saturation-variants.patch)
+
+## Server speed
+
+- [The baseline](baseline.md)
+- [Goodput on four cores](roofline.md)
+  - Alternatives: [roofline-variants](alternatives/roofline-variants.patch)
+- [Coroutines, errors and method declarations](programming-model.md)
+- [The RPC transport](rpc-transport.md)
+  - Alternatives: [rpc-transport-candidates](alternatives/rpc-transport-candidates.patch)
+- [Cached reads and access checks on one hot volume](read-path.md)
+- [The tail: page faults, priorities and unequal loops](tail-latency.md)
+  - Alternatives: [handshake-batches](alternatives/handshake-batches.patch), [tail-latency-variants](alternatives/tail-latency-variants.patch)
+- [Cache misses, and a measurement that resolves 1%](cache-misses.md)
+  - Alternatives: [interleaved-variants](alternatives/interleaved-variants.patch)
+- [What a returning client costs](handshake-cost.md)
+- [The cost of a call after the correctness work](call-cost.md)
+  - Alternatives: [openssl-records](alternatives/openssl-records.patch)
+
+## Read-only copies and large cells
+
+- [Choosing a read-only copy](replica-choice.md). **Extended** by [replica-load](replica-load.md)
+- [Choosing a copy under load](replica-load.md)
+  - Alternatives: [replica-choice](alternatives/replica-choice.patch), [replica-choic](alternatives/replica-choice.toml)
+- [Temporary read-only copies](temporary-replicas.md)
+- [The whole cell on separate machines](scale-out.md)
+  - Alternatives: [adaptive-retry-delay](alternatives/adaptive-retry-delay.patch)
+- [The morning peak, isolation and faults on separate machines](separate-machines.md). **Extended** by [morning-peak](morning-peak.md)
+- [The morning peak's remaining causes](morning-peak.md)
+- [Restarts under load](restarts.md). **Extended** by [check-in](check-in.md)
+  - Alternatives: [enforced-handshake-share](alternatives/enforced-handshake-share.patch), [restart-handshake-share](alternatives/restart-handshake-share.patch)
+- [Recovery after a partition](partition-recovery.md)
+
+## Coherence and the client
+
+- [Callbacks, leases and locks](coherence-protocol.md)
+- [The client's cache](client-cache.md)
+- [Coherent volume names](volume-names.md)
+- [Open files without callbacks](open-files.md)
+- [Holds across restarts, moves and failovers](holds.md). **Partly superseded** by [open-files](open-files.md)
+- [Outages pause programs](outages.md)
+- [Calls and bytes that no operation needs](prefetch-budget.md). **Extended** by [morning-peak](morning-peak.md)
+- [Copying files without a mount](file-transfer.md)
+- [Ending the hold after a crash early](check-in.md)
+  - Alternatives: [openssl-records](alternatives/openssl-records.patch)
+
+## The mount
+
+- [One state machine for the kernel's pages and size](kernel-file-state.md)
+- [Coherence through the kernel's caches](mount-coherence.md). **Partly superseded** by [kernel-file-state](kernel-file-state.md)
+- [The mount's speed](mount-speed.md)
+- [Large files and large directories through a mount](mount-data-path.md)
+  - Alternatives: [mount-read-variants](alternatives/mount-read-variants.patch)
+- [One stream: copies and waits](stream-copies.md)
+- [Serial changes through a mount](serial-mutations.md)
+  - Alternatives: [serial-polling-variants](alternatives/serial-polling-variants.patch)
+- [Appends that the kernel does not announce](append-flag.md)
+- [The kernel's inode lock, instead of timers and exemptions](inode-lock.md)
+- [A mount's memory after a walk over millions of files](mount-memory.md)
+
+## Storage
+
+- [One log for commits and small data, with RocksDB only behind checkpoints](storage-log.md)
+  - Alternatives: [deferred-catalog-keys](alternatives/deferred-catalog-keys.patch), [direct-blob-reads](alternatives/direct-blob-reads.patch)
+- [Volumes as versioned nodes](volume-nodes.md)
+- [Accounting for space](space-accounting.md)
+- [Damage to the log and the tables](table-damage.md)
+
+## The location database, jobs and standbys
+
+- [The location server and its client](location-server.md)
+- [How a location member rejoins with an old or empty disk](location-disk-recovery.md)
+- [Jobs as a function of durable state](volume-jobs.md)
+- [What a claim blocks](claims.md)
+- [Copies that no entry accounts for](unaccounted-copies.md)
+- [A synchronous standby](standby.md). **Extended** by [the standby between machines, and through jobs](standby-at-peak.md)
+  - Alternatives: [failover-by-volume](alternatives/failover-by-volume.patch), [ship-after-sync](alternatives/ship-after-sync.patch)
+
+## Backup and recovery
+
+- [The backup repository](backup-repository.md)
+- [Full and locked repositories](full-and-locked-repositories.md)
+- [Recovery commands check their precondition where they commit](conditional-recovery.md)
+- [Missing and retired disks](missing-and-retired-disks.md)
+
+## Access and administration
+
+- [Groups and revocation without a call to the database](identity.md)
+- [What `chmod` protects, and from whom](private-modes.md)
+- [The login hook runs from a PAM module](login-module.md)
+- [Homes in the cell](homes.md)
+- [Importing OpenAFS dumps](openafs-import.md)
+- [From an inventory to a running cell](packaging.md)
+- [Where metrics and status come from](monitoring.md)
+
+## Testing and measuring
+
+- [Checking the promises under combined faults](fault-campaign.md)
+- [Stricter checks and new faults](fault-campaign-second-pass.md)
+- [The stale read during a move, and its kind](fault-stale-read.md)
+- [Fault tests that were relaxed after they failed](fault-test-changes.md)
+- [Why the fault campaign missed the mount's data loss](mount-actors.md)
+- [Testing the mount under other kernels](other-kernels.md)
+- [Finding intermittent test failures](intermittent-tests.md)
+- [Jobs that outlast the location database](lost-database.md)
+- [The duration of CI](ci-duration.md)
+- [A review of the design, the caveats and the administrator's tasks](design-review.md)
+- [What we assume of libraries and the kernel](library-assumptions.md)
+- [Unbounded requests and platform assumptions in the servers](server-limits-and-platforms.md)
+- [Offering the load](load-generator.md)
+- [Checking every result of a load run](load-checker.md)
+- [Testbeds, and the starting point of the new scheduler](testbeds.md)

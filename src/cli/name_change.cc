@@ -1,0 +1,79 @@
+#include "cli/name_change.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/repeated_field.h"
+#include "proto/maintenance.pb.h"
+
+namespace cellfs::cli {
+namespace {
+
+constexpr Duration kServerTimeout = 30s;
+constexpr Duration kAttemptTimeout = 10s;  // Covers a lease.
+constexpr Duration kRetryDelay = 100ms;
+
+// Stores an error in `result`, unless that is null.
+Task<> call_server(Context& context, const pb::ServerEntry& server,
+                   const pb::AwaitNameChange::Request& request, TimePoint deadline,
+                   Result<>* result) {
+  const auto channel = context.open_channel({server.name(), server.address()});
+  const auto reply = co_await channel->call_until_admitted<pb::AwaitNameChange>(request, deadline);
+  if (!reply && result != nullptr) *result = add_context(reply.error(), server.name());
+}
+
+// Looks the servers up anew, because a move may have ended.
+Task<Result<>> await_servers(Context& context, pb::VolumeEntry volume, NameChange change,
+                             TimePoint deadline) {
+  const auto current = co_await context.location.lookup_volume(
+      VolumeId{volume.id()}, client::Consistency::kLinearizable, deadline);
+  if (current) volume = current->volume();
+  if (volume.server().empty()) CO_TRY(current);
+  CO_TRY_ASSIGN(const auto reply,
+                co_await context.location.list_servers(client::Consistency::kAnyMember, deadline));
+  pb::AwaitNameChange::Request request;
+  request.set_volume_id(volume.id());
+  request.set_generation(volume.generation());
+  request.set_includes_releases(change == NameChange::kNameRemoved && volume.release() > 0);
+
+  Result<> result;
+  std::vector<Task<>> calls;
+  for (const pb::ServerEntry& server : reply.servers()) {
+    const auto* store = find_element(server.stores(), volume.store_id(), &pb::StoreEntry::store_id);
+    if (store != nullptr && store->is_retired()) continue;
+    if (server.name() == volume.server() || server.name() == volume.job().target_server()) {
+      calls.push_back(call_server(context, server, request, deadline, &result));
+    } else if (request.includes_releases() && !server.is_unresponsive() &&
+               find_element(volume.replicas(), server.name(), &pb::ReplicaEntry::server) !=
+                   nullptr) {
+      // A copy that does not answer is allowed to be stale.
+      calls.push_back(call_server(context, server, request, deadline, nullptr));
+    }
+  }
+  co_await wait_for_all(std::move(calls));
+  co_return result;
+}
+
+}  // namespace
+
+Task<Result<>> await_name_change(Context& context, pb::VolumeEntry volume, NameChange change) {
+  const TimePoint deadline =
+      context.get_deadline(Clock::now() - context.start_time + kServerTimeout);
+  std::string cause;
+  while (true) {
+    const Result<> result = co_await await_servers(
+        context, volume, change, std::min(deadline, Clock::now() + kAttemptTimeout));
+    if (result) co_return {};
+    // The deadline can end the last attempt before it reaches the server that fails.
+    if (cause.empty() || Clock::now() < deadline) cause = result.error().message;
+    if (Clock::now() + kRetryDelay >= deadline) {
+      co_return make_error(ErrorCode::kOutcomeUnknown,
+                           "the change of volume {} is committed, but mounts may use its former "
+                           "path until its server learns of it: {}",
+                           volume.id(), cause);
+    }
+    co_await context.loop.sleep_for(kRetryDelay);
+  }
+}
+
+}  // namespace cellfs::cli

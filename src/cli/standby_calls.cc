@@ -1,0 +1,61 @@
+#include "cli/standby_calls.h"
+
+#include <algorithm>
+
+#include "cli/volume_calls.h"
+#include "proto/standby.pb.h"
+
+namespace cellfs::cli {
+namespace {
+
+using client::Consistency;
+
+constexpr Duration kMinPollInterval = 10ms;
+constexpr Duration kMaxPollInterval = 500ms;
+
+Task<bool> are_servers_responsive(Context& context, const pb::VolumeEntry& entry) {
+  const auto reply = co_await context.location.list_servers(Consistency::kLinearizable,
+                                                            Clock::now() + kMaxPollInterval);
+  co_return reply&& std::ranges::none_of(reply->servers(), [&](const pb::ServerEntry& server) {
+    return server.is_unresponsive() &&
+           (server.name() == entry.server() || server.name() == entry.standby().server());
+  });
+}
+
+}  // namespace
+
+Task<Result<std::string>> add_standby(Context& context, uint64_t volume_id, std::string server) {
+  const auto get_deadline = [&](TimePoint advance_time) {
+    return context.get_deadline(advance_time - context.start_time + kServerOutageTimeout);
+  };
+  TimePoint advance_time = Clock::now();
+  pb::SetStandby::Request request;
+  request.set_volume_id(volume_id);
+  request.set_server(server);
+  CO_TRY_ASSIGN(const auto reply, co_await context.location.write<pb::SetStandby>(
+                                      request, get_deadline(advance_time)));
+  pb::VolumeEntry entry = reply.volume();
+  // Lookups omit a removed volume.
+  for (Duration interval = kMinPollInterval;
+       !entry.standby().is_in_sync() && entry.purge_time_ns() == 0;
+       interval = std::min(2 * interval, kMaxPollInterval)) {
+    if (!entry.has_standby())
+      co_return make_error(ErrorCode::kConflict, "the standby of volume {} was removed",
+                           entry.name());
+    if (Clock::now() >= get_deadline(advance_time)) {
+      co_return make_error(ErrorCode::kOutcomeUnknown,
+                           "the standby of volume {} on {} is not in sync yet; see `cellfs status`",
+                           entry.name(), entry.standby().server());
+    }
+    co_await context.loop.sleep_for(interval);
+    const auto lookup = co_await context.location.lookup_volume(
+        VolumeId{volume_id}, Consistency::kLinearizable, get_deadline(advance_time));
+    if (lookup) entry = lookup->volume();
+    if (!lookup && lookup.error().code == ErrorCode::kNoSuchVolume) CO_TRY(lookup);
+    if (interval == kMaxPollInterval && co_await are_servers_responsive(context, entry))
+      advance_time = Clock::now();
+  }
+  co_return entry.standby().server();
+}
+
+}  // namespace cellfs::cli

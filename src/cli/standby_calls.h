@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string>
+
+#include "cli/context.h"
+
+namespace cellfs::cli {
+
+// Gives the volume a standby as SetStandby describes, and returns its server once it is in sync.
+// Without --timeout, it waits as long as both servers run. kOutcomeUnknown if it stops waiting.
+Task<Result<std::string>> add_standby(Context& context, uint64_t volume_id, std::string server);
+
+}  // namespace cellfs::cli

@@ -1,0 +1,24 @@
+// Remembers the owner, mode and parent that an inode last had, if they differ from a snapshot's.
+// Without it, deleting or replacing a file that was made private would reopen its old versions.
+// Its size is bounded: see journal/private-modes.md.
+#pragma once
+
+#include <optional>
+
+#include "fileserver/calls/access.h"
+#include "volume/transaction.h"
+
+namespace cellfs::fileserver {
+
+// Does nothing unless a snapshot has the inode.
+Result<> record_access_change(volume::Transaction& transaction, const pb::Attributes& attributes);
+
+struct AccessChange {
+  std::optional<pb::Attributes> attributes;  // Nothing if no change is recorded.
+  bool may_be_dropped = false;               // The history has overflowed since the snapshot.
+};
+
+// The inode's last change after `snapshot`.
+Result<AccessChange> find_access_change(InodeSource& live, InodeId inode, SnapshotId snapshot);
+
+}  // namespace cellfs::fileserver

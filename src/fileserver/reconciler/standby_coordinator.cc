@@ -1,0 +1,272 @@
+// When a StandbyCoordinator plans, and from which facts.
+#include "fileserver/reconciler/standby_coordinator.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/log.h"
+#include "base/thread_priority.h"
+#include "fileserver/jobs/pull.h"
+#include "fileserver/volumes/volume_status.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+constexpr Duration kMinRetryDelay = 10ms;
+constexpr Duration kMaxRetryDelay = 1s;
+constexpr Duration kMaxUrgentRetryDelay = 50ms;
+constexpr Duration kMinStallDuration = 500ms;
+// A busy disk answers far sooner, since its queue bounds what is in the device.
+constexpr Duration kMaxWriteWait = 2s;
+constexpr Duration kDemandPollInterval = 2ms;
+constexpr size_t kSweepBatchSize = 64;
+
+bool is_stalled(const ServedPartition* partition) {
+  return partition->get_storage().get_write_wait() >= kMaxWriteWait;
+}
+
+}  // namespace
+
+StandbyCoordinator::StandbyCoordinator(Context& context, LocationLink& location,
+                                       Reconciler& reconciler, rpc::Credentials credentials)
+    : context_(context),
+      location_(location),
+      reconciler_(reconciler),
+      shipper_(mirror_thread_.get_loop(), std::move(credentials),
+               [this](VolumeId id) {
+                 context_.loop.post([this, id] { schedule_pair(pairs_.at(id)); });
+               }),
+      copies_(context, mirror_thread_.get_loop()) {
+  context.standbys = this;
+  // Admitted mutations must not wait for a CPU behind the loops, which only add more of them.
+  mirror_thread_.get_loop().post([] { set_thread_priority(ThreadPriority::kHigh); });
+  reconciler.set_observer(std::bind_front(&StandbyCoordinator::observe_volume, this));
+}
+
+void StandbyCoordinator::observe_volume(LocalVolume& local, bool is_unlisted) {
+  const bool has_standby =
+      (local.entry && local.entry->has_standby()) || local.standby || local.is_paired();
+  if (!has_standby && !pairs_.contains(local.id)) return;
+  Pair& pair = pairs_[local.id];
+  pair.local = &local;
+  pair.is_unlisted = is_unlisted;
+  schedule_pair(pair);
+}
+
+Task<Result<ScopeGuard>> StandbyCoordinator::impose_demand(VolumeId id, uint64_t job_id,
+                                                           JobDemand demand, TimePoint deadline) {
+  Pair& pair = pairs_[id];
+  const LocalVolume& local = *(pair.local = &context_.volumes.get_volume(id));
+  ScopeGuard guard = make_scope_guard([this, &pair, element = pair.demands.insert(demand)] {
+    pair.demands.erase(element);
+    schedule_pair(pair);
+  });
+  schedule_pair(pair);
+  const auto is_met = [&] {
+    if (pair.is_transferring) return false;
+    return demand == JobDemand::kNoFill ||
+           (!pair.mirrored && !local.standby_lease_expiry && !local.entry->standby().is_in_sync() &&
+            !(local.is_paired() && local.read_write.is_usable()));
+  };
+  for (Duration delay = kDemandPollInterval; local.is_job_active(job_id); delay += delay / 8) {
+    if (is_met()) co_return guard;
+    if (Clock::now() >= deadline) {
+      co_return make_error(ErrorCode::kNoMajority, "cannot evict the standby of volume {}",
+                           local.get_name());
+    }
+    delay = std::min(delay, kMaxRetryDelay);
+    co_await context_.loop.sleep_for(delay);
+  }
+  co_return make_error(ErrorCode::kCancelled, "job {} was cancelled", job_id);
+}
+
+void StandbyCoordinator::discard_standby(VolumeId id, uint64_t term) {
+  Pair& pair = pairs_.at(id);
+  if (!pair.mirrored || pair.mirrored->term != term) return;
+  log_warning("the standby of volume {} is damaged", pair.local->get_name());
+  pair.needs_full_copy = true;
+  pair.mirrored->get_mirror().mark_failed();
+}
+
+void StandbyCoordinator::schedule_pair(Pair& pair) {
+  context_.loop.defer([this, &pair] {
+    if (pair.is_running) return pair.changed.notify();
+    spawn_task(run_steps(pair));
+  });
+}
+
+void StandbyCoordinator::advance_time(TimePoint now) {
+  if (now - std::exchange(last_time_, now) > kMinStallDuration) resume_time_ = now;
+  std::erase_if(links_, [](const auto& link) { return link.expired(); });
+  for (const auto& link : links_) link.lock()->check_lease(now);
+  if (now >= resume_time_ + kStandbyLeaseDuration && copies_.poll_expired_leases(now)) {
+    for (auto& [id, pair] : pairs_) {
+      if (is_primary_silent(pair, now)) schedule_pair(pair);
+    }
+  }
+  const auto stalled_count = std::ranges::count_if(context_.volumes.get_partitions(), is_stalled);
+  if (std::exchange(stalled_partition_count_, stalled_count) < stalled_count) {
+    for (auto& [id, pair] : pairs_) schedule_pair(pair);
+  }
+  // Finds the steps that time or a failed partition makes due.
+  auto next = pairs_.upper_bound(last_swept_id_);
+  for (size_t count = 0; count < kSweepBatchSize && next != pairs_.end(); ++count, ++next) {
+    last_swept_id_ = next->first;
+    if (!next->second.is_running) schedule_pair(next->second);
+  }
+  if (next == pairs_.end()) last_swept_id_ = {};
+}
+
+Task<> StandbyCoordinator::run_steps(Pair& pair) {
+  // A lagging member could show a term that an earlier process has left.
+  if (location_.get_current_time() == TimePoint{}) co_return;
+  const LocalVolume& local = *pair.local;
+  pair.is_running = true;
+  Duration retry_delay = kMinRetryDelay;
+  for (PairStep previous = PairStep::kNone;;) {
+    const PairFacts facts = collect_facts(pair);
+    if (facts.standby && !facts.standby->is_intact) copies_.detach_copy(local.id);
+    const PairStep step = plan_pair_step(context_.self.name, local.entry.get(), facts);
+    if (step != PairStep::kFill && !pair.mirrored && !pair.is_copying) pair.link.reset();
+    if (step == PairStep::kFill) start_fill(pair);
+    if (step == PairStep::kNone && facts.attachment == Attachment::kInSync)
+      advance_base_if_due(pair);
+    if (step == PairStep::kNone || step == PairStep::kFill) break;
+    if (std::exchange(previous, step) == step) {
+      const bool is_urgent = step == PairStep::kConfirmMajority || step == PairStep::kTakeOver ||
+                             step == PairStep::kProposeEviction;
+      co_await pair.changed.wait_for(context_.loop, retry_delay);
+      retry_delay = std::min(2 * retry_delay, is_urgent ? kMaxUrgentRetryDelay : kMaxRetryDelay);
+      previous = PairStep::kNone;
+      continue;
+    }
+    const Result<> result = co_await run_step(pair, step, facts);
+    if (result &&
+        (step == PairStep::kUnpair || step == PairStep::kDemote || step == PairStep::kActivate))
+      reconciler_.replan_volume(local.id);
+    if (!result && !is_transient(result.error()) && retry_delay == kMinRetryDelay)
+      log_warning("standby of volume {}: {}", local.get_name(), result.error().message);
+  }
+  pair.is_running = false;
+}
+
+PairFacts StandbyCoordinator::collect_facts(Pair& pair) {
+  const LocalVolume& local = *pair.local;
+  const TimePoint now = Clock::now();
+  const bool is_silent = is_primary_silent(pair, now);
+  pair.silence_time = is_silent ? std::min(pair.silence_time, now) : TimePoint::max();
+  return {
+      .primary = describe_copy(pair, local.read_write),
+      .standby = describe_copy(pair, local.standby),
+      .is_imported = pair.is_unlisted || (local.entry && local.entry->exported_incarnation() != 0),
+      .attachment = describe_attachment(pair),
+      .has_lease = pair.mirrored && pair.link->has_lease(),
+      .has_resigned = pair.has_resigned,
+      .is_disk_stalled =
+          pair.mirrored && is_stalled(pair.mirrored->copy.partition) &&
+          pair.link->get_stall_duration(pair.mirrored->standby_store.store_id()) == 0s,
+      .demand = *pair.demands.rbegin(),
+      .is_primary_silent = is_silent,
+      .reaches_majority = location_.get_current_time() >= pair.silence_time};
+}
+
+std::optional<PairFacts::Copy> StandbyCoordinator::describe_copy(const Pair& pair,
+                                                                 const StoredCopy& copy) const {
+  if (!copy) return std::nullopt;
+  const CopyFacts facts = copy.get_facts();
+  PairFacts::Copy result{facts.state.paired_term(), facts.store_id, is_pairable(facts)};
+  if (pair.comparison.first == result.paired_term) result.currency = pair.comparison.second;
+  if (const auto& entry = pair.local->entry) {
+    // By retiring the other store or removing the standby, an operator accepts this copy as it is.
+    const uint64_t other_store_id =
+        entry->server() == context_.self.name ? entry->standby().store_id() : entry->store_id();
+    if (!entry->has_standby() || context_.peers.is_retired(other_store_id) ||
+        copy.partition->is_proven_current_since(facts.state.paired_start_position())) {
+      result.currency = Currency::kCurrent;
+    }
+    // The reconciler is about to take a superseded copy offline, or to discard a failed restore.
+    if (&copy == &pair.local->read_write && result.paired_term == 0) {
+      result.is_intact &= facts.get_incarnation() == entry->incarnation() &&
+                          facts.store_id == entry->store_id() && !facts.metadata->has_staging();
+    }
+  }
+  return result;
+}
+
+Attachment StandbyCoordinator::describe_attachment(const Pair& pair) {
+  if (!pair.mirrored) return Attachment::kNone;
+  const MirroredVolume& mirrored = *pair.mirrored;
+  const LocalVolume& local = *pair.local;
+  if (mirrored.get_mirror().has_failed() || mirrored.shipment->is_overdue || !local.entry ||
+      local.entry->standby_term() != mirrored.term ||
+      local.read_write.volume != mirrored.copy.volume) {
+    return Attachment::kFailed;
+  }
+  if (!local.standby_lease_expiry) return Attachment::kAsynchronous;
+  return mirrored.get_mirror().is_in_sync() ? Attachment::kInSync : Attachment::kCatchingUp;
+}
+
+// After a stall of this process, the silence is probably its own.
+bool StandbyCoordinator::is_primary_silent(const Pair& pair, TimePoint now) {
+  return pair.local->standby && now - last_time_ <= kMinStallDuration &&
+         now >= resume_time_ + kStandbyLeaseDuration &&
+         now >= copies_.get_grantor(pair.local->id).get_expiry();
+}
+
+Task<Result<>> StandbyCoordinator::propose_change(Pair& pair, pb::StandbyChange change) {
+  pb::StandbyProposal proposal = make_proposal(*pair.local->entry, change);
+  if (change == pb::STANDBY_CHANGE_IN_SYNC) {
+    *proposal.mutable_standby_store() = pair.mirrored->standby_store;
+    *proposal.mutable_primary_store() = pair.mirrored->copy.partition->make_store_entry();
+  }
+  proposal.set_has_ended_callbacks(pair.has_resigned && pair.has_ended_callbacks);
+  const Completion<Result<>> result;
+  proposals_.emplace_back(std::move(proposal), result);
+  if (proposals_.size() == 1) context_.loop.defer([this] { spawn_task(send_proposals()); });
+  co_return co_await result;
+}
+
+Task<> StandbyCoordinator::send_proposals() {
+  for (bool has_more = true; has_more;) {
+    pb::ProposeStandbyChanges::Request request;
+    const size_t count = std::min(proposals_.size(), client::kLocationBatchSize);
+    std::vector<Completion<Result<>>> results;
+    for (size_t index = 0; index < count; ++index) {
+      *request.add_proposals() = proposals_[index].first;
+      results.push_back(proposals_[index].second);
+    }
+    const auto reply = co_await location_.propose_standby_changes(std::move(request));
+    if (reply) {
+      for (const pb::VolumeEntry& entry : reply->volumes())
+        reconciler_.apply_entry(VolumeId{entry.id()}, &entry);
+    }
+    proposals_.erase(proposals_.begin(), proposals_.begin() + std::ssize(results));
+    has_more = !proposals_.empty();
+    for (const auto& result : results)
+      result.set_value(reply ? Result<>() : std::unexpected(reply.error()));
+  }
+}
+
+void StandbyCoordinator::collect_status(pb::ServerStatus& status) const {
+  size_t protected_count = 0;
+  size_t standby_count = 0;
+  std::vector<const LocalVolume*> unprotected;
+  for (const auto& [id, pair] : pairs_) {
+    const auto& entry = pair.local->entry;
+    standby_count += static_cast<bool>(pair.local->standby);
+    if (!entry || !entry->has_standby() || entry->server() != context_.self.name) continue;
+    protected_count += entry->standby().is_in_sync();
+    if (!entry->standby().is_in_sync()) unprotected.push_back(pair.local);
+  }
+  add_metric(status, "cellfs_standby_volumes", protected_count, {{"state", "in_sync"}});
+  add_metric(status, "cellfs_standby_volumes", unprotected.size(), {{"state", "out_of_sync"}});
+  add_metric(status, "cellfs_standby_copies", standby_count);
+  add_metric(status, "cellfs_standby_filled_bytes_total", copies_.get_filled_bytes());
+  add_metric(status, "cellfs_standby_failovers_total", failover_count_);
+  add_metric(status, "cellfs_standby_evictions_total", eviction_count_);
+  add_volume_problem(status, unprotected, "volumes whose standby is out of sync",
+                     "They catch up by themselves. If this lasts, start the standby's server, or "
+                     "add a file server with free space.");
+}
+
+}  // namespace cellfs::fileserver

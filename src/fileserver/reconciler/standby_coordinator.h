@@ -1,0 +1,106 @@
+// Runs the steps that standby/protocol.h selects, for the volumes of which this server is the
+// primary or the standby. No step but a fill waits for a mirrored commit, so a silent standby
+// cannot delay its own eviction. Used only on the manager's loop.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "fileserver/reconciler/reconciler.h"
+#include "fileserver/standby/standby_control.h"
+#include "fileserver/standby/standby_copies.h"
+#include "fileserver/standby/standby_link.h"
+
+namespace cellfs::fileserver {
+
+class StandbyCoordinator final : public StandbyControl {
+ public:
+  StandbyCoordinator(Context& context, LocationLink& location, Reconciler& reconciler,
+                     rpc::Credentials credentials);
+
+  void add_handlers(rpc::Server& server) { copies_.add_handlers(server); }
+  // Call it every few milliseconds.
+  void advance_time(TimePoint now);
+  void collect_status(pb::ServerStatus& status) const;
+
+  Task<Result<ScopeGuard>> impose_demand(VolumeId id, uint64_t job_id, JobDemand demand,
+                                         TimePoint deadline) override;
+  void discard_standby(VolumeId id, uint64_t term) override;
+
+ private:
+  // A volume that has or had a standby. It is never destroyed.
+  struct Pair {
+    LocalVolume* local = nullptr;
+    bool is_unlisted = false;
+    bool is_running = false;
+    Signal changed;
+    std::pair<uint64_t, Currency> comparison;   // The last one, with its term.
+    TimePoint silence_time = TimePoint::max();  // When the primary was found silent.
+
+    std::shared_ptr<StandbyLink> link;
+    std::shared_ptr<MirroredVolume> mirrored;
+    bool has_resigned = false;
+    bool has_ended_callbacks = false;  // Since it resigned.
+    std::multiset<JobDemand> demands{JobDemand::kNone};
+    bool needs_full_copy = false;
+    TimePoint base_time{};    // When the base of the next catch-up last advanced.
+    bool is_copying = false;  // Or waiting for a permit to.
+    bool is_transferring = false;
+    TimePoint fill_time{};  // When the last fill ended.
+    Duration fill_delay{};  // Damps a standby that fails again and again.
+    // Since when the standby's server has been unable to take the copy, and in which term.
+    std::optional<std::pair<TimePoint, uint64_t>> outage;
+  };
+
+  void observe_volume(LocalVolume& local, bool is_unlisted);
+  void schedule_pair(Pair& pair);
+  Task<> run_steps(Pair& pair);
+  PairFacts collect_facts(Pair& pair);
+  std::optional<PairFacts::Copy> describe_copy(const Pair& pair, const StoredCopy& copy) const;
+  static Attachment describe_attachment(const Pair& pair);
+  bool is_primary_silent(const Pair& pair, TimePoint now);
+  Task<Result<>> run_step(Pair& pair, PairStep step, PairFacts facts);
+
+  std::shared_ptr<StandbyLink> get_link(const std::string& server);
+  void update_renewal_deadline();
+  void start_fill(Pair& pair);
+  Task<> run_fill(Pair& pair);
+  Task<Result<>> transfer_copy(Pair& pair);
+  Task<> replace_standby(Pair& pair);
+  void advance_base_if_due(Pair& pair);
+  Task<Result<>> pair_copy(Pair& pair);
+  Task<> resign_copy(Pair& pair);
+  void stop_serving(Pair& pair, FileService::Callback on_callbacks_ended = {});
+  void detach_mirror(Pair& pair, bool is_acknowledgeable);
+  Task<Result<>> unpair_copy(Pair& pair);
+  Task<Result<>> demote_copy(Pair& pair);
+  Task<Result<>> compare_with_peer(Pair& pair);
+  // Returns once the volume has the entry that resulted. Proposals are sent in batches.
+  Task<Result<>> propose_change(Pair& pair, pb::StandbyChange change);
+  Task<> send_proposals();
+
+  Context& context_;
+  LocationLink& location_;
+  Reconciler& reconciler_;
+  LoopThread mirror_thread_{"mirror"};
+  CommitShipper shipper_;
+  StandbyCopies copies_;
+  std::map<VolumeId, Pair> pairs_;
+  std::map<std::string, std::weak_ptr<StandbyLink>> current_links_;
+  std::deque<std::weak_ptr<StandbyLink>> links_;  // With the revoked ones.
+  std::deque<std::pair<pb::StandbyProposal, Completion<Result<>>>> proposals_;
+  TaskSemaphore fill_permits_{24};
+  TimePoint last_time_ = Clock::now();
+  TimePoint resume_time_ = Clock::now();  // The end of this process's last stall.
+  VolumeId last_swept_id_{};
+  ptrdiff_t stalled_partition_count_ = 0;
+  uint64_t failover_count_ = 0;
+  uint64_t eviction_count_ = 0;
+};
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,284 @@
+// How a StandbyCoordinator executes its steps.
+#include <algorithm>
+#include <tuple>
+
+#include "base/log.h"
+#include "fileserver/jobs/move_protocol.h"
+#include "fileserver/reconciler/standby_coordinator.h"
+#include "fileserver/standby/fill.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+constexpr Duration kMinFillDelay = 100ms;
+constexpr Duration kMaxFillDelay = 10s;
+// A server that returns sooner catches up by difference. Replacements start only as fast as they
+// can be filled, so most standbys of a large server that returns later still do.
+constexpr Duration kReplacementDelay = 30s;
+constexpr Duration kBaseInterval = 10min;
+constexpr Duration kComparisonTimeout = 2s;
+// For this long, reads wait so that the standby need not hold acknowledgements for a whole lease.
+constexpr Duration kMaxCallbackWait = 500ms;
+
+}  // namespace
+
+Task<Result<>> StandbyCoordinator::run_step(Pair& pair, PairStep step, PairFacts facts) {
+  LocalVolume& local = *pair.local;
+  switch (step) {
+    case PairStep::kPair:
+      co_return co_await pair_copy(pair);
+    case PairStep::kProposeInSync:
+      co_return co_await propose_change(pair, pb::STANDBY_CHANGE_IN_SYNC);
+    case PairStep::kProposeEviction:
+      co_return co_await propose_change(pair, pb::STANDBY_CHANGE_EVICT);
+    case PairStep::kUnpair:
+      co_return co_await unpair_copy(pair);
+    case PairStep::kResign:
+      if (const auto entry = local.entry; !pair.has_resigned) {
+        co_await resign_copy(pair);
+        if (local.entry != entry) co_return {};
+      }
+      co_return co_await propose_change(pair, pb::STANDBY_CHANGE_PROMOTE);
+    case PairStep::kDemote:
+      co_return co_await demote_copy(pair);
+    case PairStep::kMarkRolledBack:
+      CO_TRY(
+          co_await fileserver::run_step(context_, local, Step::kMarkRolledBack, local.get_facts()));
+      co_return {};
+    case PairStep::kComparePositions:
+      co_return co_await compare_with_peer(pair);
+    case PairStep::kConfirmMajority:
+      location_.request_current_entries();
+      co_return {};
+    case PairStep::kTakeOver:
+      copies_.get_grantor(local.id).revoke();
+      co_return co_await propose_change(pair, pb::STANDBY_CHANGE_PROMOTE);
+    case PairStep::kActivate:
+      CO_TRY(co_await copies_.activate_copy(local, facts.standby->currency == Currency::kCurrent));
+      log_info("volume {} has failed over to this server", local.get_name());
+      ++failover_count_;
+      co_return {};
+    case PairStep::kDropStandby:
+      co_return co_await copies_.drop_copy(local);
+    default:
+      co_return {};
+  }
+}
+
+std::shared_ptr<StandbyLink> StandbyCoordinator::get_link(const std::string& server) {
+  std::shared_ptr<StandbyLink> link = current_links_[server].lock();
+  if (link && !link->is_revoked()) return link;
+  link = std::make_shared<StandbyLink>(
+      context_, server,
+      StandbyLink::Observer{[this] { update_renewal_deadline(); },
+                            [this](VolumeId id) { schedule_pair(pairs_.at(id)); }});
+  current_links_[server] = link;
+  links_.push_back(link);
+  spawn_task(StandbyLink::renew_leases(link));
+  return link;
+}
+
+void StandbyCoordinator::update_renewal_deadline() {
+  TimePoint deadline = TimePoint::max();
+  for (const auto& weak_link : links_) {
+    if (const auto link = weak_link.lock())
+      deadline = std::min(deadline, link->get_renewal_deadline());
+  }
+  context_.files.set_renewal_deadline(deadline);
+}
+
+void StandbyCoordinator::start_fill(Pair& pair) {
+  if (pair.is_copying) return;
+  const pb::VolumeEntry& entry = *pair.local->entry;
+  const TimePoint now = Clock::now();
+  pair.link = get_link(entry.standby().server());
+  if (pair.outage && pair.outage->second != entry.standby_term()) pair.outage.reset();
+  if (!pair.link->has_lease()) {
+    pair.link->await_lease(pair.local->id);
+    if (!pair.outage) pair.outage = {now, entry.standby_term()};
+    if (now < pair.outage->first + kReplacementDelay) return;
+  }
+  if (now >= pair.fill_time + pair.fill_delay) spawn_task(run_fill(pair));
+}
+
+Task<> StandbyCoordinator::run_fill(Pair& pair) {
+  LocalVolume& local = *pair.local;
+  pair.is_copying = true;
+  const ScopeGuard end = make_scope_guard([this, &pair] {
+    pair.is_copying = false;
+    schedule_pair(pair);
+  });
+  const auto can_fill = [&] {
+    return plan_pair_step(context_.self.name, local.entry.get(), collect_facts(pair)) ==
+           PairStep::kFill;
+  };
+  const auto is_replacement_due = [&] {
+    return can_fill() && pair.outage && pair.outage->second == local.entry->standby_term() &&
+           Clock::now() >= pair.outage->first + kReplacementDelay;
+  };
+  if (Clock::now() > pair.fill_time + 2 * kMaxFillDelay) pair.fill_delay = {};
+  const ScopeGuard permit = co_await fill_permits_.acquire_permit(context_.loop);
+  if (!pair.link->has_lease() && can_fill()) pair.link = get_link(local.entry->standby().server());
+  if (!pair.link->has_lease() && is_replacement_due()) co_await replace_standby(pair);
+  if (!can_fill()) co_return;
+  pair.link = get_link(local.entry->standby().server());
+  if (!pair.link->has_lease()) co_return;
+
+  const uint64_t term = local.entry->standby_term();
+  const Result<> filled = co_await transfer_copy(pair);
+  if (!filled && filled.error().code == ErrorCode::kCancelled) co_return;
+  pair.fill_time = Clock::now();
+  pair.fill_delay = std::clamp(2 * pair.fill_delay, kMinFillDelay, kMaxFillDelay);
+  if (filled) {
+    pair.outage.reset();
+    co_return;
+  }
+  log_warning("cannot fill the standby of volume {}: {}", local.get_name(), filled.error().message);
+  if (filled.error().code != ErrorCode::kNoSpace && filled.error().code != ErrorCode::kOffline)
+    co_return;
+  if (!pair.outage) pair.outage = {Clock::now(), term};
+  if (is_replacement_due()) co_await replace_standby(pair);
+}
+
+Task<Result<>> StandbyCoordinator::transfer_copy(Pair& pair) {
+  LocalVolume& local = *pair.local;
+  CO_TRY_ASSIGN(std::string address, context_.peers.get_address(pair.link->get_server()));
+  const auto mirrored = std::make_shared<MirroredVolume>(MirroredVolume{
+      .id = local.id,
+      .term = local.entry->standby_term(),
+      .copy = local.read_write,
+      .shipment = shipper_.create_shipment(local.id, get_wall_time_ns(),
+                                           {pair.link->get_server(), std::move(address)})});
+  const auto check_status = [&]() -> Result<> {
+    if (local.entry && local.entry->standby_term() == mirrored->term &&
+        local.read_write.volume == mirrored->copy.volume && !needs_single_copy(*local.entry) &&
+        !pair.demands.contains(JobDemand::kSingleCopy)) {
+      return {};
+    }
+    return make_error(ErrorCode::kCancelled, "a job or a later term has superseded the fill");
+  };
+  pair.is_transferring = true;
+  const ScopeGuard end = make_scope_guard([&pair] { pair.is_transferring = false; });
+  CO_TRY(co_await fill_standby(context_, local, pair.link, mirrored, pair.needs_full_copy,
+                               check_status));
+  pair.needs_full_copy = false;
+  pair.mirrored = mirrored;
+  shipper_.start_shipment(mirrored->shipment);
+  co_return {};
+}
+
+// If no other server can take the copy, the next attempt follows after kReplacementDelay.
+Task<> StandbyCoordinator::replace_standby(Pair& pair) {
+  pair.outage.reset();
+  pair.fill_delay = {};
+  std::ignore = co_await propose_change(pair, pb::STANDBY_CHANGE_REPLACE);
+}
+
+void StandbyCoordinator::advance_base_if_due(Pair& pair) {
+  if (pair.is_copying || Clock::now() < std::max(pair.fill_time, pair.base_time) + kBaseInterval)
+    return;
+  pair.base_time = Clock::now();
+  // After a failure, the older base stays.
+  spawn_task(advance_standby_base(context_, pair.mirrored->copy), [](const Result<>&) {});
+}
+
+Task<Result<>> StandbyCoordinator::pair_copy(Pair& pair) {
+  LocalVolume& local = *pair.local;
+  const MirroredVolume& mirrored = *pair.mirrored;
+  local.standby_lease_expiry = pair.link->get_lease_expiry();
+  CO_TRY(co_await context_.volumes.commit_state(local, mirrored.copy, [&](pb::CopyState& state) {
+    mark_paired(state, mirrored.term, *mirrored.copy.partition);
+  }));
+  mirrored.get_mirror().make_synchronous();
+  co_return {};
+}
+
+Task<> StandbyCoordinator::resign_copy(Pair& pair) {
+  const auto ended = std::make_shared<Signal>();
+  const auto has_ended = std::make_shared<bool>(false);
+  stop_serving(pair, [&loop = context_.loop, ended, has_ended] {
+    loop.post([ended, has_ended] {
+      *has_ended = true;
+      ended->notify();
+    });
+  });
+  pair.has_resigned = true;
+  co_await ended->wait_for(context_.loop, kMaxCallbackWait);
+  pair.has_ended_callbacks = *has_ended;
+}
+
+void StandbyCoordinator::stop_serving(Pair& pair, FileService::Callback on_callbacks_ended) {
+  pair.local->standby_lease_expiry.reset();
+  context_.volumes.publish_volume(*pair.local);
+  context_.files.break_volume_callbacks(pair.local->id, std::move(on_callbacks_ended));
+  context_.files.break_release_callbacks(pair.local->id);
+  detach_mirror(pair, /*is_acknowledgeable=*/false);
+}
+
+void StandbyCoordinator::detach_mirror(Pair& pair, bool is_acknowledgeable) {
+  pair.has_resigned = false;
+  const std::shared_ptr<MirroredVolume> mirrored = std::move(pair.mirrored);
+  if (!mirrored) return;
+  pair.link->remove_volume(mirrored);
+  mirrored->shipment->is_active = false;
+  mirrored->get_mirror().detach(is_acknowledgeable);
+  if (mirrored->are_callbacks_withdrawn) context_.files.resume_callbacks(mirrored->id);
+}
+
+Task<Result<>> StandbyCoordinator::unpair_copy(Pair& pair) {
+  LocalVolume& local = *pair.local;
+  detach_mirror(pair, /*is_acknowledgeable=*/true);
+  Result<> result;
+  if (local.is_paired()) {
+    result =
+        co_await context_.volumes.commit(local.read_write, [](volume::Transaction& transaction) {
+          mark_unpaired(transaction);
+          return Result<>{};
+        });
+    eviction_count_ += result.has_value();
+  }
+  local.standby_lease_expiry.reset();
+  context_.volumes.publish_volume(local);
+  co_return result;
+}
+
+// The commits that the standby lacks were never acknowledged. The next fill discards them.
+Task<Result<>> StandbyCoordinator::demote_copy(Pair& pair) {
+  LocalVolume& local = *pair.local;
+  stop_serving(pair);
+  CO_TRY(co_await copies_.drop_copy(local));
+  const StoredCopy copy = local.read_write;
+  if (copy && copy.partition->get_storage().check_health()) {
+    CO_TRY(co_await context_.volumes.commit_state(
+        local, copy, [](pb::CopyState& state) { state.set_phase(pb::COPY_PHASE_STANDBY); }));
+  }
+  local.standby = std::exchange(local.read_write, {});
+  if (const auto primary = context_.peers.get_channel(local.entry ? local.entry->server() : "")) {
+    pb::Redirect redirect;
+    redirect.set_server(local.entry->server());
+    redirect.set_address((*primary)->get_endpoint().address);
+    redirect.set_generation(local.entry->generation());
+    local.set_redirect(std::move(redirect));
+  }
+  context_.volumes.publish_volume(local);
+  co_return {};
+}
+
+Task<Result<>> StandbyCoordinator::compare_with_peer(Pair& pair) {
+  const LocalVolume& local = *pair.local;
+  const pb::VolumeEntry& entry = *local.entry;
+  const StoredCopy copy = local.is_paired() ? local.read_write : local.standby;
+  const bool is_primary = entry.server() == context_.self.name;
+  CO_TRY_ASSIGN(rpc::Channel* const peer,
+                context_.peers.get_channel(is_primary ? entry.standby().server() : entry.server()));
+  pb::GetPairPosition::Request request;
+  request.set_volume_id(entry.id());
+  request.set_term(copy.get_state().paired_term());
+  CO_TRY_ASSIGN(const auto reply, co_await peer->call_until_admitted<pb::GetPairPosition>(
+                                      request, Clock::now() + kComparisonTimeout));
+  pair.comparison = {request.term(),
+                     compare_positions(get_pair_position(copy), {reply.version(), reply.epoch()})};
+  co_return {};
+}
+
+}  // namespace cellfs::fileserver

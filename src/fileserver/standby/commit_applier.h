@@ -1,0 +1,46 @@
+// Applies the commits that primaries ship to this server's standbys. It shares the loop of the
+// CommitShipper. Thread-safe.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <unordered_map>
+
+#include "fileserver/volumes/local_volumes.h"
+#include "proto/standby.pb.h"
+#include "rpc/server/server.h"
+
+namespace cellfs::fileserver {
+
+class CommitApplier {
+ public:
+  explicit CommitApplier(EventLoop& loop) : loop_(loop) {}
+
+  void add_handler(rpc::Server& server);
+
+  void begin_attachment(VolumeId id, uint64_t attachment_id, StoredCopy copy);
+  // Returns whether there was one. No commit of it follows a later transaction of the copy.
+  bool end_attachment(VolumeId id);
+
+ private:
+  struct Inflow {
+    const uint64_t attachment_id;
+    const StoredCopy copy;
+    std::atomic<bool> has_ended = false;
+    uint64_t applied_sequence = 0;  // Used only by the volume's running transaction.
+  };
+  struct Batch;
+  struct Run;
+
+  std::shared_ptr<Inflow> find_inflow(const pb::ShipCommits::Run& run);
+  void apply_batch(const std::shared_ptr<Batch>& batch);
+
+  EventLoop& loop_;
+  std::mutex mutex_;
+  std::unordered_map<VolumeId, std::shared_ptr<Inflow>> inflows_;  // Guarded by mutex_.
+};
+
+std::unexpected<Error> make_detached_error(uint64_t volume_id);
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,185 @@
+#include "fileserver/standby/fill.h"
+
+#include <utility>
+#include <vector>
+
+#include "fileserver/jobs/cancellation.h"
+#include "fileserver/jobs/move.h"
+#include "fileserver/jobs/move_protocol.h"
+#include "fileserver/jobs/pull.h"
+#include "volume/mirrored_commit.h"
+#include "volume/size_estimate.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+constexpr Duration kCallTimeout = 60s;
+constexpr Duration kMaxStallDuration = 10s;
+// The mirror can queue what changes during a smaller round.
+constexpr uint64_t kMinRepeatedRoundBytes = 4 * kMiB;
+
+template <typename Method>
+ReplyTask<Method> send_request(rpc::Channel& channel, typename Method::Request request,
+                               TimePoint deadline) {
+  co_return co_await channel.call<Method>(request, deadline);
+}
+
+class StandbyFiller {
+ public:
+  StandbyFiller(Context& context, LocalVolume& local, StandbyLink& link, rpc::Channel& channel,
+                std::shared_ptr<MirroredVolume> mirrored, std::function<Result<>()> check_status)
+      : context_(context),
+        local_(local),
+        link_(link),
+        channel_(channel),
+        mirrored_(std::move(mirrored)),
+        check_status_(std::move(check_status)),
+        copy_(mirrored_->copy) {}
+
+  Task<Result<>> fill_copy(bool needs_full_copy) {
+    CO_TRY(co_await prepare_copy(needs_full_copy));
+    const auto throttle = std::make_shared<WriterThrottle>();
+    uint64_t round_bytes = volume::estimate_stored_bytes(copy_.volume->get_info().usage);
+    if (round_bytes >= kMinRepeatedRoundBytes) {
+      CO_TRY_ASSIGN(round_bytes, co_await send_round({}));
+    }
+    if (round_bytes >= kMinRepeatedRoundBytes) {
+      CO_TRY(
+          co_await run_copy_rounds(context_, local_, throttle, [this] { return send_round({}); }));
+    }
+    CO_TRY(co_await send_round([this](volume::Transaction& transaction) {
+      return volume::attach_mirror(transaction, mirrored_->shipment->mirror);
+    }));
+    CO_TRY(co_await send_records());
+    pb::FillStandby::Request request;
+    request.set_job_id(copy_.get_state().job_id());
+    request.set_link_id(link_.get_id());
+    CO_TRY_ASSIGN(const auto reply, co_await call_standby<pb::FillStandby>(request, kCallTimeout));
+    mirrored_->standby_store = reply.store();
+    co_return link_.add_volume(mirrored_);
+  }
+
+ private:
+  template <typename Method>
+  ReplyTask<Method> call_standby(Method::Request request, Duration timeout) {
+    request.set_volume_id(std::to_underlying(local_.id));
+    request.set_attachment_id(mirrored_->shipment->attachment_id);
+    const TimePoint deadline = Clock::now() + timeout;
+    while (true) {
+      auto reply = co_await run_interruptible(
+          context_.loop, send_request<Method>(channel_, request, deadline), check_status_);
+      if (reply || reply.error().code != ErrorCode::kBusy) co_return reply;
+      co_await context_.loop.sleep_for(reply.error().retry_delay);
+    }
+  }
+
+  // Pins the snapshots in (after, last].
+  std::vector<volume::SnapshotPin> pin_snapshots(uint64_t after, uint64_t last) const {
+    std::vector<volume::SnapshotPin> pins;
+    const auto metadata = copy_.get_metadata();
+    for (const pb::Snapshot& snapshot : metadata->snapshots()) {
+      if (snapshot.id() <= after || snapshot.id() > last ||
+          snapshot.id() < metadata->first_comparable_epoch())
+        continue;
+      if (const auto pin = copy_.volume->pin_snapshot(SnapshotId{snapshot.id()}))
+        pins.push_back(*pin);
+    }
+    return pins;
+  }
+
+  Task<Result<>> prepare_copy(bool needs_full_copy) {
+    const auto pins = pin_snapshots(0, needs_full_copy ? 0 : UINT64_MAX);
+    pb::PrepareStandby::Request request;
+    request.set_term(mirrored_->term);
+    request.set_incarnation(copy_.get_metadata()->volume().incarnation());
+    for (const volume::SnapshotPin& pin : pins) *request.add_snapshots() = *pin;
+    CO_TRY_ASSIGN(const auto reply,
+                  co_await call_standby<pb::PrepareStandby>(request, kTransferTimeout));
+    for (const volume::SnapshotPin& pin : pins) {
+      if (pin->id() == reply.base_snapshot_id()) base_ = pin;
+    }
+    co_return co_await context_.volumes.commit(copy_, [&](volume::Transaction& transaction) {
+      transaction.raise_epoch(reply.epoch());
+      return Result<>{};
+    });
+  }
+
+  // Sends the current contents and the snapshots before them. `hook` runs in the last one's commit.
+  Task<Result<uint64_t>> send_round(volume::TransactionHook hook) {
+    volume::SnapshotPin newest;
+    CO_TRY(
+        co_await context_.volumes.commit(copy_, [&](volume::Transaction& transaction) -> Result<> {
+          TRY_ASSIGN(newest, transaction.create_snapshot());
+          return volume::run_hook(hook, transaction);
+        }));
+    uint64_t sent_bytes = 0;
+    for (const volume::SnapshotPin& pin : pin_snapshots(base_ ? base_->id() : 0, newest->id())) {
+      pb::FillStandby::Request request;
+      *request.mutable_source() = make_source(context_, copy_, SnapshotId{pin->id()});
+      request.set_required_bytes(volume::estimate_stored_bytes(copy_.volume->get_info().usage));
+      CO_TRY_ASSIGN(const auto reply,
+                    co_await call_standby<pb::FillStandby>(request, kTransferTimeout));
+      sent_bytes += reply.received_bytes();
+      base_ = pin;
+    }
+    CO_TRY(co_await context_.volumes.commit(copy_, [&](volume::Transaction& transaction) {
+      return transaction.set_label(kStandbyLabel, SnapshotId{newest->id()});
+    }));
+    co_return sent_bytes;
+  }
+
+  // They may include later commits than the snapshot. Repeating those commits changes nothing.
+  Task<Result<>> send_records() {
+    CO_TRY_ASSIGN(pb::VolumeRecords records,
+                  co_await context_.workers.run_work(*copy_.partition, WorkKind::kTransfer, [this] {
+                    return copy_.volume->export_records();
+                  }));
+    const auto move_part = [](auto& source, auto& part) {
+      for (size_t byte_count = 0; !source.empty() && byte_count < kMaxRecordsPartBytes;
+           source.RemoveLast()) {
+        byte_count += source.rbegin()->ByteSizeLong();
+        *part.Add() = std::move(*source.rbegin());
+      }
+    };
+    while (!records.records().empty() || !records.requests().empty()) {
+      pb::FillStandby::Request request;
+      move_part(*records.mutable_records(), *request.mutable_records()->mutable_records());
+      move_part(*records.mutable_requests(), *request.mutable_records()->mutable_requests());
+      CO_TRY(co_await call_standby<pb::FillStandby>(std::move(request), kCallTimeout));
+    }
+    co_return {};
+  }
+
+  Context& context_;
+  LocalVolume& local_;
+  StandbyLink& link_;
+  rpc::Channel& channel_;
+  std::shared_ptr<MirroredVolume> mirrored_;
+  std::function<Result<>()> check_status_;
+  StoredCopy copy_;
+  volume::SnapshotPin base_;  // The newest that the standby has confirmed.
+};
+
+}  // namespace
+
+Task<Result<>> fill_standby(Context& context, LocalVolume& local, std::shared_ptr<StandbyLink> link,
+                            std::shared_ptr<MirroredVolume> mirrored, bool needs_full_copy,
+                            std::function<Result<>()> check_status) {
+  CO_TRY_ASSIGN(rpc::Channel* const channel, context.peers.get_channel(link->get_server()));
+  StandbyFiller filler(context, local, *link, *channel, mirrored, [&]() -> Result<> {
+    if (link->get_stall_duration() < kMaxStallDuration) return check_status();
+    return make_error(ErrorCode::kOffline, "a disk of {} does not answer", link->get_server());
+  });
+  Result<> filled = co_await filler.fill_copy(needs_full_copy);
+  if (!filled) mirrored->get_mirror().detach(/*is_acknowledgeable=*/true);
+  co_return filled;
+}
+
+Task<Result<>> advance_standby_base(Context& context, StoredCopy copy) {
+  return context.volumes.commit(std::move(copy), [](volume::Transaction& transaction) -> Result<> {
+    TRY_ASSIGN(const volume::SnapshotPin pin, transaction.create_snapshot());
+    return transaction.set_label(kStandbyLabel, SnapshotId{pin->id()});
+  });
+}
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,118 @@
+#include "fileserver/standby/protocol.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+bool allows_standby(const pb::VolumeEntry& entry, const PairFacts& facts) {
+  return facts.primary->is_intact && facts.demand != JobDemand::kSingleCopy &&
+         !needs_single_copy(entry);
+}
+
+// The copy is paired in the entry's term.
+PairStep plan_paired_step(const pb::VolumeEntry& entry, const PairFacts& facts) {
+  const bool is_mirroring =
+      allows_standby(entry, facts) && facts.has_lease &&
+      (facts.attachment == Attachment::kCatchingUp || facts.attachment == Attachment::kInSync);
+  if (!entry.standby().is_in_sync()) {
+    // The eviction fails if an earlier proposal of "in sync" commits first.
+    if (!is_mirroring) return PairStep::kProposeEviction;
+    return facts.attachment == Attachment::kInSync ? PairStep::kProposeInSync : PairStep::kNone;
+  }
+  if (facts.has_resigned) return PairStep::kResign;
+  if (is_mirroring) {
+    const bool yields = facts.is_disk_stalled || facts.demand == JobDemand::kSwitchover;
+    return yields ? PairStep::kResign : PairStep::kNone;
+  }
+  // The standby may be the only good copy. Without a lease, it takes over by itself.
+  if (!facts.primary->is_intact) return facts.has_lease ? PairStep::kResign : PairStep::kNone;
+  if (facts.primary->currency == Currency::kUnknown) return PairStep::kComparePositions;
+  return facts.primary->currency == Currency::kCurrent ? PairStep::kProposeEviction
+                                                       : PairStep::kNone;
+}
+
+PairStep plan_primary_step(const pb::VolumeEntry& entry, const PairFacts& facts) {
+  const PairFacts::Copy& copy = *facts.primary;
+  if (copy.paired_term != 0 && copy.paired_term == entry.standby_term())
+    return plan_paired_step(entry, facts);
+  // The disk has lost the pairing.
+  if (entry.standby().is_in_sync())
+    return copy.is_intact ? PairStep::kMarkRolledBack : PairStep::kNone;
+  if (copy.paired_term != 0) {
+    // This server was promoted as the standby of a later term, which the disk has lost.
+    const bool is_rolled_back = copy.paired_term < entry.promoted_term();
+    return is_rolled_back && copy.is_intact ? PairStep::kMarkRolledBack : PairStep::kUnpair;
+  }
+  const bool wants_standby = entry.has_standby() && allows_standby(entry, facts);
+  if (facts.attachment == Attachment::kNone)
+    return wants_standby && facts.demand == JobDemand::kNone ? PairStep::kFill : PairStep::kNone;
+  const bool can_pair =
+      wants_standby && facts.has_lease && facts.attachment == Attachment::kAsynchronous;
+  return can_pair ? PairStep::kPair : PairStep::kUnpair;
+}
+
+PairStep plan_standby_step(const pb::VolumeEntry& entry, const PairFacts& facts) {
+  const PairFacts::Copy& copy = *facts.standby;
+  if (!entry.standby().is_in_sync())
+    return is_moving_to_standby(entry) ? PairStep::kDropStandby : PairStep::kNone;
+  if (copy.paired_term != entry.standby_term() || !copy.is_intact || !facts.is_primary_silent ||
+      copy.currency == Currency::kBehind) {
+    return PairStep::kNone;
+  }
+  if (copy.currency == Currency::kUnknown) return PairStep::kComparePositions;
+  return facts.reaches_majority ? PairStep::kTakeOver : PairStep::kConfirmMajority;
+}
+
+// The disk can also be rolled back between the promotion and the activation.
+PairStep plan_promoted_step(const pb::VolumeEntry& entry, const PairFacts::Copy& copy) {
+  if (copy.paired_term == 0 || copy.paired_term != entry.promoted_term() ||
+      copy.store_id != entry.store_id()) {
+    return PairStep::kNone;
+  }
+  const bool is_uncertain = copy.is_intact && copy.currency == Currency::kUnknown;
+  return is_uncertain ? PairStep::kComparePositions : PairStep::kActivate;
+}
+
+}  // namespace
+
+bool is_moving_to_standby(const pb::VolumeEntry& entry) {
+  return entry.has_standby() && entry.job().target_server() == entry.standby().server();
+}
+
+bool is_switchover(const pb::VolumeEntry& entry) {
+  const uint64_t store_id = entry.job().target_store_id();
+  return is_moving_to_standby(entry) && entry.standby().is_in_sync() &&
+         (store_id == 0 || store_id == entry.standby().store_id());
+}
+
+bool needs_single_copy(const pb::VolumeEntry& entry) {
+  const pb::Job& job = entry.job();
+  return job.kind() == pb::JOB_KIND_CREATE || job.kind() == pb::JOB_KIND_REMOVE ||
+         job.adopts_copy() || (is_moving_to_standby(entry) && !is_switchover(entry));
+}
+
+PairStep plan_pair_step(const std::string& server, const pb::VolumeEntry* entry,
+                        const PairFacts& facts) {
+  const bool is_paired = facts.primary && facts.primary->paired_term != 0;
+  const bool is_attached = facts.attachment != Attachment::kNone;
+  if (facts.is_imported) return is_paired || is_attached ? PairStep::kUnpair : PairStep::kNone;
+  const bool is_primary = entry != nullptr && entry->server() == server;
+  if (is_primary && facts.primary)
+    return facts.standby ? PairStep::kDropStandby : plan_primary_step(*entry, facts);
+  if (is_paired) return PairStep::kDemote;
+  if (is_attached) return PairStep::kUnpair;
+  if (!facts.standby) return PairStep::kNone;
+  if (is_primary) return plan_promoted_step(*entry, *facts.standby);
+  if (entry == nullptr || entry->standby().server() != server) return PairStep::kDropStandby;
+  return plan_standby_step(*entry, facts);
+}
+
+pb::StandbyProposal make_proposal(const pb::VolumeEntry& entry, pb::StandbyChange change) {
+  pb::StandbyProposal proposal;
+  proposal.set_volume_id(entry.id());
+  proposal.set_expected_term(entry.standby_term());
+  proposal.set_expects_in_sync(entry.standby().is_in_sync());
+  proposal.set_change(change);
+  return proposal;
+}
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,125 @@
+// The decisions of a volume with a synchronous standby, without I/O.
+//
+// The location entry has a term, and says whether the standby is in sync. A primary first records
+// durably that it is paired in that term, and from then on serves only under the standby's lease
+// and completes only commits that the standby has confirmed. Then it proposes "in sync". The term
+// ends with an eviction or a promotion, which the database orders. Commits flow only between the
+// two processes that paired, so after a restart of either the term can only end.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "base/clock.h"
+#include "proto/standby.pb.h"
+
+namespace cellfs::fileserver {
+
+inline constexpr Duration kStandbyLeaseDuration = 1250ms;
+inline constexpr Duration kStandbyLeaseMargin = 10ms;  // For clocks that run at different rates.
+
+// The primary counts from its request, so its lease ends before the grantor's.
+inline TimePoint compute_lease_expiry(TimePoint request_time) {
+  return request_time + kStandbyLeaseDuration - kStandbyLeaseMargin;
+}
+
+// The standby's side of a lease. A new one counts as granted, which covers an earlier process.
+class LeaseGrantor {
+ public:
+  explicit LeaseGrantor(TimePoint now) : expiry_(now + kStandbyLeaseDuration) {}
+
+  bool try_renew(TimePoint now) {
+    if (!is_revoked_) expiry_ = now + kStandbyLeaseDuration;
+    return !is_revoked_;
+  }
+  void revoke() { is_revoked_ = true; }
+  TimePoint get_expiry() const { return expiry_; }
+  // Of a replaced primary. If its lease has not expired, it has resigned.
+  TimePoint get_service_end(TimePoint now) const { return std::min(now, expiry_); }
+
+ private:
+  TimePoint expiry_;
+  bool is_revoked_ = false;
+};
+
+// Whether a copy has every commit that it confirmed or acknowledged in its term.
+enum class Currency { kUnknown, kCurrent, kBehind };
+
+// The volume's version and epoch. Within a term, one copy's commits are a prefix of the other's.
+using PairPosition = std::pair<uint64_t, uint64_t>;
+
+inline Currency compare_positions(PairPosition own, PairPosition peer) {
+  return own >= peer ? Currency::kCurrent : Currency::kBehind;
+}
+
+// The primary's mirror to the standby, in this process.
+enum class Attachment { kNone, kAsynchronous, kCatchingUp, kInSync, kFailed };
+
+// What the primary's running job needs. Each includes the first.
+enum class JobDemand {
+  kNone,
+  kNoFill,      // A move is copying. A fill would label snapshots that its target has passed.
+  kSingleCopy,  // A handoff or a restore's last commit follows, which cannot be mirrored.
+  kSwitchover,  // The move's target is the standby.
+};
+
+struct PairFacts {
+  struct Copy {
+    uint64_t paired_term = 0;
+    uint64_t store_id = 0;
+    bool is_intact = true;  // Not damaged, not known to be rolled back, and on a usable partition.
+    Currency currency = Currency::kUnknown;
+  };
+
+  std::optional<Copy> primary;  // The read-write copy.
+  std::optional<Copy> standby;
+  bool is_imported = false;  // The database comes from an export, and awaits surviving copies.
+
+  Attachment attachment = Attachment::kNone;
+  bool has_lease = false;
+  bool has_resigned = false;
+  bool is_disk_stalled = false;  // The primary's, and not the standby's.
+  JobDemand demand = JobDemand::kNone;
+
+  bool is_primary_silent = false;  // The lease that this server granted has expired.
+  bool reaches_majority = false;   // Since then.
+};
+
+enum class PairStep {
+  kNone,
+  // The primary.
+  kFill,  // Ends with an asynchronous attachment.
+  kPair,
+  kProposeInSync,
+  kProposeEviction,
+  kUnpair,  // Serves alone again.
+  kResign,  // Stops serving, and proposes the promotion.
+  kDemote,
+  kMarkRolledBack,
+  // Both.
+  kComparePositions,
+  // The standby.
+  kConfirmMajority,  // Revoking the lease without one would prolong a short outage.
+  kTakeOver,         // Revokes the lease, and proposes the promotion.
+  kActivate,         // Offline, unless the copy is intact and current.
+  kDropStandby,
+};
+
+// Whether the entry's job is a move to the standby's server.
+bool is_moving_to_standby(const pb::VolumeEntry& entry);
+// Whether that move promotes the standby instead of copying the volume.
+bool is_switchover(const pb::VolumeEntry& entry);
+// Whether the entry's job runs on a single copy from its start. The standby catches up afterwards.
+bool needs_single_copy(const pb::VolumeEntry& entry);
+
+// `entry` is null if no entry names `server`. It must be at least as new as any that this server,
+// or an earlier process of it, has seen.
+PairStep plan_pair_step(const std::string& server, const pb::VolumeEntry* entry,
+                        const PairFacts& facts);
+
+pb::StandbyProposal make_proposal(const pb::VolumeEntry& entry, pb::StandbyChange change);
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,24 @@
+// What jobs and maintenance calls need from a volume's standby. Used only on the manager's loop.
+#pragma once
+
+#include <cstdint>
+
+#include "base/ids.h"
+#include "fileserver/standby/protocol.h"
+#include "fileserver/volumes/synchronization.h"
+
+namespace cellfs::fileserver {
+
+class StandbyControl {
+ public:
+  virtual ~StandbyControl() = default;
+
+  // Returns when `demand` is met, which for a volume without a standby is at once. It holds while
+  // the guard exists. kCancelled once the job is not active, and kNoMajority at `deadline`.
+  virtual Task<Result<ScopeGuard>> impose_demand(VolumeId id, uint64_t job_id, JobDemand demand,
+                                                 TimePoint deadline) = 0;
+  // Evicts the standby of `term`, which is damaged, and fills it again with a full copy.
+  virtual void discard_standby(VolumeId id, uint64_t term) = 0;
+};
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,330 @@
+#include "fileserver/standby/standby_copies.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "base/busy_error.h"
+#include "base/log.h"
+#include "base/random.h"
+#include "fileserver/jobs/pull.h"
+#include "volume/check.h"
+#include "volume/mirrored_commit.h"
+#include "volume/receiver.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+constexpr Duration kUnusedLinkRetention = 1min;
+constexpr Duration kMinReportedStallDuration = 500ms;
+constexpr int kMaxCollectionAttemptCount = 3;
+constexpr uint64_t kMaxClaimCountPerLease = 1'000'000;
+
+// The newest snapshot up to which `copy` has all of the primary's labelled ones.
+SnapshotId find_common_base(const StoredCopy& copy, const pb::PrepareStandby::Request& request) {
+  SnapshotId base{};
+  if (!copy) return base;
+  CopyFacts facts = copy.get_facts();
+  facts.state.clear_is_rolled_back();  // A rollback leaves the older snapshots intact.
+  if (!is_pairable(facts) || facts.get_incarnation() != request.incarnation()) return base;
+  bool is_extendable = true;  // The copy accepts no snapshot below its epoch.
+  for (const pb::Snapshot& snapshot : request.snapshots()) {
+    const pb::Snapshot* own = volume::find_snapshot(*facts.metadata, SnapshotId{snapshot.id()});
+    if (own != nullptr && own->creation_time_ns() == snapshot.creation_time_ns() &&
+        own->volume_version() == snapshot.volume_version()) {
+      base = SnapshotId{snapshot.id()};
+      is_extendable = true;
+      continue;
+    }
+    is_extendable &= snapshot.id() >= facts.metadata->epoch();
+    if (!snapshot.labels().empty()) break;
+  }
+  return is_extendable ? base : SnapshotId{};
+}
+
+}  // namespace
+
+bool is_pairable(const CopyFacts& copy) {
+  return copy.partition_health && !copy.state.is_rolled_back() && !copy.state.needs_repair() &&
+         !copy.metadata->has_lost_metadata() && copy.state.phase() != pb::COPY_PHASE_HANDED_OFF;
+}
+
+PairPosition get_pair_position(const StoredCopy& copy) {
+  const volume::VolumeInfo info = copy.volume->get_info();
+  return {info.usage.version, info.metadata->epoch()};
+}
+
+void mark_paired(pb::CopyState& state, uint64_t term, const ServedPartition& partition) {
+  state.set_paired_term(term);
+  state.set_paired_start_position(partition.get_start_position());
+}
+
+void mark_unpaired(volume::Transaction& transaction) {
+  edit_state(transaction, &pb::CopyState::clear_paired_term);
+  // The other copy may have snapshots that this one lacks. It can catch up by difference only if
+  // their IDs are not used again.
+  transaction.raise_epoch(transaction.get_metadata().epoch() + volume::kMaxSnapshotCount);
+}
+
+void StandbyCopies::add_handlers(rpc::Server& server) {
+  const auto handle = [this](Context& /*context*/, rpc::Call& call, auto request) {
+    call.mark_parked();
+    return handle_call(std::move(request));
+  };
+  add_task_handler<pb::PrepareStandby>(server, context_, handle);
+  add_task_handler<pb::FillStandby>(server, context_, handle);
+  add_task_handler<pb::RenewStandbyLease>(server, context_, handle);
+  add_task_handler<pb::CheckStandby>(server, context_, handle);
+  add_task_handler<pb::GetPairPosition>(server, context_, handle);
+  applier_.add_handler(server);
+}
+
+LeaseGrantor& StandbyCopies::get_grantor(VolumeId id) {
+  const StandbyVolume& standby = volumes_[id];
+  return standby.grantor ? *standby.grantor : inherited_grantor_;
+}
+
+bool StandbyCopies::poll_expired_leases(TimePoint now) {
+  const auto has_expired = [now, previous =
+                                     std::exchange(poll_time_, now)](const LeaseGrantor& grantor) {
+    return previous < grantor.get_expiry() && grantor.get_expiry() <= now;
+  };
+  return has_expired(inherited_grantor_) || std::ranges::any_of(grantors_, [&](const auto& item) {
+           return has_expired(*item.second);
+         });
+}
+
+void StandbyCopies::detach_copy(VolumeId id) {
+  if (applier_.end_attachment(id)) volumes_[id].grantor->revoke();
+}
+
+void StandbyCopies::end_attachment(VolumeId id) {
+  volumes_[id].is_filling = false;
+  applier_.end_attachment(id);
+}
+
+Task<Result<>> StandbyCopies::activate_copy(LocalVolume& local, bool is_current) {
+  StandbyVolume& standby = volumes_[local.id];
+  if (standby.lock.is_exhausted()) co_return make_busy_error(0s, "the copy is being filled");
+  const ScopeGuard lock = co_await standby.lock.acquire_permit(context_.loop);
+  end_attachment(local.id);
+  const auto entry = local.entry;
+  CO_TRY(co_await inherit_fencing_number(context_, local.standby,
+                                         peer_fencing_number_ + kMaxClaimCountPerLease));
+  if (!entry->inherits_no_leases())
+    context_.files.inherit_leases(local.id, get_grantor(local.id).get_service_end(Clock::now()));
+  context_.files.resume_callbacks(local.id);
+  local.moved_to.reset();
+  co_return co_await context_.volumes.activate_copy(
+      local, local.standby, local.read_write,
+      [is_current, entry](volume::Transaction& transaction) {
+        transaction.edit_descriptor().set_name(entry->name());
+        mark_unpaired(transaction);
+        edit_state(transaction, [&](pb::CopyState& state) {
+          state.set_phase(pb::COPY_PHASE_ACTIVE);
+          state.set_is_removed(entry->purge_time_ns() != 0);
+          state.set_last_use_time_ns(get_wall_time_ns());  // The primary's is unknown.
+          if (!is_current) state.set_is_rolled_back(true);
+        });
+        // The old primary may have deleted these snapshots, which would cost it a full copy.
+        for (const auto& [label, snapshot] :
+             list_labels(transaction.get_metadata(), kJobLabelPrefix))
+          transaction.remove_label(label);
+        return Result<>{};
+      });
+}
+
+// Does not wait for the lock: a fill that holds it makes the plan obsolete.
+Task<Result<>> StandbyCopies::drop_copy(LocalVolume& local) {
+  StandbyVolume& standby = volumes_[local.id];
+  if (standby.lock.is_exhausted()) co_return make_busy_error(0s, "the copy is being filled");
+  const ScopeGuard lock = co_await standby.lock.acquire_permit(context_.loop);
+  end_attachment(local.id);
+  co_return co_await remove_copy(local);
+}
+
+// Request results outlive their copy, and would answer retries after the volume has come here.
+Task<Result<>> StandbyCopies::remove_copy(LocalVolume& local) {
+  const StoredCopy copy = local.standby;
+  if (copy && copy.partition->get_storage().check_health()) {
+    CO_TRY(co_await context_.volumes.commit(copy, [&](volume::Transaction& transaction) {
+      transaction.erase_request_results();
+      transaction.remove_volume(*copy.volume);
+      return Result<>{};
+    }));
+  }
+  local.standby = {};
+  co_return {};
+}
+
+ReplyTask<pb::PrepareStandby> StandbyCopies::handle_call(pb::PrepareStandby::Request request) {
+  LocalVolume& local = context_.volumes.get_volume(VolumeId{request.volume_id()});
+  StandbyVolume& standby = volumes_[local.id];
+  const ScopeGuard lock = co_await standby.lock.acquire_permit(context_.loop);
+  if (!local.entry || local.entry->standby_term() < request.term() || local.read_write ||
+      is_moving_to_standby(*local.entry) || context_.opening_partition_count > 0) {
+    co_return make_busy_error(5ms, fmt::format("term {} has not started here", request.term()));
+  }
+  if (local.entry->standby_term() != request.term() || local.entry->standby().is_in_sync() ||
+      (standby.term == request.term() && standby.attachment_id > request.attachment_id())) {
+    co_return make_detached_error(request.volume_id());
+  }
+  end_attachment(local.id);
+  SnapshotId base = find_common_base(local.standby, request);
+  if (base != SnapshotId{}) {
+    if (const Result<> reverted = co_await revert_copy(local.standby, request, base); !reverted) {
+      log_warning("the standby of volume {} needs a full copy: {}", local.get_name(),
+                  reverted.error().message);
+      base = {};
+    }
+  }
+  if (base == SnapshotId{}) CO_TRY(co_await remove_copy(local));
+  standby.attachment_id = request.attachment_id();
+  standby.term = request.term();
+  standby.is_filling = true;
+  pb::PrepareStandby::Reply reply;
+  if (local.standby) reply.set_epoch(local.standby.get_metadata()->epoch());
+  reply.set_base_snapshot_id(std::to_underlying(base));
+  co_return reply;
+}
+
+Task<Result<>> StandbyCopies::revert_copy(StoredCopy copy,
+                                          const pb::PrepareStandby::Request& request,
+                                          SnapshotId base) {
+  CO_TRY(co_await context_.volumes.commit(copy, [&](volume::Transaction& transaction) {
+    LabelChanges labels = list_labels(transaction.get_metadata());
+    for (auto& [label, snapshot] : labels) snapshot = {};
+    for (const pb::Snapshot& snapshot : request.snapshots()) {
+      // This copy may already have retired a snapshot that has no label.
+      if (const SnapshotId id{snapshot.id()};
+          id <= base && volume::find_snapshot(transaction.get_metadata(), id) != nullptr)
+        labels[volume::make_mirror_label(id)] = id;
+    }
+    labels[kReceivedLabel] = base;
+    edit_state(transaction, [](pb::CopyState& state) {
+      state.Clear();
+      state.set_phase(pb::COPY_PHASE_STANDBY);
+    });
+    return apply_label_changes(transaction, labels);
+  }));
+  co_return co_await context_.workers.run_work(
+      *copy.partition, WorkKind::kTransfer, [&]() -> Result<> {
+        TRY(volume::erase_records(*copy.volume));
+        Result<> reverted = volume::revert_to_snapshot(*copy.volume, base);
+        for (int attempt = 0; !reverted && attempt < kMaxCollectionAttemptCount; ++attempt) {
+          // A failure may concern another volume.
+          std::ignore = copy.partition->get_storage().collect_garbage();
+          reverted = volume::revert_to_snapshot(*copy.volume, base);
+        }
+        return reverted;
+      });
+}
+
+ReplyTask<pb::FillStandby> StandbyCopies::handle_call(pb::FillStandby::Request request) {
+  LocalVolume& local = context_.volumes.get_volume(VolumeId{request.volume_id()});
+  StandbyVolume& standby = volumes_[local.id];
+  const ScopeGuard lock = co_await standby.lock.acquire_permit(context_.loop);
+  if (standby.attachment_id != request.attachment_id() || !standby.is_filling ||
+      (request.link_id() != 0 && !grantors_.contains(request.link_id()))) {
+    co_return make_detached_error(request.volume_id());
+  }
+  pb::FillStandby::Reply reply;
+  if (request.has_source()) {
+    CO_TRY_ASSIGN(const uint64_t byte_count, co_await receive_snapshot(local, request));
+    filled_bytes_ += byte_count;
+    reply.set_received_bytes(byte_count);
+    co_return reply;
+  }
+  const bool is_last = request.link_id() != 0;
+  if (is_last) standby.grantor = grantors_.at(request.link_id());
+  const StoredCopy copy = local.standby;
+  CO_TRY(co_await context_.volumes.commit(copy, [&](volume::Transaction& transaction) {
+    if (is_last) {
+      edit_state(transaction, [&](pb::CopyState& state) {
+        state.set_job_id(request.job_id());
+        mark_paired(state, standby.term, *copy.partition);
+      });
+    }
+    return transaction.import_records(request.records());
+  }));
+  standby.is_filling = !is_last;
+  if (is_last) applier_.begin_attachment(local.id, request.attachment_id(), copy);
+  *reply.mutable_store() = copy.partition->make_store_entry();
+  co_return reply;
+}
+
+Task<Result<uint64_t>> StandbyCopies::receive_snapshot(LocalVolume& local,
+                                                       const pb::FillStandby::Request& request) {
+  const pb::SnapshotSource& source = request.source();
+  if (!local.standby) {
+    pb::CopyState state;
+    state.set_phase(pb::COPY_PHASE_STANDBY);
+    CO_TRY_ASSIGN(local.standby, context_.volumes.create_copy(make_descriptor(source), state, 0,
+                                                              request.required_bytes()));
+  }
+  const StoredCopy copy = local.standby;
+  CO_TRY_ASSIGN(const uint64_t byte_count,
+                co_await pull_difference(context_, copy, source, WorkKind::kTransfer));
+  CO_TRY(co_await publish_received(context_, copy,
+                                   volume::make_mirror_label(SnapshotId{source.snapshot_id()})));
+  co_return byte_count;
+}
+
+ReplyTask<pb::RenewStandbyLease> StandbyCopies::handle_call(
+    pb::RenewStandbyLease::Request request) {
+  const TimePoint now = Clock::now();
+  pb::RenewStandbyLease::Reply reply;
+  reply.set_link_id(request.link_id());
+  peer_fencing_number_ = std::max(peer_fencing_number_, request.last_fencing_number());
+  for (const ServedPartition* partition : context_.volumes.get_partitions()) {
+    const Duration wait = partition->get_storage().get_write_wait();
+    if (wait >= kMinReportedStallDuration && !partition->is_retired())
+      (*reply.mutable_stall_ms_by_store())[partition->get_store_id()] = to_milliseconds(wait);
+  }
+  if (request.link_id() == 0) {
+    std::erase_if(grantors_, [&](const auto& item) {
+      return item.second.use_count() == 1 && item.second->get_expiry() + kUnusedLinkRetention < now;
+    });
+    reply.set_link_id(generate_random_id());
+    grantors_[reply.link_id()] = std::make_shared<LeaseGrantor>(now);
+  }
+  const auto grantor = grantors_.find(reply.link_id());
+  if (grantor != grantors_.end() && grantor->second->try_renew(now)) co_return reply;
+  co_return make_error(ErrorCode::kFenced, "link {:016x} is revoked", request.link_id());
+}
+
+ReplyTask<pb::CheckStandby> StandbyCopies::handle_call(pb::CheckStandby::Request request) {
+  const StoredCopy copy = context_.volumes.get_volume(VolumeId{request.volume_id()}).standby;
+  if (!copy.is_usable()) {
+    co_return make_error(ErrorCode::kUnavailable, "{} has no usable standby of volume {}",
+                         context_.self.name, request.volume_id());
+  }
+  CO_TRY_ASSIGN(const auto pin, copy.volume->pin_snapshot(SnapshotId{request.snapshot_id()}));
+  pb::CheckStandby::Reply reply;
+  CO_TRY_ASSIGN(*reply.mutable_result(),
+                co_await context_.workers.run_work(*copy.partition, WorkKind::kCheck, [&] {
+                  return volume::check_volume(*copy.volume, request.scrubs_data(), pin);
+                }));
+  context_.scrubbed_bytes += reply.result().scrubbed_bytes();
+  co_return reply;
+}
+
+ReplyTask<pb::GetPairPosition> StandbyCopies::handle_call(pb::GetPairPosition::Request request) {
+  CO_TRY_ASSIGN(const LocalVolume* const local, context_.volumes.find_volume(request.volume_id()));
+  // A commit that the caller has confirmed may be acknowledged once it is durable here too.
+  if (local->standby_lease_expiry)
+    co_return make_error(ErrorCode::kUnavailable, "{} is still mirroring", context_.self.name);
+  for (const StoredCopy* copy : {&local->read_write, &local->standby}) {
+    if (!*copy || copy->get_state().paired_term() != request.term()) continue;
+    const auto [version, epoch] = get_pair_position(*copy);
+    pb::GetPairPosition::Reply reply;
+    reply.set_version(version);
+    reply.set_epoch(epoch);
+    co_return reply;
+  }
+  co_return make_error(ErrorCode::kNotFound, "{} has no copy of term {}", context_.self.name,
+                       request.term());
+}
+
+}  // namespace cellfs::fileserver

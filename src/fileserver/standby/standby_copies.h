@@ -1,0 +1,72 @@
+// The standby's side: it fills hidden copies, attaches them to the CommitApplier and grants the
+// primaries' leases. Used only on the manager's loop.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "fileserver/standby/commit_applier.h"
+#include "fileserver/standby/protocol.h"
+#include "fileserver/volumes/context.h"
+#include "proto/maintenance.pb.h"
+
+namespace cellfs::fileserver {
+
+// As PairFacts::Copy::is_intact.
+bool is_pairable(const CopyFacts& copy);
+PairPosition get_pair_position(const StoredCopy& copy);
+// Makes `state`, of a copy in `partition`, the primary or the standby of `term`.
+void mark_paired(pb::CopyState& state, uint64_t term, const ServedPartition& partition);
+void mark_unpaired(volume::Transaction& transaction);
+
+class StandbyCopies {
+ public:
+  StandbyCopies(Context& context, EventLoop& mirror_loop)
+      : context_(context), applier_(mirror_loop) {}
+
+  void add_handlers(rpc::Server& server);
+
+  // The lease under which the volume's primary may be serving.
+  LeaseGrantor& get_grantor(VolumeId id);
+  // Whether a lease has expired since the previous call.
+  bool poll_expired_leases(TimePoint now);
+  // Makes the copy of a promoted standby the read-write one. Without `is_current`, it is offline.
+  Task<Result<>> activate_copy(LocalVolume& local, bool is_current);
+  Task<Result<>> drop_copy(LocalVolume& local);
+  // Revokes the lease of a copy that has failed, so that the primary of an idle volume notices.
+  void detach_copy(VolumeId id);
+  uint64_t get_filled_bytes() const { return filled_bytes_; }
+
+ private:
+  struct StandbyVolume {
+    uint64_t attachment_id = 0;  // Of the last fill that began, with its term.
+    uint64_t term = 0;
+    bool is_filling = false;
+    std::shared_ptr<LeaseGrantor> grantor;  // Null unless it was attached in this process.
+    TaskSemaphore lock{1};
+  };
+
+  void end_attachment(VolumeId id);
+  ReplyTask<pb::PrepareStandby> handle_call(pb::PrepareStandby::Request request);
+  ReplyTask<pb::FillStandby> handle_call(pb::FillStandby::Request request);
+  ReplyTask<pb::RenewStandbyLease> handle_call(pb::RenewStandbyLease::Request request);
+  ReplyTask<pb::CheckStandby> handle_call(pb::CheckStandby::Request request);
+  ReplyTask<pb::GetPairPosition> handle_call(pb::GetPairPosition::Request request);
+
+  Task<Result<>> revert_copy(StoredCopy copy, const pb::PrepareStandby::Request& request,
+                             SnapshotId base);
+  Task<Result<>> remove_copy(LocalVolume& local);
+  Task<Result<uint64_t>> receive_snapshot(LocalVolume& local,
+                                          const pb::FillStandby::Request& request);
+
+  Context& context_;
+  CommitApplier applier_;
+  LeaseGrantor inherited_grantor_{Clock::now()};
+  std::map<uint64_t, std::shared_ptr<LeaseGrantor>> grantors_;  // By link ID.
+  std::map<VolumeId, StandbyVolume> volumes_;
+  TimePoint poll_time_{};
+  uint64_t peer_fencing_number_ = 0;  // The highest that a primary has reported.
+  uint64_t filled_bytes_ = 0;
+};
+
+}  // namespace cellfs::fileserver

@@ -1,0 +1,86 @@
+#include "fileserver/standby/standby_link.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/log.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+constexpr Duration kRenewalInterval = 100ms;
+
+}  // namespace
+
+Task<> StandbyLink::renew_leases(std::shared_ptr<StandbyLink> link) {
+  while (!link->is_revoked_ && link.use_count() > 1) {
+    co_await link->renew_lease();
+    co_await link->context_.loop.sleep_for(kRenewalInterval);
+  }
+}
+
+Task<> StandbyLink::renew_lease() {
+  const auto channel = context_.peers.get_channel(server_, PeerTraffic::kStandbyLease);
+  if (!channel) co_return;
+  pb::RenewStandbyLease::Request request;
+  request.set_link_id(id_);
+  request.set_last_fencing_number(context_.claims.get_last_fencing_number());
+  const TimePoint expiry = compute_lease_expiry(Clock::now());
+  const auto reply = co_await (*channel)->call<pb::RenewStandbyLease>(request, expiry);
+  is_revoked_ = !reply && reply.error().code == ErrorCode::kFenced;
+  if (!reply && !is_revoked_) co_return;
+  const bool has_changed = !has_lease();
+  if (reply) {
+    id_ = reply->link_id();
+    stall_ms_by_store_ = {reply->stall_ms_by_store().begin(), reply->stall_ms_by_store().end()};
+    renewal_deadline_ = expiry;
+    observer_.on_deadline_change();
+    *lease_expiry_ = expiry;
+  }
+  for (const VolumeId id : std::exchange(awaiting_ids_, {})) observer_.on_volume_change(id);
+  if (!has_changed) co_return;
+  for (const MirroredPtr& mirrored : volumes_) {
+    if (reply && std::exchange(mirrored->are_callbacks_withdrawn, false))
+      context_.files.resume_callbacks(mirrored->id);
+    observer_.on_volume_change(mirrored->id);
+  }
+}
+
+void StandbyLink::check_lease(TimePoint now) {
+  if (now < renewal_deadline_) return;
+  if (!volumes_.empty())
+    log_warning("the lease from {} for {} volumes has lapsed", server_, volumes_.size());
+  for (const MirroredPtr& mirrored : volumes_) {
+    mirrored->are_callbacks_withdrawn = true;
+    context_.files.withdraw_callbacks(mirrored->id, {});
+    observer_.on_volume_change(mirrored->id);
+  }
+  renewal_deadline_ = TimePoint::max();
+  observer_.on_deadline_change();
+}
+
+TimePoint StandbyLink::get_renewal_deadline() const {
+  return volumes_.empty() ? TimePoint::max() : renewal_deadline_;
+}
+
+Duration StandbyLink::get_stall_duration(uint64_t store_id) const {
+  Duration longest{};
+  for (const auto& [id, stall_ms] : stall_ms_by_store_) {
+    if (store_id == 0 || id == store_id) longest = std::max<Duration>(longest, stall_ms * 1ms);
+  }
+  return longest;
+}
+
+Result<> StandbyLink::add_volume(const MirroredPtr& mirrored) {
+  if (!has_lease()) return make_error(ErrorCode::kUnavailable, "{} grants no lease", server_);
+  volumes_.insert(mirrored);
+  if (volumes_.size() == 1) observer_.on_deadline_change();
+  return {};
+}
+
+void StandbyLink::remove_volume(const MirroredPtr& mirrored) {
+  volumes_.erase(mirrored);
+  if (volumes_.empty()) observer_.on_deadline_change();
+}
+
+}  // namespace cellfs::fileserver

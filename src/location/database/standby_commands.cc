@@ -1,0 +1,124 @@
+#include <string>
+#include <utility>
+
+#include "base/repeated_field.h"
+#include "location/database/operations.h"
+#include "location/database/placement.h"
+#include "location/database/standby_rules.h"
+
+namespace cellfs::location {
+namespace {
+
+bool is_unresponsive(const Transaction& transaction, const std::string& server) {
+  return find_element(transaction.command.unresponsive_servers(), server) != nullptr;
+}
+
+void execute_proposal(const Transaction& transaction, pb::VolumeEntry entry,
+                      const pb::StandbyProposal& proposal) {
+  Database& database = transaction.database;
+  if (proposal.change() == pb::STANDBY_CHANGE_REPLACE) {
+    const Result<std::string> server = choose_standby_server(transaction, entry);
+    if (!server || is_unresponsive(transaction, *server)) return;
+    assign_standby(database, entry, *server);
+  }
+  apply_proposal(entry, proposal, database.allocate_generation());
+  if (proposal.change() == pb::STANDBY_CHANGE_IN_SYNC) {
+    merge_store(database.servers.at(entry.server()), proposal.primary_store());
+    merge_store(database.servers.at(entry.standby().server()), proposal.standby_store());
+  }
+  if (proposal.change() == pb::STANDBY_CHANGE_PROMOTE && entry.has_job()) {
+    const uint64_t store_id = entry.job().target_store_id();
+    if (entry.job().target_server() == entry.server() &&
+        (store_id == 0 || store_id == entry.store_id())) {
+      return end_job(database, std::move(entry), {});
+    }
+    const auto error = make_error(ErrorCode::kUnavailable, "volume {} has failed over to {}",
+                                  entry.name(), entry.server());
+    return fail_job(database, std::move(entry), error);
+  }
+  store_volume(database, std::move(entry));
+}
+
+// Empty: no standby.
+Result<std::string> select_standby_server(const Transaction& transaction,
+                                          const pb::VolumeEntry& entry,
+                                          const pb::SetStandby::Request& request) {
+  if (request.is_removal()) return "";
+  if (request.server() == entry.server()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "volume {} is on {}: its standby needs another server", entry.name(),
+                      entry.server());
+  }
+  if (!request.server().empty()) {
+    TRY(find_file_server(transaction.database, request.server()));
+    return request.server();
+  }
+  const std::string& current = entry.standby().server();
+  if (entry.has_standby() && !transaction.database.servers.at(current).is_draining())
+    return current;
+  return choose_standby_server(transaction, entry);
+}
+
+}  // namespace
+
+void assign_standby(Database& database, pb::VolumeEntry& entry, const std::string& server) {
+  pb::StandbyEntry standby;
+  standby.set_server(server);
+  entry.clear_standby();
+  if (!standby.server().empty()) *entry.mutable_standby() = std::move(standby);
+  end_standby_term(entry, database.allocate_generation());
+}
+
+Result<> check_standby_is_redundant(const Transaction& transaction, const pb::VolumeEntry& entry) {
+  if (!entry.standby().is_in_sync() || (!has_lost_store(transaction.database, entry) &&
+                                        !is_unresponsive(transaction, entry.server()))) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "the standby on {} may be the only copy of volume {}: start that server, or "
+                    "retire its store with `cellfs partition retire`",
+                    entry.standby().server(), entry.name());
+}
+
+Reply<pb::SetStandby> execute(const Transaction& transaction,
+                              const pb::SetStandby::Request& request) {
+  Database& database = transaction.database;
+  // A drain also takes the standbys of removed volumes off a server.
+  const pb::VolumeEntry* stored = database.volumes.find_by_id(request.volume_id());
+  pb::SetStandby::Reply reply;
+  pb::VolumeEntry& entry = *reply.mutable_volume();
+  TRY_ASSIGN(entry, stored ? *stored : copy_volume(database, request.volume_id()));
+  TRY_ASSIGN(const std::string server, select_standby_server(transaction, entry, request));
+  if (server == entry.standby().server()) return reply;
+  TRY(check_standby_is_redundant(transaction, entry));
+  assign_standby(database, entry, server);
+  entry = store_volume(database, entry);
+  return reply;
+}
+
+Reply<pb::SetStandbyDefault> execute(const Transaction& transaction,
+                                     const pb::SetStandbyDefault::Request& request) {
+  pb::DatabaseCounters& counters = transaction.database.counters;
+  if (request.has_is_enabled()) counters.set_adds_standbys(request.is_enabled());
+  pb::SetStandbyDefault::Reply reply;
+  reply.set_is_enabled(counters.adds_standbys());
+  return reply;
+}
+
+Reply<pb::ProposeStandbyChanges> execute(const Transaction& transaction,
+                                         const pb::ProposeStandbyChanges::Request& request) {
+  TRY(check_batch_size(request.proposals_size()));
+  const VolumeTable& volumes = transaction.database.volumes;
+  pb::ProposeStandbyChanges::Reply reply;
+  for (const pb::StandbyProposal& proposal : request.proposals()) {
+    const pb::VolumeEntry* entry = volumes.find_by_id(proposal.volume_id());
+    if (entry && accepts_proposal(*entry, transaction.command.user_name(), proposal)) {
+      execute_proposal(transaction, *entry, proposal);
+      entry = volumes.find_by_id(proposal.volume_id());
+    }
+    if (entry) *reply.add_volumes() = *entry;
+  }
+  return reply;
+}
+
+}  // namespace cellfs::location

@@ -1,0 +1,52 @@
+// How a volume's entry changes with its standby. Pure functions; fileserver/standby/protocol.h
+// describes the protocol.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "proto/standby.pb.h"
+
+namespace cellfs::location {
+
+// Leaves the standby, if there is one, out of sync. `new_term` must never have been used.
+inline void end_standby_term(pb::VolumeEntry& entry, uint64_t new_term) {
+  entry.set_standby_term(new_term);
+  if (entry.has_standby()) entry.mutable_standby()->set_is_in_sync(false);
+}
+
+// Eviction and promotion expect the same state, so at most one of them succeeds.
+inline bool accepts_proposal(const pb::VolumeEntry& entry, const std::string& caller,
+                             const pb::StandbyProposal& proposal) {
+  const bool is_in_sync = entry.standby().is_in_sync();
+  if (!entry.has_standby() || entry.standby_term() != proposal.expected_term() ||
+      is_in_sync != proposal.expects_in_sync()) {
+    return false;
+  }
+  if (proposal.change() == pb::STANDBY_CHANGE_PROMOTE)
+    return is_in_sync && (caller == entry.server() || caller == entry.standby().server());
+  return caller == entry.server() && (!is_in_sync || proposal.change() == pb::STANDBY_CHANGE_EVICT);
+}
+
+// Requires accepts_proposal. The caller chooses the server for STANDBY_CHANGE_REPLACE.
+inline void apply_proposal(pb::VolumeEntry& entry, const pb::StandbyProposal& proposal,
+                           uint64_t new_term) {
+  pb::StandbyEntry& standby = *entry.mutable_standby();
+  if (proposal.change() == pb::STANDBY_CHANGE_IN_SYNC) {
+    standby.set_is_in_sync(true);
+    standby.set_store_id(proposal.standby_store().store_id());
+    entry.clear_promoted_term();
+    return;
+  }
+  if (proposal.change() == pb::STANDBY_CHANGE_PROMOTE) {
+    const uint64_t promoted_store_id = standby.store_id();
+    standby.set_store_id(entry.store_id());
+    entry.set_store_id(promoted_store_id);
+    entry.mutable_server()->swap(*standby.mutable_server());
+    entry.set_promoted_term(entry.standby_term());
+    entry.set_inherits_no_leases(proposal.has_ended_callbacks());
+  }
+  end_standby_term(entry, new_term);
+}
+
+}  // namespace cellfs::location

@@ -1,0 +1,1 @@
+cellfs_add_library(location_client cellfs_rpc)

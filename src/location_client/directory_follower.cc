@@ -1,0 +1,125 @@
+#include "location_client/directory_follower.h"
+
+#include "base/checksum.h"
+#include "base/log.h"
+#include "location_client/identity_calls.h"
+
+namespace cellfs::client {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+constexpr Duration kPollDuration = 1s;
+constexpr Duration kPollTimeout = 30s;
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kMaxDirectoryAge = 10s;
+
+}  // namespace
+
+Result<std::unique_ptr<DirectoryFollower>> DirectoryFollower::start(const Config& config,
+                                                                    Path state_file) {
+  TRY_ASSIGN(auto credentials, rpc::load_credentials(config.cell, config.node.token_file));
+  TRY_ASSIGN(auto authenticator, auth::load_directory_authenticator(config));
+  std::unique_ptr<DirectoryFollower> follower(
+      new DirectoryFollower(std::move(authenticator), std::move(state_file)));
+  if (const Result<> loaded = follower->load_state();
+      !loaded && loaded.error().code != ErrorCode::kNotFound) {
+    log_warning("fetching the user directory again: {}", loaded.error().message);
+  }
+  EventLoop& loop = follower->thread_.get_loop();
+  follower->location_.emplace(loop, std::move(credentials), config.cell.location_servers);
+  loop.post([self = follower.get()] {
+    spawn_task(self->follow_changes(), [self] { self->stopped_.set_value(); });
+  });
+  return follower;
+}
+
+DirectoryFollower::~DirectoryFollower() {
+  const std::future<void> stopped = stopped_.get_future();
+  thread_.get_loop().post([this] { location_.reset(); });
+  stopped.wait();
+}
+
+Result<> DirectoryFollower::load_state() {
+  TRY_ASSIGN(const std::string data, read_file(state_file_));
+  pb::StoredDirectory stored;
+  pb::FollowPrincipals::Reply state;
+  if (stored.ParseFromString(data) && stored.format_version() != kFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion, "{} has the unknown format version {}",
+                      state_file_.string(), stored.format_version());
+  }
+  if (stored.checksum() != compute_checksum(stored.state()) ||
+      !state.ParseFromString(stored.state())) {
+    return make_error(ErrorCode::kCorrupt, "{} is damaged", state_file_.string());
+  }
+  apply_changes(state);
+  return {};
+}
+
+void DirectoryFollower::apply_changes(const pb::FollowPrincipals::Reply& changes) {
+  const std::lock_guard lock(state_mutex_);
+  authenticator_->apply_changes(changes);
+  position_ = changes.freshness();
+}
+
+// Runs on its own thread, because a stuck disk must not delay a revocation.
+void DirectoryFollower::save_state() {
+  std::unique_lock lock(state_mutex_);
+  is_save_queued_ = false;
+  pb::FollowPrincipals::Reply state = authenticator_->export_state();
+  *state.mutable_freshness() = position_;
+  lock.unlock();
+  pb::StoredDirectory stored;
+  stored.set_format_version(kFormatVersion);
+  stored.set_state(state.SerializeAsString());
+  stored.set_checksum(compute_checksum(stored.state()));
+  const Result<> saved = write_file_atomically(state_file_, stored.SerializeAsString());
+  if (!has_save_failed_.exchange(!saved) && !saved) {
+    log_warning("cannot save the user directory: {}", saved.error().message);
+  }
+}
+
+void DirectoryFollower::move_state_file(Path state_file) {
+  writer_.post([this, state_file = std::move(state_file)] {
+    const Path previous_file = std::exchange(state_file_, state_file);
+    std::error_code ignored;
+    if (previous_file == state_file_ || !std::filesystem::exists(previous_file, ignored)) return;
+    const Result<std::string> data = read_file(previous_file);
+    // The next start prefers `previous_file`, so it must stay current while it exists.
+    if (!data || !write_file_atomically(state_file_, *data) ||
+        !std::filesystem::remove(previous_file, ignored)) {
+      log_warning("cannot move the user directory to {}", state_file_.string());
+      state_file_ = previous_file;
+    }
+  });
+}
+
+Task<> DirectoryFollower::follow_changes() {
+  while (location_) {
+    const auto changes = co_await follow_principals(*location_, position_, kPollDuration,
+                                                    Clock::now() + kPollTimeout);
+    if (changes) {
+      apply_changes(*changes);
+      // A reply from a member that lags does not make the copy older.
+      up_to_date_time_ = std::max<TimePoint>(
+          up_to_date_time_, Clock::now() - position_.leader_contact_age_ms() * 1ms);
+      const bool needs_save =
+          !changes->principals().empty() || changes->has_token_keys() || has_save_failed_;
+      if (needs_save && !is_save_queued_.exchange(true)) writer_.post([this] { save_state(); });
+    } else if (changes.error().code == ErrorCode::kCancelled) {
+      break;
+    } else {
+      co_await thread_.get_loop().sleep_for(kRetryDelay);
+    }
+  }
+}
+
+void DirectoryFollower::collect_status(pb::ServerStatus& status) const {
+  const Duration age = Clock::now() - up_to_date_time_.load();
+  add_metric(status, "cellfs_directory_age_seconds", to_seconds(age));
+  if (age > kMaxDirectoryAge) {
+    add_problem(status, "its copy of the users and groups may be out of date",
+                "check that it reaches a majority of the location servers");
+  }
+}
+
+}  // namespace cellfs::client

@@ -1,0 +1,15 @@
+// The rule by which an imported database takes over a read-write copy of the lost one.
+#pragma once
+
+#include "proto/location.pb.h"
+
+namespace cellfs::client {
+
+// An imported entry has a store only if the new cell created an empty root volume there.
+inline bool accepts_surviving_copy(const pb::VolumeEntry& entry, uint64_t incarnation,
+                                   uint64_t store_id) {
+  return entry.exported_incarnation() != 0 && incarnation >= entry.exported_incarnation() &&
+         (entry.store_id() == 0 || entry.store_id() != store_id);
+}
+
+}  // namespace cellfs::client

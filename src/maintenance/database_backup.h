@@ -1,0 +1,29 @@
+// Exports of the location database in a repository.
+#pragma once
+
+#include "maintenance/repository.h"
+#include "maintenance/tool.h"
+#include "proto/location_admin.pb.h"
+
+namespace cellfs::maintenance {
+
+// Adds the volume entries, users and groups to the repository, if they have changed. Returns the
+// bytes written.
+Task<Result<uint64_t>> back_up_database(Tool& tool, const Repository& repository,
+                                        const pb::DatabaseExport& database);
+
+// kConflict if `database` is that of a new cell, and the repository has an earlier one. The empty
+// cell would become the newest backup, which a restore takes and pruning prefers.
+Task<Result<>> check_not_awaiting_restore(Tool& tool, const Repository& repository,
+                                          const pb::DatabaseExport& database);
+
+// The newest export that was made no later than `time_ns`. Blocks.
+Result<pb::DatabaseExport> read_database(const Repository& repository, int64_t time_ns);
+
+// In a cell that is already restored, erases the volumes of `database` that were purged after that
+// export: neither the repository's newest export nor the cell has them. Returns their entries.
+Task<Result<std::vector<pb::VolumeEntry>>> erase_purged_volumes(Tool& tool,
+                                                                const Repository& repository,
+                                                                pb::DatabaseExport& database);
+
+}  // namespace cellfs::maintenance

@@ -1,0 +1,126 @@
+#include "maintenance/file_restore.h"
+
+#include <sys/stat.h>
+
+#include "base/random.h"
+#include "base/repeated_field.h"
+#include "maintenance/dump_tree.h"
+#include "tree_copy/transfer.h"
+#include "tree_copy/tree_builder.h"
+
+namespace cellfs::maintenance {
+namespace {
+
+using client::TreeEntry;
+
+// Servers keep their own state in these, and only the mark of a drop box's file can be set.
+bool is_server_attribute(const pb::ExtendedAttribute& attribute) {
+  return attribute.name().starts_with("cellfs.") && attribute.name() != "cellfs.submission";
+}
+
+std::vector<TreeEntry> list_entries(DumpTree& tree, uint64_t top_inode, const std::string& top_path,
+                                    std::vector<std::string>& damaged_paths) {
+  std::vector<TreeEntry> entries = {{.inode = tree[top_inode].inode}};
+  std::vector<TreeEntry> other_links;  // They follow the name in the file's own directory.
+  for (const DumpNode* directory : assign_paths(tree, top_inode, top_path)) {
+    const uint64_t parent = directory->inode.attributes().inode();
+    for (const auto& [name, child] : directory->children) {
+      const DumpNode& node = tree[child];
+      if (node.is_damaged) {
+        damaged_paths.push_back(directory->paths.front() + "/" + name);
+      } else {
+        (node.inode.attributes().parent() == parent ? entries : other_links)
+            .push_back({parent, name, node.inode});
+      }
+    }
+  }
+  std::ranges::move(other_links, std::back_inserter(entries));
+  const uint64_t top_directory = find_dump_inode(tree, top_path + "/..").value_or(0);
+  for (TreeEntry& entry : entries) {
+    erase_elements(*entry.inode.mutable_extended_attributes(), is_server_attribute);
+    pb::Attributes& attributes = *entry.inode.mutable_attributes();
+    const bool is_governed_here = &entry == &entries.front()
+                                      ? attributes.parent() == top_directory
+                                      : !tree[attributes.parent()].paths.empty();
+    if (entry.is_directory()) {
+      entry.inode.mutable_acl();  // An empty ACL must not become the parent's.
+    } else if (!is_governed_here) {
+      // The ACL that governed this hard link is not restored, and may have been stricter.
+      attributes.set_mode(attributes.mode() & S_IRWXU);
+    }
+  }
+  return entries;
+}
+
+Task<Result<>> write_tree(client::TreeBuilder& builder, DumpTree& tree,
+                          stream::RecordSource& source) {
+  CO_TRY(co_await builder.create_entries());
+  const DumpNode* node = nullptr;
+  while (true) {
+    CO_TRY_ASSIGN(std::optional<pb::StreamRecord> record, source.read_record());
+    if (!record) co_return co_await builder.flush_writes();
+    if (record->has_inode()) node = &get_dump_node(tree, record->inode().attributes().inode());
+    if (record->range().has_data() && node && !node->paths.empty() && !node->is_damaged) {
+      pb::StreamRange& range = *record->mutable_range();
+      CO_TRY(co_await builder.write_data(node->inode.attributes(), range.offset(),
+                                         std::move(*range.mutable_data())));
+    }
+  }
+}
+
+// Returns the new name of what was at `target`, or an empty string.
+Task<Result<std::string>> publish_tree(client::Client& client, std::string staging_name,
+                                       client::EntryAddress target, client::CallOptions options) {
+  const auto rename_tree = [&](const std::string& from, const std::string& to,
+                               pb::RenameMode mode) {
+    pb::RenameFile::Request request;
+    request.set_source_directory(std::to_underlying(target.directory.inode));
+    request.set_source_name(from);
+    request.set_target_directory(request.source_directory());
+    request.set_target_name(to);
+    request.set_mode(mode);
+    return client.mutate<pb::RenameFile>(target.directory.view, std::move(request), options);
+  };
+  const auto renamed = co_await rename_tree(staging_name, target.name, pb::RENAME_MODE_NO_REPLACE);
+  if (renamed) co_return "";
+  if (renamed.error().code != ErrorCode::kExists) co_return std::unexpected(renamed.error());
+
+  // After a crash, the temporary name must not hold the only copy of the replaced tree.
+  const std::string suffix =
+      fmt::format(".replaced-{:08x}", static_cast<uint32_t>(generate_random_id()));
+  const std::string replaced_name = target.name.substr(0, kMaxNameBytes - suffix.size()) + suffix;
+  CO_TRY(co_await rename_tree(staging_name, replaced_name, pb::RENAME_MODE_NO_REPLACE));
+  CO_TRY(co_await rename_tree(replaced_name, target.name, pb::RENAME_MODE_EXCHANGE));
+  co_return replaced_name;
+}
+
+}  // namespace
+
+Task<Result<FileRestoreReport>> restore_files(client::Client& client, SourceOpener open_source,
+                                              std::string volume_path, client::EntryAddress target,
+                                              client::CallOptions options) {
+  CO_TRY_ASSIGN(DumpTree tree, read_dump_tree(open_source, volume_path));
+  CO_TRY_ASSIGN(const uint64_t top_inode, find_dump_inode(tree, volume_path));
+  if (tree[top_inode].is_damaged) {
+    co_return make_error(ErrorCode::kCorrupt, "the data of {} is damaged in this backup",
+                         volume_path);
+  }
+  CO_TRY_ASSIGN(const auto source, open_source());
+  FileRestoreReport report;
+  std::vector<TreeEntry> entries = list_entries(tree, top_inode, volume_path, report.damaged_paths);
+  report.entry_count = entries.size();
+
+  const std::string staging_name = client::make_temporary_name();
+  client::TreeBuilder builder(client, std::move(entries), {target.directory, staging_name},
+                              options);
+  if (const Result<> written = co_await write_tree(builder, tree, *source); !written) {
+    co_await builder.remove_entries();
+    co_return std::unexpected(written.error());
+  }
+  const auto replaced_name = co_await publish_tree(client, staging_name, target, options);
+  if (!replaced_name) co_return client::mark_partly_done(replaced_name.error(), report.entry_count);
+  report.replaced_name = *replaced_name;
+  co_return report;
+}
+
+}  // namespace cellfs::maintenance

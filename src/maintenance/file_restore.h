@@ -1,0 +1,21 @@
+// Restores a file or a subtree of a dump into a volume that stays in use.
+#pragma once
+
+#include "client/path.h"
+#include "maintenance/extract.h"
+
+namespace cellfs::maintenance {
+
+struct FileRestoreReport {
+  size_t entry_count = 0;
+  std::string replaced_name;               // The new name of what `target` was, if it existed.
+  std::vector<std::string> damaged_paths;  // They were left out.
+};
+
+// Recreates `volume_path` of the dump as `target`, with owners, ACLs, modes, times, extended
+// attributes and hard links. It appears whole. Blocks the client's loop while it reads the dump.
+Task<Result<FileRestoreReport>> restore_files(client::Client& client, SourceOpener open_source,
+                                              std::string volume_path, client::EntryAddress target,
+                                              client::CallOptions options);
+
+}  // namespace cellfs::maintenance

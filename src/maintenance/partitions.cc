@@ -1,0 +1,25 @@
+#include "maintenance/partitions.h"
+
+#include <algorithm>
+
+namespace cellfs::maintenance {
+
+bool is_retired(const pb::ServerEntry& server) {
+  return !server.stores().empty() && std::all_of(server.stores().begin(), server.stores().end(),
+                                                 std::mem_fn(&pb::StoreEntry::is_retired));
+}
+
+Task<Result<>> check_partitions_serve(Tool& tool, const pb::ServerEntry& server) {
+  CO_TRY_ASSIGN(const auto reply, co_await tool.call<pb::ListPartitions>(server.name(), {}));
+  for (const pb::LocalPartition& partition : reply.partitions()) {
+    pb::ServerEntry registration;  // Of this directory alone.
+    for (const pb::StoreEntry& store : server.stores()) {
+      if (store.path() == partition.directory()) *registration.add_stores() = store;
+    }
+    if (!partition.problem().empty() && !is_retired(registration))
+      co_return make_error(ErrorCode::kOffline, "{}: {}", server.name(), partition.problem());
+  }
+  co_return {};
+}
+
+}  // namespace cellfs::maintenance

@@ -1,0 +1,64 @@
+#include "mount/mapped_writes.h"
+
+#include "mount/state.h"
+
+namespace cellfs::mount {
+namespace {
+
+constexpr Duration kQueuePollInterval = 1ms;
+
+bool may_have_dirty_pages(const OpenState& file) {
+  return file.locks.mapping_handle_count > 0 && file.kernel.may_have_pages();
+}
+
+std::vector<ByteRange> list_changed_ranges(OpenState& file, uint64_t offset,
+                                           const std::string& data) {
+  std::vector<ByteRange> ranges =
+      file.kernel.clip_mapped_write({offset, offset + data.size()}, file.get_queued_writes());
+  file.baselines.subtract_unchanged(ranges, offset, data);
+  return ranges;
+}
+
+}  // namespace
+
+Task<> write_mapped_pages(OpenState& file, uint64_t offset, std::string data,
+                          client::Cancellation* cancellation) {
+  const std::vector<ByteRange> ranges = list_changed_ranges(file, offset, data);
+  file.baselines.record_write(offset, data);
+  for (const ByteRange range : ranges) {
+    file.write_back.queue_write(range.start,
+                                data.substr(range.start - offset, range.end - range.start));
+  }
+  while (file.write_back.is_full() && file.kernel.is_covered(Clock::now()) &&
+         !cancellation->is_cancelled()) {
+    co_await file.mount.loop.sleep_for(kQueuePollInterval);
+  }
+}
+
+Task<> refuse_mapped_pages(OpenState& file, uint64_t offset, std::string data, Error error) {
+  for (const ByteRange range : list_changed_ranges(file, offset, data)) {
+    co_await file.write_back.refuse_write(
+        range.start, data.substr(range.start - offset, range.end - range.start), error);
+  }
+  file.handle_discarded_writes();
+}
+
+Task<Result<>> track_locked_pages(OpenState& file, const pb::FileLock& lock,
+                                  client::CallOptions options) {
+  if (lock.mode() != pb::LOCK_MODE_EXCLUSIVE || file.locks.mapping_handle_count == 0) co_return {};
+  const ByteRange range{lock.offset(),
+                        lock.length() == 0 ? UINT64_MAX : lock.offset() + lock.length()};
+  for (const ByteRange page : file.baselines.track_lock(range)) {
+    if (may_have_dirty_pages(file) && page.start < file.get_size()) {
+      CO_TRY(co_await file.mount.file_coherence.purge_pages(file, page, options));
+    }
+  }
+  co_return {};
+}
+
+Task<Result<>> collect_dirty_pages(OpenState& file, client::CallOptions options) {
+  if (!may_have_dirty_pages(file)) co_return {};
+  co_return co_await file.mount.file_coherence.purge_pages(file, {}, options);
+}
+
+}  // namespace cellfs::mount

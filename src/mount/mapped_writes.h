@@ -1,0 +1,25 @@
+// Keeps the whole pages that a shared mapping writes from undoing other clients' locked writes.
+#pragma once
+
+#include <string>
+
+#include "mount/open_state.h"
+
+namespace cellfs::mount {
+
+// Queues the changed parts of the dirty pages in `data`. It waits for space in the queue only while
+// a callback covers the file, because a revocation waits for it.
+Task<> write_mapped_pages(OpenState& file, uint64_t offset, std::string data,
+                          client::Cancellation* cancellation);
+
+// Saves the dirty pages in `data` as failed writes, and starts to purge the kernel's copies.
+Task<> refuse_mapped_pages(OpenState& file, uint64_t offset, std::string data, Error error);
+
+// Call it once `lock` is granted, before its holder continues.
+Task<Result<>> track_locked_pages(OpenState& file, const pb::FileLock& lock,
+                                  client::CallOptions options);
+
+// Makes the kernel send its dirty pages. Call it before an exclusive lock ends.
+Task<Result<>> collect_dirty_pages(OpenState& file, client::CallOptions options);
+
+}  // namespace cellfs::mount

@@ -1,0 +1,21 @@
+// Notifications about a file's pages and size, which both the daemon and its watchdog send.
+// They block while a request locks one of the pages, and do nothing if the kernel has no such node.
+#pragma once
+
+#include <span>
+
+#include "mount/byte_range.h"
+#include "mount/node_table.h"
+
+namespace cellfs::mount {
+
+// Writes the dirty pages of `range` back, and drops its pages and the file's attributes.
+void send_purge(int device, NodeId node, ByteRange range);
+// Never blocks.
+void send_attribute_invalidation(int device, NodeId node);
+// Sets the kernel's size to KernelFile::kRevokedSize.
+void send_size_revocation(int device, NodeId node);
+// Drops the nodes that are not in use. False before Linux 6.18.
+bool send_prune(int device, std::span<const NodeId> nodes);
+
+}  // namespace cellfs::mount

@@ -1,0 +1,156 @@
+#include "mount/thread_state.h"
+
+#include <fcntl.h>
+#include <linux/capability.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <cctype>
+#include <csignal>
+#include <cstdlib>
+#include <sstream>
+#include <vector>
+
+#include "base/file.h"
+
+namespace cellfs::mount {
+namespace {
+
+constexpr uint64_t get_signal_bit(int signal_number) { return uint64_t{1} << (signal_number - 1); }
+
+// Any fatal signal appears as SIGKILL.
+constexpr uint64_t kTerminationSignals = get_signal_bit(SIGKILL) | get_signal_bit(SIGINT) |
+                                         get_signal_bit(SIGTERM) | get_signal_bit(SIGQUIT) |
+                                         get_signal_bit(SIGHUP);
+// The user and system times are each rounded down, so a smaller difference proves nothing.
+constexpr uint64_t kMinProgressTickCount = 3;
+constexpr uint64_t kExitingFlag = 4;  // The kernel's PF_EXITING.
+constexpr std::array<uint64_t, 4> kClosingCalls = {SYS_close, SYS_close_range, SYS_execve,
+                                                   SYS_execveat};
+constexpr std::array<uint64_t, 7> kAppendingCalls = {SYS_write,         SYS_pwrite64, SYS_writev,
+                                                     SYS_pwritev,       SYS_pwritev2, SYS_io_submit,
+                                                     SYS_io_uring_enter};
+
+// Empty if it cannot be read.
+std::string read_thread_file(pid_t thread_id, std::string_view name) {
+  return read_file(fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name)).value_or("");
+}
+
+std::optional<uint64_t> find_field(const std::string& text, std::string_view label, int base) {
+  const size_t position = text.find(label);
+  if (position == std::string::npos) return std::nullopt;
+  return std::strtoull(text.c_str() + position + label.size(), nullptr, base);
+}
+
+// The union of hexadecimal `fields` in the thread's status file, if it can be read.
+std::optional<uint64_t> read_thread_mask(pid_t thread_id,
+                                         std::initializer_list<std::string_view> fields) {
+  const std::string status = read_thread_file(thread_id, "status");
+  uint64_t mask = 0;
+  for (const std::string_view field : fields) {
+    const std::optional<uint64_t> value = find_field(status, field, 16);
+    if (!value) return std::nullopt;
+    mask |= *value;
+  }
+  return mask;
+}
+
+struct SchedulingState {
+  char state = 0;  // 0 if the thread cannot be inspected.
+  uint64_t flags = 0;
+  uint64_t tick_count = 0;
+};
+
+SchedulingState read_scheduling_state(pid_t thread_id) {
+  const std::string text = read_thread_file(thread_id, "stat");
+  SchedulingState result;
+  // The fields have the numbers of proc(5). Field 2 is a name in parentheses.
+  std::istringstream fields(text.substr(text.rfind(')') + 1));
+  fields >> result.state;
+  for (int64_t number = 4, value = 0; number <= 15 && fields >> value; ++number) {
+    if (number == 9) result.flags = value;
+    if (number >= 14) result.tick_count += value;
+  }
+  return result;
+}
+
+// Empty if `directory` cannot be read.
+std::vector<int> list_numeric_names(const Path& directory) {
+  std::vector<int> numbers;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (std::isdigit(name[0]) != 0) numbers.push_back(std::atoi(name.c_str()));
+  }
+  return numbers;
+}
+
+// fdinfo sends no request to a file system, unlike a stat of the descriptor's link.
+void add_writable_inodes(std::set<uint64_t>& inode_numbers, pid_t thread_id) {
+  const Path directory = fmt::format("/proc/{}/fdinfo", thread_id);
+  for (const int descriptor : list_numeric_names(directory)) {
+    const std::string text = read_file(directory / std::to_string(descriptor)).value_or("");
+    if ((find_field(text, "\nflags:", 8).value_or(0) & O_ACCMODE) != O_RDONLY)
+      inode_numbers.insert(find_field(text, "\nino:", 10).value_or(0));
+  }
+}
+
+void add_thread_if_blocked(BlockedThreads& threads, pid_t thread_id) {
+  const SchedulingState scheduling = read_scheduling_state(thread_id);
+  if (scheduling.state != 'D' || read_thread_file(thread_id, "wchan") == "request_wait_answer")
+    return;
+  threads.thread_ids.insert(thread_id);
+  const std::optional<SystemCall> call = parse_system_call(read_thread_file(thread_id, "syscall"));
+  if ((scheduling.flags & kExitingFlag) != 0 || has_termination_signal(thread_id) ||
+      (call && std::ranges::count(kClosingCalls, call->number) > 0)) {
+    const auto switch_count =
+        find_field(read_thread_file(thread_id, "status"), "\nvoluntary_ctxt_switches:", 10);
+    threads.closing_waits.emplace(thread_id, switch_count.value_or(0));
+  } else if (!call || std::ranges::count(kAppendingCalls, call->number) > 0) {
+    add_writable_inodes(threads.written_inode_numbers, thread_id);
+  }
+}
+
+}  // namespace
+
+bool has_termination_signal(pid_t thread_id) {
+  const auto pending_signals = read_thread_mask(thread_id, {"\nSigPnd:", "\nShdPnd:"});
+  return !pending_signals || (*pending_signals & kTerminationSignals) != 0;
+}
+
+bool has_mode_override(pid_t thread_id) {
+  return (read_thread_mask(thread_id, {"\nCapEff:"}).value_or(0) & CAP_TO_MASK(CAP_DAC_OVERRIDE)) !=
+         0;
+}
+
+std::optional<SystemCall> parse_system_call(std::string text) {
+  char* position = text.data();
+  const auto parse_field = [&] { return std::strtoull(position, &position, 0); };
+  SystemCall call{.number = parse_field()};
+  std::ranges::generate(call.arguments, parse_field);
+  parse_field();  // The stack pointer.
+  // An io_uring worker has the registers of the thread that started it, but no program counter.
+  return parse_field() != 0 ? std::optional(call) : std::nullopt;
+}
+
+ThreadProgress ProgressCheck::read_progress(pid_t thread_id) {
+  const SchedulingState current = read_scheduling_state(thread_id);
+  if (!first_tick_count_) first_tick_count_ = current.tick_count;
+  if (current.tick_count >= *first_tick_count_ + kMinProgressTickCount)
+    return ThreadProgress::kReturned;
+  if (current.state == 'R') return ThreadProgress::kPreempted;
+  return current.state == 'D' ? ThreadProgress::kBlocked : ThreadProgress::kReturned;
+}
+
+BlockedThreads scan_blocked_threads() {
+  BlockedThreads threads;
+  for (const int process_id : list_numeric_names("/proc")) {
+    for (const int thread_id : list_numeric_names(fmt::format("/proc/{}/task", process_id))) {
+      add_thread_if_blocked(threads, thread_id);
+    }
+  }
+  return threads;
+}
+
+}  // namespace cellfs::mount

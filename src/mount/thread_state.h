@@ -1,0 +1,58 @@
+// What /proc shows of the threads that use the mount. All functions are thread-safe.
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+
+namespace cellfs::mount {
+
+// True also if the thread cannot be inspected, so that no caller becomes unkillable.
+bool has_termination_signal(pid_t thread_id);
+
+// The root of a user namespace, as in a rootless container, has this capability on its own files.
+bool has_mode_override(pid_t thread_id);
+
+struct SystemCall {
+  uint64_t number = 0;
+  std::array<uint64_t, 6> arguments{};
+};
+
+// Parses /proc/TID/syscall. Empty if `text` shows no call, and for an io_uring worker.
+std::optional<SystemCall> parse_system_call(std::string text);
+
+enum class ThreadProgress {
+  kPreempted,
+  kBlocked,   // In an uninterruptible wait, which may be part of the same system call.
+  kReturned,  // It sleeps, has exited, has used CPU time, or cannot be inspected.
+};
+
+// Follows a thread that a reply has woken.
+class ProgressCheck {
+ public:
+  ThreadProgress read_progress(pid_t thread_id);
+
+ private:
+  std::optional<uint64_t> first_tick_count_;
+};
+
+// A summary of this machine's threads that are in an uninterruptible wait, other than for a FUSE
+// reply.
+struct BlockedThreads {
+  // A thread's ID and its count of voluntary context switches.
+  using Wait = std::pair<pid_t, uint64_t>;
+
+  std::set<pid_t> thread_ids;
+  std::set<Wait> closing_waits;  // Of those that close a file, exit, or have a termination signal.
+  std::set<uint64_t> written_inode_numbers;  // Of the files to which the others may be writing.
+};
+
+// Reads a file for each thread of the machine.
+BlockedThreads scan_blocked_threads();
+
+}  // namespace cellfs::mount

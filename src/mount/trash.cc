@@ -1,0 +1,122 @@
+#include "mount/trash.h"
+
+#include <ranges>
+
+#include "auth/acl.h"
+#include "tree_copy/tree_builder.h"
+
+namespace cellfs::mount {
+namespace {
+
+using client::TreeEntry;
+
+// The kernel admits no other rename between directories of the mount during the copy.
+constexpr uint64_t kMaxTreeBytes = 1 * kGiB;
+constexpr size_t kMaxEntryCount = 10'000;
+
+std::unexpected<Error> make_refusal(std::string_view reason) {
+  return make_error(ErrorCode::kCrossVolume, "a rename cannot leave its volume: {}", reason);
+}
+
+Task<Result<TreeEntry>> read_entry(Request& request, client::EntryAddress address) {
+  const client::CallOptions options = request.get_call_options();
+  CO_TRY_ASSIGN(client::Status status, co_await get_entry_status(request.client, address, options));
+  for (const NodePointer& node : request.mount.nodes.list_nodes(
+           status.view.volume, pb::VIEW_KIND_READ_WRITE, status.get_inode())) {
+    CO_TRY(co_await drain_writes(node, options));
+    CO_TRY_ASSIGN(status, co_await get_entry_status(request.client, address, options));
+  }
+  TreeEntry entry{.directory = std::to_underlying(address.directory.inode), .name = address.name};
+  *entry.inode.mutable_attributes() = status.attributes;
+  entry.inode.mutable_attributes()->set_owner(request.mount.owners.cell_user);
+  if (status.attributes.type() == pb::FILE_TYPE_MOUNT_POINT ||
+      (entry.is_directory() && (status.rights & auth::kDeleteRight) == 0)) {
+    co_return make_refusal("the tree cannot be removed whole");
+  }
+  pb::GetExtendedAttributes::Request message;
+  message.set_inode(status.attributes.inode());
+  CO_TRY_ASSIGN(const auto reply, co_await request.client.read<pb::GetExtendedAttributes>(
+                                      status.view, std::move(message), options));
+  *entry.inode.mutable_extended_attributes() = reply.attributes();
+  co_return entry;
+}
+
+Task<Result<std::vector<TreeEntry>>> read_tree(Request& request, client::EntryAddress top) {
+  const client::View view = top.directory.view;
+  std::vector<client::EntryAddress> addresses = {std::move(top)};
+  std::vector<TreeEntry> entries;
+  uint64_t byte_count = 0;
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    CO_TRY_ASSIGN(TreeEntry entry, co_await read_entry(request, addresses[index]));
+    byte_count += entry.get_attributes().size();
+    if (entry.is_directory()) {
+      const InodeId directory{entry.get_attributes().inode()};
+      CO_TRY_ASSIGN(
+          const client::Listing listing,
+          co_await request.client.list_directory(view, directory, request.get_call_options()));
+      for (const client::DirectoryEntry& child : *listing.entries) {
+        addresses.push_back({{view, directory}, child.name});
+      }
+    }
+    if (byte_count > kMaxTreeBytes || addresses.size() > kMaxEntryCount) {
+      co_return make_refusal("the tree is too large for the trash");
+    }
+    entries.push_back(std::move(entry));
+  }
+  co_return entries;
+}
+
+Task<Result<>> copy_tree(Request& request, const client::EntryAddress& source,
+                         const std::vector<TreeEntry>& entries, client::TreeBuilder& builder) {
+  CO_TRY(co_await builder.create_entries());
+  for (const TreeEntry& entry : entries) {
+    const pb::Attributes& file = entry.get_attributes();
+    if (file.type() != pb::FILE_TYPE_REGULAR) continue;
+    for (uint64_t offset = 0; offset < file.size(); offset += kMaxIoBytes) {
+      CO_TRY_ASSIGN(client::ReadResult chunk, co_await request.client.read_file(
+                                                  source.directory.view, InodeId{file.inode()},
+                                                  offset, kMaxIoBytes, request.get_call_options()));
+      CO_TRY(co_await builder.write_data(file, offset, std::move(chunk.data)));
+    }
+  }
+  CO_TRY(co_await builder.flush_writes());
+  CO_TRY_ASSIGN(const auto current_entries, co_await read_tree(request, source));
+  const auto get_version = [](const TreeEntry& entry) {
+    return std::pair(entry.get_attributes().inode(), entry.get_attributes().data_version());
+  };
+  if (std::ranges::equal(entries, current_entries, {}, get_version, get_version)) co_return {};
+  co_return make_refusal("the tree changed during the copy");
+}
+
+}  // namespace
+
+Task<Result<>> move_to_trash(Request& request, client::EntryAddress source,
+                             client::EntryAddress target) {
+  const client::CallOptions options = request.get_call_options();
+  // The FreeDesktop.org trash specification requires this file before the move.
+  if (!co_await resolve_path(request.client, target.directory,
+                             "../info/" + target.name + ".trashinfo", options)) {
+    co_return make_refusal("the target is not in a trash");
+  }
+  CO_TRY_ASSIGN(
+      const client::Status directory,
+      co_await request.client.get_status(source.directory.view, source.directory.inode, options));
+  if ((directory.rights & auth::kDeleteRight) == 0) {
+    co_return make_error(ErrorCode::kAccessDenied, "removing '{}' needs the right 'd'",
+                         source.name);
+  }
+  CO_TRY_ASSIGN(const std::vector<TreeEntry> entries, co_await read_tree(request, source));
+  client::TreeBuilder builder(request.client, entries, target, options);
+  if (const Result<> copied = co_await copy_tree(request, source, entries, builder); !copied) {
+    co_await builder.remove_entries();
+    co_return copied;
+  }
+  for (const TreeEntry& entry : std::views::reverse(entries)) {
+    const client::EntryAddress address{{source.directory.view, InodeId{entry.directory}},
+                                       entry.name};
+    CO_TRY(co_await remove_entry(request.client, address, entry.get_attributes().type(), options));
+  }
+  co_return {};
+}
+
+}  // namespace cellfs::mount

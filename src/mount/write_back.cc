@@ -1,0 +1,252 @@
+#include "mount/write_back.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "mount/state.h"
+
+namespace cellfs::mount {
+namespace {
+
+constexpr Duration kWriteBackDelay = 100ms;
+// A writer that sends no further request for this long has finished its append.
+constexpr Duration kPartialAppendTimeout = 1s;
+constexpr Duration kQuotaCheckInterval = 1s;
+constexpr size_t kMaxQueuedBytesPerFile = 16 * kMiB;
+constexpr size_t kMaxQueuedCallsPerFile = 128;
+constexpr size_t kMaxQueuedBytes = 128 * kMiB;
+constexpr size_t kMinQueuedBytesPerVolume = 4 * kMiB;
+constexpr size_t kMaxWriterCount = 64;
+constexpr Duration kForeignWriteTimeout = 1s;
+
+// False if `thread_id` has exited.
+bool is_thread_of_other_process(pid_t thread_id, pid_t own_thread_id) {
+  return access(fmt::format("/proc/{}", thread_id).c_str(), F_OK) == 0 &&
+         access(fmt::format("/proc/{}/task/{}", own_thread_id, thread_id).c_str(), F_OK) != 0;
+}
+
+}  // namespace
+
+// The queues for a dead server must not take the whole budget from the other volumes.
+bool WriteBudget::is_exhausted(VolumeId volume) const {
+  return byte_count >= kMaxQueuedBytes && volumes.at(volume).byte_count >= kMinQueuedBytesPerVolume;
+}
+
+WriteBack::WriteBack(OpenState& file)
+    : file_(file), mount_(file.mount), write_back_timer_(mount_.loop) {}
+
+Task<Result<bool>> WriteBack::is_within_quota(size_t byte_count, client::CallOptions options) {
+  const VolumeId volume_id = file_.node->view.volume;
+  WriteBudget::Volume& volume = mount_.write_budget.volumes[volume_id];
+  if (Clock::now() >= volume.quota_check_time + kQuotaCheckInterval) {
+    options.login_wait = client::LoginWait::kNever;
+    const auto info =
+        co_await mount_.client->read<pb::GetVolumeInfo>(file_.node->view, {}, options);
+    // Until the next login, the last known quota applies.
+    if (!info && !mount_.client->needs_login(info.error())) co_return std::unexpected(info.error());
+    volume.quota_check_time = Clock::now();
+  }
+  // The other half is left for other clients.
+  co_return volume.byte_count + byte_count <=
+      mount_.client->find_available_bytes(volume_id).value_or(0) / 2;
+}
+
+Task<Result<>> WriteBack::write_data(std::optional<uint64_t> offset, std::string data,
+                                     WriteMode mode, client::CallOptions options) {
+  if (writes.has_partial_append()) {
+    queue_write(offset, std::move(data), mode);
+    co_return {};
+  }
+  while (is_full()) CO_TRY(co_await await_progress(options));
+  CO_TRY_ASSIGN(const bool can_queue, co_await is_within_quota(data.size(), options));
+  if (!mode.is_partial_append &&
+      (!can_queue || mount_.write_budget.is_exhausted(file_.node->view.volume))) {
+    co_return co_await write_through(offset, std::move(data), mode, options);
+  }
+  queue_write(offset, std::move(data), mode);
+  co_return {};
+}
+
+bool WriteBack::is_full() const {
+  return writes.get_byte_count() >= kMaxQueuedBytesPerFile ||
+         writes.get_call_count() >= kMaxQueuedCallsPerFile;
+}
+
+void WriteBack::queue_write(std::optional<uint64_t> offset, std::string data, WriteMode mode) {
+  const size_t call_count = writes.get_call_count();
+  const bool completes_append = writes.has_partial_append();
+  writes.add_write(offset, std::move(data), mode);
+  if (mode.is_partial_append) {
+    await_second_part({}, kPartialAppendTimeout);
+  } else if (writes.get_call_count() > call_count || completes_append) {
+    start_write_back_timer();
+  }
+  update_budget();
+  start_calls();
+}
+
+void WriteBack::start_write_back_timer() {
+  write_back_timer_.start_at(Clock::now() + kWriteBackDelay, [this] {
+    writes.release_append();
+    writes.seal_writes();
+    start_calls();
+  });
+}
+
+void WriteBack::await_second_part(ProgressCheck writer, Duration delay) {
+  write_back_timer_.start_at(Clock::now() + delay, [this, writer]() mutable {
+    // The last delay lets the loop read a second part that the writer has just queued.
+    writer.read_progress(last_writer_) == ThreadProgress::kPreempted
+        ? await_second_part(writer, kWriteBackDelay)
+        : start_write_back_timer();
+  });
+}
+
+void WriteBack::release_append(pid_t thread_id) {
+  if (!writes.has_partial_append() || thread_id != last_writer_) return;
+  writes.release_append();
+  start_calls();
+}
+
+// An interrupt or a timeout leaves the write in the queue, and is no error: a program would repeat
+// the write, although the server may have executed it.
+Task<Result<>> WriteBack::write_through(std::optional<uint64_t> offset, std::string data,
+                                        WriteMode mode, client::CallOptions options) {
+  while (!writes.is_empty()) CO_TRY(co_await drain_writes(options));
+  writes.add_write(offset, std::move(data), mode);
+  update_budget();
+  const auto result = awaited_results_.try_emplace(writes.seal_writes()).first;
+  std::ignore = co_await drain_writes(options);
+  co_return std::move(awaited_results_.extract(result).mapped());
+}
+
+Task<Result<>> WriteBack::send_write(pb::WriteFile::Request& request, client::CallOptions options) {
+  request.set_inode(std::to_underlying(file_.node->inode));
+  // The writer may hold a page lock that another client's acknowledgement waits for.
+  request.mutable_header()->set_reply_when_durable(true);
+  CO_TRY_ASSIGN(const auto reply, co_await mount_.client->mutate_in_place<pb::WriteFile>(
+                                      file_.node->view, request, options));
+  mount_.write_budget.volumes[file_.node->view.volume].quota_check_time = Clock::now();
+  if (!reply.header().is_acknowledged()) ++durable_count_;
+  file_.handle_stored_write(reply.status());
+  co_return {};
+}
+
+// Later writes fail too, so that the file has no gap.
+Task<> WriteBack::fail_writes(WriteQueue::Call call, Error error) {
+  ++failure_count;
+  last_failure_ = error;
+  WriteRequests requests = writes.take_unsent_writes();
+  requests.emplace(call.sequence, *call.request);
+  return save_writes(std::move(requests), std::move(error));
+}
+
+Task<> WriteBack::refuse_write(uint64_t offset, std::string data, Error error) {
+  return save_writes({{writes.allocate_sequence(), make_write_request(offset, std::move(data))}},
+                     std::move(error));
+}
+
+Task<> WriteBack::save_writes(WriteRequests requests, Error error) {
+  const Node& node = *file_.node;
+  const std::string description = fmt::format(
+      "cannot write {:?} (st_ino {}) in volume {}: {}", node.name, node.attributes.st_ino,
+      mount_.client->get_locations().find_location(node.view.volume)->name, error.message);
+  if (failure_directory_.empty()) {
+    failure_directory_ = mount_.failed_writes.make_directory_path(node.name);
+  }
+  const Result<> saved = co_await mount_.failed_writes.save_writes(failure_directory_, description,
+                                                                   std::move(requests));
+  if (saved) {
+    log_warning("{}; the data is in {:?}", description, failure_directory_.string());
+  } else {
+    log_error("{}; the data is lost: {:?}", description, saved.error().message);
+  }
+}
+
+Task<> WriteBack::run_call(std::shared_ptr<OpenState> /*owner*/, WriteQueue::Call call) {
+  const Result<> result = co_await send_write(*call.request, mount_.get_persistent_options());
+  if (const auto awaited = awaited_results_.find(call.sequence);
+      awaited != awaited_results_.end()) {
+    awaited->second = result;
+  } else if (!result) {
+    co_await fail_writes(call, result.error());
+  }
+  const bool is_append = call.request->is_append();
+  writes.finish_call(call.sequence);
+  if (!result) file_.handle_discarded_writes();
+  // The server may have appended at another offset than the kernel assumed.
+  if (result && is_append) mount_.file_coherence.check_file(file_);
+  update_budget();
+  start_calls();
+  std::exchange(progress_, {}).set_result({});
+}
+
+void WriteBack::start_calls() {
+  while (std::optional<WriteQueue::Call> call =
+             writes.take_next_call(file_.kernel.get_stored_size())) {
+    mount_.spawn(run_call(file_.shared_from_this(), *std::move(call)));
+  }
+}
+
+void WriteBack::update_budget() {
+  // Unsigned arithmetic wraps, so this also subtracts.
+  const uint64_t change =
+      writes.get_byte_count() - std::exchange(budgeted_byte_count_, writes.get_byte_count());
+  mount_.write_budget.byte_count += change;
+  mount_.write_budget.volumes[file_.node->view.volume].byte_count += change;
+}
+
+Task<Result<>> WriteBack::await_progress(client::CallOptions options) {
+  return mount_.client->await_result(file_.node->view, progress_, options);
+}
+
+Task<Result<>> WriteBack::drain_writes(client::CallOptions options) {
+  const uint64_t sequence = writes.seal_writes();
+  start_calls();
+  while (!writes.is_finished_through(sequence)) CO_TRY(co_await await_progress(options));
+  co_return {};
+}
+
+Task<Result<>> WriteBack::await_sent_append(client::CallOptions options) {
+  const uint64_t sequence = writes.find_sent_append().value_or(0);
+  while (!writes.is_finished_through(sequence))
+    CO_TRY(co_await progress_.wait(mount_.loop, options));
+  co_return {};
+}
+
+Task<Result<>> WriteBack::flush_writes(uint64_t known_failure_count, client::CallOptions options) {
+  CO_TRY(co_await drain_writes(options));
+  CO_TRY(check_failures(known_failure_count));
+  if (const uint64_t durable_count = durable_count_; durable_count > acknowledged_count_) {
+    options.login_wait = client::LoginWait::kAfterExpiryOrLogout;
+    const std::vector<InodeId> inodes = {file_.node->inode};
+    CO_TRY(co_await mount_.client->await_acknowledgement(file_.node->view, inodes, options));
+    acknowledged_count_ = std::max(acknowledged_count_, durable_count);
+  }
+  if (writes.is_empty() && acknowledged_count_ == durable_count_) writers_.clear();
+  co_return {};
+}
+
+void WriteBack::add_writer(pid_t thread_id) {
+  last_writer_ = thread_id;
+  writers_.insert(writers_.size() < kMaxWriterCount ? thread_id : 0);
+}
+
+Task<bool> WriteBack::needs_flush_at_close(pid_t thread_id, client::CallOptions options) {
+  if (writers_.empty() || writers_.contains(thread_id)) co_return true;
+  options.deadline = Clock::now() + kForeignWriteTimeout;
+  options.stall_timeout = kForeignWriteTimeout;
+  const Result<> result = co_await flush_writes(UINT64_MAX, options);
+  co_return result || !std::ranges::all_of(writers_, [&](pid_t writer) {
+    return is_thread_of_other_process(writer, thread_id);
+  });
+}
+
+Result<> WriteBack::check_failures(uint64_t known_failure_count) const {
+  if (failure_count > known_failure_count) return std::unexpected(last_failure_);
+  return {};
+}
+
+}  // namespace cellfs::mount

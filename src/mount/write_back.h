@@ -1,0 +1,99 @@
+// Sends the queued writes of an open file to its server, and records their failures.
+#pragma once
+
+#include <boost/container/flat_set.hpp>
+#include <map>
+#include <memory>
+
+#include "client/client.h"
+#include "client/waiter.h"
+#include "mount/thread_state.h"
+#include "mount/write_queue.h"
+
+namespace cellfs::mount {
+
+struct MountState;
+struct OpenState;
+
+// The bytes in the write queues of all files.
+struct WriteBudget {
+  struct Volume {
+    uint64_t byte_count = 0;
+    TimePoint quota_check_time;
+  };
+
+  bool is_exhausted(VolumeId volume) const;
+
+  uint64_t byte_count = 0;
+  std::map<VolumeId, Volume> volumes;
+};
+
+// A member of `file`. Each call in flight shares the ownership of `file`.
+//
+// A write stays queued until the server has stored it or has refused it for good, in which case it
+// goes to FailedWrites. A caller's timeout or interrupt ends only that caller's wait.
+class WriteBack {
+ public:
+  explicit WriteBack(OpenState& file);
+
+  // Queues a write, or an append if `offset` is empty. It waits only for memory, or for the server
+  // when the quota is nearly used up. After an error, the write never takes effect.
+  Task<Result<>> write_data(std::optional<uint64_t> offset, std::string data, WriteMode mode,
+                            client::CallOptions options);
+  // Waits for nothing, and may exceed the queue's limits and the quota.
+  void queue_write(std::optional<uint64_t> offset, std::string data, WriteMode mode = {});
+  // A request other than WRITE shows that the thread's append has no second part.
+  void release_append(pid_t thread_id);
+  // Gives FailedWrites data that cannot be queued, and that no program could write again.
+  Task<> refuse_write(uint64_t offset, std::string data, Error error);
+  bool is_full() const;
+  // Waits until the earlier writes are durable or have failed.
+  Task<Result<>> drain_writes(client::CallOptions options);
+  // Waits for the append in flight, if any. Until its reply, the file's size is unknown.
+  Task<Result<>> await_sent_append(client::CallOptions options);
+  // Like drain_writes, and waits for their acknowledgement. Fails if failure_count exceeds
+  // `known_failure_count`.
+  Task<Result<>> flush_writes(uint64_t known_failure_count, client::CallOptions options);
+  Result<> check_failures(uint64_t known_failure_count) const;
+
+  // The thread has written to the file. 0 stands for an unknown one.
+  void add_writer(pid_t thread_id);
+  // Whether a close by the thread must call flush_writes. False if the server has stalled and the
+  // writes are all those of other running processes. A child closes inherited descriptors at exec,
+  // and it may be the login that the writes wait for.
+  Task<bool> needs_flush_at_close(pid_t thread_id, client::CallOptions options);
+
+  WriteQueue writes;
+  uint64_t failure_count = 0;
+
+ private:
+  Task<Result<bool>> is_within_quota(size_t byte_count, client::CallOptions options);
+  Task<Result<>> write_through(std::optional<uint64_t> offset, std::string data, WriteMode mode,
+                               client::CallOptions options);
+  void start_write_back_timer();
+  void await_second_part(ProgressCheck writer, Duration delay);
+  Task<Result<>> send_write(pb::WriteFile::Request& request, client::CallOptions options);
+  Task<> save_writes(WriteRequests requests, Error error);
+  Task<> fail_writes(WriteQueue::Call call, Error error);
+  Task<> run_call(std::shared_ptr<OpenState> owner, WriteQueue::Call call);
+  void start_calls();
+  void update_budget();
+  Task<Result<>> await_progress(client::CallOptions options);
+
+  OpenState& file_;
+  MountState& mount_;
+  Timer write_back_timer_;
+  client::SharedResult progress_;
+  // By sequence: the outcomes of the writes whose writers wait for them, and so get their errors.
+  std::map<uint64_t, Result<>> awaited_results_;
+  uint64_t budgeted_byte_count_ = 0;
+  pid_t last_writer_ = 0;
+  Error last_failure_;
+  Path failure_directory_;
+  boost::container::flat_set<pid_t> writers_;  // Of the unacknowledged writes.
+  // Counts of the writes whose replies came before their acknowledgement.
+  uint64_t durable_count_ = 0;
+  uint64_t acknowledged_count_ = 0;
+};
+
+}  // namespace cellfs::mount

@@ -1,0 +1,107 @@
+#include "rpc/client/call_queue.h"
+
+#include <span>
+
+namespace cellfs::rpc {
+namespace {
+
+constexpr size_t kMaxQueuedCallCount = 1024;
+
+}  // namespace
+
+size_t CallQueue::get_lane_index(const FrameHeader& header) {
+  if (header.needs_credit == 0) return 0;
+  return header.payload_size <= kMaxFragmentBytes ? 1 : 2;
+}
+
+bool CallQueue::is_full() const {
+  return lanes_[0].calls.size() + lanes_[1].calls.size() + lanes_[2].calls.size() >=
+         kMaxQueuedCallCount;
+}
+
+bool CallQueue::can_send(const FrameHeader& header, const FrameQueue& output) const {
+  if (header.needs_credit == 0) return true;
+  if (!balance_.has_call_credit()) return false;
+  const int64_t size = header.get_credit_bytes();
+  const int64_t available_size = balance_.get_available_bytes();
+  if (size == 0 || size <= available_size || (available_size > 0 && is_grant_fresh_)) return true;
+  // A medium request takes the credit that a large one has begun to receive.
+  return header.payload_size <= kMaxFragmentBytes && output.has_large_payload() &&
+         !output.has_medium_payload();
+}
+
+void CallQueue::record_send(const FrameHeader& header) {
+  if (header.needs_credit != 0) balance_.record_call(header.get_credit_bytes());
+}
+
+void CallQueue::count_call(const QueuedCall& queued, int change) {
+  size_ += change;
+  if (queued.header.needs_credit == 0) return;
+  backlog_ = backlog_ + sched::Credits{change, change * queued.header.get_credit_bytes()};
+}
+
+void CallQueue::push(QueuedCall queued) {
+  count_call(queued, 1);
+  Lane& lane = lanes_[get_lane_index(queued.header)];
+  (queued.is_reservation() ? lane.reservations : lane.calls).push_back(std::move(queued));
+}
+
+std::optional<QueuedCall> CallQueue::pop_sendable(const FrameQueue& output) {
+  for (Lane& lane : lanes_) {
+    std::list<QueuedCall>& calls = lane.reservations.empty() ? lane.calls : lane.reservations;
+    if (calls.empty() || !can_send(calls.front().header, output)) continue;
+    QueuedCall queued = std::move(calls.front());
+    calls.pop_front();
+    count_call(queued, -1);
+    return queued;
+  }
+  return std::nullopt;
+}
+
+std::list<QueuedCall> CallQueue::pop_withheld(TimePoint time) {
+  std::list<QueuedCall> withheld;
+  for (Lane& lane : std::span(lanes_).subspan(1)) {
+    while (!lane.calls.empty() && lane.calls.front().queue_time <= time) {
+      count_call(lane.calls.front(), -1);
+      withheld.splice(withheld.end(), lane.calls, lane.calls.begin());
+    }
+  }
+  return withheld;
+}
+
+std::list<QueuedCall> CallQueue::pop_expired(TimePoint now, TimePoint& next_deadline) {
+  std::list<QueuedCall> expired;
+  for (Lane& lane : lanes_) {
+    for (std::list<QueuedCall>* calls : {&lane.reservations, &lane.calls}) {
+      for (auto queued = calls->begin(); queued != calls->end();) {
+        if (queued->call.deadline > now) {
+          next_deadline = std::min(next_deadline, queued++->call.deadline);
+          continue;
+        }
+        count_call(*queued, -1);
+        expired.splice(expired.end(), *calls, queued++);
+      }
+    }
+  }
+  return expired;
+}
+
+std::list<QueuedCall> CallQueue::pop_all(bool keeps_reservations) {
+  std::list<QueuedCall> calls;
+  for (Lane& lane : lanes_) {
+    if (!keeps_reservations) calls.splice(calls.end(), lane.reservations);
+    calls.splice(calls.end(), lane.calls);
+  }
+  for (const QueuedCall& queued : calls) count_call(queued, -1);
+  return calls;
+}
+
+TimePoint CallQueue::get_oldest_queue_time() const {
+  TimePoint time = TimePoint::max();
+  for (const Lane& lane : std::span(lanes_).subspan(1)) {
+    if (!lane.calls.empty()) time = std::min(time, lane.calls.front().queue_time);
+  }
+  return time;
+}
+
+}  // namespace cellfs::rpc

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <random>
+
+#include "base/random.h"
+#include "rpc/client/channel.h"
+#include "rpc/frame.h"
+
+namespace cellfs::rpc {
+
+// A call that a Channel has yet to complete.
+struct PendingCall {
+  Channel::ReplyCallback on_reply;
+  TimePoint deadline;
+  Duration timeout{0};
+  TimePoint send_time;
+  TimePoint reply_start_time;  // Of a reply that comes in fragments.
+  bool has_large_request = false;
+};
+
+// Between half of `duration` and all of it.
+inline std::chrono::milliseconds add_jitter(Duration duration) {
+  thread_local std::minstd_rand generator(generate_random_id());
+  return std::chrono::ceil<std::chrono::milliseconds>(
+      Duration(std::uniform_int_distribution(duration.count() / 2, duration.count())(generator)));
+}
+
+}  // namespace cellfs::rpc

@@ -1,0 +1,91 @@
+#include "proto/common.pb.h"
+#include "rpc/server/server_connection.h"
+
+namespace cellfs::rpc {
+namespace {
+
+ServerConnection& get_connection(const Call::State& call) {
+  return static_cast<ServerConnection&>(*call.peer);
+}
+
+template <typename Function>
+void run_on_shard(Shard& shard, Function function) {
+  shard.is_current_thread() ? function() : shard.post(std::move(function));
+}
+
+// Serializes on the calling thread, which spares the connection's loop.
+void send_answer(std::unique_ptr<Call::State> call, FrameType type, const Message& message) {
+  CHECK(call != nullptr);
+  const uint32_t parked_ms = call->park_time ? (Clock::now() - *call->park_time) / 1ms : 0;
+  auto frame = encode_frame({.type = type,
+                             .needs_credit = call->header.needs_credit,
+                             .call_id = call->header.call_id,
+                             .timeout_ms = parked_ms},
+                            &message);
+  if (!frame) return send_answer(std::move(call), FrameType::kError, to_proto(frame.error()));
+  const std::shared_ptr<Peer> peer = call->peer;  // Keeps the shard alive during the post.
+  ServerConnection& connection = get_connection(*call);
+  run_on_shard(connection.get_shard(),
+               [&connection, call = std::move(call), frame = *std::move(frame)]() mutable {
+                 connection.get_calls().finish_call(*call, std::move(frame));
+               });
+}
+
+}  // namespace
+
+Call::Call(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Call::Call(Call&&) noexcept = default;
+
+Call& Call::operator=(Call&& other) noexcept {
+  const Call replaced(std::exchange(state_, std::move(other.state_)));
+  return *this;
+}
+
+Call::~Call() {
+  if (!state_) return;
+  send_error({.code = ErrorCode::kOutcomeUnknown, .message = "the server abandoned the call"});
+}
+
+const std::shared_ptr<const auth::Identity>& Call::get_shared_identity() const {
+  return state_->identity;
+}
+
+const std::shared_ptr<Peer>& Call::get_peer() const { return state_->peer; }
+pb::CallClass Call::get_class() const { return state_->call_class; }
+TimePoint Call::get_arrival_time() const { return state_->arrival_time; }
+TimePoint Call::get_deadline() const { return state_->deadline; }
+EventLoop& Call::get_loop() const { return get_connection(*state_).get_shard().get_loop(); }
+
+bool Call::is_user_heavy() const { return state_->is_user_heavy; }
+
+double Call::get_server_load() const {
+  return get_connection(*state_).get_shard().get_context().credits.get_load(state_->arrival_time);
+}
+
+void Call::mark_replicated() { state_->is_replicated = true; }
+void Call::add_cost(Duration cost) { state_->added_cost += cost; }
+void Call::set_volume(VolumeId volume) { state_->volume = volume; }
+
+void Call::mark_parked() {
+  if (state_->park_time) return;
+  state_->park_time = Clock::now();
+  ServerConnection& connection = get_connection(*state_);
+  run_on_shard(connection.get_shard(), [&connection, peer = state_->peer, header = state_->header] {
+    connection.get_calls().add_active_calls(header, -1);
+  });
+}
+
+void Call::send_reply(const Message& reply) {
+  send_answer(std::move(state_), FrameType::kReply, reply);
+}
+
+void Call::send_error(const Error& error) {
+  pb::Error message = to_proto(error);
+  state_->is_refused = error.code == ErrorCode::kBusy;
+  if (state_->is_refused && error.retry_delay == 0s) {
+    message.set_retry_delay_ms(sched::kBusyRetryDelay.count());
+  }
+  send_answer(std::move(state_), FrameType::kError, message);
+}
+
+}  // namespace cellfs::rpc

@@ -1,0 +1,79 @@
+#pragma once
+
+#include "rpc/message_assembler.h"
+#include "rpc/server/shard.h"
+#include "rpc/transport.h"
+#include "sched/credit_ledger.h"
+
+namespace cellfs::rpc {
+
+struct Call::State {
+  std::shared_ptr<Peer> peer;  // A ServerConnection.
+  std::shared_ptr<const auth::Identity> identity;
+  FrameHeader header;
+  pb::CallClass call_class;
+  TimePoint arrival_time;
+  TimePoint deadline;
+  int64_t memory_size;  // As charged to the account.
+  bool is_user_heavy;
+  Duration added_cost{0};
+  VolumeId volume{};
+  std::optional<TimePoint> park_time;
+  bool is_refused = false;
+  bool is_replicated = false;
+};
+
+// The calls of one established connection: it admits or refuses each, runs its handler, and
+// accounts for its answer. Used on the shard's thread.
+class ConnectionCalls {
+ public:
+  // Both must outlive it.
+  ConnectionCalls(ServerConnection& connection, sched::CreditLedger& ledger)
+      : connection_(connection), ledger_(ledger) {}
+
+  // The following frames have arrived at `arrival_time`.
+  void begin_input(TimePoint arrival_time);
+  // Takes a call or fragment frame. An error must end the connection.
+  Result<> handle_frame(const Transport::Frame& frame, bool should_shed, TimePoint now);
+  // Sends the refusals of the current turn, in one frame.
+  void send_refusals();
+
+  // `frame` is the answer.
+  void finish_call(const Call::State& call, Buffer frame);
+  void add_active_calls(const FrameHeader& header, int change);
+  // Slows the new connections of the client's token.
+  void throttle_token();
+
+  TimePoint get_arrival_time() const { return arrival_time_; }
+  // Of the last call that was not a lease call.
+  pb::CallClass get_class() const { return call_class_; }
+  // No call with a later ID has been executed.
+  uint32_t get_last_call_id() const { return last_call_id_; }
+  size_t get_memory_size() const { return assembler_.get_memory_size(); }
+
+ private:
+  // Answers the call and returns null, unless it is admitted.
+  Result<const ServerContext::Method*> admit_call(const FrameHeader& header, bool should_shed,
+                                                  TimePoint now);
+  // Answers the call and returns null if its caller may not make it.
+  const ServerContext::Method* authorize_call(const FrameHeader& header, TimePoint now);
+  bool is_exempt_from_shedding(pb::CallClass call_class) const;
+  void execute_call(const ServerContext::Method& method, const FrameHeader& header,
+                    std::string_view payload, TimePoint now);
+  void refuse_call(uint32_t call_id, pb::RefusalReason reason);
+  int64_t estimate_memory_size(const FrameHeader& header) const;
+
+  ServerConnection& connection_;
+  sched::CreditLedger& ledger_;
+  pb::CallClass call_class_ = pb::CALL_CLASS_USER;
+  uint32_t last_call_id_ = 0;
+  uint32_t lease_call_count_ = 0;  // Since begin_input.
+  bool is_in_handler_ = false;
+  TimePoint arrival_time_;
+  TimePoint next_throttle_time_;
+  VolumeId answered_volume_{};          // Of the call that the running handler has answered.
+  std::unique_ptr<pb::Busy> refusals_;  // Of the current turn.
+  MessageAssembler assembler_;
+};
+
+}  // namespace cellfs::rpc

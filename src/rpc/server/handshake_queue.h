@@ -1,0 +1,56 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "base/clock.h"
+
+namespace cellfs::rpc {
+
+// Limits the number of concurrent handshakes, and orders the connections that wait for a slot.
+// Connection::begin_handshake takes the slot, or returns false if the connection has ended.
+template <typename Connection>
+class HandshakeQueue {
+ public:
+  // Once the oldest has waited this long, the newest gets the next slot, so that a backlog of
+  // clients that never finish their handshakes cannot lock others out.
+  static constexpr Duration kMaxFifoWait = 3s;
+
+  explicit HandshakeQueue(size_t slot_count) : free_slot_count_(slot_count) {}
+
+  void request_slot(std::weak_ptr<Connection> connection, TimePoint now) {
+    waiters_.push_back({std::move(connection), now});
+    assign_slots(now);
+  }
+
+  void release_slot(TimePoint now) {
+    ++free_slot_count_;
+    assign_slots(now);
+  }
+
+  bool has_waiters() const { return !waiters_.empty(); }
+
+ private:
+  struct Waiter {
+    std::weak_ptr<Connection> connection;
+    TimePoint request_time;
+  };
+
+  void assign_slots(TimePoint now) {
+    while (free_slot_count_ > 0 && has_waiters()) {
+      auto connection = waiters_.front().connection.lock();
+      if (connection && now - waiters_.front().request_time > kMaxFifoWait) {
+        connection = waiters_.back().connection.lock();
+        waiters_.pop_back();
+      } else {
+        waiters_.pop_front();
+      }
+      if (connection && connection->begin_handshake()) --free_slot_count_;
+    }
+  }
+
+  size_t free_slot_count_;
+  std::deque<Waiter> waiters_;
+};
+
+}  // namespace cellfs::rpc

@@ -1,0 +1,53 @@
+#include "rpc/server/turn_scheduler.h"
+
+#include "base/cpu_affinity.h"
+#include "base/cpu_time.h"
+#include "base/saturation.h"
+
+namespace cellfs::rpc {
+
+void TurnScheduler::schedule(Flow& flow, Client& client, TimePoint expiry_time) {
+  queue_.push(flow, client, expiry_time);
+  schedule_slice();
+}
+
+void TurnScheduler::schedule_slice() {
+  if (!std::exchange(is_slice_scheduled_, true)) loop_.defer([this] { run_slice(); });
+}
+
+void TurnScheduler::run_slice() {
+  slice_start_cpu_time_ = read_cpu_time(CLOCK_THREAD_CPUTIME_ID);
+  const TimePoint start_time = Clock::now();
+  TimePoint now = start_time;
+  if (idle_start_time_) report_busy_period(now);
+  queue_.record_idle_capacity((now - std::exchange(idle_start_time_, {}).value_or(now)).count());
+  while (queue_.has_next() && now - start_time < (queue_.is_next_light() ? sched::kSliceDuration
+                                                                         : sched::kTurnDuration)) {
+    // Shedding never displaces more than every other turn.
+    sched::FairQueue::Entry* expired = was_shedding_ ? nullptr : queue_.pop_expired(now);
+    was_shedding_ = expired != nullptr;
+    static_cast<Client&>(was_shedding_ ? *expired : queue_.pop_next())
+        .run_turn({now, was_shedding_});
+    now = Clock::now();
+  }
+  is_slice_scheduled_ = false;
+  if (!queue_.has_next()) {
+    idle_start_time_ = now;
+    report_busy_period(TimePoint::max());
+    return;
+  }
+  // A heavy user fills whatever time is saved, so only the wait of light ones counts.
+  if (queue_.is_next_light() &&
+      queue_.peek_next().get_expiry_time() < now + sched::kQueueTimeout - sched::kLoopBurst)
+    report_saturation(now);
+  schedule_slice();
+}
+
+Duration TurnScheduler::measure_turn(const Turn& turn) const {
+  const Duration elapsed = Clock::now() - turn.start_time;
+  // The CPU clock costs a system call, so it is read only if the thread may have been preempted.
+  if (elapsed < 2 * sched::kTurnDuration) return elapsed;
+  return std::min(elapsed, read_cpu_time(CLOCK_THREAD_CPUTIME_ID) - slice_start_cpu_time_);
+}
+
+}  // namespace cellfs::rpc

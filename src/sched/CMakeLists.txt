@@ -1,0 +1,1 @@
+cellfs_add_library(sched cellfs_base)

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <optional>
+
+#include "sched/cpu_gate.h"
+#include "sched/credit_ledger.h"
+#include "sched/credit_pool.h"
+
+namespace cellfs::sched {
+
+// Takes one connection's demand from its ledger through the loop's CpuGate to the pool, and turns
+// the grants into the client's limit. After `exchange_credits`, all demand is covered by that
+// limit, queued in the gate, or known to the pool. Used on the connection's loop.
+class CreditExchange : public CreditPool::Member, private FairQueue::Entry {
+ public:
+  class Connection {
+   public:
+    // Passes `report` to the pool, and the resulting grants to the ledger.
+    virtual void submit_report(const CreditReport& report) = 0;
+    virtual bool has_output() = 0;
+    // Must lead to a later call of exchange_credits.
+    virtual void schedule_flush() = 0;
+
+   protected:
+    ~Connection() = default;
+  };
+
+  // Both must outlive it, and `leave_gate` must precede its destruction.
+  CreditExchange(Connection& connection, CpuGate& gate) : connection_(connection), gate_(gate) {}
+
+  // `user_flow` is shared by the user's connections on this loop. Must precede the first frame.
+  void join_gate(FairQueue::Flow& user_flow) { user_flow_ = &user_flow; }
+  void leave_gate();
+
+  // Granted calls count as the gate's backlog while their connection waits for a turn.
+  void set_awaiting_turn(bool is_awaiting);
+  // How long the input of the last turn had waited for the loop.
+  void set_input_wait(Duration wait, bool is_user_light);
+  Duration get_input_wait() const { return input_wait_; }
+
+  // Call it before each send. Returns the limit that the client must be told, if any.
+  std::optional<Credits> exchange_credits(TimePoint now);
+  // Lets connections pass `gate`, and flushes those other than `caller`. Call it each
+  // kProbeInterval while the gate's queue has entries.
+  static void admit_connections(CpuGate& gate, TimePoint now,
+                                const CreditExchange* caller = nullptr);
+
+  // Whether the client exceeds its limit while the server has no spare capacity.
+  bool must_disconnect() const;
+
+  CreditLedger& get_ledger() { return ledger_; }
+  Connection& get_connection() const { return connection_; }
+
+ private:
+  Credits get_speculative_credit() const;
+  void request_admission(const Credits& allowance);
+
+  Connection& connection_;
+  CpuGate& gate_;
+  FairQueue::Flow* user_flow_ = nullptr;
+  Duration cpu_backlog_{0};  // As added to that of the gate.
+  Duration input_wait_{0};
+  bool lacks_cpu_ = false;
+  CreditLedger ledger_;
+};
+
+}  // namespace cellfs::sched

@@ -1,0 +1,43 @@
+#include "sched/disk_rate.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace cellfs::sched {
+
+void DiskRate::record_paced_cost(int64_t cost, TimePoint now) {
+  sample_cost_ += cost;
+  const Duration elapsed = now - sample_start_time_;
+  if (elapsed < kDiskSampleInterval) return;
+  if (sample_cost_ > kDiskRateBackoff * bytes_per_second_ * to_seconds(elapsed)) {
+    bytes_per_second_ *= 1 + growth_;
+    growth_ = std::min(growth_ + kDiskRateAcceleration, kMaxDiskRateGrowth);
+  }
+  delay_limit_seconds_ =
+      std::max(delay_limit_seconds_ * (1 - kDiskDelayLimitDecay * (elapsed / kDiskSampleInterval)),
+               to_seconds(kMinDiskDelayLimit));
+  sample_start_time_ = now;
+  sample_cost_ = 0;
+}
+
+void DiskRate::record_latency(TimePoint start_time, int64_t cost, TimePoint now) {
+  const double delay_seconds = to_seconds(now - start_time) - cost / bytes_per_second_;
+  slow_count_ = delay_seconds > to_seconds(kMinDiskDelayLimit) ? slow_count_ + 1 : 0;
+  if (slow_count_ >= kMinDelayedDiskRequestCount) {
+    // A limit that outlasted its cause would hide saturation.
+    if (start_time > std::exchange(slow_time_, now) + kMinDiskBackoffInterval)
+      delay_limit_seconds_ = to_seconds(kMinDiskDelayLimit);
+  }
+  delayed_count_ = delay_seconds > delay_limit_seconds_ ? delayed_count_ + 1 : 0;
+  if (delayed_count_ < kMinDelayedDiskRequestCount || start_time <= backoff_time_ ||
+      backlog_time_ < start_time - kDiskSampleInterval) {
+    return;
+  }
+  if (now < backoff_time_ + kMinDiskBackoffInterval)
+    delay_limit_seconds_ = std::min(1.5 * delay_limit_seconds_, to_seconds(kQueueTimeout));
+  bytes_per_second_ = std::max(bytes_per_second_ * kDiskRateBackoff, kMinDiskBytesPerSecond);
+  growth_ = kMinDiskRateGrowth;
+  backoff_time_ = now;
+}
+
+}  // namespace cellfs::sched

@@ -1,0 +1,80 @@
+#include "sched/link_window.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace cellfs::sched {
+
+int64_t LinkWindow::get_confirmed_position(TimePoint now) const {
+  const double drained_size = kMinDrainBytesPerSecond * to_seconds(now - confirmation_time_);
+  return std::min(confirmed_position_ + static_cast<int64_t>(drained_size), position_);
+}
+
+void LinkWindow::advance_confirmed_position(int64_t position, TimePoint now) {
+  confirmed_position_ = std::max(get_confirmed_position(now), position);
+  confirmation_time_ = now;
+}
+
+void LinkWindow::record_issue(int64_t size, TimePoint now) {
+  advance_confirmed_position(0, now);
+  position_ += size;
+  round_peak_size_ = std::max(round_peak_size_, position_ - confirmed_position_);
+}
+
+bool LinkWindow::needs_probe(TimePoint now) const {
+  const int64_t unprobed_size = position_ - std::max(probed_position_, get_confirmed_position(now));
+  return kGrantsPerWindow * unprobed_size >= get_size();
+}
+
+// The bytes of a full window can reach the link a round late, so it takes two nearly empty rounds.
+void LinkWindow::update_jitter(Duration base_round_trip) {
+  const bool is_nearly_empty = 2 * round_peak_size_ <= min_size_;
+  if (std::exchange(was_nearly_empty_, is_nearly_empty) && is_nearly_empty) {
+    // The first bound keeps one long stall from allowing a long queue.
+    jitter_ += (std::min(delay_, 4 * (jitter_ + kTargetLinkDelay)) - jitter_) / 8;
+    // The queue of speculative calls looks like jitter.
+    jitter_ = std::min(jitter_, kCongestionDelay);
+    delayed_round_count_ = 0;
+  } else if (delay_ > std::max(kTargetLinkDelay, base_round_trip / 2)) {
+    ++delayed_round_count_;
+  }
+}
+
+void LinkWindow::record_confirmation(int64_t position, const DelaySample& sample, TimePoint now) {
+  // A probe that a later one has overtaken waited somewhere else.
+  if (sample.send_time < confirmed_send_time_) return;
+  confirmed_send_time_ = sample.send_time;
+  sample_time_ = now;
+  advance_confirmed_position(position, now);
+  round_delay_sum_ += sample.delay;
+  ++round_sample_count_;
+  if (sample.send_time < round_start_time_) return;
+  delay_ = std::exchange(round_delay_sum_, 0s) / std::exchange(round_sample_count_, 0);
+  if (!is_draining()) resize(sample.base_round_trip);
+  if (jitter_source_ == nullptr) update_jitter(sample.base_round_trip);
+  round_start_time_ = now;
+  round_peak_size_ = position_ - confirmed_position_;
+}
+
+void LinkWindow::resize(Duration base_round_trip) {
+  const Duration jitter = (jitter_source_ != nullptr ? jitter_source_ : this)->jitter_;
+  const Duration allowed_delay = is_tolerant_ ? kLightWindowFactor * (kTargetLinkDelay + jitter)
+                                              : kTargetLinkDelay + jitter * 3 / 2;
+  // Over a long path, grants leave in bursts, which delay each other.
+  const Duration target_delay = std::max(allowed_delay, base_round_trip / 2);
+  // The factor that would bring the delay to its target. A change shows one round late, so each
+  // round makes half of it.
+  const double ratio =
+      to_seconds(base_round_trip + target_delay) / to_seconds(base_round_trip + delay_ + 1ns);
+  double size = size_;
+  if (delay_ > target_delay) {
+    size = std::min(size_, round_peak_size_) * (1 + ratio) / 2;
+  } else if (4 * round_peak_size_ >= 3 * size_) {
+    // Without a queue, the delay does not tell how much capacity is left.
+    const double headroom = 1 - to_seconds(delay_) / to_seconds(target_delay);
+    size *= 1 + kWindowGrowth * headroom * headroom;
+  }
+  size_ = std::clamp(static_cast<int64_t>(size), min_size_, kMaxWindowBytes);
+}
+
+}  // namespace cellfs::sched

@@ -1,0 +1,1 @@
+cellfs_add_library(tree_copy cellfs_client)

@@ -1,0 +1,163 @@
+#include "volume/deferred_erasure.h"
+
+#include <algorithm>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/busy_error.h"
+#include "volume/file_data.h"
+#include "volume/inode_changes.h"
+
+namespace cellfs::volume {
+namespace {
+
+// An extended attribute, because change streams must carry it to the target of a move or restore.
+constexpr std::string_view kDeletedAttribute = "cellfs.deleted";
+static_assert(kDeletedAttribute.starts_with(kReservedAttributePrefix));
+
+constexpr std::string_view kHiddenPagesDetail = "hidden pages";
+
+constexpr uint64_t kMaxSmallFileTreeNodeCount = 16;  // Each has up to 2 KiB of page entries.
+
+bool is_deleted_file(const Inode& inode) {
+  return inode.attributes().link_count() == 0 && inode.extended_attributes_size() == 1 &&
+         inode.extended_attributes(0).name() == kDeletedAttribute;
+}
+
+bool has_hidden_pages(const Inode& inode) { return inode.hidden_page_end() != 0; }
+
+void schedule_erasure(ChangeSet& changes, InodeId inode) {
+  if (std::ranges::count(changes.get_metadata().erasing_inodes(), std::to_underlying(inode)) == 0)
+    changes.edit_metadata().add_erasing_inodes(std::to_underlying(inode));
+}
+
+// Changes nothing that a client can see, so the versions stay.
+Result<> erase_hidden_pages(ChangeSet& changes, InodeId file, size_t max_page_count) {
+  TRY_ASSIGN(pb::Node* const node, changes.edit_node(NodeKey::for_inode(file)));
+  const uint64_t allocated_bytes = node->attributes().allocated_bytes();
+  const uint64_t used_bytes = changes.get_usage().used_bytes;
+  TRY_ASSIGN(const std::optional<uint64_t> next_page,
+             erase_pages(changes, file, node->hidden_page_begin() * kPageBytes,
+                         node->hidden_page_end() * kPageBytes, max_page_count));
+  node->mutable_attributes()->set_allocated_bytes(allocated_bytes);
+  changes.get_usage().used_bytes = used_bytes;
+  node->set_hidden_page_begin(next_page.value_or(0));
+  if (!next_page) node->clear_hidden_page_end();
+  return {};
+}
+
+Result<std::optional<InodeId>> find_file_with_hidden_pages(ChangeSet& changes) {
+  for (const uint64_t inode : changes.get_metadata().erasing_inodes()) {
+    TRY_ASSIGN(const NodePtr node, changes.get_node(NodeKey::for_inode(InodeId{inode})));
+    if (node && has_hidden_pages(*node)) return InodeId{inode};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool is_large_file(const Inode& inode) {
+  return !is_directory(inode) && inode.tree_height() > 0 &&
+         inode.allocated_tree_node_count() > kMaxSmallFileTreeNodeCount;
+}
+
+Result<InodePtr> reject_deleted_file(Result<InodePtr> inode) {
+  if (inode && is_deleted_file(**inode)) return make_missing_inode_error(get_inode_id(**inode));
+  return inode;
+}
+
+Result<> check_no_hidden_pages(const Inode& file, uint64_t begin, uint64_t end) {
+  if (begin >= file.hidden_page_end() * kPageBytes || end <= file.hidden_page_begin() * kPageBytes)
+    return {};
+  return make_busy_error(50ms, "truncated data of the file is being erased");
+}
+
+Result<> delete_inode(ChangeSet& changes, InodeId inode) {
+  TRY_ASSIGN(const InodePtr file, changes.get_inode(inode));
+  const bool exceeds_step = !is_directory(*file) && !file->entries().empty() &&
+                            changes.get_change_count() > kErasureStepPageCount;
+  if (!is_large_file(*file) && !has_hidden_pages(*file) && !exceeds_step)
+    return erase_inode(changes, inode);
+
+  TRY_ASSIGN(pb::Node* const node, touch_inode(changes, inode));
+  edit_charged_metadata(changes, *node, [&] {
+    node->mutable_attributes()->set_link_count(0);
+    node->clear_extended_attributes();
+    node->add_extended_attributes()->mutable_name()->assign(kDeletedAttribute);
+  });
+  schedule_erasure(changes, inode);
+  return set_is_orphan(changes, inode, true);
+}
+
+Result<> delete_data(ChangeSet& changes, InodeId file, uint64_t begin, uint64_t end) {
+  if (begin >= end) return {};
+  TRY_ASSIGN(pb::Node* const node, changes.edit_node(NodeKey::for_inode(file)));
+  TRY(check_no_hidden_pages(*node, begin, end));
+  TRY_ASSIGN(const std::optional<uint64_t> next_page,
+             erase_pages(changes, file, begin, end, kErasureStepPageCount));
+  if (!next_page) return {};
+
+  TRY(check_no_hidden_pages(*node, 0, kMaxFileBytes));  // A file has only one hidden range.
+  const uint64_t end_page = end / kPageBytes;
+  TRY(erase_data(changes, file, end_page * kPageBytes, end));
+  pb::Attributes& attributes = *node->mutable_attributes();
+  TRY_ASSIGN(const InodePtr inode, changes.get_inode(file));
+  // The volume's other mutations wait meanwhile, so only the shorter part of the file is read.
+  uint64_t hidden_bytes = 0;
+  if (end - begin <= attributes.size() / 2) {
+    TRY_ASSIGN(hidden_bytes, count_page_bytes(changes, inode, *next_page, end_page));
+  } else {
+    TRY_ASSIGN(const uint64_t head_bytes, count_page_bytes(changes, inode, 0, *next_page));
+    TRY_ASSIGN(const uint64_t tail_bytes, count_page_bytes(changes, inode, end_page, UINT64_MAX));
+    hidden_bytes = attributes.allocated_bytes() - head_bytes - tail_bytes;
+  }
+  attributes.set_allocated_bytes(attributes.allocated_bytes() - hidden_bytes);
+  changes.get_usage().used_bytes -= hidden_bytes;
+  node->set_hidden_page_begin(*next_page);
+  node->set_hidden_page_end(end_page);
+  schedule_erasure(changes, file);
+  return {};
+}
+
+Result<> run_erasure_step(ChangeSet& changes) {
+  if (changes.get_metadata().erasing_inodes().empty()) return {};
+  const InodeId inode{*changes.get_metadata().erasing_inodes().rbegin()};
+  TRY_ASSIGN(const NodePtr node, changes.get_node(NodeKey::for_inode(inode)));
+  if (node && has_hidden_pages(*node))
+    return erase_hidden_pages(changes, inode, kErasureStepPageCount);
+  if (node && is_deleted_file(*node)) {
+    TRY(touch_inode(changes, inode));
+    TRY_ASSIGN(const std::optional<uint64_t> next_page,
+               erase_pages(changes, inode, 0, kMaxFileBytes, kErasureStepPageCount));
+    if (next_page) return {};
+    TRY(erase_inode(changes, inode));
+  }
+  changes.edit_metadata().mutable_erasing_inodes()->RemoveLast();
+  return {};
+}
+
+Result<> require_no_hidden_pages(ChangeSet& changes) {
+  while (true) {
+    TRY_ASSIGN(const std::optional<InodeId> file, find_file_with_hidden_pages(changes));
+    if (!file) return {};
+    if (changes.get_change_count() == 0) {
+      return std::unexpected(Error{.code = ErrorCode::kBusy,
+                                   .message = "truncated data is being erased",
+                                   .detail = std::string(kHiddenPagesDetail)});
+    }
+    TRY(erase_hidden_pages(changes, *file, SIZE_MAX));
+  }
+}
+
+bool is_hidden_pages_error(const Error& error) {
+  return error.code == ErrorCode::kBusy && error.detail == kHiddenPagesDetail;
+}
+
+Result<> erase_some_hidden_pages(ChangeSet& changes) {
+  TRY_ASSIGN(const std::optional<InodeId> file, find_file_with_hidden_pages(changes));
+  return file ? erase_hidden_pages(changes, *file, kErasureStepPageCount) : Result<>();
+}
+
+}  // namespace cellfs::volume

@@ -1,0 +1,150 @@
+#include "volume/mirrored_commit.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "volume/difference_source.h"
+#include "volume/receiver.h"
+#include "volume/staging.h"
+
+namespace cellfs::volume {
+namespace {
+
+constexpr size_t kMinBulkRangeBytes = 128 * kKiB;
+
+pb::VolumeMetadata select_mirrored_fields(const pb::VolumeMetadata& metadata) {
+  pb::VolumeMetadata selected;
+  *selected.mutable_settings() = metadata.settings();
+  *selected.mutable_snapshots() = metadata.snapshots();
+  selected.set_epoch(metadata.epoch());
+  return selected;
+}
+
+Result<> apply_metadata(ChangeSet& changes, const pb::VolumeMetadata& source) {
+  pb::VolumeMetadata& metadata = changes.edit_metadata();
+  *metadata.mutable_settings() = source.settings();
+  for (const pb::Snapshot& snapshot : source.snapshots()) {
+    if (snapshot.id() >= metadata.epoch()) {
+      *metadata.add_snapshots() = snapshot;
+      changes.get_state().pin_latest_snapshot(snapshot, /*is_new=*/true);
+    } else if (!snapshot.labels().empty() && !find_snapshot(metadata, SnapshotId{snapshot.id()})) {
+      return make_error(ErrorCode::kStale, "this copy lacks snapshot {}", snapshot.id());
+    }
+  }
+  metadata.set_epoch(std::max(metadata.epoch(), source.epoch()));
+  for (pb::Snapshot& snapshot : *metadata.mutable_snapshots()) {
+    snapshot.clear_labels();
+    const pb::Snapshot* original = find_snapshot(source, SnapshotId{snapshot.id()});
+    if (original == nullptr) continue;
+    *snapshot.mutable_labels() = original->labels();
+    if (snapshot.labels().empty())
+      snapshot.add_labels(make_mirror_label(SnapshotId{snapshot.id()}));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> attach_mirror(Transaction& transaction, std::shared_ptr<CommitMirror> mirror) {
+  ChangeSet& changes = transaction.get_change_set();
+  changes.edit_metadata();  // The first record carries the labels.
+  return changes.get_state().attach_mirror(std::move(mirror));
+}
+
+Result<std::string> encode_commit(const ChangeSet& changes) {
+  if (changes.get_metadata().has_staging() || changes.get_metadata().has_lost_metadata())
+    return make_error(ErrorCode::kConflict, "a staged stream or a repair cannot be mirrored");
+  pb::MirroredCommit commit;
+  DifferenceEncoder encoder([&](NodeKey /*page*/, const Extents& extents, std::string& data) {
+    return changes.read_written_data(extents, data);
+  });
+  for (const NodeDifference& difference : changes.list_differences()) {
+    if (!difference.key.is_record()) {
+      TRY(encoder.add_node(difference));
+      continue;
+    }
+    pb::VolumeRecords::Record& record = *commit.mutable_records()->add_records();
+    record.set_table(difference.key.node - NodeKey::kFirstRecordNode);
+    record.set_id(std::to_underlying(difference.key.inode));
+    if (difference.target) record.set_value(difference.target->record());
+  }
+  encoder.finish_inode();
+  for (pb::StreamRecord& record : encoder.get_records()) *commit.add_changes() = std::move(record);
+  for (const pb::ExecutedRequest& request : changes.get_request_records())
+    *commit.mutable_records()->add_requests() = request;
+  if (changes.has_changed_metadata())
+    *commit.mutable_metadata() = select_mirrored_fields(changes.get_metadata());
+  if (commit.changes().empty() && !commit.has_records() && !commit.has_metadata()) return "";
+  const VolumeUsage& usage = changes.get_usage();
+  commit.set_version(usage.version);
+  commit.set_next_inode(usage.next_inode);
+  commit.set_used_bytes(usage.used_bytes);
+  commit.set_file_count(usage.file_count);
+  return commit.SerializeAsString();
+}
+
+// The file server removes the job labels of a promoted copy.
+std::string make_mirror_label(SnapshotId snapshot) {
+  return fmt::format("job/mirror/{}", std::to_underlying(snapshot));
+}
+
+Result<> apply_commit(Transaction& transaction, const pb::MirroredCommit& commit) {
+  ChangeSet& changes = transaction.get_change_set();
+  changes.mark_received();
+  const bool has_data = std::ranges::any_of(
+      commit.changes(), [](const pb::StreamRecord& record) { return record.range().has_data(); });
+  TRY(changes.check_space(has_data ? store::SpaceUse::kData : store::SpaceUse::kRemoval));
+  InodeId inode{};
+  for (const pb::StreamRecord& record : commit.changes()) {
+    if (record.has_inode()) inode = InodeId{record.inode().attributes().inode()};
+    const bool is_bulk = record.range().data().size() >= kMinBulkRangeBytes;
+    TRY(apply_record(changes, inode, record, is_bulk ? store::Stream::kBulk : store::Stream::kLog));
+  }
+  TRY(transaction.import_records(commit.records()));
+  VolumeUsage& usage = changes.get_usage();
+  usage = {.version = commit.version(),
+           .next_inode = std::max(usage.next_inode, commit.next_inode()),
+           .used_bytes = commit.used_bytes(),
+           .file_count = commit.file_count()};
+  return commit.has_metadata() ? apply_metadata(changes, commit.metadata()) : Result<>();
+}
+
+Result<> erase_records(const Volume& volume) {
+  TRY(volume.mutate_and_wait({}));
+  TRY_ASSIGN(const pb::VolumeRecords records, volume.export_records());
+  return volume.mutate_and_wait([&](Transaction& transaction) -> Result<> {
+    for (const pb::VolumeRecords::Record& record : records.records()) {
+      const auto table = static_cast<RecordTable>(record.table());
+      if (table != RecordTable::kOrphans) TRY(transaction.set_record(table, record.id(), {}));
+    }
+    transaction.erase_request_results();
+    return {};
+  });
+}
+
+// The changes become an unsealed stream, which is then discarded.
+Result<> revert_to_snapshot(const Volume& volume, SnapshotId snapshot) {
+  TRY(volume.mutate_and_wait([&](Transaction& transaction) -> Result<> {
+    ChangeSet& changes = transaction.get_change_set();
+    pb::VolumeMetadata& metadata = changes.edit_metadata();
+    const Epoch base = std::to_underlying(snapshot);
+    if (metadata.snapshots().empty() || metadata.snapshots().rbegin()->id() != base ||
+        std::ranges::any_of(metadata.deleted_snapshot_ids(), [&](Epoch id) { return id > base; })) {
+      return make_error(ErrorCode::kConflict, "snapshot {} is not the newest", base);
+    }
+    VolumeUsage& usage = changes.get_usage();
+    usage.version = metadata.snapshots().rbegin()->volume_version();
+    metadata.clear_erasing_inodes();
+    ++changes.get_state().staging_generation;  // Or the reclaimer takes the stream for abandoned.
+    pb::Staging& staging = *metadata.mutable_staging();
+    staging.set_base_snapshot_id(base);
+    staging.set_is_sealed(false);
+    // A snapshot's usage is not stored. The next mirrored commit sets it.
+    staging.set_base_used_bytes(usage.used_bytes);
+    staging.set_base_file_count(usage.file_count);
+    return {};
+  }));
+  return discard_staged(volume);
+}
+
+}  // namespace cellfs::volume

@@ -1,0 +1,162 @@
+"""File servers whose disk is full or stuck."""
+
+import contextlib
+import random
+import shutil
+import subprocess
+import time
+
+import pytest
+
+from support.cell import wait_until
+from support.faulty_disk import FAULTY_SERVER, HEALTHY_SERVER, FaultyDisk
+from support.volumes import count_stored_copies, show_volume, wait_for_jobs
+
+MIB = 1 << 20
+SMALL_SERVER = "file-0"
+LARGE_SERVER = "file-1"
+
+
+@pytest.fixture(name="cell")
+def start_cell_with_small_disk(start_cell, tmp_path):
+    """SMALL_SERVER has 128 MiB, of which about 100 hold data."""
+    cell = start_cell(file_servers=2, location_servers=1)
+    path = cell.get_data_directory(SMALL_SERVER)
+    cell.kill_node(SMALL_SERVER)
+    shutil.copytree(path, tmp_path / "data")
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=128m", "cellfs-test", path]).returncode:
+        pytest.skip("requires the right to mount a tmpfs")
+    with contextlib.ExitStack() as stack:
+        stack.callback(subprocess.run, ["umount", "--lazy", path], check=True)
+        shutil.copytree(tmp_path / "data", path, dirs_exist_ok=True)
+        cell.start_node(SMALL_SERVER)
+        yield cell
+
+
+@pytest.fixture(name="disk")
+def start_cell_with_faulty_disk(start_cell, tmp_path):
+    disk = FaultyDisk(start_cell(file_servers=2, location_servers=1), tmp_path)
+    disk.cell.create_volume("--server", FAULTY_SERVER)  # Waits until its partition is open.
+    return disk
+
+
+def create_filled_volume(cell, server, size_mib):
+    volume = cell.create_volume("--server", server)
+    cell.write_file(f"{volume}:/data", random.randbytes(size_mib * MIB))
+    return volume
+
+
+def get_written_bytes(cell):
+    """An upper bound that the cleaner does not lower: the bulk segments have 2 MiB and odd IDs."""
+    paths = (cell.get_data_directory(SMALL_SERVER) / "segments").glob("*.bulk")
+    return max(int(path.stem) for path in paths) * MIB
+
+
+def check_refused_without_writing(cell, resident, *command):
+    written_bytes = get_written_bytes(cell)
+    result = cell.run(*command, status=None)
+    assert result.returncode != 0 and b"bytes are required" in result.stderr, result
+    cell.write_file(f"{resident}:/other", random.randbytes(MIB))
+    assert get_written_bytes(cell) <= written_bytes + 4 * MIB
+
+
+def test_rewrites_never_fill_a_nearly_full_disk(cell):
+    volume = create_filled_volume(cell, SMALL_SERVER, 92)
+    for _ in range(30):
+        contents = random.randbytes(3 * MIB)
+        cell.write_file(f"{volume}:/report", contents)
+    assert cell.read_file(f"{volume}:/report") == contents
+
+
+def test_move_that_cannot_fit_with_its_snapshots_is_refused(cell):
+    resident = create_filled_volume(cell, SMALL_SERVER, 50)
+    volume = create_filled_volume(cell, LARGE_SERVER, 35)
+    cell.run("volume", "snapshot", volume, "earlier")
+    cell.write_file(f"{volume}:/data", random.randbytes(35 * MIB))
+    check_refused_without_writing(cell, resident, "volume", "move", volume, SMALL_SERVER)
+    cell.run("volume", "delete-snapshot", volume, "earlier")
+    cell.run("volume", "move", volume, SMALL_SERVER)
+
+
+def test_move_of_a_busy_volume_keeps_no_earlier_rounds(disk, tmp_path):
+    cell = disk.cell
+    volume = cell.create_volume("--server", HEALTHY_SERVER)
+    tree = tmp_path / "tree"
+    tree.mkdir()
+    for index in range(40):
+        (tree / str(index)).write_bytes(random.randbytes(MIB // 2))
+    cell.run("file", "put", tree, f"{volume}:/tree")
+    disk.write_settings(is_stuck=1)
+    live_bytes = []
+    with cell.start_command("volume", "move", volume, FAULTY_SERVER) as move:
+        while move.poll() is None and len(live_bytes) < 20:
+            disk.write_settings(is_stuck=1)  # So that everything is rewritten during each round.
+            cell.run("file", "put", tree, f"{volume}:/tree")
+            disk.write_settings(sync_delay_us=20_000)
+            time.sleep(0.1)
+            metrics = cell.run_json("server", "status", FAULTY_SERVER)["metrics"]
+            values = {metric["name"]: metric.get("value", 0) for metric in metrics}
+            if values["cellfs_volumes{state=online}"] > 1:
+                break  # The writes after the handoff belong to no round.
+            live_bytes += [value for name, value in values.items()
+                           if name.startswith("cellfs_partition_live_bytes")]
+    assert move.returncode == 0
+    assert max(live_bytes) < 50 * MIB
+
+
+def test_release_whose_difference_cannot_fit_is_refused(cell):
+    resident = create_filled_volume(cell, SMALL_SERVER, 1)
+    volume = create_filled_volume(cell, LARGE_SERVER, 60)
+    cell.run("volume", "add-replica", volume, SMALL_SERVER)
+    cell.run("volume", "release", volume)
+    cell.write_file(f"{volume}:/data", random.randbytes(60 * MIB))
+    check_refused_without_writing(cell, resident, "volume", "release", volume)
+
+
+def test_restore_that_cannot_fit_is_refused(cell, tmp_path):
+    volume = create_filled_volume(cell, SMALL_SERVER, 60)
+    cell.run("volume", "dump", volume, "--output", tmp_path / "dump")
+    check_refused_without_writing(cell, volume, "volume", "restore", "restored",
+                                  "--input", tmp_path / "dump", "--server", SMALL_SERVER)
+
+
+def test_full_server_restarts_and_its_volume_moves_away(cell):
+    volume = create_filled_volume(cell, SMALL_SERVER, 90)
+    file_count = 0
+    for size in (MIB, 32 << 10):
+        while not cell.write_file(f"{volume}:/{file_count}", b"x" * size, status=None).returncode:
+            file_count += 1
+    cell.kill_node(SMALL_SERVER)
+    cell.start_node(SMALL_SERVER)
+    assert cell.read_file(f"{volume}:/0") == b"x" * MIB
+    cell.run("volume", "move", volume, LARGE_SERVER)
+    wait_until(lambda: shutil.disk_usage(cell.get_data_directory(SMALL_SERVER)).used < 16 * MIB,
+               timeout_s=30, description="the free space")
+
+
+def test_status_names_a_stuck_disk_until_it_responds(disk):
+    cell = disk.cell
+    volume = cell.create_volume("--server", FAULTY_SERVER)
+    disk.write_settings(is_stuck=1)
+    with cell.start_command("file", "mkdir", f"{volume}:/directory", "--timeout", 120) as command:
+        try:
+            wait_until(lambda: f"{disk.path} has been waiting" in str(cell.run_json("status")))
+        finally:
+            disk.write_settings()
+    assert command.returncode == 0
+    wait_until(lambda: cell.run_json("status")["is_healthy"])
+
+
+def test_move_to_a_stuck_disk_can_be_cancelled(disk):
+    cell = disk.cell
+    volume = create_filled_volume(cell, HEALTHY_SERVER, 1)
+    disk.write_settings(is_stuck=1)
+    try:
+        cell.run("volume", "move", volume, FAULTY_SERVER, "--timeout", 2, status=None)
+        (job,) = wait_until(lambda: cell.run_json("job", "list"))
+        cell.run("job", "cancel", job["id"])
+        wait_for_jobs(cell)
+    finally:
+        disk.write_settings()
+    assert show_volume(cell, volume)["server"] == HEALTHY_SERVER
+    wait_until(lambda: count_stored_copies(cell, FAULTY_SERVER) == 1)

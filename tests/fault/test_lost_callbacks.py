@@ -1,0 +1,144 @@
+"""Mappings, sendfile and lseek on open descriptors whose callbacks end."""
+
+import errno
+import fcntl
+import mmap
+import os
+import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+
+from support.cell import wait_until
+from support.mount import expect_errno, read_with_sendfile, run_program
+
+MAX_FILE_BYTES = 1 << 50
+LARGE_FILE_BYTES = 16 << 20
+
+
+@pytest.fixture
+def cell(start_cell):
+    return start_cell(file_servers=2, location_servers=1)
+
+
+def create_volume_with_file(cell, contents):
+    volume = cell.create_volume("--server", "file-1")
+    cell.write_file(f"{volume}:/file", contents)
+    return volume
+
+
+def wait_for_revocation(file):
+    path = f"/proc/{os.getpid()}/fd/{file.fileno()}"
+    wait_until(lambda: int(run_program("stat", "-Lc%s", "--cached=always", path)) > MAX_FILE_BYTES)
+
+
+def test_open_file_is_current_throughout_a_move(cell, start_mount):
+    volume = create_volume_with_file(cell, bytes(8))
+    first, second = (start_mount(cell, volume).path / "file" for _ in range(2))
+    with (open(first, "rb") as reader, open(second, "r+b") as writer,
+          open(os.open(first, os.O_WRONLY), "wb") as seeker,
+          mmap.mmap(reader.fileno(), 8, prot=mmap.PROT_READ) as mapping):
+        size = 8
+        for server in ("file-0", "file-1", "file-0"):
+            move = cell.start_command("volume", "move", volume, server)
+            while move.poll() is None:
+                size += 1
+                expected = (b"%08d" % size).ljust(size)
+                os.pwrite(writer.fileno(), expected, 0)
+                os.fsync(writer)
+                assert mapping[:] == expected[:8]
+                assert read_with_sendfile(reader.fileno(), 2, size - 1) == b" "
+                fcntl.flock(seeker, fcntl.LOCK_SH)
+                assert os.lseek(seeker.fileno(), 0, os.SEEK_END) == size
+            assert move.returncode == 0
+
+
+@pytest.mark.parametrize("absence", ["partition", "freeze"])
+def test_absent_mount_gives_no_false_end_of_file(client_network, start_cell, start_mount, absence):
+    cell = start_cell(file_servers=2, location_servers=1)
+    volume = create_volume_with_file(cell, b"old")
+    with client_network.enter_client_machine():
+        absent = start_mount(cell, volume)
+    other = start_mount(cell, volume)
+    with ThreadPoolExecutor() as executor, open(absent.path / "file", "rb") as file:
+        assert file.read() == b"old"
+        with client_network.drop_packets() if absence == "partition" else absent.freeze():
+            (other.path / "file").write_bytes(b"oldnew")
+            wait_for_revocation(file)  # A loaded machine can delay it.
+            read = executor.submit(read_with_sendfile, file.fileno(), 10, 3)
+            assert not wait([read], timeout=1).done
+        assert read.result() == b"new"
+        assert os.lseek(file.fileno(), 0, os.SEEK_END) == 6
+
+
+def test_sendfile_loop_with_o_append_passes_the_old_end(client_network, start_cell, start_mount):
+    def read_until_end():
+        contents = b""
+        while data := read_with_sendfile(file.fileno(), 10, len(contents)):
+            contents += data
+        return contents
+
+    cell = start_cell(file_servers=2, location_servers=1)
+    volume = create_volume_with_file(cell, b"old")
+    with client_network.enter_client_machine():
+        absent = start_mount(cell, volume)
+    other = start_mount(cell, volume)
+    with ThreadPoolExecutor() as executor, open(absent.path / "file", "a+b") as file:
+        assert read_with_sendfile(file.fileno(), 10, 0) == b"old"
+        with client_network.drop_packets():
+            (other.path / "file").write_bytes(b"oldnew")
+            read = executor.submit(read_until_end)
+            assert not wait([read], timeout=1).done
+        assert read.result() == b"oldnew"
+
+
+def test_dirty_page_is_revoked_and_kept_in_an_outage(cell, start_mount):
+    volume = create_volume_with_file(cell, b"old")
+    path = start_mount(cell, volume).path / "file"
+    # A writable descriptor of this process would make each new command wait for the server.
+    script = ("import mmap, os, sys; pages = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0); "
+              "pages[:] = b'new'; print(flush=True); sys.stdin.read(); pages.flush()")
+    with (open(path, "rb") as reader,
+          subprocess.Popen([sys.executable, "-c", script, path], stdin=subprocess.PIPE,
+                           stdout=subprocess.PIPE) as writer):
+        writer.stdout.read(1)
+        cell.pause_node("file-1")
+        try:
+            wait_for_revocation(reader)
+        finally:
+            cell.resume_node("file-1")
+    assert writer.returncode == 0 and cell.read_file(f"{volume}:/file") == b"new"
+
+
+def test_reads_of_a_dead_server_block_no_other_volume_and_no_kill(cell, start_mount):
+    for name, server in (("dead", "file-1"), ("healthy", "file-0")):
+        volume = cell.create_volume("--server", server)
+        cell.run("mountpoint", "create", f"root.cell:/{name}", volume)
+    cell.run("volume", "move", "root.cell", "file-0", status=None)
+    mount, other = start_mount(cell), start_mount(cell)
+    names = [f"dead/{index}" for index in range(20)]
+    for name in names:
+        with open(other.path / name, "wb") as file:
+            file.truncate(LARGE_FILE_BYTES)
+    (other.path / "healthy/file").write_bytes(b"old")
+    files = [open(mount.path / name, "rb") for name in names]
+    with ThreadPoolExecutor(len(files)) as executor, open(mount.path / "healthy/file") as healthy:
+        cell.kill_node("file-1")
+        reads = [executor.submit(read_with_sendfile, file.fileno(), 1, LARGE_FILE_BYTES // 2)
+                 for file in files]
+        try:
+            wait_for_revocation(files[-1])
+            assert read_with_sendfile(healthy.fileno(), 3, 0) == b"old"
+            (other.path / "healthy/file").write_bytes(b"new")
+            assert read_with_sendfile(healthy.fileno(), 3, 0) == b"new"
+            pid = mount.process.pid
+            os.kill(int(run_program("ps", "-o", "pid=", "--ppid", pid)), signal.SIGKILL)
+        finally:
+            mount.process.kill()
+        for read in reads:
+            with expect_errno(errno.ENOTCONN, errno.ECONNABORTED):
+                read.result()
+    for file in files:
+        file.close()

@@ -1,0 +1,254 @@
+"""Outages and expired tokens pause programs, and lose neither accepted data nor track of locks."""
+
+import contextlib
+import errno
+import fcntl
+import mmap
+import os
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+
+from support.cell import wait_until
+from support.identity import create_user, issue_token
+from support.mount import expect_errno, read_with_sendfile, run_program, try_lock
+
+
+@pytest.fixture
+def cell(start_cell):
+    return start_cell(file_servers=2, location_servers=1)
+
+
+@pytest.fixture
+def volume(cell):
+    name = cell.create_volume("--server", "file-1")
+    cell.write_file(f"{name}:/file", b"old")
+    return name
+
+
+def is_denied(operation, *arguments):
+    try:
+        operation(*arguments)
+    except PermissionError:
+        return True
+    return False
+
+
+@pytest.fixture
+def user_mount(cell, volume, start_mount):
+    token_file = create_user(cell, "ada")
+    cell.run("acl", "set", f"{volume}:/", "ada", "write")
+    mount = start_mount(cell, volume, token_file=token_file)
+    wait_until(lambda: not is_denied(os.listdir, mount.path))
+    return mount
+
+
+def read_failed_writes(mount):
+    paths = sorted(mount.cache_directory.glob("failed-writes/*-file/0*"))
+    return [(path.suffix, path.read_bytes()) for path in paths]
+
+
+def can_map_file(mount):
+    with open(mount.path / "file", "r+b") as file, contextlib.suppress(OSError):
+        mmap.mmap(file.fileno(), 0).close()
+        return True
+
+
+def wait_for_server(mount):
+    wait_until(lambda: subprocess.run(["touch", mount.path / "probe"]).returncode == 0)
+
+
+def test_data_outlasts_the_outage_timeout_and_is_appended_once(cell, volume, start_mount):
+    mount = start_mount(cell, volume, "--outage-timeout", 2)
+    with open(mount.path / "file", "ab", buffering=0) as file:
+        file.write(b" before")
+        os.fsync(file.fileno())
+        cell.pause_node("file-1")
+        file.write(b" during")
+        # Three timeouts outlast the connection, so the append is sent again.
+        for _ in range(3):
+            with expect_errno(errno.ETIMEDOUT):
+                os.fsync(file.fileno())
+        cell.resume_node("file-1")
+        wait_for_server(mount)
+        file.write(b" after")
+    assert cell.read_file(f"{volume}:/file") == b"old before during after"
+
+
+@pytest.mark.parametrize("event", ["expiry", "logout"])
+def test_writes_wait_for_the_next_login(cell, volume, user_mount, event):
+    # On Linux 6.1, a child cannot close its inherited descriptor while the fsync waits.
+    next_token_file = issue_token(cell, "ada").rename(cell.directory / "next.token")
+    with ThreadPoolExecutor() as executor, open(user_mount.path / "file", "ab", 0) as file:
+        file.write(b" before")
+        os.fsync(file.fileno())
+        if event == "expiry":
+            issue_token(cell, "ada", "--lifetime", "2s").rename(user_mount.token_file)
+        else:
+            user_mount.token_file.unlink()
+        wait_until(lambda: is_denied(os.listdir, user_mount.path))
+        file.write(b" during")
+        sync = executor.submit(os.fsync, file.fileno())
+        is_paused = not wait([sync], timeout=2).done
+        next_token_file.rename(user_mount.token_file)
+        sync.result()
+        assert is_paused
+        file.write(b" after")
+    assert cell.read_file(f"{volume}:/file") == b"old before during after"
+
+
+def test_reads_of_an_open_file_wait_for_a_new_token(cell, user_mount):
+    with ThreadPoolExecutor() as executor, open(user_mount.path / "file", "rb", 0) as file:
+        issue_token(cell, "ada", "--lifetime", "2s").rename(user_mount.token_file)
+        wait_until(lambda: is_denied(os.listdir, user_mount.path))
+        read = executor.submit(file.read)
+        is_paused = not wait([read], timeout=1).done
+        cell.run("user", "token", "ada", "--output", user_mount.token_file)
+        assert read.result() == b"old" and is_paused
+
+
+def test_refused_data_is_recoverable_and_new_opens_work(cell, volume, user_mount):
+    path = user_mount.path / "file"
+    with open(path, "rb"):
+        descriptor = os.open(path, os.O_WRONLY)
+        fcntl.lockf(descriptor, fcntl.LOCK_EX)
+        cell.run("acl", "set", f"{volume}:/", "ada", "read")
+        os.pwrite(descriptor, b"refused", 2)
+        with expect_errno(errno.EACCES):
+            fcntl.lockf(descriptor, fcntl.LOCK_UN)
+        for finish in (os.fsync, os.close):
+            with expect_errno(errno.EACCES):
+                finish(descriptor)
+        assert read_failed_writes(user_mount) == [(".offset-2", b"refused")]
+        cell.run("acl", "set", f"{volume}:/", "ada", "write")
+        path.write_bytes(b"saved again")
+    assert cell.read_file(f"{volume}:/file") == b"saved again"
+
+
+def test_lost_lock_ends_with_its_holder(cell, volume, start_mount):
+    frozen, other = start_mount(cell, volume), start_mount(cell, volume)
+    with open(frozen.path / "file", "rb"), open(frozen.path / "file", "ab", 0) as holder:
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        with frozen.freeze(), open(other.path / "file", "rb") as successor:
+            fcntl.flock(successor, fcntl.LOCK_EX)
+        with expect_errno(errno.EIO), holder:
+            holder.write(b" unprotected")
+        save_command = ["sh", "-c", 'printf new >"$0"', frozen.path / "file"]
+        wait_until(lambda: subprocess.run(save_command).returncode == 0, timeout_s=10)
+    assert cell.read_file(f"{volume}:/file") == b"new"
+
+
+def test_sendfile_sees_each_own_append_while_callbacks_end(cell, volume, start_mount):
+    mount, other = start_mount(cell, volume), start_mount(cell, volume)
+
+    def end_callbacks():
+        for index in range(100):
+            (other.path / "file").chmod(0o644 + index % 2)
+        cell.kill_node("file-1")
+        cell.start_node("file-1")
+        wait_for_server(other)
+
+    size = len(b"old")
+    with open(mount.path / "file", "r+b", 0) as file, ThreadPoolExecutor() as executor:
+        faults = executor.submit(end_callbacks)
+        while not faults.done():
+            os.pwritev(file.fileno(), [b"new"], -1, os.RWF_APPEND)
+            time.sleep(0.002)  # Lets a size update run while the append is queued.
+            assert read_with_sendfile(file.fileno(), 10, size) == b"new"
+            size += len(b"new")
+        faults.result()
+
+
+def test_program_without_locks_continues_after_a_long_freeze(cell, volume, start_mount):
+    frozen, other = start_mount(cell, volume), start_mount(cell, volume)
+    with open(frozen.path / "file", "r+b", 0) as file:
+        with frozen.freeze():
+            wait_until(lambda: can_map_file(other))
+        file.write(b"new")
+    assert cell.read_file(f"{volume}:/file") == b"new"
+
+
+def test_mapped_store_after_a_lost_lock_is_recoverable(cell, volume, start_mount):
+    frozen, other = start_mount(cell, volume), start_mount(cell, volume)
+    with (contextlib.suppress(OSError), open(frozen.path / "file", "r+b", 0) as file,
+          mmap.mmap(file.fileno(), 0) as mapping):
+        with frozen.freeze():
+            wait_until(lambda: can_map_file(other))
+        file.write(b"new")
+        os.fsync(file)  # The mount learns of the loss.
+        mapping[:] = b"map"
+        with expect_errno(errno.EIO):
+            mapping.flush()
+    assert read_failed_writes(frozen) == [(".offset-0", b"map")]
+    assert cell.read_file(f"{volume}:/file") == b"new"
+
+
+def test_no_lock_remains_of_a_close_or_a_failed_request_in_an_outage(cell, volume, start_mount):
+    mount, other = start_mount(cell, volume, "--outage-timeout", 2), start_mount(cell, volume)
+    with open(mount.path / "file", "ab") as requester:
+        with open(mount.path / "file", "rb") as holder:
+            fcntl.flock(holder, fcntl.LOCK_EX)
+            cell.pause_node("file-1")
+            with expect_errno(errno.ETIMEDOUT):
+                fcntl.lockf(requester, fcntl.LOCK_EX)
+        with expect_errno(errno.ETIMEDOUT):
+            fcntl.flock(requester, fcntl.LOCK_EX)
+        cell.resume_node("file-1")
+        wait_for_server(mount)
+        # This lock keeps the mount's renewals going, so a forgotten one would never lapse.
+        fcntl.lockf(requester, fcntl.LOCK_EX, 1, 100)
+        with open(other.path / "file", "ab") as successor:
+            assert try_lock(successor)
+            fcntl.lockf(successor, fcntl.LOCK_EX | fcntl.LOCK_NB, 100, 0)
+
+
+def test_release_of_an_inherited_descriptor_keeps_later_locks(mount_pair):
+    first, second = (root / "file" for root in mount_pair)
+    first.touch()
+    with open(first, "rb") as reader:
+        fcntl.lockf(reader, fcntl.LOCK_SH)
+        child = subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[reader.fileno()])
+    with child, open(first, "ab") as holder, open(second, "ab") as contender:
+        fcntl.lockf(holder, fcntl.LOCK_EX, 1, 0)
+        child.communicate()
+        fcntl.lockf(contender, fcntl.LOCK_EX, 1, 1)  # Waits for the end of the shared lock.
+        assert not try_lock(contender, fcntl.lockf)
+
+
+def test_mount_points_of_a_dead_server_can_be_listed(cell, volume, start_mount):
+    root = start_mount(cell, cell.create_volume("--server", "file-0"), "--outage-timeout", 20).path
+    for name in ("entered", "other"):
+        cell.run("mountpoint", "create", root / name, volume)
+    assert os.listdir(root / "entered") == ["file"]
+    cell.kill_node("file-1")
+    lease_end = time.monotonic() + 6
+    while time.monotonic() < lease_end:
+        assert run_program("ls", "-l", root).count("\nd") == 2
+        for path in root.iterdir():
+            assert os.access(path, os.R_OK) and os.listxattr(path) == []
+        time.sleep(0.2)
+
+
+@pytest.mark.parametrize("renews_token", [False, True])
+def test_cached_program_starts_with_no_server(cell, volume, start_mount, renews_token):
+    cell.run("file", "put", "/bin/echo", f"{volume}:/bin/echo")
+    cell.run("volume", "add-replica", volume, "file-0", "file-1")
+    cell.run("volume", "release", volume)
+    mount = start_mount(cell, f"{volume}.readonly", "--outage-timeout", 5,
+                        token_file=issue_token(cell, "admin"))
+
+    def run_cached_program():
+        assert run_program(mount.path / "bin/echo", "cached") == "cached\n"
+        assert not (mount.path / "bin/missing").exists()
+
+    run_cached_program()
+    if renews_token:
+        issue_token(cell, "admin").rename(mount.token_file)
+    for node in cell.get_nodes():
+        cell.kill_node(node)
+    lease_end = time.monotonic() + 7
+    while time.monotonic() < lease_end:
+        run_cached_program()
+        time.sleep(0.2)

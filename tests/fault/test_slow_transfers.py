@@ -1,0 +1,53 @@
+"""Transfers that take many times their timeout, over a slow link."""
+
+import os
+import re
+
+import pytest
+
+from support.mount import run_program
+
+CONTENTS = os.urandom(3 << 20)
+TIMEOUT_S = 2
+
+
+@pytest.fixture
+def distant_cell(client_network, start_cell):
+    """Has the released volume `data`. The test runs on the client machine."""
+    cell = start_cell(file_servers=3, location_servers=1)
+    cell.run("volume", "create", "data", "--replicas", 3)
+    cell.write_file("data:/file", CONTENTS)
+    cell.run("volume", "release", "data")
+    with client_network.enter_client_machine(rate="4mbit"):
+        yield cell
+
+
+def count_received_bytes():
+    return int(re.search(r"eth0: *(\d+)", run_program("cat", "/proc/net/dev"))[1])
+
+
+def test_commands_neither_time_out_nor_hedge(distant_cell):
+    download = distant_cell.run("file", "get", "data.readonly:/file", "-", "--timeout", TIMEOUT_S)
+    assert download.stdout == CONTENTS
+    assert count_received_bytes() < 1.5 * len(CONTENTS)
+    distant_cell.run("file", "put", "-", "data:/copy", "--timeout", TIMEOUT_S, stdin=CONTENTS)
+
+
+def test_mount_does_not_time_out(distant_cell, start_mount):
+    root = start_mount(distant_cell, "data", "--outage-timeout", TIMEOUT_S).path
+    assert (root / "file").read_bytes() == CONTENTS
+    (root / "copy").write_bytes(CONTENTS)
+    assert (root / "copy").stat().st_size == len(CONTENTS)
+
+
+def test_mount_works_on_the_slowest_supported_link(client_network, start_cell, start_mount):
+    contents = CONTENTS[:1 << 20]
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    cell.write_file(f"{volume}:/file", contents)
+    with client_network.enter_client_machine(rate="1mbit", round_trip_s=0.1):
+        mount = start_mount(cell, volume, "--outage-timeout", TIMEOUT_S)
+        assert (mount.path / "file").read_bytes() == contents
+        (mount.path / "copy").write_bytes(contents)
+        mount.stop()
+    assert cell.read_file(f"{volume}:/copy") == contents

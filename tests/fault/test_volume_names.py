@@ -1,0 +1,146 @@
+"""What a path means once a command has given its volume's name another meaning."""
+
+import errno
+import os
+
+import pytest
+
+from support.cell import wait_until
+from support.mount import expect_errno
+from support.volumes import wait_for_replicas
+
+
+def create_marked_volumes(cell):
+    """Two volumes on different servers, whose file directory/marker holds b"old" and b"new"."""
+    names = []
+    for server, marker in (("file-1", b"old"), ("file-0", b"new")):
+        names.append(cell.create_volume("--server", server))
+        cell.run("file", "mkdir", f"{names[-1]}:/directory")
+        cell.write_file(f"{names[-1]}:/directory/marker", marker)
+    return names
+
+
+def mount_below_parent(cell, start_mount, name):
+    """Returns a mount, and its path to the volume."""
+    parent = cell.create_volume("--server", "file-0")
+    cell.run("mountpoint", "create", f"{parent}:/child", name)
+    mount = start_mount(cell, parent)
+    assert (mount.path / "child/directory/marker").read_bytes() == b"old"
+    return mount, mount.path / "child"
+
+
+def replace_volume(cell, name, successor):
+    cell.run("volume", "rename", name, f"{name}.old")
+    cell.run("volume", "rename", successor, name)
+
+
+@pytest.mark.parametrize("change", ["rename", "remove", "rename_while_frozen"])
+def test_write_reaches_the_volume_that_has_the_name(cell, start_mount, change):
+    name, successor = create_marked_volumes(cell)
+    mount, root = mount_below_parent(cell, start_mount, name)
+    if change == "rename_while_frozen":
+        mount.pause()
+    if change == "remove":
+        cell.run("volume", "remove", name)
+        cell.run("volume", "rename", successor, name)
+    else:
+        replace_volume(cell, name, successor)
+    mount.resume()
+    (root / "directory/essay").write_bytes(b"saved")
+    assert cell.read_file(f"{name}:/directory/essay") == b"saved"
+
+
+def test_rename_between_the_former_and_the_new_volume_is_refused(cell, start_mount):
+    name, successor = create_marked_volumes(cell)
+    _, root = mount_below_parent(cell, start_mount, name)
+    former_directory = os.open(root / "directory", os.O_RDONLY)
+    try:
+        replace_volume(cell, name, successor)
+        wait_until(lambda: (root / "directory/marker").read_bytes() == b"new")
+        (root / "draft").write_bytes(b"draft")
+        with expect_errno(errno.EXDEV):
+            os.rename(root / "draft", "marker", dst_dir_fd=former_directory)
+    finally:
+        os.close(former_directory)
+    assert cell.read_file(f"{name}:/directory/marker") == b"new"
+
+
+def test_first_release_ends_access_to_the_read_write_volume(cell, start_mount):
+    name, _ = create_marked_volumes(cell)
+    _, root = mount_below_parent(cell, start_mount, name)
+    cell.run("volume", "add-replica", name, "file-0")
+    cell.run("volume", "release", name)
+    with expect_errno(errno.EROFS):
+        (root / "directory/marker").write_bytes(b"wrong")
+    cell.write_file(f"{name}:/directory/marker", b"unreleased")
+    assert (root / "directory/marker").read_bytes() == b"old"
+
+
+def test_released_volumes_swap_names(cell, start_mount):
+    name, successor = create_marked_volumes(cell)
+    for volume in (name, successor):
+        cell.run("volume", "add-replica", volume, "file-2", "file-3")
+        cell.run("volume", "release", volume)
+    _, root = mount_below_parent(cell, start_mount, name)
+    replace_volume(cell, name, successor)
+    assert (root / "directory/marker").read_bytes() == b"new"
+
+
+def test_write_reaches_the_restored_volume(cell, start_mount, tmp_path):
+    name, _ = create_marked_volumes(cell)
+    cell.run("volume", "dump", name, "--output", tmp_path / "dump")
+    _, root = mount_below_parent(cell, start_mount, name)
+    cell.run("volume", "restore", name, "--input", tmp_path / "dump")
+    (root / "directory/essay").write_bytes(b"saved")
+    assert cell.read_file(f"{name}:/directory/essay") == b"saved"
+
+
+def test_name_is_confirmed_without_a_location_server(start_cell, start_mount):
+    cell = start_cell(file_servers=2, location_servers=1)
+    name, _ = create_marked_volumes(cell)
+    _, root = mount_below_parent(cell, start_mount, name)
+    # Ends the callback on the whole volume, and with it the confirmation of the name.
+    cell.run("acl", "set", f"{name}:/", "system:anyuser", "read")
+    cell.kill_node("location-0")
+    (root / "essay").write_bytes(b"saved")
+    assert sorted(os.listdir(root)) == ["directory", "essay"]
+
+
+def test_name_leaves_a_volume_whose_server_is_dead(start_cell, start_mount):
+    cell = start_cell(file_servers=2, location_servers=1)
+    name, successor = create_marked_volumes(cell)
+    _, root = mount_below_parent(cell, start_mount, name)
+    cell.kill_node("file-1")
+    rename = cell.run("volume", "rename", name, f"{name}.old", "--timeout", 6, status=3)
+    assert b"is committed" in rename.stderr and b"file-1" in rename.stderr
+    cell.run("volume", "rename", successor, name)
+    assert (root / "directory/marker").read_bytes() == b"new"
+
+
+def test_release_does_not_go_back_across_a_restore_and_a_remount(start_cell, start_mount, tmp_path):
+    cell = start_cell(file_servers=3, location_servers=3)
+    name = cell.create_volume("--server", "file-0")
+    cell.run("volume", "add-replica", name, "file-1", "file-2")
+    cell.write_file(f"{name}:/version", b"1")
+    cell.run("volume", "release", name)
+    wait_for_replicas(cell, name)
+    cell.run("volume", "dump", name, "--output", tmp_path / "dump")
+    lagging_nodes = ("location-2", "file-2")
+    for node in lagging_nodes:
+        cell.kill_node(node)
+    cell.wait_for_sync_site()
+    cell.run("volume", "restore", name, "--input", tmp_path / "dump")
+    cell.write_file(f"{name}:/version", b"2")
+    cell.run("volume", "release", name)
+    mount = start_mount(cell, f"{name}.readonly", "--outage-timeout", "5s")
+    assert (mount.path / "version").read_bytes() == b"2"
+    mount.stop()
+    for node in ("file-0", "file-1", "location-0", "location-1"):
+        cell.kill_node(node)
+    (cell.directory / "nodes/file-2/run/heartbeat-v1").unlink()  # As a reboot does.
+    for node in lagging_nodes:
+        cell.run("cluster", "start", cell.directory, node, "--timeout", 1, status=None)
+    wait_until(lambda: cell.read_file(f"{name}.readonly:/version", status=None) == b"1")
+    mount.start()
+    with expect_errno(errno.EIO, errno.ETIMEDOUT):
+        (mount.path / "version").read_bytes()

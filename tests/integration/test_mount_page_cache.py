@@ -1,0 +1,169 @@
+"""Uses of the page cache in which kernel versions differ: `scripts/test_kernel.sh --short`."""
+
+import contextlib
+import fcntl
+import mmap
+import os
+import uuid
+
+import lmdb
+import pytest
+
+from support.cell import wait_until
+from support.mount import Mount, read_with_sendfile
+
+RECORD_BYTES = 4
+WRITE_FLAGS = {"write_only": os.O_WRONLY, "read_write": os.O_RDWR,
+               "synchronous": os.O_WRONLY | os.O_DSYNC}
+
+pytestmark = [
+    pytest.mark.skipif(not os.access("/dev/fuse", os.R_OK | os.W_OK), reason="requires /dev/fuse"),
+    pytest.mark.xdist_group("page_cache")]
+
+
+@pytest.fixture(scope="module")
+def mounts(start_module_cell, tmp_path_factory):
+    """Shared by all tests, because programs start slowly under emulation."""
+    cell = start_module_cell(location_servers=1)
+    mounts = [Mount(cell, tmp_path_factory.mktemp("client"), (), None) for _ in range(2)]
+    with contextlib.ExitStack() as stack:
+        for mount in mounts:
+            mount.start()
+            stack.callback(mount.stop)
+        yield mounts
+
+
+@pytest.fixture
+def paths(mounts):
+    """The paths of one unused name in each mount."""
+    name = uuid.uuid4().hex
+    return [mount.path / name for mount in mounts]
+
+
+@pytest.fixture
+def open_descriptor():
+    with contextlib.ExitStack() as stack:
+        def open_path(path, flags):
+            descriptor = os.open(path, flags)
+            stack.callback(os.close, descriptor)
+            return descriptor
+
+        yield open_path
+
+
+@pytest.mark.parametrize("writer_index", [0, 1], ids=["same_mount", "other_mount"])
+@pytest.mark.parametrize("mode", WRITE_FLAGS)
+@pytest.mark.parametrize("method", ["pread", "mapping", "sendfile"])
+def test_open_reader_sees_a_synced_write(paths, open_descriptor, method, mode, writer_index):
+    paths[0].write_bytes(bytes(2 * mmap.PAGESIZE))
+    reader = open_descriptor(paths[0], os.O_RDONLY)
+    writer = open_descriptor(paths[writer_index], WRITE_FLAGS[mode])
+    with mmap.mmap(reader, 0, prot=mmap.PROT_READ) as mapping:
+        read_record = {"pread": lambda: os.pread(reader, RECORD_BYTES, 0),
+                       "mapping": lambda: mapping[:RECORD_BYTES],
+                       "sendfile": lambda: read_with_sendfile(reader, RECORD_BYTES, 0)}[method]
+        assert read_record() == bytes(RECORD_BYTES)
+        for record in (b"1111", b"2222", b"3333"):
+            os.pwrite(writer, record, 0)
+            os.fsync(writer)
+            assert read_record() == record
+
+
+@pytest.mark.parametrize("mode", WRITE_FLAGS)
+def test_dirty_page_keeps_a_later_write_of_its_mount(paths, open_descriptor, mode):
+    paths[0].write_bytes(b"--")
+    with mmap.mmap(open_descriptor(paths[0], os.O_RDWR), 0) as mapping:
+        mapping[:1] = b"m"
+        writer = open_descriptor(paths[0], WRITE_FLAGS[mode])
+        os.pwrite(writer, b"w", 1)
+        os.fsync(writer)
+        mapping.flush()
+    assert [path.read_bytes() for path in paths] == [b"mw"] * 2
+
+
+@pytest.mark.parametrize("mode", WRITE_FLAGS)
+def test_end_of_file_is_current_under_a_lock(paths, open_descriptor, mode):
+    descriptors = [open_descriptor(path, WRITE_FLAGS[mode] | os.O_CREAT) for path in paths]
+    for index, descriptor in enumerate(descriptors * 5):
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        assert os.lseek(descriptor, 0, os.SEEK_END) == index
+        os.write(descriptor, b"%d" % index)
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+    assert paths[0].read_bytes() == b"0123456789"
+
+
+def test_lmdb_keeps_every_commit(paths):
+    """LMDB commits through a write-only descriptor, and reads through a mapping."""
+    expected = {b"%02d" % index: os.urandom(100) for index in range(50)}
+    with lmdb.open(str(paths[0])) as database:
+        for key, value in expected.items():
+            with database.begin(write=True) as transaction:
+                transaction.put(key, value)
+    with (lmdb.open(str(paths[1]), readonly=True, lock=False) as database,
+          database.begin() as transaction):
+        assert dict(transaction.cursor()) == expected
+
+
+@pytest.mark.parametrize("has_directory", [True, False])
+def test_lmdb_has_readers_on_two_mounts_or_a_writer_on_one(paths, has_directory):
+    def open_database(index, **options):
+        return lmdb.open(str(paths[index]), subdir=has_directory, **options)
+
+    def try_write(value):
+        with (contextlib.suppress(lmdb.Error), open_database(0) as database,
+              database.begin(write=True) as transaction):
+            return transaction.put(b"key", value)
+
+    def try_open_reader():
+        with contextlib.suppress(lmdb.Error):
+            return open_database(1, readonly=True)
+
+    assert try_write(b"old")
+    with open_database(0), pytest.raises(lmdb.Error, match="No such device"):
+        open_database(1, readonly=True)
+    with open_database(0, readonly=True):
+        database = wait_until(try_open_reader)  # The writer's lock ends just after its close.
+    with database, database.begin() as transaction:
+        assert not try_write(b"refused")
+        assert transaction.get(b"key") == b"old"
+    wait_until(lambda: try_write(b"new"))
+
+
+def test_unlock_writes_a_dirty_page_before_the_next_holder_changes_it(paths, open_descriptor):
+    paths[0].write_bytes(b"--")
+    mapper, writer = open_descriptor(paths[0], os.O_RDWR), open_descriptor(paths[1], os.O_WRONLY)
+    with mmap.mmap(mapper, 0) as mapping:
+        fcntl.flock(mapper, fcntl.LOCK_EX)
+        mapping[:1] = b"m"
+        fcntl.flock(mapper, fcntl.LOCK_UN)
+        fcntl.flock(writer, fcntl.LOCK_EX)
+        os.pwrite(writer, b"w", 1)
+        fcntl.flock(writer, fcntl.LOCK_UN)
+        mapping.flush()
+    assert [path.read_bytes() for path in paths] == [b"mw"] * 2
+
+
+def test_dirty_page_keeps_bytes_under_another_mounts_lock(paths, open_descriptor):
+    paths[0].write_bytes(b"--")
+    mapper, writer = open_descriptor(paths[0], os.O_RDWR), open_descriptor(paths[1], os.O_WRONLY)
+    with mmap.mmap(mapper, 0) as mapping:
+        assert mapping[:] == b"--"
+        fcntl.lockf(mapper, fcntl.LOCK_EX, 1, 0)
+        fcntl.lockf(writer, fcntl.LOCK_EX, 1, 1)
+        for expected in (b"ab", b"-c", b"a-"):
+            mapping[:1] = expected[:1]
+            os.pwrite(writer, expected[1:], 1)
+            os.fsync(writer)
+            mapping.flush()
+            assert mapping[:] == expected
+    assert paths[1].read_bytes() == expected
+
+
+@pytest.mark.parametrize("mode", ["write_only", "read_write"])
+def test_append_flag_of_pwritev_overwrites_nothing(paths, open_descriptor, mode):
+    descriptors = [open_descriptor(path, WRITE_FLAGS[mode] | os.O_CREAT) for path in paths]
+    for index, descriptor in enumerate(descriptors * 5):
+        os.pwritev(descriptor, [b"%d" % index], -1, os.RWF_APPEND)
+    for descriptor in descriptors:
+        os.fsync(descriptor)
+    assert [bytes(sorted(path.read_bytes())) for path in paths] == [b"0123456789"] * 2

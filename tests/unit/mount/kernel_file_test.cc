@@ -1,0 +1,67 @@
+#include "mount/kernel_file.h"
+
+#include "support/testing.h"
+
+namespace cellfs::mount {
+namespace {
+
+TEST(KernelFileTest, ReadsFailOnlyIfTheKernelIgnoresProbesAndNotIfProbesAreSlow) {
+  KernelFile file;
+  file.open();
+  TimePoint now{1h};
+  for (int count = 0; count < 1000; ++count)
+    EXPECT_FALSE(file.record_probe_timeout(now += 250ms, 0));
+  EXPECT_TRUE(file.record_probe_timeout(now, 1000));
+}
+
+TEST(KernelFileTest, TruncatingOpenCanSetTheSizeAfterAnotherThreadsWrite) {
+  KernelFile file;
+  file.open();
+  file.record_forced_size(0, /*thread=*/1, TimePoint{1h});
+  file.record_extension(100, /*thread=*/2, TimePoint{1h});
+  EXPECT_TRUE(file.get_end_offsets().contains(0) && file.get_end_offsets().contains(100));
+}
+
+// A probe is replacing the revoked size with 100, when another client extends the file to 116.
+class RunningProbeTest : public testing::Test {
+ protected:
+  using Step = KernelFile::Step;
+  static constexpr TimePoint kNow{1h};
+
+  RunningProbeTest() {
+    file_.open();
+    file_.add_handle({.is_readable = true});
+    file_.suspect_revoked_size();
+    file_.observe_status(/*data_version=*/1, 100, kNow + 10s);
+    size_change_count_ = file_.start_size_probe(100);
+    file_.start_probe_thread();
+    file_.observe_status(/*data_version=*/2, 116, kNow + 10s);
+  }
+
+  KernelFile file_;
+  uint64_t size_change_count_ = 0;
+};
+
+TEST_F(RunningProbeTest, RemoteExtensionWaitsForTheProbeThread) {
+  EXPECT_EQ(file_.plan_update({}, kNow), Step::kSetSize);
+  EXPECT_EQ(file_.get_probe_size({}), 100u);
+  file_.finish_size_probe(size_change_count_);
+  EXPECT_EQ(file_.plan_update({}, kNow), Step::kAwaitProbe);
+  file_.finish_probe_thread(size_change_count_);
+  EXPECT_EQ(file_.plan_update({}, kNow), Step::kSetSize);
+  EXPECT_EQ(file_.get_probe_size({}), 116u);
+}
+
+TEST_F(RunningProbeTest, LocalWriteDoesNotWaitForTheProbeThread) {
+  EXPECT_EQ(file_.get_probe_size({.end_offset = 132}), 132u);
+  file_.record_stored_write(/*previous_version=*/2, /*data_version=*/3, 132);
+  EXPECT_EQ(file_.get_probe_size({}), 132u);
+}
+
+TEST_F(RunningProbeTest, OldSizeIsNotOfferedAfterAnotherRevocation) {
+  file_.finish_size_revocation(file_.start_size_revocation());
+  EXPECT_EQ(file_.get_probe_size({}), 116u);
+}
+
+}  // namespace
+}  // namespace cellfs::mount
