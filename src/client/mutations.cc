@@ -190,6 +190,21 @@ bool accept_reply_header(ClientState& client, VolumeState& volume, const Attempt
   return false;
 }
 
+// Such an error can reveal another client's change before its invalidation arrives.
+template <typename Request>
+void invalidate_contradicted_entries(CachedVolume& cache, const Request& request, ErrorCode code) {
+  if (code != ErrorCode::kExists && code != ErrorCode::kNotFound &&
+      code != ErrorCode::kIsDirectory && code != ErrorCode::kNotDirectory) {
+    return;
+  }
+  if constexpr (requires { request.directory(); })
+    cache.invalidate_inode(InodeId{request.directory()}, Clock::now());
+  if constexpr (requires { request.source_directory(); }) {
+    cache.invalidate_inode(InodeId{request.source_directory()}, Clock::now());
+    cache.invalidate_inode(InodeId{request.target_directory()}, Clock::now());
+  }
+}
+
 template <typename Method>
 constexpr bool kIsFencedByLocks =
     std::is_same_v<Method, pb::WriteFile> || std::is_same_v<Method, pb::SetAttributes> ||
@@ -217,7 +232,11 @@ Task<Result<typename Method::Reply>> Client::mutate_in_place(View view, Method::
   } else {
     attempt = co_await send_mutation(client, *volume, call, header, options);
   }
-  if (!attempt) co_return std::unexpected(std::move(attempt).error());
+  if (!attempt) {
+    if (client.has_cache())
+      invalidate_contradicted_entries(volume->cache, request, attempt.error().code);
+    co_return std::unexpected(std::move(attempt).error());
+  }
   if (options.trace != nullptr) {
     options.trace->has_waited_for_lease |= reply.header().waited_for_lease_expiry();
   }

@@ -81,7 +81,7 @@ class ReplicaCall : public Waiter {
       add_copies(now);
       for (const Attempt& copy : copies_) update_link_state(*copy.server);
 
-      if (copy_error_ && (now >= copy_error_deadline_ || !read_.has_remaining_copy())) {
+      if (copy_error_ && (now >= copy_error_deadline_ || !can_other_copy_answer())) {
         result_ = std::unexpected(get_copy_error());
       } else if (Result<> progress = schedule_.check_progress(now); !progress) {
         result_ = std::unexpected(std::move(progress).error());
@@ -223,6 +223,7 @@ class ReplicaCall : public Waiter {
         copy_error_deadline_ = std::min(copy_error_deadline_, now + kSuspectDelay);
       }
       has_stale_copy_ |= error.code == ErrorCode::kStale;
+      has_damaged_copy_ |= error.code != ErrorCode::kStale;
       copy_error_ = attribute_disk_error(server, std::move(error));
     } else {
       result_ = std::unexpected(std::move(error));
@@ -233,6 +234,11 @@ class ReplicaCall : public Waiter {
   bool may_differ_between_copies(const ServerState& server, ErrorCode code) const {
     if (code != ErrorCode::kStale) return code == ErrorCode::kIo || code == ErrorCode::kCorrupt;
     return !call_.accepts_newer_release && &server != call_.server_with_release;
+  }
+
+  // Damage is local to one copy, so even a busy or unreachable one is worth waiting for.
+  bool can_other_copy_answer() const {
+    return has_damaged_copy_ ? read_.has_retryable_copy() : read_.has_remaining_copy();
   }
 
   Error get_copy_error() const {
@@ -253,6 +259,7 @@ class ReplicaCall : public Waiter {
   std::optional<Error> copy_error_;
   TimePoint copy_error_deadline_ = TimePoint::max();
   bool has_stale_copy_ = false;
+  bool has_damaged_copy_ = false;
   std::optional<Result<Attempt>> result_;
 };
 

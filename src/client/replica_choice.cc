@@ -205,6 +205,11 @@ bool HedgedRead::has_responsive_copy() const {
   });
 }
 
+bool HedgedRead::has_retryable_copy() const {
+  return std::ranges::any_of(copies_,
+                             [](const Copy& copy) { return copy.retry_time != TimePoint::max(); });
+}
+
 bool HedgedRead::has_remaining_copy() const {
   return std::ranges::any_of(copies_, [](const Copy& copy) {
     return copy.retry_time == TimePoint{} && (copy.send_time || copy.health->is_responsive());

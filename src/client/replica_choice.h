@@ -153,6 +153,8 @@ class HedgedRead {
   bool has_remaining_copy() const;
   // The same, without the copies that are overdue.
   bool has_responsive_copy() const;
+  // Whether any copy has yet to give this read a final answer.
+  bool has_retryable_copy() const;
 
  private:
   struct Copy {

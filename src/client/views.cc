@@ -67,9 +67,9 @@ Task<std::optional<std::vector<InodeId>>> list_changes(ClientState& client, Volu
   co_return std::nullopt;
 }
 
-// Reads wait for `check`. It ends before the observer is asked, which may itself wait for reads.
+// Reads wait for the switch, but only for kReleaseCheckWait: the observer may itself wait for them.
 Task<Result<>> switch_release(ClientState& client, VolumeState& volume, uint64_t release,
-                              pb::ListChanges::Reply first_changes, SharedResult check) {
+                              pb::ListChanges::Reply first_changes) {
   ReleaseWatch& watch = *volume.release_watch;
   ReleaseSwitch change{.old_view = volume.view, .new_view = volume.view};
   change.new_view.number = release;
@@ -85,7 +85,6 @@ Task<Result<>> switch_release(ClientState& client, VolumeState& volume, uint64_t
   }
   if (!is_first && client.options.observer != nullptr) {
     watch.pending_switch = change;
-    check.set_result({});
     if (CacheObserver* observer = client.options.observer) {
       co_await observer->prepare_release_switch(change);
     }
@@ -152,8 +151,7 @@ Task<Result<ReleaseReport>> fetch_release_report(ClientState& client, VolumeStat
   }
 }
 
-Task<Result<>> update_release(ClientState& client, VolumeState& volume, SharedResult check,
-                              ReleaseReport report) {
+Task<Result<>> update_release(ClientState& client, VolumeState& volume, ReleaseReport report) {
   ReleaseWatch& watch = *volume.release_watch;
   const CallOptions options = client.make_background_options(client.options.timeout);
   // The callback may end at any suspension, as it does when the server or the incarnation changes.
@@ -174,7 +172,7 @@ Task<Result<>> update_release(ClientState& client, VolumeState& volume, SharedRe
     }
     if (release != reply.release()) reply.clear_changes();
     if (release > volume.view.number)
-      CO_TRY(co_await switch_release(client, volume, release, reply.changes(), check));
+      CO_TRY(co_await switch_release(client, volume, release, reply.changes()));
   } while (is_obsolete());
   watch.has_callback = has_callback;
   if (volume.view.number != 0) co_return {};
@@ -187,7 +185,7 @@ Task<> check_release(ClientState& client, VolumeState& volume, SharedResult chec
   ReleaseWatch& watch = *volume.release_watch;
   watch.has_callback = false;
   watch.next_check_time = {};
-  const Result<> result = co_await update_release(client, volume, check, std::move(report));
+  const Result<> result = co_await update_release(client, volume, std::move(report));
   watch.is_disconnected = !result;
   watch.next_check_time = Clock::now() + kReleaseCheckInterval;
   watch.check.reset();

@@ -79,6 +79,7 @@ Task<Result<>> remove_volume(Context& context, LocalVolume& local) {
   }
   CO_TRY(co_await context.volumes.remove_copy(local, local.read_write));
   context.files.break_volume_callbacks(local.id, [] {});
+  context.files.break_release_callbacks(local.id);
   co_return {};
 }
 
@@ -114,6 +115,7 @@ Task<Result<>> take_offline(Context& context, LocalVolume& local, bool is_disown
     context.volumes.publish_volume(local);
   }
   context.files.break_volume_callbacks(local.id, [] {});
+  context.files.break_release_callbacks(local.id);
   co_return {};
 }
 
@@ -129,6 +131,7 @@ Task<Result<>> adopt_copy(Context& context, LocalVolume& local, const pb::Volume
         return Result<>{};
       })));
   context.files.break_volume_callbacks(local.id, [] {});
+  context.files.break_release_callbacks(local.id);
   co_return {};
 }
 

@@ -322,6 +322,15 @@ TEST_F(CallsTest, SlowCopyServesAReadThatAnotherDiskFailed) {
   EXPECT_OK(wait_for_result(status));
 }
 
+TEST_F(CallsTest, RetriesBusyAndUnreachableCopiesAfterDamage) {
+  const auto status = start_operation(client_->get_status(kReadOnly, kFile));
+  for (const ErrorCode code : {ErrorCode::kIo, ErrorCode::kBusy, ErrorCode::kUnavailable})
+    receive_call<pb::GetAttributes>().send_error(code);
+  ASSERT_FALSE(status->has_value());
+  send_release_status(receive_call<pb::GetAttributes>(), 1);
+  EXPECT_OK(wait_for_result(status));
+}
+
 TEST_F(CallsTest, ReportsDamageOnlyAfterEveryCopyHas) {
   const auto status = start_operation(client_->get_status(kReadOnly, kFile));
   for (int index = 0; index < 3; ++index) {

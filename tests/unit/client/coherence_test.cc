@@ -156,6 +156,20 @@ TEST_F(CoherenceTest, OneReplyBringsAReleaseAndItsChanges) {
   EXPECT_TRUE(is_cached(kReadOnly, kOtherFile));
 }
 
+TEST_F(CoherenceTest, ReadThatAwaitsAReleaseCheckSeesTheNewRelease) {
+  lease_.set_invalidation_sequence(1);
+  fetch_first_release();
+  send_invalidation(kReadOnly, InodeId{});
+  auto call = receive_call<pb::GetVolumeInfo>();
+  const auto status = start_operation(client_->get_status(kReadOnly, kFile));
+  call.reply.set_release(2);
+  call.reply.set_has_callback(true);
+  call.reply.mutable_changes()->set_is_complete(true);
+  call.send_reply();
+  observer_.done.set_value();
+  EXPECT_EQ(get_value(wait_for_result(status)).view.number, 2U);
+}
+
 TEST_F(CoherenceTest, ReadOfAReleaseRenewsTheLease) {
   fetch_first_release();
   lease_.set_lease_ms(3 * lease_.lease_ms());

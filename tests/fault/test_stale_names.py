@@ -1,0 +1,57 @@
+"""No name or attribute is answered from before a change that the client has seen."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.known_issues import mark_known_issue
+
+
+@pytest.fixture
+def alias_paths(cell, start_mount):
+    """Two mount points of one volume, in one mount."""
+    parent, child = cell.create_volume(), cell.create_volume()
+    for name in ("first", "second"):
+        cell.run("mountpoint", "create", f"{parent}:/{name}", child)
+    path = start_mount(cell, parent).path
+    return path / "first", path / "second"
+
+
+def test_directory_exists_after_mkdir_fails_with_eexist(cell, start_mount):
+    volume = cell.create_volume()
+    paths = [start_mount(cell, volume).path for _ in range(4)]
+    with ThreadPoolExecutor(len(paths)) as pool:
+        for index in range(100):
+            list(pool.map(lambda path: os.makedirs(path, exist_ok=True),
+                          [path / str(index) / "a/b" for path in paths]))
+
+
+@mark_known_issue("a second mount point keeps a directory's old mode", is_race=True)
+def test_chmod_is_visible_through_a_second_mount_point(alias_paths):
+    first, second = (path / "directory" for path in alias_paths)
+    first.mkdir(0o755)
+    second.stat()
+    first.chmod(0o700)
+    assert second.stat().st_mode & 0o777 == 0o700
+
+
+@mark_known_issue("a mount point that was not entered has no extended attributes", is_race=True)
+def test_mount_point_has_the_extended_attributes_of_its_volume(alias_paths):
+    first, second = alias_paths
+    os.listdir(first)
+    os.setxattr(first, "user.key", b"value")
+    assert os.getxattr(second, "user.key") == b"value"
+
+
+@mark_known_issue("'..' is the old parent after another client's rename", is_race=True)
+def test_parent_follows_a_remote_rename(mount_pair):
+    first, second = mount_pair
+    (first / "old/child").mkdir(parents=True)
+    (first / "new").mkdir()
+    descriptor = os.open(first / "old/child", os.O_RDONLY)
+    try:
+        (second / "old/child").rename(second / "new/child")
+        assert os.stat("..", dir_fd=descriptor).st_ino == (first / "new").stat().st_ino
+    finally:
+        os.close(descriptor)
