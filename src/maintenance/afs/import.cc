@@ -11,6 +11,8 @@ namespace cellfs::maintenance::afs {
 namespace {
 
 constexpr size_t kListingConcurrency = 16;
+constexpr char kBaseLabel[] =
+    "import";  // Keeps the base of an incremental dump while it is applied.
 
 // What a volume holds now. Everything is 0 if it does not exist.
 struct CurrentVolume {
@@ -50,14 +52,21 @@ Task<Result<CurrentVolume>> read_current_volume(Tool& tool, std::string name) {
   co_return volume;
 }
 
-// The snapshot of the last import, if the volume has not changed since.
-const pb::Snapshot* find_import_snapshot(const pb::LocalVolume& volume) {
+// OpenAFS has whole seconds, whereas a file server stamps each change in nanoseconds, and no call
+// sets a change time. Unlike labels and versions, that evidence outlasts moves and restores.
+bool has_local_changes(const BaseVolume& contents) {
+  return std::ranges::any_of(contents.inodes, [](const auto& item) {
+    return Duration(item.second.change_time_ns()) % 1s != 0s;
+  });
+}
+
+bool has_user_snapshots(const pb::LocalVolume& volume) {
   for (const pb::Snapshot& snapshot : volume.snapshots()) {
-    if (std::ranges::count(snapshot.labels(), kReceivedLabel) > 0 &&
-        snapshot.volume_version() == volume.volume_version())
-      return &snapshot;
+    for (const std::string& label : snapshot.labels()) {
+      if (label.starts_with(kUserLabelPrefix)) return true;
+    }
   }
-  return nullptr;
+  return false;
 }
 
 std::string format_dump_time(uint32_t time_s) {
@@ -65,14 +74,14 @@ std::string format_dump_time(uint32_t time_s) {
 }
 
 Result<> check_applicable(const CurrentVolume& volume, const VolumeHeader& header,
-                          const std::string& name) {
+                          const std::string& name, bool is_changed) {
   if (volume.afs_volume_id != header.read_write_id &&
       (volume.afs_volume_id != 0 || volume.local.file_count() > 1)) {
     return make_error(ErrorCode::kExists,
                       "volume {} exists, and was not imported from OpenAFS volume {}", name,
                       header.read_write_id);
   }
-  if (volume.afs_volume_id != 0 && !find_import_snapshot(volume.local)) {
+  if (is_changed) {
     return make_error(ErrorCode::kConflict, "volume {} has changed since its last import", name);
   }
   if (header.from_time_s > volume.dump_time_s) {
@@ -89,6 +98,11 @@ class BaseReader {
   BaseReader(Tool& tool, const CurrentVolume& volume) : tool_(tool), volume_(volume) {}
 
   Task<Result<BaseVolume>> read_volume() {
+    auto root_request = make_read_request<pb::GetAttributes>(volume_);
+    root_request.set_inode(std::to_underlying(kRootInode));
+    CO_TRY_ASSIGN(const auto root,
+                  co_await tool_.call<pb::GetAttributes>(volume_.entry.server(), root_request));
+    base_.inodes[root_request.inode()] = root.status().attributes();
     while (!next_level_.empty() && status_) {
       const std::vector<uint64_t> level = std::exchange(next_level_, {});
       co_await run_concurrently(level.size(), kListingConcurrency,
@@ -127,31 +141,35 @@ class BaseReader {
   Result<> status_;
 };
 
-Task<Result<>> import_section(Tool& tool, const ImportTarget& target, DumpReader& reader,
-                              const VolumeHeader& header, ImportReport& report) {
-  CO_TRY_ASSIGN(const CurrentVolume volume, co_await read_current_volume(tool, target.name));
-  const bool is_full = header.from_time_s == 0;
-  // Times have whole seconds, so an incremental dump with an equal end may still hold changes.
-  const bool may_hold_changes =
-      header.to_time_s > volume.dump_time_s ||
-      (header.to_time_s == volume.dump_time_s && !is_full && find_import_snapshot(volume.local));
-  if (volume.afs_volume_id == header.read_write_id && volume.afs_volume_id != 0 &&
-      !may_hold_changes) {
-    ++report.skipped_count;
-    co_return {};
-  }
-  CO_TRY(check_applicable(volume, header, target.name));
+// A change of the settings or a move leaves no snapshot of the current version.
+Task<Result<pb::Snapshot>> create_base_snapshot(Tool& tool, const pb::VolumeEntry& entry) {
+  pb::CloneVolumes::Request request;
+  request.add_volume_ids(entry.id());
+  request.add_labels(kBaseLabel);
+  CO_TRY_ASSIGN(const auto reply, co_await tool.call<pb::CloneVolumes>(entry.server(), request));
+  const pb::CloneResult& result = reply.results().at(0);
+  if (result.error().code() != 0) co_return std::unexpected(from_proto(result.error()));
+  co_return result.snapshot();
+}
 
-  BaseVolume base;
-  if (!is_full) {
-    CO_TRY_ASSIGN(base, co_await BaseReader(tool, volume).read_volume());
-    base.snapshot = *find_import_snapshot(volume.local);
-  }
+// After a failure, the next import moves the label.
+Task<> remove_base_label(Tool& tool, const pb::VolumeEntry& entry) {
+  pb::SetSnapshotLabels::Request request;
+  pb::SnapshotLabel& label = *request.add_labels();
+  label.set_volume_id(entry.id());
+  label.set_label(kBaseLabel);
+  (void)co_await tool.call<pb::SetSnapshotLabels>(entry.server(), request, 5s);
+}
+
+Task<Result<>> apply_section(Tool& tool, const ImportTarget& target, DumpReader& reader,
+                             const VolumeHeader& header, const CurrentVolume& volume,
+                             BaseVolume base, ImportReport& report) {
   IdGuard ids(tool);
   Converter converter(reader, std::bind_front(&IdGuard::claim_id, &ids), header, std::move(base),
                       target.afs_cell_name);
   const bool is_new = volume.entry.id() == 0;
-  RestoreTarget restore_target{target.name, is_new ? target.server : "", /*discards_current=*/true,
+  RestoreTarget restore_target{target.name, is_new ? target.server : "",
+                               /*discards_current=*/!has_user_snapshots(volume.local),
                                /*must_be_new=*/is_new};
   if (!is_new) {
     restore_target.expected_entry = volume.entry;
@@ -169,6 +187,33 @@ Task<Result<>> import_section(Tool& tool, const ImportTarget& target, DumpReader
   *request.mutable_settings() = converter.get_settings();
   CO_TRY(co_await tool.get_location().write<pb::UpdateVolume>(request, tool.get_deadline()));
   co_return {};
+}
+
+Task<Result<>> import_section(Tool& tool, const ImportTarget& target, DumpReader& reader,
+                              const VolumeHeader& header, ImportReport& report) {
+  CO_TRY_ASSIGN(const CurrentVolume volume, co_await read_current_volume(tool, target.name));
+  const bool is_full = header.from_time_s == 0;
+  BaseVolume base;
+  if (volume.afs_volume_id == header.read_write_id && volume.afs_volume_id != 0) {
+    const bool is_newer = header.to_time_s > volume.dump_time_s;
+    // Times have whole seconds, so an incremental dump with an equal end may still hold changes.
+    const bool may_hold_changes = is_newer || (header.to_time_s == volume.dump_time_s && !is_full);
+    if (may_hold_changes) {
+      CO_TRY_ASSIGN(base, co_await BaseReader(tool, volume).read_volume());
+    }
+    if (!may_hold_changes || (!is_newer && has_local_changes(base))) {
+      ++report.skipped_count;
+      co_return {};
+    }
+  }
+  CO_TRY(check_applicable(volume, header, target.name, has_local_changes(base)));
+  if (is_full) co_return co_await apply_section(tool, target, reader, header, volume, {}, report);
+
+  CO_TRY_ASSIGN(base.snapshot, co_await create_base_snapshot(tool, volume.entry));
+  const Result<> applied =
+      co_await apply_section(tool, target, reader, header, volume, std::move(base), report);
+  co_await remove_base_label(tool, volume.entry);
+  co_return applied;
 }
 
 }  // namespace
@@ -192,12 +237,7 @@ Task<Result<std::string>> get_next_dump_time(Tool& tool, std::string name) {
 Task<Result<std::set<int32_t>>> list_imported_ids(Tool& tool, std::string name) {
   CO_TRY_ASSIGN(const CurrentVolume volume, co_await read_current_volume(tool, name));
   if (volume.afs_volume_id == 0) co_return std::set<int32_t>();
-  CO_TRY_ASSIGN(BaseVolume contents, co_await BaseReader(tool, volume).read_volume());
-  auto root_request = make_read_request<pb::GetAttributes>(volume);
-  root_request.set_inode(std::to_underlying(kRootInode));
-  CO_TRY_ASSIGN(const auto root,
-                co_await tool.call<pb::GetAttributes>(volume.entry.server(), root_request));
-  contents.inodes[root_request.inode()] = root.status().attributes();
+  CO_TRY_ASSIGN(const BaseVolume contents, co_await BaseReader(tool, volume).read_volume());
   std::set<int32_t> ids = {volume.entry.settings().owner()};
   for (const auto& [inode, attributes] : contents.inodes) {
     ids.insert(attributes.owner());
