@@ -25,10 +25,11 @@ struct BackupSelection {
 
   // The result can be called `pass_count` times. Open packs outlive their removal, so the
   // repository stays unlocked, and a slow consumer delays no pruning.
-  Result<SourceOpener> open_dump(const GlobalOptions& options, size_t pass_count) const {
+  Result<SourceOpener> open_dump(const GlobalOptions& options, size_t pass_count) {
     TRY_ASSIGN(const auto repository, open_repository(options, directory));
     TRY_ASSIGN(const int64_t time_ns, parse_time_limit(date));
     TRY_ASSIGN(const Chain chain, repository->find_chain_by_name(volume_name, time_ns));
+    completeness = repository->check_catalog_is_complete();
     const auto sources =
         std::make_shared<std::vector<std::unique_ptr<stream::RecordSource>>>(pass_count);
     for (auto& source : *sources) {
@@ -41,6 +42,7 @@ struct BackupSelection {
   std::string volume_name;
   std::string path = "/";
   std::string date;
+  Result<> completeness;  // An error if open_dump may have missed a newer dump.
 };
 
 Result<> report_damage(const std::vector<std::string>& paths) {
@@ -60,9 +62,13 @@ class ExtractFiles : public Command {
   Result<> execute(const GlobalOptions& options) override {
     TRY_ASSIGN(const SourceOpener open_source,
                selection_.open_dump(options, maintenance::kMaxTreePassCount + 1));
-    TRY_ASSIGN(const auto damaged_paths,
+    TRY_ASSIGN(const ExtractReport report,
                extract_files(open_source, {selection_.path, output_path_, kWritesTar}));
-    return report_damage(damaged_paths);
+    for (const std::string& problem : report.metadata_problems)
+      fmt::print(stderr, "{}\n", escape_text(problem));
+    TRY(report_damage(report.damaged_paths));
+    TRY(check_no_problems(report.metadata_problems.size(), "files with incomplete metadata"));
+    return selection_.completeness;
   }
 
   BackupSelection selection_;
@@ -97,7 +103,7 @@ class ListFiles : public Command {
           node->is_damaged;
     }
     print_result(rows, options.prints_json);
-    return {};
+    return selection_.completeness;
   }
 
   BackupSelection selection_;
@@ -136,7 +142,8 @@ class RestoreFiles : public FileCommand {
          {"file_count", report.entry_count},
          {"replaced_name", report.replaced_name.empty() ? Json() : Json(report.replaced_name)}},
         context.cell.options.prints_json);
-    co_return report_damage(report.damaged_paths);
+    CO_TRY(report_damage(report.damaged_paths));
+    co_return selection_.completeness;
   }
 
   BackupSelection selection_;

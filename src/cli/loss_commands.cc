@@ -128,7 +128,7 @@ class AcceptLoss : public ToolCommand {
     const Json ranges = describe_ranges(reply->lost_ranges());
     print_result({{"name", name_}, {"is_empty", reply->is_empty()}, {"zeroed_ranges", ranges}},
                  context.options.prints_json);
-    co_return {};
+    co_return co_await maintenance::finish_restore(tool, started);
   }
 
   Task<Result<>> check_has_loss(Tool& tool, const pb::VolumeEntry& entry) const {

@@ -7,6 +7,7 @@
 #include "maintenance/abandon.h"
 #include "maintenance/backup.h"
 #include "maintenance/check.h"
+#include "maintenance/file_owner.h"
 #include "maintenance/prune.h"
 #include "maintenance/verify.h"
 
@@ -234,7 +235,7 @@ class RunNightly : public ToolCommand {
                          {"check", to_json(check)},
                          {"pruned_count", pruned.dump_count},
                          {"repository_problems", problems}};
-    CO_TRY(write_file_atomically(config.repository / kNightlyReportFile, format_json(report)));
+    CO_TRY(write_repository_file(config.repository / kNightlyReportFile, format_json(report)));
     print_json(report);
     // Remaining damage is no failure of the run: repeating it would not help.
     co_return check_no_problems(

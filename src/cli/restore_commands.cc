@@ -124,7 +124,8 @@ class RepositoryRestoreCommand : public RestoreCommand {
   Task<Result<>> run_tool(Context& context, Tool& tool) final {
     CO_TRY_ASSIGN(const int64_t time_ns, parse_time_limit(date_));
     CO_TRY_ASSIGN(const auto repository, open_repository(context.options, directory_));
-    co_return co_await run_restore(context, tool, *repository, time_ns);
+    CO_TRY(co_await run_restore(context, tool, *repository, time_ns));
+    co_return repository->check_catalog_is_complete();
   }
 
  private:
@@ -201,6 +202,8 @@ class RestoreLostVolumes : public RepositoryRestoreCommand {
 
   Task<Result<>> restore_database(Context& context, Tool& tool, const Repository& repository) {
     CO_TRY_ASSIGN(pb::DatabaseExport database, read_database(repository, options_.time_ns));
+    CO_TRY_ASSIGN(options_.unexported_volumes,
+                  list_unexported_volumes(repository, database, options_.time_ns));
     CO_TRY_ASSIGN(purged_entries_, co_await erase_purged_volumes(tool, repository, database));
     for (const pb::VolumeEntry& entry : database.volumes()) {
       if (!entry.replicas().empty() && (entry.release() != 0 || entry.exported_incarnation() != 0))

@@ -4,7 +4,6 @@
 
 #include "base/log.h"
 #include "base/snapshot_labels.h"
-#include "location_client/identity_calls.h"
 #include "maintenance/database_backup.h"
 #include "maintenance/prune.h"
 #include "maintenance/space_reserve.h"
@@ -36,7 +35,7 @@ class DumpReceiver {
 
   Result<> write_chunk(std::string_view chunk) {
     TRY(decoder_.visit_chunk(chunk, [this](pb::StreamRecord& record) {
-      has_damage_ |= record.range().has_damaged_length();
+      damaged_bytes_ += record.range().damaged_length();
       if (record.has_header()) {
         const pb::StreamHeader& header = record.header();
         state_id_ =
@@ -53,7 +52,8 @@ class DumpReceiver {
       return make_error(ErrorCode::kStale,
                         "the volume was replaced between its clone and its dump");
     }
-    entry.set_has_damage(has_damage_);
+    entry.set_has_damage(damaged_bytes_ > 0);
+    entry.set_damaged_bytes(damaged_bytes_);
     return writer_.finish(entry);
   }
 
@@ -61,7 +61,7 @@ class DumpReceiver {
   stream::Decoder decoder_;
   DumpWriter writer_;
   uint64_t state_id_ = 0;
-  bool has_damage_ = false;
+  uint64_t damaged_bytes_ = 0;
 };
 
 // A manual run does not know [nightly], so it applies the default count only where nothing shows
@@ -85,12 +85,13 @@ uint64_t infer_snapshot_count(const Repository& repository,
 class Backup : public VolumeVisitor {
  public:
   Backup(Tool& tool, const Repository& repository, std::optional<uint64_t> snapshot_count,
-         BackupReport& report)
+         uint64_t run_number, BackupReport& report)
       : tool_(tool),
         repository_(repository),
         batcher_(repository),
         reserve_(repository.get_directory()),
         snapshot_count_(snapshot_count),
+        run_number_(run_number),
         report_(report) {}
 
   Task<> visit_volumes(std::string server, std::vector<pb::LocalVolume> volumes,
@@ -169,6 +170,14 @@ class Backup : public VolumeVisitor {
                            std::bind_front(&Backup::plan_dump, this));
     for (size_t index = 0; index < clones.size(); ++index)
       reserve_.add_volume(histories[index], clones[index].volume->used_bytes());
+    // A name leads to the volume of its newest entry, and another volume may have had it meanwhile.
+    for (size_t index = 0; index < clones.size(); ++index) {
+      PlannedDump& plan = plans[index];
+      if (plan.is_needed) continue;
+      TRY_ASSIGN(const History others,
+                 repository_.get_catalog().list_named_dumps(plan.entry.volume_name(), ids[index]));
+      plan.is_needed = !others.empty() && !is_older(others.back(), histories[index].back());
+    }
     reserve_.allocate_space();
     return plans;
   }
@@ -194,10 +203,12 @@ class Backup : public VolumeVisitor {
         std::ranges::find(volume.snapshots(), plan.entry.snapshot_id(), &pb::Snapshot::id);
     plan.has_base_label = snapshot != volume.snapshots().end() &&
                           std::ranges::count(snapshot->labels(), get_base_label()) > 0;
-    plan.entry.set_time_ns(choose_dump_time(history, plan.entry, clone.time_ns));
+    plan.entry.set_time_ns(clone.time_ns);
+    plan.entry.set_run_number(run_number_);
     if (find_intact_chain(history, plan.entry.state_id())) {
       plan.has_data = false;
-      plan.is_needed = history.back().state_id() == plan.entry.state_id() &&
+      plan.is_needed = history.back().state_id() != plan.entry.state_id() ||
+                       history.back().is_unreadable() ||
                        history.back().volume_name() != volume.name();
       return plan;
     }
@@ -228,7 +239,14 @@ class Backup : public VolumeVisitor {
   }
 
   Task<> back_up_volume(Visit& visit, PlannedDump plan) {
-    const Result<> written = co_await write_dump(visit.server, plan);
+    Result<> written = co_await write_dump(visit.server, plan);
+    // The base is gone, or precedes a repair of the volume's structure.
+    if (!written && written.error().code == ErrorCode::kStale && plan.entry.base_state_id() != 0) {
+      plan.request.clear_base_snapshot_id();
+      plan.entry.clear_base_state_id();
+      plan.chain_length = 1;
+      written = co_await write_dump(visit.server, plan);
+    }
     if (!written) co_return visit.record_result(plan.entry.volume_id(), written);
     visit.uncommitted_dumps.push_back(std::move(plan));
     if (Clock::now() >= visit.next_commit_time) co_await commit_dumps(visit);
@@ -266,7 +284,9 @@ class Backup : public VolumeVisitor {
   }
 
   Result<> shorten_chain(const pb::DumpEntry& dump) {
-    TRY_ASSIGN(const Chain chain, repository_.find_chain_by_id(dump.volume_id(), dump.time_ns()));
+    TRY_ASSIGN(const History history,
+               repository_.get_catalog().list_volume_dumps(dump.volume_id()));
+    TRY_ASSIGN(const Chain chain, find_chain(history, dump.state_id()));
     return chain.size() > 2 ? merge_dumps(batcher_, std::span(chain).subspan(1)) : Result<>();
   }
 
@@ -290,6 +310,7 @@ class Backup : public VolumeVisitor {
   PackBatcher batcher_;
   SpaceReserve reserve_;
   std::optional<uint64_t> snapshot_count_;
+  uint64_t run_number_;
   BackupReport& report_;
 };
 
@@ -298,16 +319,17 @@ class Backup : public VolumeVisitor {
 Task<Result<BackupReport>> run_backup(Tool& tool, const Repository& repository,
                                       BackupOptions options, ProgressCallback on_progress) {
   const TimePoint start_time = Clock::now();
-  BackupReport report;
-  Backup backup(tool, repository, options.snapshot_count, report);
-  Result<uint64_t> written = 0;
-  if (!options.selection.names) {
-    const auto database =
-        co_await client::export_database(tool.get_location(), tool.get_deadline(10min));
-    if (database) CO_TRY(co_await check_not_awaiting_restore(tool, repository, *database));
-    written = database ? co_await back_up_database(tool, repository, *database)
-                       : std::unexpected(database.error());
+  if (repository.get_id().empty()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "{} is a read-only copy of a repository",
+                         repository.get_directory().string());
   }
+  CO_TRY(co_await check_not_awaiting_restore(tool, repository));
+  CO_TRY_ASSIGN(const uint64_t last_run_number, repository.get_catalog().get_last_run_number());
+  BackupReport report;
+  Backup backup(tool, repository, options.snapshot_count, last_run_number + 1, report);
+  Result<uint64_t> written = 0;
+  if (!options.selection.names)
+    written = co_await back_up_database(tool, repository, last_run_number + 1);
   CO_TRY_ASSIGN(report.sweep,
                 co_await sweep_volumes(tool, options.selection, backup, std::move(on_progress)));
   if (!written) report.sweep.failures.push_back({"(location database)", written.error().message});

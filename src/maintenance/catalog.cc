@@ -3,8 +3,17 @@
 #include <sqlite3.h>
 
 #include "base/checksum.h"
+#include "maintenance/history.h"
 
 namespace cellfs::maintenance {
+namespace {
+
+Result<History> sort_dumps(Result<History> dumps) {
+  if (dumps) std::ranges::sort(*dumps, is_older);
+  return dumps;
+}
+
+}  // namespace
 
 Result<std::unique_ptr<Catalog>> Catalog::open(const Path& path) {
   auto catalog = std::make_unique<Catalog>(path);
@@ -21,6 +30,7 @@ Result<std::unique_ptr<Catalog>> Catalog::open(const Path& path) {
             "PRIMARY KEY (pack_id, position))"),
            "CREATE INDEX IF NOT EXISTS dumps_by_volume ON dumps (volume_id, time_ns)",
            "CREATE INDEX IF NOT EXISTS dumps_by_name ON dumps (volume_name, time_ns)",
+           "CREATE TABLE IF NOT EXISTS runs (run_number INTEGER PRIMARY KEY)",
        }) {
     TRY(catalog->execute(sql));
   }
@@ -52,6 +62,7 @@ Result<> Catalog::insert_dumps(const pb::PackIndex& index) {
     TRY(execute("INSERT OR IGNORE INTO dumps VALUES (?, ?, ?, ?, ?, ?, ?)",
                 {dump.pack_id(), position++, dump.volume_id(), dump.volume_name(),
                  static_cast<uint64_t>(dump.time_ns()), entry, compute_checksum(entry)}));
+    TRY(execute("INSERT OR IGNORE INTO runs VALUES (?)", {dump.run_number()}));
   }
   return {};
 }
@@ -71,12 +82,17 @@ Result<> Catalog::remove_dumps(std::span<const pb::DumpEntry> dumps) {
   });
 }
 
-Result<> Catalog::mark_unreadable(pb::DumpEntry dump) {
+Result<> Catalog::set_is_unreadable(pb::DumpEntry dump, bool is_unreadable) {
   const std::string old_entry = dump.SerializeAsString();
-  dump.set_is_unreadable(true);
+  dump.set_is_unreadable(is_unreadable);
   const std::string entry = dump.SerializeAsString();
   return execute("UPDATE dumps SET entry = ?, checksum = ? WHERE pack_id = ? AND entry = ?",
                  {entry, compute_checksum(entry), dump.pack_id(), old_entry});
+}
+
+Result<uint64_t> Catalog::get_last_run_number() {
+  TRY_ASSIGN(const auto numbers, select_ids("SELECT IFNULL(MAX(run_number), 0) FROM runs"));
+  return numbers.front();
 }
 
 Result<std::vector<uint64_t>> Catalog::list_pack_ids() {
@@ -88,8 +104,8 @@ Result<std::vector<uint64_t>> Catalog::list_volume_ids() {
 }
 
 Result<std::vector<pb::DumpEntry>> Catalog::list_volume_dumps(uint64_t volume_id) {
-  return select_dumps("SELECT entry, checksum FROM dumps WHERE volume_id = ? ORDER BY time_ns",
-                      volume_id);
+  return sort_dumps(
+      select_dumps("SELECT entry, checksum FROM dumps WHERE volume_id = ?", {volume_id}));
 }
 
 Result<std::vector<std::vector<pb::DumpEntry>>> Catalog::list_volume_dumps(
@@ -104,14 +120,16 @@ Result<std::vector<std::vector<pb::DumpEntry>>> Catalog::list_volume_dumps(
   return histories;
 }
 
-Result<std::vector<pb::DumpEntry>> Catalog::list_named_dumps(std::string_view volume_name) {
-  return select_dumps("SELECT entry, checksum FROM dumps WHERE volume_name = ? ORDER BY time_ns",
-                      volume_name);
+Result<std::vector<pb::DumpEntry>> Catalog::list_named_dumps(std::string_view volume_name,
+                                                             uint64_t excluded_volume_id) {
+  return sort_dumps(
+      select_dumps("SELECT entry, checksum FROM dumps WHERE volume_name = ? AND volume_id != ?",
+                   {volume_name, excluded_volume_id}));
 }
 
 Result<std::vector<pb::DumpEntry>> Catalog::list_pack_dumps(uint64_t pack_id) {
   return select_dumps("SELECT entry, checksum FROM dumps WHERE pack_id = ? ORDER BY position",
-                      pack_id);
+                      {pack_id});
 }
 
 Result<std::vector<uint64_t>> Catalog::select_ids(const char* sql) {
@@ -120,10 +138,11 @@ Result<std::vector<uint64_t>> Catalog::select_ids(const char* sql) {
   return ids;
 }
 
-Result<std::vector<pb::DumpEntry>> Catalog::select_dumps(const char* sql, Parameter parameter) {
+Result<std::vector<pb::DumpEntry>> Catalog::select_dumps(
+    const char* sql, std::initializer_list<Parameter> parameters) {
   std::vector<pb::DumpEntry> dumps;
   bool is_intact = true;  // SQLite has no checksums of its own.
-  TRY(execute(sql, {parameter}, [&](sqlite3_stmt* row) {
+  TRY(execute(sql, parameters, [&](sqlite3_stmt* row) {
     const auto* data = static_cast<const char*>(sqlite3_column_blob(row, 0));
     const size_t size = sqlite3_column_bytes(row, 0);
     const uint64_t checksum = sqlite3_column_int64(row, 1);

@@ -28,15 +28,18 @@ class Catalog {
   [[nodiscard]] Result<> add_pack(const pb::PackIndex& index);
   [[nodiscard]] Result<> remove_pack(uint64_t pack_id);
   [[nodiscard]] Result<> remove_dumps(std::span<const pb::DumpEntry> dumps);
-  [[nodiscard]] Result<> mark_unreadable(pb::DumpEntry dump);
+  [[nodiscard]] Result<> set_is_unreadable(pb::DumpEntry dump, bool is_unreadable);
 
+  Result<uint64_t> get_last_run_number();
   Result<std::vector<uint64_t>> list_pack_ids();
   Result<std::vector<uint64_t>> list_volume_ids();
   // These list the oldest first.
   Result<std::vector<pb::DumpEntry>> list_volume_dumps(uint64_t volume_id);
   Result<std::vector<std::vector<pb::DumpEntry>>> list_volume_dumps(
       std::span<const uint64_t> volume_ids);
-  Result<std::vector<pb::DumpEntry>> list_named_dumps(std::string_view volume_name);
+  Result<std::vector<pb::DumpEntry>> list_named_dumps(std::string_view volume_name,
+                                                      uint64_t excluded_volume_id = 0);
+  // In the order of the pack.
   Result<std::vector<pb::DumpEntry>> list_pack_dumps(uint64_t pack_id);
 
  private:
@@ -45,7 +48,8 @@ class Catalog {
   Result<> execute(const char* sql, std::initializer_list<Parameter> parameters = {},
                    const std::function<void(sqlite3_stmt*)>& on_row = {});
   Result<std::vector<uint64_t>> select_ids(const char* sql);
-  Result<std::vector<pb::DumpEntry>> select_dumps(const char* sql, Parameter parameter);
+  Result<std::vector<pb::DumpEntry>> select_dumps(const char* sql,
+                                                  std::initializer_list<Parameter> parameters);
   Result<> run_transaction(const char* begin_sql, const std::function<Result<>()>& body);
   Result<> insert_dumps(const pb::PackIndex& index);
   std::unexpected<Error> make_sqlite_error(int status) const;

@@ -3,22 +3,62 @@
 #include <set>
 
 #include "base/checksum.h"
+#include "base/log.h"
 #include "base/repeated_field.h"
+#include "location_client/identity_calls.h"
 #include "maintenance/dump_writer.h"
 
 namespace cellfs::maintenance {
 namespace {
 
-Result<uint64_t> write_database(const Repository& repository, const std::string& bytes) {
-  pb::DumpEntry entry;
-  entry.set_volume_id(kDatabaseVolumeId);
-  entry.set_state_id(compute_checksum(bytes));
+Task<Result<pb::Freshness>> fetch_freshness(Tool& tool) {
+  CO_TRY_ASSIGN(const auto listing, co_await tool.get_location().list_servers(
+                                        client::Consistency::kAnyMember, tool.get_deadline()));
+  co_return listing.freshness();
+}
+
+uint64_t get_last_generation(const pb::DatabaseExport& database) {
+  uint64_t generation = database.token_keys().generation();
+  for (const pb::VolumeEntry& entry : database.volumes())
+    generation = std::max(generation, entry.generation());
+  for (const pb::Principal& principal : database.principals())
+    generation = std::max(generation, principal.generation());
+  return generation;
+}
+
+// An empty entry if the repository has no export.
+Result<pb::DumpEntry> find_last_export(const Repository& repository) {
   TRY_ASSIGN(const History history, repository.get_catalog().list_volume_dumps(kDatabaseVolumeId));
-  if (!history.empty() && history.back().state_id() == entry.state_id() &&
-      !history.back().is_unreadable()) {
-    return 0;
+  return history.empty() ? pb::DumpEntry() : history.back();
+}
+
+// For an export of release 0.1.0, which has no database_id.
+Task<Result<bool>> lacks_stored_records(Tool& tool, const Repository& repository) {
+  CO_TRY_ASSIGN(const pb::DatabaseExport database,
+                co_await client::export_database(tool.get_location(), tool.get_deadline(10min)));
+  if (database.volumes_size() > 1) co_return false;  // A new cell has only its root volume.
+  const auto stored =
+      co_await tool.run_on_worker([&] { return read_database(repository, INT64_MAX); });
+  if (!stored) co_return false;
+  CO_TRY_ASSIGN(const pb::Freshness freshness, co_await fetch_freshness(tool));
+  // Within one database, generations only rise and principals are never erased.
+  co_return stored->principals_size() > database.principals_size() ||
+      get_last_generation(*stored) > freshness.applied_index();
+}
+
+// `applied_index` is that of the member that made the export.
+Result<uint64_t> write_database(const Repository& repository, pb::DumpEntry entry,
+                                uint64_t applied_index, const std::string& bytes) {
+  entry.set_state_id(compute_checksum(bytes));
+  TRY_ASSIGN(const pb::DumpEntry last, find_last_export(repository));
+  if (last.database_id() == entry.database_id() && !last.is_unreadable()) {
+    if (last.state_id() == entry.state_id()) return 0;
+    // Purging a volume lowers an export's generation too, but not applied_index.
+    if (std::max(entry.generation(), applied_index) < last.generation()) {
+      log_warning("the location server that answers is out of date; keeping the previous export");
+      return 0;
+    }
   }
-  entry.set_time_ns(choose_dump_time(history, entry, get_wall_time_ns()));
 
   PackBatcher batcher(repository);
   DumpWriter writer(batcher);
@@ -40,22 +80,38 @@ Result<pb::DatabaseExport> read_database(const Repository& repository, int64_t t
   return database;
 }
 
-Task<Result<>> check_not_awaiting_restore(Tool& tool, const Repository& repository,
-                                          const pb::DatabaseExport& database) {
-  if (database.volumes_size() > 1) co_return {};  // A new cell has only its root volume.
-  const auto stored =
-      co_await tool.run_on_worker([&] { return read_database(repository, INT64_MAX); });
-  if (!stored || stored->cell_incarnation() < database.cell_incarnation()) co_return {};
-  CO_TRY_ASSIGN(const auto listing, co_await tool.get_location().list_servers(
-                                        client::Consistency::kAnyMember, tool.get_deadline()));
-  // Within one database, generations only rise and principals are never erased.
-  const auto has_later_generation = [&](const pb::VolumeEntry& entry) {
-    return entry.generation() > listing.freshness().applied_index();
-  };
-  if (stored->principals_size() <= database.principals_size() &&
-      std::none_of(stored->volumes().begin(), stored->volumes().end(), has_later_generation)) {
-    co_return {};
+Result<std::vector<pb::DumpEntry>> list_unexported_volumes(const Repository& repository,
+                                                           const pb::DatabaseExport& database,
+                                                           int64_t time_ns) {
+  Catalog& catalog = repository.get_catalog();
+  TRY_ASSIGN(const History exports, catalog.list_volume_dumps(kDatabaseVolumeId));
+  const pb::DumpEntry* exported = find_dump_as_of(exports, time_ns);
+  TRY_ASSIGN(const auto stored_ids, catalog.list_volume_ids());
+  std::set<uint64_t> ids(stored_ids.begin(), stored_ids.end());
+  ids.erase(kDatabaseVolumeId);
+  for (const pb::VolumeEntry& entry : database.volumes()) ids.erase(entry.id());
+  std::vector<pb::DumpEntry> dumps;
+  for (const uint64_t id : ids) {
+    TRY_ASSIGN(const History history, catalog.list_volume_dumps(id));
+    const pb::DumpEntry* dump = find_dump_as_of(history, time_ns);
+    if (dump == nullptr || exported == nullptr) continue;
+    const bool is_same_run =
+        dump->run_number() != 0 && dump->run_number() == exported->run_number();
+    if (is_same_run || is_older(*exported, *dump)) dumps.push_back(*dump);
   }
+  return dumps;
+}
+
+Task<Result<>> check_not_awaiting_restore(Tool& tool, const Repository& repository) {
+  CO_TRY_ASSIGN(const pb::Freshness freshness, co_await fetch_freshness(tool));
+  CO_TRY_ASSIGN(const pb::DumpEntry last,
+                co_await tool.run_on_worker([&] { return find_last_export(repository); }));
+  if (last.state_id() == 0 || freshness.cell_incarnation() > 1) co_return {};
+  bool is_new = last.database_id() != freshness.database_id();
+  if (last.database_id() == 0 || freshness.database_id() == 0) {
+    CO_TRY_ASSIGN(is_new, co_await lacks_stored_records(tool, repository));
+  }
+  if (!is_new) co_return {};
   co_return make_error(ErrorCode::kConflict,
                        "this cell is new, but the repository holds an earlier cell: run `cellfs "
                        "backup restore-cell`, or use another repository");
@@ -87,9 +143,23 @@ Task<Result<std::vector<pb::VolumeEntry>>> erase_purged_volumes(Tool& tool,
 }
 
 Task<Result<uint64_t>> back_up_database(Tool& tool, const Repository& repository,
-                                        const pb::DatabaseExport& database) {
-  co_return co_await tool.run_on_worker(
-      [&] { return write_database(repository, database.SerializeAsString()); });
+                                        uint64_t run_number) {
+  // The client can change to another member during the export.
+  CO_TRY_ASSIGN(const pb::Freshness before, co_await fetch_freshness(tool));
+  CO_TRY_ASSIGN(const pb::DatabaseExport database,
+                co_await client::export_database(tool.get_location(), tool.get_deadline(10min)));
+  CO_TRY_ASSIGN(const pb::Freshness after, co_await fetch_freshness(tool));
+  pb::DumpEntry entry;
+  entry.set_volume_id(kDatabaseVolumeId);
+  entry.set_time_ns(get_wall_time_ns());
+  entry.set_run_number(run_number);
+  entry.set_database_id(before.database_id());
+  entry.set_generation(get_last_generation(database));
+  co_return co_await tool.run_on_worker([&] {
+    return write_database(repository, entry,
+                          std::min(before.applied_index(), after.applied_index()),
+                          database.SerializeAsString());
+  });
 }
 
 }  // namespace cellfs::maintenance

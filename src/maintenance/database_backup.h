@@ -7,18 +7,23 @@
 
 namespace cellfs::maintenance {
 
-// Adds the volume entries, users and groups to the repository, if they have changed. Returns the
-// bytes written.
+// Adds the volume entries, users and groups to the repository, unless it has the same or newer
+// ones. Returns the bytes written.
 Task<Result<uint64_t>> back_up_database(Tool& tool, const Repository& repository,
-                                        const pb::DatabaseExport& database);
+                                        uint64_t run_number);
 
-// kConflict if `database` is that of a new cell, and the repository has an earlier one. The empty
-// cell would become the newest backup, which a restore takes and pruning prefers.
-Task<Result<>> check_not_awaiting_restore(Tool& tool, const Repository& repository,
-                                          const pb::DatabaseExport& database);
+// kConflict if the cell's database is new, and the repository has an earlier one. The empty cell
+// would become the newest backup, which a restore takes and pruning prefers.
+Task<Result<>> check_not_awaiting_restore(Tool& tool, const Repository& repository);
 
 // The newest export that was made no later than `time_ns`. Blocks.
 Result<pb::DatabaseExport> read_database(const Repository& repository, int64_t time_ns);
+
+// The dumps, as of `time_ns`, of the volumes that were created after `database`, the export of that
+// time. Blocks.
+Result<std::vector<pb::DumpEntry>> list_unexported_volumes(const Repository& repository,
+                                                           const pb::DatabaseExport& database,
+                                                           int64_t time_ns);
 
 // In a cell that is already restored, erases the volumes of `database` that were purged after that
 // export: neither the repository's newest export nor the cell has them. Returns their entries.

@@ -7,6 +7,7 @@
 #include "base/clock.h"
 #include "base/file_types.h"
 #include "base/limits.h"
+#include "base/log.h"
 #include "maintenance/dump_tree.h"
 
 namespace cellfs::maintenance {
@@ -31,6 +32,28 @@ Result<> sync_file_system(const Path& path) {
              File::open(std::filesystem::absolute(path).parent_path(), O_RDONLY));
   if (syncfs(directory.get_descriptor()) == 0) return {};
   return make_system_error(errno, "cannot sync " + path.string());
+}
+
+// libarchive 3.6 names a sparse file by its ustar header, which truncates longer parts.
+bool fits_ustar_header(const Path& path) {
+  constexpr size_t kMaxFileNameBytes = 96;
+  constexpr size_t kMaxDirectoryPathBytes = 150;
+  return path.filename().native().size() <= kMaxFileNameBytes &&
+         path.parent_path().native().size() <= kMaxDirectoryPathBytes;
+}
+
+// GNU tar reads each range of a sparse file as whole blocks.
+void add_sparse_map(archive_entry* entry, const DumpNode& node) {
+  constexpr uint64_t kBlockBytes = 512;
+  const uint64_t size = node.inode.attributes().size();
+  uint64_t mapped_end = 0;
+  for (const auto& [start, end] : node.data_ranges) {
+    const uint64_t block_start = std::max(mapped_end, start / kBlockBytes * kBlockBytes);
+    mapped_end = std::min(size, (end + kBlockBytes - 1) / kBlockBytes * kBlockBytes);
+    if (mapped_end > block_start)
+      archive_entry_sparse_add_entry(entry, block_start, mapped_end - block_start);
+  }
+  if (node.data_ranges.empty() && size > 0) archive_entry_sparse_add_entry(entry, 0, 0);
 }
 
 // libarchive writes an archive and a directory tree through one interface.
@@ -64,6 +87,7 @@ class ArchiveWriter {
   }
 
   bool has_node() const { return node_ != nullptr; }
+  const std::vector<std::string>& get_metadata_problems() const { return metadata_problems_; }
 
   Result<> write_data(uint64_t offset, std::string_view data) {
     if (!writes_tar_) {
@@ -84,6 +108,7 @@ class ArchiveWriter {
 
   Result<> close() {
     TRY(start_node(nullptr));
+    TRY(check_entry_status(archive_write_finish_entry(archive_.get())));
     TRY(check_status(archive_write_close(archive_.get())));
     return writes_tar_ ? file_->flush() : sync_file_system(output_path_);
   }
@@ -102,9 +127,13 @@ class ArchiveWriter {
     const Duration modification_time(attributes.modification_time_ns());
     const auto seconds = std::chrono::floor<std::chrono::seconds>(modification_time);
     archive_entry_copy_pathname(entry, node.paths[path_index].c_str());
-    // Without the set-ID bits and privileged attributes, because root may be extracting.
-    archive_entry_set_mode(entry,
-                           get_archive_type(attributes.type()) | (attributes.mode() & 01777));
+    // Without the set-ID bits of files and privileged attributes, because root may be extracting.
+    const mode_t omitted_bits =
+        attributes.type() == pb::FILE_TYPE_DIRECTORY ? 0 : S_ISUID | S_ISGID;
+    if ((attributes.mode() & omitted_bits) != 0)
+      log_warning("omitting the set-ID bits of {}", node.paths[path_index]);
+    archive_entry_set_mode(entry, get_archive_type(attributes.type()) |
+                                      (attributes.mode() & ALLPERMS & ~omitted_bits));
     for (const pb::ExtendedAttribute& attribute : node.inode.extended_attributes()) {
       if (!attribute.name().starts_with("user.")) continue;
       archive_entry_xattr_add_entry(entry, attribute.name().c_str(), attribute.value().data(),
@@ -117,25 +146,26 @@ class ArchiveWriter {
       archive_entry_copy_hardlink(entry, node.paths.front().c_str());
     } else if (is_regular(node)) {
       archive_entry_set_size(entry, attributes.size());
-      for (const auto& [start, end] : node.data_ranges)
-        archive_entry_sparse_add_entry(entry, start, end - start);
-      if (node.data_ranges.empty() && attributes.size() > 0)
-        archive_entry_sparse_add_entry(entry, 0, 0);
+      if (!writes_tar_ || fits_ustar_header(node.paths.front())) add_sparse_map(entry, node);
     } else if (!attributes.target().empty()) {
       archive_entry_copy_symlink(entry, attributes.target().c_str());
     }
     // archive_write_header would end the previous entry too, but drops its errors.
     TRY(check_entry_status(archive_write_finish_entry(archive_.get())));
+    entry_path_ = node.paths[path_index];
     return check_entry_status(archive_write_header(archive_.get(), entry));
   }
 
   // A warning means that metadata, such as an extended attribute, could not be kept. But libarchive
   // ignores the result of close, so a deferred write error appears only when it sets the times.
-  Result<> check_entry_status(int status) const {
+  Result<> check_entry_status(int status) {
     const int error_number = archive_errno(archive_.get());
     const bool may_lack_data = error_number == ENOSPC || error_number == EDQUOT ||
                                error_number == EIO || error_number == ETIMEDOUT;
-    return status == ARCHIVE_WARN && !may_lack_data ? Result<>() : check_status(status);
+    Result<> result = check_status(status);
+    if (status != ARCHIVE_WARN || may_lack_data) return result;
+    metadata_problems_.push_back(fmt::format("{}: {}", entry_path_, result.error().message));
+    return {};
   }
 
   Result<> check_status(la_ssize_t status) const {
@@ -151,6 +181,8 @@ class ArchiveWriter {
   bool writes_tar_ = false;
   const DumpNode* node_ = nullptr;
   uint64_t offset_ = 0;
+  std::string entry_path_;
+  std::vector<std::string> metadata_problems_;
 };
 
 // Returns the paths that were left out because their data is damaged.
@@ -183,8 +215,8 @@ Result<std::vector<std::string>> write_tree(ArchiveWriter& writer, DumpTree& tre
 
 }  // namespace
 
-Result<std::vector<std::string>> extract_files(const SourceOpener& open_source,
-                                               const ExtractOptions& options) {
+Result<ExtractReport> extract_files(const SourceOpener& open_source,
+                                    const ExtractOptions& options) {
   const bool is_standard_output = options.output_path == "-";
   if (is_standard_output && !options.writes_tar) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -200,7 +232,8 @@ Result<std::vector<std::string>> extract_files(const SourceOpener& open_source,
   ArchiveWriter writer;
   TRY(writer.open(options));
   auto damaged_paths = write_tree(writer, tree, top_inode, *source, options);
-  if (damaged_paths) return damaged_paths;
+  if (damaged_paths)
+    return ExtractReport{*std::move(damaged_paths), writer.get_metadata_problems()};
   return make_error(ErrorCode::kOutcomeUnknown, "the output {} is incomplete: {}",
                     options.output_path.string(), damaged_paths.error().message);
 }

@@ -14,9 +14,13 @@ struct ExtractOptions {
   bool writes_tar = false;
 };
 
-// Returns the paths that were left out because their data is damaged. ACLs, sockets and device
-// files are not extracted, and a mount point becomes a symlink to its "#NAME" text.
-Result<std::vector<std::string>> extract_files(const SourceOpener& open_source,
-                                               const ExtractOptions& options);
+struct ExtractReport {
+  std::vector<std::string> damaged_paths;      // Left out because their data is damaged.
+  std::vector<std::string> metadata_problems;  // What the output could not store.
+};
+
+// ACLs, sockets, device files and the set-ID bits of files are not extracted, and a mount point
+// becomes a symlink to its "#NAME" text.
+Result<ExtractReport> extract_files(const SourceOpener& open_source, const ExtractOptions& options);
 
 }  // namespace cellfs::maintenance

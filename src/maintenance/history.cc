@@ -15,15 +15,27 @@ namespace {
 
 constexpr const char* kDayFormat = "{:%F}";
 
+uint64_t get_damage_size(const pb::DumpEntry* dump) {
+  return std::max<uint64_t>(dump->damaged_bytes(), dump->has_damage());
+}
+
 Result<Chain> find_shortest_chain(const History& history, uint64_t state_id, bool allows_damage) {
+  std::vector<const pb::DumpEntry*> candidates;
+  for (const pb::DumpEntry& dump : history) {
+    if (dump.length() > 0 && !dump.is_unreadable() && (allows_damage || !dump.has_damage()))
+      candidates.push_back(&dump);
+  }
+  // The least damaged first, then the newest: a state is dumped again only to replace a dump.
+  std::ranges::sort(candidates, {}, [&](const pb::DumpEntry* dump) {
+    return std::pair(get_damage_size(dump), &history.back() - dump);
+  });
   // Breadth-first search from `state_id` back to the empty state 0.
   std::map<uint64_t, const pb::DumpEntry*> next_dump_by_state = {{state_id, nullptr}};
   for (std::deque queue = {state_id}; !queue.empty() && queue.front() != 0; queue.pop_front()) {
-    for (const pb::DumpEntry& dump : history) {
-      if (dump.state_id() == queue.front() && dump.length() > 0 && !dump.is_unreadable() &&
-          (allows_damage || !dump.has_damage()) &&
-          next_dump_by_state.emplace(dump.base_state_id(), &dump).second) {
-        queue.push_back(dump.base_state_id());
+    for (const pb::DumpEntry* dump : candidates) {
+      if (dump->state_id() == queue.front() &&
+          next_dump_by_state.emplace(dump->base_state_id(), dump).second) {
+        queue.push_back(dump->base_state_id());
       }
     }
   }
@@ -65,15 +77,24 @@ uint64_t compute_state_id(uint64_t volume_id, uint64_t incarnation, const pb::Sn
                                       snapshot.creation_time_ns()));
 }
 
-int64_t choose_dump_time(const History& history, const pb::DumpEntry& dump, int64_t clone_time_ns) {
-  int64_t time_ns = clone_time_ns;
-  for (const pb::DumpEntry& other : history) {
-    if (std::pair(other.incarnation(), other.snapshot_id()) <=
-        std::pair(dump.incarnation(), dump.snapshot_id())) {
-      time_ns = std::max(time_ns, other.time_ns() + 1);
-    }
-  }
-  return time_ns;
+bool is_older(const pb::DumpEntry& left, const pb::DumpEntry& right) {
+  if (left.run_number() == 0 && right.run_number() == 0) return left.time_ns() < right.time_ns();
+  // Runs that overlap can share a number.
+  const auto get_order = [](const pb::DumpEntry& dump) {
+    return std::tuple(dump.run_number(), dump.incarnation(), dump.snapshot_id(), dump.generation(),
+                      dump.time_ns());
+  };
+  return get_order(left) < get_order(right);
+}
+
+// Starts at the closest time, so that a dump whose clock was far behind hides no earlier dump.
+const pb::DumpEntry* find_dump_as_of(const History& history, int64_t time_ns) {
+  const auto is_later = [&](const pb::DumpEntry& dump) { return dump.time_ns() > time_ns; };
+  const auto closest = std::ranges::max_element(history, {}, [&](const pb::DumpEntry& dump) {
+    return is_later(dump) ? INT64_MIN : dump.time_ns();
+  });
+  if (closest == history.end() || is_later(*closest)) return nullptr;
+  return &*std::prev(std::find_if(closest, history.end(), is_later));
 }
 
 Result<Chain> find_intact_chain(const History& history, uint64_t state_id) {
@@ -83,6 +104,12 @@ Result<Chain> find_intact_chain(const History& history, uint64_t state_id) {
 Result<Chain> find_chain(const History& history, uint64_t state_id) {
   if (Result<Chain> chain = find_intact_chain(history, state_id)) return chain;
   return find_shortest_chain(history, state_id, /*allows_damage=*/true);
+}
+
+Result<Chain> find_any_chain(History history, uint64_t state_id) {
+  if (Result<Chain> chain = find_chain(history, state_id)) return chain;
+  for (pb::DumpEntry& dump : history) dump.clear_is_unreadable();
+  return find_chain(history, state_id);
 }
 
 History list_restore_points(const History& history) {
@@ -98,18 +125,24 @@ History select_retained_points(const History& history, const RetentionPolicy& po
        {std::pair(kDayFormat, std::max<uint64_t>(policy.daily_count, 1)),
         std::pair("{:%G-%V}", policy.weekly_count), std::pair("{:%Y-%m}", policy.monthly_count)}) {
     std::set<std::string> periods;
+    std::string later_period;
     for (size_t index = points.size(); index-- > 0 && periods.size() < count;) {
-      if (!periods.insert(format_period(period_format, points[index])).second) continue;
+      // After a wrong clock, a period can end more than once.
+      const std::string period = format_period(period_format, points[index]);
+      if (std::exchange(later_period, period) == period) continue;
+      periods.insert(period);
       retained_indexes.insert(index);
       if (period_format == kDayFormat && count > 1)
         retained_indexes.insert(find_night_index(points, index));
     }
   }
-  History retained;
-  for (size_t index = 0; index < points.size(); ++index) {
-    const bool precedes_damage = index + 1 < points.size() && points[index + 1].has_damage();
-    if (retained_indexes.contains(index) || precedes_damage) retained.push_back(points[index]);
+  // The damaged point stays too, because it tells the next pruning to keep its predecessor.
+  for (size_t index = 1; index < points.size(); ++index) {
+    if (get_damage_size(&points[index]) > get_damage_size(&points[index - 1]))
+      retained_indexes.insert({index - 1, index});
   }
+  History retained;
+  for (const size_t index : retained_indexes) retained.push_back(points[index]);
   return retained;
 }
 

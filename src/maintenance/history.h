@@ -26,19 +26,24 @@ DumpKey get_dump_key(const pb::DumpEntry& dump);
 // mistake.
 uint64_t compute_state_id(uint64_t volume_id, uint64_t incarnation, const pb::Snapshot& snapshot);
 
-// Restore takes the dump with the greatest time. So this is `clone_time_ns`, unless a clock that
-// was set back would put `dump` before an older snapshot.
-int64_t choose_dump_time(const History& history, const pb::DumpEntry& dump, int64_t clone_time_ns);
+// The order of a History, which a wrong clock does not affect.
+bool is_older(const pb::DumpEntry& left, const pb::DumpEntry& right);
+// The dump that was the newest at `time_ns`, or null if there was none.
+const pb::DumpEntry* find_dump_as_of(const History& history, int64_t time_ns);
 
 // The shortest chain to `state_id` in which no dump met damage. kNotFound if there is none.
 Result<Chain> find_intact_chain(const History& history, uint64_t state_id);
 // That chain, or else the shortest with damage. kNotFound if a dump is missing.
 Result<Chain> find_chain(const History& history, uint64_t state_id);
+// That chain, or else one with dumps that verification could not read, which may have been
+// temporary.
+Result<Chain> find_any_chain(History history, uint64_t state_id);
 
 // One entry for each backup run that found the volume changed, oldest first.
 History list_restore_points(const History& history);
 
-// The restore points that `policy` keeps. They include the newest, and each last one before damage.
+// The restore points that `policy` keeps. They include the newest, and the two between which
+// damage appeared or grew.
 History select_retained_points(const History& history, const RetentionPolicy& policy);
 
 }  // namespace cellfs::maintenance

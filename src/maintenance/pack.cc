@@ -8,6 +8,7 @@
 #include "base/checksum.h"
 #include "base/limits.h"
 #include "base/random.h"
+#include "maintenance/file_owner.h"
 
 namespace cellfs::maintenance {
 namespace {
@@ -69,6 +70,11 @@ Result<std::string> read_block(const File& file, uint64_t& offset, uint64_t end)
   return chunk;
 }
 
+std::string encode_tail(const pb::PackIndex& index, uint64_t index_offset) {
+  Footer footer{index_offset, kFormatVersion, kMagic};
+  return compress_block(index.SerializeAsString()).append(get_bytes(footer).data(), sizeof(footer));
+}
+
 }  // namespace
 
 Path get_pack_path(const Path& directory, uint64_t pack_id, const char* extension) {
@@ -103,6 +109,7 @@ Result<std::unique_ptr<PackWriter>> PackWriter::create(const Path& directory) {
   TRY_ASSIGN(File file, File::open(get_pack_path(directory, pack_id, kPartialPackExtension),
                                    O_WRONLY | O_CREAT | O_EXCL));
   TRY(file.try_lock());
+  TRY(inherit_owner(file));
   return std::make_unique<PackWriter>(std::move(file), pack_id);
 }
 
@@ -128,6 +135,7 @@ Result<> PackWriter::write_blocks(std::string_view blocks) {
 Result<> PackWriter::add_dump(pb::DumpEntry entry, std::string_view blocks) {
   const std::lock_guard lock(mutex_);
   TRY(write_blocks(blocks));
+  entry.clear_is_unreadable();
   entry.set_pack_id(pack_id_);
   entry.set_offset(dump_offset_);
   entry.set_length(size_ - dump_offset_);
@@ -138,9 +146,7 @@ Result<> PackWriter::add_dump(pb::DumpEntry entry, std::string_view blocks) {
 
 Result<pb::PackIndex> PackWriter::seal() {
   const std::lock_guard lock(mutex_);
-  Footer footer{size_, kFormatVersion, kMagic};
-  std::string tail = compress_block(index_.SerializeAsString());
-  tail.append(get_bytes(footer).data(), sizeof(footer));
+  const std::string tail = encode_tail(index_, size_);
   TRY(file_.write_at(size_, tail));
   size_ += tail.size();
   // A failed add_dump may have left bytes beyond the footer.
@@ -178,7 +184,16 @@ Result<pb::PackIndex> read_pack_index(const Path& path) {
   TRY_ASSIGN(const std::string bytes, read_block(file, offset, footer_offset));
   pb::PackIndex index;
   if (!index.ParseFromString(bytes)) return make_damage_error(file, footer.index_offset);
+  // Release 0.1.0 copied the catalog's marks into the packs that it compacted.
+  for (pb::DumpEntry& dump : *index.mutable_dumps()) dump.clear_is_unreadable();
   return index;
+}
+
+Result<> append_pack_index(const Path& path, const pb::PackIndex& index) {
+  TRY_ASSIGN(const File file, File::open(path, O_WRONLY | O_NOFOLLOW));
+  TRY_ASSIGN(const uint64_t size, file.get_size());
+  TRY(file.write_at(size, encode_tail(index, size)));
+  return file.sync_data();
 }
 
 Result<DumpReader> DumpReader::open(const Path& directory, const pb::DumpEntry& entry) {

@@ -52,6 +52,8 @@ class PackWriter {
 
 // kCorrupt if the index is damaged, and kUnsupportedVersion for another format.
 Result<pb::PackIndex> read_pack_index(const Path& path);
+// Supersedes a damaged index. The dumps keep their offsets, so readers may be active.
+[[nodiscard]] Result<> append_pack_index(const Path& path, const pb::PackIndex& index);
 
 // Reads one dump's chunks in order, verifying them. For one thread at a time.
 class DumpReader {

@@ -8,6 +8,7 @@
 
 #include "base/limits.h"
 #include "maintenance/dump_writer.h"
+#include "maintenance/file_owner.h"
 #include "maintenance/space_reserve.h"
 
 namespace cellfs::maintenance {
@@ -16,6 +17,7 @@ namespace {
 Result<> copy_file_durably(const Path& source_path, const Path& target_path) {
   TRY_ASSIGN(const File source, File::open(source_path, O_RDONLY));
   TRY_ASSIGN(const ReplacementFile target, ReplacementFile::create(target_path));
+  TRY(inherit_owner(target.get_file()));
   std::string buffer(kMiB, '\0');
   while (true) {
     TRY_ASSIGN(const size_t size, source.read(buffer));

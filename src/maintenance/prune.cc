@@ -20,33 +20,46 @@ bool is_rewrite_deferred(const pb::DumpEntry& dump, const PruneOptions& options)
          dump.length() >= kMinStaggeredBytes && !is_due_today(dump.volume_id(), kStaggerDays);
 }
 
-// Gives each retained state a dump that starts at a retained state.
+// Gives each retained state a dump that starts at a retained state. An incomplete chain stops no
+// other.
 Result<> merge_expired_dumps(PackBatcher& batcher, const History& history,
                              const PruneOptions& options) {
   std::set<uint64_t> retained_states;
   for (const auto& point : select_retained_points(history, options.retention))
     retained_states.insert(point.state_id());
-  for (const uint64_t state_id : retained_states) {
+  const auto merge_chain = [&](uint64_t state_id) -> Result<> {
     TRY_ASSIGN(const Chain chain, find_chain(history, state_id));
     size_t first = chain.size() - 1;
     while (first > 0 && !retained_states.contains(chain[first - 1].state_id()) &&
            !is_rewrite_deferred(chain[first - 1], options)) {
       --first;
     }
-    if (first + 1 < chain.size()) TRY(merge_dumps(batcher, std::span(chain).subspan(first)));
+    if (first + 1 == chain.size()) return {};
+    return merge_dumps(batcher, std::span(chain).subspan(first));
+  };
+  Result<> outcome;
+  for (const uint64_t state_id : retained_states) {
+    if (const Result<> merged = merge_chain(state_id); !merged) outcome = merged;
+    if (!outcome && outcome.error().code != ErrorCode::kNotFound) break;
   }
-  return {};
+  return outcome;
 }
 
-// Adds nothing if a retained chain is incomplete.
 void collect_unneeded_dumps(const History& history, const History& retained_points,
                             History& unneeded) {
   std::set<DumpKey> needed;
   for (const pb::DumpEntry& point : retained_points) {
-    const Result<Chain> chain = find_chain(history, point.state_id());
-    if (!chain) return;
-    for (const pb::DumpEntry& dump : *chain) needed.insert(get_dump_key(dump));
-    if (chain->back().time_ns() != point.time_ns()) needed.insert(get_dump_key(point));
+    if (const Result<Chain> chain = find_chain(history, point.state_id())) {
+      for (const pb::DumpEntry& dump : *chain) needed.insert(get_dump_key(dump));
+      if (chain->back().time_ns() != point.time_ns()) needed.insert(get_dump_key(point));
+      continue;
+    }
+    // The chain may become readable again. Until then, older dumps are the best substitute.
+    for (const pb::DumpEntry& dump : find_any_chain(history, point.state_id()).value_or(Chain()))
+      needed.insert(get_dump_key(dump));
+    for (const pb::DumpEntry& dump : history) {
+      if (!is_older(point, dump)) needed.insert(get_dump_key(dump));
+    }
   }
   for (const pb::DumpEntry& dump : history) {
     if (!needed.contains(get_dump_key(dump))) unneeded.push_back(dump);
@@ -162,6 +175,8 @@ class Pruner {
       const Result<> merged = merge_expired_dumps(batcher, history, options_);
       if (!merged && merged.error().code != ErrorCode::kNoSpace) {
         report_.add_problem(history.back(), merged.error());
+        // Damage that verification has not marked would pass for an intact chain.
+        if (merged.error().code == ErrorCode::kNotFound) merged_ids.push_back(volume_id);
         continue;
       }
       merged_ids.push_back(volume_id);

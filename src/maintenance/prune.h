@@ -16,8 +16,8 @@ struct PruneOptions {
   Path spill_directory = {};  // Holds packs while the repository lacks space for merging.
 };
 
-// Merges each expired dump into the next retained one, and only then removes it. A volume with an
-// unreadable or incomplete chain is reported and keeps all its dumps. Leaves the repository locked
+// Merges each expired dump into the next retained one, and only then removes it. An incomplete
+// chain is reported, and keeps every older dump of its volume. Leaves the repository locked
 // exclusively.
 Result<RepositoryReport> prune_repository(const Repository& repository,
                                           const PruneOptions& options);

@@ -149,6 +149,11 @@ class ServerRecovery {
     return entry.release() == 0 && options_.replicated_volume_ids.contains(entry.id());
   }
 
+  // An earlier run may have stopped between the restore and the release.
+  static bool may_have_lost_release(const pb::VolumeEntry& entry) {
+    return entry.release() != 0 && entry.release_incarnation() != entry.incarnation();
+  }
+
   // Drops the volumes that need nothing, and puts the most requested one last.
   Task<Result<>> update_pending_volumes() {
     next_update_time_ = TimePoint::max();
@@ -159,7 +164,7 @@ class ServerRecovery {
     CO_TRY(volumes);
     std::erase_if(pending_, [&](const pb::VolumeEntry& entry) {
       return volumes->contains(entry.id()) && !is_lost(entry, volumes->at(entry.id())) &&
-             !needs_release(entry);
+             !needs_release(entry) && !may_have_lost_release(entry);
     });
     std::ranges::sort(pending_, {}, [&](const pb::VolumeEntry& entry) {
       return (*volumes)[entry.id()].refused_call_count();
@@ -201,6 +206,8 @@ class ServerRecovery {
     if (needs_restore) {
       CO_TRY(co_await restore_entry(entry));
       is_restored = true;
+    } else if (may_have_lost_release(entry)) {
+      CO_TRY(co_await renew_lost_release(tool_, id));
     }
     if (needs_release(entry)) CO_TRY(co_await tool_.release_volume(id));
     co_return {};
@@ -257,6 +264,19 @@ Task<Result<RecoveryReport>> restore_lost_volumes(Tool& tool, const Repository& 
   if (!options.server.empty()) CO_TRY(tool.find_server(options.server));
   Survivors survivors;
   CO_TRY_ASSIGN(auto entries, co_await list_entries_after_adoption(tool, survivors));
+  RecoveryReport report;
+  for (const pb::DumpEntry& dump : options.unexported_volumes) {
+    const auto is_its_entry = [&](const pb::VolumeEntry& entry) {
+      return entry.id() == dump.volume_id() || entry.name() == dump.volume_name();
+    };
+    if (survivors.servers_by_volume_id.contains(dump.volume_id()) ||
+        std::ranges::any_of(entries, is_its_entry)) {
+      continue;
+    }
+    report.failures.push_back({dump.volume_name(),
+                               "it is newer than the backup of the location database; `cellfs "
+                               "backup restore` brings it back"});
+  }
   std::erase_if(entries, [&](const pb::VolumeEntry& entry) {
     // An interrupted restore has already assigned the volume to its target.
     const bool is_selected = options.server.empty() || entry.server() == options.server ||
@@ -267,7 +287,6 @@ Task<Result<RecoveryReport>> restore_lost_volumes(Tool& tool, const Repository& 
   std::map<std::string, std::vector<pb::VolumeEntry>> entries_by_server;
   for (const pb::VolumeEntry& entry : entries) entries_by_server[entry.server()].push_back(entry);
 
-  RecoveryReport report;
   const auto record_result = [&](const pb::VolumeEntry& entry, const Result<bool>& result) {
     if (result) {
       report.restored_count += *result;

@@ -17,7 +17,8 @@ struct RecoveryOptions {
   std::string target_server;
   Shard shard;
   int64_t time_ns = INT64_MAX;
-  std::set<uint64_t> replicated_volume_ids;  // Get a release unless they have one.
+  std::set<uint64_t> replicated_volume_ids;       // Get a release unless they have one.
+  std::vector<pb::DumpEntry> unexported_volumes;  // Reported unless the cell has them.
 };
 
 struct RecoveryReport {

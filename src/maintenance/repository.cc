@@ -3,7 +3,6 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include <ranges>
 #include <set>
 
 #include "base/limits.h"
@@ -12,6 +11,7 @@
 #include "base/repeated_field.h"
 #include "base/units.h"
 #include "maintenance/file_lock.h"
+#include "maintenance/file_owner.h"
 #include "maintenance/space_reserve.h"
 #include "stream/merge.h"
 
@@ -28,19 +28,28 @@ constexpr uint64_t kMinCatalogBytes = 256 * kKiB;
 
 bool is_writable(const Path& path) { return ::access(path.c_str(), W_OK) == 0; }
 
+bool has_packs(const Path& directory) {
+  std::error_code ignored;
+  return std::ranges::any_of(fs::directory_iterator(directory / "packs", ignored),
+                             [](const Path& path) { return path.extension() == kPackExtension; });
+}
+
+// Empty for a copy of the packs alone on read-only storage.
 Result<std::string> load_repository_id(const Path& directory, bool may_create) {
   const Path path = directory / kDescriptionFile;
   if (!fs::exists(path)) {
+    const bool is_copy = has_packs(directory);
+    if (is_copy && !is_writable(directory)) return "";
     const bool is_unused =
         std::ranges::all_of(fs::directory_iterator(directory), [](const Path& entry) {
           return entry.filename() == "lost+found" || entry.filename() == "packs" ||
                  entry.filename() == kLastNightFile || entry.extension() == ".tmp";
         });
-    if (!may_create || !is_unused) {
+    if (!is_copy && (!may_create || !is_unused)) {
       return make_error(ErrorCode::kNotFound, "{} is not a backup repository{}", directory.string(),
                         may_create ? ", and is not empty" : "");
     }
-    TRY(write_file_atomically(path, fmt::format("version = {}\nid = \"{:016x}\"\n", kFormatVersion,
+    TRY(write_repository_file(path, fmt::format("version = {}\nid = \"{:016x}\"\n", kFormatVersion,
                                                 generate_random_id())));
   }
   TRY_ASSIGN(const ConfigTable table, ConfigTable::load_file(path));
@@ -57,9 +66,7 @@ Result<std::string> load_repository_id(const Path& directory, bool may_create) {
 
 Result<pb::DumpEntry> find_newest_dump(const History& history, int64_t time_ns,
                                        std::string_view volume) {
-  for (const pb::DumpEntry& dump : history | std::views::reverse) {
-    if (dump.time_ns() <= time_ns) return dump;
-  }
+  if (const pb::DumpEntry* dump = find_dump_as_of(history, time_ns)) return *dump;
   return make_error(
       ErrorCode::kNotFound, "the repository has no dump of {}{}", volume,
       history.empty() ? "" : " from before " + format_wall_time(history.front().time_ns()));
@@ -82,8 +89,9 @@ Result<std::unique_ptr<Repository>> Repository::open(const Path& directory, bool
   TRY(wait_for_lock(opening_lock, LOCK_EX, lock_timeout));
   TRY_ASSIGN(std::string id, load_repository_id(directory, may_create));
   // On NFS, an exclusive flock needs a writable descriptor.
-  const Path lock_path = directory / kDescriptionFile;
-  TRY_ASSIGN(File lock_file, File::open(lock_path, is_writable(lock_path) ? O_RDWR : O_RDONLY));
+  const Path lock_path = directory / (id.empty() ? "packs" : kDescriptionFile);
+  TRY_ASSIGN(File lock_file,
+             File::open(lock_path, !id.empty() && is_writable(lock_path) ? O_RDWR : O_RDONLY));
   // Otherwise the next process would name this one as the holder, instead of the pruning one.
   flock(opening_lock.get_descriptor(), LOCK_UN);
   TRY(wait_for_lock(lock_file, LOCK_SH, lock_timeout));
@@ -91,7 +99,11 @@ Result<std::unique_ptr<Repository>> Repository::open(const Path& directory, bool
 
   auto repository =
       std::make_unique<Repository>(directory, std::move(id), std::move(lock_file), lock_timeout);
-  TRY(make_directories(repository->get_pack_directory()));
+  if (const Path path = repository->get_pack_directory(); !fs::exists(path)) {
+    TRY(make_directories(path));
+    TRY_ASSIGN(const File pack_directory, File::open(path, O_RDONLY | O_DIRECTORY | O_NOFOLLOW));
+    TRY(inherit_owner(pack_directory));
+  }
   // SQLite cannot open a database in WAL mode without creating files beside it.
   SpaceReserve reserve(directory);
   if (reserve.get_available_bytes() < kMinCatalogBytes) reserve.release_space(kMinCatalogBytes);
@@ -110,6 +122,9 @@ Result<std::unique_ptr<Repository>> Repository::open(const Path& directory, bool
 
 Result<> Repository::load_catalog(bool is_stored) {
   has_stored_catalog_ = is_stored;
+  // SQLite gives its other files the owner of this one.
+  if (is_stored && !fs::exists(directory_ / kCatalogFile))
+    TRY(write_repository_file(directory_ / kCatalogFile, ""));
   TRY_ASSIGN(catalog_, Catalog::open(is_stored ? directory_ / kCatalogFile : ":memory:"));
   return update_catalog();
 }
@@ -129,6 +144,7 @@ Result<> Repository::update_catalog() const {
     auto index = read_pack_index(get_pack_path(get_pack_directory(), pack_id));
     if (!index && index.error().code == ErrorCode::kCorrupt) {
       log_warning("skipping a pack: {}", index.error().message);
+      skipped_pack_id_ = pack_id;
       continue;
     }
     TRY(index);
@@ -192,7 +208,7 @@ Result<Chain> Repository::find_chain_by_id(uint64_t volume_id, int64_t time_ns) 
                                                         volume_id == kDatabaseVolumeId
                                                             ? "the location database"
                                                             : fmt::format("volume {}", volume_id)));
-  return find_chain(history, dump.state_id());
+  return find_any_chain(history, dump.state_id());
 }
 
 Result<Chain> Repository::find_chain_by_name(const std::string& volume_name,
@@ -202,6 +218,13 @@ Result<Chain> Repository::find_chain_by_name(const std::string& volume_name,
   if (history.empty()) return std::unexpected(dump.error());
   // Before `time_ns`, the first volume that got this name may have had another.
   return find_chain_by_id(dump.value_or(history.front()).volume_id(), time_ns);
+}
+
+Result<> Repository::check_catalog_is_complete() const {
+  if (skipped_pack_id_ == 0) return {};
+  return make_error(ErrorCode::kOutcomeUnknown,
+                    "done, but {} is unreadable and may hold a newer backup",
+                    get_pack_path(get_pack_directory(), skipped_pack_id_).string());
 }
 
 Result<> Repository::lock_exclusively() const {
@@ -225,7 +248,7 @@ Result<History> Repository::read_tombstones() const {
 Result<> Repository::write_tombstones(const History& dumps) const {
   pb::PackIndex tombstones;
   tombstones.mutable_dumps()->Assign(dumps.begin(), dumps.end());
-  TRY(write_file_atomically(directory_ / kTombstoneFile, tombstones.SerializeAsString()));
+  TRY(write_repository_file(directory_ / kTombstoneFile, tombstones.SerializeAsString()));
   return catalog_->remove_dumps(dumps);
 }
 

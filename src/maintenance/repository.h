@@ -1,6 +1,7 @@
 // A backup repository: a directory of packs, and a catalog that is rebuilt from them.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <span>
 
@@ -54,6 +55,8 @@ class Repository {
   // The chain to the newest state that was backed up no later than `time_ns`.
   Result<Chain> find_chain_by_id(uint64_t volume_id, int64_t time_ns) const;
   Result<Chain> find_chain_by_name(const std::string& volume_name, int64_t time_ns) const;
+  // kOutcomeUnknown, meaning partly done, if those may have missed a newer dump.
+  [[nodiscard]] Result<> check_catalog_is_complete() const;
 
   // Waits until no other process has the repository open, and keeps them out. Removing needs it.
   // After a failure, only the chains that are already open may be used.
@@ -77,6 +80,7 @@ class Repository {
   Duration lock_timeout_;
   bool has_stored_catalog_ = false;
   std::unique_ptr<Catalog> catalog_;
+  mutable std::atomic<uint64_t> skipped_pack_id_ = 0;  // One of those that the catalog lacks.
 };
 
 }  // namespace cellfs::maintenance

@@ -1,7 +1,9 @@
 #include "maintenance/restore.h"
 
+#include "base/log.h"
 #include "location_client/identity_calls.h"
 #include "maintenance/held_claim.h"
+#include "maintenance/partitions.h"
 
 namespace cellfs::maintenance {
 namespace {
@@ -103,7 +105,49 @@ Task<Result<>> encode_records(Tool& tool, stream::RecordSource& source, stream::
   co_return co_await sink(std::move(chunk->bytes));
 }
 
+// The entry decides only for a server that does not answer, because a disk may just have been lost.
+Task<bool> holds_release(Tool& tool, const pb::VolumeEntry& entry,
+                         const pb::ReplicaEntry& replica) {
+  constexpr Duration kProbeTimeout = 5s;
+  const auto server = tool.find_server(replica.server());
+  if (replica.is_temporary() || (server && is_retired(**server))) co_return false;
+  pb::ListLocalVolumes::Request request;
+  request.add_volume_ids(entry.id());
+  const auto reply =
+      co_await tool.call<pb::ListLocalVolumes>(replica.server(), request, kProbeTimeout);
+  if (!reply) co_return replica.release() >= entry.release() || entry.exported_incarnation() != 0;
+  co_return std::any_of(reply->volumes().begin(), reply->volumes().end(),
+                        [&](const pb::LocalVolume& copy) {
+                          return copy.is_replica() && copy.release() >= entry.release();
+                        });
+}
+
 }  // namespace
+
+Task<Result<>> renew_lost_release(Tool& tool, VolumeId id) {
+  CO_TRY_ASSIGN(const auto lookup,
+                co_await tool.get_location().lookup_volume(id, client::Consistency::kLinearizable,
+                                                           tool.get_deadline()));
+  const pb::VolumeEntry& entry = lookup.volume();
+  if (entry.release() == 0 || entry.release_incarnation() == entry.incarnation()) co_return {};
+  for (const pb::ReplicaEntry& replica : entry.replicas()) {
+    if (co_await holds_release(tool, entry, replica)) co_return {};
+  }
+  const Result<> renewed = co_await tool.release_volume(id, entry.release(), entry.release());
+  if (renewed || renewed.error().code != ErrorCode::kStale) co_return renewed;
+  log_warning("release {} of volume {} is lost; releasing the restored contents", entry.release(),
+              entry.name());
+  co_return co_await tool.release_volume(id, entry.release());
+}
+
+Task<Result<>> finish_restore(Tool& tool, const pb::VolumeEntry& entry) {
+  if (entry.release() == 0) co_return {};
+  const Result<> renewed = co_await renew_lost_release(tool, VolumeId{entry.id()});
+  if (renewed) co_return {};
+  co_return make_error(ErrorCode::kOutcomeUnknown,
+                       "volume {0} is restored, but may need `cellfs volume release {0}`: {1}",
+                       entry.name(), renewed.error().message);
+}
 
 Task<Result<pb::VolumeEntry>> start_restore_job(Tool& tool, pb::VolumeEntry entry,
                                                 std::string server) {
@@ -144,6 +188,7 @@ Task<Result<RestoreReport>> run_restore_job(Tool& tool, pb::VolumeEntry entry, R
       co_await tool.get_location().wait_for_job(job.id(), tool.get_deadline(result ? 2min : 5s));
   if (!completion) co_return std::unexpected(result ? completion.error() : result.error());
   report.replaced_volume_name = completion->replaced_volume_name();
+  CO_TRY(co_await finish_restore(tool, entry));
   co_return report;
 }
 

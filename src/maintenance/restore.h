@@ -52,6 +52,12 @@ Task<Result<pb::VolumeEntry>> start_restore_job(Tool& tool, pb::VolumeEntry entr
 Task<Result<RestoreReport>> run_restore_job(Tool& tool, pb::VolumeEntry entry, RestoreTarget target,
                                             ChunkProducer produce_chunks);
 
+// A restored volume cannot serve its earlier releases. If no read-only copy has the last one, this
+// releases the same contents again or, if they are lost, the restored contents.
+Task<Result<>> renew_lost_release(Tool& tool, VolumeId id);
+// The same after the restore job of `entry`, so a failure is kOutcomeUnknown, meaning partly done.
+Task<Result<>> finish_restore(Tool& tool, const pb::VolumeEntry& entry);
+
 // The read-write volumes that `server` has, by ID. `ids` may be empty for all.
 Task<Result<std::map<uint64_t, pb::LocalVolume>>> list_read_write_volumes(
     Tool& tool, std::string server, std::vector<uint64_t> ids);

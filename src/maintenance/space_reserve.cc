@@ -4,6 +4,7 @@
 
 #include "base/limits.h"
 #include "maintenance/dump_writer.h"
+#include "maintenance/file_owner.h"
 
 namespace cellfs::maintenance {
 namespace {
@@ -43,7 +44,7 @@ void SpaceReserve::allocate_space() {
                                                    space.capacity / kCapacityDivisor);
   if (space.available > std::max<uint64_t>(space.capacity / 10, 2 * target_bytes + kGiB)) return;
   const Result<File> file = File::open(path_, O_RDWR | O_CREAT);
-  if (!file || space.available <= kCatalogBytes) return;
+  if (!file || !inherit_owner(*file) || space.available <= kCatalogBytes) return;
   const uint64_t size = file->get_size().value_or(0);
   if (size >= target_bytes) return;
   posix_fallocate(file->get_descriptor(), size,

@@ -61,10 +61,15 @@ Task<Result<std::vector<pb::LocalVolume>>> Tool::list_volumes(std::string server
   }
 }
 
-Task<Result<>> Tool::release_volume(VolumeId id) {
-  CO_TRY_ASSIGN(const auto entry,
-                co_await location_.start_job(id, pb::JOB_KIND_RELEASE, "", get_deadline()));
-  CO_TRY(co_await location_.wait_for_job(entry.job().id(), get_deadline(24h)));
+Task<Result<>> Tool::release_volume(VolumeId id, uint64_t expected_release,
+                                    uint64_t source_release) {
+  pb::StartJob::Request request;
+  request.set_volume_id(std::to_underlying(id));
+  request.set_kind(pb::JOB_KIND_RELEASE);
+  request.set_source_release(source_release);
+  request.set_expected_release(expected_release);
+  CO_TRY_ASSIGN(const auto reply, co_await location_.write<pb::StartJob>(request, get_deadline()));
+  CO_TRY(co_await location_.wait_for_job(reply.volume().job().id(), get_deadline(24h)));
   co_return {};
 }
 

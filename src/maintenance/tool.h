@@ -34,7 +34,9 @@ class Tool {
   Task<Result<std::vector<pb::LocalVolume>>> list_volumes(std::string server,
                                                           std::vector<uint64_t> ids);
 
-  Task<Result<>> release_volume(VolumeId id);
+  // The last two parameters are those of pb::StartJob.
+  Task<Result<>> release_volume(VolumeId id, uint64_t expected_release = 0,
+                                uint64_t source_release = 0);
 
   // Passes each chunk of a dump to `on_chunk`, while the next one is in transit.
   Task<Result<>> fetch_dump(std::string server, pb::OpenDump::Request request,

@@ -197,6 +197,10 @@ LabelChanges plan_label_changes(const pb::VolumeEntry& entry, const CopyFacts& c
   }
   if (!entry.has_standby() && volume::find_snapshot(metadata, kStandbyLabel))
     changes[kStandbyLabel] = {};
+  if (entry.release_incarnation() == copy.get_incarnation() &&
+      volume::find_snapshot(metadata, kFormerReleaseLabel)) {
+    changes[kFormerReleaseLabel] = {};
+  }
   // A further restored difference needs unchanged contents.
   const pb::Snapshot* received = volume::find_snapshot(metadata, kReceivedLabel);
   if (received != nullptr && received->volume_version() != copy.version) {

@@ -27,7 +27,10 @@ Task<Result<SnapshotId>> take_snapshot(Context& context, StoredCopy copy,
       TRY_ASSIGN(const volume::SnapshotPin pin, transaction.create_snapshot());
       return transaction.set_label(label, SnapshotId{pin->id()});
     }
-    const SnapshotId earlier = get_labelled_snapshot(metadata, make_release_label(source_release));
+    const bool is_former =
+        source_release == entry.release() && entry.release_incarnation() != entry.incarnation();
+    const SnapshotId earlier = get_labelled_snapshot(
+        metadata, is_former ? kFormerReleaseLabel : make_release_label(source_release));
     if (earlier != SnapshotId{}) return transaction.set_label(label, earlier);
     return make_error(ErrorCode::kStale, "release {} of volume {} is not retained", source_release,
                       entry.name());

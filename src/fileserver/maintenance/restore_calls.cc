@@ -90,20 +90,36 @@ uint64_t get_next_incarnation(const LocalVolume& local) {
   return std::max(stored, local.entry->incarnation()) + 1;
 }
 
+// Releases do not pass to a new incarnation. This returns the snapshot of the current release if
+// no read-only copy has it either, so that the tool can release it again, and 0 otherwise.
+SnapshotId find_uncopied_release(const LocalVolume& local) {
+  if (!local.read_write.is_usable() || !local.entry || local.entry->release() == 0) return {};
+  for (const pb::ReplicaEntry& replica : local.entry->replicas()) {
+    if (!replica.is_temporary() && replica.release() >= local.entry->release()) return {};
+  }
+  const auto metadata = local.read_write.get_metadata();
+  const bool is_former = local.entry->release_incarnation() != metadata->volume().incarnation();
+  return get_labelled_snapshot(
+      *metadata, is_former ? kFormerReleaseLabel : make_release_label(local.entry->release()));
+}
+
 // Makes the transaction's volume the result of the restore job, under a new incarnation.
 Result<volume::TransactionHook> make_publish_hook(Context& context, const LocalVolume& local,
-                                                  uint64_t job_id, const ClaimGrant& grant) {
+                                                  uint64_t job_id, const ClaimGrant& grant,
+                                                  bool is_in_place) {
   TRY(check_job(context, local, job_id));
   const uint64_t incarnation = get_next_incarnation(local);
-  return context.claims.make_guard(grant, [=](volume::Transaction& transaction) {
+  const SnapshotId released = is_in_place ? find_uncopied_release(local) : SnapshotId{};
+  return context.claims.make_guard(grant, [=](volume::Transaction& transaction) -> Result<> {
     pb::CopyState state;
     state.set_job_id(job_id);
     pb::VolumeDescriptor& descriptor = transaction.edit_descriptor();
     descriptor.set_incarnation(incarnation);
     descriptor.set_is_temporary(false);
     descriptor.set_server_state(state.SerializeAsString());
+    if (released != SnapshotId{}) TRY(transaction.set_label(kFormerReleaseLabel, released));
     remove_release_labels(transaction);
-    return Result<>{};
+    return {};
   });
 }
 
@@ -150,12 +166,14 @@ Result<StoredCopy> create_temporary_copy(Context& context, const LocalVolume& lo
 Task<Result<>> copy_user_snapshots(Context& context, const Restore& restore) {
   const StoredCopy source = restore.local->read_write;
   const volume::VolumeInfo info = source.volume->get_info();
+  const SnapshotId released = find_uncopied_release(*restore.local);
   for (const pb::Snapshot& snapshot : info.metadata->snapshots()) {
     const SnapshotId id{snapshot.id()};
     LabelChanges labels;
     for (const std::string& label : snapshot.labels()) {
-      if (is_user_label(label)) labels[label] = id;
+      if (restore.keeps_replaced && is_user_label(label)) labels[label] = id;
     }
+    if (id == released) labels[kFormerReleaseLabel] = id;
     if (labels.empty()) continue;
     // The snapshots must leave room for the restored contents.
     if (source.partition->get_storage().get_space_usage().available_bytes <
@@ -176,7 +194,7 @@ Task<Result<>> copy_user_snapshots(Context& context, const Restore& restore) {
 Task<Result<>> prepare_full_restore(Context& context, Restore& restore) {
   LocalVolume& local = *restore.local;
   CO_TRY_ASSIGN(restore.target, create_temporary_copy(context, local));
-  if (!restore.keeps_replaced || !local.read_write.is_usable()) co_return {};
+  if (!local.read_write.is_usable()) co_return {};
   restore.is_copying_snapshots = true;
   restore.snapshot_status = co_await copy_user_snapshots(context, restore);
   restore.is_copying_snapshots = false;
@@ -234,7 +252,8 @@ Task<Result<>> publish_restore(Context& context, Restore& restore) {
   CO_TRY(co_await context.workers.run_work(*restore.target.partition, WorkKind::kUrgent,
                                            [&] { return restore.sink.seal(); }));
   CO_TRY_ASSIGN(restore.single_copy, co_await evict_standby(context, local, restore.job_id));
-  CO_TRY_ASSIGN(const auto hook, make_publish_hook(context, local, restore.job_id, restore.grant));
+  CO_TRY_ASSIGN(const auto hook,
+                make_publish_hook(context, local, restore.job_id, restore.grant, !restore.is_full));
   if (restore.requires_lost) CO_TRY(check_contents_are_lost(local));
   const ScopeGuard write_block = context.volumes.block_writes(local);
   if (!restore.is_full) co_return co_await publish_received(context, restore.target, {}, hook);
@@ -279,7 +298,8 @@ Task<Result<>> adopt_contents(Context& context, LocalVolume& local,
   claim_request.blocks_mutations = true;
   CO_TRY_ASSIGN(const ScopedClaim claim,
                 co_await context.claims.acquire_scoped_claim(claim_request));
-  CO_TRY_ASSIGN(const auto hook, make_publish_hook(context, local, request.job_id(), *claim));
+  CO_TRY_ASSIGN(const auto hook,
+                make_publish_hook(context, local, request.job_id(), *claim, /*is_in_place=*/true));
   const volume::TransactionHook guard = context.claims.make_guard(*claim);
   const ScopeGuard write_block = context.volumes.block_writes(local);
   const StoredCopy copy = local.read_write ? local.read_write : local.incoming;

@@ -16,7 +16,7 @@ bool is_user_label(std::string_view label) {
 
 bool is_reserved_label(std::string_view label) {
   return !moves_with_volume(label) || label.starts_with(kReleaseLabelPrefix) ||
-         label == kStandbyLabel;
+         label == kStandbyLabel || label == kFormerReleaseLabel;
 }
 
 bool moves_with_volume(std::string_view label) {

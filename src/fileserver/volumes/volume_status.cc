@@ -8,6 +8,19 @@ bool is_replica_lagging(const Context& context, const LocalVolume& local) {
   return local.get_replica_release() < local.entry->release();
 }
 
+// A restore ends the source's releases, and its tool may have stopped before it released again.
+bool has_lost_release(const LocalVolume& local) {
+  if (!local.entry) return false;
+  const pb::VolumeEntry& entry = *local.entry;
+  // The copies of an imported entry may not have reported yet.
+  const auto may_have_release = [&](const pb::ReplicaEntry& replica) {
+    return replica.release() >= entry.release() || entry.exported_incarnation() != 0;
+  };
+  return !entry.has_job() && entry.release() != 0 &&
+         entry.release_incarnation() != entry.incarnation() &&
+         std::none_of(entry.replicas().begin(), entry.replicas().end(), may_have_release);
+}
+
 }  // namespace
 
 void add_volume_problem(pb::ServerStatus& status, const VolumeList& volumes,
@@ -25,9 +38,11 @@ void collect_volume_status(Context& context, pb::ServerStatus& status) {
   size_t lagging_count = 0;
   size_t job_count = 0;
   std::map<ErrorCode, VolumeList> refusing;
+  VolumeList unreleased;
   for (const auto& [id, local] : context.volumes.get_volumes()) {
     const auto copy = context.volumes.get_online_copy(local);
     if (!copy) refusing[copy.error().code].push_back(&local);
+    if (copy && has_lost_release(local)) unreleased.push_back(&local);
     online_count += copy.has_value();
     replica_count += static_cast<bool>(local.replica);
     lagging_count += is_replica_lagging(context, local);
@@ -54,6 +69,8 @@ void collect_volume_status(Context& context, pb::ServerStatus& status) {
   add_volume_problem(status, undecided, "volumes that wait for their other copy",
                      "Start the location servers and the other server that `cellfs volume show` "
                      "names. If its disk is lost, run `cellfs partition retire`.");
+  add_volume_problem(status, unreleased, "volumes whose release is lost",
+                     "Run `cellfs volume release`.");
   add_volume_problem(status, damaged, "volumes that need repair", "Run `cellfs check run`.");
 }
 

@@ -57,12 +57,41 @@ TEST(HistoryTest, LaterDumpsOfADayDoNotExpireTheNightlyOne) {
 TEST(HistoryTest, RetainsTheLastPointBeforeDamage) {
   History history = make_daily_history(10);
   history[4].set_has_damage(true);
-  EXPECT_THAT(list_states(select_retained_points(history, {1, 0, 0})), ElementsAre(4, 10));
+  const History retained = select_retained_points(history, {1, 0, 0});
+  EXPECT_THAT(list_states(retained), ElementsAre(4, 5, 10));
+  EXPECT_THAT(list_states(select_retained_points(retained, {1, 0, 0})), ElementsAre(4, 5, 10));
+}
+
+TEST(HistoryTest, LastingDamageRetainsPointsOnlyWhereItGrows) {
+  History history = make_daily_history(10);
+  for (size_t index = 2; index < history.size(); ++index) {
+    history[index].set_has_damage(true);
+    history[index].set_damaged_bytes(index < 6 ? 100 : 200);
+  }
+  EXPECT_THAT(list_states(select_retained_points(history, {1, 0, 0})), ElementsAre(2, 3, 6, 7, 10));
 }
 
 TEST(HistoryTest, ClockSetBackDoesNotReorderDumps) {
-  const History history = make_daily_history(3);
-  EXPECT_GT(choose_dump_time(history, make_dump(3, 4), 0), history.back().time_ns());
+  pb::DumpEntry earlier = make_dump(2, 3);
+  pb::DumpEntry later = make_dump(3, 4);
+  later.set_time_ns(0);
+  later.set_run_number(2);
+  // Release 0.1.0, an earlier run and an overlapping run.
+  for (const uint64_t run_number : {0, 1, 2}) {
+    earlier.set_run_number(run_number);
+    EXPECT_TRUE(is_older(earlier, later));
+    EXPECT_FALSE(is_older(later, earlier));
+  }
+}
+
+TEST(HistoryTest, DumpWithAWrongTimeHidesNoOtherDate) {
+  for (const int64_t wrong_time_ns : {int64_t{0}, make_dump(0, 1000).time_ns()}) {
+    History history = make_daily_history(5);
+    history[2].set_time_ns(wrong_time_ns);
+    for (const size_t index : {0, 3, 4})
+      EXPECT_EQ(find_dump_as_of(history, history[index].time_ns()), &history[index]);
+    EXPECT_EQ(find_dump_as_of(history, INT64_MAX), &history.back());
+  }
 }
 
 }  // namespace

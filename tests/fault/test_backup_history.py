@@ -1,0 +1,228 @@
+"""A repository returns the right dump despite wrong clocks, reused names and damage."""
+
+import datetime
+import os
+import random
+import shutil
+import subprocess
+
+import pytest
+
+from support.backup import BackedUpVolume
+from support.cell import BIN_DIRECTORY, run_cellfs, wait_until
+from support.volumes import lose_database, show_volume
+
+KEEP_LAST_DUMP = ["--keep-daily", 1, "--keep-weekly", 0, "--keep-monthly", 0]
+INDEX_OFFSET = -25  # From the end of a pack, whose footer has 20 bytes.
+
+
+@pytest.fixture
+def volume(cell, tmp_path):
+    return BackedUpVolume(cell, tmp_path)
+
+
+def format_day(day):
+    return str(datetime.date.today() + datetime.timedelta(days=day))
+
+
+def back_up_on(volume, date):
+    offset = datetime.datetime.fromisoformat(f"{date} 12:00") - datetime.datetime.now()
+    environment = {**volume.cell.get_environment(),
+                   "LD_PRELOAD": BIN_DIRECTORY / "libcellfs_wall_clock_layer.so",
+                   "CELLFS_CLOCK_OFFSET_S": str(int(offset.total_seconds()))}
+    run_cellfs("backup", "run", "--repository", volume.repository, "--volume", volume.name,
+               environment=environment)
+
+
+def back_up_to_new_pack(volume):
+    old_packs = set(volume.repository.glob("packs/*"))
+    volume.back_up()
+    (pack,) = set(volume.repository.glob("packs/*")) - old_packs
+    return pack
+
+
+def flip_bit(path, offset):
+    contents = bytearray(path.read_bytes())
+    contents[offset] ^= 1
+    path.write_bytes(contents)
+
+
+def remove_catalog(volume):
+    for path in volume.repository.glob("catalog.sqlite*"):
+        path.unlink()
+
+
+def extract_small_file(volume, *options, status=0):
+    path = volume.directory / f"extracted-{random.getrandbits(64)}"
+    volume.cell.run("backup", "extract", volume.name, "--repository", volume.repository,
+                    "--path", "/small", "--output", path, *options, status=status)
+    return path.read_bytes()
+
+
+def test_undeleted_volume_gets_its_name_back(volume, cell):
+    volume.back_up()
+    volume_id = show_volume(cell, volume.name)["id"]
+    cell.run("volume", "remove", volume.name)
+    cell.run("volume", "create", volume.name)
+    cell.write_file(f"{volume.name}:/small", b"another volume")
+    volume.back_up()
+    cell.run("volume", "remove", volume.name)
+    cell.run("volume", "undelete", volume_id)
+    assert volume.read_volume(volume.name) == volume.files
+    volume.back_up()
+    assert volume.read_backup() == volume.files
+    assert volume.back_up()["bytes_written"] == 0
+
+
+def test_one_wrong_date_costs_no_later_backup(volume):
+    dates = [format_day(day) for day in (1, 300, 3, 4, 5)]
+    for date in dates:
+        volume.write_file("small", date.encode())
+        back_up_on(volume, date)
+        volume.run_backup("prune")
+    for date in dates[:1] + dates[2:]:
+        assert extract_small_file(volume, "--date", date) == date.encode()
+    assert extract_small_file(volume) == dates[-1].encode()
+
+
+def test_verification_rebuilds_a_damaged_index(volume):
+    volume.back_up()
+    volume.write_file("small", b"newest")
+    flip_bit(back_up_to_new_pack(volume), INDEX_OFFSET)
+    volume.run_backup("verify", status=3)
+    remove_catalog(volume)
+    volume.run_backup("verify")
+    assert extract_small_file(volume) == b"newest"
+
+
+def test_restore_reports_a_pack_that_it_cannot_list(volume):
+    volume.back_up()
+    volume.write_file("small", b"newest")
+    flip_bit(back_up_to_new_pack(volume), INDEX_OFFSET)
+    remove_catalog(volume)
+    assert extract_small_file(volume, status=3) == b"small file"
+    volume.run_backup("restore", volume.name, status=3)
+
+
+@pytest.mark.parametrize("prunes", [False, True])
+def test_temporary_read_error_condemns_no_dump(cell, tmp_path, prunes):
+    idle, busy = cell.create_volume(), cell.create_volume()
+    contents = random.randbytes(100_000)
+    cell.write_file(f"{idle}:/file", contents)
+    options = ["--repository", tmp_path]
+    cell.run("backup", "run", *options, "--volume", idle, "--volume", busy)
+    pack = max(tmp_path.glob("packs/*"), key=os.path.getsize)
+    cell.write_file(f"{busy}:/file", b"changed")
+    cell.run("backup", "run", *options, "--volume", busy)
+    flip_bit(pack, 50_000)
+    cell.run("backup", "verify", *options, status=3)
+    flip_bit(pack, 50_000)
+    if prunes:
+        cell.run("backup", "prune", *options, *KEEP_LAST_DUMP, status=3)
+    cell.run("backup", "restore", idle, *options, "--as", f"{idle}.restored")
+    assert cell.read_file(f"{idle}.restored:/file") == contents
+    cell.run("backup", "verify", *options)
+
+
+def test_replacement_of_a_damaged_dump_is_used_without_the_catalog(volume):
+    flip_bit(back_up_to_new_pack(volume), 1 << 20)
+    volume.run_backup("verify", status=3)
+    volume.back_up()
+    remove_catalog(volume)
+    assert volume.read_backup() == volume.files
+
+
+def test_dump_before_damage_outlasts_repeated_pruning(cell, tmp_path):
+    name = cell.create_volume()
+    options = ["--repository", tmp_path]
+    cell.write_file(f"{name}:/file", b"last readable version")
+    cell.run("backup", "run", *options, "--volume", name)
+    (expected,) = cell.run_json("backup", "list", name, *options)
+    cell.write_file(f"{name}:/file", random.randbytes(200_000))
+    cell.run("volume", "damage", name)
+    for _ in range(4):
+        cell.run("backup", "run", *options, "--volume", name, status=3)
+    cell.run("volume", "accept-loss", name)
+    cell.run("backup", "run", *options, "--volume", name)
+    for _ in range(2):
+        cell.run("backup", "prune", *options, *KEEP_LAST_DUMP)
+        rows = cell.run_json("backup", "list", name, *options)
+        # The first damaged dump marks the damage, and the last one holds that state.
+        assert [row["state"] for row in rows] == ["ok", "damaged", "damaged", "ok"]
+        assert rows[0] == expected
+
+
+def test_retention_continues_after_a_damaged_monthly_dump(volume):
+    first_day = (datetime.date.today() + datetime.timedelta(days=70)).replace(day=1)
+    flip_bit(back_up_to_new_pack(volume), 1 << 20)
+    volume.run_backup("verify", status=3)
+    for day in range(1, 4):
+        volume.write_file("small", bytes([day]))
+        back_up_on(volume, first_day.replace(day=day))
+    volume.run_backup("prune", "--keep-daily", 1, "--keep-weekly", 0, status=3)
+    assert [row["state"] for row in volume.run_backup("list", volume.name)] == ["incomplete", "ok"]
+    assert volume.read_backup() == volume.files
+
+
+@pytest.mark.parametrize("mount_option", ["ro", "rw"])
+def test_packs_alone_are_restored(volume, tmp_path, mount_option):
+    volume.back_up()
+    shutil.copytree(volume.repository / "packs", tmp_path / "copy/packs")
+    subprocess.run([
+        "unshare", "--mount", "sh", "-ec", f'mount --bind -o {mount_option} "$0" "$0"; "$@"',
+        tmp_path / "copy", BIN_DIRECTORY / "cellfs", "backup", "extract", volume.name,
+        "--repository", tmp_path / "copy", "--output", tmp_path / "output",
+    ], check=True)
+    assert (tmp_path / "output/large").read_bytes() == volume.files["large"]
+
+
+def test_files_that_root_adds_belong_to_the_owner_of_the_repository(volume):
+    service_user_id = 61234
+    volume.repository.mkdir()
+    os.chown(volume.repository, service_user_id, service_user_id)
+    volume.back_up()
+    volume.write_file("small", b"changed")
+    volume.back_up()
+    volume.run_backup("prune", *KEEP_LAST_DUMP)
+    assert (volume.repository / "tombstones").exists()
+    assert {path.stat().st_uid for path in volume.repository.rglob("*")} == {service_user_id}
+
+
+@pytest.mark.parametrize("selection", [[], ["--volume", "root.cell"]])
+def test_new_database_does_not_become_the_newest_backup(start_cell, tmp_path, selection):
+    old_cell, new_cell = start_cell(location_servers=1), start_cell(location_servers=1)
+    old_cell.run("backup", "run", "--repository", tmp_path)
+    new_cell.create_volume()
+    result = new_cell.run("backup", "run", "--repository", tmp_path, *selection, status=1)
+    assert b"restore-cell" in result.stderr
+
+
+def test_outdated_member_replaces_no_newer_export(start_cell, tmp_path):
+    cell = start_cell()
+    cell.kill_node("location-2")
+    cell.run("user", "create", "newcomer")
+    cell.run("backup", "run", "--repository", tmp_path)
+    cell.kill_node("location-0")
+    cell.kill_node("location-1")
+    cell.start_node("location-2")
+    wait_until(lambda: cell.run("volume", "list", status=None).returncode == 0)
+    cell.run("backup", "run", "--repository", tmp_path, status=None)
+    new_cell = start_cell(location_servers=1)
+    new_cell.run("backup", "restore-cell", "--repository", tmp_path)
+    new_cell.run("user", "show", "newcomer")
+
+
+@pytest.mark.parametrize("has_survived", [False, True])
+def test_restore_cell_reports_a_volume_that_the_export_lacks(start_cell, tmp_path, has_survived):
+    cell = start_cell(location_servers=1)
+    cell.run("backup", "run", "--repository", tmp_path)
+    name = cell.create_volume()
+    cell.run("backup", "run", "--repository", tmp_path, "--volume", name)
+    if has_survived:
+        lose_database(cell)
+        wait_until(lambda: cell.run_json("partition", "list"))
+    else:
+        cell = start_cell(location_servers=1)
+    report = cell.run_json("backup", "restore-cell", "--repository", tmp_path,
+                           status=0 if has_survived else 3)
+    assert [failure["volume"] for failure in report["failures"]] == ([] if has_survived else [name])

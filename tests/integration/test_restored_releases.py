@@ -1,0 +1,53 @@
+"""A volume's release stays readable when its contents are restored."""
+
+import pytest
+
+from support.backup import BackedUpVolume
+from support.volumes import replace_disk, show_volume, wait_for_replicas
+
+
+@pytest.mark.parametrize("options", [[], ["--discard-current"]])
+def test_release_without_copies_outlasts_a_restore(cell, tmp_path, options):
+    volume = BackedUpVolume(cell, tmp_path)
+    released_files = dict(volume.files)
+    cell.run("volume", "release", volume.name)
+    volume.write_file("small", b"not released")
+    volume.back_up()
+    for _ in range(2):
+        volume.run_backup("restore", volume.name, *options)
+        assert volume.read_volume(f"{volume.name}.readonly") == released_files
+        assert volume.read_volume(volume.name) == volume.files
+
+
+def test_release_without_copies_outlasts_an_accepted_loss(cell):
+    name = cell.create_volume()
+    cell.run("file", "mkdir", f"{name}:/released")
+    cell.run("volume", "release", name)
+    cell.write_file(f"{name}:/damaged", b"x" * 100_000)
+    cell.run("volume", "damage", name)
+    cell.run("volume", "accept-loss", name)
+    listing = cell.run("file", "ls", f"{name}.readonly:/").stdout
+    assert b"released" in listing and b"damaged" not in listing
+
+
+def test_restore_releases_nothing_while_a_copy_has_the_release(cell, tmp_path):
+    volume = BackedUpVolume(cell, tmp_path)
+    cell.run("volume", "add-replica", volume.name, "file-1")
+    cell.run("volume", "release", volume.name)
+    wait_for_replicas(cell, volume.name)
+    volume.back_up()
+    volume.run_backup("restore", volume.name)
+    assert show_volume(cell, volume.name)["release"] == 1
+
+
+def test_release_of_a_lost_disk_is_made_again(start_cell, tmp_path):
+    cell = start_cell(location_servers=1)
+    cell.write_file("root.cell:/file", b"contents")
+    cell.run("volume", "add-replica", "root.cell", "file-0")
+    cell.run("volume", "release", "root.cell")
+    cell.run("backup", "run", "--repository", tmp_path)
+    replace_disk(cell, "file-0")
+    cell.get_data_directory("file-0").mkdir()
+    cell.start()
+    cell.run("backup", "restore-server", "file-0", "--repository", tmp_path)
+    assert cell.read_file("root.cell.readonly:/file") == b"contents"
