@@ -81,3 +81,26 @@ def test_only_users_can_list_imported_homes(cell, tmp_path):
     cell.run("file", "ls", "root.cell:/users", token_file="/dev/null", status=1)
     token = create_user(cell, "visitor")
     assert b"ada" in cell.run("file", "ls", "root.cell:/users", token_file=token).stdout
+
+
+def test_file_with_several_names_follows_its_moved_original_name(cell, start_mount):
+    owner_token, guest_token = create_user(cell, "linker"), create_user(cell, "onlooker")
+    volume = cell.create_volume("--owner", "linker")
+    root = start_mount(cell, volume, token_file=owner_token).path
+    for name in ("shared", "draft", "final"):
+        (root / name).mkdir()
+    cell.run("acl", "set", f"{volume}:/", "onlooker", "l")
+    cell.run("acl", "set", f"{volume}:/shared", "onlooker", "write")
+    for path in (root / "draft/exam", root / "shared/grades"):
+        path.write_bytes(b"secret")
+        os.link(path, root / f"shared/{path.name}.link")
+        path.rename(root / "final" / path.name)
+
+    def get_guest_rights(name):
+        path = f"{volume}:/shared/{name}"
+        return cell.run_json("file", "stat", path, token_file=guest_token)["rights"]
+
+    assert "w" not in get_guest_rights("exam.link")
+    cell.read_file(f"{volume}:/shared/grades.link", token_file=guest_token, status=1)
+    (root / "final/grades").unlink()
+    assert "w" in get_guest_rights("grades.link")

@@ -21,6 +21,19 @@ Result<pb::LinkDirectories> read_link_directories(const volume::Inode& inode) {
   return directories;
 }
 
+// After a name in the governing directory has moved, its new directory governs the file.
+Result<> move_parent(volume::Transaction& transaction, const pb::Attributes& file,
+                     InodeId new_directory, pb::LinkDirectories& directories) {
+  auto& link_counts = *directories.mutable_link_counts();
+  uint64_t other_link_count = 1;
+  for (const auto& [directory, count] : link_counts) other_link_count += count;
+  if (file.link_count() > other_link_count) {
+    link_counts[file.parent()] = file.link_count() - other_link_count;
+  }
+  link_counts.erase(std::to_underlying(new_directory));
+  return transaction.set_parent(InodeId{file.inode()}, new_directory);
+}
+
 }  // namespace
 
 Result<std::vector<InodeId>> list_sharing_directories(const volume::Inode& file) {
@@ -41,7 +54,11 @@ Result<> record_link_change(volume::Transaction& transaction, InodeId file,
   auto& link_counts = *directories.mutable_link_counts();
   auto& sharing = *directories.mutable_sharing_directories();
   const bool has_attribute = !link_counts.empty();
-  if (new_directory && new_directory != get_parent(*inode)) {
+  const bool is_outside_parent = new_directory && new_directory != get_parent(*inode);
+  if (is_outside_parent && old_directory == get_parent(*inode)) {
+    TRY(move_parent(transaction, inode->attributes(), *new_directory, directories));
+    old_directory.reset();
+  } else if (is_outside_parent) {
     const uint64_t directory = std::to_underlying(*new_directory);
     ++link_counts[directory];
     if (PrincipalId{inode->attributes().owner()} == caller && caller != auth::kAnonymousUser &&
@@ -50,7 +67,7 @@ Result<> record_link_change(volume::Transaction& transaction, InodeId file,
       sharing.Add(directory);
     }
   }
-  if (link_counts.empty()) return {};
+  if (link_counts.empty() && !has_attribute) return {};
 
   if (old_directory) {
     const auto entry = link_counts.find(std::to_underlying(*old_directory));
