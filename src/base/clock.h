@@ -1,6 +1,7 @@
 // Time. State machines take a TimePoint as an argument; only their drivers read a clock.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 #include <ctime>
@@ -30,6 +31,12 @@ using TimePoint = Clock::time_point;
 // Nanoseconds since the Unix epoch. It can jump, so it never times a lease.
 inline int64_t get_wall_time_ns() {
   return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+// Saturates outside the years 1678 to 2261.
+inline int64_t to_nanoseconds(const timespec& time) {
+  constexpr int64_t kMaxSeconds = INT64_MAX / std::nano::den - 1;
+  return std::clamp(time.tv_sec, -kMaxSeconds, kMaxSeconds) * std::nano::den + time.tv_nsec;
 }
 
 constexpr double to_seconds(Duration duration) {

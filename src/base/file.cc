@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cerrno>
+#include <optional>
 
 #include "base/limits.h"
 #include "base/random.h"
@@ -51,6 +52,21 @@ Result<std::string> read_bounded_file(const Path& path, size_t max_bytes) {
     contents.append(buffer.data(), count);
     if (count < buffer.size()) return contents;
   }
+}
+
+// The writable descriptor of this process to whose file the symlink `path` leads.
+std::optional<int> find_output_descriptor(const Path& path) {
+  std::error_code error;
+  if (!std::filesystem::is_symlink(path, error)) return {};
+  for (std::filesystem::directory_iterator entry("/proc/self/fd", error), end; entry != end;
+       entry.increment(error)) {
+    const int descriptor = std::stoi(entry->path().filename());
+    if ((fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY &&
+        std::filesystem::equivalent(path, entry->path(), error)) {
+      return descriptor;
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -125,11 +141,10 @@ bool File::is_locked() const {
 }
 
 Result<ReplacementFile> ReplacementFile::create(const Path& path, mode_t mode) {
-  std::error_code ignored_error;
   const Path temporary_path =
       get_parent_directory(path) / fmt::format(".{:016x}.tmp", generate_random_id());
-  Result<File> file = std::filesystem::is_other(path, ignored_error)
-                          ? File::open(path, O_WRONLY)
+  Result<File> file = is_output_stream(path)
+                          ? open_output_stream(path)
                           : File::open(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode);
   if (!file) return add_context(file.error(), path.string());
   return ReplacementFile(*std::move(file), path);
@@ -153,6 +168,18 @@ Result<File> open_input(const Path& path) {
 }
 
 File open_standard_output() { return {FileDescriptor(::dup(STDOUT_FILENO)), "standard output"}; }
+
+bool is_output_stream(const Path& path) {
+  std::error_code error;
+  return std::filesystem::is_other(path, error) || find_output_descriptor(path);
+}
+
+Result<File> open_output_stream(const Path& path) {
+  const std::optional<int> descriptor = find_output_descriptor(path);
+  if (!descriptor) return File::open(path, O_WRONLY);
+  // A duplicate shares the offset, so the caller's earlier and later output stays intact.
+  return File(FileDescriptor(::dup(*descriptor)), path);
+}
 
 Result<std::string> read_file(const Path& path) { return read_bounded_file(path, SIZE_MAX); }
 

@@ -66,7 +66,7 @@ class File {
 // New contents for a file, which replace it durably on commit. Destroying it earlier discards them.
 class ReplacementFile {
  public:
-  // A device or FIFO at `path` is written directly.
+  // A stream at `path` is written directly. See is_output_stream.
   [[nodiscard]] static Result<ReplacementFile> create(const Path& path, mode_t mode = 0600);
   ReplacementFile(ReplacementFile&&) = default;
   ~ReplacementFile();
@@ -85,6 +85,10 @@ class ReplacementFile {
 // Opens `path` for reading. "-" is standard input.
 [[nodiscard]] Result<File> open_input(const Path& path);
 File open_standard_output();
+// Whether `path` must be written instead of replaced: a device, a FIFO, or a symlink such as
+// /dev/stdout to a file that this process has open for writing.
+bool is_output_stream(const Path& path);
+[[nodiscard]] Result<File> open_output_stream(const Path& path);
 
 [[nodiscard]] Result<std::string> read_file(const Path& path);
 // The same, without a UTF-8 byte order mark. Rejects UTF-16.

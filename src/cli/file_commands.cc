@@ -5,6 +5,7 @@
 
 #include "auth/acl.h"
 #include "base/daemon.h"
+#include "base/file_types.h"
 #include "base/units.h"
 #include "cli/file_context.h"
 #include "cli/output.h"
@@ -167,14 +168,17 @@ class MakeDirectory : public FileCommand {
   Task<Result<>> run_on_files(FileContext& context) override {
     if (creates_parents_) {
       CO_TRY_ASSIGN(const CellPath path, co_await context.parse_path(path_));
-      CO_TRY(
+      uint64_t created_count = 0;
+      auto status =
           name_argument(co_await resolve_path(context.client, path.root, path.path, context.options,
-                                              client::MissingDirectories::kCreate),
-                        path_));
+                                              client::MissingDirectories::kCreate, &created_count),
+                        path_);
+      if (!status) co_return client::mark_partly_done(std::move(status).error(), created_count);
       CO_TRY(co_await context.resolve_directory(path_));
       co_return {};
     }
     CO_TRY_ASSIGN(const client::EntryAddress entry, co_await context.resolve_entry(path_));
+    CO_TRY(co_await check_unreserved(context.client, entry, context.options));
     const auto request = make_create_request(entry, pb::FILE_TYPE_DIRECTORY, 0755);
     CO_TRY(name_argument(co_await context.client.mutate<pb::CreateFile>(entry.directory.view,
                                                                         request, context.options),
@@ -195,8 +199,25 @@ class MoveFile : public FileCommand {
   Task<Result<>> run_on_files(FileContext& context) override {
     CO_TRY_ASSIGN(const client::EntryAddress source, co_await context.resolve_entry(source_));
     CO_TRY_ASSIGN(const client::EntryAddress target, co_await context.resolve_entry(target_));
+    CO_TRY(co_await check_unreserved(context.client, target, context.options));
+    CO_TRY_ASSIGN(
+        const client::Status moved,
+        name_argument(co_await get_entry_status(context.client, source, context.options), source_));
+    if (co_await is_move_into_directory(context, moved.attributes.type())) {
+      co_return make_error(ErrorCode::kIsDirectory,
+                           "{} names a directory; append the new name of the file", target_);
+    }
     co_return name_argument(co_await rename_entry(context.client, source, target, context.options),
                             source_);
+  }
+
+  // Whether mv(1) would put the file inside NEW_PATH, which a rename would replace instead.
+  Task<bool> is_move_into_directory(FileContext& context, pb::FileType type) const {
+    if (is_shown_as_directory(type)) co_return false;
+    if (target_.ends_with('/')) co_return true;
+    if (type == pb::FILE_TYPE_SYMLINK) co_return false;  // It may replace another symlink.
+    const Result<client::Status> target = co_await context.resolve_path(target_);
+    co_return target && target->attributes.type() == pb::FILE_TYPE_DIRECTORY;
   }
 
   std::string source_;
@@ -208,6 +229,7 @@ class RemoveFile : public FileCommand {
     client::EntryAddress address;
     InodeId inode;
     pb::FileType type;
+    InodeId tree_root{};  // 0 for the root itself.
   };
 
   void add_arguments(Arguments& arguments) override {
@@ -249,14 +271,16 @@ class RemoveFile : public FileCommand {
     const client::View view = entry.address.directory.view;
     CO_TRY_ASSIGN(const client::Listing listing,
                   co_await context.client.list_directory(view, entry.inode, context.options));
+    const InodeId tree_root = entry.tree_root == InodeId{} ? entry.inode : entry.tree_root;
     for (const client::DirectoryEntry& child : *listing.entries) {
-      children.push_back({{{view, entry.inode}, child.name}, child.inode, child.type});
+      children.push_back({{{view, entry.inode}, child.name}, child.inode, child.type, tree_root});
     }
     co_return {};
   }
 
   Task<Result<>> remove_counted_entry(FileContext& context, const Entry& entry) {
-    CO_TRY(co_await remove_entry(context.client, entry.address, entry.type, context.options));
+    CO_TRY(co_await remove_entry(context.client, entry.address, entry.type, context.options,
+                                 {entry.inode, entry.tree_root}));
     ++removed_count_;
     co_return {};
   }

@@ -1,6 +1,7 @@
 #include "cli/file_context.h"
 
 #include <sys/xattr.h>
+#include <unistd.h>
 
 #include <array>
 #include <boost/algorithm/string/case_conv.hpp>
@@ -8,13 +9,15 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "base/file_types.h"
+#include "base/reserved_names.h"
 #include "base/units.h"
 
 namespace cellfs::cli {
 namespace {
 
 constexpr Duration kCallTimeout = 30s;
-// A mount answers it with "VOLUME_ID KIND NUMBER INODE".
+// A mount answers it with "VOLUME_ID KIND NUMBER INODE INCARNATION".
 constexpr char kAddressAttribute[] = "system.cellfs.id";
 
 std::optional<client::InodeAddress> find_mounted_address(const Path& path) {
@@ -24,9 +27,30 @@ std::optional<client::InodeAddress> find_mounted_address(const Path& path) {
   int kind = 0;
   uint64_t number = 0;
   uint64_t inode = 0;
-  if (!(std::istringstream(text.data()) >> volume >> kind >> number >> inode)) return {};
-  return client::InodeAddress{{VolumeId{volume}, static_cast<pb::ViewKind>(kind), number},
-                              InodeId{inode}};
+  uint64_t incarnation = 0;
+  if (!(std::istringstream(text.data()) >> volume >> kind >> number >> inode >> incarnation))
+    return {};
+  return client::InodeAddress{
+      {VolumeId{volume}, static_cast<pb::ViewKind>(kind), number, incarnation}, InodeId{inode}};
+}
+
+// Starts at the nearest existing ancestor, so that the last component need not exist.
+std::optional<CellPath> find_mounted_path(const std::string& argument) {
+  Path path = Path(".") / argument;
+  if (!path.has_filename()) path = path.parent_path();
+  Path suffix = argument.ends_with('/') ? path.filename() / "" : path.filename();
+  Path parent = path.parent_path();
+  while (parent.has_parent_path() && access(parent.c_str(), F_OK) != 0 && errno == ENOENT) {
+    suffix = parent.filename() / suffix;
+    parent = parent.parent_path();
+  }
+  const auto parent_address = path.filename() == ".." ? std::nullopt : find_mounted_address(parent);
+  if (!parent_address ||
+      is_reserved_name(path.filename().native(), parent_address->inode == kRootInode)) {
+    if (const auto address = find_mounted_address(path)) return CellPath{.root = *address};
+  }
+  if (!parent_address) return {};
+  return CellPath{*parent_address, suffix};
 }
 
 bool has_volume_prefix(std::string_view argument) {
@@ -54,13 +78,7 @@ Task<Result<CellPath>> FileContext::parse_path(std::string argument) {
                   co_await client.resolve_volume(argument.substr(0, colon), options));
     co_return CellPath{{view}, argument.substr(colon + 1)};
   }
-  Path path = Path(".") / argument;
-  if (!path.has_filename()) path = path.parent_path();
-  if (const auto parent = find_mounted_address(path.parent_path());
-      parent && path.filename() != "..") {
-    co_return CellPath{*parent, path.filename()};
-  }
-  if (const auto address = find_mounted_address(path)) co_return CellPath{.root = *address};
+  if (const auto path = find_mounted_path(argument)) co_return *path;
   co_return make_error(
       ErrorCode::kInvalidArgument,
       "'{}' is neither VOLUME:/PATH nor in an existing directory of a cellfs mount", argument);
@@ -88,6 +106,12 @@ Task<Result<client::EntryAddress>> FileContext::resolve_entry(std::string argume
   auto entry = co_await client::resolve_parent(client, path.root, path.path, options);
   if (entry && entry->name.empty()) {
     entry = make_error(ErrorCode::kInvalidArgument, "the path does not end in a name");
+  }
+  if (entry && argument.ends_with('/')) {
+    const auto status = co_await get_entry_status(client, *entry, options);
+    if (status && !is_shown_as_directory(status->attributes.type())) {
+      co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", argument);
+    }
   }
   co_return name_argument(std::move(entry), argument);
 }

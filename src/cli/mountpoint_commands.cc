@@ -46,19 +46,19 @@ class MountPointCommand : public FileCommand {
     if (status.attributes.type() != pb::FILE_TYPE_MOUNT_POINT) {
       co_return make_error(ErrorCode::kInvalidArgument, "{} is not a mount point", path_);
     }
-    co_return name_argument(co_await run_on_entry(context, entry, status.attributes.target()),
-                            path_);
+    co_return name_argument(co_await run_on_entry(context, entry, status.attributes), path_);
   }
 
   virtual Task<Result<>> run_on_entry(FileContext& context, const client::EntryAddress& entry,
-                                      const std::string& target) = 0;
+                                      const pb::Attributes& attributes) = 0;
 
   std::string path_;
 };
 
 class ShowMountPoint : public MountPointCommand {
   Task<Result<>> run_on_entry(FileContext& context, const client::EntryAddress& /*entry*/,
-                              const std::string& target) override {
+                              const pb::Attributes& attributes) override {
+    const std::string& target = attributes.target();
     print_result({{"volume", target.substr(target.empty() ? 0 : 1)},
                   {"is_read_write", target.starts_with('%')}},
                  context.cell.options.prints_json);
@@ -68,8 +68,9 @@ class ShowMountPoint : public MountPointCommand {
 
 class RemoveMountPoint : public MountPointCommand {
   Task<Result<>> run_on_entry(FileContext& context, const client::EntryAddress& entry,
-                              const std::string& /*target*/) override {
-    return remove_entry(context.client, entry, pb::FILE_TYPE_MOUNT_POINT, context.options);
+                              const pb::Attributes& attributes) override {
+    return remove_entry(context.client, entry, pb::FILE_TYPE_MOUNT_POINT, context.options,
+                        {.inode = InodeId{attributes.inode()}});
   }
 };
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/reserved_names.h"
 #include "client/mount_point_trust.h"
 
 namespace cellfs::client {
@@ -17,14 +18,28 @@ std::deque<std::string> split_path(const Path& path) {
   return names;
 }
 
+// `symlink_count` includes this symlink.
+Result<> check_symlink(const std::string& name, const std::string& target, int symlink_count) {
+  if (target.starts_with('/')) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "symlink '{}' has the absolute target {}, which needs a mount", name, target);
+  }
+  if (symlink_count <= kMaxSymlinkCount) return {};
+  return make_error(ErrorCode::kSymlinkLoop, "over {} levels of symlinks", kMaxSymlinkCount);
+}
+
 Task<Result<Status>> enter_entry(Client& client, const EntryAddress& entry,
-                                 MissingDirectories missing, const CallOptions& options) {
+                                 MissingDirectories missing, uint64_t* created_count,
+                                 const CallOptions& options) {
   Result<Status> status = co_await get_entry_status(client, entry, options);
   if (!status && status.error().code == ErrorCode::kNotFound &&
       missing == MissingDirectories::kCreate) {
+    CO_TRY(co_await check_unreserved(client, entry, options));
     pb::CreateFile::Request request = make_create_request(entry, pb::FILE_TYPE_DIRECTORY, 0755);
     request.set_mode(pb::CREATE_MODE_OPEN);
-    CO_TRY(co_await client.mutate<pb::CreateFile>(entry.directory.view, request, options));
+    CO_TRY_ASSIGN(const auto reply,
+                  co_await client.mutate<pb::CreateFile>(entry.directory.view, request, options));
+    if (created_count != nullptr && !reply.is_existing()) ++*created_count;
     status = co_await get_entry_status(client, entry, options);
   }
   if (!status || status->attributes.type() != pb::FILE_TYPE_MOUNT_POINT) co_return status;
@@ -49,7 +64,7 @@ Task<Result<Status>> get_parent_status(Client& client, const Status& directory,
 }  // namespace
 
 Task<Result<Status>> resolve_path(Client& client, InodeAddress root, Path path, CallOptions options,
-                                  MissingDirectories missing) {
+                                  MissingDirectories missing, uint64_t* created_count) {
   std::vector<Status> ancestors(1);
   CO_TRY_ASSIGN(ancestors.front(), co_await client.get_status(root.view, root.inode, options));
   int symlink_count = 0;
@@ -69,17 +84,13 @@ Task<Result<Status>> resolve_path(Client& client, InodeAddress root, Path path, 
       }
       continue;
     }
-    CO_TRY_ASSIGN(Status status, co_await enter_entry(client, entry, missing, options));
+    CO_TRY_ASSIGN(Status status,
+                  co_await enter_entry(client, entry, missing, created_count, options));
     const std::string& target = status.attributes.target();
     if (status.attributes.type() != pb::FILE_TYPE_SYMLINK) {
       ancestors.push_back(std::move(status));
-    } else if (target.starts_with('/')) {
-      co_return make_error(ErrorCode::kInvalidArgument,
-                           "symlink '{}' has the absolute target {}, which needs a mount",
-                           entry.name, target);
-    } else if (++symlink_count > kMaxSymlinkCount) {
-      co_return make_error(ErrorCode::kSymlinkLoop, "over {} levels of symlinks", kMaxSymlinkCount);
     } else {
+      CO_TRY(check_symlink(entry.name, target, ++symlink_count));
       const std::deque<std::string> target_names = split_path(target);
       names.insert(names.begin(), target_names.begin(), target_names.end());
     }
@@ -88,13 +99,36 @@ Task<Result<Status>> resolve_path(Client& client, InodeAddress root, Path path, 
 }
 
 Task<Result<EntryAddress>> resolve_parent(Client& client, InodeAddress root, Path path,
-                                          CallOptions options, MissingDirectories missing) {
+                                          CallOptions options, MissingDirectories missing,
+                                          uint64_t* created_count) {
   if (!path.has_filename()) path = path.parent_path();
   const bool has_name = path.has_filename() && path.filename() != "." && path.filename() != "..";
   const Path parent_path = has_name ? path.parent_path() : path;
   CO_TRY_ASSIGN(const Status parent,
-                co_await resolve_path(client, root, parent_path, options, missing));
+                co_await resolve_path(client, root, parent_path, options, missing, created_count));
   co_return EntryAddress{get_address(parent), has_name ? path.filename() : ""};
+}
+
+Task<Result<EntryAddress>> follow_symlinks(Client& client, EntryAddress entry,
+                                           CallOptions options) {
+  for (int symlink_count = 1;; ++symlink_count) {
+    const Result<Status> status = co_await get_entry_status(client, entry, options);
+    if (!status && status.error().code == ErrorCode::kNotFound) co_return entry;
+    CO_TRY(status);
+    if (status->attributes.type() != pb::FILE_TYPE_SYMLINK) co_return entry;
+    const std::string& target = status->attributes.target();
+    CO_TRY(check_symlink(entry.name, target, symlink_count));
+    CO_TRY_ASSIGN(entry, co_await resolve_parent(client, entry.directory, target, options));
+  }
+}
+
+Task<Result<>> check_unreserved(Client& client, EntryAddress entry, CallOptions options) {
+  if (!is_reserved_name(entry.name, entry.directory.inode == kRootInode) ||
+      co_await get_entry_status(client, entry, options)) {
+    co_return {};
+  }
+  co_return make_error(ErrorCode::kInvalidArgument,
+                       "creating '{}' would hide what mounts provide under that name", entry.name);
 }
 
 Task<Result<Status>> get_entry_status(Client& client, EntryAddress entry, CallOptions options) {
@@ -118,8 +152,10 @@ pb::CreateFile::Request make_create_request(const EntryAddress& entry, pb::FileT
 }
 
 Task<Result<>> remove_entry(Client& client, EntryAddress entry, pb::FileType type,
-                            CallOptions options) {
+                            CallOptions options, RemovalCondition condition) {
   pb::RemoveFile::Request request;
+  request.set_expected_inode(std::to_underlying(condition.inode));
+  request.set_expected_ancestor(std::to_underlying(condition.ancestor));
   request.set_directory(std::to_underlying(entry.directory.inode));
   request.set_name(entry.name);
   request.set_is_directory(type == pb::FILE_TYPE_DIRECTORY);

@@ -51,11 +51,6 @@ pb::FileType to_file_type(mode_t mode) {
   return mapping == std::end(kTypeMappings) ? pb::FILE_TYPE_UNSPECIFIED : mapping->type;
 }
 
-int64_t to_nanoseconds(const timespec& time) {
-  constexpr int64_t kMaxSeconds = INT64_MAX / std::nano::den - 1;
-  return std::clamp(time.tv_sec, -kMaxSeconds, kMaxSeconds) * std::nano::den + time.tv_nsec;
-}
-
 struct stat make_stat(const pb::Attributes& attributes, uint64_t inode_number,
                       const OwnerMap& owners) {
   struct stat result = {};

@@ -21,8 +21,6 @@ struct OwnerMap {
 
 mode_t to_type_bits(pb::FileType type);
 pb::FileType to_file_type(mode_t mode);
-// Saturates outside the years 1678 to 2261.
-int64_t to_nanoseconds(const timespec& time);
 
 struct stat make_stat(const pb::Attributes& attributes, uint64_t inode_number,
                       const OwnerMap& owners);

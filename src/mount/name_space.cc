@@ -1,17 +1,12 @@
 #include "mount/name_space.h"
 
+#include "base/reserved_names.h"
 #include "base/snapshot_labels.h"
 #include "client/mount_point_trust.h"
 #include "mount/operations.h"
 
 namespace cellfs::mount {
 namespace {
-
-// These names are not listed, so that tools which copy or remove a tree skip them. A stored entry
-// of the same name takes precedence.
-constexpr std::string_view kSnapshotListName = "OldFiles";
-constexpr std::string_view kReadWriteRootName = ".rw";
-constexpr std::string_view kPlatformLinkName = "@sys";
 
 client::View get_parent_view(const Node& mount_point) {
   return {mount_point.key.volume, mount_point.key.view_kind};

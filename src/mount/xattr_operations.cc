@@ -44,9 +44,16 @@ Task<Result<pb::GetExtendedAttributes::Reply>> fetch_attributes(Request& request
 Task<Result<>> send_address(Request& request, size_t max_bytes) {
   CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
   const Node& node = *request.node;
-  const std::string address = fmt::format("{} {} {} {}", std::to_underlying(node.view.volume),
-                                          std::to_underlying(node.view.kind), node.view.number,
-                                          std::to_underlying(node.inode));
+  if (!node.has_inode()) co_return make_error(ErrorCode::kNoAttribute, "the node is synthetic");
+  client::View view = node.view;
+  // A directory follows new releases. The command must not read an older one than the mount shows.
+  if (view.kind == pb::VIEW_KIND_RELEASE && view.number == 0) {
+    CO_TRY_ASSIGN(const client::Status status, co_await request.get_status());
+    view = status.view;
+  }
+  const std::string address =
+      fmt::format("{} {} {} {} {}", std::to_underlying(view.volume), std::to_underlying(view.kind),
+                  view.number, std::to_underlying(node.inode), view.incarnation);
   co_return send_value(request, address, max_bytes);
 }
 

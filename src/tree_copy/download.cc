@@ -118,7 +118,7 @@ class Download {
     const OpenFile release_hold = client_.open_file(view_, InodeId{attributes.inode()});
     std::error_code error;
     Result<> result;
-    if (root.target == kStandardStream || std::filesystem::is_other(root.target, error)) {
+    if (root.target == kStandardStream || is_output_stream(root.target)) {
       result = co_await download_to_stream(root);
     } else if (attributes.type() == pb::FILE_TYPE_DIRECTORY) {
       result = co_await download_directories(std::move(root));
@@ -146,7 +146,7 @@ class Download {
     }
     CO_TRY_ASSIGN(const File stream, entry.target == kStandardStream
                                          ? open_standard_output()
-                                         : File::open(entry.target, O_WRONLY));
+                                         : open_output_stream(entry.target));
     co_return co_await copy_latest_data(entry, stream, /*is_stream=*/true);
   }
 
@@ -201,9 +201,10 @@ class Download {
                     co_await get_entry_status(client_, entry.address, options_.call));
       *entry.status.mutable_attributes() = std::move(status.attributes);
     }
-    if (child.type() == pb::FILE_TYPE_MOUNT_POINT) {
+    const pb::FileType type = entry.status.attributes().type();  // The listing's may be older.
+    if (type == pb::FILE_TYPE_MOUNT_POINT) {
       ++totals_.skipped_mount_point_count;
-    } else if (child.type() == pb::FILE_TYPE_DIRECTORY) {
+    } else if (type == pb::FILE_TYPE_DIRECTORY) {
       directories_.push_back(std::move(entry));
     } else if (entry.status.attributes().size() > kMaxIoBytes) {
       large_files_.push_back(std::move(entry));

@@ -116,10 +116,12 @@ Task<Result<>> TreeBuilder::flush_writes() {
 
 Task<> TreeBuilder::remove_entries() {
   for (const TreeEntry& entry : std::views::reverse(entries_)) {
-    if (new_inodes_[entry.get_attributes().inode()] == 0) continue;
+    const InodeId inode{new_inodes_[entry.get_attributes().inode()]};
+    if (inode == InodeId{}) continue;
     // The caller's options may have expired or been cancelled.
-    const Result<> removed = co_await remove_entry(
-        client_, get_target(entry), entry.get_attributes().type(), {.deadline = Clock::now() + 5s});
+    const Result<> removed =
+        co_await remove_entry(client_, get_target(entry), entry.get_attributes().type(),
+                              {.deadline = Clock::now() + 5s}, {.inode = inode});
     if (!removed && removed.error().code != ErrorCode::kNotFound) co_return;
   }
 }

@@ -43,7 +43,7 @@ Result<LocalEntry> inspect_entry(const Path& path, size_t parent_index, bool is_
   entry.mode = status.st_mode & (ACCESSPERMS | S_ISVTX);
   entry.size = S_ISREG(status.st_mode) ? status.st_size : 0;
   entry.is_sparse = status.st_blocks * S_BLKSIZE < status.st_size;
-  entry.modification_time_ns = (status.st_mtim.tv_sec * 1s + status.st_mtim.tv_nsec * 1ns).count();
+  entry.modification_time_ns = to_nanoseconds(status.st_mtim);
   return entry;
 }
 
@@ -91,18 +91,30 @@ class Upload {
  public:
   Upload(Client& client, TransferOptions options) : client_(client), options_(std::move(options)) {}
 
-  Task<Result<TransferTotals>> run(std::vector<Level> levels, EntryAddress target) {
+  Task<Result<TransferTotals>> run(std::vector<Level> levels, InodeAddress root, Path target) {
     levels_ = std::move(levels);
-    target_ = std::move(target);
     for (const Level& level : levels_) {
       for (const LocalEntry& entry : level) totals_.expected_byte_count += entry.size.value_or(0);
     }
-    Result<> result = co_await upload_levels();
-    if (!result) co_return mark_partly_done(std::move(result).error(), totals_.file_count);
+    Result<> result = co_await resolve_target(root, std::move(target));
+    if (result) result = co_await upload_levels();
+    if (!result)
+      co_return mark_partly_done(std::move(result).error(),
+                                 created_parent_count_ + totals_.file_count);
     co_return totals_;
   }
 
  private:
+  Task<Result<>> resolve_target(InodeAddress root, Path path) {
+    CO_TRY_ASSIGN(target_,
+                  co_await resolve_parent(client_, root, std::move(path), options_.call,
+                                          MissingDirectories::kCreate, &created_parent_count_));
+    if (levels_.front().front().type != pb::FILE_TYPE_DIRECTORY) {
+      CO_TRY_ASSIGN(target_, co_await follow_symlinks(client_, target_, options_.call));
+    }
+    co_return co_await check_unreserved(client_, target_, options_.call);
+  }
+
   Task<Result<>> upload_levels() {
     for (size_t depth = 0; depth < levels_.size(); ++depth) {
       std::vector<LocalEntry*> small_entries;
@@ -154,8 +166,15 @@ class Upload {
       }
       if (reply.error().code != ErrorCode::kExists) co_return std::unexpected(reply.error());
     }
-    CO_TRY_ASSIGN(const Status existing,
-                  co_await resolve_path(client_, target.directory, target.name, options_.call));
+    // Below the root of the copy, a symlink or mount point would lead out of the named tree.
+    auto lookup = is_root ? resolve_path(client_, target.directory, target.name, options_.call)
+                          : get_entry_status(client_, target, options_.call);
+    CO_TRY_ASSIGN(const Status existing, co_await std::move(lookup));
+    if (existing.attributes.type() == pb::FILE_TYPE_MOUNT_POINT) {
+      co_return make_error(ErrorCode::kCrossVolume,
+                           "'{}' is a mount point; name it as the target to copy into its volume",
+                           target.name);
+    }
     if (existing.attributes.type() != pb::FILE_TYPE_DIRECTORY) {
       co_return make_error(ErrorCode::kNotDirectory, "'{}' exists and is not a directory",
                            target.name);
@@ -309,6 +328,7 @@ class Upload {
   TransferOptions options_;
   std::vector<Level> levels_;
   EntryAddress target_;
+  uint64_t created_parent_count_ = 0;
   std::vector<const LocalEntry*> new_directories_;
   TransferTotals totals_;
   ThreadPool reader_{"upload-reader", kConcurrentLargeFiles};
@@ -322,10 +342,8 @@ Task<Result<TransferTotals>> upload_tree(Client& client, Path source, InodeAddre
   if (!target.has_filename() && levels.front().front().type != pb::FILE_TYPE_DIRECTORY) {
     co_return make_error(ErrorCode::kIsDirectory, "is a directory; append the name of the copy");
   }
-  CO_TRY_ASSIGN(EntryAddress entry, co_await resolve_parent(client, root, target, options.call,
-                                                            MissingDirectories::kCreate));
   Upload upload(client, std::move(options));
-  co_return co_await upload.run(std::move(levels), std::move(entry));
+  co_return co_await upload.run(std::move(levels), root, std::move(target));
 }
 
 }  // namespace cellfs::client

@@ -51,6 +51,8 @@ class Transaction {
   }
   Result<InodePtr> get_inode(InodeId inode);  // kStale if it does not exist.
   Result<AclPath> get_acl_path(InodeId directory);
+  // Whether `directory` is `ancestor` or below it.
+  Result<bool> is_within_tree(InodeId directory, InodeId ancestor);
   // True also if the snapshot is not yet durable.
   Result<bool> may_be_in_snapshot(InodeId inode, SnapshotId snapshot);
   Result<LookupResult> lookup(InodeId directory, std::string_view name);

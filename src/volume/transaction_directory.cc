@@ -74,19 +74,10 @@ Result<> erase_name(ChangeSet& changes, InodeId directory, std::string_view name
   return erase_entry(changes, directory, name);
 }
 
-Result<> check_not_within(ChangeSet& changes, InodeId directory, InodeId moved_directory) {
-  for (size_t depth = 0; directory != kRootInode; ++depth) {
-    if (directory == moved_directory) {
-      return make_error(ErrorCode::kInvalidArgument, "a directory cannot be moved into itself");
-    }
-    if (depth == kMaxRenameDepth) {
-      return make_error(ErrorCode::kTooLarge, "the target is more than {} directories deep",
-                        kMaxRenameDepth);
-    }
-    TRY_ASSIGN(const InodePtr inode, changes.get_directory(directory));
-    directory = InodeId{inode->attributes().parent()};
-  }
-  return {};
+Result<> check_not_within(Transaction& transaction, InodeId directory, InodeId moved_directory) {
+  TRY_ASSIGN(const bool is_within, transaction.is_within_tree(directory, moved_directory));
+  if (!is_within) return {};
+  return make_error(ErrorCode::kInvalidArgument, "a directory cannot be moved into itself");
 }
 
 // Gives a new name to an inode whose old name was erased.
@@ -105,6 +96,19 @@ Result<LookupResult> Transaction::lookup(InodeId directory, std::string_view nam
   TRY_ASSIGN(InodePtr inode, changes_.get_directory(directory));
   TRY_ASSIGN(InodePtr child, changes_.get_child(inode, name));
   return LookupResult{std::move(inode), std::move(child)};
+}
+
+Result<bool> Transaction::is_within_tree(InodeId directory, InodeId ancestor) {
+  for (size_t depth = 0; directory != ancestor; ++depth) {
+    if (directory == kRootInode) return false;
+    if (depth == kMaxRenameDepth) {
+      return make_error(ErrorCode::kTooLarge, "the target is more than {} directories deep",
+                        kMaxRenameDepth);
+    }
+    TRY_ASSIGN(const InodePtr inode, changes_.get_directory(directory));
+    directory = InodeId{inode->attributes().parent()};
+  }
+  return true;
 }
 
 Result<> Transaction::create_root(const NewInode& root, const pb::Acl& acl) {
@@ -198,9 +202,9 @@ Result<> Transaction::rename_entry(const Rename& rename) {
   if (target && get_inode_id(*target) == get_inode_id(*source)) return {};
   if (source_directory != target_directory) {
     if (is_directory(*source))
-      TRY(check_not_within(changes_, target_directory, get_inode_id(*source)));
+      TRY(check_not_within(*this, target_directory, get_inode_id(*source)));
     if (is_exchange && is_directory(*target))
-      TRY(check_not_within(changes_, source_directory, get_inode_id(*target)));
+      TRY(check_not_within(*this, source_directory, get_inode_id(*target)));
   }
 
   if (target && !is_exchange) {

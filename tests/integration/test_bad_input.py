@@ -26,7 +26,8 @@ def test_quota_with_a_fraction_of_a_byte_is_refused(cell, quota):
 
 def test_depth_limit_applies_to_administrators(cell):
     path = f"{cell.create_volume()}:/" + "d/" * 2049
-    assert b"2048 deep" in cell.run("file", "mkdir", "--parents", path, status=1).stderr
+    for status in (3, 1):  # Only the first run creates the directories within the limit.
+        assert b"2048 deep" in cell.run("file", "mkdir", "--parents", path, status=status).stderr
 
 
 def test_removing_the_root_volume_needs_force(cell):

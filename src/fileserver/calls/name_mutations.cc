@@ -164,9 +164,38 @@ Result<> authorize_rename(MutationContext& context, const Name& source, const Na
   return {};
 }
 
-Result<> remove_replaced_name(MutationContext& context, const Name& name,
+// Users see a mount point as a directory that is not empty.
+Result<> check_replacement(const Name& name, pb::FileType new_type) {
+  const bool is_new_mount_point = new_type == pb::FILE_TYPE_MOUNT_POINT;
+  if (name.child->type() == pb::FILE_TYPE_MOUNT_POINT) {
+    return make_error(is_new_mount_point || new_type == pb::FILE_TYPE_DIRECTORY
+                          ? ErrorCode::kNotEmpty
+                          : ErrorCode::kIsDirectory,
+                      "'{}' is a mount point, which cannot be replaced", name.text);
+  }
+  if (is_new_mount_point && name.child->type() != pb::FILE_TYPE_DIRECTORY) {
+    return make_error(ErrorCode::kNotDirectory, "'{}' is not a directory", name.text);
+  }
+  return {};
+}
+
+Result<> check_removal_conditions(MutationContext& context, const Name& name,
+                                  const pb::RemoveFile::Request& request) {
+  bool is_expected =
+      request.expected_inode() == 0 || request.expected_inode() == name.child->inode();
+  if (is_expected && request.expected_ancestor() != 0) {
+    TRY_ASSIGN(is_expected, context.transaction.is_within_tree(
+                                name.get_directory_id(), InodeId{request.expected_ancestor()}));
+  }
+  if (is_expected) return {};
+  return make_error(ErrorCode::kConflict, "'{}' was replaced or moved after it was listed",
+                    name.text);
+}
+
+Result<> remove_replaced_name(MutationContext& context, const Name& name, pb::FileType new_type,
                               pb::FileStatus& child_status) {
   TRY(context.get_authorized_inode(name.get_directory_id(), auth::kDeleteRight));
+  TRY(check_replacement(name, new_type));
   return remove_name(context, name, false, child_status);
 }
 
@@ -197,7 +226,8 @@ Result<> execute_call(MutationContext& context, const pb::CreateFile::Request& r
     return make_error(ErrorCode::kExists, "'{}' already exists", name.text);
   }
   TRY(context.get_authorized_inode(name.get_directory_id(), auth::kInsertRight));
-  if (name.child) TRY(remove_replaced_name(context, name, *reply.mutable_replaced()));
+  if (name.child)
+    TRY(remove_replaced_name(context, name, request.type(), *reply.mutable_replaced()));
   TRY(create_child(context, name, request, reply));
   if (request.mode() == pb::CREATE_MODE_UNNAMED) {
     const Name created{name.text, name.directory, reply.child().attributes()};
@@ -210,6 +240,7 @@ Result<> execute_call(MutationContext& context, const pb::CreateFile::Request& r
 Result<> execute_call(MutationContext& context, const pb::RemoveFile::Request& request,
                       pb::RemoveFile::Reply& reply) {
   TRY_ASSIGN(const Name name, find_removable_name(context, request.directory(), request.name()));
+  TRY(check_removal_conditions(context, name, request));
   TRY(remove_name(context, name, request.is_directory(), *reply.mutable_child()));
   return report_directory(context, {&name}, *reply.mutable_directory());
 }
@@ -228,6 +259,8 @@ Result<> execute_call(MutationContext& context, const pb::RenameFile::Request& r
 
   bool is_orphan = false;
   if (target.child && !is_exchange && !is_same_inode) {
+    if (request.mode() == pb::RENAME_MODE_REPLACE)
+      TRY(check_replacement(target, source.child->type()));
     TRY_ASSIGN(is_orphan, needs_orphan(context, target));
   }
   TRY(context.transaction.rename_entry(
@@ -270,7 +303,8 @@ Result<> execute_call(MutationContext& context, const pb::LinkFile::Request& req
     pb::AttributeChanges changes;
     changes.set_owner(std::to_underlying(owner));
     TRY(context.transaction.set_attributes(file, changes));
-    if (name.child) TRY(remove_replaced_name(context, name, *reply.mutable_replaced()));
+    if (name.child)
+      TRY(remove_replaced_name(context, name, previous.type(), *reply.mutable_replaced()));
   }
   const ObjectKey key = context.make_key(file);
   const bool links_orphan =
