@@ -176,6 +176,13 @@ Task<Result<>> FileCoherence::purge_pages(OpenState& file, ByteRange range,
   const KernelFile::Purge purge = file.kernel.start_purge();
   // Set by the first attempt whose notifications have all returned.
   const client::SharedResult done;
+  // On Linux 6.1, a purge does not wait for a write-back that the kernel had started by itself. Its
+  // WRITE may still be in the request queue.
+  const auto finish_attempt = [this, done, node = file.node->id,
+                               may_be_mapped = file.locks.mapping_handle_count > 0] {
+    if (!may_be_mapped) return done.set_result({});
+    mount_.request_fences.start_fence(fuse_session_fd(session_), node, done);
+  };
   std::vector<ByteRange> sent_ranges;
   while (true) {
     const std::vector<ByteRange> ranges = file.kernel.list_purge_ranges(range, is_revocation);
@@ -183,9 +190,9 @@ Task<Result<>> FileCoherence::purge_pages(OpenState& file, ByteRange range,
     if (std::exchange(sent_ranges, ranges) != ranges) {
       const auto remaining_count = std::make_shared<std::atomic<size_t>>(ranges.size());
       for (const ByteRange part : ranges) {
-        threads_.post([this, node = file.node->id, part, remaining_count, done] {
+        threads_.post([this, node = file.node->id, part, remaining_count, finish_attempt] {
           send_purge(fuse_session_fd(session_), node, part);
-          if (--*remaining_count == 0) mount_.loop.post([done] { done.set_result({}); });
+          if (--*remaining_count == 0) mount_.loop.post(finish_attempt);
         });
       }
     }

@@ -1,5 +1,6 @@
 #include "mount/file_handles.h"
 #include "mount/locks.h"
+#include "mount/mapped_writes.h"
 #include "mount/operations.h"
 
 namespace cellfs::mount {
@@ -89,6 +90,8 @@ Task<Result<>> handle_fallocate(Request& request, int mode, uint64_t offset, uin
 
 Task<Result<>> handle_lseek(Request& request, off_t offset, int whence) {
   request.wait_if_token_expires();
+  if (const auto file = find_mutable_file(*request.node))
+    CO_TRY(co_await purge_dirty_pages(*file, request.get_call_options()));
   CO_TRY(co_await drain_writes(request.node, request.get_call_options()));
   pb::SeekFile::Request message;
   message.set_inode(std::to_underlying(request.node->inode));

@@ -16,6 +16,7 @@ namespace {
 // The kernel checks no permission for system.* attributes.
 constexpr char kHoldName[] = "system.cellfs.hold";
 constexpr char kBarrierName[] = "system.cellfs.barrier";
+constexpr char kReleaseWaitName[] = "system.cellfs.wait";
 
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kRestorationAttemptTimeout = 10s;
@@ -163,11 +164,21 @@ void InodeLocks::start_barrier(OpenState& file) {
   if (!file.kernel.has_writers()) end_offsets.record_inode_lock();
   std::optional<client::SharedResult>& barrier = file.inode_lock.barrier;
   if (!end_offsets.has_former_sizes() || (barrier && !barrier->has_result())) return;
-  threads_.post([this, path = make_node_path(mount_.options.directory, file.node->id),
-                 done = barrier.emplace()] {
-    removexattr(path.c_str(), kBarrierName);
-    mount_.loop.post([done] { done.set_result({}); });  // In case it has sent no request.
+  pass_through_lock(file.node->id, kBarrierName, barrier.emplace());
+}
+
+void InodeLocks::pass_through_lock(NodeId node, const char* name,
+                                   const client::SharedResult& done) {
+  threads_.post([this, path = make_node_path(mount_.options.directory, node), name, done] {
+    removexattr(path.c_str(), name);
+    mount_.loop.post([done] { done.set_result({}); });
   });
+}
+
+Task<Result<>> InodeLocks::await_release(const OpenState& file, client::CallOptions options) {
+  const client::SharedResult done;
+  pass_through_lock(file.node->id, kReleaseWaitName, done);
+  return done.wait(mount_.loop, options);
 }
 
 Task<> InodeLocks::await_barrier(OpenState& file, int own_request_count) {

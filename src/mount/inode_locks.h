@@ -62,10 +62,14 @@ class InodeLocks {
   // the lock and wait for the caller.
   Task<> await_barrier(OpenState& file, int own_request_count);
 
+  // Ends once the lock's current holder has released it. The caller's request must not hold it.
+  Task<Result<>> await_release(const OpenState& file, client::CallOptions options);
+
   // Call it for each REMOVEXATTR. It ends at once unless the caller is hold_inode_lock.
   Task<> handle_request(NodePointer node, std::string name, client::Cancellation* cancellation);
 
  private:
+  void pass_through_lock(NodeId node, const char* name, const client::SharedResult& done);
   void start_holder(OpenState& file);
   void start_restoration(OpenState& file);
   Task<> run_restoration(std::shared_ptr<OpenState> file);

@@ -56,9 +56,18 @@ Task<Result<>> track_locked_pages(OpenState& file, const pb::FileLock& lock,
   co_return {};
 }
 
-Task<Result<>> collect_dirty_pages(OpenState& file, client::CallOptions options) {
+Task<Result<>> purge_dirty_pages(OpenState& file, client::CallOptions options) {
   if (!may_have_dirty_pages(file)) co_return {};
   co_return co_await file.mount.file_coherence.purge_pages(file, {}, options);
+}
+
+Task<Result<>> collect_dirty_pages(OpenState& file, client::CallOptions options) {
+  CO_TRY(co_await purge_dirty_pages(file, options));
+  // Linux 6.1 withholds new write-backs during a truncation, and while fsync or close waits for
+  // earlier ones. These calls hold the inode's lock.
+  if (!file.kernel.has_writers() || !(file.locks.has_mapped_writes || file.kernel.is_resizing()))
+    co_return {};
+  co_return co_await file.mount.inode_locks.await_release(file, options);
 }
 
 }  // namespace cellfs::mount

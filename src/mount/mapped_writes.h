@@ -19,7 +19,9 @@ Task<> refuse_mapped_pages(OpenState& file, uint64_t offset, std::string data, E
 Task<Result<>> track_locked_pages(OpenState& file, const pb::FileLock& lock,
                                   client::CallOptions options);
 
-// Makes the kernel send its dirty pages. Call it before an exclusive lock ends.
+// Makes the kernel send its dirty pages. For a request that holds the inode's lock.
+Task<Result<>> purge_dirty_pages(OpenState& file, client::CallOptions options);
+// The same for any other caller. Call it before an exclusive lock ends.
 Task<Result<>> collect_dirty_pages(OpenState& file, client::CallOptions options);
 
 }  // namespace cellfs::mount

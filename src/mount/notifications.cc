@@ -5,21 +5,20 @@
 #include <unistd.h>
 
 #include <array>
-#include <tuple>
 
 namespace cellfs::mount {
 namespace {
 
 // `body` is followed by `zero_count` zero bytes, at most one.
 template <typename Body>
-void send_notification(int device, fuse_notify_code code, Body body, uint32_t zero_count = 0) {
+bool send_notification(int device, fuse_notify_code code, Body body, uint32_t zero_count = 0) {
   const uint32_t length = sizeof(fuse_out_header) + sizeof(Body) + zero_count;
   const struct {
     fuse_out_header header;
     Body body;
     char zero;
   } message{{.len = length, .error = code}, body, 0};
-  std::ignore = write(device, &message, length);
+  return write(device, &message, length) > 0;
 }
 
 }  // namespace
@@ -42,6 +41,11 @@ void send_size_revocation(int device, NodeId node) {
   send_notification(
       device, FUSE_NOTIFY_STORE,
       fuse_notify_store_out{.nodeid = node, .offset = KernelFile::kRevokedSize - 1, .size = 1}, 1);
+}
+
+bool send_empty_retrieval(int device, NodeId file, uint64_t id) {
+  return send_notification(device, FUSE_NOTIFY_RETRIEVE,
+                           fuse_notify_retrieve_out{.notify_unique = id, .nodeid = file});
 }
 
 bool send_prune(int device, std::span<const NodeId> nodes) {

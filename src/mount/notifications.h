@@ -15,6 +15,9 @@ void send_purge(int device, NodeId node, ByteRange range);
 void send_attribute_invalidation(int device, NodeId node);
 // Sets the kernel's size to KernelFile::kRevokedSize.
 void send_size_revocation(int device, NodeId node);
+// Makes the kernel queue a FUSE_NOTIFY_REPLY with `id`. Never blocks. False if it refuses,
+// as it does for a directory.
+bool send_empty_retrieval(int device, NodeId file, uint64_t id);
 // Drops the nodes that are not in use. False before Linux 6.18.
 bool send_prune(int device, std::span<const NodeId> nodes);
 

@@ -165,10 +165,12 @@ void serve_requests(MountState& mount, fuse_session* session) {
   loop.watch_descriptor(device, [&] {
     const int size = fuse_session_receive_buf(session, &buffer);
     if (size > 0) {
+      if (mount.request_fences.handle_message(buffer)) return;
       translate_tmpfile_request(buffer);
       fuse_session_process_buf(session, &buffer);
     } else if (size != -EAGAIN && size != -EINTR) {
       loop.unwatch_descriptor(device);
+      mount.request_fences.finish_all_fences();
       if (!mount.shutdown.is_cancelled()) loop.stop();
     }
   });

@@ -14,6 +14,7 @@
 #include "mount/open_state.h"
 #include "mount/options.h"
 #include "mount/page_expiries.h"
+#include "mount/request_fences.h"
 #include "mount/size_probes.h"
 
 namespace cellfs::mount {
@@ -62,6 +63,7 @@ struct MountState {
   FailedWrites failed_writes{loop, options.cache_directory};
   std::unordered_set<OpenState*> open_states;
   NodeTable nodes;
+  RequestFences request_fences;
   KernelCache kernel_cache;
   FileCoherence file_coherence;
   SizeProbes size_probes{*this};

@@ -1,18 +1,22 @@
 """Uses of the page cache in which kernel versions differ: `scripts/test_kernel.sh --short`."""
 
 import contextlib
+import ctypes
 import fcntl
 import mmap
 import os
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import lmdb
 import pytest
 
 from support.cell import wait_until
-from support.mount import Mount, read_with_sendfile
+from support.mount import Mount, call_libc, read_with_sendfile, start_blocked_call
 
 RECORD_BYTES = 4
+BACKLOG_REQUEST_COUNT = 500
+SYNC_FILE_RANGE_WRITE = 2
 WRITE_FLAGS = {"write_only": os.O_WRONLY, "read_write": os.O_RDWR,
                "synchronous": os.O_WRONLY | os.O_DSYNC}
 
@@ -141,6 +145,42 @@ def test_unlock_writes_a_dirty_page_before_the_next_holder_changes_it(paths, ope
         fcntl.flock(writer, fcntl.LOCK_UN)
         mapping.flush()
     assert [path.read_bytes() for path in paths] == [b"mw"] * 2
+
+
+def start_write_back(descriptor):
+    """Does what the kernel's flusher thread may do at any time."""
+    call_libc("sync_file_range", descriptor, ctypes.c_int64(0), ctypes.c_int64(0),
+              SYNC_FILE_RANGE_WRITE)
+
+
+def test_unlock_waits_for_a_write_back_in_the_request_queue(mounts, paths, open_descriptor):
+    paths[0].write_bytes(b"--")
+    mapper, writer = open_descriptor(paths[0], os.O_RDWR), open_descriptor(paths[1], os.O_WRONLY)
+    backlog = open_descriptor(paths[0].with_suffix(".backlog"), os.O_RDWR | os.O_CREAT)
+    os.ftruncate(backlog, BACKLOG_REQUEST_COUNT * mmap.PAGESIZE)
+    with mmap.mmap(mapper, 0) as mapping, ThreadPoolExecutor() as executor:
+        fcntl.flock(mapper, fcntl.LOCK_EX)
+        mapping[:1] = b"m"
+        with mounts[0].freeze():
+            unlock = start_blocked_call(executor, fcntl.flock, mapper, fcntl.LOCK_UN)
+            for index in range(BACKLOG_REQUEST_COUNT):
+                os.posix_fadvise(backlog, index * mmap.PAGESIZE, 1, os.POSIX_FADV_WILLNEED)
+            start_write_back(mapper)
+        unlock.result()
+        fcntl.flock(writer, fcntl.LOCK_EX)
+        os.pwrite(writer, b"w", 1)
+        fcntl.flock(writer, fcntl.LOCK_UN)
+        mapping.flush()
+    assert [path.read_bytes() for path in paths] == [b"mw"] * 2
+
+
+def test_seek_finds_data_in_a_dirty_page(paths, open_descriptor):
+    mapper = open_descriptor(paths[0], os.O_RDWR | os.O_CREAT)
+    os.ftruncate(mapper, 256 * mmap.PAGESIZE)
+    with mmap.mmap(mapper, 0) as mapping:
+        reader = open_descriptor(paths[0], os.O_RDONLY)
+        mapping[:1] = b"m"
+        assert os.lseek(reader, 0, os.SEEK_DATA) == 0
 
 
 def test_dirty_page_keeps_bytes_under_another_mounts_lock(paths, open_descriptor):

@@ -9,6 +9,7 @@ import shutil
 import signal
 import subprocess
 import tempfile
+import threading
 from pathlib import Path
 
 import pytest
@@ -53,6 +54,20 @@ def get_kernel_size(descriptor):
     fields = (ctypes.c_uint64 * 32)()
     call_libc("statx", descriptor, b"", at_empty_path | at_statx_dont_sync, statx_size, fields)
     return fields[5]
+
+
+def start_blocked_call(executor, function, *arguments):
+    """Returns the call's future once it waits for the reply to a FUSE request, or has ended."""
+    wait_channel_paths = []
+
+    def run_call():
+        wait_channel_paths.append(Path(f"/proc/self/task/{threading.get_native_id()}/wchan"))
+        return function(*arguments)
+
+    future = executor.submit(run_call)
+    wait_until(lambda: future.done() or any(
+        path.read_text() == "request_wait_answer" for path in wait_channel_paths))
+    return future
 
 
 def is_mounted(path):
