@@ -137,3 +137,9 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [Offering the load](load-generator.md)
 - [Checking every result of a load run](load-checker.md)
 - [Testbeds, and the starting point of the new scheduler](testbeds.md)
+
+## Bugs
+
+[bugs/](bugs) has one entry for each fixed bug. These changes for open bugs are unfinished:
+[commit-conditions](alternatives/unfinished-commit-conditions.patch), [verified-reads](alternatives/unfinished-verified-reads.patch),
+[call-deadlines](alternatives/unfinished-call-deadlines.patch) and [recovery-tests](alternatives/unfinished-recovery-tests.patch).
