@@ -54,6 +54,7 @@ enum class CachePolicy {
   kMemoryOnly,  // A miss is kWouldBlock.
   kFill,
   kNoFill,
+  kTentative,  // Like kNoFill, for blobs that may not be written yet. A mismatch is no damage.
   kBypass,
 };
 

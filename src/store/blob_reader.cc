@@ -6,7 +6,9 @@
 #include "base/checksum.h"
 #include "base/limits.h"
 #include "store/background_work.h"
+#include "store/frame.h"
 #include "store/read_mode.h"
+#include "store/read_retry.h"
 
 namespace cellfs::store {
 namespace {
@@ -45,6 +47,16 @@ char* get_thread_buffer(size_t size) {
   thread_local std::string buffer;
   if (buffer.size() < size) buffer.resize(size);
   return buffer.data();
+}
+
+// Fills the unreadable blocks with zeros.
+void read_each_block(const File& file, uint64_t offset, std::span<char> data) {
+  while (!data.empty()) {
+    const auto block = data.first(std::min(data.size(), kBlockBytes - offset % kBlockBytes));
+    if (!read_in_turn(file, offset, block)) std::ranges::fill(block, '\0');
+    offset += block.size();
+    data = data.subspan(block.size());
+  }
 }
 
 }  // namespace
@@ -90,13 +102,33 @@ void BlobReader::prefetch_blobs(std::vector<BlobPointer> blobs, CachePolicy poli
   prefetch_ranges(ranges);
 }
 
-Result<std::string> BlobReader::read_unverified(const BlobPointer& blob) {
-  std::string data(blob.size, '\0');
-  const auto file = segments_.open_file(blob.segment);
-  if (!file && file.error().code == ErrorCode::kNotFound) return data;
+Result<InspectedBlob> BlobReader::inspect_blob(const BlobPointer& blob) {
+  InspectedBlob result{.data = std::string(blob.size, '\0')};
+  const auto file = open_segment(blob.segment);
+  if (!file && file.error().code == ErrorCode::kIo) return result;
   TRY(file);
-  TRY(read_in_turn(**file, blob.offset, data));
-  return data;
+  for (int count = 0; count < kMaxMismatchCount && result.state == BlobState::kMismatched;
+       ++count) {
+    const auto size = retry_read([&] { return read_in_turn(**file, blob.offset, result.data); });
+    if (!size) {
+      read_each_block(**file, blob.offset, result.data);
+      result.state = BlobState::kUnreadable;
+    } else if (*size == blob.size && compute_checksum(result.data) == blob.checksum) {
+      result.state = BlobState::kIntact;
+    } else {
+      evict_cached_range(**file, blob.offset, blob.size);
+    }
+  }
+  return result;
+}
+
+Result<std::shared_ptr<const File>> BlobReader::open_segment(SegmentId segment) {
+  auto file = segments_.open_file(segment);
+  if (file) return file;
+  // A lack of descriptors must not pass for damage.
+  const bool is_missing = file.error().code == ErrorCode::kNotFound;
+  return make_error(is_missing ? ErrorCode::kIo : ErrorCode::kUnavailable, "{}",
+                    file.error().message);
 }
 
 void BlobReader::add_to_cache(const BlobPointer& blob, std::string_view data) {
@@ -129,21 +161,18 @@ Result<> BlobReader::read_adjacent_blobs(std::span<const BlobRead> reads, CacheP
   const size_t size = reads.back().pointer.offset + reads.back().pointer.size - first.offset;
   const bool is_in_place = can_read_in_place(reads);
   char* buffer = is_in_place ? reads.front().destination.data() : get_thread_buffer(size);
-  const auto file = segments_.open_file(first.segment);
-  if (!file) {
-    // A lack of descriptors must not pass for damage.
-    const bool is_missing = file.error().code == ErrorCode::kNotFound;
-    return make_error(is_missing ? ErrorCode::kIo : ErrorCode::kUnavailable, "{}",
-                      file.error().message);
-  }
+  TRY_ASSIGN(const auto file, open_segment(first.segment));
   yield_to_users();  // Pays for the earlier reads that prefetch_blobs did not cover.
-  TRY_ASSIGN(const size_t read_size, (*file)->read_at(first.offset, {buffer, size}));
+  TRY_ASSIGN(const size_t read_size, file->read_at(first.offset, {buffer, size}));
 
   for (const BlobRead& read : reads) {
     const size_t offset = read.pointer.offset - first.offset;
     const std::string_view data(&buffer[offset], read.pointer.size);
     if (offset + data.size() > read_size || compute_checksum(data) != read.pointer.checksum) {
-      ++checksum_failure_count_;
+      if (policy != CachePolicy::kTentative) {
+        ++checksum_failure_count_;
+        evict_cached_range(*file, first.offset, size);
+      }
       return make_error(ErrorCode::kIo, "the {} bytes at offset {} of segment {} are damaged",
                         data.size(), read.pointer.offset, first.segment);
     }

@@ -4,6 +4,13 @@
 
 namespace cellfs::store {
 
+enum class BlobState { kIntact, kMismatched, kUnreadable };
+
+struct InspectedBlob {
+  BlobState state = BlobState::kMismatched;
+  std::string data;  // With zeros for unreadable blocks and beyond the end of the segment.
+};
+
 // Reads and caches blobs. Thread-safe.
 class BlobReader {
  public:
@@ -15,8 +22,9 @@ class BlobReader {
   // On a background thread, reads those of `blobs` into the page cache that read_blobs would
   // otherwise read from disk one at a time.
   void prefetch_blobs(std::vector<BlobPointer> blobs, CachePolicy policy);
-  // The bytes on disk, damaged or not, with zeros for those beyond the end of the segment.
-  Result<std::string> read_unverified(const BlobPointer& blob);
+  // Reads from disk, and repeats a read that fails or mismatches. Required before any lasting
+  // decision about a blob. An error says nothing about the blob.
+  Result<InspectedBlob> inspect_blob(const BlobPointer& blob);
 
   void add_to_cache(const BlobPointer& blob, std::string_view data);
   void share_cached_data(const BlobPointer& blob, const BlobPointer& copy);  // If `blob` is cached.
@@ -27,6 +35,7 @@ class BlobReader {
   uint64_t get_checksum_failure_count() const { return checksum_failure_count_; }
 
  private:
+  Result<std::shared_ptr<const File>> open_segment(SegmentId segment);  // kIo if it is missing.
   bool read_from_cache(const BlobRead& read);
   Result<> read_adjacent_blobs(std::span<const BlobRead> reads, CachePolicy policy);
 

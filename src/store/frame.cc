@@ -80,8 +80,9 @@ std::string_view FrameBuilder::finish(uint64_t salt) {
 }
 
 Result<std::optional<Frame>> FrameReader::read_frame() {
-  for (;; skip_block()) {
-    TRY_ASSIGN(Candidate candidate, read_candidate());
+  for (const uint64_t expected_offset = offset_;; skip_block()) {
+    TRY_ASSIGN(Candidate candidate,
+               offset_ == expected_offset ? read_expected_frame() : read_candidate());
     if (candidate.frame) offset_ = candidate.end_offset;
     if (candidate.frame || candidate.is_end_of_file) return std::move(candidate.frame);
   }
@@ -90,6 +91,15 @@ Result<std::optional<Frame>> FrameReader::read_frame() {
 void FrameReader::skip_block() {
   offset_ += kBlockBytes;
   has_skipped_bytes_ = true;
+}
+
+Result<FrameReader::Candidate> FrameReader::read_expected_frame() const {
+  for (int count = 1;; ++count) {
+    TRY_ASSIGN(Candidate candidate, read_candidate());
+    if (candidate.frame || candidate.is_end_of_file || count == kMaxMismatchCount) return candidate;
+    TRY_ASSIGN(const uint64_t file_size, file_->get_size());
+    evict_cached_range(*file_, offset_, file_size);
+  }
 }
 
 Result<FrameReader::Candidate> FrameReader::read_candidate() const {

@@ -72,6 +72,7 @@ class FrameReader {
   };
 
   Result<Candidate> read_candidate() const;
+  Result<Candidate> read_expected_frame() const;  // Reads again after a checksum mismatch.
 
   std::shared_ptr<const File> file_;
   uint64_t salt_;

@@ -142,7 +142,7 @@ void KeyIndex::freeze_updates() {
   recent_bytes_ = 0;
 }
 
-Result<> KeyIndex::write_frozen_updates() {
+Result<> KeyIndex::write_frozen_updates(const pb::StoreCheckpoint& checkpoint) {
   std::map<uint64_t, std::vector<TableUpdate>> updates_by_prefix;
   const auto add_update = [&](const TableUpdate& update) {
     yield_to_users();
@@ -165,7 +165,7 @@ Result<> KeyIndex::write_frozen_updates() {
   for (const auto& [prefix, part] : updates_by_prefix)
     updates.insert(updates.end(), part.begin(), part.end());
   if (updates.empty()) return {};
-  TRY(tables_.ingest(updates));
+  TRY(tables_.ingest(updates, checkpoint));
   for (Shard& shard : shards_) {
     yield_to_users();
     UpdateBuffer written;  // Destroyed outside the lock.

@@ -32,7 +32,7 @@ class KeyIndex {
   // A checkpoint freezes the recent updates while no apply_operations runs, and then repeats
   // write_frozen_updates until it succeeds.
   void freeze_updates();
-  Result<> write_frozen_updates();
+  Result<> write_frozen_updates(const pb::StoreCheckpoint& checkpoint);
 
   size_t get_recent_bytes() const { return std::max<int64_t>(recent_bytes_, 0); }
 

@@ -1,10 +1,8 @@
 #include "store/log_replay.h"
 
-#include "base/checksum.h"
 #include "base/log.h"
 #include "store/checkpoint_file.h"
 #include "store/frame.h"
-#include "store/read_retry.h"
 
 namespace cellfs::store {
 namespace {
@@ -14,9 +12,12 @@ constexpr size_t kMaxFailedReadCount = 32;
 
 Result<bool> has_intact_blobs(const Frame& frame, BlobReader& blobs) {
   for (const BlobDescription& blob : frame.blobs) {
-    TRY_ASSIGN(const std::string data,
-               retry_read([&] { return blobs.read_unverified(blob.pointer); }));
-    if (compute_checksum(data) != blob.pointer.checksum) return false;
+    TRY_ASSIGN(const InspectedBlob stored, blobs.inspect_blob(blob.pointer));
+    if (stored.state == BlobState::kUnreadable) {
+      return make_error(ErrorCode::kIo, "offset {} of segment {} is unreadable",
+                        blob.pointer.offset, blob.pointer.segment);
+    }
+    if (stored.state == BlobState::kMismatched) return false;
   }
   return true;
 }

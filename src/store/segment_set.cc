@@ -17,7 +17,9 @@ SegmentSet::SegmentSet(Path directory)
 Result<> SegmentSet::load() {
   TRY(make_directories(directory_));
   std::error_code error;
-  for (const auto& file : std::filesystem::directory_iterator(directory_, error)) {
+  for (std::filesystem::directory_iterator entry(directory_, error), end; entry != end;
+       entry.increment(error)) {
+    const std::filesystem::directory_entry& file = *entry;
     const std::string name = file.path().filename();
     SegmentId id = 0;
     std::from_chars(name.data(), name.data() + name.size(), id);

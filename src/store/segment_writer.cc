@@ -8,6 +8,7 @@
 #include "base/thread_pool.h"
 #include "base/thread_priority.h"
 #include "store/commit_polling.h"
+#include "store/resource_errors.h"
 
 namespace cellfs::store {
 namespace {
@@ -172,8 +173,12 @@ Result<> SegmentWriter::write_frame(FrameBuilder& builder) {
   const std::string_view bytes = builder.finish(options_.salt);
   Result<> result = write_bytes(builder.get_address(), bytes);
   // A failed write discards no earlier data, so unlike a sync it can be repeated.
-  while (!result && result.error().code == ErrorCode::kNoSpace && !is_stopping_) {
-    disk_space_.release_ballast();
+  while (!result && !is_stopping_) {
+    if (result.error().code == ErrorCode::kNoSpace) {
+      disk_space_.release_ballast();
+    } else if (!is_descriptor_or_memory_error(result.error())) {
+      break;
+    }
     std::this_thread::sleep_for(kFullDiskRetryDelay);
     result = write_bytes(builder.get_address(), bytes);
   }

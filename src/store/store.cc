@@ -22,8 +22,12 @@ Result<std::unique_ptr<Store>> Store::open(const StoreOptions& options) {
   TRY_ASSIGN(File lock_file, File::open(options.directory / "lock", O_RDWR | O_CREAT));
   TRY(lock_file.try_lock());
   std::unique_ptr<Store> store(new Store(options, std::move(lock_file)));
-  if (Result<> result = store->recover(); !result) {
-    return add_context(std::move(result).error(), "open partition " + options.directory.string());
+  const Result<bool> is_recovered = store->recover();
+  if (!is_recovered)
+    return add_context(is_recovered.error(), "open partition " + options.directory.string());
+  if (!*is_recovered) {
+    store.reset();
+    return open(options);
   }
   store->start_threads();
   return store;

@@ -55,6 +55,8 @@ class Store {
   }
   StoreIdentity get_identity() const;
   uint64_t get_durable_position() const { return durable_position_; }
+  uint64_t get_checkpoint_position() const { return checkpoint_position_; }
+  const StoreOptions& get_options() const { return options_; }
   SpaceUsage get_space_usage() const { return disk_space_.get_usage(); }
   // Adopts options.cache_bytes.
   void resize_caches(const StoreOptions& options) {
@@ -98,7 +100,9 @@ class Store {
   Store(const StoreOptions& options, File lock_file);
 
   Result<> load_checkpoint();
-  Result<> recover();
+  // Returns false if it has advanced the checkpoint file, from which a new Store must then recover.
+  Result<bool> recover();
+  Result<bool> complete_interrupted_checkpoint(uint64_t replayed_position);
   void start_threads();
 
   void apply_operations(std::string_view operations, bool is_replay);
@@ -139,6 +143,7 @@ class Store {
   pb::StoreCheckpoint checkpoint_;
   bool is_checkpoint_frozen_ = false;  // checkpoint_ is not yet written.
   TimePoint checkpoint_time_;
+  std::atomic<uint64_t> checkpoint_position_ = 0;
   std::atomic<bool> are_checkpoints_failing_ = false;
   std::atomic<double> compaction_lag_ = 0;
   std::atomic<SegmentId> first_replayed_segment_ = 0;

@@ -5,6 +5,7 @@
 #include "store/background_work.h"
 #include "store/checkpoint_file.h"
 #include "store/log_replay.h"
+#include "store/resource_errors.h"
 #include "store/store.h"
 
 namespace cellfs::store {
@@ -39,15 +40,31 @@ Result<> Store::load_checkpoint() {
   return {};
 }
 
-Result<> Store::recover() {
+// After a crash during a checkpoint, the tables are ahead of the checkpoint file. A replay that
+// stops before their position would put older values over only some of their keys.
+Result<bool> Store::complete_interrupted_checkpoint(uint64_t replayed_position) {
+  TRY_ASSIGN(pb::StoreCheckpoint stored, tables_->read_checkpoint());
+  if (stored.position() <= replayed_position) return false;
+  // The mirror must not be behind the checkpoint file. Updating it may restore the older tables.
+  TRY(tables_->force_mirror_update());
+  TRY_ASSIGN(stored, tables_->read_checkpoint());
+  if (stored.position() <= replayed_position) return false;
+  TRY(write_checkpoint_file(options_.directory, stored));
+  return true;
+}
+
+Result<bool> Store::recover() {
   disk_space_.release_ballast();  // Recovery must succeed on a full disk.
   TRY(load_checkpoint());
   TRY_ASSIGN(const ReplayResult replay, replay_log(options_, checkpoint_, segments_, blob_reader_,
                                                    [this](std::string_view operations) {
                                                      apply_operations(operations,
                                                                       /*is_replay=*/true);
-                                                     replay_bytes_ += operations.size();
+                                                     replay_bytes_ +=
+                                                         std::max(operations.size(), kBlockBytes);
                                                    }));
+  TRY_ASSIGN(const bool has_advanced, complete_interrupted_checkpoint(replay.position));
+  if (has_advanced) return false;
   if (replay.is_rolled_back) {
     log_error("the log of partition {} is damaged: the commits after position {} are lost",
               options_.directory.string(), replay.position);
@@ -62,20 +79,23 @@ Result<> Store::recover() {
   log_end_ = {.segment = last_segment / 2 * 2 + 2, .position = replay.position};
   durable_position_ = replay.position;
   first_replayed_segment_ = checkpoint_.log_segment();
+  checkpoint_position_ = checkpoint_.position();
   const bool is_new = checkpoint_.log_segment() == 0;
   if (is_new || replay.has_rejected_frame) TRY(write_checkpoint());
-  return disk_space_.refresh();
+  TRY(disk_space_.refresh());
+  return true;
 }
 
 Result<> Store::write_checkpoint() {
   const std::lock_guard lock(checkpoint_mutex_);
   TRY(check_health());
   if (!std::exchange(is_checkpoint_frozen_, true)) freeze_checkpoint();
-  TRY(index_->write_frozen_updates());
+  TRY(index_->write_frozen_updates(checkpoint_));
   checkpoint_.set_table_generation(tables_->get_generation());
   TRY(write_checkpoint_file(options_.directory, checkpoint_));
   is_checkpoint_frozen_ = false;
   checkpoint_time_ = Clock::now();
+  checkpoint_position_ = checkpoint_.position();
   first_replayed_segment_ = checkpoint_.log_segment();
   return {};
 }
@@ -151,7 +171,7 @@ void Store::run_periodic_work() {
   if (result) result = maintain_tables();
   are_checkpoints_failing_ = !result;
   compaction_lag_ = LogThrottle::compute_compaction_lag(tables_->count_uncompacted_tables());
-  if (result) return;
+  if (result || is_descriptor_or_memory_error(result.error())) return;
   if (result.error().code == ErrorCode::kNoSpace) {
     disk_space_.release_ballast();
   } else {

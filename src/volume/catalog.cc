@@ -49,12 +49,20 @@ Result<> Catalog::mark_salvaged_volumes(const pb::SalvageReport& salvage) {
     const StorageId id = volume->get_state().get_id();
     if (volume->get_state().is_removed) {
       removals.put(make_catalog_key(CatalogTable::kRemoved, id), {});
-    } else if (has_lost_keys(salvage, id)) {
-      commits.submit(*volume, [](Transaction& transaction) -> Result<> {
-        transaction.get_change_set().edit_metadata().set_has_lost_metadata(true);
-        return {};
-      });
+      continue;
     }
+    const store::KeyIndex& index = context_.store->get_index();
+    TRY_ASSIGN(const auto metadata, index.get(make_catalog_key(CatalogTable::kMetadata, id)));
+    TRY_ASSIGN(const auto usage, index.get(make_catalog_key(CatalogTable::kUsage, id)));
+    // Without its usage, a volume would reuse inode numbers.
+    const bool needs_repair =
+        has_lost_keys(salvage, id) || (!usage && has_lost_keys(salvage, kCatalogPrefix));
+    if (metadata && !needs_repair) continue;
+    commits.submit(*volume, [needs_repair](Transaction& transaction) -> Result<> {
+      pb::VolumeMetadata& rewritten = transaction.get_change_set().edit_metadata();
+      if (needs_repair) rewritten.set_has_lost_metadata(true);
+      return {};
+    });
   }
   TRY(commits.wait_for_all());
   TRY(context_.store->commit_and_wait(std::move(removals)));
@@ -77,6 +85,10 @@ Result<> Catalog::load_volumes(const pb::SalvageReport& salvage) {
                             }));
   }
   for (auto& [id, stored] : stored_volumes) {
+    if (!stored.metadata.has_volume()) {
+      TRY_ASSIGN(const auto copy, context_.store->get_index().get(make_metadata_copy_key(id)));
+      if (copy) TRY(parse_catalog_value(CatalogTable::kMetadata, *copy, stored));
+    }
     const auto metadata = std::make_shared<const pb::VolumeMetadata>(std::move(stored.metadata));
     const VolumePtr volume = add_volume(id, {metadata, stored.usage}, /*is_stored=*/true);
     volume->get_state().is_removed =

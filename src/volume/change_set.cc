@@ -166,8 +166,11 @@ std::pair<store::Batch, Publication> ChangeSet::finish() {
   }
 
   const StorageId id = state_.get_id();
-  if (metadata_)
-    batch_.put(make_catalog_key(CatalogTable::kMetadata, id), metadata_->SerializeAsString());
+  if (metadata_) {
+    const std::string value = metadata_->SerializeAsString();
+    batch_.put(make_catalog_key(CatalogTable::kMetadata, id), value);
+    batch_.put(make_metadata_copy_key(id), value);
+  }
   if (usage_ != initial_info_.usage)
     batch_.put(make_catalog_key(CatalogTable::kUsage, id), as_bytes(usage_));
   for (pb::ExecutedRequest& record : request_records_) {

@@ -47,6 +47,12 @@ uint64_t get_total_length(const Extents& extents) {
   return length;
 }
 
+Extent get_original_extent(const Extents& extents, const store::BlobPointer& blob) {
+  const auto part = std::find_if(extents.begin(), extents.end(),
+                                 [&](const Extent& extent) { return extent.blob == blob; });
+  return {.blob = blob, .offset = part->offset - part->blob_offset, .length = blob.size};
+}
+
 BlobSet get_blobs(const Extents& extents) {
   BlobSet blobs;
   for (const Extent& extent : extents) {

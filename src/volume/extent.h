@@ -45,6 +45,8 @@ Extents slice_extents(const Extents& extents, uint32_t begin, uint32_t end);
 // Replaces [begin, end) by `replacement`, which lies within that range.
 void splice_extents(Extents& extents, uint32_t begin, uint32_t end, const Extents& replacement);
 uint64_t get_total_length(const Extents& extents);
+// The extent as which `blob` was written. One of `extents` must refer to it.
+Extent get_original_extent(const Extents& extents, const store::BlobPointer& blob);
 
 BlobSet get_blobs(const Extents& extents);
 BlobSet get_owned_blobs(const pb::Node* page);

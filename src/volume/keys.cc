@@ -33,6 +33,10 @@ std::string make_catalog_key(CatalogTable table, StorageId volume) {
   return make_key(kCatalogPrefix, table, {volume});
 }
 
+std::string make_metadata_copy_key(StorageId volume) {
+  return make_key(volume, VolumeTable::kMetadataCopy, {});
+}
+
 std::string make_request_key(SessionId session, uint64_t sequence) {
   return make_key(kCatalogPrefix, CatalogTable::kRequests, {std::to_underlying(session), sequence});
 }

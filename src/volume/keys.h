@@ -64,9 +64,11 @@ inline NodeKey get_owner_node(const store::BlobOwner& owner) {
 }
 
 enum class CatalogTable : char { kMetadata = 'M', kRequests = 'R', kUsage = 'U', kRemoved = 'X' };
-enum class VolumeTable : char { kChanges = 'C', kNodes = 'N', kRecords = 'R' };
+enum class VolumeTable : char { kChanges = 'C', kMetadataCopy = 'M', kNodes = 'N', kRecords = 'R' };
 
 std::string make_catalog_key(CatalogTable table, StorageId volume);
+// Sorts with the volume's nodes, so that damage to the catalog does not cost the volume.
+std::string make_metadata_copy_key(StorageId volume);
 std::string make_request_key(SessionId session, uint64_t sequence);
 store::KeyRange make_catalog_range(CatalogTable table);
 StorageId parse_catalog_key(std::string_view key);

@@ -6,6 +6,22 @@
 #include "volume/file_data.h"
 
 namespace cellfs::volume {
+namespace {
+
+// Like execute_reads, but kIo means lasting damage.
+Result<> execute_reads_with_retries(store::BlobReader& reader, const BlobReads& reads) {
+  for (const store::BlobRead& read : reads) {
+    TRY_ASSIGN(const store::InspectedBlob blob, reader.inspect_blob(read.pointer));
+    if (blob.state != store::BlobState::kIntact) {
+      return make_error(ErrorCode::kIo, "the blob at offset {} of segment {} is damaged",
+                        read.pointer.offset, read.pointer.segment);
+    }
+    blob.data.copy(read.destination.data(), read.destination.size(), read.offset);
+  }
+  return {};
+}
+
+}  // namespace
 
 Result<NodeDifferences> NodeDifferences::open(const Volume& volume, SnapshotId base,
                                               SnapshotId target, InodeId first_inode) {
@@ -119,6 +135,8 @@ Result<> NodeDifferences::read_extents(NodeKey page, Extents extents, store::Cac
     BlobReads reads;
     TRY(plan_extent_reads(extents, begin, data, reads));
     Result<> result = execute_reads(state.get_store().get_blob_reader(), reads, policy);
+    if (!result && result.error().code == ErrorCode::kIo)
+      result = execute_reads_with_retries(state.get_store().get_blob_reader(), reads);
     if (result) return {};
     // The cleaner may have relocated a blob since the page was read.
     TRY_ASSIGN(const NodePtr node, View(state, SnapshotId{target_->id()}).get_node(page));

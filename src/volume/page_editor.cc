@@ -66,7 +66,12 @@ void PageEditor::mark_lost(uint32_t offset, uint32_t length) {
 
 Result<> PageEditor::erase(uint32_t begin, uint32_t end) {
   splice_extents(extents_, begin, end, {});
-  const uint32_t chunk_begin = get_chunk_begin(begin);
+  TRY(compact_chunk(get_chunk_begin(begin)));
+  const bool ends_in_later_chunk = end % kChunkBytes != 0 && get_chunk_begin(end) > begin;
+  return ends_in_later_chunk ? compact_chunk(get_chunk_begin(end)) : Result<>();
+}
+
+Result<> PageEditor::compact_chunk(uint32_t chunk_begin) {
   const Extents chunk = slice_extents(extents_, chunk_begin, chunk_begin + kChunkBytes);
   if (is_fragmented(chunk, 0) && changes_.check_space(store::SpaceUse::kData)) {
     TRY(rewrite_chunk(chunk, {.offset = chunk.front().offset}, {}, store::Stream::kLog));
@@ -97,7 +102,7 @@ Result<bool> PageEditor::rewrite_chunk(const Extents& chunk, const Extent& new_e
     const bool may_block = changes_.get_read_mode() == ReadMode::kBlocking;
     result =
         execute_reads(changes_.get_state().get_store().get_blob_reader(), reads,
-                      may_block ? store::CachePolicy::kNoFill : store::CachePolicy::kMemoryOnly);
+                      may_block ? store::CachePolicy::kTentative : store::CachePolicy::kMemoryOnly);
   }
   // A blob is damaged, or neither cached nor written yet.
   if (!result && result.error().code == ErrorCode::kIo) return false;

@@ -27,6 +27,7 @@ class PageEditor {
         extents_(get_extents(&node)),
         initial_length_(get_total_length(extents_)) {}
 
+  Result<> compact_chunk(uint32_t chunk_begin);  // If it is fragmented.
   Extent store_extent(uint32_t offset, std::string_view data, store::Stream stream);
   // Replaces a chunk by a copy of `chunk`, in which `new_extent` stands for `new_data`. Returns
   // false if the old data is unreadable.

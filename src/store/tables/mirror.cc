@@ -8,6 +8,7 @@
 
 #include "base/limits.h"
 #include "store/background_work.h"
+#include "store/read_retry.h"
 
 namespace cellfs::store {
 namespace {
@@ -18,13 +19,28 @@ Path get_copy_path(const Path& mirror, const std::string& name) {
   return mirror / (name + ".copy");
 }
 
+// Compares a copy with a second read of its source, so that one wrong read is not stored.
+Result<> verify_copy(const File& source, const File& copy, uint64_t size) {
+  for (uint64_t offset = 0; offset < size; offset += kMiB) {
+    std::string expected(std::min(size - offset, kMiB), '\0');
+    std::string actual = expected;
+    TRY(retry_read([&] { return source.read_at(offset, expected); }));
+    TRY(retry_read([&] { return copy.read_at(offset, actual); }));
+    if (actual != expected)
+      return make_error(ErrorCode::kIo, "two reads of {} differ", source.get_path().string());
+    yield_to_users();
+  }
+  return {};
+}
+
 // Syncs as it goes, because a burst of writeback would delay the log's syncs.
 Result<> copy_durably(const Path& source_path, const Path& target_path, uint64_t size) {
   TRY_ASSIGN(const File source, File::open(source_path, O_RDONLY));
   const Path temporary_path = target_path.string() + ".tmp";
-  TRY_ASSIGN(const File target, File::open(temporary_path, O_WRONLY | O_CREAT | O_TRUNC));
-  for (std::string buffer; size > 0; size -= buffer.size()) {
-    buffer.resize(std::min(size, kMiB));
+  TRY_ASSIGN(const File target, File::open(temporary_path, O_RDWR | O_CREAT | O_TRUNC));
+  std::string buffer;
+  for (uint64_t offset = 0; offset < size; offset += buffer.size()) {
+    buffer.resize(std::min(size - offset, kMiB));
     TRY_ASSIGN(const size_t read_size, source.read(buffer));
     if (read_size < buffer.size())
       return make_error(ErrorCode::kCorrupt, "{} is truncated", source_path.string());
@@ -32,6 +48,7 @@ Result<> copy_durably(const Path& source_path, const Path& target_path, uint64_t
     TRY(target.sync_data());
     yield_to_users();
   }
+  TRY(verify_copy(source, target, size));
   posix_fadvise(target.get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
   if (rename(temporary_path.c_str(), target_path.c_str()) != 0)
     return make_system_error(errno, "create " + target_path.string());
@@ -73,8 +90,9 @@ Result<> copy_live_files(rocksdb::DB& database, const Path& mirror) {
   TRY(write_file_atomically(mirror / kListName, list));
 
   std::error_code error;  // What remains is removed by the next update.
-  for (const auto& entry : std::filesystem::directory_iterator(mirror, error)) {
-    if (!retained_paths.contains(entry.path())) std::filesystem::remove(entry.path(), error);
+  for (std::filesystem::directory_iterator entry(mirror, error), end; entry != end;
+       entry.increment(error)) {
+    if (!retained_paths.contains(entry->path())) std::filesystem::remove(entry->path(), error);
   }
   return {};
 }

@@ -10,6 +10,7 @@
 #include "base/limits.h"
 #include "base/log.h"
 #include "store/background_work.h"
+#include "store/resource_errors.h"
 #include "store/tables/ingestion_guard.h"
 
 namespace cellfs::store {
@@ -102,12 +103,9 @@ Result<> to_result(const rocksdb::Status& status) {
   return result;
 }
 
-// Neither RocksDB nor Error keeps more of an errno than its text.
 bool is_resource_exhausted(const Error& error) {
-  return error.code == ErrorCode::kNoSpace ||
-         std::ranges::any_of(std::array{EMFILE, ENFILE, ENOMEM, EDQUOT}, [&](int error_number) {
-           return error.message.contains(std::generic_category().message(error_number));
-         });
+  return error.code == ErrorCode::kNoSpace || has_errno(error, EDQUOT) ||
+         is_descriptor_or_memory_error(error);
 }
 
 }  // namespace cellfs::store

@@ -150,9 +150,10 @@ uint64_t TableSet::count_uncompacted_tables() {
   return std::stoull(count);
 }
 
-Result<> TableSet::ingest(std::span<const TableUpdate> updates) {
+Result<> TableSet::ingest(std::span<const TableUpdate> updates, pb::StoreCheckpoint checkpoint) {
+  checkpoint.set_table_generation(generation_ + 1);
   TRY(run_with_recovery([&]() -> Result<> {
-    TRY(write_table(updates));
+    TRY(write_table(updates, checkpoint));
     compact_after_erasures(updates);
     return write_mirror();
   }));
@@ -160,12 +161,25 @@ Result<> TableSet::ingest(std::span<const TableUpdate> updates) {
   return {};
 }
 
+Result<pb::StoreCheckpoint> TableSet::read_checkpoint() {
+  TRY_ASSIGN(const std::optional<std::string> value, get(kGenerationKey));
+  pb::StoreCheckpoint checkpoint;
+  if (value && !checkpoint.ParseFromString(value->substr(sizeof(uint64_t))))
+    return make_error(ErrorCode::kCorrupt, "the checkpoint in {} is malformed",
+                      primary_path_.string());
+  return checkpoint;
+}
+
 Result<> TableSet::refresh_mirror() {
-  if (generation_ == 0) return {};
+  return generation_ == 0 ? Result<>() : force_mirror_update();
+}
+
+Result<> TableSet::force_mirror_update() {
   return run_with_recovery([this] { return write_mirror(); });
 }
 
-Result<> TableSet::write_table(std::span<const TableUpdate> updates) {
+Result<> TableSet::write_table(std::span<const TableUpdate> updates,
+                               const pb::StoreCheckpoint& checkpoint) {
   const Path path = primary_path_ / kIngestedTableName;
   TRY(remove_tree(path));  // After a crash, it may still be a hard link to an ingested table.
   rocksdb::SstFileWriter writer({}, database_->GetOptions(), nullptr,
@@ -175,7 +189,8 @@ Result<> TableSet::write_table(std::span<const TableUpdate> updates) {
     yield_to_users();
     TRY(to_result(value ? writer.Put(key, *value) : writer.Delete(key)));
   }
-  TRY(to_result(writer.Put(kGenerationKey, as_bytes(generation_ + 1))));
+  TRY(to_result(writer.Put(
+      kGenerationKey, std::string(as_bytes(generation_ + 1)) + checkpoint.SerializeAsString())));
   TRY(to_result(writer.Finish()));
 
   rocksdb::IngestExternalFileOptions options;

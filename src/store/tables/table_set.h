@@ -47,10 +47,13 @@ class TableSet {
   // The rest are called by one thread at a time.
 
   // Atomic and durable. The keys are ascending.
-  Result<> ingest(std::span<const TableUpdate> updates);
+  Result<> ingest(std::span<const TableUpdate> updates, pb::StoreCheckpoint checkpoint = {});
+  // That of the last ingestion, with its generation. Empty if the tables have none.
+  Result<pb::StoreCheckpoint> read_checkpoint();
   uint64_t get_generation() const { return generation_; }
   // Copies the output of compactions to the mirror.
   Result<> refresh_mirror();
+  Result<> force_mirror_update();  // The same, also at generation 0.
 
   // What a salvage has lost. The report stays until it is removed.
   Result<std::optional<pb::SalvageReport>> read_salvage_report() const;
@@ -61,7 +64,7 @@ class TableSet {
 
   template <typename Operation>
   auto run_with_recovery(Operation operation) -> decltype(operation());
-  Result<> write_table(std::span<const TableUpdate> updates);
+  Result<> write_table(std::span<const TableUpdate> updates, const pb::StoreCheckpoint& checkpoint);
   Result<> write_mirror();
   void compact_after_erasures(std::span<const TableUpdate> updates);
 

@@ -1,8 +1,12 @@
 // Replacing, giving up and injecting damaged file data.
 #include <random>
+#include <ranges>
 #include <set>
+#include <thread>
 
 #include "base/checksum.h"
+#include "store/checkpoint_file.h"
+#include "store/read_retry.h"
 #include "volume/check.h"
 #include "volume/check/survey.h"
 #include "volume/node_differences.h"
@@ -46,15 +50,27 @@ Result<Replacements> replace_page_data(const Volume& volume, NodeKey page,
 
   Replacements used;
   std::map<store::BlobPointer, std::string> restored_blobs;
-  const Extents extents = get_extents(relocation.versions.back().node.get());
-  for (const store::BlobPointer& blob : get_blobs(extents)) {
-    TRY_ASSIGN(std::string data, store.get_blob_reader().read_unverified(blob));
-    if (compute_checksum(data) == blob.checksum) continue;
-    const Replacements sources =
-        overlay_replacements(replacements, page.get_page() * kPageBytes, extents, blob, data);
-    if (compute_checksum(data) != blob.checksum) continue;
-    used.insert(used.end(), sources.begin(), sources.end());
-    restored_blobs[blob] = std::move(data);
+  std::set<store::BlobPointer> intact_blobs;
+  for (const NodeVersion& version : relocation.versions | std::views::reverse) {
+    const Extents extents = get_extents(version.node.get());
+    for (const store::BlobPointer& blob : get_blobs(extents)) {
+      if (intact_blobs.contains(blob) || restored_blobs.contains(blob)) continue;
+      TRY_ASSIGN(const store::InspectedBlob stored, store.get_blob_reader().inspect_blob(blob));
+      if (stored.state == store::BlobState::kIntact) {
+        intact_blobs.insert(blob);
+        continue;
+      }
+      // The checksum also covers the overwritten parts, which only an older source has.
+      for (const Extents& parts : {extents, Extents{get_original_extent(extents, blob)}}) {
+        std::string data = stored.data;
+        const Replacements sources =
+            overlay_replacements(replacements, page.get_page() * kPageBytes, parts, blob, data);
+        if (compute_checksum(data) != blob.checksum) continue;
+        used.insert(used.end(), sources.begin(), sources.end());
+        restored_blobs[blob] = std::move(data);
+        break;
+      }
+    }
   }
 
   TRY(volume.mutate_and_wait([&](Transaction& transaction) -> Result<> {
@@ -88,14 +104,49 @@ Result<std::optional<std::pair<InodeId, Extent>>> choose_extent(const Volume& vo
 }
 
 Result<> flip_stored_bit(store::Store& store, const store::BlobPointer& blob, uint32_t offset) {
-  TRY_ASSIGN(std::string data, store.get_blob_reader().read_unverified(blob));
-  if (compute_checksum(data) != blob.checksum)
+  TRY_ASSIGN(store::InspectedBlob stored, store.get_blob_reader().inspect_blob(blob));
+  if (stored.state != store::BlobState::kIntact)
     return {};  // Flipping it back would undo the damage.
+  std::string& data = stored.data;
   data[offset] ^= 1;
   TRY_ASSIGN(const File file, File::open(store.get_segment_path(blob.segment), O_WRONLY));
   TRY(file.write_at(blob.offset, data));
   store.get_blob_reader().remove_from_cache({&blob, 1});
   return file.sync_data();
+}
+
+// Removes the ranges that are intact now. Returns whether a read of another one failed.
+Result<bool> remove_intact_ranges(VolumeState& state, Survey& survey) {
+  bool has_read_error = false;
+  for (pb::DamagedRange& range : std::exchange(survey.damaged_ranges, {})) {
+    const std::lock_guard lock(state.get_context().history_mutex);  // The blob must not move.
+    const uint64_t page = range.offset() / kPageBytes;
+    const uint32_t offset = clamp_to_page(range.offset(), page);
+    TRY_ASSIGN(const NodePtr node, View(state, SnapshotId{survey.snapshot->id()})
+                                       .get_node(NodeKey::for_page(InodeId{range.inode()}, page)));
+    const BlobSet blobs = get_blobs(slice_extents(get_extents(node.get()), offset, offset + 1));
+    if (!blobs.empty()) {
+      TRY_ASSIGN(const store::InspectedBlob blob,
+                 state.get_store().get_blob_reader().inspect_blob(blobs.front()));
+      if (blob.state == store::BlobState::kIntact) continue;
+      has_read_error |= blob.state == store::BlobState::kUnreadable;
+    }
+    survey.damaged_ranges.push_back(std::move(range));
+  }
+  return has_read_error;
+}
+
+// A read error is a bad sector only if it lasts while the disk serves other reads.
+Result<> confirm_damage(VolumeState& state, Survey& survey) {
+  const store::StoreOptions& options = state.get_store().get_options();
+  for (const TimePoint end_time = Clock::now() + options.bad_sector_timeout;;) {
+    const bool is_last_pass = Clock::now() >= end_time;
+    TRY_ASSIGN(const bool has_read_error, remove_intact_ranges(state, survey));
+    if (!has_read_error) return {};
+    TRY(store::check_disk_is_readable(options.directory));
+    if (is_last_pass) return {};
+    std::this_thread::sleep_for(store::kMaxReadRetryDelay);
+  }
 }
 
 }  // namespace
@@ -126,7 +177,8 @@ Result<uint32_t> replace_damaged_data(
 
 Result<std::vector<pb::DamagedRange>> accept_data_loss(const Volume& volume,
                                                        const TransactionHook& guard) {
-  TRY_ASSIGN(const Survey survey, survey_volume(volume, /*scrubs_data=*/true));
+  TRY_ASSIGN(Survey survey, survey_volume(volume, /*scrubs_data=*/true));
+  TRY(confirm_damage(volume.get_state(), survey));
   TRY(volume.mutate_and_wait([&](Transaction& transaction) -> Result<> {
     TRY(run_hook(guard, transaction));
     for (const pb::DamagedRange& range : survey.damaged_ranges) {

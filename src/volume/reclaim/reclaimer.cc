@@ -17,6 +17,7 @@ constexpr Duration kSpaceCheckInterval = 50ms;
 constexpr Duration kSelectionInterval = 5s;  // Without excess garbage.
 constexpr Duration kMaxTaskTime = 2s;        // Per pass, so that the other tasks still run.
 constexpr Duration kRequestExpiryInterval = 1min;
+constexpr Duration kMaxDeferralDelay = 1h;
 
 constexpr size_t kPurgeBatchSize = 512;
 constexpr size_t kVolumesPerStep = 128;
@@ -82,7 +83,7 @@ Result<> Reclaimer::reclaim_all() {
   TRY(context_.store->close_segments());
   return run_without_pauses([this]() -> Result<bool> {
     const std::optional<store::SegmentUsage> segment = select_segment().emptiest;
-    if (segment) TRY(clean_segment(*segment));
+    TRY(segment ? clean_segment(*segment) : remove_emptied_segments(/*forces_checkpoint=*/true));
     return segment.has_value();
   });
 }
@@ -192,6 +193,7 @@ Result<> Reclaimer::purge_volume(const Volume& volume) {
     TRY(erase_table(state, table, [this] { return finish_collection_step(); }));
   }
   store::Batch batch;
+  batch.erase(make_metadata_copy_key(state.get_id()));
   for (const auto table : {CatalogTable::kMetadata, CatalogTable::kUsage, CatalogTable::kRemoved}) {
     batch.erase(make_catalog_key(table, state.get_id()));
   }
@@ -224,14 +226,16 @@ Result<> Reclaimer::collect_history(const std::vector<VolumePtr>& volumes) {
 
 // Leaves room for the tables within a total of 1.3 times the live data.
 bool Reclaimer::has_excess_garbage() const {
-  const store::SpaceUsage space = context_.store->get_space_usage();
+  store::SpaceUsage space = context_.store->get_space_usage();
+  for (const auto& [id, segment] : emptied_segments_) space.segment_bytes -= segment.size;
   return space.segment_bytes >
              space.live_bytes + std::max(space.live_bytes / 6, store::kMinGarbageBytes) ||
          context_.store->get_disk_space().needs_cleaning();
 }
 
 Result<> Reclaimer::clean_segments() {
-  if (!has_excess_garbage() && Clock::now() < next_selection_time_) return {};
+  if (emptied_segments_.empty() && !has_excess_garbage() && Clock::now() < next_selection_time_)
+    return {};
   const TimePoint deadline = Clock::now() + kMaxTaskTime;
   while (Clock::now() < deadline) {
     const Result<bool> has_more = run_cleaning_step();
@@ -257,13 +261,12 @@ Reclaimer::SegmentSelection Reclaimer::select_segment() {
   int64_t unreclaimable_bytes = 0;
   for (const store::SegmentUsage& segment : context_.store->list_cleanable_segments()) {
     selection.open_garbage_bytes -= segment.get_garbage_bytes();
+    if (emptied_segments_.contains(segment.id)) continue;
     const bool is_worth_copying =
         std::cmp_greater(segment.get_garbage_bytes(),
                          segment.live_bytes / kMaxWriteAmplification + 8 * store::kBlockBytes) &&
-        std::cmp_less(segment.live_bytes, disk_space.get_writable_bytes() / 2) &&
-        !damaged_segments_.contains(segment.id);
-    if (unreadable_segments_.contains(segment.id) ||
-        (segment.live_bytes > 0 && !is_worth_copying)) {
+        std::cmp_less(segment.live_bytes, disk_space.get_writable_bytes() / 2);
+    if (is_deferred(segment) || (segment.live_bytes > 0 && !is_worth_copying)) {
       unreclaimable_bytes += segment.get_garbage_bytes();
     } else if (!selection.emptiest ||
                get_live_fraction(segment) < get_live_fraction(*selection.emptiest)) {
@@ -275,6 +278,7 @@ Reclaimer::SegmentSelection Reclaimer::select_segment() {
 }
 
 Result<bool> Reclaimer::run_cleaning_step() {
+  TRY(remove_emptied_segments(context_.store->get_disk_space().needs_cleaning()));
   const auto [segment, open_garbage_bytes] = select_segment();
   const bool is_nearly_empty =
       segment && std::cmp_less_equal(segment->live_bytes, segment->size / 16);
@@ -294,30 +298,54 @@ Result<bool> Reclaimer::run_cleaning_step() {
   return segment.has_value();
 }
 
-Result<> Reclaimer::clean_segment(const store::SegmentUsage& segment) {
-  const Result<> result = relocate_and_remove(segment);
-  if (result) return {};
-  // A bad sector in one segment must not keep all others from being cleaned.
-  if (const ErrorCode code = result.error().code;
-      code == ErrorCode::kIo || code == ErrorCode::kCorrupt || code == ErrorCode::kNotFound) {
-    unreadable_segments_.insert(segment.id);
-  }
-  return std::unexpected(result.error());
+bool Reclaimer::is_deferred(const store::SegmentUsage& segment) const {
+  const auto entry = deferred_segments_.find(segment.id);
+  return entry != deferred_segments_.end() && Clock::now() < entry->second.retry_time &&
+         (entry->second.has_error || segment.live_bytes > 0);
 }
 
-Result<> Reclaimer::relocate_and_remove(const store::SegmentUsage& segment) {
-  store::Store& store = *context_.store;
-  TRY_ASSIGN(const store::SegmentContents contents, store.list_blobs(segment.id));
+Result<> Reclaimer::clean_segment(const store::SegmentUsage& segment) {
+  const Result<bool> is_empty = relocate_blobs(segment);
+  if (is_empty.value_or(false)) {
+    deferred_segments_.erase(segment.id);
+    emptied_segments_[segment.id] = {segment.size, context_.store->get_durable_position()};
+    return {};
+  }
+  // A bad sector in one segment must not keep all others from being cleaned.
+  if (is_empty.has_value() || is_empty.error().code == ErrorCode::kIo ||
+      is_empty.error().code == ErrorCode::kCorrupt ||
+      is_empty.error().code == ErrorCode::kNotFound) {
+    Deferral& deferral = deferred_segments_[segment.id];
+    deferral = {Clock::now() + deferral.delay, std::min(2 * deferral.delay, kMaxDeferralDelay),
+                !is_empty.has_value()};
+  }
+  TRY(is_empty);
+  return {};
+}
+
+Result<bool> Reclaimer::relocate_blobs(const store::SegmentUsage& segment) {
+  TRY_ASSIGN(const store::SegmentContents contents, context_.store->list_blobs(segment.id));
   SegmentCleaner cleaner(context_, catalog_, contents.blobs);
   while (!cleaner.is_done()) {
     TRY(cleaner.run_step());
     TRY(pause());
   }
-  if (contents.is_complete || segment.live_bytes <= 0) {
-    TRY(store.remove_segment(segment.id));
-    damaged_segments_.erase(segment.id);
-  } else {
-    damaged_segments_.insert(segment.id);
+  return !cleaner.has_skipped_blobs() && (contents.is_complete || segment.live_bytes <= 0);
+}
+
+Result<> Reclaimer::remove_emptied_segments(bool forces_checkpoint) {
+  store::Store& store = *context_.store;
+  for (auto entry = emptied_segments_.begin(); entry != emptied_segments_.end();) {
+    if (entry->second.position > store.get_checkpoint_position()) {
+      if (!forces_checkpoint) {
+        ++entry;
+        continue;
+      }
+      // On a completely full disk, only the removal makes room for a checkpoint.
+      const Result<> written = store.write_checkpoint();
+      if (!written && written.error().code != ErrorCode::kNoSpace) TRY(written);
+    }
+    TRY(store.remove_segment(emptied_segments_.extract(entry++).key()));
   }
   return {};
 }

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
-#include <set>
 #include <thread>
 
 #include "volume/catalog.h"
@@ -27,6 +27,16 @@ class Reclaimer {
     int64_t open_garbage_bytes = 0;               // In segments that are not cleanable yet.
   };
 
+  struct EmptiedSegment {
+    uint64_t size = 0;
+    uint64_t position = 0;  // From this position of the log on, nothing refers to it.
+  };
+  struct Deferral {
+    TimePoint retry_time;
+    Duration delay = 5s;
+    bool has_error = false;  // Otherwise the deferral ends when the segment has no live bytes.
+  };
+
   Result<> run_without_pauses(const std::function<Result<bool>()>& run_step);
   Result<> run_background_pass();
   void update_account() const;
@@ -49,7 +59,12 @@ class Reclaimer {
   // Cleans or closes segments. Returns false if neither is worthwhile.
   Result<bool> run_cleaning_step();
   Result<> clean_segment(const store::SegmentUsage& segment);
-  Result<> relocate_and_remove(const store::SegmentUsage& segment);
+  // Returns whether nothing refers to the segment any longer.
+  Result<bool> relocate_blobs(const store::SegmentUsage& segment);
+  bool is_deferred(const store::SegmentUsage& segment) const;
+  // Damage to the log returns the store to its checkpoint, so a segment stays while that refers to
+  // it.
+  Result<> remove_emptied_segments(bool forces_checkpoint);
 
   PartitionContext& context_;
   Catalog& catalog_;
@@ -62,9 +77,8 @@ class Reclaimer {
   TimePoint next_pass_time_;
   TimePoint next_selection_time_;
   TimePoint next_closing_time_;
-  // Their frames are damaged, so not all of their live blobs can be found.
-  std::set<store::SegmentId> damaged_segments_;
-  std::set<store::SegmentId> unreadable_segments_;  // Skipped until the next start.
+  std::map<store::SegmentId, Deferral> deferred_segments_;  // Some frame or blob was unreadable.
+  std::map<store::SegmentId, EmptiedSegment> emptied_segments_;
 
   std::jthread thread_;
 };

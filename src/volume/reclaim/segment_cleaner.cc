@@ -79,11 +79,16 @@ Result<Relocation> SegmentCleaner::copy_blobs_of(const VolumeState& volume,
   for (const NodeVersion& version : relocation.versions) {
     for (const Extent& extent : get_extents(version.node.get())) {
       if (!contains_blob(blobs, extent.blob) || relocation.moves.contains(extent.blob)) continue;
-      // A damaged blob keeps its bytes and its checksum, so it stays detectable and repairable.
-      TRY_ASSIGN(const std::string data,
-                 context_.store->get_blob_reader().read_unverified(extent.blob));
+      if (damaged_blobs_.contains(extent.blob) || has_too_many_read_errors()) continue;
+      TRY_ASSIGN(const store::InspectedBlob blob,
+                 context_.store->get_blob_reader().inspect_blob(extent.blob));
+      if (blob.state != store::BlobState::kIntact) {
+        damaged_blobs_.insert(extent.blob);
+        if (blob.state == store::BlobState::kUnreadable) ++read_error_count_;
+        continue;
+      }
       relocation.moves[extent.blob] = context_.store->append_blob(
-          batch, store::Stream::kBulk, owner, data, extent.blob.checksum);
+          batch, store::Stream::kBulk, owner, blob.data, extent.blob.checksum);
       context_.store->get_blob_reader().share_cached_data(extent.blob,
                                                           relocation.moves[extent.blob]);
     }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "volume/catalog.h"
 #include "volume/reclaim/relocation.h"
 
@@ -15,8 +17,12 @@ class SegmentCleaner {
   // Relocates a few MiB.
   Result<> run_step();
   bool is_done() const { return blobs_by_owner_.empty(); }
+  // A blob that fails verification stays where it is, because a later read may succeed.
+  bool has_skipped_blobs() const { return !damaged_blobs_.empty(); }
 
  private:
+  static constexpr int kMaxReadErrorCount = 4;  // The retries of each delay all other cleaning.
+
   struct PlannedRelocation {
     store::BlobOwner owner{};
     Relocation relocation;
@@ -24,6 +30,7 @@ class SegmentCleaner {
   };
   using Plan = std::map<VolumePtr, std::vector<PlannedRelocation>>;
 
+  bool has_too_many_read_errors() const { return read_error_count_ >= kMaxReadErrorCount; }
   // Appends the copies to `batch`.
   Result<Plan> copy_blobs(store::Batch& batch);
   Result<Relocation> copy_blobs_of(const VolumeState& volume, const store::BlobOwner& owner,
@@ -32,6 +39,8 @@ class SegmentCleaner {
   PartitionContext& context_;
   const Catalog& catalog_;
   std::map<store::BlobOwner, BlobSet> blobs_by_owner_;  // Those that may still be referenced.
+  std::set<store::BlobPointer> damaged_blobs_;
+  int read_error_count_ = 0;
 };
 
 }  // namespace cellfs::volume
