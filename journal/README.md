@@ -141,5 +141,5 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 ## Bugs
 
 [bugs/](bugs) has one entry for each fixed bug. These changes for open bugs are unfinished:
-[commit-conditions](alternatives/unfinished-commit-conditions.patch), [verified-reads](alternatives/unfinished-verified-reads.patch),
+[commit-conditions](alternatives/unfinished-commit-conditions.patch),
 [call-deadlines](alternatives/unfinished-call-deadlines.patch) and [recovery-tests](alternatives/unfinished-recovery-tests.patch).
