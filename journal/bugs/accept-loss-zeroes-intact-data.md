@@ -6,4 +6,4 @@
 - **Fix:** Scans repeat a failed read, and accept-loss requires a read error to last 30 s.
 - **Cost:** accept-loss blocks writes for 30 s on a bad sector. Scans spend 255 ms or more on each
   unreadable blob.
-- **Test:** The reproduction on a running cell passes. The suite has no regression test yet.
+- **Test:** `DiskErrorTest.AcceptLossKeepsDataThatBecomesReadableAgain`.

@@ -5,4 +5,4 @@
 - **Cause:** Repair returned at the read error of the damaged blob.
 - **Fix:** An unreadable blob is replaced like one with a wrong checksum.
 - **Cost:** None.
-- **Test:** The reproduction on a running cell passes. The suite has no regression test yet.
+- **Test:** `DiskErrorTest.BadSectorIsReplaced`.

@@ -5,4 +5,4 @@
 - **Cause:** EMFILE counted as a disk failure.
 - **Fix:** Checkpoints and segment creation are retried.
 - **Cost:** None.
-- **Test:** The reproduction on a running cell passes. The suite has no regression test yet.
+- **Test:** `RecoveryTest.CheckpointsResumeAfterADescriptorShortage`.

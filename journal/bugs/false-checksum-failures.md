@@ -5,4 +5,4 @@
 - **Cause:** A chunk rewrite read blobs that were not written yet.
 - **Fix:** Those reads are not counted.
 - **Cost:** None.
-- **Test:** The reproduction on a running cell passes. The suite has no regression test yet.
+- **Test:** `DiskErrorTest.OverwritingAnUnwrittenBlobIsNoChecksumFailure`.

@@ -5,4 +5,4 @@
 - **Cause:** A checksum mismatch was final at once.
 - **Fix:** A frame is read three times, with the page cache evicted in between.
 - **Cost:** Two more reads at the end of each segment.
-- **Test:** The reproduction on a running cell passes. The suite has no regression test yet.
+- **Test:** `BadLogSectorTest.OneWrongReadOfAFrameCostsNothing`, and the same of a blob.

@@ -6,4 +6,4 @@
 - **Cause:** The replay ended before the position of the tables.
 - **Fix:** The tables store their checkpoint, and recovery continues from it in that case.
 - **Cost:** Each new table holds a copy of the checkpoint.
-- **Test:** The reproduction on a running cell passes. The suite has no regression test yet.
+- **Test:** `RecoveryTest.ReplayThatEndsBeforeTheTablesKeepsTheirState`.

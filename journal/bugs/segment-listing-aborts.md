@@ -5,4 +5,4 @@
 - **Cause:** The directory iterator threw an exception.
 - **Fix:** The store uses the increment that returns an error.
 - **Cost:** None.
-- **Test:** The reproduction on a running cell passes. The suite has no regression test yet.
+- **Test:** `RecoveryTest.ErrorWhileListingSegmentsFailsOnlyThatOpen`.

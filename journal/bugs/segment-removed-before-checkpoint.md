@@ -5,4 +5,4 @@
 - **Cause:** The cleaner removed segments to which the checkpoint referred.
 - **Fix:** Removal waits for a checkpoint, unless a full disk prevents one.
 - **Cost:** Space returns up to 10 s later. A nearly full disk writes more checkpoints.
-- **Test:** The reproduction on a running cell passes. The suite has no regression test yet.
+- **Test:** `DiskErrorTest.CleanerRemovesNoSegmentThatTheCheckpointNeeds`.

@@ -1,38 +1,6 @@
 // Read errors that come and go, as from a loose cable. And bad sectors.
-#include <sys/stat.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-
+#include "support/read_faults.h"
 #include "unit/store/store_fixture.h"
-
-namespace {
-
-std::atomic<int64_t> reads_until_error = 0;
-std::atomic<int64_t> error_period = 0;  // 0: the error does not recur.
-std::atomic<ino_t> bad_inode = 0;
-std::atomic<off_t> bad_offset = 0;
-std::atomic<int64_t> remaining_bad_read_count = 0;
-std::function<void()> on_bad_read;
-
-bool meets_bad_sector(int descriptor, off_t begin, off_t end) {
-  struct stat status{};
-  const bool is_bad = begin <= bad_offset && bad_offset < end && fstat(descriptor, &status) == 0 &&
-                      status.st_ino == bad_inode && remaining_bad_read_count-- > 0;
-  if (is_bad && on_bad_read) on_bad_read();
-  return is_bad;
-}
-
-}  // namespace
-
-// Replaces the C library's function in this program, also for RocksDB.
-// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
-extern "C" ssize_t pread(int descriptor, void* data, size_t size, off_t offset) {
-  if (--reads_until_error != 0 && !meets_bad_sector(descriptor, offset, offset + size))
-    return syscall(SYS_pread64, descriptor, data, size, offset);
-  reads_until_error = error_period.load();
-  errno = EIO;
-  return -1;
-}
 
 namespace cellfs::store {
 namespace {
@@ -105,8 +73,6 @@ TEST(ReadErrorTest, IntermittentErrorsLoseNothing) {
   reads_until_error = error_period = 0;
 }
 
-constexpr int64_t kPermanent = INT64_MAX;
-
 // The log has two commits after its checkpoint, each with a blob of several blocks.
 class BadLogSectorTest : public StoreFixture {
  protected:
@@ -115,10 +81,7 @@ class BadLogSectorTest : public StoreFixture {
     crash_store();
     std::filesystem::resize_file(segment_, get_end_offset());  // Drops a confirmation frame.
   }
-  ~BadLogSectorTest() override {
-    bad_inode = 0;
-    on_bad_read = nullptr;
-  }
+  ~BadLogSectorTest() override { clear_bad_sector(); }
 
   uint64_t get_end_offset() const { return get_frame_offset(last_) + 4 * kBlockBytes; }
   static uint64_t get_frame_offset(const BlobPointer& blob) {
@@ -126,11 +89,7 @@ class BadLogSectorTest : public StoreFixture {
   }
 
   Result<> open_with_bad_sector(uint64_t offset, int64_t failure_count) {
-    struct stat status{};
-    CHECK(stat(segment_.c_str(), &status) == 0);
-    bad_inode = status.st_ino;
-    bad_offset = offset;
-    remaining_bad_read_count = failure_count;
+    set_bad_sector(segment_, offset, failure_count);
     store_.reset();
     TRY_ASSIGN(store_, Store::open(options_));
     return {};
@@ -171,6 +130,18 @@ TEST_F(BadLogSectorTest, IsARollbackInTheLastFrameEvenIfItLaterBecomesReadable) 
 TEST_F(BadLogSectorTest, IsARollbackInABlobOfTheLastFrame) {
   ASSERT_OK(open_with_bad_sector(last_.offset + kBlockBytes, kPermanent));
   expect_outcome(1, /*is_rolled_back=*/true);
+}
+
+TEST_F(BadLogSectorTest, OneWrongReadOfAFrameCostsNothing) {
+  inverts_bad_byte = true;
+  ASSERT_OK(open_with_bad_sector(get_frame_offset(last_), 1));
+  expect_outcome(2, /*is_rolled_back=*/false);
+}
+
+TEST_F(BadLogSectorTest, OneWrongReadOfABlobCostsNothing) {
+  inverts_bad_byte = true;
+  ASSERT_OK(open_with_bad_sector(last_.offset + kBlockBytes, 1));
+  expect_outcome(2, /*is_rolled_back=*/false);
 }
 
 TEST_F(BadLogSectorTest, CostsNothingInUnusedSpace) {
