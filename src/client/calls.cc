@@ -158,6 +158,19 @@ Result<> PendingCall::check_limit(const ClientState& client) const {
   return std::unexpected(Error{.code = ErrorCode::kBusy, .message = "too many calls"});
 }
 
+Task<> await_call_capacity(ClientState& client, const VolumeState& volume,
+                           const size_t& pending_count, const CallOptions& options) {
+  for (Backoff backoff; client.options.waits_for_offline_volumes &&
+                        pending_count >= client.options.max_pending_calls &&
+                        !is_cancelled(options);) {
+    const TimePoint deadline = get_deadline(client, volume, options);
+    if (Clock::now() >= deadline) break;
+    co_await sleep_until(
+        client.loop, std::min(Clock::now() + backoff.compute_next_delay(client.random), deadline),
+        options.cancellation);
+  }
+}
+
 Result<> RetrySchedule::check_progress(TimePoint now) {
   if (is_cancelled(options_)) return make_error(ErrorCode::kCancelled, "interrupted");
   client_.poll_token_file(now);
@@ -321,13 +334,24 @@ Task<Result<Attempt>> call_primary(ClientState& client, VolumeState& volume, con
                            std::min(Clock::now() + kLoginPollInterval, options.deadline),
                            options.cancellation);
     }
+    // Renewals are exempt, because a client with many calls would lose its locks.
+    const bool is_limited = call.method.call_class() != pb::CALL_CLASS_LEASE;
+    if (const size_t& count = get_primary_server(client, volume).pending_call_count;
+        is_limited && count >= client.options.max_pending_calls) {
+      co_await await_call_capacity(client, volume, count, options);
+    }
     const TimePoint send_time = Clock::now();
     result = schedule.check_progress(send_time);
     if (result && unanswered) result = check_duplicate_detection(client, *unanswered, send_time);
     ServerState& server = get_primary_server(client, volume);
     failover_watch.set_server(server);
     const PendingCall pending_call(server.pending_call_count);
-    if (result) result = pending_call.check_limit(client);
+    if (result && is_limited) result = pending_call.check_limit(client);
+    // The volume has moved to a server that is at the limit too.
+    if (!result && result.error().code == ErrorCode::kBusy &&
+        client.options.waits_for_offline_volumes && send_time < options.deadline) {
+      continue;
+    }
     if (awaits_login()) continue;
     if (!result) break;
 

@@ -64,6 +64,11 @@ class PendingCall {
   size_t& pending_count_;
 };
 
+// With ClientOptions::waits_for_offline_volumes, waits until a PendingCall would be within the
+// limit, or `options` end the operation.
+Task<> await_call_capacity(ClientState& client, const VolumeState& volume,
+                           const size_t& pending_count, const CallOptions& options);
+
 // The reaction to failed attempts that calls to a volume's server and to its copies share.
 class RetrySchedule {
  public:

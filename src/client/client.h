@@ -25,7 +25,7 @@ struct ClientOptions {
   // The memory cache's budget. 0: no cache and no callbacks, so every operation is a call.
   size_t cache_bytes = 256 * kMiB;
   // Calls in progress to one server, or to all read-only copies, those waiting to retry included.
-  // More fail with kBusy.
+  // More fail with kBusy, or wait if waits_for_offline_volumes is set.
   size_t max_pending_calls = 16384;
   // Whether operations also wait for a volume that is offline, needs repair or cannot be located,
   // restart their timeout at each busy reply, and may be resent for kLongRequestRetention.

@@ -1,5 +1,6 @@
 #include "client/open_files.h"
 
+#include <deque>
 #include <list>
 #include <tuple>
 #include <utility>
@@ -35,7 +36,7 @@ namespace {
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kHoldRenewalInterval = 5s;
 constexpr Duration kInitialHoldDuration = 20s;
-constexpr size_t kMaxClosedOrphansPerCall = 16384;
+constexpr int kMaxHoldsPerCall = 16384;  // In each list of pb::RenewHolds.
 // SetLock is not interrupted for this long, so that a signal rarely leaves its outcome unknown.
 constexpr Duration kLockInterruptDelay = 2s;
 constexpr Duration kLockPollDuration = 20s;
@@ -45,30 +46,34 @@ OpenInode* find_open_file(const VolumeState& volume, InodeId inode) {
   return file == volume.open_files.end() ? nullptr : file->second;
 }
 
-pb::RenewHolds::Request collect_holds(VolumeState& volume) {
-  pb::RenewHolds::Request request;
+// Returns at least one request.
+std::deque<pb::RenewHolds::Request> collect_holds(VolumeState& volume) {
+  std::deque<pb::RenewHolds::Request> requests(1);
   for (const auto& [inode, file] : volume.open_files) {
+    if (std::max(requests.back().open_orphans_size(), requests.back().lock_tokens_size()) ==
+        kMaxHoldsPerCall) {
+      requests.emplace_back();
+    }
+    pb::RenewHolds::Request& request = requests.back();
     if (file->is_orphan) request.add_open_orphans(std::to_underlying(inode));
     if (file->lock_token != 0 && !file->is_lock_lost) {
       (*request.mutable_lock_tokens())[std::to_underlying(inode)] = file->lock_token;
     }
   }
   // If the call fails, the server deletes these when their hold lapses.
-  for (size_t count = 0; count < kMaxClosedOrphansPerCall && !volume.closed_orphans.empty();
-       ++count) {
-    request.add_closed_orphans(std::to_underlying(volume.closed_orphans.back()));
+  for (int count = 0; count < kMaxHoldsPerCall && !volume.closed_orphans.empty(); ++count) {
+    const InodeId inode = volume.closed_orphans.back();
+    const OpenInode* reopened = find_open_file(volume, inode);
+    if (reopened == nullptr || !reopened->is_orphan)
+      requests.front().add_closed_orphans(std::to_underlying(inode));
     volume.closed_orphans.pop_back();
   }
-  return request;
+  return requests;
 }
 
-// Even without holds, the call tells a restarted or new server that this client uses the volume.
-Task<Result<>> renew_holds(ClientState& client, VolumeState& volume, CallOptions options,
-                           uint64_t answered_sequence = 0) {
+Task<Result<>> send_holds(ClientState& client, VolumeState& volume,
+                          pb::RenewHolds::Request& request, const CallOptions& options) {
   const TimePoint start_time = Clock::now();
-  pb::RenewHolds::Request request = collect_holds(volume);
-  request.set_answered_sequence(answered_sequence);
-  volume.hold_renewal_time = start_time;
   pb::RenewHolds::Reply reply;
   const auto origin =
       co_await send_read<pb::RenewHolds>(client, volume, volume.view, request, reply, options);
@@ -90,6 +95,19 @@ Task<Result<>> renew_holds(ClientState& client, VolumeState& volume, CallOptions
     if (file != nullptr && !file->pending_lock_call) {
       mark_lock_lost(volume, InodeId{inode}, (*request.mutable_lock_tokens())[inode]);
     }
+  }
+  co_return {};
+}
+
+// Even without holds, the call tells a restarted or new server that this client uses the volume.
+Task<Result<>> renew_holds(ClientState& client, VolumeState& volume, CallOptions options,
+                           uint64_t answered_sequence = 0) {
+  std::deque<pb::RenewHolds::Request> requests = collect_holds(volume);
+  // The answer lets the server delete the queried orphans that it has not heard of.
+  requests.back().set_answered_sequence(answered_sequence);
+  volume.hold_renewal_time = Clock::now();
+  for (pb::RenewHolds::Request& request : requests) {
+    CO_TRY(co_await send_holds(client, volume, request, options));
   }
   co_return {};
 }

@@ -267,6 +267,7 @@ class ReplicaCall : public Waiter {
 
 Task<Result<Attempt>> call_replicas(ClientState& client, VolumeState& volume, const Call& call,
                                     const CallOptions& options) {
+  co_await await_call_capacity(client, volume, client.pending_replica_call_count, options);
   const PendingCall pending_call(client.pending_replica_call_count);
   CO_TRY(pending_call.check_limit(client));
   const auto replica_call = std::make_shared<ReplicaCall>(client, volume, call, options);

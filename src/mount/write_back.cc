@@ -18,6 +18,8 @@ constexpr size_t kMaxQueuedBytesPerFile = 16 * kMiB;
 constexpr size_t kMaxQueuedCallsPerFile = 128;
 constexpr size_t kMaxQueuedBytes = 128 * kMiB;
 constexpr size_t kMinQueuedBytesPerVolume = 4 * kMiB;
+// Leaves most of ClientOptions::max_pending_calls to the calls for which a program waits.
+constexpr size_t kMaxCallsPerVolume = 1024;
 constexpr size_t kMaxWriterCount = 64;
 constexpr Duration kForeignWriteTimeout = 1s;
 
@@ -175,6 +177,7 @@ Task<> WriteBack::run_call(std::shared_ptr<OpenState> /*owner*/, WriteQueue::Cal
   }
   const bool is_append = call.request->is_append();
   writes.finish_call(call.sequence);
+  --mount_.write_budget.volumes[file_.node->view.volume].call_count;
   if (!result) file_.handle_discarded_writes();
   // The server may have appended at another offset than the kernel assumed.
   if (result && is_append) mount_.file_coherence.check_file(file_);
@@ -183,9 +186,13 @@ Task<> WriteBack::run_call(std::shared_ptr<OpenState> /*owner*/, WriteQueue::Cal
   std::exchange(progress_, {}).set_result({});
 }
 
+// A file's first call never waits for other files, so its completion starts the next ones.
 void WriteBack::start_calls() {
-  while (std::optional<WriteQueue::Call> call =
-             writes.take_next_call(file_.kernel.get_stored_size())) {
+  size_t& call_count = mount_.write_budget.volumes[file_.node->view.volume].call_count;
+  while (call_count < kMaxCallsPerVolume || !writes.has_sent_write()) {
+    std::optional<WriteQueue::Call> call = writes.take_next_call(file_.kernel.get_stored_size());
+    if (!call) break;
+    ++call_count;
     mount_.spawn(run_call(file_.shared_from_this(), *std::move(call)));
   }
 }

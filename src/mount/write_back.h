@@ -19,6 +19,7 @@ struct OpenState;
 struct WriteBudget {
   struct Volume {
     uint64_t byte_count = 0;
+    size_t call_count = 0;  // In flight.
     TimePoint quota_check_time;
   };
 

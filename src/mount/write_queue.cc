@@ -101,8 +101,7 @@ bool WriteQueue::has_appends() const {
 }
 
 std::optional<uint64_t> WriteQueue::find_sent_append() const {
-  if (writes_.empty() || !writes_.front().is_sent || !writes_.front().request.is_append())
-    return {};
+  if (!has_sent_write() || !writes_.front().request.is_append()) return {};
   return writes_.front().sequence;
 }
 

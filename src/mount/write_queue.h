@@ -70,6 +70,7 @@ class WriteQueue {
   WriteRequests take_unsent_writes();
 
   bool is_empty() const { return writes_.empty(); }
+  bool has_sent_write() const { return !writes_.empty() && writes_.front().is_sent; }
   bool is_finished_through(uint64_t sequence) const;
   size_t get_byte_count() const { return byte_count_; }
   size_t get_call_count() const { return writes_.size(); }

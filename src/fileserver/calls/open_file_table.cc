@@ -7,6 +7,8 @@
 #include <ranges>
 #include <set>
 
+#include "fileserver/calls/session_table.h"
+
 namespace cellfs::fileserver {
 namespace {
 
@@ -19,6 +21,13 @@ struct Reporter {
   // unreachable.
   bool may_have_open_files(TimePoint now) const {
     return session->get_lease_expiry() > now - kHoldDuration;
+  }
+
+  // An overflow ends a session's callbacks early, but its client may return with its open files.
+  bool is_gone(TimePoint now) const {
+    if (!session->is_ended() || may_have_open_files(now)) return false;
+    return !session->is_ended_by_overflow() ||
+           session->get_lease_expiry() <= now - SessionTable::kIdleTimeout;
   }
 
   std::shared_ptr<Session> session;
@@ -148,9 +157,7 @@ struct OpenFileTable::VolumeFiles {
   void remove_expired_entries(TimePoint now) {
     if (now < next_sweep_time) return;
     next_sweep_time = now + kQueryInterval;
-    std::erase_if(reporters, [&](const auto& entry) {
-      return entry.second.session->is_ended() && !entry.second.may_have_open_files(now);
-    });
+    std::erase_if(reporters, [&](const auto& entry) { return entry.second.is_gone(now); });
     for (const InodeId inode : answered_inodes) {
       edit_orphan(inode, [&](Orphan& orphan) {
         for (auto hold = orphan.hold_expiries.begin(); hold != orphan.hold_expiries.end();) {

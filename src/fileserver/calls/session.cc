@@ -239,7 +239,9 @@ bool Session::has_overflowed() const {
 }
 
 void Session::end_if_overflowed(TimePoint now) {
-  if (has_overflowed() && lease_expiry_ <= now) mark_ended();
+  if (is_ended_ || !has_overflowed() || now < lease_expiry_) return;
+  is_ended_by_overflow_ = true;
+  mark_ended();
 }
 
 void Session::mark_ended() {

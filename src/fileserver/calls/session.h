@@ -67,6 +67,7 @@ class Session {
 
   const SessionKey& get_key() const { return key_; }
   bool is_ended() const { return is_ended_; }
+  bool is_ended_by_overflow() const { return is_ended_by_overflow_; }
   void set_notifier(Notifier notifier);
   void set_query_sender(QuerySender sender);
 
@@ -158,6 +159,7 @@ class Session {
   const Duration lease_duration_;
   LeaseRecordTable* const records_;
   std::atomic<bool> is_ended_ = false;
+  std::atomic<bool> is_ended_by_overflow_ = false;
   std::atomic<bool> tracks_names_ = false;
   std::atomic<bool> has_unrecorded_lease_ = false;
   std::atomic<uint64_t> abandoned_sequence_ = 0;

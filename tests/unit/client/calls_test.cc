@@ -190,6 +190,37 @@ TEST_F(CallsTest, RefusesCallsBeyondTheLimitAndCancelsPendingOnes) {
   receive_call<pb::WriteFile>().send_reply();  // A late reply is ignored.
 }
 
+TEST_F(CallsTest, MountWaitsAtTheCallLimit) {
+  create_client({.cache_bytes = 0, .max_pending_calls = 2, .waits_for_offline_volumes = true});
+  const std::array writes = {start_write(), start_write(), start_write()};
+  EXPECT_EQ(attempts_.size(), 2);
+  ASSERT_FALSE(writes.back()->has_value());
+  for (const auto& write : writes) {
+    receive_call<pb::WriteFile>().send_reply();
+    EXPECT_OK(wait_for_result(write));
+  }
+}
+
+TEST_F(CallsTest, RenewsManyLocksInSeveralCalls) {
+  constexpr size_t kMaxListLength = 16384;
+  std::vector<OpenFile> files;
+  for (uint64_t inode = 1; inode <= kMaxListLength + 1; ++inode) {
+    pb::CreateFile::Reply reply;
+    reply.mutable_child()->mutable_attributes()->set_inode(inode);
+    reply.set_lock_token(inode);
+    files.push_back(client_->open_created_file(kReadWrite, reply));
+  }
+  std::set<uint64_t> inodes;
+  for (int count = 0; count < 2; ++count) {
+    auto call = receive_call<pb::RenewHolds>();
+    EXPECT_LE(call.request.lock_tokens_size(), kMaxListLength);
+    EXPECT_LE(call.request.open_orphans_size(), kMaxListLength);
+    for (const auto& [inode, token] : call.request.lock_tokens()) inodes.insert(inode);
+    call.send_reply();
+  }
+  EXPECT_EQ(inodes.size(), files.size());
+}
+
 TEST_F(CallsTest, CurrentViewFollowsARestoreAndAnExactViewIsStale) {
   const View old_view = fetch_status(kReadWrite, kFile, 1).view;
   const auto status = start_operation(client_->get_status(kReadWrite, kFile));

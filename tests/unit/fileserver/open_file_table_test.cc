@@ -93,6 +93,21 @@ TEST_F(OpenFileTableTest, AnAbsentHolderKeepsItsOrphanUntilItsSessionEnds) {
   EXPECT_THAT(list_closed_orphans(), ElementsAre(kFile.inode));
 }
 
+TEST_F(OpenFileTableTest, AnAbsentHolderKeepsItsOrphanAfterItsInvalidationsOverflow) {
+  const auto session = add_session(1);
+  remove_file();
+  answer_query(advance_time(1s).at(0), true);
+  advance_time(kLease);
+  for (size_t count = 0; count <= Session::kMaxUnconfirmedCount; ++count) {
+    session->issue_invalidation({}, 0, now_);
+  }
+  ASSERT_TRUE(session->is_ended());
+  advance_time(12h);
+  EXPECT_THAT(list_closed_orphans(), IsEmpty());
+  advance_time(12h);
+  EXPECT_THAT(list_closed_orphans(), ElementsAre(kFile.inode));
+}
+
 TEST_F(OpenFileTableTest, ASessionWithoutAValidAnswerIsAskedAgainForOneHold) {
   const auto session = add_session(1);
   remove_file();
