@@ -2,10 +2,14 @@
 
 #include <sched.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <bit>
+#include <climits>
+#include <utility>
 
 #include "client/waiter.h"
 #include "mount/thread_state.h"
@@ -18,6 +22,18 @@ constexpr Duration kSpinDuration = 200us;
 constexpr std::array<uint64_t, 8> kWriteCalls = {SYS_write,   SYS_pwrite64,       SYS_writev,
                                                  SYS_pwritev, SYS_pwritev2,       SYS_sendfile,
                                                  SYS_splice,  SYS_copy_file_range};
+constexpr std::array<uint64_t, 3> kVectorCalls = {SYS_writev, SYS_pwritev, SYS_pwritev2};
+
+std::optional<uint64_t> sum_buffer_lengths(pid_t thread, const WriteCall& call) {
+  std::vector<iovec> buffers(call.buffer_count);
+  const iovec local{buffers.data(), buffers.size() * sizeof(iovec)};
+  const iovec remote{std::bit_cast<void*>(call.vector_address), local.iov_len};
+  if (std::cmp_not_equal(process_vm_readv(thread, &local, 1, &remote, 1, 0), local.iov_len))
+    return std::nullopt;
+  uint64_t byte_count = 0;
+  for (const iovec& buffer : buffers) byte_count += buffer.iov_len;
+  return byte_count;
+}
 
 }  // namespace
 
@@ -37,7 +53,7 @@ std::string AppendDetector::read_system_call(pid_t thread) {
   return buffer.data();
 }
 
-Task<std::optional<int>> AppendDetector::read_write_flags(pid_t thread,
+Task<std::optional<WriteCall>> AppendDetector::read_write_call(pid_t thread,
                                                           client::CallOptions options) {
   const TimePoint spin_end_time = Clock::now() + kSpinDuration;
   std::string text = read_system_call(thread);
@@ -51,7 +67,27 @@ Task<std::optional<int>> AppendDetector::read_write_flags(pid_t thread,
   }
   const std::optional<SystemCall> call = parse_system_call(std::move(text));
   if (!call || std::ranges::count(kWriteCalls, call->number) == 0) co_return std::nullopt;
-  co_return call->number == SYS_pwritev2 ? call->arguments[5] : 0;
+  WriteCall write{.flags = call->number == SYS_pwritev2 ? static_cast<int>(call->arguments[5]) : 0};
+  if (call->number == SYS_write || call->number == SYS_pwrite64) {
+    write.byte_count = call->arguments[2];
+  } else if (std::ranges::count(kVectorCalls, call->number) > 0) {
+    write.vector_address = call->arguments[1];
+    write.buffer_count = std::min<uint64_t>(call->arguments[2], IOV_MAX);
+  }
+  co_return write;
+}
+
+Task<std::optional<uint64_t>> AppendDetector::read_byte_count(pid_t thread, WriteCall call,
+                                                              client::CallOptions options) {
+  if (call.buffer_count == 0) co_return call.byte_count;
+  const client::SharedResult done;
+  const auto byte_count = std::make_shared<std::optional<uint64_t>>();
+  threads_.post([this, thread, call, done, byte_count] {
+    *byte_count = sum_buffer_lengths(thread, call);
+    loop_.post([done] { done.set_result({}); });
+  });
+  if (!co_await done.wait(loop_, options)) co_return std::nullopt;
+  co_return *byte_count;
 }
 
 }  // namespace cellfs::mount

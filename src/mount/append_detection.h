@@ -1,5 +1,6 @@
 // The kernel sends a write with RWF_APPEND as a plain write at its own size of the file, so only
-// the caller's system call arguments show the flag. See journal/append-flag.md.
+// the caller's system call arguments show the flag. They also show whether a WRITE is only a part of
+// that call. See journal/append-flag.md.
 #pragma once
 
 #include <sys/types.h>
@@ -10,17 +11,28 @@
 #include "base/file.h"
 #include "base/task.h"
 #include "client/types.h"
+#include "mount/elastic_thread_pool.h"
 #include "runtime/event_loop.h"
 
 namespace cellfs::mount {
+
+struct WriteCall {
+  int flags = 0;                       // RWF_APPEND and the like.
+  std::optional<uint64_t> byte_count;  // Of write and pwrite.
+  uint64_t vector_address = 0;         // Of the iovec array of writev and its variants.
+  uint64_t buffer_count = 0;           // In that array.
+};
 
 class AppendDetector {
  public:
   explicit AppendDetector(EventLoop& loop) : loop_(loop) {}
 
-  // The RWF_ flags of the write for which `thread` has queued a WRITE. Empty for io_uring, AIO, a
+  // The system call for which `thread` has queued a WRITE. Empty for io_uring, AIO, a
   // thread that the daemon may not trace, and one that does not sleep before `options.deadline`.
-  Task<std::optional<int>> read_write_flags(pid_t thread, client::CallOptions options);
+  Task<std::optional<WriteCall>> read_write_call(pid_t thread, client::CallOptions options);
+  // The total length of the call's buffers, if the thread's memory can be read in time.
+  Task<std::optional<uint64_t>> read_byte_count(pid_t thread, WriteCall call,
+                                                client::CallOptions options);
 
  private:
   // Empty if /proc refuses.
@@ -30,6 +42,8 @@ class AppendDetector {
   // Opening the file costs more than reading it, so that of the last writer stays open.
   pid_t thread_ = 0;
   std::optional<File> file_;
+  // Reading another process's memory can wait for a page fault in this mount.
+  ElasticThreadPool threads_{"read-iovecs"};
 };
 
 }  // namespace cellfs::mount

@@ -48,6 +48,13 @@ struct OpenState : std::enable_shared_from_this<OpenState> {
   bool is_being_checked = false;  // By FileCoherence::check_file.
 };
 
+// A system call of which the kernel has sent only some direct WRITEs.
+struct UnfinishedWrite {
+  pid_t thread = 0;
+  ByteRange remainder{0, 0};
+  uint64_t byte_count = 0;  // Of the whole call.
+};
+
 struct FileHandle {
   std::shared_ptr<OpenState> state;
   HandleMode mode;
@@ -56,6 +63,7 @@ struct FileHandle {
   bool uses_mapping_lock = false;
   uint64_t known_failure_count = 0;  // Failures before the open are not this handle's.
   std::optional<client::SharedResult> last_direct_append;  // Ends once that WRITE is queued.
+  UnfinishedWrite unfinished_write;
 };
 
 std::shared_ptr<OpenState> get_open_state(MountState& mount, const NodePointer& node);

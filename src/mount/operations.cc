@@ -17,7 +17,7 @@ Task<> run_handler(fuse_req_t raw_request, NodeId node_id,
   if (request.node) {
     if constexpr (!std::is_same_v<decltype(handler), decltype(&handle_write)>) {
       if (const auto file = request.node->open_state.lock())
-        file->write_back.release_append(request.get_caller().pid);
+        file->write_back.release_partial_write(request.get_caller().pid);
     }
     request.finish(co_await handler(request, std::move(arguments)...));
   } else {

@@ -10,9 +10,13 @@
 namespace cellfs::mount {
 namespace {
 
+using NextPart = WriteMode::NextPart;
+
 constexpr Duration kWriteBackDelay = 100ms;
-// A writer that sends no further request for this long has finished its append.
-constexpr Duration kPartialAppendTimeout = 1s;
+// A writer that sends no further request for this long, and is not preempted, has finished.
+constexpr Duration kNextPartTimeout = 1s;
+// The same for a write at an offset that is probably complete, and may delay another thread's fsync.
+constexpr Duration kPossiblePartTimeout = 5ms;
 constexpr Duration kQuotaCheckInterval = 1s;
 constexpr size_t kMaxQueuedBytesPerFile = 16 * kMiB;
 constexpr size_t kMaxQueuedCallsPerFile = 128;
@@ -37,34 +41,42 @@ bool WriteBudget::is_exhausted(VolumeId volume) const {
 }
 
 WriteBack::WriteBack(OpenState& file)
-    : file_(file), mount_(file.mount), write_back_timer_(mount_.loop) {}
+    : file_(file),
+      mount_(file.mount),
+      write_back_timer_(mount_.loop),
+      next_part_timer_(mount_.loop) {}
 
-Task<Result<bool>> WriteBack::is_within_quota(size_t byte_count, client::CallOptions options) {
-  const VolumeId volume_id = file_.node->view.volume;
-  WriteBudget::Volume& volume = mount_.write_budget.volumes[volume_id];
-  if (Clock::now() >= volume.quota_check_time + kQuotaCheckInterval) {
-    options.login_wait = client::LoginWait::kNever;
-    const auto info =
-        co_await mount_.client->read<pb::GetVolumeInfo>(file_.node->view, {}, options);
-    // Until the next login, the last known quota applies.
-    if (!info && !mount_.client->needs_login(info.error())) co_return std::unexpected(info.error());
-    volume.quota_check_time = Clock::now();
-  }
-  // The other half is left for other clients.
-  co_return volume.byte_count + byte_count <=
-      mount_.client->find_available_bytes(volume_id).value_or(0) / 2;
+Task<Result<>> WriteBack::refresh_quota(client::CallOptions options) {
+  WriteBudget::Volume& volume = mount_.write_budget.volumes[file_.node->view.volume];
+  if (Clock::now() < volume.quota_check_time + kQuotaCheckInterval) co_return {};
+  options.login_wait = client::LoginWait::kNever;
+  const auto info = co_await mount_.client->read<pb::GetVolumeInfo>(file_.node->view, {}, options);
+  // Until the next login, the last known quota applies.
+  if (!info && !mount_.client->needs_login(info.error())) co_return std::unexpected(info.error());
+  volume.quota_check_time = Clock::now();
+  co_return {};
+}
+
+// Half of the quota's remainder is left for other clients.
+bool WriteBack::can_queue(size_t byte_count) const {
+  const VolumeId volume = file_.node->view.volume;
+  return mount_.write_budget.volumes[volume].byte_count + byte_count <=
+             mount_.client->find_available_bytes(volume).value_or(0) / 2 &&
+         !mount_.write_budget.is_exhausted(volume);
 }
 
 Task<Result<>> WriteBack::write_data(std::optional<uint64_t> offset, std::string data,
                                      WriteMode mode, client::CallOptions options) {
-  if (writes.has_partial_append()) {
-    queue_write(offset, std::move(data), mode);
-    co_return {};
+  const bool is_later_part = writes.has_partial_write();
+  if (!is_later_part) {
+    while (is_full()) CO_TRY(co_await await_progress(options));
+    CO_TRY(co_await refresh_quota(options));
   }
-  while (is_full()) CO_TRY(co_await await_progress(options));
-  CO_TRY_ASSIGN(const bool can_queue, co_await is_within_quota(data.size(), options));
-  if (!mode.is_partial_append &&
-      (!can_queue || mount_.write_budget.is_exhausted(file_.node->view.volume))) {
+  // Another client could append between two parts that are sent separately.
+  const bool is_split_append = !offset && (is_later_part || mode.next_part != NextPart::kNone);
+  if (!is_split_append && !can_queue(data.size())) {
+    writes.release_partial_write();
+    mode.next_part = NextPart::kNone;
     co_return co_await write_through(offset, std::move(data), mode, options);
   }
   queue_write(offset, std::move(data), mode);
@@ -78,37 +90,36 @@ bool WriteBack::is_full() const {
 
 void WriteBack::queue_write(std::optional<uint64_t> offset, std::string data, WriteMode mode) {
   const size_t call_count = writes.get_call_count();
-  const bool completes_append = writes.has_partial_append();
   writes.add_write(offset, std::move(data), mode);
-  if (mode.is_partial_append) {
-    await_second_part({}, kPartialAppendTimeout);
-  } else if (writes.get_call_count() > call_count || completes_append) {
-    start_write_back_timer();
+  if (writes.has_partial_write()) {
+    const bool is_probably_complete = offset && mode.next_part == NextPart::kPossible;
+    await_next_part({}, is_probably_complete ? kPossiblePartTimeout : kNextPartTimeout);
+  }
+  if (writes.get_call_count() > call_count) {
+    write_back_timer_.start_at(Clock::now() + kWriteBackDelay, [this] {
+      writes.seal_writes();
+      start_calls();
+    });
   }
   update_budget();
   start_calls();
 }
 
-void WriteBack::start_write_back_timer() {
-  write_back_timer_.start_at(Clock::now() + kWriteBackDelay, [this] {
-    writes.release_append();
-    writes.seal_writes();
-    start_calls();
+void WriteBack::await_next_part(ProgressCheck writer, Duration delay) {
+  next_part_timer_.start_at(Clock::now() + delay, [this, writer, delay]() mutable {
+    if (!writes.has_partial_write()) return;
+    delay = std::min(delay, kWriteBackDelay);
+    if (writer.read_progress(last_writer_) == ThreadProgress::kPreempted)
+      return await_next_part(writer, delay);
+    // This last delay lets the loop read a part that the writer has just queued.
+    next_part_timer_.start_at(Clock::now() + delay,
+                              [this] { release_partial_write(last_writer_); });
   });
 }
 
-void WriteBack::await_second_part(ProgressCheck writer, Duration delay) {
-  write_back_timer_.start_at(Clock::now() + delay, [this, writer]() mutable {
-    // The last delay lets the loop read a second part that the writer has just queued.
-    writer.read_progress(last_writer_) == ThreadProgress::kPreempted
-        ? await_second_part(writer, kWriteBackDelay)
-        : start_write_back_timer();
-  });
-}
-
-void WriteBack::release_append(pid_t thread_id) {
-  if (!writes.has_partial_append() || thread_id != last_writer_) return;
-  writes.release_append();
+void WriteBack::release_partial_write(pid_t thread_id) {
+  if (!writes.has_partial_write() || thread_id != last_writer_) return;
+  writes.release_partial_write();
   start_calls();
 }
 

@@ -43,8 +43,8 @@ class WriteBack {
                             client::CallOptions options);
   // Waits for nothing, and may exceed the queue's limits and the quota.
   void queue_write(std::optional<uint64_t> offset, std::string data, WriteMode mode = {});
-  // A request other than WRITE shows that the thread's append has no second part.
-  void release_append(pid_t thread_id);
+  // A request other than WRITE shows that the thread's write has no further part.
+  void release_partial_write(pid_t thread_id);
   // Gives FailedWrites data that cannot be queued, and that no program could write again.
   Task<> refuse_write(uint64_t offset, std::string data, Error error);
   bool is_full() const;
@@ -68,11 +68,11 @@ class WriteBack {
   uint64_t failure_count = 0;
 
  private:
-  Task<Result<bool>> is_within_quota(size_t byte_count, client::CallOptions options);
+  Task<Result<>> refresh_quota(client::CallOptions options);
+  bool can_queue(size_t byte_count) const;
   Task<Result<>> write_through(std::optional<uint64_t> offset, std::string data, WriteMode mode,
                                client::CallOptions options);
-  void start_write_back_timer();
-  void await_second_part(ProgressCheck writer, Duration delay);
+  void await_next_part(ProgressCheck writer, Duration delay);
   Task<Result<>> send_write(pb::WriteFile::Request& request, client::CallOptions options);
   Task<> save_writes(WriteRequests requests, Error error);
   Task<> fail_writes(WriteQueue::Call call, Error error);
@@ -84,6 +84,7 @@ class WriteBack {
   OpenState& file_;
   MountState& mount_;
   Timer write_back_timer_;
+  Timer next_part_timer_;
   client::SharedResult progress_;
   // By sequence: the outcomes of the writes whose writers wait for them, and so get their errors.
   std::map<uint64_t, Result<>> awaited_results_;

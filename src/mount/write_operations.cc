@@ -1,75 +1,42 @@
-#include <sys/uio.h>
-
 #include "base/log.h"
 #include "mount/attribute_changes.h"
 #include "mount/mapped_writes.h"
 #include "mount/operations.h"
+#include "mount/write_classification.h"
 
 namespace cellfs::mount {
 namespace {
 
 using RequestState = KernelFile::RequestState;
 
-constexpr int kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
-// How long a writer may take to sleep. An asynchronous one never does.
-constexpr Duration kSynchronousSleepTimeout = 10s;
-constexpr Duration kAsynchronousSleepTimeout = 1s;
-
-enum class WriteKind { kAtOffset, kAppend, kUnknown };
-
-// The offset settles the kind, except at the end without O_APPEND, and elsewhere with O_APPEND.
-Task<WriteKind> classify_write(Request& request, int flags, bool is_at_end, bool is_extension) {
-  const bool has_append_flag = (flags & O_APPEND) != 0;
-  if (has_append_flag == is_at_end) co_return is_at_end ? WriteKind::kAppend : WriteKind::kAtOffset;
-  // Only O_DIRECT is asynchronous, and only within the file.
-  const bool is_synchronous = is_extension || (flags & O_DIRECT) == 0;
-  client::CallOptions options = request.get_call_options();
-  options.deadline =
-      Clock::now() + (is_synchronous ? kSynchronousSleepTimeout : kAsynchronousSleepTimeout);
-  const std::optional<int> call_flags =
-      co_await request.mount.append_detector.read_write_flags(request.get_caller().pid, options);
-  if (!call_flags) co_return WriteKind::kUnknown;
-  const bool appends =
-      has_append_flag ? (*call_flags & kNoAppendFlag) == 0 : (*call_flags & RWF_APPEND) != 0;
-  co_return appends ? WriteKind::kAppend : WriteKind::kAtOffset;
-}
-
 Result<> make_size_error() {
   return make_error(ErrorCode::kTooLarge, "a file has at most {} bytes", kMaxFileBytes);
 }
 
-// The kernel ends a cached WRITE after a first page that it fills partly and has not read.
-bool may_have_second_part(ByteRange range) {
-  const ByteRange page = round_to_pages({range.start, range.start + 1});
-  return range.start > page.start && range.end == page.end;
-}
-
 // The server chooses the offset of an append, because the kernel's size may be out of date.
-Task<Result<WriteKind>> queue_data(Request& request, FileHandle& handle, int flags, ByteRange range,
-                                   bool is_at_end, std::string data) {
+Task<Result<WriteClass>> queue_data(Request& request, FileHandle& handle, KernelWrite write,
+                                    std::string data) {
   OpenState& file = *handle.state;
-  const WriteKind kind = co_await classify_write(
-      request, flags, is_at_end, file.kernel.get_end_offsets().is_extension(range.end));
-  const bool appends = kind == WriteKind::kAppend;
-  if (appends) file.kernel.record_append();
-  const WriteMode mode{
-      .forbids_overwrite = kind == WriteKind::kUnknown,
-      .is_partial_append = appends && !handle.is_direct && may_have_second_part(range)};
-  CO_TRY(co_await file.write_back.write_data(appends ? std::nullopt : std::optional(range.start),
-                                             std::move(data), mode, request.get_call_options()));
-  co_return kind;
+  const WriteClass write_class = co_await classify_write(request, handle, write);
+  if (write_class.is_append) file.kernel.record_append();
+  const Result<> result = co_await file.write_back.write_data(
+      write_class.is_append ? std::nullopt : std::optional(write.range.start), std::move(data),
+      write_class.mode, request.get_call_options());
+  if (!result) handle.unfinished_write = {};
+  CO_TRY(result);
+  co_return write_class;
 }
 
-Task<Result<>> write_data(Request& request, FileHandle& handle, int flags, uint64_t offset,
-                          std::string data) {
+// Returns whether the kernel is certain to send more of the same system call.
+Task<Result<bool>> write_data(Request& request, FileHandle& handle, int flags, bool is_direct,
+                              uint64_t offset, std::string data) {
   OpenState& file = *handle.state;
   FileCoherence& coherence = request.mount.file_coherence;
   const client::CallOptions options = request.get_call_options();
   ByteRange range{offset, offset + data.size()};
   const RequestScope write(
-      file.kernel, handle.is_direct ? RequestState::kDirectWrite : RequestState::kCachedWrite,
-      range);
-  if (!handle.is_direct) file.baselines.record_write(offset, data);
+      file.kernel, is_direct ? RequestState::kDirectWrite : RequestState::kCachedWrite, range);
+  if (!is_direct) file.baselines.record_write(offset, data);
   const uint64_t previous_size = file.get_size();
   const bool is_at_end =
       file.kernel.get_end_offsets().start_write(range) || offset >= KernelFile::kRevokedSize;
@@ -80,24 +47,24 @@ Task<Result<>> write_data(Request& request, FileHandle& handle, int flags, uint6
     if (const auto previous = std::exchange(handle.last_direct_append, queued.emplace()))
       std::ignore = co_await previous->wait(request.mount.loop, {});
   }
-  const Result<WriteKind> kind =
-      co_await queue_data(request, handle, flags, range, is_at_end, std::move(data));
+  const Result<WriteClass> write_class =
+      co_await queue_data(request, handle, {range, flags, is_direct, is_at_end}, std::move(data));
   if (queued) queued->set_result({});
-  CO_TRY(kind);
-  const bool appends = *kind == WriteKind::kAppend;
+  CO_TRY(write_class);
+  const bool appends = write_class->is_append;
   if (appends) coherence.publish_expiry(file);
-  if (!handle.is_direct) {
+  if (is_direct) {
+    if (appends) range = {std::min(offset, previous_size), KernelFile::kRevokedSize};
+    if (file.kernel.accept_direct_write(range) &&
+        !co_await coherence.purge_pages(file, range, options)) {
+      file.kernel.record_page_mismatch();  // The caller was interrupted, but its data is queued.
+    }
+  } else {
     if (appends) file.kernel.record_page_mismatch();
     if (file.kernel.needs_coverage(Clock::now())) coherence.check_file(file);
     coherence.publish_expiry(file);
-    co_return {};
   }
-  if (appends) range = {std::min(offset, previous_size), KernelFile::kRevokedSize};
-  if (file.kernel.accept_direct_write(range) &&
-      !co_await coherence.purge_pages(file, range, options)) {
-    file.kernel.record_page_mismatch();  // The caller was interrupted, but its data is queued.
-  }
-  co_return {};
+  co_return write_class->mode.next_part == WriteMode::NextPart::kCertain;
 }
 
 // An append has read the revoked size, although InodeLocks prevents that where it can. Success
@@ -152,19 +119,24 @@ Task<Result<>> handle_write(Request& request, fuse_file_info info, uint64_t offs
     CO_TRY(co_await change_attributes(request, request.node, std::move(changes)));
   }
   file.last_write_time = Clock::now();
+  bool has_next_part = false;
   if (info.writepage != 0) {
     co_await write_mapped_pages(file, offset, std::move(data),
                                 request.get_call_options().cancellation);
   } else {
-    CO_TRY(co_await write_data(request, handle, info.flags, offset, std::move(data)));
+    // Only a WRITE that bypasses the page cache names a lock owner. O_DIRECT does not show that,
+    // because the kernel can fall back to the cache.
+    const bool is_direct = handle.is_direct || info.lock_owner != 0;
+    CO_TRY_ASSIGN(has_next_part, co_await write_data(request, handle, info.flags, is_direct, offset,
+                                                     std::move(data)));
   }
   file.write_back.add_writer(request.get_caller().pid);
   // The kernel follows only a cached synchronous write with FSYNC.
-  if (handle.is_direct && (info.flags & O_DSYNC) != 0) {
+  if (handle.is_direct && !has_next_part && (info.flags & O_DSYNC) != 0) {
     CO_TRY(co_await file.write_back.flush_writes(handle.known_failure_count,
                                                  request.get_call_options()));
   }
-  if (handle.is_direct)
+  if (handle.is_direct && !has_next_part)
     co_await request.mount.inode_locks.restore_size(file, request.get_call_options());
   if (info.writepage == 0)
     file.kernel.record_extension(offset + length, request.get_caller().pid, Clock::now());

@@ -38,18 +38,38 @@ WriteQueue::Write* WriteQueue::find_extensible_write() {
   return last.is_sent || last.request.has_attributes() ? nullptr : &last;
 }
 
+void WriteQueue::split_last_write(size_t tail_byte_count) {
+  Write& head = writes_.back();
+  const size_t head_byte_count = head.get_length() - tail_byte_count;
+  std::optional<uint64_t> offset;
+  if (!head.request.is_append()) offset = head.request.offset() + head_byte_count;
+  writes_.push_back(
+      {.sequence = ++last_sequence_,
+       .request = make_write_request(offset, head.request.data().substr(head_byte_count),
+                                     {.forbids_overwrite = head.request.forbids_overwrite()}),
+       .oldest_sequence = head.sequence});
+  head.request.mutable_data()->resize(head_byte_count);
+  if (head.sequence <= sealed_sequence_) seal_writes();
+}
+
 void WriteQueue::add_write(std::optional<uint64_t> offset, std::string data, WriteMode mode) {
   byte_count_ += data.size();
-  // A partial append starts a call of its own, so that its second part fits.
-  has_partial_append_ = mode.is_partial_append;
-  Write* last = has_partial_append_ ? nullptr : find_extensible_write();
-  if (last != nullptr && last->get_length() + data.size() <= kMaxIoBytes &&
-      last->request.forbids_overwrite() == mode.forbids_overwrite &&
-      (last->request.is_append() ? !offset : offset == last->get_end_offset())) {
-    append_write_data(*last->request.mutable_data(), data);
+  const Write* last = find_extensible_write();
+  const bool can_merge = last != nullptr &&
+                         last->request.forbids_overwrite() == mode.forbids_overwrite &&
+                         (last->request.is_append() ? !offset : offset == last->get_end_offset());
+  const bool fits = can_merge && last->get_length() + data.size() <= kMaxIoBytes;
+  const bool takes_earlier_parts = can_merge && !fits && has_partial_write() &&
+                                   partial_byte_count_ + data.size() <= kMaxIoBytes;
+  if (takes_earlier_parts) split_last_write(partial_byte_count_);
+  if (fits || takes_earlier_parts) {
+    partial_byte_count_ += data.size();
+    append_write_data(*writes_.back().request.mutable_data(), data);
   } else {
+    partial_byte_count_ = data.size();
     writes_.push_back({++last_sequence_, make_write_request(offset, std::move(data), mode)});
   }
+  if (mode.next_part == WriteMode::NextPart::kNone) release_partial_write();
 }
 
 bool WriteQueue::attach_changes(const pb::AttributeChanges& changes) {
@@ -65,7 +85,7 @@ std::optional<WriteQueue::Call> WriteQueue::take_next_call(uint64_t stored_size)
   if (next == writes_.end() || std::distance(writes_.begin(), next) == kMaxCallsInFlight) {
     return std::nullopt;
   }
-  if (has_partial_append_ && std::next(next) == writes_.end()) return std::nullopt;
+  if (has_partial_write() && std::next(next) == writes_.end()) return std::nullopt;
   const bool can_grow = next->sequence == last_sequence_ && next->sequence > sealed_sequence_ &&
                         next->get_length() < kMaxIoBytes;
   const auto commutes = [&](const Write& sent) { return sent.commutes_with(*next); };
@@ -84,6 +104,7 @@ void WriteQueue::finish_call(uint64_t sequence) {
 
 WriteRequests WriteQueue::take_unsent_writes() {
   WriteRequests requests;
+  release_partial_write();
   while (!writes_.empty() && !writes_.back().is_sent) {
     byte_count_ -= writes_.back().get_length();
     requests.emplace(writes_.back().sequence, std::move(writes_.back().request));
@@ -93,7 +114,7 @@ WriteRequests WriteQueue::take_unsent_writes() {
 }
 
 bool WriteQueue::is_finished_through(uint64_t sequence) const {
-  return writes_.empty() || writes_.front().sequence > sequence;
+  return writes_.empty() || writes_.front().oldest_sequence > sequence;
 }
 
 bool WriteQueue::has_appends() const {

@@ -15,8 +15,9 @@ using WriteRequests = std::map<uint64_t, pb::WriteFile::Request>;  // By sequenc
 
 struct WriteMode {
   bool forbids_overwrite = false;  // See pb::WriteFile.
-  // The kernel may have split an append. Its first part waits for the next write or release_append.
-  bool is_partial_append = false;
+  // Whether the kernel sends more of the same system call. Unless this is kNone, the data waits for
+  // the next write or release_partial_write.
+  enum class NextPart { kNone, kPossible, kCertain } next_part = NextPart::kNone;
 };
 
 // An empty `offset` appends.
@@ -54,8 +55,8 @@ class WriteQueue {
 
   // An empty `offset` appends.
   void add_write(std::optional<uint64_t> offset, std::string data, WriteMode mode = {});
-  bool has_partial_append() const { return has_partial_append_; }
-  void release_append() { has_partial_append_ = false; }
+  bool has_partial_write() const { return partial_byte_count_ > 0; }
+  void release_partial_write() { partial_byte_count_ = 0; }
   // For a write that is refused without being queued.
   uint64_t allocate_sequence() { return ++last_sequence_; }
   // Applies `changes` with the last write. False if that was already sent.
@@ -96,15 +97,17 @@ class WriteQueue {
     pb::WriteFile::Request request;
     bool is_sent = false;
     uint64_t size_before_send = 0;
+    uint64_t oldest_sequence = sequence;  // Lower if it took over the end of the previous write.
   };
 
   Write* find_extensible_write();
+  void split_last_write(size_t tail_byte_count);
 
   std::list<Write> writes_;  // In sequence. Those in flight come first.
   size_t byte_count_ = 0;
   uint64_t last_sequence_ = 0;
   uint64_t sealed_sequence_ = 0;
-  bool has_partial_append_ = false;
+  size_t partial_byte_count_ = 0;  // At the end of the last write.
 };
 
 }  // namespace cellfs::mount

@@ -15,6 +15,22 @@ void apply_write(std::string& file, const pb::WriteFile::Request& write) {
   file.replace(offset, write.data().size(), write.data());
 }
 
+TEST(WriteQueue, KeepsThePartsOfAWriteInOneCallThatAnEarlierSealCovers) {
+  WriteQueue queue;
+  queue.add_write(0, std::string(kMaxIoBytes - 2, 'a'));
+  queue.add_write(kMaxIoBytes - 2, "b", {.next_part = WriteMode::NextPart::kPossible});
+  const uint64_t sequence = queue.seal_writes();
+  EXPECT_FALSE(queue.take_next_call());
+  queue.add_write(kMaxIoBytes - 1, "cd");
+  const WriteQueue::Call first = queue.take_next_call().value();
+  EXPECT_EQ(first.request->data().size(), kMaxIoBytes - 2);
+  queue.finish_call(first.sequence);
+  EXPECT_FALSE(queue.is_finished_through(sequence));
+  const WriteQueue::Call second = queue.take_next_call().value();
+  EXPECT_EQ(second.request->offset(), kMaxIoBytes - 2);
+  EXPECT_EQ(second.request->data(), "bcd");
+}
+
 TEST(WriteQueue, MergesConsecutiveWritesAndAttributeChanges) {
   WriteQueue queue;
   queue.add_write(10, "ab");

@@ -1,0 +1,98 @@
+#include "mount/write_classification.h"
+
+#include <sys/uio.h>
+
+#include <climits>
+
+namespace cellfs::mount {
+namespace {
+
+using NextPart = WriteMode::NextPart;
+
+constexpr int kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
+// How long a writer may take to sleep. An asynchronous one never does.
+constexpr Duration kSynchronousSleepTimeout = 10s;
+constexpr Duration kAsynchronousSleepTimeout = 1s;
+
+// The kernel ends a cached WRITE after a first page that it fills partly and has not read.
+bool ends_first_page(ByteRange range) {
+  const ByteRange page = round_to_pages({range.start, range.start + 1});
+  return range.start > page.start && range.end == page.end;
+}
+
+// It ends a direct WRITE at a maximum count of pages, and each buffer takes at least one.
+bool may_reach_page_limit(uint64_t byte_count, uint64_t buffer_count) {
+  const uint64_t page_count = std::min(byte_count, byte_count / get_page_size() + 2 * buffer_count);
+  return page_count >= kMaxIoBytes / get_page_size();
+}
+
+// Records how much of the thread's system call follows a direct WRITE.
+Task<> record_remaining_bytes(Request& request, FileHandle& handle, ByteRange range, WriteCall call,
+                              client::CallOptions options) {
+  const pid_t thread = request.get_caller().pid;
+  const uint64_t length = range.end - range.start;
+  if (!may_reach_page_limit(length, std::max<uint64_t>(call.buffer_count, 1))) co_return;
+  const std::optional<uint64_t> byte_count =
+      co_await request.mount.append_detector.read_byte_count(thread, call, options);
+  if (byte_count > length) {
+    handle.unfinished_write = {thread, {range.end, range.start + *byte_count}, *byte_count};
+  }
+}
+
+}  // namespace
+
+Task<WriteClass> classify_write(Request& request, FileHandle& handle, KernelWrite write) {
+  const pid_t thread = request.get_caller().pid;
+  const ByteRange range = write.range;
+  UnfinishedWrite& unfinished = handle.unfinished_write;
+  const bool is_later_part = unfinished.thread == thread &&
+                             unfinished.remainder.start == range.start &&
+                             range.end <= unfinished.remainder.end;
+  if (is_later_part) {
+    unfinished.remainder.start = range.end;
+  } else {
+    unfinished = {};
+  }
+
+  // The offset settles the kind, except at the end without O_APPEND, and elsewhere with O_APPEND.
+  const bool has_append_flag = (write.flags & O_APPEND) != 0;
+  const bool is_kind_known = has_append_flag == write.is_at_end;
+  // Only O_DIRECT is asynchronous, and only within the file.
+  const bool is_synchronous = (write.flags & O_DIRECT) == 0 ||
+                              handle.state->kernel.get_end_offsets().is_extension(range.end);
+  const bool may_be_first_part =
+      !is_later_part && is_synchronous &&
+      (write.is_direct ? may_reach_page_limit(range.end - range.start, IOV_MAX)
+                       : ends_first_page(range));
+  client::CallOptions options = request.get_call_options();
+  options.deadline =
+      Clock::now() + (is_synchronous ? kSynchronousSleepTimeout : kAsynchronousSleepTimeout);
+  std::optional<WriteCall> call;
+  if (!is_kind_known || may_be_first_part)
+    call = co_await request.mount.append_detector.read_write_call(thread, options);
+
+  WriteClass result;
+  if (is_kind_known) {
+    result.is_append = has_append_flag;
+  } else if (call) {
+    result.is_append =
+        has_append_flag ? (call->flags & kNoAppendFlag) == 0 : (call->flags & RWF_APPEND) != 0;
+  } else {
+    result.mode.forbids_overwrite = true;
+  }
+
+  if (write.is_direct) {
+    if (may_be_first_part && call)
+      co_await record_remaining_bytes(request, handle, range, *call, options);
+    // A longer write is not atomic.
+    if (range.end < unfinished.remainder.end && unfinished.byte_count <= kMaxIoBytes)
+      result.mode.next_part = NextPart::kCertain;
+  } else if (may_be_first_part && !(call && call->byte_count)) {
+    result.mode.next_part = NextPart::kPossible;
+  } else if (may_be_first_part && call->byte_count > range.end - range.start) {
+    result.mode.next_part = NextPart::kCertain;
+  }
+  co_return result;
+}
+
+}  // namespace cellfs::mount

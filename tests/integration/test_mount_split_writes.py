@@ -1,0 +1,65 @@
+"""The kernel sends some writes as several requests. Each write must still be one atomic call."""
+
+import fcntl
+import functools
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.cell import wait_until
+from support.mount import CHANGE_COUNT
+
+# The kernel puts at most 256 buffers into one request.
+BUFFER_COUNT = 600
+LARGE_RECORD_BYTES = 600_000
+
+
+@pytest.mark.parametrize("open_flags, added_flags", [
+    (os.O_WRONLY | os.O_APPEND, 0), (os.O_WRONLY | os.O_APPEND | os.O_DSYNC, 0),
+    (os.O_RDWR, os.O_APPEND), (os.O_RDWR, os.O_APPEND | os.O_DIRECT)],
+    ids=["append", "synchronous", "cached", "direct"])
+def test_racing_vectored_appends_stay_whole(mount_pair, open_flags, added_flags):
+    lines = [b"%09d\n" % index for index in range(CHANGE_COUNT // 3)]
+
+    def append_records(descriptor, own_lines):
+        for line in own_lines:
+            assert os.writev(descriptor, [line] * BUFFER_COUNT) == len(line) * BUFFER_COUNT
+
+    descriptors = [os.open(root / "file", open_flags | os.O_CREAT) for root in mount_pair]
+    with ThreadPoolExecutor() as executor:
+        writers = []
+        for index, descriptor in enumerate(descriptors):
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, open_flags | added_flags)
+            writers.append(executor.submit(append_records, descriptor, lines[index::2]))
+        while not writers[0].done():
+            os.fstat(descriptors[0])  # Sends the queued writes, also between two parts.
+    for writer, descriptor in zip(writers, descriptors):
+        writer.result()
+        os.close(descriptor)
+    contents = (mount_pair[0] / "file").read_bytes()
+    record_bytes = len(lines[0]) * BUFFER_COUNT
+    records = [contents[start:start + record_bytes]
+               for start in range(0, len(contents), record_bytes)]
+    assert len(records) == len(lines)
+    assert len(set(records) - {line * BUFFER_COUNT for line in lines}) == 0
+
+
+@pytest.mark.parametrize("flags, buffer_count", [(os.O_RDWR, 1), (os.O_WRONLY, BUFFER_COUNT)],
+                         ids=["cached", "vectored"])
+def test_server_never_has_part_of_a_write(mount_pair, flags, buffer_count):
+    """Two records exceed one call. A crash of the writer's machine could keep any observed size."""
+    buffers = [b"n" * (LARGE_RECORD_BYTES // buffer_count)] * buffer_count
+    descriptor = os.open(mount_pair[0] / "file", flags | os.O_CREAT)
+    sizes = set()
+
+    def has_size(expected_size):
+        sizes.add((mount_pair[1] / "file").stat().st_size)
+        return expected_size in sizes
+
+    for start in range(0, 6 * LARGE_RECORD_BYTES, 2 * LARGE_RECORD_BYTES):
+        for offset in (start, start + LARGE_RECORD_BYTES):
+            assert os.pwritev(descriptor, buffers, offset) == LARGE_RECORD_BYTES
+        wait_until(functools.partial(has_size, start + 2 * LARGE_RECORD_BYTES))
+    os.close(descriptor)
+    assert [size for size in sizes if size % LARGE_RECORD_BYTES != 0] == []
