@@ -4,6 +4,7 @@
 #include "mount/attribute_changes.h"
 #include "mount/lmdb_readers.h"
 #include "mount/locks.h"
+#include "mount/mapped_writes.h"
 
 namespace cellfs::mount {
 namespace {
@@ -74,6 +75,7 @@ Task<Result<>> update_kernel_file(Request& request, OpenState& file, int flags) 
     CO_TRY(co_await coherence.fetch_status(file, request.get_call_options()));
   }
   if ((flags & O_TRUNC) != 0) co_return {};  // The kernel resets both.
+  if (needs_mapping_lock(flags)) CO_TRY(co_await prepare_mapping(file, request.get_call_options()));
   co_return co_await coherence.update_file(file, request.get_call_options());
 }
 

@@ -84,8 +84,15 @@ Task<Result<>> handle_fallocate(Request& request, int mode, uint64_t offset, uin
   CO_TRY(co_await drain_writes(request.node, request.get_call_options()));
   if ((mode & FALLOC_FL_PUNCH_HOLE) == 0) CO_TRY(co_await check_quota(request, length));
   if ((mode & kZeroingModes) != 0) CO_TRY(co_await punch_hole(request, offset, length));
-  if ((mode & FALLOC_FL_KEEP_SIZE) == 0) CO_TRY(co_await extend_file(request, offset + length));
-  co_return {};
+  Result<> result;
+  if ((mode & FALLOC_FL_KEEP_SIZE) == 0) result = co_await extend_file(request, offset + length);
+  if ((mode & kZeroingModes) != 0) {
+    // The kernel zeroes the range in its pages only after a success.
+    const auto file = get_open_state(request.mount, request.node);
+    result ? file->baselines.record_zeros({offset, offset + length})
+           : file->handle_discarded_writes();
+  }
+  co_return result;
 }
 
 Task<Result<>> handle_lseek(Request& request, off_t offset, int whence) {

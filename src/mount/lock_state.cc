@@ -7,9 +7,7 @@ namespace {
 
 constexpr uint64_t kUnboundedEnd = UINT64_MAX;
 
-uint64_t get_end(const LockChange& change) {
-  return change.lock.length() == 0 ? kUnboundedEnd : change.lock.offset() + change.lock.length();
-}
+uint64_t get_end(const LockChange& change) { return get_range(change.lock).end; }
 
 LockChange copy_with_range(LockChange change, uint64_t start, uint64_t end) {
   change.lock.set_offset(start);
@@ -30,6 +28,10 @@ pb::FileLock make_lock(pb::LockKind kind, pb::LockMode mode, uint64_t owner) {
   lock.set_mode(mode);
   lock.set_owner(owner);
   return lock;
+}
+
+ByteRange get_range(const pb::FileLock& lock) {
+  return {lock.offset(), lock.length() == 0 ? kUnboundedEnd : lock.offset() + lock.length()};
 }
 
 std::vector<LockChange> HeldLocks::apply_change(const LockChange& change) {
@@ -78,6 +80,17 @@ bool HeldLocks::has_exclusive_lock() const {
     }
   }
   return false;
+}
+
+std::vector<ByteRange> HeldLocks::list_exclusive_ranges() const {
+  std::vector<ByteRange> exclusive_ranges;
+  for (const auto& [owner, ranges] : ranges_by_owner_) {
+    for (const auto& [offset, held] : ranges) {
+      if (held.lock.mode() == pb::LOCK_MODE_EXCLUSIVE)
+        exclusive_ranges.push_back(get_range(held.lock));
+    }
+  }
+  return exclusive_ranges;
 }
 
 std::vector<LockChange> HeldLocks::list_unlocks(uint64_t handle_id) const {

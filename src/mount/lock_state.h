@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "client/waiter.h"
+#include "mount/byte_range.h"
 #include "proto/file.pb.h"
 
 namespace cellfs::mount {
@@ -18,6 +19,8 @@ inline constexpr uint64_t kMappingOwner = 0;
 
 // Of the whole file.
 pb::FileLock make_lock(pb::LockKind kind, pb::LockMode mode, uint64_t owner);
+
+ByteRange get_range(const pb::FileLock& lock);
 
 // A lock or an unlock, and the handle through which it is made.
 struct LockChange {
@@ -34,6 +37,7 @@ class HeldLocks {
   bool has_locks(pb::LockKind kind) const;
   bool has_locks(pb::LockKind kind, uint64_t owner) const;
   bool has_exclusive_lock() const;  // The mapping lock does not count.
+  std::vector<ByteRange> list_exclusive_ranges() const;
   // The unlocks of exactly those bytes that were last locked through the handle.
   std::vector<LockChange> list_unlocks(uint64_t handle_id) const;
 

@@ -68,9 +68,9 @@ Task<Result<>> await_change(OpenState& state, Task<Result<>> change, client::Cal
 }
 
 // The next holder must see what was written under a lock. Failed writes do not keep the lock.
-Task<Result<>> flush_before_unlock(OpenState& state) {
+Task<Result<>> flush_before_unlock(OpenState& state, std::span<const LockChange> changes) {
   const client::CallOptions options = state.mount.get_persistent_options();
-  if (state.locks.held.has_exclusive_lock()) CO_TRY(co_await collect_dirty_pages(state, options));
+  CO_TRY(co_await prepare_unlocks(state, changes, options));
   co_return co_await state.write_back.flush_writes(UINT64_MAX, options);
 }
 
@@ -97,7 +97,7 @@ Task<Result<std::vector<LockChange>>> send_change(OpenState& state, LockChange c
 // Continues after an error, and returns the first one.
 Task<Result<>> send_changes(OpenState& state, std::vector<LockChange> changes) {
   if (changes.empty()) co_return {};
-  Result<> result = co_await flush_before_unlock(state);
+  Result<> result = co_await flush_before_unlock(state, changes);
   for (LockChange& change : changes) {
     const auto undo = co_await send_change(state, std::move(change));
     if (result && !undo) result = std::unexpected(undo.error());
@@ -114,7 +114,7 @@ struct Acquisition {
 Task<Result<>> send_acquisition(OpenState& state, std::shared_ptr<Acquisition> acquisition) {
   // A shared lock may be a downgrade.
   if (acquisition->change.lock.mode() == pb::LOCK_MODE_SHARED) {
-    CO_TRY(co_await flush_before_unlock(state));
+    CO_TRY(co_await flush_before_unlock(state, std::span(&acquisition->change, 1)));
   }
   if (acquisition->is_abandoned) co_return {};
   CO_TRY_ASSIGN(acquisition->undo, co_await send_change(state, acquisition->change));

@@ -30,7 +30,7 @@ Task<> write_mapped_pages(OpenState& file, uint64_t offset, std::string data,
                                 data.substr(range.start - offset, range.end - range.start));
   }
   while (file.write_back.is_full() && file.kernel.is_covered(Clock::now()) &&
-         !cancellation->is_cancelled()) {
+         !cancellation->is_cancelled() && !file.mount.shutdown.is_cancelled()) {
     co_await file.mount.loop.sleep_for(kQueuePollInterval);
   }
 }
@@ -45,15 +45,29 @@ Task<> refuse_mapped_pages(OpenState& file, uint64_t offset, std::string data, E
 
 Task<Result<>> track_locked_pages(OpenState& file, const pb::FileLock& lock,
                                   client::CallOptions options) {
-  if (lock.mode() != pb::LOCK_MODE_EXCLUSIVE || file.locks.mapping_handle_count == 0) co_return {};
-  const ByteRange range{lock.offset(),
-                        lock.length() == 0 ? UINT64_MAX : lock.offset() + lock.length()};
-  for (const ByteRange page : file.baselines.track_lock(range)) {
+  if (lock.mode() != pb::LOCK_MODE_EXCLUSIVE) co_return {};
+  for (const ByteRange page : file.baselines.track_lock(get_range(lock))) {
     if (may_have_dirty_pages(file) && page.start < file.get_size()) {
       CO_TRY(co_await file.mount.file_coherence.purge_pages(file, page, options));
     }
   }
   co_return {};
+}
+
+Task<Result<>> prepare_mapping(OpenState& file, client::CallOptions options) {
+  if (!file.locks.held.has_exclusive_lock() || !file.baselines.has_page_without_baseline())
+    co_return {};
+  co_return co_await purge_dirty_pages(file, options);
+}
+
+Task<Result<>> prepare_unlocks(OpenState& file, std::span<const LockChange> changes,
+                               client::CallOptions options) {
+  if (!file.locks.held.has_exclusive_lock()) co_return {};
+  if (file.baselines.is_full())
+    file.baselines.retain_locks(file.locks.held.list_exclusive_ranges());
+  // What remains of a lock may begin or end where a change does.
+  for (const LockChange& change : changes) file.baselines.track_lock(get_range(change.lock));
+  co_return co_await collect_dirty_pages(file, options);
 }
 
 Task<Result<>> purge_dirty_pages(OpenState& file, client::CallOptions options) {

@@ -1,6 +1,7 @@
 // Keeps the whole pages that a shared mapping writes from undoing other clients' locked writes.
 #pragma once
 
+#include <span>
 #include <string>
 
 #include "mount/open_state.h"
@@ -19,9 +20,15 @@ Task<> refuse_mapped_pages(OpenState& file, uint64_t offset, std::string data, E
 Task<Result<>> track_locked_pages(OpenState& file, const pb::FileLock& lock,
                                   client::CallOptions options);
 
+// Call it before the reply to an OPEN that allows shared mappings.
+Task<Result<>> prepare_mapping(OpenState& file, client::CallOptions options);
+// Call it before `changes` end or downgrade locks. It makes the kernel send the dirty pages.
+Task<Result<>> prepare_unlocks(OpenState& file, std::span<const LockChange> changes,
+                               client::CallOptions options);
+
 // Makes the kernel send its dirty pages. For a request that holds the inode's lock.
 Task<Result<>> purge_dirty_pages(OpenState& file, client::CallOptions options);
-// The same for any other caller. Call it before an exclusive lock ends.
+// The same for any other caller.
 Task<Result<>> collect_dirty_pages(OpenState& file, client::CallOptions options);
 
 }  // namespace cellfs::mount

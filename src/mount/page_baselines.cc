@@ -6,15 +6,23 @@
 namespace cellfs::mount {
 
 std::vector<ByteRange> PageBaselines::track_lock(ByteRange lock) {
-  std::vector<ByteRange> added_pages;
+  std::vector<ByteRange> missing_pages;
   for (const uint64_t boundary : {lock.start, lock.end}) {
     if (boundary == UINT64_MAX || boundary % get_page_size() == 0) continue;
     const ByteRange page = round_to_pages({boundary, boundary});
-    if (pages_.size() < kMaxPageCount && pages_.try_emplace(page.start).second) {
-      added_pages.push_back(page);
-    }
+    if (pages_[page.start].empty()) missing_pages.push_back(page);
   }
-  return added_pages;
+  return missing_pages;
+}
+
+void PageBaselines::retain_locks(const std::vector<ByteRange>& locks) {
+  auto old_pages = std::exchange(pages_, {});
+  for (const ByteRange lock : locks) track_lock(lock);
+  for (auto& [offset, baseline] : pages_) baseline = std::move(old_pages[offset]);
+}
+
+bool PageBaselines::has_page_without_baseline() const {
+  return std::ranges::any_of(pages_, [](const auto& page) { return page.second.empty(); });
 }
 
 void PageBaselines::record_read(ByteRange pages, std::string_view data) {
@@ -32,6 +40,16 @@ void PageBaselines::record_write(uint64_t offset, std::string_view data) {
     // The kernel does not keep part of a page that it has not read.
     if (page->second.empty() && part.size() < get_page_size()) continue;
     page->second.replace(start - page->first, part.size(), part);
+  }
+}
+
+void PageBaselines::record_zeros(ByteRange range) {
+  for (auto page = pages_.lower_bound(round_to_pages(range).start);
+       page != pages_.end() && page->first < range.end; ++page) {
+    auto& [page_offset, baseline] = *page;
+    const uint64_t end = std::min(range.end - page_offset, baseline.size());
+    const uint64_t start = std::min(std::max(range.start, page_offset) - page_offset, end);
+    baseline.replace(start, end - start, end - start, '\0');
   }
 }
 

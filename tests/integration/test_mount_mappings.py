@@ -1,0 +1,105 @@
+"""The write-back of a mapped page must keep the other bytes that were written to that page."""
+
+import contextlib
+import ctypes
+import fcntl
+import mmap
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.mount import CHANGE_COUNT, call_libc
+
+FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE = 1, 2
+
+
+@pytest.fixture
+def open_file(mount_pair):
+    """open_file(mount_index, flags) returns a descriptor of a file that contains b"--"."""
+    (mount_pair[0] / "file").write_bytes(b"--")
+    with contextlib.ExitStack() as stack:
+        def open_descriptor(mount_index, flags):
+            descriptor = os.open(mount_pair[mount_index] / "file", flags)
+            stack.callback(os.close, descriptor)
+            return descriptor
+
+        yield open_descriptor
+
+
+def check_locked_neighbors(mapping, open_file, offset=0):
+    """Mount 0 has locked the byte at `offset`. Mount 1 locks and writes the next byte."""
+    writer = open_file(1, os.O_WRONLY)
+    fcntl.lockf(writer, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, offset + 1)
+    mapping[offset:offset + 1] = b"m"
+    os.pwrite(writer, b"w", offset + 1)
+    os.fsync(writer)
+    mapping.flush()
+    assert os.pread(open_file(1, os.O_RDONLY), 2, offset) == b"mw"
+
+
+def punch_hole(descriptor, offset, length):
+    call_libc("fallocate", descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+              ctypes.c_int64(offset), ctypes.c_int64(length))
+
+
+def test_store_after_a_punched_hole_keeps_a_remote_write(open_file):
+    mapper = open_file(0, os.O_RDWR)
+    fcntl.lockf(mapper, fcntl.LOCK_EX, 1, 0)
+    with mmap.mmap(mapper, 0) as mapping:
+        assert mapping[:] == b"--"
+        punch_hole(mapper, 0, 2)
+        check_locked_neighbors(mapping, open_file)
+
+
+def test_store_of_the_old_value_into_a_punched_hole_is_written(open_file):
+    mapper = open_file(0, os.O_RDWR)
+    fcntl.lockf(mapper, fcntl.LOCK_EX, 1, 0)
+    with mmap.mmap(mapper, 0) as mapping:
+        assert mapping[:] == b"--"
+        punch_hole(mapper, 0, 1)
+        mapping[:1] = b"-"
+        mapping.flush()
+    assert os.pread(open_file(1, os.O_RDONLY), 2, 0) == b"--"
+
+
+@pytest.mark.parametrize("is_downgraded", [False, True])
+def test_store_after_a_partial_unlock_keeps_a_remote_write(open_file, is_downgraded):
+    mapper = open_file(0, os.O_RDWR)
+    fcntl.lockf(mapper, fcntl.LOCK_EX)
+    with mmap.mmap(mapper, 0) as mapping:
+        assert mapping[:] == b"--"
+        if is_downgraded:
+            fcntl.lockf(mapper, fcntl.LOCK_SH, 0, 1)
+        fcntl.lockf(mapper, fcntl.LOCK_UN, 0, 1)
+        check_locked_neighbors(mapping, open_file)
+
+
+def test_store_under_a_lock_from_before_the_open_keeps_a_remote_write(open_file):
+    assert os.pread(open_file(0, os.O_RDONLY), 2, 0) == b"--"
+    fcntl.lockf(open_file(0, os.O_WRONLY), fcntl.LOCK_EX, 1, 0)
+    with mmap.mmap(open_file(0, os.O_RDWR), 0) as mapping:
+        check_locked_neighbors(mapping, open_file)
+
+
+def test_store_to_a_mapping_keeps_a_direct_write_of_its_mount(open_file):
+    mapper, writer = open_file(0, os.O_RDWR), open_file(0, os.O_RDWR | os.O_DIRECT)
+    os.ftruncate(mapper, mmap.PAGESIZE)
+    is_running = True
+
+    def store_counters(mapping):
+        # memset releases the interpreter's lock, so its page faults overlap the writes.
+        first_byte = ctypes.c_char.from_buffer(mapping)
+        while is_running:
+            ctypes.memset(ctypes.addressof(first_byte), 1, 1)
+
+    with mmap.mmap(mapper, 0) as mapping, ThreadPoolExecutor() as executor:
+        stores = executor.submit(store_counters, mapping)
+        try:
+            for index in range(CHANGE_COUNT):
+                os.pwrite(writer, b"%04d" % index, 512)
+                os.fsync(writer)
+                assert os.pread(writer, 4, 512) == b"%04d" % index
+        finally:
+            is_running = False
+        stores.result()
