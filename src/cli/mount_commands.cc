@@ -17,6 +17,8 @@ namespace {
 
 constexpr Duration kDefaultTimeout = 30s;
 constexpr Duration kExitPollInterval = 2ms;
+// By then the watchdog of a frozen daemon has revoked the pages of the open files.
+constexpr Duration kForceDelay = 5s;
 // The default caches that no mount uses may together take this many times disk_cache_size.
 constexpr uint64_t kUnusedCacheSizeFactor = 4;
 
@@ -161,12 +163,21 @@ class Unmount : public Command {
     const std::optional<pid_t> pid = mount::find_mount_daemon(directory);
     if (!pid)
       return make_error(ErrorCode::kNotFound, "{} is not a cellfs mount", directory.string());
-    TRY(is_forced_ || !mount::is_daemon_running(*pid) ? mount::force_unmount(directory)
-                                                      : mount::unmount(directory));
+    const bool is_running = mount::is_daemon_running(*pid);
+    if (is_running && !is_forced_) TRY(mount::unmount(directory));
+    if (is_running && is_forced_) std::ignore = mount::unmount(directory, /*is_quiet=*/true);
     // A mount namespace that was created meanwhile has a copy, which keeps the connection open. The
     // name guards against a process ID that was reused after a crash.
-    if (read_file(fmt::format("/proc/{}/comm", *pid)).value_or("") == "cellfs\n")
-      ::kill(*pid, SIGTERM);
+    const bool is_signalled =
+        read_file(fmt::format("/proc/{}/comm", *pid)).value_or("") == "cellfs\n" &&
+        ::kill(*pid, SIGTERM) == 0;
+    // The daemon unmounts by itself, once it has the dirty pages of the open files.
+    const TimePoint force_time = std::min(deadline, Clock::now() + kForceDelay);
+    while (is_signalled && mount::is_daemon_running(*pid) && Clock::now() < force_time &&
+           mount::find_mount_daemon(directory) == pid) {
+      std::this_thread::sleep_for(kExitPollInterval);
+    }
+    if (mount::find_mount_daemon(directory) == pid) TRY(mount::force_unmount(directory));
     // The daemon still saves queued writes and releases its locks, leases and cache directory.
     while (mount::is_daemon_running(*pid)) {
       if (Clock::now() >= deadline) {

@@ -12,15 +12,17 @@ namespace cellfs::mount {
 
 // Threads for system calls that can block until a server returns. It adds a thread whenever all are
 // busy, so that a blocked call delays no other. Thread-safe. The destructor waits for all work.
+// If the system refuses a thread, as at RLIMIT_NPROC, work waits for an existing one.
 class ElasticThreadPool {
  public:
   static constexpr size_t kMaxThreadCount = 512;
 
-  explicit ElasticThreadPool(std::string name) : name_(std::move(name)) {}
+  explicit ElasticThreadPool(std::string name);
 
   void post(std::move_only_function<void()> work);
 
  private:
+  void add_thread();
   void run_worker(const std::stop_token& stop);
 
   const std::string name_;
@@ -28,6 +30,7 @@ class ElasticThreadPool {
   std::condition_variable_any has_work_;
   std::deque<std::move_only_function<void()>> queue_;
   size_t running_count_ = 0;
+  bool has_logged_refusal_ = false;
   std::vector<std::jthread> threads_;
 };
 

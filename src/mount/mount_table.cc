@@ -15,13 +15,13 @@ namespace {
 constexpr Duration kHelperTimeout = 30s;
 constexpr int kMaxSymlinkCount = 40;
 
-Result<> remove_mount(const Path& directory, bool is_forced) {
+Result<> remove_mount(const Path& directory, bool is_forced, bool is_quiet = false) {
   if (geteuid() == 0) {
     if (umount2(directory.c_str(), is_forced ? MNT_FORCE | MNT_DETACH : 0) == 0) return {};
     return make_system_error(errno, fmt::format("cannot unmount {}", directory.string()));
   }
-  TRY_ASSIGN(Process helper,
-             Process::start({.arguments = {"fusermount3", is_forced ? "-uz" : "-u", directory}}));
+  const std::string flags = fmt::format("-u{}{}", is_forced ? "z" : "", is_quiet ? "q" : "");
+  TRY_ASSIGN(Process helper, Process::start({.arguments = {"fusermount3", flags, directory}}));
   if (helper.wait_for_exit(kHelperTimeout) == 0) return {};
   return make_error(ErrorCode::kIo, "fusermount3 cannot unmount {}", directory.string());
 }
@@ -90,7 +90,9 @@ void set_read_ahead(const Path& directory, uint64_t byte_count) {
                                    std::to_string(byte_count / kKiB));
 }
 
-Result<> unmount(const Path& directory) { return remove_mount(directory, false); }
+Result<> unmount(const Path& directory, bool is_quiet) {
+  return remove_mount(directory, false, is_quiet);
+}
 
 Result<> force_unmount(const Path& directory) {
   const std::optional<pid_t> daemon_pid = find_mount_daemon(directory);

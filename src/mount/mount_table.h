@@ -23,7 +23,7 @@ bool is_daemon_running(pid_t pid);
 void set_read_ahead(const Path& directory, uint64_t byte_count);
 
 // Fails if the mount is in use.
-Result<> unmount(const Path& directory);
+Result<> unmount(const Path& directory, bool is_quiet = false);
 // Aborts the connection, so that open files fail with ENOTCONN, and detaches the mount.
 Result<> force_unmount(const Path& directory);
 

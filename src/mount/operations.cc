@@ -38,6 +38,17 @@ void serve_any_caller(fuse_req_t request, NodeId node_id,
   }
 }
 
+// A shutdown accepts them for as long as their handle is open.
+void serve_dirty_pages(fuse_req_t request, NodeId node_id, const fuse_file_info& info,
+                       uint64_t offset, std::string data) {
+  MountState& mount = get_mount_state(request);
+  if (mount.file_handles.contains(info.fh)) {
+    mount.spawn(run_handler(request, node_id, handle_write, info, offset, std::move(data)));
+  } else {
+    fuse_reply_err(request, ENOTCONN);
+  }
+}
+
 template <typename... Parameters>
 void serve(fuse_req_t request, NodeId node_id, Task<Result<>> (*handler)(Request&, Parameters...),
            std::type_identity_t<Parameters>... arguments) {
@@ -144,7 +155,11 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
                         off_t offset, fuse_file_info* info) {
     std::string copy;
     append_write_data(copy, {data, size});
-    serve_any_caller(request, node, handle_write, *info, offset, std::move(copy));
+    if (info->writepage == 0) {
+      serve_any_caller(request, node, handle_write, *info, offset, std::move(copy));
+    } else {
+      serve_dirty_pages(request, node, *info, offset, std::move(copy));
+    }
   };
   operations.flush = [](fuse_req_t request, NodeId node, fuse_file_info* info) {
     serve_any_caller(request, node, handle_flush, *info);

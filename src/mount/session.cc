@@ -12,6 +12,7 @@
 #include "location_client/token_renewal.h"
 #include "mount/capabilities.h"
 #include "mount/file_handles.h"
+#include "mount/file_revoker.h"
 #include "mount/local_user.h"
 #include "mount/mount_table.h"
 #include "mount/name_space.h"
@@ -32,6 +33,8 @@ constexpr Duration kShutdownPollInterval = 1ms;
 // reports the unsent writes, and saves them before systemd's SIGKILL after 90 s.
 constexpr Duration kFinalWriteTimeout = 40s;
 constexpr Duration kFinalUnlockTimeout = 5s;
+constexpr Duration kFinalRevocationTimeout = 20s;
+constexpr Duration kRevocationPollInterval = 10ms;
 
 using FuseSession = std::unique_ptr<fuse_session, void (*)(fuse_session*)>;
 
@@ -134,11 +137,32 @@ Task<> await_tasks(MountState& mount) {
   }
 }
 
+// Collects the dirty pages, and leaves none that the kernel would serve after the mount has ended.
+Task<> revoke_open_files(MountState& mount, FileRevoker& revoker, int device) {
+  const FileRevoker::Entries entries = revoker.list_final_entries();
+  const client::CallOptions options{.deadline = Clock::now() + kFinalRevocationTimeout};
+  while (!revoker.revoke_files(entries) && Clock::now() < options.deadline) {
+    co_await mount.loop.sleep_for(kRevocationPollInterval);
+  }
+  // On Linux 6.1, WRITEs that the kernel had started by itself may still be in the request queue.
+  for (const PageExpiries::Entry& entry : entries) {
+    const client::SharedResult done;
+    mount.request_fences.start_fence(device, entry.node, done);
+    std::ignore = co_await done.wait(mount.loop, options);
+  }
+}
+
 // Saves what is queued, and leaves no lock or lease that another client would wait for.
-Task<> shut_down(MountState& mount) {
+Task<> shut_down(MountState& mount, FileRevoker& revoker, int device) {
   mount.shutdown.cancel();
   while (!mount.request_cancellations.empty()) {
     mount.request_cancellations.extract(mount.request_cancellations.begin()).value()->cancel();
+  }
+  co_await revoke_open_files(mount, revoker, device);
+  if (find_mount_daemon(mount.options.directory) == getpid()) {
+    if (const Result<> result = force_unmount(mount.options.directory); !result) {
+      log_error("{}", result.error().message);
+    }
   }
   co_await await_tasks(mount);
   while (!mount.file_handles.empty()) {
@@ -161,6 +185,7 @@ void serve_requests(MountState& mount, fuse_session* session) {
   EventLoop& loop = mount.loop;
   const int device = fuse_session_fd(session);
   CHECK(fcntl(device, F_SETFL, O_NONBLOCK) == 0);
+  FileRevoker revoker(mount.options.directory, mount.page_expiries, device);
   fuse_buf buffer{};
   loop.watch_descriptor(device, [&] {
     const int size = fuse_session_receive_buf(session, &buffer);
@@ -184,12 +209,7 @@ void serve_requests(MountState& mount, fuse_session* session) {
   loop.run();
 
   loop.unwatch_descriptor(signals.get());
-  if (find_mount_daemon(mount.options.directory) == getpid()) {
-    if (const Result<> result = force_unmount(mount.options.directory); !result) {
-      log_error("{}", result.error().message);
-    }
-  }
-  spawn_task(shut_down(mount), [&] { loop.stop(); });
+  spawn_task(shut_down(mount, revoker, device), [&] { loop.stop(); });
   loop.run();
   loop.unwatch_descriptor(device);
   std::free(buffer.mem);

@@ -1,22 +1,22 @@
 #include "mount/watchdog.h"
 
+#include <fcntl.h>
+#include <linux/fuse.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
-#include <atomic>
 #include <csignal>
 #include <cstring>
-#include <map>
-#include <memory>
+#include <span>
+#include <vector>
 
-#include "mount/elastic_thread_pool.h"
-#include "mount/inode_locks.h"
+#include "mount/file_revoker.h"
 #include "mount/mount_table.h"
-#include "mount/notifications.h"
 #include "mount/size_probes.h"
 
 namespace cellfs::mount {
@@ -25,8 +25,8 @@ namespace {
 constexpr Duration kScanInterval = 125ms;
 // A running daemon has started earlier, at KernelFile::kRevocationLeadTime.
 constexpr Duration kPurgeLeadTime = 625ms;
-// Three scans later, for the reason given at KernelFile::kSizeRevocationDelay.
-constexpr Duration kSizeRevocationDelay = 350ms;
+constexpr Duration kRequestPollInterval = 10ms;
+constexpr Duration kFinalRevocationTimeout = 3s;
 constexpr Duration kExitGracePeriod = 1s;
 constexpr int kDaemonExitSignal = SIGUSR1;
 
@@ -82,71 +82,48 @@ bool wait_for_daemon_exit(Duration timeout) {
   return sigtimedwait(&signals, nullptr, &duration) == kDaemonExitSignal;
 }
 
-// Revokes the files whose leases are about to end.
-class FileRevoker {
- public:
-  FileRevoker(Path directory, const PageExpiries& expiries, int device)
-      : directory_(std::move(directory)), expiries_(expiries), device_(device) {}
+// Replaces `device` by a clone. That ends the requests that the daemon had read, but not the
+// connection.
+bool replace_device(int device) {
+  const FileDescriptor clone(open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  uint32_t original = device;
+  return clone.is_open() && ioctl(clone.get(), FUSE_DEV_IOC_CLONE, &original) == 0 &&
+         dup2(clone.get(), device) == device;
+}
 
-  void scan_files() {
-    const auto old_files = std::exchange(files_, {});
-    for (const auto& entry : expiries_.list_entries_before(Clock::now() + kPurgeLeadTime)) {
-      const std::pair key(entry.node, entry.expiry);
-      const auto old_file = old_files.find(key);
-      const bool is_new = old_file == old_files.end();
-      const auto time =
-          is_new ? std::make_shared<SizeRevocationTime>(TimePoint::max()) : old_file->second;
-      files_.emplace(key, time);
-      if (is_new) {
-        if (entry.needs_inode_lock)
-          holder_threads_.post([this, entry] { hold_inode_lock(directory_, entry.node); });
-        start_purge(entry, time);
-      } else if (entry.needs_size_revocation && Clock::now() >= time->load()) {
-        *time = TimePoint::max();
-        start_size_revocation(entry.node);
-      }
+// False once the connection has ended. The kernel ignores a reply that it does not expect.
+bool refuse_next_request(int device, std::span<char> buffer) {
+  pollfd request_event{.fd = device, .events = POLLIN};
+  poll(&request_event, 1, to_milliseconds(kRequestPollInterval));
+  if (read(device, buffer.data(), buffer.size()) < 0) return errno != ENODEV;
+  fuse_in_header request{};
+  std::memcpy(&request, buffer.data(), sizeof(request));
+  const fuse_out_header reply{.len = sizeof(reply), .error = -ENOTCONN, .unique = request.unique};
+  std::ignore = write(device, &reply, sizeof(reply));
+  return true;
+}
+
+// The kernel would go on serving the pages of open files after the connection has ended.
+void revoke_all_files(FileRevoker& revoker, int device) {
+  const FileRevoker::Entries entries = revoker.list_final_entries();
+  if (entries.empty() || !replace_device(device)) return;
+  std::vector<char> buffer(2 * kMaxIoBytes);
+  const TimePoint deadline = Clock::now() + kFinalRevocationTimeout;
+  while (!revoker.revoke_files(entries) && Clock::now() < deadline) {
+    const TimePoint scan_time = Clock::now() + kRequestPollInterval;
+    while (Clock::now() < scan_time) {
+      if (!refuse_next_request(device, buffer)) return;
     }
   }
-
-  bool has_pending_notifications() const { return pending_count_ > 0; }
-
- private:
-  using SizeRevocationTime = std::atomic<TimePoint>;
-
-  void start_purge(const PageExpiries::Entry& entry,
-                   const std::shared_ptr<SizeRevocationTime>& time) {
-    ++pending_count_;
-    threads_.post([this, entry, time] {
-      if (entry.needs_purge) send_purge(device_, entry.node, {});
-      send_attribute_invalidation(device_, entry.node);
-      *time = Clock::now() + kSizeRevocationDelay;
-      --pending_count_;
-    });
-  }
-
-  void start_size_revocation(NodeId node) {
-    ++pending_count_;
-    expiries_.count_size_revocation();
-    threads_.post([this, node] {
-      send_size_revocation(device_, node);
-      expiries_.count_size_revocation();
-      --pending_count_;
-    });
-  }
-
-  const Path directory_;
-  const PageExpiries& expiries_;
-  const int device_;
-  std::map<std::pair<NodeId, TimePoint>, std::shared_ptr<SizeRevocationTime>> files_;
-  std::atomic<size_t> pending_count_ = 0;
-  ElasticThreadPool threads_{"revoke-files"};
-  ElasticThreadPool holder_threads_{"hold-inode"};
-};
+}
 
 [[noreturn]] void watch_daemon(const Path& directory, const PageExpiries& page_expiries,
                                pid_t daemon_pid, int daemon_handle, int device) {
   FileRevoker revoker(directory, page_expiries, device);
-  while (getppid() == daemon_pid && !wait_for_daemon_exit(kScanInterval)) revoker.scan_files();
+  while (getppid() == daemon_pid && !wait_for_daemon_exit(kScanInterval)) {
+    revoker.revoke_files(page_expiries.list_entries_before(Clock::now() + kPurgeLeadTime));
+  }
+  revoke_all_files(revoker, device);
   close(device);  // Ends the connection, unless a notification of either process is blocked.
   pollfd exit_event{.fd = daemon_handle, .events = POLLIN};
   const bool has_exited = poll(&exit_event, 1, to_milliseconds(kExitGracePeriod)) != 0;

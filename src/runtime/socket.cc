@@ -93,10 +93,15 @@ AddressResolver::AddressResolver(EventLoop& loop, const std::string& address,
   }
   // getaddrinfo cannot be interrupted, so nothing may wait for this thread. The lock keeps it
   // from exiting during pthread_detach, which in glibc 2.36 would then read its unmapped stack.
-  const std::scoped_lock lock(state_->mutex);
-  std::thread([state = state_, address] {
-    state->post_result(resolve_address(address, 0));
-  }).detach();
+  try {
+    const std::scoped_lock lock(state_->mutex);
+    std::thread([state = state_, address] {
+      state->post_result(resolve_address(address, 0));
+    }).detach();
+  } catch (const std::system_error& error) {
+    state_->post_result(make_error(ErrorCode::kUnavailable, "no thread to resolve {}: {}", address,
+                                   error.what()));
+  }
 }
 
 AddressResolver::~AddressResolver() {
