@@ -264,14 +264,7 @@ def mount_of_nobody(cell, start_mount):
     mount = start_mount(cell, cell.create_volume())
     (mount.path / "file").write_text("contents")
     (mount.path / "file").chmod(0o444)
-    mount.stop()
-    directory = mount.path.parent
-    for name in ("client.toml", "ca.pem", "admin.token"):
-        (directory / name).write_bytes((cell.directory / name).read_bytes())
-    run_program("chown", "--recursive", "nobody", directory)
-    mount.token_file = directory / "admin.token"
-    mount.options += ("--local-user", "nobody", "--config", directory / "client.toml")
-    mount.start()
+    mount.restart_as_nobody()
     return mount.path
 
 

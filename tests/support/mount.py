@@ -122,6 +122,17 @@ class Mount:
         self.process.kill()
         self.process.wait()
 
+    def restart_as_nobody(self):
+        """Requires root."""
+        self.stop()
+        directory = self.path.parent
+        for name in ("client.toml", "ca.pem", "admin.token"):
+            (directory / name).write_bytes((self.cell.directory / name).read_bytes())
+        run_program("chown", "--recursive", "nobody", directory)
+        self.token_file = directory / "admin.token"
+        self.options += ("--local-user", "nobody", "--config", directory / "client.toml")
+        self.start()
+
     def count_received_bytes(self):
         """Over the daemon's open connections."""
         sockets = run_program("ss", "--tcp", "--info", "--processes", "--oneline", "--numeric")

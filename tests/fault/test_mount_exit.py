@@ -1,0 +1,73 @@
+"""The pages of open files when their mount ends, and a daemon that cannot start threads."""
+
+import contextlib
+import errno
+import os
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from support.mount import expect_errno, read_with_sendfile, run_program
+
+# Dirties a page, and prints its first bytes after one line of input.
+MAPPER_SCRIPT = """
+import mmap, os, sys
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+mapping[:1] = b"m"
+print(flush=True)
+sys.stdin.readline()
+print(mapping[:3])
+"""
+
+
+@pytest.fixture
+def volume(cell):
+    name = cell.create_volume()
+    cell.write_file(f"{name}:/file", b"old")
+    return name
+
+
+def end_mount(mount, method):
+    if method == "unmount":
+        mount.cell.run("unmount", "--force", mount.path)
+    else:
+        getattr(mount.process, method)()
+    mount.process.wait(timeout=60)
+
+
+@pytest.mark.parametrize("method", ["terminate", "unmount", "kill"])
+def test_ended_mount_serves_no_pages(cell, volume, start_mount, method):
+    mount = start_mount(cell, volume)
+    descriptor = os.open(mount.path / "file", os.O_RDONLY)
+    with subprocess.Popen([sys.executable, "-c", MAPPER_SCRIPT, mount.path / "file"],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as mapper:
+        try:
+            assert mapper.stdout.readline() == b"\n"
+            assert read_with_sendfile(descriptor, 3, 0) == b"mld"
+            end_mount(mount, method)
+            if method != "kill":
+                assert cell.read_file(f"{volume}:/file") == b"mld"
+            writer = start_mount(cell, volume)
+            (writer.path / "file").write_bytes(b"longer")
+            for offset in (0, 3):
+                with expect_errno(errno.ENOTCONN, errno.EIO):
+                    read_with_sendfile(descriptor, 3, offset)
+            assert mapper.communicate(b"\n")[0] == b""
+            assert mapper.returncode == -signal.SIGBUS
+        finally:
+            with contextlib.suppress(OSError):
+                os.close(descriptor)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
+def test_daemon_stays_coherent_at_the_process_limit(cell, volume, start_mount):
+    mount, writer = start_mount(cell, volume), start_mount(cell, volume)
+    mount.restart_as_nobody()
+    run_program("prlimit", "--nproc=1", "--pid", mount.process.pid, user="nobody", group="nogroup")
+    with open(mount.path / "file", "rb") as file:
+        for contents in (b"new", b"longer"):
+            assert read_with_sendfile(file.fileno(), 1, 0)
+            (writer.path / "file").write_bytes(contents)
+            assert read_with_sendfile(file.fileno(), 10, 0) == contents
