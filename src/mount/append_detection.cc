@@ -54,7 +54,7 @@ std::string AppendDetector::read_system_call(pid_t thread) {
 }
 
 Task<std::optional<WriteCall>> AppendDetector::read_write_call(pid_t thread,
-                                                          client::CallOptions options) {
+                                                               client::CallOptions options) {
   const TimePoint spin_end_time = Clock::now() + kSpinDuration;
   std::string text = read_system_call(thread);
   while (text.starts_with("running") && Clock::now() < options.deadline && !is_cancelled(options)) {

@@ -1,6 +1,6 @@
 // The kernel sends a write with RWF_APPEND as a plain write at its own size of the file, so only
-// the caller's system call arguments show the flag. They also show whether a WRITE is only a part of
-// that call. See journal/append-flag.md.
+// the caller's system call arguments show the flag. They also show whether a WRITE is only a part
+// of that call. See journal/append-flag.md.
 #pragma once
 
 #include <sys/types.h>

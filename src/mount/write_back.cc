@@ -15,7 +15,8 @@ using NextPart = WriteMode::NextPart;
 constexpr Duration kWriteBackDelay = 100ms;
 // A writer that sends no further request for this long, and is not preempted, has finished.
 constexpr Duration kNextPartTimeout = 1s;
-// The same for a write at an offset that is probably complete, and may delay another thread's fsync.
+// The same for a write at an offset that is probably complete, and may delay another thread's
+// fsync.
 constexpr Duration kPossiblePartTimeout = 5ms;
 constexpr Duration kQuotaCheckInterval = 1s;
 constexpr size_t kMaxQueuedBytesPerFile = 16 * kMiB;

@@ -59,8 +59,8 @@ void WriteQueue::add_write(std::optional<uint64_t> offset, std::string data, Wri
                          last->request.forbids_overwrite() == mode.forbids_overwrite &&
                          (last->request.is_append() ? !offset : offset == last->get_end_offset());
   const bool fits = can_merge && last->get_length() + data.size() <= kMaxIoBytes;
-  const bool takes_earlier_parts = can_merge && !fits && has_partial_write() &&
-                                   partial_byte_count_ + data.size() <= kMaxIoBytes;
+  const bool takes_earlier_parts =
+      can_merge && !fits && has_partial_write() && partial_byte_count_ + data.size() <= kMaxIoBytes;
   if (takes_earlier_parts) split_last_write(partial_byte_count_);
   if (fits || takes_earlier_parts) {
     partial_byte_count_ += data.size();

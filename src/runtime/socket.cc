@@ -99,8 +99,8 @@ AddressResolver::AddressResolver(EventLoop& loop, const std::string& address,
       state->post_result(resolve_address(address, 0));
     }).detach();
   } catch (const std::system_error& error) {
-    state_->post_result(make_error(ErrorCode::kUnavailable, "no thread to resolve {}: {}", address,
-                                   error.what()));
+    state_->post_result(
+        make_error(ErrorCode::kUnavailable, "no thread to resolve {}: {}", address, error.what()));
   }
 }
 
