@@ -61,7 +61,7 @@ Task<WriteClass> classify_write(Request& request, FileHandle& handle, KernelWrit
   const bool is_synchronous = (write.flags & O_DIRECT) == 0 ||
                               handle.state->kernel.get_end_offsets().is_extension(range.end);
   const bool may_be_first_part =
-      !is_later_part && is_synchronous &&
+      !is_later_part && (is_synchronous || write.is_at_end || has_append_flag) &&
       (write.is_direct ? may_reach_page_limit(range.end - range.start, IOV_MAX)
                        : ends_first_page(range));
   client::CallOptions options = request.get_call_options();

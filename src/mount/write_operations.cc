@@ -43,7 +43,7 @@ Task<Result<bool>> write_data(Request& request, FileHandle& handle, int flags, b
   // With O_DIRECT, the kernel sends all parts of a write at once. Those of an append keep their
   // order.
   std::optional<client::SharedResult> queued;
-  if (is_at_end && (flags & O_DIRECT) != 0) {
+  if ((is_at_end || (flags & O_APPEND) != 0) && (flags & O_DIRECT) != 0) {
     if (const auto previous = std::exchange(handle.last_direct_append, queued.emplace()))
       std::ignore = co_await previous->wait(request.mount.loop, {});
   }
