@@ -35,13 +35,18 @@ Task<Result<>> await_servers(Context& context, pb::VolumeEntry volume, NameChang
   request.set_volume_id(volume.id());
   request.set_generation(volume.generation());
   request.set_includes_releases(change == NameChange::kNameRemoved && volume.release() > 0);
+  request.set_changes_only_settings(change == NameChange::kSettingsOnly);
 
   Result<> result;
   std::vector<Task<>> calls;
   for (const pb::ServerEntry& server : reply.servers()) {
     const auto* store = find_element(server.stores(), volume.store_id(), &pb::StoreEntry::store_id);
     if (store != nullptr && store->is_retired()) continue;
-    if (server.name() == volume.server() || server.name() == volume.job().target_server()) {
+    // A volume without contents gets its settings when it is restored.
+    if (change == NameChange::kSettingsOnly && volume.store_id() == 0) continue;
+    if (server.name() == volume.server() ||
+        (server.name() == volume.job().target_server() &&
+         (change != NameChange::kSettingsOnly || !server.is_unresponsive()))) {
       calls.push_back(call_server(context, server, request, deadline, &result));
     } else if (request.includes_releases() && !server.is_unresponsive() &&
                find_element(volume.replicas(), server.name(), &pb::ReplicaEntry::server) !=
@@ -69,8 +74,9 @@ Task<Result<>> await_name_change(Context& context, pb::VolumeEntry volume, NameC
     if (Clock::now() + kRetryDelay >= deadline) {
       co_return make_error(ErrorCode::kOutcomeUnknown,
                            "the change of volume {} is committed, but mounts may use its former "
-                           "path until its server learns of it: {}",
-                           volume.id(), cause);
+                           "{} until its server learns of it: {}",
+                           volume.id(), change == NameChange::kSettingsOnly ? "settings" : "path",
+                           cause);
     }
     co_await context.loop.sleep_for(kRetryDelay);
   }

@@ -107,7 +107,7 @@ class RetirePartition : public PartitionCommand {
       co_return make_error(ErrorCode::kNotFound, "{} has no store {}; see `cellfs partition list`",
                            server_, store_);
     }
-    CO_TRY_ASSIGN(const bool is_reachable, co_await check_not_serving(tool, request.store_id()));
+    CO_TRY_ASSIGN(const bool is_reachable, co_await check_not_serving(tool, request));
     CO_TRY(co_await context.location.write<pb::RetireStore>(request, context.get_deadline()));
     // The server may be cut off from the location servers, but not from its clients.
     if (is_reachable) {
@@ -118,8 +118,10 @@ class RetirePartition : public PartitionCommand {
     co_return {};
   }
 
-  // Returns whether the server answers.
-  Task<Result<bool>> check_not_serving(Tool& tool, uint64_t store_id) const {
+  // Returns whether the server answers. What the check relies on becomes a condition of `request`.
+  Task<Result<bool>> check_not_serving(Tool& tool, pb::RetireStore::Request& request) const {
+    CO_TRY_ASSIGN(const auto servers, co_await tool.get_location().list_servers(
+                                          client::Consistency::kLinearizable, tool.get_deadline()));
     const TimePoint silence_end = Clock::now() + kRetirementSilence;
     auto reply = co_await tool.call<pb::ListPartitions>(server_, {}, kListingTimeout);
     while (!reply && Clock::now() < silence_end) {
@@ -132,10 +134,13 @@ class RetirePartition : public PartitionCommand {
       co_await tool.get_loop().sleep_for(100ms);
       reply = co_await tool.call<pb::ListPartitions>(server_, {}, kListingTimeout);
     }
+    request.set_requires_unresponsive(!reply && !is_forced_);
     if (!reply || is_forced_) co_return reply.has_value();
     const auto* partition =
-        find_element(reply->partitions(), store_id, &pb::LocalPartition::store_id);
-    if (partition == nullptr || !partition->problem().empty() || partition->volume_count() == 0) {
+        find_element(reply->partitions(), request.store_id(), &pb::LocalPartition::store_id);
+    if (partition == nullptr || !partition->problem().empty()) co_return true;
+    if (partition->volume_count() == 0) {
+      request.set_empty_generation(servers.freshness().applied_index());
       co_return true;
     }
     co_return make_error(ErrorCode::kNotEmpty,

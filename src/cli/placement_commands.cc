@@ -1,6 +1,7 @@
 #include "base/repeated_field.h"
 #include "cli/bulk_outcome.h"
 #include "cli/file_server_calls.h"
+#include "cli/replica_replacement.h"
 #include "cli/standby_calls.h"
 #include "cli/volume_calls.h"
 #include "maintenance/placement.h"
@@ -8,14 +9,13 @@
 namespace cellfs::cli {
 namespace {
 
-using client::Consistency;
 using maintenance::PlannedMove;
 using maintenance::ServerSpace;
 using maintenance::Tool;
 
 // A small move mostly waits for clients. Each server limits its own transfers.
 constexpr size_t kJobConcurrency = 64;
-constexpr Duration kCatchUpPollInterval = 100ms;
+constexpr size_t kMaxDrainPassCount = 10;
 constexpr Duration kMinLoadDuration = 1s;
 constexpr Duration kDefaultLoadDuration = 10s;
 
@@ -61,15 +61,18 @@ class PlacementCommand : public ToolCommand {
     co_return targets;
   }
 
-  Task<> run_moves(Context& context, const std::vector<PlannedMove>& moves) {
+  // With `ignores_stale`, a move whose volume or target has changed since the plan is left out.
+  Task<> run_moves(Context& context, const std::vector<PlannedMove>& moves,
+                   bool ignores_stale = false) {
     ProgressBar bar("moving");
     co_await run_concurrently(moves.size(), kJobConcurrency, [&](size_t index) {
       bar.show_progress(index, moves.size());
-      return run_move(context, moves[index]);
+      return run_move(context, moves[index], ignores_stale);
     });
   }
 
   void record_move(const PlannedMove& move, const Result<>& result) {
+    has_failures_ |= !result;
     if (!result) return outcome_.add_failure(add_context(result.error(), move.volume.name).error());
     rows_.push_back(
         {{"volume", move.volume.name}, {"source", move.source}, {"target", move.target}});
@@ -82,15 +85,24 @@ class PlacementCommand : public ToolCommand {
   }
 
   bool is_dry_run_ = false;
+  bool has_failures_ = false;
 
  private:
-  Task<> run_move(Context& context, PlannedMove move) {
+  Task<> run_move(Context& context, PlannedMove move, bool ignores_stale) {
     if (is_dry_run_) co_return record_move(move, {});
     pb::StartJob::Request request;
     request.set_volume_id(move.volume.id);
     request.set_kind(pb::JOB_KIND_MOVE);
     request.set_target_server(move.target);
-    const auto completion = co_await run_job(context, request);
+    request.set_expected_server(move.source);
+    const Result<pb::Job> job = co_await start_job_in_turn(context, request);
+    if (!job) {
+      const ErrorCode code = job.error().code;
+      if (ignores_stale && (code == ErrorCode::kStale || code == ErrorCode::kNoSuchVolume))
+        co_return;
+      co_return record_move(move, std::unexpected(job.error()));
+    }
+    const auto completion = co_await watch_job(context, *job);
     record_move(move, completion ? Result<>() : std::unexpected(completion.error()));
   }
 
@@ -152,89 +164,87 @@ class DrainServer : public PlacementCommand {
                          result.error().message, server_, server_);
   }
 
+  // Volumes can arrive, and targets can start to drain, while a pass runs.
   Task<Result<>> move_copies(Context& context, Tool& tool) {
-    CO_TRY_ASSIGN(ServerSpace source, co_await fetch_space(tool, server_));
-    pb::ListVolumes::Request request;
-    request.set_server(server_);
-    request.set_selects_removed(true);
-    request.set_requires_linearizable(true);
-    CO_TRY_ASSIGN(auto removed_entries,
-                  co_await context.location.list_volumes(request, tool.get_deadline()));
-    std::erase_if(removed_entries, [](const pb::VolumeEntry& entry) {
-      return entry.job().kind() == pb::JOB_KIND_REMOVE;
-    });
-    // A server does not list its removed volumes, so the plan lacks their sizes.
-    for (const pb::VolumeEntry& entry : removed_entries) {
-      if (entry.server() == server_) source.volumes.push_back({entry.id(), entry.name()});
+    for (size_t pass_count = 0; !has_failures_ && (!is_dry_run_ || pass_count == 0); ++pass_count) {
+      CO_TRY_ASSIGN(const auto entries, co_await list_remaining_entries(tool));
+      if (entries.empty()) break;
+      if (pass_count == kMaxDrainPassCount) {
+        co_return make_error(ErrorCode::kNotEmpty, "{} keeps receiving volumes, such as {}",
+                             server_, entries.front().name());
+      }
+      CO_TRY(co_await run_pass(context, tool, entries));
     }
+    co_return report_outcome(context);
+  }
+
+  Task<Result<std::vector<pb::VolumeEntry>>> list_remaining_entries(Tool& tool) const {
+    std::map<uint64_t, pb::VolumeEntry> entries_by_id;
+    // In this order, a volume that is removed or undeleted meanwhile is in one of the lists.
+    for (const bool selects_removed : {true, false, true}) {
+      pb::ListVolumes::Request request;
+      request.set_server(server_);
+      request.set_selects_removed(selects_removed);
+      request.set_requires_linearizable(true);
+      CO_TRY_ASSIGN(const auto entries,
+                    co_await tool.get_location().list_volumes(request, tool.get_deadline()));
+      for (const pb::VolumeEntry& entry : entries) entries_by_id[entry.id()] = entry;
+    }
+    std::vector<pb::VolumeEntry> entries;
+    for (auto& [id, entry] : entries_by_id) {
+      if (entry.job().kind() == pb::JOB_KIND_REMOVE) continue;
+      if (entry.server() == server_ || entry.job().target_server() == server_ ||
+          entry.standby().server() == server_ || has_configured_replica(entry)) {
+        entries.push_back(std::move(entry));
+      }
+    }
+    co_return entries;
+  }
+
+  // The sync site removes a draining server's temporary copies.
+  bool has_configured_replica(const pb::VolumeEntry& entry) const {
+    const auto* replica = find_element(entry.replicas(), server_, &pb::ReplicaEntry::server);
+    return replica != nullptr && !replica->is_temporary();
+  }
+
+  Task<Result<>> run_pass(Context& context, Tool& tool, std::vector<pb::VolumeEntry> entries) {
+    CO_TRY_ASSIGN(ServerSpace source, co_await fetch_space(tool, server_));
+    // Only the sizes come from the server, which does not list its removed volumes.
+    std::map<uint64_t, uint64_t> used_bytes_by_id;
+    for (const auto& volume : std::exchange(source.volumes, {}))
+      used_bytes_by_id[volume.id] = volume.used_bytes;
+    for (const pb::VolumeEntry& entry : entries) {
+      // The move of an arriving volume waits for the job that brings it.
+      if (entry.server() == server_ || entry.job().target_server() == server_)
+        source.volumes.push_back({entry.id(), entry.name(), used_bytes_by_id[entry.id()]});
+    }
+    CO_TRY(co_await tool.load_servers());
     auto targets = co_await fetch_targets(tool, server_);
     CO_TRY_ASSIGN(const auto moves, maintenance::plan_drain(std::move(source), std::move(targets)));
-    co_await run_moves(context, moves);
+    co_await run_moves(context, moves, /*ignores_stale=*/true);
 
-    CO_TRY_ASSIGN(auto entries, co_await context.location.list_volumes(
-                                    server_, Consistency::kLinearizable, tool.get_deadline()));
-    entries.insert(entries.end(), removed_entries.begin(), removed_entries.end());
+    CO_TRY_ASSIGN(entries, co_await list_remaining_entries(tool));
     co_await run_concurrently(entries.size(), kJobConcurrency,
                               [&](size_t index) { return drain_replica(tool, entries[index]); });
     co_await run_concurrently(entries.size(), kJobConcurrency,
                               [&](size_t index) { return drain_standby(context, entries[index]); });
-    co_return report_outcome(context);
+    co_return {};
   }
 
   Task<> drain_standby(Context& context, const pb::VolumeEntry& entry) {
     if (entry.standby().server() != server_) co_return;
     Result<std::string> target = "(automatic)";
-    if (!is_dry_run_) target = co_await add_standby(context, entry.id(), {});
+    if (!is_dry_run_) target = co_await add_standby(context, entry, {});
     record_move({{entry.id(), entry.name() + " (standby)"}, server_, target.value_or("")},
                 target ? Result<>() : std::unexpected(target.error()));
   }
 
   Task<> drain_replica(Tool& tool, const pb::VolumeEntry& entry) {
-    const auto* replica = find_element(entry.replicas(), server_, &pb::ReplicaEntry::server);
-    // The sync site removes a draining server's temporary copies.
-    if (replica == nullptr || replica->is_temporary()) co_return;
-    PlannedMove move{{entry.id(), entry.name() + ".readonly"}, server_, "(automatic)"};
-    Result<> result;
-    if (!is_dry_run_) result = co_await replace_replica(tool, entry, move.target);
-    record_move(move, result);
-  }
-
-  // The old copy is removed only when the new one, on `target`, has the release. A removed
-  // volume has no readers, and fills its new copy when it is undeleted.
-  Task<Result<>> replace_replica(Tool& tool, const pb::VolumeEntry& entry,
-                                 std::string& target) const {
-    client::LocationClient& location = tool.get_location();
-    pb::UpdateVolume::Request request;
-    request.set_volume_id(entry.id());
-    request.set_automatic_replica_count(1);
-    const bool is_removed = entry.purge_time_ns() != 0;
-    if (is_removed) request.add_removed_replica_servers(server_);
-    CO_TRY_ASSIGN(const auto added,
-                  co_await location.write<pb::UpdateVolume>(request, tool.get_deadline()));
-    for (const pb::ReplicaEntry& replica : added.volume().replicas()) {
-      const auto* previous =
-          find_element(entry.replicas(), replica.server(), &pb::ReplicaEntry::server);
-      if (!replica.is_temporary() && (previous == nullptr || previous->is_temporary())) {
-        target = replica.server();
-      }
-    }
-    if (is_removed) co_return {};
-    for (uint64_t release = 0; release < entry.release();) {
-      co_await tool.get_loop().sleep_for(kCatchUpPollInterval);
-      CO_TRY_ASSIGN(const auto reply,
-                    co_await location.lookup_volume(
-                        VolumeId{entry.id()}, Consistency::kLinearizable, tool.get_deadline()));
-      const auto* replica =
-          find_element(reply.volume().replicas(), target, &pb::ReplicaEntry::server);
-      if (replica == nullptr) {
-        co_return make_error(ErrorCode::kConflict, "the new copy on {} was removed", target);
-      }
-      release = replica->release();
-    }
-    request.clear_automatic_replica_count();
-    request.add_removed_replica_servers(server_);
-    CO_TRY(co_await location.write<pb::UpdateVolume>(request, tool.get_deadline()));
-    co_return {};
+    if (!has_configured_replica(entry)) co_return;
+    Result<std::string> target = "(automatic)";
+    if (!is_dry_run_) target = co_await replace_replica(tool, entry, server_);
+    record_move({{entry.id(), entry.name() + ".readonly"}, server_, target.value_or("")},
+                target ? Result<>() : std::unexpected(target.error()));
   }
 
   std::string server_;

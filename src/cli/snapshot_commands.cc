@@ -76,10 +76,13 @@ class TakeSnapshot : public SnapshotCommand {
     pb::CloneVolumes::Request request;
     request.add_volume_ids(entry.id());
     CO_TRY_ASSIGN(*request.add_labels(), name_ ? make_named_label(*name_) : kBackupLabel);
-    // The nightly run would delete the first, and the second would collide in OldFiles.
-    if (request.labels(0).starts_with(kNightlyLabelPrefix) || name_ == kBackupLabel) {
-      co_return make_error(ErrorCode::kInvalidArgument,
-                           "snapshot names 'nightly-*' and 'backup' are reserved for backups");
+    // The nightly run would delete the first, and the others name the backup snapshot.
+    if (request.labels(0).starts_with(kNightlyLabelPrefix) || name_ == kBackupLabel ||
+        name_ == entry.name() + ".backup") {
+      co_return make_error(
+          ErrorCode::kInvalidArgument,
+          "snapshot names 'nightly-*', 'backup' and '{}.backup' are reserved for backups",
+          entry.name());
     }
     request.set_requires_new_labels(name_.has_value());
     CO_TRY_ASSIGN(const auto reply, co_await tool.call<pb::CloneVolumes>(entry.server(), request));
@@ -137,8 +140,9 @@ class DeleteSnapshot : public SnapshotCommand {
   }
 
   Result<std::string> make_label(const pb::VolumeEntry& entry) const {
-    if (name_ == entry.name() + ".backup") return kBackupLabel;
-    if (kind_ == "named") return make_named_label(name_);
+    if (name_ == entry.name() + ".backup" && (kind_.empty() || kind_ == kBackupLabel))
+      return kBackupLabel;
+    if (kind_.empty() || kind_ == "named") return make_named_label(name_);
     return kind_ == name_ ? name_ : kind_ + "/" + name_;
   }
 
@@ -154,7 +158,7 @@ class DeleteSnapshot : public SnapshotCommand {
   }
 
   std::string name_;
-  std::string kind_ = "named";
+  std::string kind_;
 };
 
 class DiffVolume : public SnapshotCommand {
@@ -206,7 +210,7 @@ class RollBackVolume : public CellCommand {
                            name_);
     }
     pb::StartJob::Request request;
-    request.set_volume_id(entry.id());
+    set_request_volume(request, entry);
     request.set_kind(pb::JOB_KIND_RELEASE);
     request.set_source_release(release);
     if (!release_) request.set_expected_release(entry.release());

@@ -24,17 +24,17 @@ Task<bool> are_servers_responsive(Context& context, const pb::VolumeEntry& entry
 
 }  // namespace
 
-Task<Result<std::string>> add_standby(Context& context, uint64_t volume_id, std::string server) {
+Task<Result<std::string>> add_standby(Context& context, pb::VolumeEntry entry, std::string server) {
   const auto get_deadline = [&](TimePoint advance_time) {
     return context.get_deadline(advance_time - context.start_time + kServerOutageTimeout);
   };
   TimePoint advance_time = Clock::now();
   pb::SetStandby::Request request;
-  request.set_volume_id(volume_id);
+  set_request_volume(request, entry);
   request.set_server(server);
   CO_TRY_ASSIGN(const auto reply, co_await context.location.write<pb::SetStandby>(
                                       request, get_deadline(advance_time)));
-  pb::VolumeEntry entry = reply.volume();
+  entry = reply.volume();
   // Lookups omit a removed volume.
   for (Duration interval = kMinPollInterval;
        !entry.standby().is_in_sync() && entry.purge_time_ns() == 0;
@@ -49,7 +49,7 @@ Task<Result<std::string>> add_standby(Context& context, uint64_t volume_id, std:
     }
     co_await context.loop.sleep_for(interval);
     const auto lookup = co_await context.location.lookup_volume(
-        VolumeId{volume_id}, Consistency::kLinearizable, get_deadline(advance_time));
+        VolumeId{entry.id()}, Consistency::kLinearizable, get_deadline(advance_time));
     if (lookup) entry = lookup->volume();
     if (!lookup && lookup.error().code == ErrorCode::kNoSuchVolume) CO_TRY(lookup);
     if (interval == kMaxPollInterval && co_await are_servers_responsive(context, entry))

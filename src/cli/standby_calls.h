@@ -8,6 +8,6 @@ namespace cellfs::cli {
 
 // Gives the volume a standby as SetStandby describes, and returns its server once it is in sync.
 // Without --timeout, it waits as long as both servers run. kOutcomeUnknown if it stops waiting.
-Task<Result<std::string>> add_standby(Context& context, uint64_t volume_id, std::string server);
+Task<Result<std::string>> add_standby(Context& context, pb::VolumeEntry entry, std::string server);
 
 }  // namespace cellfs::cli

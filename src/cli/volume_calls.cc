@@ -47,6 +47,8 @@ Task<> wait_for_switch(Context& context, const pb::JobCompletion& release) {
   }
 }
 
+}  // namespace
+
 Task<Result<pb::Job>> start_job_in_turn(Context& context, const pb::StartJob::Request& request) {
   while (true) {
     const TimePoint deadline = context.get_deadline(Clock::now() - context.start_time + 30s);
@@ -61,8 +63,6 @@ Task<Result<pb::Job>> start_job_in_turn(Context& context, const pb::StartJob::Re
     if (!ended && ended.error().code == ErrorCode::kOutcomeUnknown) co_return refusal;
   }
 }
-
-}  // namespace
 
 Task<Result<pb::VolumeEntry>> find_volume(Context& context, std::string name) {
   CO_TRY_ASSIGN(const auto reply,

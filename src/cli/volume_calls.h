@@ -11,8 +11,17 @@ inline constexpr Duration kServerOutageTimeout = 60s;
 // The current entry. Needs a majority, as the change that follows does.
 Task<Result<pb::VolumeEntry>> find_volume(Context& context, std::string name);
 
-// Waits for the volume's running job, if it has one, then runs the requested job to its end. After
-// a release, it also waits briefly for the copies that hold the release to switch to it.
+// Directs `request` at `volume`, on the condition that it still has its name.
+void set_request_volume(auto& request, const pb::VolumeEntry& volume) {
+  request.set_volume_id(volume.id());
+  request.set_expected_name(volume.name());
+}
+
+// Waits for the volume's running job, if it has one, and starts the requested one.
+Task<Result<pb::Job>> start_job_in_turn(Context& context, const pb::StartJob::Request& request);
+
+// Starts the job in turn, and runs it to its end. After a release, it also waits briefly for the
+// copies that hold the release to switch to it.
 Task<Result<pb::JobCompletion>> run_job(Context& context, pb::StartJob::Request request);
 
 // Shows the job's progress until it ends. Without --timeout, it waits as long as the job's servers

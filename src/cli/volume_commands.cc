@@ -20,6 +20,8 @@ class SettingsOptions {
     arguments.add_optional("--owner", owner_, "The user who owns the volume");
   }
 
+  bool has_values() const { return quota_bytes_ || quota_files_ || !owner_.empty(); }
+
   Task<Result<>> apply_to(Context& context, pb::VolumeSettings& settings) const {
     if (quota_bytes_) settings.set_quota_bytes(*quota_bytes_);
     if (quota_files_) settings.set_quota_files(*quota_files_);
@@ -69,7 +71,7 @@ class CreateVolumes : public CellCommand {
 
 Task<Result<pb::VolumeEntry>> update_volume(Context& context, const pb::VolumeEntry& volume,
                                             pb::UpdateVolume::Request request) {
-  request.set_volume_id(volume.id());
+  set_request_volume(request, volume);
   CO_TRY_ASSIGN(const auto reply, co_await context.location.write<pb::UpdateVolume>(
                                       std::move(request), context.get_deadline()));
   co_return reply.volume();
@@ -123,7 +125,9 @@ class SetVolume : public VolumeCommand {
     CO_TRY(co_await settings_.apply_to(context, *request.mutable_settings() = volume.settings()));
     CO_TRY(co_await resolve_names(context, added_, *request.mutable_added_maintainers()));
     CO_TRY(co_await resolve_names(context, removed_, *request.mutable_removed_maintainers()));
-    CO_TRY(co_await update_volume(context, volume, request));
+    CO_TRY_ASSIGN(const pb::VolumeEntry updated, co_await update_volume(context, volume, request));
+    if (settings_.has_values())
+      CO_TRY(co_await await_name_change(context, updated, NameChange::kSettingsOnly));
     co_return Json{{"quota_bytes", request.settings().quota_bytes()},
                    {"quota_files", request.settings().quota_files()}};
   }
@@ -170,7 +174,7 @@ class AddStandby : public VolumeCommand {
   }
 
   Task<Result<Json>> change_volume(Context& context, const pb::VolumeEntry& volume) override {
-    CO_TRY_ASSIGN(const std::string server, co_await add_standby(context, volume.id(), server_));
+    CO_TRY_ASSIGN(const std::string server, co_await add_standby(context, volume, server_));
     co_return Json{{"standby", server}};
   }
 
@@ -180,7 +184,7 @@ class AddStandby : public VolumeCommand {
 class RemoveStandby : public VolumeCommand {
   Task<Result<Json>> change_volume(Context& context, const pb::VolumeEntry& volume) override {
     pb::SetStandby::Request request;
-    request.set_volume_id(volume.id());
+    set_request_volume(request, volume);
     request.set_is_removal(true);
     CO_TRY(co_await context.location.write<pb::SetStandby>(request, context.get_deadline()));
     co_return Json{{"standby", nullptr}};
@@ -214,7 +218,7 @@ class SetStandbyDefault : public CellCommand {
 class ReleaseVolume : public VolumeCommand {
   Task<Result<Json>> change_volume(Context& context, const pb::VolumeEntry& volume) override {
     pb::StartJob::Request request;
-    request.set_volume_id(volume.id());
+    set_request_volume(request, volume);
     request.set_kind(pb::JOB_KIND_RELEASE);
     CO_TRY_ASSIGN(const pb::JobCompletion completion, co_await run_job(context, request));
     const auto& servers = completion.sealed_servers();
@@ -230,7 +234,7 @@ class MoveVolume : public VolumeCommand {
 
   Task<Result<Json>> change_volume(Context& context, const pb::VolumeEntry& volume) override {
     pb::StartJob::Request request;
-    request.set_volume_id(volume.id());
+    set_request_volume(request, volume);
     request.set_kind(pb::JOB_KIND_MOVE);
     request.set_target_server(server_);
     const auto completion = co_await run_job(context, request);

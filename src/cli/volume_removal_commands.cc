@@ -21,7 +21,7 @@ class RemoveVolume : public VolumeCommand {
                            volume.name());
     }
     pb::RemoveVolume::Request request;
-    request.set_volume_id(volume.id());
+    set_request_volume(request, volume);
     if (!purges_)
       request.set_retention_s(
           saturate_count(std::chrono::ceil<std::chrono::seconds>(retention_).count()));
@@ -94,7 +94,7 @@ class PurgeVolume : public CellCommand {
           volumes.size(), name_);
     }
     pb::StartJob::Request request;
-    request.set_volume_id(volumes.front().id());
+    set_request_volume(request, volumes.front());
     request.set_kind(pb::JOB_KIND_REMOVE);
     request.set_requires_removed(true);
     CO_TRY(co_await run_job(context, request));

@@ -192,6 +192,11 @@ bool ServedPartition::observe_position(uint64_t incarnation, uint64_t position) 
   return is_lost;
 }
 
+void ServedPartition::observe_registered_position(uint64_t incarnation, uint64_t position) {
+  if (!observe_position(incarnation, position) && incarnation == incarnation_)
+    raise_atomic(acknowledged_->position, position);
+}
+
 Result<> ServedPartition::handle_rollback(const std::function<Result<>()>& mark_volumes) {
   TRY(save_state());
   TRY(mark_volumes());

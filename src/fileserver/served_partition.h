@@ -42,6 +42,8 @@ class ServedPartition {
   bool is_unused_since_boot() const { return is_unused_since_boot_; }
   // Takes evidence that the store once reached this point. True if it exposes a rollback.
   bool observe_position(uint64_t incarnation, uint64_t position);
+  // The same, and the runtime directory keeps the position for the next start.
+  void observe_registered_position(uint64_t incarnation, uint64_t position);
   // From the detection of a rollback until handle_rollback succeeds.
   bool is_rolled_back() const { return lost_incarnation_ != 0; }
   // Blocks. `mark_volumes` durably takes the volumes offline. A crash repeats the whole call.

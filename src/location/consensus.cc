@@ -25,6 +25,15 @@ raft::Options make_raft_options(const Config& config) {
   return options;
 }
 
+std::optional<pb::ChangeMember::Request> parse_member_change(const pb::Command& command) {
+  pb::ChangeMember::Request change;
+  if (command.method_id() == rpc::get_declaration<pb::ChangeMember>().id() &&
+      change.ParseFromString(command.request())) {
+    return change;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Consensus::Consensus(const Config& config, const rpc::Credentials& credentials,
@@ -92,11 +101,22 @@ Task<Result<uint64_t>> Consensus::commit_request(pb::ForwardCommand::Request req
   const auto is_deposed = [this, term = node_.get_term()] {
     return node_.get_role() != raft::Role::kLeader || node_.get_term() != term;
   };
-  co_await conditions_.wait_until(
-      [&] { return is_deposed() || node_.get_confirmed_round() >= round; },
-      Clock::now() + kConfirmationTimeout);
+  const auto change = parse_member_change(request.command());
+  const auto is_confirmed = [&] {
+    return node_.get_confirmed_round() >= round &&
+           (!change || !change->address().empty() ||
+            node_.check_removal(change->name(), round, Clock::now()));
+  };
+  co_await conditions_.wait_until([&] { return is_deposed() || is_confirmed(); },
+                                  Clock::now() + kConfirmationTimeout);
   if (node_.get_confirmed_round() < round) co_return make_refusal();
   if (!request.has_command()) co_return node_.get_commit_index();
+  if (change) {
+    // It takes effect when it is appended, which precedes the check of its request ID.
+    if (node_.get_log().get_configuration_index() > request.applied_index())
+      co_return make_busy_error(50ms, "another change of the member set is in progress");
+    if (change->address().empty()) CO_TRY(node_.check_removal(change->name(), round, Clock::now()));
+  }
 
   stamp_command(*request.mutable_command());
   CO_TRY_ASSIGN(const raft::Position position, propose(request.command()));
@@ -118,11 +138,9 @@ void Consensus::stamp_command(pb::Command& command) {
 }
 
 Result<raft::Position> Consensus::propose(const pb::Command& command) {
-  pb::ChangeMember::Request change;
-  if (command.method_id() != rpc::get_declaration<pb::ChangeMember>().id() ||
-      !change.ParseFromString(command.request())) {
-    return node_.propose(command.SerializeAsString());
-  }
+  const auto parsed = parse_member_change(command);
+  if (!parsed) return node_.propose(command.SerializeAsString());
+  const pb::ChangeMember::Request& change = *parsed;
   if (change.address().empty()) {
     return node_.propose_removal(change.name(), command.SerializeAsString(), Clock::now());
   }

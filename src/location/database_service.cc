@@ -147,6 +147,7 @@ Task<Result<std::string>> DatabaseService::execute_command(const auth::Identity&
                                                            TimePoint deadline) {
   command.set_user(std::to_underlying(caller.user));
   command.set_user_name(caller.name);
+  command.set_rule_version(kRuleVersion);
   command.set_role_mask(caller.role_mask);
   command.set_token_key_id(caller.token_key_id);
   if (replica_.get_database().counters.database_id() == 0)

@@ -144,8 +144,10 @@ Task<> Replica::confirm_reads() {
 Task<Result<std::string>> Replica::execute(pb::Command command, TimePoint deadline) {
   const int32_t user = command.user();
   const pb::RequestId request_id = command.request_id();
-  if (!database_.requests.find(user, request_id)) {
+  if (!database_.requests.find(user, request_id) &&
+      !database_.requests.is_obsolete(user, request_id)) {
     pb::ForwardCommand::Request request;
+    request.set_applied_index(applied_index_);
     *request.mutable_command() = std::move(command);
     CO_TRY_ASSIGN(const uint64_t index, co_await submit(std::move(request)));
     co_await wait_until([&] { return applied_index_ >= index; }, deadline);

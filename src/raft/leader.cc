@@ -11,6 +11,14 @@ std::unexpected<Error> make_not_leader_error() {
   return make_error(ErrorCode::kNotLeader, "this member is not the sync site");
 }
 
+Configuration copy_without_member(const Configuration& current, const std::string& name) {
+  Configuration configuration;
+  for (const pb::RaftMember& member : current.members()) {
+    if (member.name() != name) *configuration.add_members() = member;
+  }
+  return configuration;
+}
+
 }  // namespace
 
 void Node::become_leader(TimePoint now) {
@@ -58,7 +66,8 @@ bool Node::has_committed_in_term() const {
 }
 
 uint64_t Node::get_confirmed_round() const {
-  return has_committed_in_term() ? replicator_->get_majority_round(round_) : 0;
+  return has_committed_in_term() ? replicator_->get_majority_round(log_.get_configuration(), round_)
+                                 : 0;
 }
 
 Result<Position> Node::propose(std::string command) {
@@ -91,18 +100,24 @@ Result<Position> Node::propose_addition(pb::RaftMember member, std::string comma
   return append_configuration(std::move(configuration), std::move(command), now);
 }
 
-Result<Position> Node::propose_removal(const std::string& name, std::string command,
-                                       TimePoint now) {
+Result<> Node::check_removal(const std::string& name, uint64_t round, TimePoint now) const {
   TRY(check_configuration_change());
-  Configuration configuration;
-  for (const pb::RaftMember& member : log_.get_configuration().members()) {
-    if (member.name() != name) *configuration.add_members() = member;
-  }
+  const Configuration configuration = copy_without_member(log_.get_configuration(), name);
   if (!replicator_->has_responsive_majority(configuration, now)) {
     return make_error(ErrorCode::kConflict,
                       "without {}, the members that answer would not be a majority", name);
   }
-  return append_configuration(std::move(configuration), std::move(command), now);
+  // A member counts as responsive for a while after its failure, and after every election.
+  if (replicator_->get_majority_round(configuration, round_) < round)
+    return make_error(ErrorCode::kBusy, "a majority without {} has not answered yet", name);
+  return {};
+}
+
+Result<Position> Node::propose_removal(const std::string& name, std::string command,
+                                       TimePoint now) {
+  TRY(check_removal(name, /*round=*/0, now));
+  return append_configuration(copy_without_member(log_.get_configuration(), name),
+                              std::move(command), now);
 }
 
 Position Node::append_entry(pb::LogEntry entry) {

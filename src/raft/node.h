@@ -53,6 +53,8 @@ class Node {
   // call, and its commit index includes every entry that was committed before it.
   uint64_t start_confirmation() { return ++round_; }
   uint64_t get_confirmed_round() const;
+  // Whether a majority of the members without `name` has answered `round`. kBusy if it still may.
+  Result<> check_removal(const std::string& name, uint64_t round, TimePoint now) const;
 
   // Both require that the snapshot is durable. At start, install the stored snapshot.
   void install_snapshot(const pb::LogBase& base, TimePoint now);

@@ -86,8 +86,9 @@ uint64_t Replicator::get_majority_index() const {
   });
 }
 
-uint64_t Replicator::get_majority_round(uint64_t own_round) const {
-  return get_majority_value(log_.get_configuration(), [&](const std::string& name) {
+uint64_t Replicator::get_majority_round(const Configuration& configuration,
+                                        uint64_t own_round) const {
+  return get_majority_value(configuration, [&](const std::string& name) {
     return name == options_.name ? own_round : followers_.at(name).answered_round;
   });
 }

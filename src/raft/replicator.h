@@ -22,7 +22,7 @@ class Replicator {
 
   // The last index that is on the disks of a majority, and the last round that one has answered.
   uint64_t get_majority_index() const;
-  uint64_t get_majority_round(uint64_t own_round) const;
+  uint64_t get_majority_round(const Configuration& configuration, uint64_t own_round) const;
   bool has_responsive_majority(const Configuration& configuration, TimePoint now) const;
   // Whether the follower has recovered its disk and stores the entry at `index`.
   bool has_caught_up(const std::string& name, uint64_t index) const;

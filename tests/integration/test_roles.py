@@ -29,7 +29,7 @@ TABLE = [
     (USERS, "AwaitNameChange"),
     (USERS, "LookupPrincipals ListPrincipals CreatePrincipals UpdatePrincipal ChangeGroupMembers"),
     (OPERATORS, "UpdateVolume AllocateIds UndeleteVolume RetireStore UpdateServer ListTokenKeys"),
-    (OPERATORS, "SampleLoad SetUserCap AcceptLoss AddPartition"),
+    (OPERATORS, "SampleLoad SetUserCap AcceptLoss AddPartition GetReplicaState"),
     (OPERATORS, "GetSupervisorStatus ControlServer ReadServerLog"),
     (OPERATORS | SERVERS, "GetServerStatus"),
     (OPERATORS | BACKUP, "CreateVolumes RemoveVolume CloneVolumes SetSnapshotLabels"),

@@ -16,9 +16,15 @@ Task<Result<>> run_copy_rounds(Context& context, LocalVolume& local,
 // returns is a failure, after which the volume serves here.
 Task<StepResult> copy_to_target(Context& context, LocalVolume& local, const pb::VolumeEntry& entry);
 
+// Tells the target of a stored handoff, and draws no conclusion from its answer.
+Task<StepResult> repeat_handoff(Context& context, LocalVolume& local, const pb::VolumeEntry& entry);
+
 // Tells the target whether the volume was handed off, and completes the job by its answer.
 Task<StepResult> send_move_decision(Context& context, LocalVolume& local,
                                     const pb::VolumeEntry& entry);
+
+// Fails the job on its target. A sealed copy is kept, and becomes a removed volume.
+Task<StepResult> abandon_move(Context& context, LocalVolume& local, const pb::VolumeEntry& entry);
 
 void add_move_handlers(rpc::Server& server, Context& context);
 

@@ -285,6 +285,15 @@ Task<StepResult> copy_to_target(Context& context, LocalVolume& local,
   }
 }
 
+Task<StepResult> repeat_handoff(Context& context, LocalVolume& local,
+                                const pb::VolumeEntry& entry) {
+  const pb::DecideMove::Request decision = make_decision(entry, local.read_write.get_state());
+  CO_TRY_ASSIGN(rpc::Channel* const target, context.peers.get_channel(entry.job().target_server()));
+  CO_TRY(co_await target->call_until_admitted<pb::DecideMove>(decision,
+                                                              Clock::now() + kUnreachableTimeout));
+  co_return std::nullopt;
+}
+
 Task<StepResult> send_move_decision(Context& context, LocalVolume& local,
                                     const pb::VolumeEntry& entry) {
   // Aborting the move would take the volume offline if the next start finds the handoff stored.

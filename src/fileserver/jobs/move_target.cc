@@ -101,6 +101,8 @@ ReplyTask<pb::StageMove> stage_move(Context& context, rpc::Call& call,
   ++local.transfer_count;
   const ScopeGuard lock = co_await local.incoming_lock.acquire_permit(context.loop);
   if (local.standby) co_return make_busy_error(10ms, "the standby's copy is being removed");
+  if (local.failed_job_id == request.job_id())
+    co_return make_error(ErrorCode::kCancelled, "job {} has failed", request.job_id());
   CO_TRY(check_stage_order(local.get_facts(), request));
   Result<> result = co_await receive_snapshot(context, local, request);
   if (result) result = add_records_part(local.incoming_records, request);
@@ -165,12 +167,30 @@ ReplyTask<pb::DecideMove> decide_move(Context& context, rpc::Call& call,
     case TargetAction::kConfirm:
       break;
   }
+  if (!local.read_write)  // It has left again during the suspension, so the job has ended.
+    co_return make_error(ErrorCode::kUnavailable, "volume {} has left", local.get_name());
   reply.set_is_published(true);
   reply.set_store_id(local.read_write.partition->get_store_id());
   co_return reply;
 }
 
 }  // namespace
+
+Task<StepResult> abandon_move(Context& context, LocalVolume& local, const pb::VolumeEntry& entry) {
+  const ScopeGuard lock = co_await local.incoming_lock.acquire_permit(context.loop);
+  if (local.read_write && local.read_write.get_state().job_id() >= entry.job().id())
+    co_return std::nullopt;
+  if (local.incoming.is_usable() && local.incoming.get_state().fencing_number() != 0) {
+    CO_TRY(co_await context.volumes.commit_state(local, local.incoming, [](pb::CopyState& state) {
+      state.set_phase(pb::COPY_PHASE_DISOWNED);
+    }));
+    local.displaced.push_back(std::exchange(local.incoming, {}));
+    context.volumes.publish_volume(local);
+  }
+  local.failed_job_id = entry.job().id();
+  co_return make_completion(
+      entry, make_error(ErrorCode::kOffline, "the store of volume {} was retired", entry.name()));
+}
 
 void add_move_handlers(rpc::Server& server, Context& context) {
   add_task_handler<pb::StageMove>(server, context, stage_move);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/repeated_field.h"
 #include "fileserver/jobs/move_protocol.h"
 #include "fileserver/standby/protocol.h"
 #include "location_client/surviving_copy.h"
@@ -45,9 +46,17 @@ bool is_survivor(const pb::VolumeEntry& entry, const CopyFacts& copy) {
   return client::accepts_surviving_copy(entry, copy.get_incarnation(), copy.store_id);
 }
 
+// A source whose process runs can still hand a sealed copy off, so that needs a cancellation.
+bool is_move_abandoned(const std::string& server, const pb::Job& job, const VolumeFacts& facts) {
+  if (job.target_server() != server || !facts.is_source_lost) return false;
+  if (facts.read_write && facts.read_write->state.job_id() == job.id()) return false;
+  return job.is_cancel_requested() || !facts.incoming ||
+         facts.incoming->state.fencing_number() == 0;
+}
+
 // The entry names another server, or there is none.
 Step plan_foreign_step(const pb::Job& job, const CopyFacts& copy, bool is_unlisted) {
-  if (!copy.partition_health) return Step::kNone;
+  if (!copy.partition_health) return copy.is_retired ? Step::kDropVolume : Step::kNone;
   if (is_unlisted) return has_all_acknowledged_changes(copy) ? Step::kOfferCopy : Step::kDisown;
   if (job.id() != 0 && is_published_by(copy.state, job.id())) return Step::kCompleteJob;
   const bool is_obsolete =
@@ -94,6 +103,7 @@ Step plan_job_step(const pb::Job& job, const VolumeFacts& facts) {
     case pb::JOB_KIND_RESTORE:
       if (facts.is_claimed) return Step::kNone;
       if (is_done) return Step::kCompleteJob;
+      if (facts.has_uncertain_commit) return Step::kNone;
       if (job.adopts_copy()) {
         return copy && has_all_acknowledged_changes(*copy) ? Step::kAdoptCopy : Step::kFailJob;
       }
@@ -116,7 +126,8 @@ bool awaits_standby_step(const std::string& server, const pb::VolumeEntry* entry
 
 bool requires_current_entry(Step step) {
   return step == Step::kDisown || step == Step::kOfferCopy || step == Step::kDropVolume ||
-         step == Step::kDropIncoming || step == Step::kDiscardRelease || step == Step::kDropReplica;
+         step == Step::kDropIncoming || step == Step::kDiscardRelease ||
+         step == Step::kDropReplica || step == Step::kAbandonMove;
 }
 
 Step plan_volume_step(const std::string& server, const pb::VolumeEntry* entry,
@@ -135,6 +146,9 @@ Step plan_volume_step(const std::string& server, const pb::VolumeEntry* entry,
     if (!is_last_copy) return Step::kDropIncoming;
   }
   if (!is_owner) {
+    // A standby that is in sync ends the job by its promotion.
+    if (is_move_abandoned(server, job, facts) && !entry->standby().is_in_sync())
+      return Step::kAbandonMove;
     if (!facts.read_write) return Step::kNone;
     // After the export, the volume may have come to the server of its standby or a read-only copy.
     return plan_foreign_step(
@@ -159,8 +173,12 @@ Step plan_replica_step(const std::string& server, const pb::VolumeEntry* entry,
       copy && is_intact(*copy) && copy->get_incarnation() >= entry->release_incarnation();
   const uint64_t release = is_usable ? get_current_release(*copy->metadata) : 0;
   if (release > entry->release()) return Step::kNone;  // The entry is from a lagging member.
-  if (release < entry->release() && entry->purge_time_ns() == 0 &&
-      !has_sealed_later_release(*entry, facts)) {
+  // A removed volume has no readers, but the copy that a drain replaces may be the only holder.
+  const bool is_needed = entry->purge_time_ns() == 0 ||
+                         !find_element(entry->replicas(), server, &pb::ReplicaEntry::server)
+                              ->replaced_server()
+                              .empty();
+  if (release < entry->release() && is_needed && !has_sealed_later_release(*entry, facts)) {
     return Step::kCatchUp;
   }
   if (release != 0 && (needs_update(*entry, *copy) || copy->state.is_rolled_back())) {

@@ -17,9 +17,11 @@ enum class Step {
   kCreate,
   kRemove,
   kRelease,
-  kCopyToTarget,  // Ends with the handoff.
-  kSendDecision,  // Of a move that was handed off, or whose source cannot tell.
-  kCompleteJob,   // Its work is durable here.
+  kCopyToTarget,   // Ends with the handoff.
+  kSendDecision,   // Of a move that was handed off, or whose source cannot tell.
+  kRepeatHandoff,  // Only tells the target, because the entry may be obsolete.
+  kAbandonMove,    // On the target, which has not got the volume from a source that is lost.
+  kCompleteJob,    // Its work is durable here.
   kFailJob,
   kUpdateVolume,  // Name, settings, removal and labels.
   kDiscardRestore,

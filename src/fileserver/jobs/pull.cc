@@ -159,12 +159,16 @@ Task<Result<>> publish_received(Context& context, StoredCopy copy, std::string l
   const SnapshotId snapshot{copy.get_metadata()->staging().snapshot().id()};
   LabelChanges labels{{kReceivedLabel, snapshot}};
   if (!label.empty()) labels[label] = snapshot;
-  CO_TRY(co_await context.workers.run_work(*copy.partition, WorkKind::kUrgent, [&] {
+  const auto published = co_await context.workers.run_work(*copy.partition, WorkKind::kUrgent, [&] {
     return volume::publish_staged(*copy.volume, [&](volume::Transaction& transaction) -> Result<> {
       TRY(volume::run_hook(hook, transaction));
       return apply_label_changes(transaction, labels);
     });
-  }));
+  });
+  // The next start removes a temporary volume.
+  if (!published && !copy.get_metadata()->volume().is_temporary())
+    context.volumes.record_commit_failure(copy, published.error());
+  CO_TRY(published);
   copy.partition->record_position(copy.partition->get_storage().get_durable_position());
   co_return {};
 }

@@ -130,6 +130,8 @@ Task<StepResult> release_volume(Context& context, LocalVolume& local,
   }
   pb::JobCompletion completion = make_completion(entry);
   completion.set_snapshot_id(std::to_underlying(*snapshot));
+  completion.set_incarnation(source.incarnation());
+  completion.set_last_release(get_current_release(*copy.get_metadata()));
   for (const std::string& server : quorum.get_sealed_copies())
     completion.add_sealed_servers(server);
   for (const std::string& server : co_await stage_on_temporary_copies(context, entry, source))

@@ -185,7 +185,12 @@ Task<StepResult> run_step(Context& context, LocalVolume& local, Step step, Volum
       co_return co_await copy_to_target(context, local, *entry);
     case Step::kSendDecision:
       co_return co_await send_move_decision(context, local, *entry);
+    case Step::kRepeatHandoff:
+      co_return co_await repeat_handoff(context, local, *entry);
+    case Step::kAbandonMove:
+      co_return co_await abandon_move(context, local, *entry);
     case Step::kFailJob:
+      local.failed_job_id = entry->job().id();
       co_return make_completion(*entry, explain_failure(context, local));
     case Step::kCompleteJob: {
       // The job's end acknowledges a restore, also to a tool that got no reply to its commit.
@@ -229,6 +234,7 @@ Task<Result<>> create_empty_volume(Context& context, LocalVolume& local, pb::Vol
   descriptor.set_incarnation(entry.incarnation());
   pb::CopyState state;
   state.set_job_id(entry.job().id());
+  state.set_creation_time_ns(get_wall_time_ns());
   CO_TRY_ASSIGN(const StoredCopy copy, context.volumes.create_copy(descriptor, state));
   CO_TRY(co_await context.volumes.commit(copy, [&](volume::Transaction& transaction) -> Result<> {
     TRY(volume::run_hook(guard, transaction));

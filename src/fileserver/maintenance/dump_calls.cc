@@ -42,6 +42,8 @@ Result<StoredCopy> find_source_copy(Context& context, const LocalVolume& local,
       (copy.error().code == ErrorCode::kMoved || check_movable(local.read_write.get_facts()))) {
     copy = local.read_write;
   }
+  if (!copy && request.is_replica() && local.replica && check_movable(local.replica.get_facts()))
+    copy = local.replica;
   if (copy && copy->get_metadata()->volume().incarnation() != request.incarnation()) {
     return make_error(ErrorCode::kStale, "volume {} no longer has incarnation {}", local.get_name(),
                       request.incarnation());

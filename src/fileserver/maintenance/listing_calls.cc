@@ -1,3 +1,4 @@
+#include "base/repeated_field.h"
 #include "fileserver/maintenance/handlers.h"
 #include "fileserver/volumes/labels.h"
 #include "fileserver/volumes/last_use.h"
@@ -6,6 +7,7 @@ namespace cellfs::fileserver {
 namespace {
 
 constexpr size_t kMaxPageBytes = 256 * kKiB;
+constexpr Duration kCatchUpProblemLifetime = 30s;  // A longer attempt is probably advancing.
 
 bool is_created_by_running_restore(const LocalVolume& local) {
   return !local.read_write && local.entry && local.entry->store_id() == 0 &&
@@ -96,10 +98,26 @@ ReplyTask<pb::ListLocalVolumes> list_volumes(Context& context, rpc::Call& /*call
   co_return reply;
 }
 
+ReplyTask<pb::GetReplicaState> get_replica_state(Context& context, rpc::Call& /*call*/,
+                                                 pb::GetReplicaState::Request request) {
+  CO_TRY_ASSIGN(const LocalVolume* const local, context.volumes.find_volume(request.volume_id()));
+  pb::GetReplicaState::Reply reply;
+  if (!local->entry) co_return reply;
+  const auto* replica =
+      find_element(local->entry->replicas(), context.self.name, &pb::ReplicaEntry::server);
+  if (replica == nullptr) co_return reply;
+  reply.set_release(replica->release());
+  reply.set_is_pending(local->get_replica_release() < local->entry->release());
+  if (Clock::now() - local->catch_up_failure_time < kCatchUpProblemLifetime)
+    reply.set_problem(local->catch_up_problem);
+  co_return reply;
+}
+
 }  // namespace
 
 void add_listing_handlers(rpc::Server& server, Context& context) {
   add_task_handler<pb::ListLocalVolumes>(server, context, list_volumes);
+  add_task_handler<pb::GetReplicaState>(server, context, get_replica_state);
 }
 
 }  // namespace cellfs::fileserver

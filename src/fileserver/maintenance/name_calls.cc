@@ -1,5 +1,6 @@
 // Lets a command wait until a change of what a volume's name means has reached the clients.
 #include "fileserver/calls/callback_table.h"
+#include "fileserver/jobs/plan.h"
 #include "fileserver/maintenance/handlers.h"
 
 namespace cellfs::fileserver {
@@ -22,6 +23,27 @@ Task<Result<>> store_name(Context& context, StoredCopy copy, const pb::VolumeEnt
   });
 }
 
+Task<Result<>> store_settings(Context& context, LocalVolume& local) {
+  const auto entry = local.entry;
+  const StoredCopy copy = local.read_write;
+  const auto online = context.volumes.get_online_copy(local);
+  if (!online && online.error().code != ErrorCode::kClaimed) co_return {};
+  if (online && has_settings_of(*entry, copy.get_facts())) co_return {};
+  // A handoff and a restore rely on an unchanged version.
+  if (!online || local.write_block_count > 0 || context.claims.are_mutations_blocked(local.id) ||
+      copy.get_metadata()->has_staging()) {
+    co_return make_busy_error(kEntryRetryDelay, fmt::format("volume {} is claimed", entry->name()));
+  }
+  const bool changes_owner = copy.get_metadata()->settings().owner() != entry->settings().owner();
+  CO_TRY(co_await context.volumes.commit(copy, [&](volume::Transaction& transaction) {
+    transaction.set_settings(entry->settings());
+    return Result<>{};
+  }));
+  context.volumes.publish_volume(local);
+  if (changes_owner) context.files.break_volume_callbacks(local.id, [] {});
+  co_return {};
+}
+
 // A client confirms the end of a release's callback before its kernel's entries have expired.
 Task<> break_release_callbacks(Context& context, VolumeId volume) {
   co_await wait_for_callback(
@@ -40,6 +62,10 @@ ReplyTask<pb::AwaitNameChange> await_name_change(Context& context, rpc::Call& ca
                     request.generation(), request.volume_id()));
   }
   LocalVolume& local = **found;
+  if (request.changes_only_settings()) {
+    CO_TRY(co_await store_settings(context, local));
+    co_return {};
+  }
   // Any user may call, so a repeated call must not break callbacks again.
   if (local.announced_entry == entry) co_return {};
   call.mark_parked();

@@ -198,7 +198,8 @@ Task<> LocationLink::register_server() {
     pb::RegisterServer::Request request;
     const pb::ServerEntry& entry = *request.mutable_server() = make_server_entry();
     // A database that was initialized again answers no poll, and does not know this server.
-    if (Clock::now() >= std::max(next_time, contact_time_ + kRegistrationInterval))
+    if (std::exchange(is_unregistered_, false) ||
+        Clock::now() >= std::max(next_time, contact_time_ + kRegistrationInterval))
       registered.reset();
     const bool is_due = !registered || summarize_stores(entry) != summarize_stores(*registered) ||
                         (Clock::now() >= next_time && has_usage_changed(entry, *registered));
@@ -245,6 +246,7 @@ Task<> LocationLink::send_reports() {
     const pb::ReportProgress::Request request = make_report();
     auto reply = co_await client_.write<pb::ReportProgress>(request, Clock::now() + kCallTimeout);
     if (!reply || reply->results_size() != request.completions_size() + request.copies_size()) {
+      is_unregistered_ |= !reply && reply.error().code == ErrorCode::kNotFound;
       for (const pb::ReplicaReport& report : request.replicas()) {
         releases_.try_emplace(VolumeId{report.volume_id()}, report.release());
       }
@@ -279,6 +281,7 @@ void LocationLink::observe_servers(const pb::ListServers::Reply& reply) {
 
 void LocationLink::observe_server(const pb::ServerEntry& server) {
   if (server.name() != node_.name) context_.peers.set_address(server.name(), server.address());
+  if (server.name() == node_.name) context_.volumes.set_own_registration(server);
   for (const pb::StoreEntry& store : server.stores()) {
     if (store.is_retired()) context_.peers.mark_retired(store.store_id());
     context_.volumes.observe_registration(store);

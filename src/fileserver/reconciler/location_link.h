@@ -71,6 +71,7 @@ class LocationLink {
   client::LocationClient client_;
   Observer observer_;
   bool is_fetch_cancelled_ = false;
+  bool is_unregistered_ = false;            // As the refusal of a report has shown.
   std::pair<uint64_t, uint64_t> position_;  // Cell incarnation and log index of the entries.
   uint64_t database_id_ = 0;                // Of the entries.
   TimePoint contact_time_ = Clock::now();

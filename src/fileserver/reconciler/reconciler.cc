@@ -81,7 +81,8 @@ void Reconciler::apply_entries(const pb::FollowVolumes::Reply& reply) {
     cell_incarnation_ = reply.freshness().cell_incarnation();
     for (auto& [id, tracked] : tracked_) tracked.min_generation = 0;
   }
-  for (const uint64_t id : reply.dropped_volume_ids()) apply_entry(VolumeId{id}, nullptr);
+  for (const uint64_t id : reply.dropped_volume_ids())
+    apply_drop(VolumeId{id}, reply.freshness().applied_index());
   for (const pb::VolumeEntry& entry : reply.volumes()) apply_entry(VolumeId{entry.id()}, &entry);
   if (reply.is_import_complete() && !reply.has_more() &&
       std::exchange(imported_incarnation_, cell_incarnation_) != cell_incarnation_) {
@@ -98,6 +99,13 @@ void Reconciler::track_unlisted_volumes() {
     tracked.min_generation = 0;
     tracked.is_unlisted = true;
   }
+}
+
+// No entry named this server at `generation`. The reply to a report can be older or newer.
+void Reconciler::apply_drop(VolumeId id, uint64_t generation) {
+  if (tracked_.contains(id) && generation < tracked_.at(id).min_generation) return;
+  apply_entry(id, nullptr);
+  if (tracked_.contains(id)) tracked_.at(id).min_generation = generation + 1;
 }
 
 // The reply to a report can overtake the poll, so an entry can be obsolete.
@@ -132,7 +140,7 @@ void Reconciler::apply_entry(VolumeId id, const pb::VolumeEntry* entry) {
       if (grant.request.volume == id) context_.claims.release_claim(id, grant.fencing_number);
     }
   }
-  if (!local.read_write) context_.volumes.publish_volume(local);
+  if (!local.read_write || local.read_write.is_handed_off()) context_.volumes.publish_volume(local);
   if (entry != nullptr && entry->release() != 0) publish_replica_list(context_, *entry);
   schedule_volume(tracked);
 }
@@ -159,6 +167,10 @@ Task<> Reconciler::run_steps(TrackedVolume& tracked, StepRunner& runner) {
     const auto planned_entry = local.entry;
     report_release(tracked);
     const Result<> result = co_await execute_step(local, step);
+    if (!result && step == Step::kCatchUp) {
+      local.catch_up_problem = result.error().message;
+      local.catch_up_failure_time = Clock::now();
+    }
     if (!result && retry_delay < kMaxRetryDelay) {
       log_warning("volume {}: {}", local.get_name(), result.error().message);
     }
@@ -225,7 +237,12 @@ Step Reconciler::plan_step(const LocalVolume& local, bool is_replica) const {
   const std::string& server = context_.self.name;
   if (is_replica) return plan_replica_step(server, local.entry.get(), collect_facts(local));
   // A lagging member could show a job that an earlier process has finished.
-  if (link_.get_current_time() == TimePoint{}) return Step::kNone;
+  if (link_.get_current_time() == TimePoint{}) {
+    const bool has_handed_off = local.entry && local.read_write.is_usable() &&
+                                local.read_write.is_handed_off() &&
+                                local.read_write.get_state().job_id() == local.entry->job().id();
+    return has_handed_off ? Step::kRepeatHandoff : Step::kNone;
+  }
   if (is_awaiting_partition(local)) return Step::kNone;
   return plan_volume_step(server, local.entry.get(), collect_facts(local));
 }
@@ -245,6 +262,12 @@ VolumeFacts Reconciler::collect_facts(const LocalVolume& local) const {
   VolumeFacts facts = local.get_facts();
   facts.is_claimed = context_.claims.is_claimed(local.id) || local.write_block_count > 0;
   facts.is_restore_abandoned = now >= local.restore_deadline;
+  if (local.entry && local.entry->has_job()) {
+    const auto [job_id, partition] = local.uncertain_commit;
+    facts.has_uncertain_commit = job_id == local.entry->job().id() && !partition->is_retired();
+    facts.is_source_lost = context_.peers.is_retired(local.entry->store_id()) &&
+                           context_.volumes.are_all_stores_known();
+  }
   facts.has_displaced_copy = static_cast<bool>(local.find_displaced_copy());
   facts.is_unlisted = tracked_.at(local.id).is_unlisted;
   if (local.supersession_times.empty()) return facts;

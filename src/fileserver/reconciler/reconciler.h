@@ -39,6 +39,7 @@ class Reconciler {
   };
 
   void apply_entries(const pb::FollowVolumes::Reply& reply);
+  void apply_drop(VolumeId id, uint64_t generation);
   void track_unlisted_volumes();
   void schedule_volume(TrackedVolume& tracked);
   Task<> run_steps(TrackedVolume& tracked, StepRunner& runner);

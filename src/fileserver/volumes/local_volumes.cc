@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/random.h"
+#include "fileserver/jobs/plan.h"
 #include "fileserver/volumes/labels.h"
 
 namespace cellfs::fileserver {
@@ -25,7 +26,7 @@ StoredCopy& select_slot(LocalVolume& local, const CopyFacts& copy) {
 auto get_recency(const CopyFacts& copy) {
   return std::tuple(copy.partition_health.has_value(), copy.get_incarnation(), copy.state.job_id(),
                     get_current_release(*copy.metadata), !copy.state.is_rolled_back(),
-                    copy.metadata->epoch(), copy.version);
+                    copy.metadata->epoch(), copy.version, copy.state.creation_time_ns());
 }
 
 }  // namespace
@@ -38,7 +39,8 @@ CopyFacts StoredCopy::get_facts() const {
           .metadata = info.metadata,
           .version = info.usage.version,
           .store_id = partition->get_store_id(),
-          .partition_health = partition->check_usable()};
+          .partition_health = partition->check_usable(),
+          .is_retired = partition->is_retired()};
 }
 
 void edit_state(volume::Transaction& transaction, const std::function<void(pb::CopyState&)>& edit) {
@@ -102,16 +104,32 @@ void LocalVolumes::add_partition(ServedPartition& partition) {
       const StoredCopy older =
           get_recency(slot.get_facts()) < get_recency(facts) ? std::exchange(slot, copy) : copy;
       if (&slot == &local.read_write) local.displaced.push_back(older);
+      if ((&slot == &local.replica || &slot == &local.staged_replica) &&
+          is_intact(slot.get_facts()))
+        loop_.defer([this, &local, older] { spawn_task(remove_duplicate(local, older)); });
     }
     publish_volume(local);
   }
+}
+
+Task<> LocalVolumes::remove_duplicate(LocalVolume& local, StoredCopy copy) {
+  if (const Result<> removed = co_await remove_copy(local, copy); !removed)
+    log_warning("volume {}: {}", local.get_name(), removed.error().message);
+}
+
+bool LocalVolumes::are_all_stores_known() const {
+  return std::ranges::all_of(own_registration_.stores(), [&](const pb::StoreEntry& store) {
+    const auto partition =
+        std::ranges::find(partitions_, store.store_id(), &ServedPartition::get_store_id);
+    return store.is_retired() || (partition != partitions_.end() && (*partition)->check_usable());
+  });
 }
 
 void LocalVolumes::observe_registration(const pb::StoreEntry& store) {
   registrations_[store.store_id()] = store;
   for (ServedPartition* partition : partitions_) {
     if (partition->get_store_id() != store.store_id()) continue;
-    partition->observe_position(store.incarnation(), store.durable_position());
+    partition->observe_registered_position(store.incarnation(), store.durable_position());
     if (store.is_retired()) partition->mark_retired();
   }
 }
@@ -193,6 +211,12 @@ Result<StoredCopy> LocalVolumes::get_online_copy(const LocalVolume& local, bool 
   const CopyFacts facts = copy.get_facts();
   if (facts.state.paired_term() != 0 && (!local.standby_lease_expiry || !check_movable(facts)))
     return make_failover_error(local.id);
+  // A client ignores a redirect that is not newer than its entry, which can change during the move.
+  if (copy.is_handed_off() && local.entry && local.entry->job().id() == facts.state.job_id()) {
+    pb::Redirect redirect = facts.state.handed_off_to();
+    redirect.set_generation(std::max(redirect.generation(), local.entry->generation() + 1));
+    return make_moved_error(local.get_name(), redirect);
+  }
   TRY(check_online(facts));
   return copy;
 }
@@ -253,6 +277,12 @@ ScopeGuard LocalVolumes::block_writes(LocalVolume& local) {
   });
 }
 
+void LocalVolumes::record_commit_failure(const StoredCopy& copy, const Error& error) {
+  if (error.code != ErrorCode::kOutcomeUnknown) return;
+  LocalVolume& local = get_volume(VolumeId{copy.get_metadata()->volume().id()});
+  if (local.entry) local.uncertain_commit = {local.entry->job().id(), copy.partition};
+}
+
 Task<Result<>> LocalVolumes::commit(StoredCopy copy, volume::TransactionHook body) {
   // Another task can empty a slot of a LocalVolume while the caller is suspended.
   if (!copy) co_return make_error(ErrorCode::kOffline, "the copy is no longer on {}", server_name_);
@@ -265,8 +295,10 @@ Task<Result<>> LocalVolumes::commit(StoredCopy copy, volume::TransactionHook bod
     loop_.post([completion, result = std::move(result)] { completion.set_value(result); });
   };
   copy.volume->mutate({.body = run_body, .on_done = resume});
-  CO_TRY_ASSIGN(const volume::Commit committed, co_await completion);
-  copy.partition->record_position(committed.position);
+  const Result<volume::Commit> committed = co_await completion;
+  if (!committed) record_commit_failure(copy, committed.error());
+  CO_TRY(committed);
+  copy.partition->record_position(committed->position);
   co_return {};
 }
 

@@ -57,7 +57,12 @@ struct LocalVolume {
   uint64_t last_release_job_id = 0;       // That staged data here.
   uint64_t repair_count = 0;              // Rises when a repair starts or ends.
   uint64_t uncertain_handoff_job_id = 0;  // Whose handoff commit had a failed write or sync.
-  uint64_t read_write_call_cost = 0;      // Sums of the LoadMeter's costs.
+  uint64_t failed_job_id = 0;             // Reported as failed, so it must have no further effect.
+  // A job during which a commit had a failed write or sync, and that commit's partition.
+  std::pair<uint64_t, const ServedPartition*> uncertain_commit;
+  std::string catch_up_problem;  // Of the read-only copy.
+  TimePoint catch_up_failure_time{};
+  uint64_t read_write_call_cost = 0;  // Sums of the LoadMeter's costs.
   uint64_t release_call_cost = 0;
   size_t write_block_count = 0;
   std::shared_ptr<const pb::VolumeEntry> announced_entry;  // By the last AwaitNameChange.
@@ -82,6 +87,7 @@ struct LocalVolume {
   // False once the job is cancelled. A move cannot be cancelled after its handoff.
   bool is_job_active(uint64_t job_id) const {
     if (!entry || entry->job().id() != job_id) return false;
+    if (job_id != 0 && job_id == failed_job_id) return false;
     return !entry->job().is_cancel_requested() ||
            (entry->job().kind() == pb::JOB_KIND_MOVE && read_write.is_handed_off());
   }
@@ -95,6 +101,9 @@ class LocalVolumes {
   // Detects that a partition is rolled back or retired, also one that is added later.
   void observe_registration(const pb::StoreEntry& store);
   void observe_retirement(uint64_t store_id);
+  void set_own_registration(pb::ServerEntry server) { own_registration_ = std::move(server); }
+  // Whether every store that this server has registered is usable or retired.
+  bool are_all_stores_known() const;
   // Serves only the read-only copies of `partition`, until add_partition.
   void publish_replicas(ServedPartition& partition);
   const std::vector<ServedPartition*>& get_partitions() const { return partitions_; }
@@ -114,6 +123,8 @@ class LocalVolumes {
   // Mutations wait while the guard exists. A claim can expire while its last commit is in flight.
   ScopeGuard block_writes(LocalVolume& local);
 
+  // Call if a commit on `copy` has failed.
+  void record_commit_failure(const StoredCopy& copy, const Error& error);
   // Commits `body` without a worker thread. The caller publishes.
   Task<Result<>> commit(StoredCopy copy, volume::TransactionHook body);
   Task<Result<>> commit_state(LocalVolume& local, StoredCopy copy,
@@ -133,6 +144,7 @@ class LocalVolumes {
  private:
   Result<ServedPartition*> choose_partition(uint64_t store_id, uint64_t required_bytes) const;
   std::unexpected<Error> make_absence_error(const LocalVolume& local) const;
+  Task<> remove_duplicate(LocalVolume& local, StoredCopy copy);
   Result<ServedCopy> make_served_copy(LocalVolume& local, bool is_replica);
 
   std::string server_name_;
@@ -141,6 +153,7 @@ class LocalVolumes {
   ClaimService& claims_;
   std::vector<ServedPartition*> partitions_;
   std::map<uint64_t, pb::StoreEntry> registrations_;  // By store ID.
+  pb::ServerEntry own_registration_;
   std::map<VolumeId, LocalVolume> volumes_;
 };
 

@@ -16,6 +16,7 @@ struct CopyFacts {
   uint64_t store_id = 0;
   Result<> partition_health;
   std::set<uint64_t> releases_in_use;  // With those that were superseded recently.
+  bool is_retired = false;             // Its partition.
 
   uint64_t get_incarnation() const { return metadata->volume().incarnation(); }
 };
@@ -27,6 +28,9 @@ struct VolumeFacts {
   std::optional<CopyFacts> staged_replica;
   bool is_claimed = false;
   bool is_restore_abandoned = false;
+  bool has_uncertain_commit = false;  // Only a restart shows whether the job's work is stored.
+  // The entry's store is retired, and none of this server's own is absent or has failed.
+  bool is_source_lost = false;
   bool has_displaced_copy = false;  // On a usable partition.
   bool is_unlisted = false;  // The database was imported from an export that lacks the volume.
   bool is_mirrored = false;  // The standby gets the commits of `read_write`.

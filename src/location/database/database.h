@@ -14,6 +14,12 @@ struct Database {
     return counters.generation();
   }
 
+  // An empty entry if `name` is not registered. A volume entry of 0.1.0 can name a removed server.
+  const pb::ServerEntry& get_server(std::string_view name) const {
+    const auto position = servers.find(name);
+    return position == servers.end() ? pb::ServerEntry::default_instance() : position->second;
+  }
+
   pb::LogBase applied;  // The last applied entry, and the member set at that entry.
   pb::DatabaseCounters counters;
   VolumeTable volumes;

@@ -32,7 +32,9 @@ Result<> check_expected_state(const pb::StartJob::Request& request, const pb::Vo
     return make_stale_error("released");
   if (request.requires_removed() && entry.purge_time_ns() == 0)
     return make_stale_error("undeleted");
-  return {};
+  if (!request.expected_server().empty() && request.expected_server() != entry.server())
+    return make_stale_error("moved");
+  return check_expected_name(entry, request.expected_name());
 }
 
 Result<> prepare_release(const Transaction& transaction, const pb::StartJob::Request& request,
@@ -47,7 +49,10 @@ Result<> prepare_release(const Transaction& transaction, const pb::StartJob::Req
 
 Result<> prepare_move(const Transaction& transaction, const pb::StartJob::Request& request,
                       pb::VolumeEntry& entry) {
-  TRY(find_file_server(transaction.database, request.target_server()));
+  TRY_ASSIGN(const pb::ServerEntry* target,
+             find_file_server(transaction.database, request.target_server()));
+  if (!request.expected_server().empty() && target->is_draining())
+    return make_error(ErrorCode::kStale, "the target {} is being drained", target->name());
   if (request.target_server() == entry.server() &&
       (request.target_store_id() == 0 || request.target_store_id() == entry.store_id())) {
     return make_error(ErrorCode::kExists, "volume {} is already on {}", entry.name(),
@@ -119,13 +124,14 @@ pb::VolumeResult complete_job(const Transaction& transaction, const pb::JobCompl
 }
 
 void record_replica(const Transaction& transaction, const pb::ReplicaReport& report) {
-  Result<pb::VolumeEntry> entry = copy_volume(transaction.database, report.volume_id());
-  if (!entry) return;
+  const pb::VolumeEntry* stored = transaction.database.volumes.find_by_id(report.volume_id());
+  if (!stored || (stored->purge_time_ns() != 0 && transaction.has_legacy_rules())) return;
+  pb::VolumeEntry entry = *stored;
   pb::ReplicaEntry* replica = find_element(
-      *entry->mutable_replicas(), transaction.command.user_name(), &pb::ReplicaEntry::server);
+      *entry.mutable_replicas(), transaction.command.user_name(), &pb::ReplicaEntry::server);
   if (!replica || replica->release() == report.release()) return;
   replica->set_release(report.release());
-  store_volume(transaction.database, *std::move(entry));
+  store_volume(transaction.database, std::move(entry));
 }
 
 void record_progress(const Transaction& transaction, pb::JobProgress progress) {
@@ -165,9 +171,10 @@ Reply<pb::CancelJob> execute(const Transaction& transaction,
   TRY(check_job_role(transaction, entry, entry.job().kind()));
   // Any other job may have passed the point where only its server knows the outcome.
   const bool is_abandoned_creation =
-      entry.job().kind() == pb::JOB_KIND_CREATE &&
-      find_element(transaction.command.unresponsive_servers(), entry.server()) != nullptr;
-  if (is_abandoned_creation || has_lost_store(database, entry)) {
+      entry.job().kind() == pb::JOB_KIND_CREATE && is_unresponsive(transaction, entry.server());
+  const bool is_orphaned = transaction.has_legacy_rules() ? has_lost_store(database, entry)
+                                                          : has_orphaned_job(database, entry);
+  if (is_abandoned_creation || is_orphaned) {
     fail_job(database, std::move(entry),
              make_error(ErrorCode::kCancelled, "the job was cancelled"));
   } else {
@@ -182,6 +189,8 @@ Reply<pb::ReportProgress> execute(const Transaction& transaction,
   TRY(check_batch_size(std::max(request.completions_size(), request.copies_size())));
   if (is_other_database(transaction.database, request.database_id()))
     return make_error(ErrorCode::kStale, "the report is for the jobs of a lost database");
+  if (!request.copies().empty() && !transaction.has_legacy_rules())
+    TRY(find_file_server(transaction.database, transaction.command.user_name()));
   pb::ReportProgress::Reply reply;
   for (const pb::JobCompletion& completion : request.completions()) {
     *reply.add_results() = complete_job(transaction, completion);

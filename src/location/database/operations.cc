@@ -9,10 +9,21 @@ namespace {
 
 constexpr Duration kRemovalRetryDelay = 1h;
 
+// With `store_id` 0, whether all of the server's stores are. A removed server has none.
+bool is_store_lost(const Database& database, const std::string& server, uint64_t store_id) {
+  if (!database.servers.contains(server)) return true;
+  const auto& stores = database.get_server(server).stores();
+  if (store_id == 0) return std::ranges::all_of(stores, &pb::StoreEntry::is_retired);
+  const pb::StoreEntry* store = find_element(stores, store_id, &pb::StoreEntry::store_id);
+  return store != nullptr && store->is_retired();
+}
+
 void record_job_result(pb::VolumeEntry& entry, pb::JobCompletion& completion) {
   const pb::Job& job = entry.job();
   if (job.kind() == pb::JOB_KIND_RELEASE) {
-    entry.set_release(entry.release() + 1);
+    // The database can lack releases or a restore that the source has, as after `location vouch`.
+    entry.set_release(std::max(entry.release(), completion.last_release()) + 1);
+    entry.set_incarnation(std::max(entry.incarnation(), completion.incarnation()));
     entry.set_release_snapshot_id(completion.snapshot_id());
     entry.set_release_incarnation(entry.incarnation());
     completion.set_release(entry.release());
@@ -49,6 +60,12 @@ Result<pb::VolumeEntry> copy_volume(const Database& database, uint64_t id) {
   return make_error(ErrorCode::kNoSuchVolume, "no such volume: {}", id);
 }
 
+Result<> check_expected_name(const pb::VolumeEntry& entry, const std::string& expected_name) {
+  if (expected_name.empty() || expected_name == entry.name()) return {};
+  return make_error(ErrorCode::kStale, "volume {} was renamed to {} meanwhile", expected_name,
+                    entry.name());
+}
+
 const pb::VolumeEntry& store_volume(Database& database, pb::VolumeEntry entry) {
   entry.set_generation(database.allocate_generation());
   return database.volumes.put(std::move(entry));
@@ -56,10 +73,16 @@ const pb::VolumeEntry& store_volume(Database& database, pb::VolumeEntry entry) {
 
 void add_configured_replica(pb::VolumeEntry& entry, const std::string& server) {
   auto* replica = find_element(*entry.mutable_replicas(), server, &pb::ReplicaEntry::server);
-  if (!replica) replica = entry.add_replicas();
+  if (!replica) {
+    for (pb::ReplicaEntry& other : *entry.mutable_replicas()) {
+      if (other.replaced_server() == server) other.clear_replaced_server();  // Of an earlier copy.
+    }
+    replica = entry.add_replicas();
+  }
   replica->set_server(server);
   replica->clear_is_temporary();
   replica->clear_fill_server();
+  replica->clear_replaced_server();
 }
 
 Result<> add_automatic_replicas(const Transaction& transaction, pb::VolumeEntry& entry,
@@ -84,12 +107,21 @@ Result<const pb::ServerEntry*> find_file_server(const Database& database, const 
   return make_error(ErrorCode::kNotFound, "no such file server: {}", name);
 }
 
+bool is_unresponsive(const Transaction& transaction, const std::string& server) {
+  return find_element(transaction.command.unresponsive_servers(), server) != nullptr;
+}
+
+bool has_orphaned_job(const Database& database, const pb::VolumeEntry& entry) {
+  const pb::Job& job = entry.job();
+  // The target of a move may already serve the volume.
+  return is_store_lost(database, entry.server(), entry.store_id()) &&
+         (job.kind() != pb::JOB_KIND_MOVE ||
+          is_store_lost(database, job.target_server(), job.target_store_id()));
+}
+
 bool has_lost_store(const Database& database, const pb::VolumeEntry& entry) {
   if (entry.store_id() == 0) return !entry.has_job();  // Imported, and not yet restored.
-  const auto& stores = database.servers.at(entry.server()).stores();
-  return std::any_of(stores.begin(), stores.end(), [&](const pb::StoreEntry& store) {
-    return store.store_id() == entry.store_id() && store.is_retired();
-  });
+  return is_store_lost(database, entry.server(), entry.store_id());
 }
 
 Result<> check_store_is_lost(const Database& database, const pb::VolumeEntry& entry) {

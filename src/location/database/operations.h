@@ -14,6 +14,8 @@ bool is_other_database(const Database& database, uint64_t database_id);
 
 // A copy of the entry of a volume that is not removed, to change and pass to store_volume.
 Result<pb::VolumeEntry> copy_volume(const Database& database, uint64_t id);
+// kStale if `expected_name` is neither empty nor the entry's.
+Result<> check_expected_name(const pb::VolumeEntry& entry, const std::string& expected_name);
 const pb::VolumeEntry& store_volume(Database& database, pb::VolumeEntry entry);
 // Does nothing if `server` has a configured copy. A temporary one becomes configured.
 void add_configured_replica(pb::VolumeEntry& entry, const std::string& server);
@@ -22,6 +24,9 @@ Result<> add_automatic_replicas(const Transaction& transaction, pb::VolumeEntry&
 void store_principal(Database& database, pb::Principal principal);
 
 Result<const pb::ServerEntry*> find_file_server(const Database& database, const std::string& name);
+bool is_unresponsive(const Transaction& transaction, const std::string& server);
+// Whether no store is left that could know the outcome of the entry's job.
+bool has_orphaned_job(const Database& database, const pb::VolumeEntry& entry);
 // Whether no server can come back with the read-write volume's contents.
 bool has_lost_store(const Database& database, const pb::VolumeEntry& entry);
 Result<> check_store_is_lost(const Database& database, const pb::VolumeEntry& entry);

@@ -54,14 +54,14 @@ std::optional<Score> score_server(const Transaction& transaction, const pb::Volu
       .is_nearly_full = used_bytes > capacity_bytes / 100 * kNearlyFullPercent,
       .is_busy = std::ranges::count(transaction.command.busy_servers(), server.name()) > 0,
       .is_in_source_zone =
-          !entry.server().empty() && database.servers.at(entry.server()).zone() == server.zone(),
+          !entry.server().empty() && database.get_server(entry.server()).zone() == server.zone(),
       .is_source = entry.server() == server.name(),
       .volumes_per_pebibyte = volume_count * kMiB / (capacity_bytes / kGiB + 1),
   };
   for (const pb::ReplicaEntry& replica : entry.replicas()) {
     if (replica.is_temporary()) continue;
     if (replica.server() == server.name()) return std::nullopt;
-    if (database.servers.at(replica.server()).zone() == server.zone()) ++score.zone_replica_count;
+    if (database.get_server(replica.server()).zone() == server.zone()) ++score.zone_replica_count;
   }
   return score;
 }

@@ -63,6 +63,41 @@ Result<> drop_lost_copies(const Transaction& transaction, const std::string& ser
   return {};
 }
 
+Result<> check_retirement_conditions(const Transaction& transaction,
+                                     const pb::RetireStore::Request& request) {
+  const std::string& server = request.server();
+  if (request.requires_unresponsive() && !is_unresponsive(transaction, server)) {
+    return make_error(ErrorCode::kConflict,
+                      "{} does not answer this command, but is running and may be serving store "
+                      "{:016x}: run the command where it reaches the server, or pass --force",
+                      server, request.store_id());
+  }
+  if (request.empty_generation() == 0) return {};
+  const VolumeTable& volumes = transaction.database.volumes;
+  for (const auto& [generation, id] : volumes.get_feed(server).ids_by_generation) {
+    const pb::VolumeEntry* entry = volumes.find_by_id(id);
+    if (!entry) continue;
+    const bool has_arrived = generation > request.empty_generation() &&
+                             (entry->store_id() == request.store_id() ||
+                              entry->standby().store_id() == request.store_id());
+    const bool is_arriving = entry->job().target_server() == server ||
+                             (entry->job().server() == server && entry->store_id() == 0);
+    if (has_arrived || is_arriving) {
+      return make_error(
+          ErrorCode::kNotEmpty,
+          "store {:016x} may have received volume {} meanwhile; see `cellfs job list`",
+          request.store_id(), entry->name());
+    }
+  }
+  return {};
+}
+
+// A running server would register again, as an empty one that gets all new volumes.
+Result<> check_server_is_stopped(const Transaction& transaction, const std::string& server) {
+  if (transaction.has_legacy_rules() || is_unresponsive(transaction, server)) return {};
+  return make_error(ErrorCode::kConflict, "{} is running: stop it first", server);
+}
+
 }  // namespace
 
 void merge_store(pb::ServerEntry& server, const pb::StoreEntry& reported) {
@@ -127,6 +162,7 @@ Reply<pb::RetireStore> execute(const Transaction& transaction,
     return make_error(ErrorCode::kNotFound, "{} has no store {:016x}", server.name(),
                       request.store_id());
   }
+  TRY(check_retirement_conditions(transaction, request));
   store->set_is_retired(true);
   store_server(database, std::move(server));
 
@@ -138,12 +174,17 @@ Reply<pb::RetireStore> execute(const Transaction& transaction,
     end_standby_term(evicted, database.allocate_generation());
     store_volume(database, std::move(evicted));
   }
-  // A move stays, because its target may already serve the volume.
   for (const auto& [job_id, entry] : std::map(database.volumes.get_entries_by_job_id())) {
-    if (entry->store_id() != request.store_id()) continue;
-    if (entry->job().kind() == pb::JOB_KIND_REMOVE) {
+    const pb::Job& job = entry->job();
+    const bool is_orphaned =
+        transaction.has_legacy_rules()
+            ? entry->store_id() == request.store_id() && job.kind() != pb::JOB_KIND_MOVE
+            : (job.server() == request.server() || job.target_server() == request.server()) &&
+                  has_orphaned_job(database, *entry);
+    if (!is_orphaned) continue;
+    if (job.kind() == pb::JOB_KIND_REMOVE) {
       end_job(database, *entry, {});
-    } else if (entry->job().kind() != pb::JOB_KIND_MOVE) {
+    } else {
       fail_job(database, *entry, make_error(ErrorCode::kOffline, "the volume's store was retired"));
     }
   }
@@ -164,8 +205,10 @@ Reply<pb::UpdateServer> execute(const Transaction& transaction,
   for (const pb::StoreEntry& store : stored->stores()) {
     if (request.drops_lost_copies() && store.is_retired()) retired_ids.push_back(store.store_id());
   }
-  if (!retired_ids.empty() && std::ssize(retired_ids) == stored->stores_size())
+  if (!retired_ids.empty() && std::ssize(retired_ids) == stored->stores_size()) {
+    TRY(check_server_is_stopped(transaction, request.server()));
     TRY(drop_lost_copies(transaction, request.server()));
+  }
   if (const size_t count = database.volumes.get_feed(request.server()).get_volume_count()) {
     return make_error(
         ErrorCode::kNotEmpty,
@@ -174,6 +217,7 @@ Reply<pb::UpdateServer> execute(const Transaction& transaction,
         "retire` for each of its partitions",
         request.server(), count);
   }
+  TRY(check_server_is_stopped(transaction, request.server()));
   database.counters.mutable_retired_store_ids()->Add(retired_ids.begin(), retired_ids.end());
   erase_server(database, request.server(), request.drops_lost_copies());
   return {};

@@ -9,10 +9,6 @@
 namespace cellfs::location {
 namespace {
 
-bool is_unresponsive(const Transaction& transaction, const std::string& server) {
-  return find_element(transaction.command.unresponsive_servers(), server) != nullptr;
-}
-
 void execute_proposal(const Transaction& transaction, pb::VolumeEntry entry,
                       const pb::StandbyProposal& proposal) {
   Database& database = transaction.database;
@@ -23,8 +19,10 @@ void execute_proposal(const Transaction& transaction, pb::VolumeEntry entry,
   }
   apply_proposal(entry, proposal, database.allocate_generation());
   if (proposal.change() == pb::STANDBY_CHANGE_IN_SYNC) {
-    merge_store(database.servers.at(entry.server()), proposal.primary_store());
-    merge_store(database.servers.at(entry.standby().server()), proposal.standby_store());
+    for (auto& [name, server] : database.servers) {
+      if (name == entry.server()) merge_store(server, proposal.primary_store());
+      if (name == entry.standby().server()) merge_store(server, proposal.standby_store());
+    }
   }
   if (proposal.change() == pb::STANDBY_CHANGE_PROMOTE && entry.has_job()) {
     const uint64_t store_id = entry.job().target_store_id();
@@ -54,7 +52,7 @@ Result<std::string> select_standby_server(const Transaction& transaction,
     return request.server();
   }
   const std::string& current = entry.standby().server();
-  if (entry.has_standby() && !transaction.database.servers.at(current).is_draining())
+  if (entry.has_standby() && !transaction.database.get_server(current).is_draining())
     return current;
   return choose_standby_server(transaction, entry);
 }
@@ -88,6 +86,7 @@ Reply<pb::SetStandby> execute(const Transaction& transaction,
   pb::SetStandby::Reply reply;
   pb::VolumeEntry& entry = *reply.mutable_volume();
   TRY_ASSIGN(entry, stored ? *stored : copy_volume(database, request.volume_id()));
+  TRY(check_expected_name(entry, request.expected_name()));
   TRY_ASSIGN(const std::string server, select_standby_server(transaction, entry, request));
   if (server == entry.standby().server()) return reply;
   TRY(check_standby_is_redundant(transaction, entry));

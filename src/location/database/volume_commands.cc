@@ -34,6 +34,34 @@ Result<> add_replicas(const Transaction& transaction, pb::VolumeEntry& entry, co
   return add_automatic_replicas(transaction, entry, automatic_count);
 }
 
+Result<> replace_replica(const Transaction& transaction, pb::VolumeEntry& entry,
+                         const std::string& server) {
+  auto& replicas = *entry.mutable_replicas();
+  if (!find_element(replicas, server, &pb::ReplicaEntry::server)) return {};
+  erase_elements(replicas, [&](const pb::ReplicaEntry& replica) {
+    return replica.replaced_server() == server && replica.release() == 0 &&
+           is_unresponsive(transaction, replica.server());
+  });
+  auto* replacement = find_element(replicas, server, &pb::ReplicaEntry::replaced_server);
+  if (!replacement) {
+    TRY_ASSIGN(const std::string target, choose_server(transaction, entry));
+    if (is_unresponsive(transaction, target)) {
+      return make_error(ErrorCode::kNoSpace,
+                        "no running file server can take a further copy of volume {}: start {}",
+                        entry.name(), target);
+    }
+    add_configured_replica(entry, target);
+    replacement = find_element(replicas, target, &pb::ReplicaEntry::server);
+    replacement->set_replaced_server(server);
+  }
+  if (replacement->release() < entry.release()) return {};
+  // The removed copy may itself have been a replacement.
+  replacement->set_replaced_server(
+      find_element(replicas, server, &pb::ReplicaEntry::server)->replaced_server());
+  erase_elements(replicas, [&](const auto& replica) { return replica.server() == server; });
+  return {};
+}
+
 Result<> change_maintainers(pb::VolumeEntry& entry, const pb::UpdateVolume::Request& request) {
   erase_elements(*entry.mutable_maintainers(), [&](int32_t id) {
     return find_element(request.removed_maintainers(), id) != nullptr;
@@ -110,13 +138,15 @@ Reply<pb::UpdateVolume> execute(const Transaction& transaction,
                                 const pb::UpdateVolume::Request& request) {
   // A drain also takes the read-only copies of removed volumes off a server.
   const pb::VolumeEntry* stored = transaction.database.volumes.find_by_id(request.volume_id());
-  const bool accepts_removed = !request.removed_replica_servers().empty();
+  const bool accepts_removed =
+      !request.removed_replica_servers().empty() || !request.replaced_replica_server().empty();
   TRY_ASSIGN(pb::VolumeEntry entry, stored && accepts_removed
                                         ? *stored
                                         : copy_volume(transaction.database, request.volume_id()));
   if (request.expected_generation() != 0 && request.expected_generation() != entry.generation()) {
     return make_error(ErrorCode::kConflict, "volume {} has changed meanwhile", entry.name());
   }
+  TRY(check_expected_name(entry, request.expected_name()));
   if (request.has_name()) {
     TRY(check_name_is_free(transaction.database, request.name()));
     entry.set_name(request.name());
@@ -130,6 +160,8 @@ Reply<pb::UpdateVolume> execute(const Transaction& transaction,
   }
   TRY(add_replicas(transaction, entry, request.added_replica_servers(),
                    request.automatic_replica_count()));
+  if (!request.replaced_replica_server().empty())
+    TRY(replace_replica(transaction, entry, request.replaced_replica_server()));
   TRY(change_maintainers(entry, request));
   return make_volume_reply<pb::UpdateVolume>(store_volume(transaction.database, std::move(entry)));
 }
@@ -150,6 +182,7 @@ Reply<pb::AllocateIds> execute(const Transaction& transaction,
 Reply<pb::RemoveVolume> execute(const Transaction& transaction,
                                 const pb::RemoveVolume::Request& request) {
   TRY_ASSIGN(pb::VolumeEntry entry, copy_volume(transaction.database, request.volume_id()));
+  TRY(check_expected_name(entry, request.expected_name()));
   TRY(check_no_job(entry));
   schedule_purge(transaction.database, entry, request.retention_s() * 1s);
   return make_volume_reply<pb::RemoveVolume>(

@@ -45,9 +45,9 @@ Reply<pb::LookupVolume> answer(const Query& query, const pb::LookupVolume::Reque
   if (!entry || entry->purge_time_ns() != 0) return reply;
   *reply.mutable_volume() = copy_for_caller(query, *entry);
   for (const std::string_view name : list_named_servers(*entry)) {
-    const pb::ServerEntry& stored = query.database.servers.find(name)->second;
+    const pb::ServerEntry& stored = query.database.get_server(name);
     pb::ServerEntry& server = *reply.add_servers();
-    server.set_name(stored.name());
+    server.set_name(std::string(name));
     server.set_address(stored.address());
     server.set_zone(stored.zone());
   }

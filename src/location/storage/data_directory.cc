@@ -1,5 +1,6 @@
 #include "location/storage/data_directory.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/checksum.h"
@@ -11,6 +12,12 @@ namespace cellfs::location {
 namespace {
 
 constexpr std::string_view kLogKind = "log";
+
+Result<int64_t> get_change_time_ns(const File& file) {
+  struct stat status = {};
+  if (fstat(file.get_descriptor(), &status) != 0) return make_system_error(errno, "stat the log");
+  return (status.st_ctim.tv_sec * 1s + status.st_ctim.tv_nsec * 1ns).count();
+}
 
 }  // namespace
 
@@ -92,7 +99,9 @@ Result<> DataDirectory::load_log(pb::LogWrite& log) {
   }
   sequence_ = log.sequence();
   TRY_ASSIGN(log_, File::open(log_path_, O_WRONLY | O_APPEND));
-  if (ftruncate(log_->get_descriptor(), static_cast<off_t>(intact_bytes)) != 0) {
+  if (remainder.empty()) {
+    TRY_ASSIGN(loaded_change_time_ns_, get_change_time_ns(*log_));
+  } else if (ftruncate(log_->get_descriptor(), static_cast<off_t>(intact_bytes)) != 0) {
     return make_system_error(errno, "truncate " + log_path_.string());
   }
   return log_->sync_data();
@@ -116,14 +125,24 @@ Result<raft::DiskState> DataDirectory::load_proof() {
   TRY_ASSIGN(const std::string data, read_file(proof_path_));
   std::string_view remainder = data;
   pb::DiskProof proof;
-  if (!take_record(remainder, proof)) return raft::DiskState::kUnproven;
+  if (!take_record(remainder, proof)) {
+    // The new proof must also expose another disk that this member has used before.
+    sequence_ = std::max<uint64_t>(sequence_, get_wall_time_ns());
+    return raft::DiskState::kUnproven;
+  }
   if (proof.sequence() > sequence_) {
     log_warning("{} is at write {}, but had reached write {}", path_.string(), sequence_,
                 proof.sequence());
     sequence_ = proof.sequence();
     return raft::DiskState::kStale;
   }
-  const bool is_current = proof.boot_id() == boot_id_;
+  // A log that was restored together with its proof has a new ctime. So has one whose last write a
+  // crash separated from its proof.
+  const bool is_same_log = sequence_ == proof.sequence()
+                               ? proof.log_change_time_ns() == 0 || loaded_change_time_ns_ == 0 ||
+                                     proof.log_change_time_ns() == loaded_change_time_ns_
+                               : sequence_ == proof.sequence() + 1;
+  const bool is_current = proof.boot_id() == boot_id_ && is_same_log;
   TRY(write_proof(is_current));
   return is_current ? raft::DiskState::kCurrent : raft::DiskState::kUnproven;
 }
@@ -133,6 +152,10 @@ Result<> DataDirectory::write_proof(bool is_current) const {
   pb::DiskProof proof;
   proof.set_boot_id(is_current ? boot_id_ : 0);
   proof.set_sequence(sequence_);
+  if (log_) {
+    TRY_ASSIGN(const int64_t change_time_ns, get_change_time_ns(*log_));
+    proof.set_log_change_time_ns(change_time_ns);
+  }
   std::string data;
   append_record(data, proof);
   return proof_->write_at(0, data);

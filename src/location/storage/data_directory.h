@@ -51,6 +51,7 @@ class DataDirectory {
   std::optional<File> proof_;
   uint64_t boot_id_ = 0;
   uint64_t sequence_ = 0;
+  int64_t loaded_change_time_ns_ = 0;  // The log's ctime. 0 if its last write was torn.
 };
 
 }  // namespace cellfs::location
