@@ -69,7 +69,35 @@ std::optional<Column> find_column(std::string heading) {
   return std::nullopt;
 }
 
-bool is_header(const Row& row) { return std::ranges::count(row, Column::kUser, find_column) > 0; }
+// 0 if `row` has no user column, and so cannot be the header.
+size_t count_known_columns(const Row& row) {
+  if (std::ranges::count(row, Column::kUser, find_column) == 0) return 0;
+  return std::ranges::count_if(row, [](const auto& cell) { return find_column(cell).has_value(); });
+}
+
+// A title or a data row can contain the word "user" too, so the row with the most headings wins.
+struct HeaderChoice {
+  Table table;
+  size_t index = 0;
+  size_t column_count = 0;
+  std::optional<size_t> rival_index;  // Another row with as many headings.
+
+  void consider_table(Table candidate) {
+    bool is_chosen = false;
+    for (size_t row_index = 0; row_index < candidate.rows.size(); ++row_index) {
+      const size_t count = count_known_columns(candidate.rows[row_index]);
+      if (count > column_count) {
+        std::tie(index, column_count, rival_index) = std::tuple(row_index, count, std::nullopt);
+        is_chosen = true;
+      } else if (count != 0 && count == column_count && !rival_index &&
+                 index < candidate.rows.size() &&
+                 candidate.rows[row_index] != candidate.rows[index]) {
+        rival_index = row_index;
+      }
+    }
+    if (is_chosen) table = std::move(candidate);
+  }
+};
 
 Result<int32_t> parse_id(const std::string& cell) {
   int32_t id = 0;
@@ -182,20 +210,29 @@ Result<AccountFile> parse_account_file(std::string_view text, bool splits_groups
     return make_error(ErrorCode::kInvalidArgument,
                       "the file is UTF-16 or binary: save it as CSV UTF-8");
   }
+  HeaderChoice header;
   for (const char delimiter : {',', ';', '\t', '|'}) {
-    const Table table = parse_table(text, delimiter);
+    Table table = parse_table(text, delimiter);
     if (table.cell_count > kMaxCellCount) {
       return make_error(ErrorCode::kTooLarge, "the file has more than {} cells", kMaxCellCount);
     }
-    const auto header = std::ranges::find_if(table.rows, is_header);
-    if (header == table.rows.end()) continue;
-    if (!table.is_malformed)
-      return read_accounts(table.rows, header - table.rows.begin(), splits_groups_at_spaces);
-    return make_error(ErrorCode::kInvalidArgument, "row {}: misplaced or unclosed quotation mark",
-                      table.rows.size());
+    header.consider_table(std::move(table));
   }
-  return make_error(ErrorCode::kInvalidArgument,
-                    "no header row: expected a column named user, username or login");
+  if (header.column_count == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "no header row: expected a column named user, username or login");
+  }
+  if (header.table.is_malformed) {
+    return make_error(ErrorCode::kInvalidArgument, "row {}: misplaced or unclosed quotation mark",
+                      header.table.rows.size());
+  }
+  if (header.rival_index) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "rows {} and {} could both be the header: delete any title rows, or add a "
+                      "column such as quota to the header",
+                      header.index + 1, *header.rival_index + 1);
+  }
+  return read_accounts(header.table.rows, header.index, splits_groups_at_spaces);
 }
 
 }  // namespace cellfs::cli

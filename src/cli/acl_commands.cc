@@ -15,6 +15,7 @@ constexpr char kPathHelp[] = "A directory inside a mount, or VOLUME:/PATH";
 struct Directory {
   client::InodeAddress address;
   Path path;
+  size_t depth = 0;  // Below the command's PATH.
 };
 
 Task<Result<pb::Acl>> read_acl(FileContext& context, const Directory& directory) {
@@ -33,7 +34,7 @@ Task<Result<>> add_subdirectories(FileContext& context, Directory parent,
   if (!listing) co_return add_context(std::move(listing).error(), parent.path.native());
   for (const client::DirectoryEntry& entry : *listing->entries) {
     if (entry.type != pb::FILE_TYPE_DIRECTORY) continue;
-    directories.push_back({{view, entry.inode}, parent.path / entry.name});
+    directories.push_back({{view, entry.inode}, parent.path / entry.name, parent.depth + 1});
   }
   co_return {};
 }
@@ -60,13 +61,19 @@ class AclCommand : public FileCommand {
     co_return directories;
   }
 
-  // Lists first, because the change may take away the right to list.
+  // Lists first and starts with the deepest level, because the change may take away the caller's
+  // right to list or to look up.
   Task<Result<>> change_acls(FileContext& context, const pb::SetAcl::Request& request) {
     CO_TRY_ASSIGN(const std::vector<Directory> directories, co_await list_directories(context));
-    Result<> result = co_await client::run_until_error(
-        directories.size(), client::kConcurrentSmallFiles,
-        [&](size_t index) { return change_acl(context, directories[index], request); });
-    if (!result) co_return client::mark_partly_done(std::move(result).error(), changed_count_);
+    for (auto end = directories.end(); end != directories.begin();) {
+      const auto first =
+          std::ranges::lower_bound(directories, end[-1].depth, {}, &Directory::depth);
+      const std::span level(first, std::exchange(end, first));
+      Result<> result = co_await client::run_until_error(
+          level.size(), client::kConcurrentSmallFiles,
+          [&](size_t index) { return change_acl(context, level[index], request); });
+      if (!result) co_return client::mark_partly_done(std::move(result).error(), changed_count_);
+    }
     co_return {};
   }
 

@@ -104,6 +104,18 @@ int report_result(Result<> result) {
   return result.error().code == ErrorCode::kOutcomeUnknown ? kOutcomeUnknown : kFailed;
 }
 
+// An exception cannot leave a coroutine, so one from std::filesystem ends up here.
+[[noreturn]] void report_uncaught_error() {
+  try {
+    if (std::current_exception()) throw;
+  } catch (const std::system_error& error) {
+    std::_Exit(report_result(make_error(ErrorCode::kIo, "{}", error.what())));
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "cellfs: terminate called after an exception: {}\n", error.what());
+  }
+  std::abort();
+}
+
 }  // namespace
 
 template <typename T>
@@ -191,6 +203,7 @@ int run_command_line(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return root.exit(error) == 0 ? kDone : kWrongUsage;
   }
+  std::set_terminate(report_uncaught_error);
   try {
     return report_result(selected->command->execute(selected->options));
   } catch (const std::system_error& error) {  // From std::filesystem and fmt::print.

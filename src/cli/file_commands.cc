@@ -38,8 +38,9 @@ class TransferCommand : public FileCommand {
     const auto show_progress = [&](const client::TransferTotals& totals) {
       progress->show_progress(totals.byte_count, totals.expected_byte_count);
     };
-    const auto totals =
-        co_await transfer_tree(context.client, local_path_, path, {.on_progress = show_progress});
+    const auto totals = co_await transfer_tree(
+        context.client, local_path_, path,
+        {.stream_timeout = context.cell.options.timeout, .on_progress = show_progress});
     progress.reset();
     CO_TRY(name_argument(totals, cell_path_));
     if (totals->skipped_mount_point_count > 0) {

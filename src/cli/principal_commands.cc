@@ -108,6 +108,11 @@ class ShowPrincipal : public CellCommand {
       result["members"] = Json::array();
       for (const pb::Principal& member : members) result["members"].push_back(member.name());
     }
+    // A caller who may not inspect the principal gets a summary, which lacks these fields.
+    if (principal.generation() == 0) {
+      result.erase("groups");
+      result.erase("is_disabled");
+    }
     print_result(result, context.options.prints_json);
     co_return {};
   }

@@ -6,8 +6,8 @@
 #include "base/limits.h"
 #include "base/retention.h"
 #include "base/units.h"
+#include "cli/database_import.h"
 #include "cli/tool_command.h"
-#include "location_client/identity_calls.h"
 #include "maintenance/database_backup.h"
 #include "maintenance/recovery.h"
 
@@ -153,6 +153,8 @@ class RestoreBackup : public RepositoryRestoreCommand {
     if (!target_.must_be_new) {
       CO_TRY_ASSIGN(const auto source, repository.open_chain(chain));
       CO_TRY(co_await check_backup_owner(context.location, name_, *source, tool.get_deadline()));
+      if (!target_.discards_current)
+        CO_TRY(co_await check_no_newer_standby(tool, repository, chain, name_));
     }
     CO_TRY_ASSIGN(const RestoreReport report,
                   co_await restore_chain(tool, repository, chain, target_));
@@ -208,17 +210,8 @@ class RestoreLostVolumes : public RepositoryRestoreCommand {
     for (const pb::VolumeEntry& entry : database.volumes()) {
       if (!entry.replicas().empty() && (entry.release() != 0 || entry.exported_incarnation() != 0))
         options_.replicated_volume_ids.insert(entry.id());
-      // The import would assign the volume to another server, and the restore would supersede it.
-      if (!tool.find_server(entry.server()) &&
-          std::ranges::count(context.config.servers, entry.server(), &ServerAddresses::name) > 0) {
-        co_return make_error(ErrorCode::kUnavailable,
-                             "{} has not registered, and may hold a newer copy of volume {}: start "
-                             "it, or remove it from [[servers]] in {}",
-                             entry.server(), entry.name(), context.options.config_file.string());
-      }
     }
-    co_return co_await client::import_database(context.location, std::move(database),
-                                               tool.get_deadline(1h));
+    co_return co_await import_updated_database(context, tool, std::move(database));
   }
 
   RecoveryOptions options_;

@@ -116,13 +116,26 @@ class AccountImport {
     for (size_t offset = 0; offset < rows.size(); offset += client::kLocationBatchSize) {
       const auto batch = std::span(rows).subspan(
           offset, std::min(client::kLocationBatchSize, rows.size() - offset));
-      pb::ChangeGroupMembers::Request request;
-      request.set_group(name);
-      for (const Row* row : batch) request.add_added_members(row->account.user);
-      const auto reply = co_await location_.write<pb::ChangeGroupMembers>(request, deadline_);
-      if (reply) continue;
-      for (Row* row : batch) row->fail(reply.error());
+      const Result<> added = co_await add_batch(name, batch);
+      if (added) continue;
+      // The database refuses a whole batch for one member, so each row needs its own result.
+      const ErrorCode code = added.error().code;
+      const bool is_refused = code == ErrorCode::kNotPermitted || code == ErrorCode::kTooLarge ||
+                              code == ErrorCode::kNotFound;
+      for (Row* const& row : batch) {
+        Result<> result = added;
+        if (is_refused) result = co_await add_batch(name, std::span(&row, 1));
+        if (!result) row->fail(result.error());
+      }
     }
+  }
+
+  Task<Result<>> add_batch(std::string group, std::span<Row* const> rows) {
+    pb::ChangeGroupMembers::Request request;
+    request.set_group(std::move(group));
+    for (const Row* row : rows) request.add_added_members(row->account.user);
+    CO_TRY(co_await location_.write<pb::ChangeGroupMembers>(request, deadline_));
+    co_return {};
   }
 
   // A new volume's ACL admits its owner alone.

@@ -53,6 +53,11 @@ Result<> check_new_directory(const Path& directory) {
                     directory.string());
 }
 
+// Without a trailing slash. It does not access the disk, which may hang.
+Path normalize_directory(const Path& directory) {
+  return (directory / "").lexically_normal().parent_path();
+}
+
 }  // namespace
 
 bool holds_store(const Path& directory) {
@@ -101,8 +106,9 @@ void PartitionSet::open_in_parallel(const std::vector<Path>& directories) {
   std::vector<size_t> pending_indexes;
   for (const Path& directory : directories) {
     const size_t index = members_.size();
-    if (index == kMaxPartitionCount ||
-        std::ranges::count(members_, directory, &Member::directory) > 0) {
+    if (index == kMaxPartitionCount || std::ranges::any_of(members_, [&](const Member& member) {
+          return normalize_directory(member.directory) == normalize_directory(directory);
+        })) {
       continue;
     }
     pending_indexes.push_back(index);
@@ -310,7 +316,7 @@ ReplyTask<pb::AddPartition> PartitionSet::add_partition(Context& context, rpc::C
   call.mark_parked();
   const ScopeGuard lock = co_await addition_lock_.acquire_permit(context.loop);
   if (!has_started_) co_return make_error(ErrorCode::kUnavailable, "{}", kUnverifiedProblem);
-  const Path directory = (Path(request.directory()) / "").lexically_normal().parent_path();
+  const Path directory = normalize_directory(request.directory());
   for (size_t index = 0; index < members_.size(); ++index) {
     if (!members_[index].is_missing()) continue;
     const auto is_same_directory = [&directory, other = members_[index].directory] {

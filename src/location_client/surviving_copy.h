@@ -1,6 +1,8 @@
 // The rule by which an imported database takes over a read-write copy of the lost one.
 #pragma once
 
+#include <algorithm>
+
 #include "proto/location.pb.h"
 
 namespace cellfs::client {
@@ -9,7 +11,8 @@ namespace cellfs::client {
 inline bool accepts_surviving_copy(const pb::VolumeEntry& entry, uint64_t incarnation,
                                    uint64_t store_id) {
   return entry.exported_incarnation() != 0 && incarnation >= entry.exported_incarnation() &&
-         (entry.store_id() == 0 || entry.store_id() != store_id);
+         (entry.store_id() == 0 || entry.store_id() != store_id) &&
+         std::ranges::count(entry.superseded_store_ids(), store_id) == 0;
 }
 
 }  // namespace cellfs::client

@@ -15,7 +15,7 @@ class LabelRemover : public VolumeVisitor {
         report_(report) {}
 
   Task<> visit_volumes(std::string server, std::vector<pb::LocalVolume> volumes,
-                       ResultRecorder record_result) override {
+                       size_t /*partition_count*/, ResultRecorder record_result) override {
     std::erase_if(volumes, [](const pb::LocalVolume& volume) { return volume.is_replica(); });
     co_await run_concurrently(volumes.size(), kConcurrency, [&](size_t index) {
       return visit_volume(server, volumes[index], record_result);

@@ -95,12 +95,12 @@ class Backup : public VolumeVisitor {
         report_(report) {}
 
   Task<> visit_volumes(std::string server, std::vector<pb::LocalVolume> volumes,
-                       ResultRecorder record_result) override {
+                       size_t partition_count, ResultRecorder record_result) override {
     std::erase_if(volumes, [](const pb::LocalVolume& volume) { return volume.is_replica(); });
     Visit visit{.server = std::move(server), .record_result = std::move(record_result)};
     const TimePoint start_time = Clock::now();
     co_await run_in_batches<pb::LocalVolume>(
-        volumes, kCloneBatchSize, kCloneConcurrency,
+        volumes, kCloneBatchSize, divide_concurrency(kCloneConcurrency, partition_count),
         [&](auto batch) { return clone_volumes(visit, batch); });
     if (!visit.clones.empty())
       report_.clone_duration = std::max(report_.clone_duration, Clock::now() - start_time);
@@ -111,9 +111,9 @@ class Backup : public VolumeVisitor {
         visit.record_result(clone.volume->id(), std::unexpected(plans.error()));
       co_return;
     }
-    co_await run_concurrently(plans->size(), kDumpConcurrency, [&](size_t index) {
-      return back_up_volume(visit, std::move((*plans)[index]));
-    });
+    co_await run_concurrently(
+        plans->size(), divide_concurrency(kDumpConcurrency, partition_count),
+        [&](size_t index) { return back_up_volume(visit, std::move((*plans)[index])); });
     co_await commit_dumps(visit);
     report_.bytes_written = batcher_.get_committed_bytes();
   }

@@ -30,7 +30,7 @@ class Check : public VolumeVisitor {
       : tool_(tool), options_(options), report_(report) {}
 
   Task<> visit_volumes(std::string server, std::vector<pb::LocalVolume> volumes,
-                       ResultRecorder record_result) override {
+                       size_t partition_count, ResultRecorder record_result) override {
     std::vector<Batch> batches;
     std::map<std::pair<bool, bool>, Batch> open_batches;
     for (const pb::LocalVolume& volume : volumes) {
@@ -45,9 +45,9 @@ class Check : public VolumeVisitor {
     for (auto& [kind, batch] : open_batches) {
       if (!batch.volumes.empty()) batches.push_back(std::move(batch));
     }
-    co_await run_concurrently(batches.size(), kConcurrency, [&](size_t index) {
-      return check_batch(server, batches[index], record_result);
-    });
+    co_await run_concurrently(
+        batches.size(), divide_concurrency(kConcurrency, partition_count),
+        [&](size_t index) { return check_batch(server, batches[index], record_result); });
   }
 
  private:

@@ -4,6 +4,7 @@
 
 #include "base/repeated_field.h"
 #include "maintenance/partitions.h"
+#include "maintenance/stored_copies.h"
 
 namespace cellfs::maintenance {
 namespace {
@@ -103,6 +104,49 @@ Task<Result<>> check_store_cannot_return(Tool& tool, const std::string& server,
                        "partition {} is missing or has failed, and may hold newer data: mount or "
                        "repair it, or run `cellfs partition retire {} {:016x}`",
                        store.path(), server, store.store_id());
+}
+
+// Also true if the chain cannot be read. Blocks.
+bool is_newer_than_chain(const pb::StoredCopyInfo& copy, const Repository& repository,
+                         const Chain& chain) {
+  const auto source = repository.open_chain(chain);
+  if (!source) return true;
+  const auto record = (*source)->read_record().value_or(std::nullopt).value_or(pb::StreamRecord());
+  return std::pair(copy.incarnation(), copy.volume_version()) >
+         std::pair(record.header().volume_incarnation(),
+                   record.header().snapshot().volume_version());
+}
+
+Task<Result<RestoreReport>> restore_from_standby(Tool& tool, RestoreTarget target,
+                                                 std::string server) {
+  const pb::VolumeEntry& entry = *target.expected_entry;
+  if (entry.standby().is_in_sync()) {
+    co_return make_error(
+        ErrorCode::kConflict,
+        "its standby on {} is in sync, and takes over; if it does not, run `cellfs "
+        "partition retire` for the lost partition",
+        server);
+  }
+  pb::OpenDump::Request request;
+  request.set_volume_id(entry.id());
+  request.set_is_standby(true);
+  stream::Decoder decoder;
+  uint64_t damaged_bytes = 0;
+  const auto count_damage = [&](const pb::StreamRecord& record) {
+    damaged_bytes += record.range().damaged_length();
+    return Result<>();
+  };
+  const auto fetch_chunks = [&](ChunkSink sink) {
+    return tool.fetch_dump(server, request, [&, sink](std::string chunk) {
+      std::ignore = decoder.visit_chunk(chunk, count_damage);  // The target validates the stream.
+      return sink(std::move(chunk));
+    });
+  };
+  CO_TRY_ASSIGN(const auto started, co_await start_restore_job(tool, entry, target.server));
+  CO_TRY_ASSIGN(RestoreReport report,
+                co_await run_restore_job(tool, started, target, fetch_chunks));
+  report.damaged_bytes = damaged_bytes;
+  co_return report;
 }
 
 // The recovery of one server's volumes.
@@ -230,13 +274,18 @@ class ServerRecovery {
   }
 
   Task<Result<>> restore_entry(const pb::VolumeEntry& entry) {
-    CO_TRY_ASSIGN(Chain chain, co_await tool_.run_on_worker([&] {
-      return repository_.find_chain_by_id(entry.id(), options_.time_ns);
-    }));
+    CO_TRY_ASSIGN(const auto standby, co_await find_standby_copy(tool_, entry));
+    auto chain = co_await tool_.run_on_worker(
+        [&] { return repository_.find_chain_by_id(entry.id(), options_.time_ns); });
     const RestoreTarget target{
         .server = options_.target_server, .expected_entry = entry, .requires_lost = true};
-    CO_TRY_ASSIGN(const RestoreReport report,
-                  co_await restore_chain(tool_, repository_, std::move(chain), target));
+    const bool prefers_standby = co_await tool_.run_on_worker([&] {
+      return standby && (!chain || is_newer_than_chain(standby->copy, repository_, *chain));
+    });
+    if (!prefers_standby) CO_TRY(chain);
+    auto restore = prefers_standby ? restore_from_standby(tool_, target, standby->server)
+                                   : restore_chain(tool_, repository_, *chain, target);
+    CO_TRY_ASSIGN(const RestoreReport report, co_await std::move(restore));
     co_return check_no_damage(report.damaged_bytes);
   }
 
@@ -256,6 +305,28 @@ Task<Result<RestoreReport>> restore_chain(Tool& tool, const Repository& reposito
   CO_TRY_ASSIGN(const auto source,
                 co_await tool.run_on_worker([&] { return repository.open_chain(chain); }));
   co_return co_await restore_volume(tool, std::move(target), *source);
+}
+
+Task<Result<>> check_no_newer_standby(Tool& tool, const Repository& repository, const Chain& chain,
+                                      std::string name) {
+  const auto lookup = co_await tool.get_location().lookup_volume(
+      name, client::Consistency::kLinearizable, tool.get_deadline());
+  if (!lookup && lookup.error().code == ErrorCode::kNoSuchVolume) co_return {};
+  CO_TRY(lookup);
+  const pb::VolumeEntry& entry = lookup->volume();
+  // The database protects a standby that is in sync.
+  if (!entry.has_standby() || entry.standby().is_in_sync()) co_return {};
+  if (find_live_store(tool.find_server(entry.server()).value_or(nullptr), entry) != nullptr) {
+    CO_TRY_ASSIGN(const auto volumes,
+                  co_await list_read_write_volumes(tool, entry.server(), {entry.id()}));
+    if (volumes.contains(entry.id()) && !is_lost(entry, volumes.at(entry.id()))) co_return {};
+  }
+  CO_TRY_ASSIGN(const auto standby, co_await find_standby_copy(tool, entry));
+  if (!standby || !is_newer_than_chain(standby->copy, repository, chain)) co_return {};
+  co_return make_error(ErrorCode::kConflict,
+                       "the standby of volume {0} on {1} is newer than this backup: run `cellfs "
+                       "volume promote {0}` first, or pass --discard-current",
+                       name, standby->server);
 }
 
 Task<Result<RecoveryReport>> restore_lost_volumes(Tool& tool, const Repository& repository,

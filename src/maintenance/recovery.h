@@ -11,6 +11,11 @@ namespace cellfs::maintenance {
 Task<Result<RestoreReport>> restore_chain(Tool& tool, const Repository& repository, Chain chain,
                                           RestoreTarget target);
 
+// Fails if restoring `chain` into the volume `name` would replace a standby that is newer and is
+// all that is left of the volume.
+Task<Result<>> check_no_newer_standby(Tool& tool, const Repository& repository, const Chain& chain,
+                                      std::string name);
+
 struct RecoveryOptions {
   std::string server;  // Empty: every server.
   // Empty: each volume's own. Another requires that its store is retired.
@@ -26,9 +31,10 @@ struct RecoveryReport {
   std::vector<VolumeFailure> failures;
 };
 
-// Restores the volumes whose contents are lost, first those that users are asking for. Each restore
-// commits only if its volume is still lost, so runs may repeat and overlap. Every selected volume
-// that remains offline, for example on a disk that is not mounted, is reported as a failure.
+// Restores the volumes whose contents are lost, first those that users are asking for, each from
+// its dump or a newer standby. A restore commits only if its volume is still lost, so runs may
+// repeat and overlap. Every selected volume that remains offline, for example on a disk that is not
+// mounted, is reported as a failure.
 Task<Result<RecoveryReport>> restore_lost_volumes(Tool& tool, const Repository& repository,
                                                   RecoveryOptions options,
                                                   ProgressCallback on_progress);

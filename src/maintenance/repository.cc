@@ -72,6 +72,29 @@ Result<pb::DumpEntry> find_newest_dump(const History& history, int64_t time_ns,
       history.empty() ? "" : " from before " + format_wall_time(history.front().time_ns()));
 }
 
+// A volume's newest dump stays, as unreadable. Otherwise its predecessor would pass for the newest.
+Result<> remove_missing_dumps(Catalog& catalog, const std::set<uint64_t>& missing_pack_ids) {
+  for (const uint64_t pack_id : missing_pack_ids) {
+    TRY_ASSIGN(const History dumps, catalog.list_pack_dumps(pack_id));
+    History superseded;
+    for (const pb::DumpEntry& dump : dumps) {
+      TRY_ASSIGN(const History history, catalog.list_volume_dumps(dump.volume_id()));
+      const auto supersedes_dump = [&](const pb::DumpEntry& other) {
+        return !missing_pack_ids.contains(other.pack_id()) && !is_older(other, dump);
+      };
+      if (std::ranges::any_of(history, supersedes_dump)) {
+        superseded.push_back(dump);
+      } else if (!dump.is_unreadable()) {
+        log_warning("pack {:016x} is missing, which had the newest dump of volume {}", pack_id,
+                    dump.volume_id());
+        TRY(catalog.set_is_unreadable(dump, true));
+      }
+    }
+    TRY(catalog.remove_dumps(superseded));
+  }
+  return {};
+}
+
 }  // namespace
 
 void RepositoryReport::add_problem(const pb::DumpEntry& dump, const Error& error) {
@@ -153,8 +176,7 @@ Result<> Repository::update_catalog() const {
     });
     TRY(catalog_->add_pack(*index));
   }
-  for (const uint64_t pack_id : missing_ids) TRY(catalog_->remove_pack(pack_id));
-  return {};
+  return remove_missing_dumps(*catalog_, missing_ids);
 }
 
 // Also removes what crashed writers left. An empty partial file may not have its lock yet.

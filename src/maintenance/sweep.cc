@@ -106,7 +106,7 @@ class Sweep {
       co_return;
     }
     server_errors_.erase(server);
-    std::vector<pb::LocalVolume> volumes;
+    std::map<uint64_t, std::vector<pb::LocalVolume>> volumes_by_store;
     for (pb::LocalVolume& volume : *listed) {
       if (!is_selected(volume.id(), volume.name(), server)) continue;
       if (volume.state() == pb::VOLUME_STATE_HANDED_OFF) {
@@ -123,14 +123,20 @@ class Sweep {
         progress.server = server;
       }
       if (volume.is_replica()) listed_replicas_.emplace(server, volume.id());
-      volumes.push_back(std::move(volume));
+      volumes_by_store[volume.store_id()].push_back(std::move(volume));
     }
-    co_await visitor_.visit_volumes(server, std::move(volumes),
-                                    [this](uint64_t id, const Result<>& result) {
-                                      volumes_[id].is_being_visited = false;
-                                      volumes_[id].result = result;
-                                      if (result) on_progress_(++done_count_, volumes_.size());
-                                    });
+    const auto record_result = [this](uint64_t id, const Result<>& result) {
+      volumes_[id].is_being_visited = false;
+      volumes_[id].result = result;
+      if (result) on_progress_(++done_count_, volumes_.size());
+    };
+    std::vector<Task<>> visits;
+    visits.reserve(volumes_by_store.size());
+    for (auto& [store_id, volumes] : volumes_by_store) {
+      visits.push_back(visitor_.visit_volumes(server, std::move(volumes), volumes_by_store.size(),
+                                              record_result));
+    }
+    co_await wait_for_all(std::move(visits));
   }
 
   // Finds the volumes of servers that did not answer, and those that moved between two listings.

@@ -21,12 +21,18 @@ class VolumeVisitor {
  public:
   virtual ~VolumeVisitor() = default;
 
-  // Called concurrently for different servers. `volumes` includes read-only copies. It calls
-  // `record_result` once for each read-write volume.
+  // Called concurrently for different partitions, so that a stalled one delays no other. `volumes`
+  // includes read-only copies, and `partition_count` is that of the server's concurrent calls. It
+  // calls `record_result` once for each read-write volume.
   using ResultRecorder = std::function<void(uint64_t volume_id, const Result<>&)>;
   virtual Task<> visit_volumes(std::string server, std::vector<pb::LocalVolume> volumes,
-                               ResultRecorder record_result) = 0;
+                               size_t partition_count, ResultRecorder record_result) = 0;
 };
+
+// One partition's share of a server's `concurrency`.
+inline size_t divide_concurrency(size_t concurrency, size_t partition_count) {
+  return std::max<size_t>(2, concurrency / partition_count);
+}
 
 inline std::string make_replica_name(const std::string& volume_name, const std::string& server) {
   return volume_name + ".readonly@" + server;

@@ -75,6 +75,28 @@ Task<Result<>> Tool::release_volume(VolumeId id, uint64_t expected_release,
 
 Task<Result<>> Tool::fetch_dump(std::string server, pb::OpenDump::Request request,
                                 std::function<Task<Result<>>(std::string)> on_chunk) {
+  constexpr Duration kRenewalInterval = 3s;
+  constexpr Duration kRenewalTimeout = 10s;
+  pb::RenewDump::Request renewal;
+  renewal.set_renewal_id(generate_random_id());
+  request.set_renewal_id(renewal.renewal_id());
+  // On a slow link their replies queue behind chunks, so a renewal does not wait for the last one.
+  std::vector<Completion<Result<pb::RenewDump::Reply>>> renewals;
+  std::optional<Timer> timer(get_loop());
+  std::function<void()> renew_dump = [&] {
+    std::erase_if(renewals, [](const auto& reply) { return reply.is_set(); });
+    renewals.push_back(start_task(call<pb::RenewDump>(server, renewal, kRenewalTimeout)));
+    timer->start_at(Clock::now() + kRenewalInterval, renew_dump);
+  };
+  timer->start_at(Clock::now() + kRenewalInterval, renew_dump);
+  const Result<> result = co_await fetch_chunks(server, std::move(request), std::move(on_chunk));
+  timer.reset();
+  for (const auto& reply : renewals) (void)co_await reply;
+  co_return result;
+}
+
+Task<Result<>> Tool::fetch_chunks(std::string server, pb::OpenDump::Request request,
+                                  std::function<Task<Result<>>(std::string)> on_chunk) {
   CO_TRY_ASSIGN(auto opened, co_await call<pb::OpenDump>(server, std::move(request)));
   std::string chunk = std::move(*opened.mutable_chunk());
   pb::ReadDump::Request read_request;

@@ -60,6 +60,8 @@ class Tool {
 
  private:
   Result<rpc::Channel*> find_channel(const std::string& server);
+  Task<Result<>> fetch_chunks(std::string server, pb::OpenDump::Request request,
+                              std::function<Task<Result<>>(std::string)> on_chunk);
 
   client::LocationClient& location_;
   rpc::Credentials credentials_;

@@ -3,6 +3,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 #include <set>
+#include <thread>
 
 #include "base/log.h"
 #include "supervisor/log_file.h"
@@ -40,6 +41,22 @@ std::optional<pb::NightlyReport> read_report(const Path& path) try {
   return std::nullopt;
 }
 
+// Waits briefly, so that a healthy repository's result is ready. The thread is detached, so that a
+// hung one does not delay the supervisor's exit either.
+template <typename Work>
+auto access_repository(Work work) {
+  constexpr Duration kMaxWait = 250ms;
+  std::packaged_task<decltype(work())()> task(std::move(work));
+  auto result = task.get_future();
+  std::thread(std::move(task)).detach();
+  result.wait_for(kMaxWait);
+  return result;
+}
+
+bool is_ready(const auto& future) {
+  return future.valid() && future.wait_for(0s) == std::future_status::ready;
+}
+
 }  // namespace
 
 NightlyRunner::NightlyRunner(EventLoop& loop, const Config& config, NightlyConfig nightly,
@@ -52,38 +69,48 @@ NightlyRunner::NightlyRunner(EventLoop& loop, const Config& config, NightlyConfi
                        .output_file = log_path,
                        .error_file = log_path,
                        .dies_with_parent = true},
-      last_night_(read_file(nightly_.repository / kLastNightFile).value_or("")),
+      stored_last_night_(access_repository(
+          [path = nightly_.repository / kLastNightFile] { return read_file(path).value_or(""); })),
       timer_(loop) {
   timer_.start_at(Clock::now(), [this] { advance_state(); });
 }
 
-pb::NightlyStatus NightlyRunner::get_status() {
-  // An operator's own `cellfs nightly run` also replaces the report.
-  const Path report_path = nightly_.repository / kNightlyReportFile;
-  std::error_code error;
-  const auto write_time = std::filesystem::last_write_time(report_path, error);
-  if (std::exchange(report_write_time_, write_time) != write_time)
-    report_ = read_report(report_path);
+// An operator's own `cellfs nightly run` also replaces the report.
+void NightlyRunner::update_report() {
+  if (is_ready(next_report_)) stored_report_ = next_report_.get();
+  if (next_report_.valid()) return;
+  next_report_ =
+      access_repository([path = nightly_.repository / kNightlyReportFile, known = stored_report_] {
+        std::error_code error;
+        const auto write_time = std::filesystem::last_write_time(path, error);
+        return write_time == known.write_time ? known : StoredReport{write_time, read_report(path)};
+      });
+  if (is_ready(next_report_)) stored_report_ = next_report_.get();
+}
 
+pb::NightlyStatus NightlyRunner::get_status() {
+  update_report();
   pb::NightlyStatus status;
-  if (report_) *status.mutable_report() = *report_;
+  if (stored_report_.report) *status.mutable_report() = *stored_report_.report;
   status.set_is_running(process_.has_value());
   status.set_has_aborted(!process_ && status.report().end_time_s() < start_time_s_);
   if (process_) {
     status.set_pid(process_->get_pid());
     status.set_silence_s((Clock::now() - heartbeat_time_) / 1s);
   }
-  status.set_report_path(report_path);
+  status.set_report_path(nightly_.repository / kNightlyReportFile);
   status.set_log_path(process_options_.error_file);
   return status;
 }
 
 void NightlyRunner::advance_state() {
+  if (is_ready(stored_last_night_)) last_night_ = stored_last_night_.get();
   Result<> result;
   if (process_) {
     check_heartbeat();
-    if (const auto exit_status = process_->wait_for_exit(0s)) result = handle_exit(*exit_status);
-  } else if (is_night_due(nightly_.time_of_day, last_night_, get_wall_time_ns()) &&
+    if (const auto exit_status = process_->wait_for_exit(0s)) handle_exit(*exit_status);
+  } else if (!stored_last_night_.valid() &&
+             is_night_due(nightly_.time_of_day, last_night_, get_wall_time_ns()) &&
              Clock::now() >= next_attempt_time_) {
     result = start_run(get_due_night(nightly_.time_of_day, get_wall_time_ns()));
   }
@@ -111,17 +138,20 @@ Result<> NightlyRunner::start_run(const std::string& night) {
   return rotate_log(process_options_.error_file);
 }
 
-Result<> NightlyRunner::handle_exit(int exit_status) {
+void NightlyRunner::handle_exit(int exit_status) {
   process_.reset();
   if (exit_status != 0) {
     log_warning("the nightly run of {} exited with status {}", running_night_, exit_status);
     if (++failure_count_ < kMaxAttemptCount) {
       next_attempt_time_ = Clock::now() + (1 << failure_count_) * 1s;
-      return {};
+      return;
     }
   }
   last_night_ = running_night_;
-  return write_file_atomically(nightly_.repository / kLastNightFile, last_night_);
+  access_repository([path = nightly_.repository / kLastNightFile, night = last_night_] {
+    if (const Result<> written = write_file_atomically(path, night); !written)
+      log_error("nightly run: {}", written.error().message);
+  });
 }
 
 }  // namespace cellfs::supervisor

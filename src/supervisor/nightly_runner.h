@@ -1,5 +1,7 @@
 #pragma once
 
+#include <future>
+
 #include "base/cell_config.h"
 #include "base/nightly_config.h"
 #include "base/process.h"
@@ -9,7 +11,8 @@
 namespace cellfs::supervisor {
 
 // Starts `cellfs nightly run` once for each night, also for one that passed during downtime, and
-// again if the run crashed, hung or left volumes out. Used only on its loop's thread.
+// again if the run crashed, hung or left volumes out. Used only on its loop's thread, which never
+// accesses the repository, because its file system can hang.
 class NightlyRunner {
  public:
   NightlyRunner(EventLoop& loop, const Config& config, NightlyConfig nightly, Path log_path);
@@ -17,10 +20,16 @@ class NightlyRunner {
   pb::NightlyStatus get_status();
 
  private:
+  struct StoredReport {
+    std::filesystem::file_time_type write_time;
+    std::optional<pb::NightlyReport> report;
+  };
+
   void advance_state();
   void check_heartbeat();
   Result<> start_run(const std::string& night);
-  Result<> handle_exit(int exit_status);
+  void handle_exit(int exit_status);
+  void update_report();
 
   NightlyConfig nightly_;
   Path heartbeat_path_;
@@ -28,11 +37,12 @@ class NightlyRunner {
   TimePoint heartbeat_time_;
   ProcessOptions process_options_;
   std::string last_night_;
+  std::future<std::string> stored_last_night_;  // Valid until it has set `last_night_`.
   std::string running_night_;
   int failure_count_ = 0;
   int64_t start_time_s_ = 0;  // Of the last attempt.
-  std::optional<pb::NightlyReport> report_;
-  std::filesystem::file_time_type report_write_time_;
+  StoredReport stored_report_;
+  std::future<StoredReport> next_report_;
   TimePoint next_attempt_time_;
   std::optional<Process> process_;
   Timer timer_;

@@ -45,10 +45,12 @@ RestartPolicy::Action RestartPolicy::take_action(TimePoint now) {
     run_ = Run{.start_time = now, .last_progress_time = now};
     return Action::kStart;
   }
-  const Duration timeout =
-      limits_.frozen_timeout * (run_->has_answered ? 1 : kStartupTimeoutFactor);
+  // Multiplying a long frozen_timeout instead would overflow.
+  const bool is_frozen =
+      (now - run_->last_progress_time) / (run_->has_answered ? 1 : kStartupTimeoutFactor) >=
+      limits_.frozen_timeout;
   Action signal = run_->kill_time ? Action::kTerminate : Action::kNone;
-  if (now >= run_->kill_time.value_or(run_->last_progress_time + timeout)) signal = Action::kKill;
+  if (run_->kill_time ? now >= *run_->kill_time : is_frozen) signal = Action::kKill;
   return std::exchange(run_->last_signal, signal) == signal ? Action::kNone : signal;
 }
 

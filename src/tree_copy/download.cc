@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/file_types.h"
+#include "tree_copy/stream_io.h"
 #include "tree_copy/transfer.h"
 
 namespace cellfs::client {
@@ -282,7 +283,8 @@ class Download {
       co_return make_error(ErrorCode::kConflict, "the file changed while it was being read");
     }
     if (!may_be_hole || !is_all_zeros(chunk->data)) {
-      CO_TRY(co_await run_on_writer([&] { return file.write(chunk->data); }));
+      CO_TRY(co_await run_on_writer(
+          [&] { return write_with_timeout(file, chunk->data, options_.stream_timeout); }));
     } else if (lseek(file.get_descriptor(), chunk->data.size(), SEEK_CUR) < 0) {
       co_return make_system_error(errno, file.get_path().native());
     }

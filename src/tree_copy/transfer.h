@@ -6,6 +6,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "client/path.h"
 
@@ -22,6 +23,7 @@ struct TransferTotals {
 
 struct TransferOptions {
   CallOptions call;
+  std::optional<Duration> stream_timeout;  // For a local pipe that makes no progress.
   std::function<void(const TransferTotals&)> on_progress = [](const TransferTotals&) {};
 };
 

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "tree_copy/stream_io.h"
 #include "tree_copy/transfer.h"
 
 namespace cellfs::client {
@@ -74,10 +75,12 @@ Result<std::vector<Level>> scan_tree(const Path& root) {
 }
 
 // Reads until `data` has `length` bytes or the file ends.
-Result<> fill_buffer(const File& file, std::string& data, size_t length) {
+Result<> fill_buffer(const File& file, std::string& data, size_t length,
+                     std::optional<Duration> timeout) {
   const size_t start = data.size();
   data.resize(length);
-  TRY_ASSIGN(const size_t read_length, file.read(std::span(data).subspan(start)));
+  TRY_ASSIGN(const size_t read_length,
+             read_with_timeout(file, std::span(data).subspan(start), timeout));
   data.resize(start + read_length);
   return {};
 }
@@ -213,8 +216,10 @@ class Upload {
       CO_TRY_ASSIGN(const File file, open_input(entry.path));
       // One more byte shows whether the size was right. It is not for files in /proc.
       const uint64_t expected_size = entry.size.value_or(0);
-      CO_TRY(fill_buffer(file, data, std::min(expected_size + 1, kMaxIoBytes)));
-      if (data.size() > expected_size) CO_TRY(fill_buffer(file, data, kMaxIoBytes));
+      CO_TRY(fill_buffer(file, data, std::min(expected_size + 1, kMaxIoBytes),
+                         options_.stream_timeout));
+      if (data.size() > expected_size)
+        CO_TRY(fill_buffer(file, data, kMaxIoBytes, options_.stream_timeout));
       if (data.size() == kMaxIoBytes) {
         co_return co_await upload_large_file(entry, file, std::move(data), target);
       }
@@ -283,8 +288,9 @@ class Upload {
         writes.push_back(start_task(write_chunk(address, offset, std::exchange(chunk, {}))));
       }
       if (is_last) break;
-      result = co_await run_on_pool(client_.get_loop(), reader_,
-                                    [&] { return fill_buffer(file, chunk, kMaxIoBytes); });
+      result = co_await run_on_pool(client_.get_loop(), reader_, [&] {
+        return fill_buffer(file, chunk, kMaxIoBytes, options_.stream_timeout);
+      });
       if (result && writes.size() == kChunksInFlight) {
         result = co_await writes.front();
         writes.pop_front();

@@ -37,11 +37,6 @@ bool has_sealed_later_release(const pb::VolumeEntry& entry, const VolumeFacts& f
                                           SnapshotId{staging.snapshot().id()}) > released;
 }
 
-bool has_all_acknowledged_changes(const CopyFacts& copy) {
-  return copy.partition_health && copy.state.phase() == pb::COPY_PHASE_ACTIVE &&
-         !copy.state.is_rolled_back();
-}
-
 bool is_survivor(const pb::VolumeEntry& entry, const CopyFacts& copy) {
   return client::accepts_surviving_copy(entry, copy.get_incarnation(), copy.store_id);
 }
@@ -135,7 +130,12 @@ Step plan_volume_step(const std::string& server, const pb::VolumeEntry* entry,
   const pb::Job& job = entry != nullptr ? entry->job() : pb::Job::default_instance();
   const bool is_owner = entry != nullptr && entry->server() == server;
   if (facts.has_displaced_copy) return Step::kRetainCopy;
-  if (awaits_standby_step(server, entry, facts)) return Step::kNone;
+  if (awaits_standby_step(server, entry, facts)) {
+    const std::optional<CopyFacts>& copy = facts.read_write;
+    const bool can_offer = copy && has_all_acknowledged_changes(*copy) &&
+                           (facts.is_unlisted || (entry != nullptr && is_survivor(*entry, *copy)));
+    return can_offer ? Step::kOfferCopy : Step::kNone;
+  }
   // The volume can move back here before this server has seen the end of the move that took it.
   if (job.id() != 0 && facts.read_write && facts.read_write->state.job_id() > job.id())
     return Step::kNone;

@@ -21,6 +21,7 @@ Task<Result<pb::CheckResult>> check_copy(Context& context, uint64_t volume_id,
                                          const pb::CheckVolumes::Request& request) {
   CO_TRY_ASSIGN(LocalVolume* const local, context.volumes.find_volume(volume_id));
   CO_TRY_ASSIGN(const StoredCopy copy, find_checkable_copy(context, *local, request.is_replica()));
+  CO_TRY(check_not_stalled(copy));
   const uint64_t repair_count = local->repair_count;
   auto result = co_await context.workers.run_work(*copy.partition, WorkKind::kCheck, [&] {
     return volume::check_volume(*copy.volume, request.scrubs_data());

@@ -13,6 +13,7 @@ struct Dump {
   StoredCopy copy;
   uint64_t job_id = 0;  // If another file server pulls it during a job.
   std::shared_ptr<rpc::Peer> peer;
+  uint64_t renewal_id = 0;
   std::string receiver;                          // The file server that pulls it, if any.
   std::unique_ptr<stream::RecordSource> source;  // Pins the snapshots.
   stream::Encoder encoder;
@@ -79,6 +80,11 @@ void prefetch_chunk(Context& context, const std::shared_ptr<Dump>& dump) {
              [dump, done = dump->next_chunk](auto chunk) { done.set_value(std::move(chunk)); });
 }
 
+void restart_expiry_timer(Dumps& dumps, Context& context, uint64_t dump_id, Dump& dump) {
+  dump.expiry_timer.emplace(context.loop)
+      .start_at(Clock::now() + kClaimDuration, [&dumps, dump_id] { dumps.erase(auto(dump_id)); });
+}
+
 template <typename Reply>
 Task<Result<Reply>> read_chunk(Dumps& dumps, Context& context, uint64_t dump_id, Reply reply) {
   const std::shared_ptr<Dump> dump = dumps.at(dump_id);
@@ -94,8 +100,7 @@ Task<Result<Reply>> read_chunk(Dumps& dumps, Context& context, uint64_t dump_id,
   } else {
     ++dump->next_index;
     prefetch_chunk(context, dump);
-    dump->expiry_timer.emplace(context.loop)
-        .start_at(Clock::now() + kClaimDuration, [&dumps, dump_id] { dumps.erase(auto(dump_id)); });
+    restart_expiry_timer(dumps, context, dump_id, *dump);
   }
   if (!chunk) co_return std::unexpected(chunk.error());
   if (dump->job_id != 0) dump->local->sent_bytes += chunk->bytes.size();
@@ -123,6 +128,7 @@ ReplyTask<pb::OpenDump> open_dump(std::shared_ptr<Dumps> dumps, Context& context
   if (request.incarnation() != 0 && dump->local->entry)
     dump->job_id = dump->local->entry->job().id();
   dump->peer = call.get_peer();
+  dump->renewal_id = request.renewal_id();
   if (call.get_identity().user == auth::kServerUser) dump->receiver = call.get_identity().name;
   prefetch_chunk(context, dump);
 
@@ -146,12 +152,24 @@ ReplyTask<pb::ReadDump> read_dump(std::shared_ptr<Dumps> dumps, Context& context
   co_return co_await read_chunk(*dumps, context, request.dump_id(), pb::ReadDump::Reply());
 }
 
+ReplyTask<pb::RenewDump> renew_dump(std::shared_ptr<Dumps> dumps, Context& context, rpc::Call& call,
+                                    pb::RenewDump::Request request) {
+  for (const auto& [id, dump] : *dumps) {
+    if (dump->peer == call.get_peer() && dump->renewal_id == request.renewal_id() &&
+        !dump->has_reader) {
+      restart_expiry_timer(*dumps, context, id, *dump);
+    }
+  }
+  co_return {};
+}
+
 }  // namespace
 
 void add_dump_handlers(rpc::Server& server, Context& context) {
   const auto dumps = std::make_shared<Dumps>();
   add_task_handler<pb::OpenDump>(server, context, std::bind_front(open_dump, dumps));
   add_task_handler<pb::ReadDump>(server, context, std::bind_front(read_dump, dumps));
+  add_task_handler<pb::RenewDump>(server, context, std::bind_front(renew_dump, dumps));
   server.add_disconnect_handler([&context, dumps](const std::shared_ptr<rpc::Peer>& peer) {
     context.loop.post([dumps, peer] {
       std::erase_if(*dumps, [&](const auto& item) { return item.second->peer == peer; });

@@ -29,6 +29,14 @@ inline Result<> check_batch_size(int size) {
                     kMaxBatchSize);
 }
 
+// Otherwise each batch of a tool would wait for its own timeout.
+inline Result<> check_not_stalled(const StoredCopy& copy) {
+  constexpr Duration kMaxWriteWait = 60s;
+  if (!copy || copy.partition->get_storage().get_write_wait() < kMaxWriteWait) return {};
+  return make_error(ErrorCode::kOffline, "store {:016x} has not completed a write for {} s",
+                    copy.partition->get_store_id(), kMaxWriteWait / 1s);
+}
+
 inline Result<StoredCopy> find_online_copy(Context& context, uint64_t volume_id,
                                            bool is_replica = false) {
   TRY_ASSIGN(const LocalVolume* const local, context.volumes.find_volume(volume_id));

@@ -42,6 +42,7 @@ std::optional<pb::VolumeState> get_volume_state(Context& context, const LocalVol
 
 void describe_contents(const StoredCopy& copy, bool includes_snapshots, pb::LocalVolume& result) {
   const volume::VolumeInfo info = copy.volume->get_info();
+  result.set_store_id(copy.partition->get_store_id());
   result.set_incarnation(info.metadata->volume().incarnation());
   result.set_volume_version(info.usage.version);
   result.set_release(get_current_release(*info.metadata));
@@ -49,6 +50,38 @@ void describe_contents(const StoredCopy& copy, bool includes_snapshots, pb::Loca
   result.set_file_count(info.usage.file_count);
   *result.mutable_settings() = info.metadata->settings();
   if (includes_snapshots) *result.mutable_snapshots() = info.metadata->snapshots();
+}
+
+void describe_stored_copy(const CopyFacts& copy, pb::StoredCopyInfo& info) {
+  info.set_volume_id(copy.metadata->volume().id());
+  info.set_name(copy.metadata->volume().name());
+  info.set_store_id(copy.store_id);
+  info.set_incarnation(copy.get_incarnation());
+  info.set_volume_version(copy.version);
+  info.set_paired_term(copy.state.paired_term());
+  info.set_is_standby(copy.state.phase() == pb::COPY_PHASE_STANDBY);
+  info.set_is_removed(copy.state.is_removed());
+  *info.mutable_settings() = copy.metadata->settings();
+}
+
+ReplyTask<pb::ListStoredCopies> list_stored_copies(Context& context, rpc::Call& /*call*/,
+                                                   pb::ListStoredCopies::Request request) {
+  constexpr int kMaxPageSize = 1000;
+  const auto& volumes = context.volumes.get_volumes();
+  auto [next, end] =
+      request.volume_id() != 0
+          ? volumes.equal_range(VolumeId{request.volume_id()})
+          : std::pair(volumes.lower_bound(VolumeId{request.first_id()}), volumes.end());
+  pb::ListStoredCopies::Reply reply;
+  for (; next != end && reply.copies_size() < kMaxPageSize; ++next) {
+    const LocalVolume& local = next->second;
+    if (local.read_write && has_all_acknowledged_changes(local.read_write.get_facts()))
+      describe_stored_copy(local.read_write.get_facts(), *reply.add_copies());
+    if (local.standby.is_usable())
+      describe_stored_copy(local.standby.get_facts(), *reply.add_copies());
+  }
+  if (next != end) reply.set_next_id(std::to_underlying(next->first));
+  co_return reply;
 }
 
 // Returns the size of what it added.
@@ -116,6 +149,7 @@ ReplyTask<pb::GetReplicaState> get_replica_state(Context& context, rpc::Call& /*
 }  // namespace
 
 void add_listing_handlers(rpc::Server& server, Context& context) {
+  add_task_handler<pb::ListStoredCopies>(server, context, list_stored_copies);
   add_task_handler<pb::ListLocalVolumes>(server, context, list_volumes);
   add_task_handler<pb::GetReplicaState>(server, context, get_replica_state);
 }

@@ -34,7 +34,8 @@ Result<> apply_tool_labels(volume::Transaction& transaction, const LabelChanges&
 Task<Result<>> commit_under_claim(Context& context, ClaimRequest request,
                                   volume::TransactionHook body) {
   const uint64_t volume_id = std::to_underlying(request.volume);
-  CO_TRY(context.volumes.find_volume(volume_id));
+  CO_TRY_ASSIGN(const LocalVolume* const local, context.volumes.find_volume(volume_id));
+  CO_TRY(check_not_stalled(local->read_write));
   // A caller that only retried would starve behind holders that queue.
   request.wait_deadline = Clock::now() + kMaxClaimWait;
   CO_TRY_ASSIGN(const ScopedClaim claim,

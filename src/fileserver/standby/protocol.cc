@@ -94,7 +94,11 @@ PairStep plan_pair_step(const std::string& server, const pb::VolumeEntry* entry,
                         const PairFacts& facts) {
   const bool is_paired = facts.primary && facts.primary->paired_term != 0;
   const bool is_attached = facts.attachment != Attachment::kNone;
-  if (facts.is_imported) return is_paired || is_attached ? PairStep::kUnpair : PairStep::kNone;
+  if (facts.is_imported) {
+    // Its standby may have been promoted, so a primary must not serve alone before its adoption.
+    const bool can_unpair = is_paired ? !facts.primary->is_intact : is_attached;
+    return can_unpair ? PairStep::kUnpair : PairStep::kNone;
+  }
   const bool is_primary = entry != nullptr && entry->server() == server;
   if (is_primary && facts.primary)
     return facts.standby ? PairStep::kDropStandby : plan_primary_step(*entry, facts);

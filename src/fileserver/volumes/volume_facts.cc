@@ -31,6 +31,11 @@ bool is_lagging_temporary_replica(const pb::VolumeEntry* entry, const std::strin
          (!staging.is_sealed() || staging.snapshot().id() != entry->release_snapshot_id());
 }
 
+bool has_all_acknowledged_changes(const CopyFacts& copy) {
+  return copy.partition_health && copy.state.phase() == pb::COPY_PHASE_ACTIVE &&
+         !copy.state.is_rolled_back();
+}
+
 Result<> check_online(const CopyFacts& copy) {
   if (copy.state.is_removed() && copy.state.phase() != pb::COPY_PHASE_HANDED_OFF)
     return make_absence_error(copy);

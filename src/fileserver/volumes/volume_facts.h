@@ -42,6 +42,7 @@ bool has_temporary_replica_on(const pb::VolumeEntry* entry, const std::string& s
 bool is_lagging_temporary_replica(const pb::VolumeEntry* entry, const std::string& server,
                                   const pb::VolumeMetadata& replica);
 
+bool has_all_acknowledged_changes(const CopyFacts& copy);
 // Fails with the error that file calls get: kOffline, kMoved, kNoSuchVolume or kNeedsRepair.
 Result<> check_online(const CopyFacts& copy);
 // The same, but a removed volume that is still retained passes.

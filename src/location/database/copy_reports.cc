@@ -1,4 +1,5 @@
 // Entries for the read-write copies that file servers hold and the database does not know.
+#include "base/names.h"
 #include "base/retention.h"
 #include "location/database/operations.h"
 #include "location_client/surviving_copy.h"
@@ -45,7 +46,7 @@ const pb::VolumeEntry* adopt_copy(const Transaction& transaction, const pb::Copy
   if (report.is_removed() || !database.volumes.find_by_name(copy.name())) {
     entry.set_name(copy.name());
   } else if (!imported) {
-    entry.set_name(fmt::format("recovered.{}", copy.id()));
+    entry.set_name(make_recovered_name(copy.id()));
   }
   entry.set_incarnation(std::max(
       {entry.incarnation(), copy.incarnation() + 1, database.counters.cell_incarnation()}));

@@ -1,6 +1,8 @@
 // Rebuilds a lost cell's database from an export, or continues one that has lost changes.
 #include "auth/token.h"
+#include "base/names.h"
 #include "base/repeated_field.h"
+#include "base/retention.h"
 #include "location/database/operations.h"
 #include "location/database/placement.h"
 
@@ -42,12 +44,25 @@ void import_principal(Database& database, const pb::Principal& principal) {
   store_principal(database, principal);
 }
 
+// The root volume that the new cell has created, until an imported entry replaces it.
+const pb::VolumeEntry* find_initial_root(const Database& database) {
+  const pb::VolumeEntry* root = database.volumes.find_by_name(kRootVolumeName);
+  const uint64_t cell_incarnation = database.counters.cell_incarnation();
+  return root && (cell_incarnation <= 1 || root->incarnation() < cell_incarnation) ? root : nullptr;
+}
+
 // A volume that the new cell already has, such as its root, stays where it is, unless the lost
 // cell's copy has survived on another store.
 Result<> import_volume(const Transaction& transaction, pb::VolumeEntry entry, bool keeps_existing) {
   Database& database = transaction.database;
   const pb::VolumeEntry* existing = database.volumes.find_by_id(entry.id());
   if (existing && existing->incarnation() > entry.incarnation()) return {};
+  if (const auto* holder = database.volumes.find_by_name(entry.name());
+      holder && holder != existing) {
+    pb::VolumeEntry initial_root = *holder;  // check_import allows no other.
+    schedule_purge(database, initial_root, kRemovedVolumeRetention);
+    store_volume(database, std::move(initial_root));
+  }
   if (existing && !keeps_existing) {
     entry.clear_exported_incarnation();
   } else if (entry.exported_incarnation() == 0) {
@@ -62,6 +77,9 @@ Result<> import_volume(const Transaction& transaction, pb::VolumeEntry entry, bo
   erase_elements(*entry.mutable_replicas(), std::mem_fn(&pb::ReplicaEntry::is_temporary));
   const auto replicas = std::exchange(*entry.mutable_replicas(), {});
   if (existing) {
+    // That server may hold the only copy, as a standby.
+    if (keeps_existing && entry.has_standby() && entry.server() != existing->server())
+      entry.mutable_standby()->set_server(entry.server());
     entry.set_server(existing->server());
   } else if (!find_file_server(database, entry.server())) {
     entry.clear_server();
@@ -87,8 +105,10 @@ Result<> import_volume(const Transaction& transaction, pb::VolumeEntry entry, bo
   return {};
 }
 
-Result<> check_import(const Transaction& transaction, const pb::DatabaseExport& part) {
+Result<> check_import(const Transaction& transaction, const pb::DatabaseExport& part,
+                      bool keeps_existing) {
   const Database& database = transaction.database;
+  const pb::VolumeEntry* initial_root = keeps_existing ? find_initial_root(database) : nullptr;
   TRY(check_batch_size(part.volumes_size() + part.principals_size()));
   if (!choose_server(transaction, {}))
     return make_error(ErrorCode::kNoSpace, "no file server has registered a usable partition");
@@ -108,7 +128,13 @@ Result<> check_import(const Transaction& transaction, const pb::DatabaseExport& 
         existing->incarnation() > entry.incarnation()) {
       continue;
     }
-    if (existing != database.volumes.find_by_name(entry.name())) return make_conflict_error(entry);
+    // The lost cell may have given its root volume's name to another volume.
+    const pb::VolumeEntry* holder = database.volumes.find_by_name(entry.name());
+    if (existing != holder) {
+      if ((existing ? existing : holder) != initial_root || (existing && holder))
+        return make_conflict_error(entry);
+      TRY(check_no_job(*initial_root));
+    }
     if (existing && existing->incarnation() <= entry.incarnation()) TRY(check_no_job(*existing));
   }
   for (const pb::Principal& principal : part.principals()) {
@@ -151,15 +177,28 @@ pb::DatabaseExport select_unknown_records(const Database& database, pb::Database
   });
   erase_elements(*part.mutable_principals(), [&](const pb::Principal& principal) {
     const pb::Principal* existing = database.directory.find_by_id(principal.id());
-    return existing && existing->name() == principal.name() &&
-           existing->generation() > database.counters.import_generation();
+    return existing && existing->generation() > database.counters.import_generation() &&
+           (existing->name() == principal.name() ||
+            existing->name() == make_recovered_name(principal.id()));
   });
+  // The export of another backup host can be from before or after a name was reused.
+  for (pb::VolumeEntry& entry : *part.mutable_volumes()) {
+    const pb::VolumeEntry* holder = database.volumes.find_by_name(entry.name());
+    if (holder && holder != find_initial_root(database))
+      entry.set_name(make_recovered_name(entry.id()));
+  }
+  for (pb::Principal& principal : *part.mutable_principals()) {
+    if (!principal.is_removed() && !database.directory.find_by_id(principal.id()) &&
+        database.directory.find_by_name(principal.name())) {
+      principal.set_name(make_recovered_name(principal.id()));
+    }
+  }
   return part;
 }
 
 Result<> import_part(const Transaction& transaction, const pb::DatabaseExport& part,
                      bool keeps_existing, bool is_complete) {
-  TRY(check_import(transaction, part));
+  TRY(check_import(transaction, part, keeps_existing));
   if (part.cell_incarnation() != 0) start_incarnation(transaction, part);
   for (const pb::Principal& principal : part.principals()) {
     import_principal(transaction.database, principal);

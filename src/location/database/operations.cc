@@ -150,6 +150,7 @@ pb::Job& attach_job(const Transaction& transaction, pb::VolumeEntry& entry, pb::
   job.set_server(entry.server());
   job.set_start_time_ns(transaction.command.time_ns());
   entry.clear_exported_incarnation();
+  entry.clear_superseded_store_ids();
   return job;
 }
 

@@ -11,6 +11,8 @@ TEST(AccountFile, SpreadsheetFormsGiveTheSameAccount) {
            "user,quota,groups\nana,2G,a; b",
            "User Name;QUOTA;Groups\r\n\r\n;;\r\n ana ;2 GB;\"a;b\"\r\n",
            "sep=;\nNew students, autumn;;\nlogin;quota;group;\nana;2g;a,b;\n",
+           "login;quota;groups;notes\nana;2G;a,b;staff,user\n",
+           "User,registrar\nDate,2027-01-08\n\nlogin,quota,groups\nana,2G,a;b\n",
            "Full name\tuser\tquota\tgroups\r\"A \"\"B\"\"\nC\"\tana\xc2\xa0\t2048M\ta|b\r",
        }) {
     SCOPED_TRACE(text);
@@ -35,6 +37,7 @@ TEST(AccountFile, ErrorNamesTheRowAndTheCause) {
       {"ana,2G\n", "no header row"},
       {"user,uid\nana,5001.0\nTotal,5001\n", "row 3: 'Total'"},
       {"user,groups\nana,Political Science\n", "row 2: 'Political Science' could be one group"},
+      {"User,registrar\nlogin,name\nana,Ana\n", "rows 1 and 2 could both be the header"},
       {"user,login\n", "row 1: column 'login'"},
       {"user,quota\r\n\r\nana,5000\r\n", "row 3: quota '5000' needs a unit"},
       {"user,quota\nana,1,5G\n", "row 2"},

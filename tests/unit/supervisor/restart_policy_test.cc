@@ -45,6 +45,12 @@ TEST_F(RestartPolicyTest, ReportsStalledLoopsAtOnceAndKillsAfterTheTimeout) {
   EXPECT_EQ(policy_.take_action(now_ + 120s), kKill);
 }
 
+TEST(RestartPolicy, LongFrozenTimeoutKillsNoStartingServer) {
+  RestartPolicy policy({.frozen_timeout = std::chrono::days(3650)}, /*is_marked_down=*/false);
+  ASSERT_EQ(policy.take_action(TimePoint(1h)), kStart);
+  EXPECT_EQ(policy.take_action(TimePoint(2h)), kNone);
+}
+
 TEST_F(RestartPolicyTest, StopBecomesAKillAndTheServerStaysDown) {
   policy_.request_action(pb::SERVER_ACTION_STOP, /*is_forced=*/false, now_);
   EXPECT_EQ(policy_.take_action(now_), kTerminate);

@@ -1,0 +1,27 @@
+// The read-write and standby copies that file servers store, whatever the location database says.
+#pragma once
+
+#include <optional>
+
+#include "maintenance/tool.h"
+
+namespace cellfs::maintenance {
+
+struct ServerCopy {
+  std::string server;
+  pb::StoredCopyInfo copy;
+};
+
+struct CopyListing {
+  std::vector<ServerCopy> copies;
+  Result<> completeness;  // An error if a partition that is not retired could not be listed.
+};
+
+// Of all registered file servers.
+Task<CopyListing> list_stored_copies(Tool& tool);
+
+// The standby copy of a volume whose read-write copy is lost. Fails if its server or partition is
+// unavailable and not retired, because a restore would destroy that copy when it returns.
+Task<Result<std::optional<ServerCopy>>> find_standby_copy(Tool& tool, const pb::VolumeEntry& entry);
+
+}  // namespace cellfs::maintenance
