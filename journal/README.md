@@ -141,5 +141,4 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 ## Bugs
 
 [bugs/](bugs) has one entry for each fixed bug. These changes for open bugs are unfinished:
-[commit-conditions](alternatives/unfinished-commit-conditions.patch),
-[call-deadlines](alternatives/unfinished-call-deadlines.patch).
+[commit-conditions](alternatives/unfinished-commit-conditions.patch).

@@ -8,6 +8,8 @@
 #include "base/request_retention.h"
 #include "client/failover_watch.h"
 #include "client/views.h"
+#include "rpc/frame.h"
+#include "rpc/refusal.h"
 
 namespace cellfs::client {
 namespace {
@@ -19,6 +21,10 @@ constexpr Duration kMisroutedLookupInterval = 100ms;
 constexpr Duration kUnreachableLookupInterval = 2s;
 // A server that answers only pings must not keep a call after its volume is served elsewhere.
 constexpr Duration kAttemptTimeout = 60s;
+// How long after its start the server may begin an attempt of a mutation. A caller that gives up
+// waits at most this long. It doubles after each late attempt, for slow links and disks.
+constexpr Duration kInitialExecutionWindow = 2s;
+constexpr Duration kUnsentCallMargin = 10ms;
 constexpr Duration kWaitLogDelay = 5s;
 constexpr Duration kWaitLogInterval = 5min;
 
@@ -256,7 +262,7 @@ bool RetrySchedule::update_route(const ServerState& server, const Error& error) 
 
 void start_attempt(ClientState& client, ServerState& server, const pb::MethodDeclaration& method,
                    const rpc::Message& request, const CallOptions& options,
-                   rpc::Channel::ReplyCallback on_reply) {
+                   rpc::Channel::ReplyCallback on_reply, TimePoint execution_deadline) {
   if (options.trace != nullptr) {
     ++options.trace->call_count;
     options.trace->server = server.endpoint.name;
@@ -265,7 +271,7 @@ void start_attempt(ClientState& client, ServerState& server, const pb::MethodDec
   if (const auto& intercept_call = client.options.call_interceptor) {
     intercept_call(server.channel, method, request, deadline, std::move(on_reply));
   } else {
-    server.channel.start_call(method, request, deadline, std::move(on_reply));
+    server.channel.start_call(method, request, deadline, std::move(on_reply), execution_deadline);
   }
 }
 
@@ -285,7 +291,7 @@ Result<> parse_reply(Result<std::string_view> payload, rpc::Message& reply) {
 }
 
 Task<Result<>> call_server(ClientState& client, ServerState& server, const Call& call,
-                           const CallOptions& options) {
+                           const CallOptions& options, TimePoint execution_deadline) {
   if (is_cancelled(options)) co_return make_error(ErrorCode::kCancelled, "interrupted");
   struct Exchange : Waiter {
     using Waiter::Waiter;
@@ -298,14 +304,19 @@ Task<Result<>> call_server(ClientState& client, ServerState& server, const Call&
       client.options.reply_poll_duration > 0ns && call.method.call_class() == pb::CALL_CLASS_USER;
   const TimePoint poll_end_time = Clock::now() + client.options.reply_poll_duration;
   if (can_poll && server.is_worth_polling) client.loop.poll_until(poll_end_time);
-  start_attempt(client, server, call.method, call.request, options,
-                [weak_exchange = std::weak_ptr(exchange)](Result<std::string_view> payload) {
-                  const auto exchange = weak_exchange.lock();
-                  if (!exchange || exchange->reply == nullptr) return;
-                  exchange->result = parse_reply(std::move(payload), *exchange->reply);
-                  exchange->wake();
-                });
+  start_attempt(
+      client, server, call.method, call.request, options,
+      [weak_exchange = std::weak_ptr(exchange)](Result<std::string_view> payload) {
+        const auto exchange = weak_exchange.lock();
+        if (!exchange || exchange->reply == nullptr) return;
+        exchange->result = parse_reply(std::move(payload), *exchange->reply);
+        exchange->wake();
+      },
+      execution_deadline);
   co_await exchange->wait_until(TimePoint::max());  // The channel enforces the deadline.
+  // By then the channel has also failed a call that it could not send.
+  if (!exchange->result && call.is_mutation && options.fences_cancelled_mutation)
+    co_await exchange->wait_until(execution_deadline + kUnsentCallMargin);
   exchange->reply = nullptr;
   if (can_poll) server.is_worth_polling = Clock::now() < poll_end_time;
   if (!exchange->result) co_return make_error(ErrorCode::kOutcomeUnknown, "interrupted");
@@ -318,6 +329,12 @@ Task<Result<Attempt>> call_primary(ClientState& client, VolumeState& volume, con
   const CallOptions& options = schedule.get_options();
   FailoverWatch failover_watch(client, volume);
   std::optional<UnansweredAttempt> unanswered;
+  // A large request may take any time to send, so only its timeout limits it.
+  const bool has_execution_window =
+      call.is_mutation && (options.fences_cancelled_mutation ||
+                           call.request.ByteSizeLong() <= rpc::kMaxSmallMessageBytes);
+  Duration execution_window = kInitialExecutionWindow;
+  TimePoint fence_time;  // No unanswered attempt with a window can begin later.
   Result<> result;
   const auto awaits_login = [&] {
     return !result && client.needs_login(result.error(), options.login_wait);
@@ -356,8 +373,22 @@ Task<Result<Attempt>> call_primary(ClientState& client, VolumeState& volume, con
     if (!result) break;
 
     const int32_t user = client.user;
-    result = co_await call_server(client, server, call, options);
+    const TimePoint execution_deadline =
+        has_execution_window ? std::min(send_time + execution_window, options.deadline)
+                             : TimePoint::max();
+    int* const mutation_count = call.is_mutation && !unanswered && options.cancellation != nullptr
+                                    ? &options.cancellation->mutation_count
+                                    : nullptr;
+    if (mutation_count != nullptr) ++*mutation_count;
+    result = co_await call_server(client, server, call, options, execution_deadline);
     if (result) co_return Attempt{&server, send_time, unanswered.has_value()};
+    if (result.error().code == ErrorCode::kOutcomeUnknown) {
+      if (has_execution_window) fence_time = execution_deadline;
+    } else if (mutation_count != nullptr) {
+      --*mutation_count;
+    }
+    if (result.error().detail == rpc::kLateCallDetail)
+      execution_window = std::min(2 * execution_window, kAttemptTimeout);
     if (client.has_new_token(result.error(), send_time) || awaits_login()) continue;
     if (classify_error(result.error()) == ErrorKind::kFinal) {
       result = std::unexpected(attribute_disk_error(server, std::move(result).error()));
@@ -375,6 +406,10 @@ Task<Result<Attempt>> call_primary(ClientState& client, VolumeState& volume, con
     co_await sleep_until(client.loop, std::min(retry_time, options.deadline), options.cancellation);
   }
   if (unanswered && !is_execution_error(result.error().code)) {
+    if (Clock::now() < fence_time) {
+      co_await sleep_until(client.loop, fence_time,
+                           options.fences_cancelled_mutation ? nullptr : options.cancellation);
+    }
     co_return make_error(ErrorCode::kOutcomeUnknown, "the change may have been executed: {}",
                          result.error().message);
   }

@@ -105,15 +105,17 @@ class RetrySchedule {
 // Passes one attempt to the server's channel.
 void start_attempt(ClientState& client, ServerState& server, const pb::MethodDeclaration& method,
                    const rpc::Message& request, const CallOptions& options,
-                   rpc::Channel::ReplyCallback on_reply);
+                   rpc::Channel::ReplyCallback on_reply,
+                   TimePoint execution_deadline = TimePoint::max());
 // Channel::reserve_credit, for an attempt that was refused for lack of credit.
 void reserve_credit(ServerState& server, const Call& call, const CallOptions& options,
                     rpc::Channel::ReplyCallback on_credit);
 Result<> parse_reply(Result<std::string_view> payload, rpc::Message& reply);
 
-// Makes one attempt.
+// Makes one attempt. See Channel::start_call for `execution_deadline`.
 Task<Result<>> call_server(ClientState& client, ServerState& server, const Call& call,
-                           const CallOptions& options);
+                           const CallOptions& options,
+                           TimePoint execution_deadline = TimePoint::max());
 
 // Calls the server of the read-write volume and its snapshots. kStale if the volume's incarnation
 // changes meanwhile.

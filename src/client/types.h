@@ -90,6 +90,9 @@ class Cancellation {
   void cancel();
   bool is_cancelled() const { return is_cancelled_; }
 
+  // The mutations of those operations that have been executed, or may be.
+  int mutation_count = 0;
+
  private:
   friend class Waiter;
 
@@ -111,6 +114,8 @@ struct CallOptions {
   CallTrace* trace = nullptr;
   Cancellation* cancellation = nullptr;
   bool extends_deadline_while_busy = false;
+  // A cancelled mutation returns only when the server has answered it or can no longer begin it.
+  bool fences_cancelled_mutation = false;
   bool requires_callback = false;   // See pb::ReadHeader.
   bool shares_cached_data = false;  // Saves a copy. See ReadResult.
   // The deadline is at least this long after a transfer with the volume's servers last progressed.

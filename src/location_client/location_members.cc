@@ -211,7 +211,7 @@ Task<Result<std::string>> LocationMembers::send_write(const pb::MethodDeclaratio
 Task<Result<std::string>> LocationMembers::retry_write(const pb::MethodDeclaration& method,
                                                        const rpc::Message& request,
                                                        TimePoint deadline) {
-  bool may_have_executed = false;
+  std::optional<TimePoint> fence_time;  // No unanswered attempt can begin later.
   Duration timeout = kFirstWriteAttemptTimeout;
   Error error;
   while (true) {
@@ -221,7 +221,8 @@ Task<Result<std::string>> LocationMembers::retry_write(const pb::MethodDeclarati
       break;
     }
     const Completion<Result<std::string>> completion;
-    start_call(*member, method, request, std::min(deadline, Clock::now() + timeout),
+    const TimePoint attempt_deadline = std::min(deadline, Clock::now() + timeout);
+    start_call(*member, method, request, attempt_deadline,
                [completion](Result<std::string_view> reply) {
                  completion.set_value(copy_payload(std::move(reply)));
                });
@@ -232,7 +233,7 @@ Task<Result<std::string>> LocationMembers::retry_write(const pb::MethodDeclarati
       co_return reply;
     }
     error = std::move(reply).error();
-    may_have_executed |= error.code == ErrorCode::kOutcomeUnknown;
+    if (error.code == ErrorCode::kOutcomeUnknown) fence_time = attempt_deadline;
     write_member_.reset();
     move_to_back(*member);
     const Duration delay = std::max<Duration>(kRetryDelay, error.retry_delay);
@@ -240,7 +241,8 @@ Task<Result<std::string>> LocationMembers::retry_write(const pb::MethodDeclarati
     timeout = std::min(2 * timeout, kMaxWriteAttemptTimeout);
     co_await loop_.sleep_for(delay);
   }
-  if (!may_have_executed) co_return std::unexpected(std::move(error));
+  if (!fence_time) co_return std::unexpected(std::move(error));
+  if (!is_closed_) co_await loop_.sleep_for(*fence_time - Clock::now());
   co_return make_error(ErrorCode::kOutcomeUnknown, "the change may have been executed: {}",
                        error.message);
 }

@@ -61,6 +61,7 @@ Task<Result<>> handle_fsync(Request& request, uint64_t handle_id) {
   OpenState& file = *handle.state;
   const client::CallOptions options = request.get_call_options();
   const bool has_writes = !file.write_back.writes.is_empty();
+  if (handle.is_synchronous) request.record_mutation();
   CO_TRY(co_await file.write_back.flush_writes(handle.known_failure_count, options));
   if (has_writes) co_await request.mount.inode_locks.restore_size(file, options);
   // The server may have appended at another offset than the kernel assumed.

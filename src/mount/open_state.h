@@ -60,6 +60,7 @@ struct FileHandle {
   HandleMode mode;
   pid_t opener = 0;  // A thread. 0 for a new file.
   bool is_direct = false;
+  bool is_synchronous = false;  // The last write had O_DSYNC, so FSYNC may be part of a write.
   bool uses_mapping_lock = false;
   uint64_t known_failure_count = 0;  // Failures before the open are not this handle's.
   std::optional<client::SharedResult> last_direct_append;  // Ends once that WRITE is queued.

@@ -8,6 +8,8 @@ namespace {
 
 // The kernel sends one interrupt for a request, so later signals are found by polling.
 constexpr Duration kSignalPollInterval = 100ms;
+// How long a caller that handles its signal waits for a mutation's outcome. It exceeds a lease.
+constexpr Duration kOutcomeTimeout = 6s;
 // The kernel's default read-ahead has this size. Copying it would take a third of the loop's time.
 constexpr size_t kMinThreadedReplyBytes = 128 * kKiB;
 
@@ -47,9 +49,17 @@ Request::~Request() {
   mount.request_cancellations.erase(&cancellation_);
 }
 
+bool Request::should_cancel() {
+  if (allows_any_interrupt_) return true;
+  if (!has_termination_signal(caller_.pid)) return false;
+  termination_time_ = termination_time_.value_or(Clock::now());
+  return cancellation_.mutation_count == 0 || has_fatal_signal(caller_.pid) ||
+         Clock::now() >= *termination_time_ + kOutcomeTimeout;
+}
+
 void Request::handle_interrupt() {
   if (request_ == nullptr) return;
-  if (allows_any_interrupt_ || has_termination_signal(caller_.pid)) {
+  if (should_cancel()) {
     cancellation_.cancel();
   } else {
     interrupt_timer_.start_at(Clock::now() + kSignalPollInterval, [this] { handle_interrupt(); });
@@ -73,8 +83,10 @@ Task<Result<>> Request::send_data(std::span<const client::SharedSlice> slices) {
 
 void Request::finish(const Result<>& result) {
   int error_number = result ? 0 : to_errno(result.error().code);
-  if (!result && result.error().code == ErrorCode::kOutcomeUnknown) {
-    error_number = cancellation_.is_cancelled() ? EINTR : ETIMEDOUT;
+  if (!result && result.error().code == ErrorCode::kOutcomeUnknown) error_number = ETIMEDOUT;
+  // The outcome is also unknown if a read is interrupted, which changes nothing.
+  if (cancellation_.is_cancelled() && (error_number == EINTR || error_number == ETIMEDOUT)) {
+    error_number = cancellation_.mutation_count == 0 ? EINTR : ETIMEDOUT;
   }
   if (!result && needs_log_record(result.error(), error_number)) {
     log_warning("a request of process {} failed: {}", caller_.pid, result.error().message);

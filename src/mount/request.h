@@ -15,6 +15,7 @@ inline MountState& get_mount_state(fuse_req_t request) {
 //
 // The kernel reports every signal to the caller as an interrupt, but programs expect no EINTR from
 // a file system. So only a signal that asks the caller to end cancels the request's operations.
+// Programs repeat a call after EINTR, so a request that may have changed something never gets it.
 class Request {
  public:
   Request(fuse_req_t request, NodeId node_id);
@@ -23,12 +24,16 @@ class Request {
 
   const fuse_ctx& get_caller() const { return caller_; }
   client::CallOptions get_call_options() {
-    return {.cancellation = &cancellation_, .login_wait = login_wait_};
+    return {.cancellation = &cancellation_,
+            .fences_cancelled_mutation = true,
+            .login_wait = login_wait_};
   }
   // For a call on an open file. Path operations fail instead, so that a shell can still log in.
   void wait_if_token_expires() { login_wait_ = client::LoginWait::kAfterExpiry; }
   // For a blocking lock, which any signal interrupts.
   void allow_any_interrupt() { allows_any_interrupt_ = true; }
+  // For a change that the client library does not count, such as a queued write.
+  void record_mutation() { ++cancellation_.mutation_count; }
 
   // Replies through one of libfuse's fuse_reply functions.
   template <typename Function, typename... Arguments>
@@ -60,12 +65,14 @@ class Request {
   const NodePointer node;  // Null if the kernel names an unknown node.
 
  private:
+  bool should_cancel();
   void handle_interrupt();
 
   fuse_req_t request_;
   fuse_ctx caller_;
   client::Cancellation cancellation_;
   Timer interrupt_timer_;
+  std::optional<TimePoint> termination_time_;  // When the caller was first asked to end.
   bool allows_any_interrupt_ = false;
   client::LoginWait login_wait_ = client::LoginWait::kNever;
 };

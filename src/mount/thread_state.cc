@@ -119,6 +119,13 @@ bool has_termination_signal(pid_t thread_id) {
   return !pending_signals || (*pending_signals & kTerminationSignals) != 0;
 }
 
+bool has_fatal_signal(pid_t thread_id) {
+  const auto pending_signals = read_thread_mask(thread_id, {"\nSigPnd:", "\nShdPnd:"});
+  const uint64_t survived_signals =
+      read_thread_mask(thread_id, {"\nSigCgt:", "\nSigBlk:"}).value_or(0);
+  return !pending_signals || (*pending_signals & kTerminationSignals & ~survived_signals) != 0;
+}
+
 bool has_mode_override(pid_t thread_id) {
   return (read_thread_mask(thread_id, {"\nCapEff:"}).value_or(0) & CAP_TO_MASK(CAP_DAC_OVERRIDE)) !=
          0;

@@ -14,6 +14,8 @@ namespace cellfs::mount {
 
 // True also if the thread cannot be inspected, so that no caller becomes unkillable.
 bool has_termination_signal(pid_t thread_id);
+// Whether the thread has no handler for such a signal.
+bool has_fatal_signal(pid_t thread_id);
 
 // The root of a user namespace, as in a rootless container, has this capability on its own files.
 bool has_mode_override(pid_t thread_id);

@@ -131,6 +131,8 @@ Task<Result<>> handle_write(Request& request, fuse_file_info info, uint64_t offs
                                                      std::move(data)));
   }
   file.write_back.add_writer(request.get_caller().pid);
+  request.record_mutation();
+  if (info.writepage == 0) handle.is_synchronous = (info.flags & O_DSYNC) != 0;
   // The kernel follows only a cached synchronous write with FSYNC.
   if (handle.is_direct && !has_next_part && (info.flags & O_DSYNC) != 0) {
     CO_TRY(co_await file.write_back.flush_writes(handle.known_failure_count,

@@ -46,8 +46,9 @@ struct FrameHeader {
   uint8_t is_fragmented = 0;  // The payload follows in fragment frames with the same call ID.
   uint8_t needs_credit = 0;
   uint32_t call_id = 0;
-  uint32_t method_id = 0;
-  // A call's time until its deadline. In its answer, the time that it has waited for other clients.
+  uint32_t method_id = 0;  // In a welcome, reply or error: the connection's clock, in milliseconds.
+  // In a call or its fragment, the deadline on the connection's clock. In its answer, the time that
+  // it has waited for other clients.
   uint32_t timeout_ms = 0;
 };
 static_assert(sizeof(FrameHeader) == 20 && std::endian::native == std::endian::little);

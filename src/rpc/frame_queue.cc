@@ -42,6 +42,10 @@ bool FrameQueue::has_payload(uint32_t call_id) const {
   });
 }
 
+void FrameQueue::update_headers(const std::function<void(FrameHeader&)>& update_header) {
+  for (Payload& payload : payloads_ | std::views::join) update_header(payload.header);
+}
+
 void FrameQueue::append_announcement(FrameHeader header) {
   header.is_fragmented = 1;
   append_header(urgent_, header);
@@ -51,7 +55,8 @@ void FrameQueue::append_fragment_header(const FrameHeader& header, size_t size) 
   append_header(urgent_, {.payload_size = static_cast<uint32_t>(size),
                           .type = FrameType::kFragment,
                           .needs_credit = header.needs_credit,
-                          .call_id = header.call_id});
+                          .call_id = header.call_id,
+                          .timeout_ms = header.timeout_ms});
 }
 
 void FrameQueue::append_due_probes() {

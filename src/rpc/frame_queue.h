@@ -28,6 +28,9 @@ class FrameQueue {
   bool has_medium_payload() const { return !payloads_[0].empty(); }
   // Whether bytes of that call's payload are unsent.
   bool has_payload(uint32_t call_id) const;
+  // Lets `update_header` change the timeout_ms that the unsent fragments of each payload will
+  // carry.
+  void update_headers(const std::function<void(FrameHeader&)>& update_header);
 
   // Removes all that is sendable, but at most `max_payload_size` bytes that need credit.
   using Consumer = std::function<void(std::string_view)>;

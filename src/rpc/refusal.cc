@@ -28,4 +28,11 @@ const char* describe_refusal(pb::RefusalReason reason) {
   }
 }
 
+Result<> check_call_deadline(TimePoint deadline, TimePoint now) {
+  if (now < deadline) return {};
+  return std::unexpected(Error{.code = ErrorCode::kTimeout,
+                               .message = "the deadline passed before the call was executed",
+                               .detail = std::string(kLateCallDetail)});
+}
+
 }  // namespace cellfs::rpc

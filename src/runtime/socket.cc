@@ -111,6 +111,9 @@ AddressResolver::~AddressResolver() {
 
 Result<FileDescriptor> start_connecting(SocketAddress address) {
   TRY_ASSIGN(FileDescriptor socket, create_socket(address.storage.ss_family));
+  // After a close or a crash, the kernel must not go on sending requests that were abandoned.
+  const linger abortive_close{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &abortive_close, sizeof(abortive_close));
   if (connect(socket.get(), address.get_pointer(), address.size) != 0 && errno != EINPROGRESS) {
     return make_system_error(errno, "connect");
   }

@@ -1,20 +1,30 @@
 """A mutation takes effect before its caller gets an error, or never."""
 
 import contextlib
+import errno
 import os
 import signal
 import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from support.cell import wait_until
-from support.known_issues import mark_known_issue
 from support.mount import run_program
 
-MKDIR_WITH_HANDLER = """
+# Exits with the errno of its statement, which it runs after a line of input.
+CALLER_WITH_HANDLER = """
 import os, signal, sys
 signal.signal(signal.SIGHUP, lambda *_: None)
-os.mkdir(sys.argv[1])
+log = os.open("log", os.O_WRONLY | os.O_APPEND | os.O_SYNC)
+print(flush=True)
+input()
+try:
+    exec(sys.argv[1])
+except OSError as error:
+    os._exit(error.errno)
+os._exit(0)
 """
 
 
@@ -34,7 +44,6 @@ def count_unread_bytes(cell):
     return max(int(line.split()[0]) for line in sockets.splitlines())
 
 
-@mark_known_issue("a put that has timed out is executed afterwards", is_race=True)
 def test_put_is_not_executed_after_its_timeout(start_cell):
     cell = start_cell(location_servers=1)
     volume = cell.create_volume()
@@ -50,19 +59,54 @@ def test_put_is_not_executed_after_its_timeout(start_cell):
     assert cell.read_file(f"{volume}:/file") == b"old"
 
 
-@mark_known_issue("a mkdir that has failed with EINTR is executed afterwards", is_race=True)
-def test_interrupted_mkdir_has_no_effect(start_cell, start_mount):
+@pytest.fixture
+def interrupt_call(start_cell, start_mount):
+    """Yields a context manager that keeps the server paused, and a signalled caller waiting."""
     cell = start_cell(location_servers=1)
     volume = cell.create_volume()
+    cell.write_file(f"{volume}:/log", b"old")
     path = start_mount(cell, volume).path
-    os.listdir(path)
-    with pause_file_server(cell):
-        caller = subprocess.Popen([sys.executable, "-c", MKDIR_WITH_HANDLER, path / "new"])
-        wait_until(lambda: count_unread_bytes(cell) > 0
-                   and "request_wait" in Path(f"/proc/{caller.pid}/wchan").read_text(), 10)
-        caller.send_signal(signal.SIGHUP)
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            caller.wait(timeout=3)
-    is_successful = caller.wait() == 0
-    cell.write_file(f"{volume}:/barrier", b"")
-    assert (b"new" in cell.run("file", "ls", f"{volume}:/").stdout) == is_successful
+
+    @contextlib.contextmanager
+    def interrupt(statement, signal_number):
+        caller = subprocess.Popen([sys.executable, "-c", CALLER_WITH_HANDLER, statement], cwd=path,
+                                  stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        with caller.stdin, caller.stdout:
+            caller.stdout.readline()
+            os.listdir(path)
+            with pause_file_server(cell):
+                caller.stdin.write(b"\n")
+                caller.stdin.flush()
+                wait_until(lambda: count_unread_bytes(cell) > 0
+                           and "request_wait" in Path(f"/proc/{caller.pid}/wchan").read_text())
+                caller.send_signal(signal_number)
+                yield caller
+        caller.wait()
+        cell.write_file(f"{volume}:/barrier", b"")
+
+    return interrupt, path
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGKILL])
+def test_abandoned_mkdir_is_not_executed_later(interrupt_call, signal_number):
+    interrupt, path = interrupt_call
+    with interrupt("os.mkdir('new')", signal_number) as caller:
+        assert caller.wait(timeout=60) in (errno.EINTR, errno.ETIMEDOUT, -signal.SIGKILL)
+    assert sorted(os.listdir(path)) == ["barrier", "log"]
+
+
+def test_mkdir_that_returns_eintr_has_no_effect(interrupt_call):
+    interrupt, path = interrupt_call
+    with (interrupt("os.mkdir('new')", signal.SIGHUP) as caller,
+          contextlib.suppress(subprocess.TimeoutExpired)):
+        caller.wait(timeout=1)
+    assert (caller.returncode, (path / "new").exists()) in {
+        (0, True), (errno.EINTR, False), (errno.ETIMEDOUT, False)}
+
+
+def test_handled_signal_does_not_repeat_a_synchronous_append(interrupt_call):
+    interrupt, path = interrupt_call
+    with (interrupt("os.write(log, b'+')", signal.SIGHUP) as caller,
+          contextlib.suppress(subprocess.TimeoutExpired)):
+        caller.wait(timeout=1)
+    assert (path / "log").read_bytes() == b"old+"

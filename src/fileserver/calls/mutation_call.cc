@@ -11,6 +11,7 @@
 #include "fileserver/calls/handlers.h"
 #include "fileserver/calls/mutations.h"
 #include "fileserver/calls/serial_client.h"
+#include "rpc/refusal.h"
 #include "store/commit_polling.h"
 
 namespace cellfs::fileserver {
@@ -185,6 +186,7 @@ void MutationCall::release_permit(uint64_t logged_bytes) {
 Result<std::string> MutationCall::run_transaction(volume::Transaction& transaction) {
   end_deletion();  // Of a run that missed the cache.
   TRY(view_.check_writable());
+  TRY(rpc::check_call_deadline(call_.get_deadline(), Clock::now()));
   effects_ = {};
   add_quota_credit(transaction);
   TransactionSource source(transaction);

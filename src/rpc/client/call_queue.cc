@@ -74,8 +74,8 @@ std::list<QueuedCall> CallQueue::pop_expired(TimePoint now, TimePoint& next_dead
   for (Lane& lane : lanes_) {
     for (std::list<QueuedCall>* calls : {&lane.reservations, &lane.calls}) {
       for (auto queued = calls->begin(); queued != calls->end();) {
-        if (queued->call.deadline > now) {
-          next_deadline = std::min(next_deadline, queued++->call.deadline);
+        if (queued->call.get_server_deadline() > now) {
+          next_deadline = std::min(next_deadline, queued++->call.get_server_deadline());
           continue;
         }
         count_call(*queued, -1);

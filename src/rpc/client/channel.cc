@@ -30,18 +30,22 @@ Channel::~Channel() {
 }
 
 void Channel::start_call(const pb::MethodDeclaration& method, const Message& request,
-                         TimePoint deadline, ReplyCallback on_reply) {
-  submit_call(method, request, /*is_reservation=*/false, deadline, std::move(on_reply));
+                         TimePoint deadline, ReplyCallback on_reply, TimePoint execution_deadline) {
+  submit_call(method, request, /*is_reservation=*/false,
+              {.on_reply = std::move(on_reply),
+               .deadline = deadline,
+               .execution_deadline = execution_deadline});
 }
 
 void Channel::reserve_credit(const pb::MethodDeclaration& method, const Message& request,
                              TimePoint deadline, ReplyCallback on_credit) {
-  submit_call(method, request, /*is_reservation=*/true, deadline, std::move(on_credit));
+  submit_call(method, request, /*is_reservation=*/true,
+              {.on_reply = std::move(on_credit), .deadline = deadline});
 }
 
 void Channel::submit_call(const pb::MethodDeclaration& method, const Message& request,
-                          bool is_reservation, TimePoint deadline, ReplyCallback on_reply) {
-  QueuedCall queued{.call = {.on_reply = std::move(on_reply), .deadline = deadline},
+                          bool is_reservation, PendingCall call) {
+  QueuedCall queued{.call = std::move(call),
                     .header = {.payload_size = static_cast<uint32_t>(request.ByteSizeLong()),
                                .type = FrameType::kCall,
                                .needs_credit = !is_priority_class(method.call_class()),

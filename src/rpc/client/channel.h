@@ -16,6 +16,8 @@ namespace cellfs::rpc {
 class ClientTlsContext;
 Result<std::shared_ptr<ClientTlsContext>> create_client_tls_context(std::string_view authority_pem);
 
+struct PendingCall;
+
 struct Credentials {
   std::shared_ptr<ClientTlsContext> tls;
   std::string token;  // Empty: anonymous.
@@ -62,10 +64,11 @@ class Channel {
   }
 
   // Serializes `request` before it returns. `on_reply` runs exactly once, never inside start_call,
-  // and its payload is valid only while it runs.
+  // and its payload is valid only while it runs. The server does not begin to execute the call
+  // after `deadline` or `execution_deadline`, but answers kTimeout with kLateCallDetail.
   using ReplyCallback = std::move_only_function<void(Result<std::string_view>)>;
   void start_call(const pb::MethodDeclaration& method, const Message& request, TimePoint deadline,
-                  ReplyCallback on_reply);
+                  ReplyCallback on_reply, TimePoint execution_deadline = TimePoint::max());
 
   // A call for which the server withholds credit fails with kBusy and this detail.
   static constexpr std::string_view kNoCreditDetail = "no credit";
@@ -120,7 +123,7 @@ class Channel {
   struct State;
 
   void submit_call(const pb::MethodDeclaration& method, const Message& request, bool is_reservation,
-                   TimePoint deadline, ReplyCallback on_reply);
+                   PendingCall call);
 
   std::shared_ptr<State> state_;
 };

@@ -9,6 +9,7 @@ namespace {
 
 // Deadlines are found by a scan of the pending calls, at most this often.
 constexpr Duration kDeadlineScanInterval = 500us;
+constexpr Duration kUploadExtensionInterval = 10ms;
 
 PrincipalId get_token_user(std::string_view token) {
   const auto claims = auth::decode_token(token);
@@ -44,7 +45,7 @@ Channel::State::State(EventLoop& loop, Credentials credentials, Endpoint endpoin
 
 Result<> Channel::State::submit_call(QueuedCall& queued, const Message* request) {
   const TimePoint now = Clock::now();
-  if (queued.call.deadline <= now) return make_unsent_timeout(endpoint);
+  if (queued.call.get_server_deadline() <= now) return make_unsent_timeout(endpoint);
   const bool is_first = request != nullptr && (std::exchange(is_redeeming_reservation_, false) ||
                                                queued.header.needs_credit == 0 ||
                                                !queue_.has_calls_before(queued.header));
@@ -56,7 +57,7 @@ Result<> Channel::State::submit_call(QueuedCall& queued, const Message* request)
   }
   if (!connection) TRY(connect(now));
   if (sent_calls_.empty() && queue_.is_empty()) silence_.record_wait_start(now);
-  start_timer(std::min(queued.call.deadline, now + SilenceDetector::kPingDelay));
+  start_timer(std::min(queued.call.get_server_deadline(), now + SilenceDetector::kPingDelay));
   queued.call.timeout = queued.call.deadline - now;
   if (is_sendable) {
     send_call(std::move(queued), now);
@@ -78,7 +79,7 @@ void Channel::State::send_call(QueuedCall queued, TimePoint now) {
   do {
     header.call_id = ++last_call_id_;
   } while (header.call_id == 0 || sent_calls_.contains(header.call_id));
-  header.timeout_ms = std::clamp<int64_t>((queued.call.deadline - now) / 1ms + 1, 0, UINT32_MAX);
+  header.timeout_ms = server_clock_.convert_deadline(queued.call.get_server_deadline(), now);
   std::memcpy(queued.frame.get_data(), &header, sizeof(header));
   connection->send_frame(std::move(queued.frame));
   queue_.record_send(header);
@@ -104,10 +105,27 @@ void Channel::State::send_queued_calls() {
   }
 }
 
+// Tells the server of the extension that expire_calls will grant. A call that has timed out keeps
+// its old deadline, so the server refuses it.
+void Channel::State::extend_upload_deadlines(FrameQueue& output) {
+  const TimePoint progress_time = connection->get_progress_time();
+  if (progress_time < upload_extension_time_ + kUploadExtensionInterval) return;
+  upload_extension_time_ = progress_time;
+  output.update_headers([&](FrameHeader& header) {
+    const auto entry = sent_calls_.find(header.call_id);
+    if (entry == sent_calls_.end() || entry->second.deadline == TimePoint::max()) return;
+    const PendingCall& call = entry->second;
+    header.timeout_ms = server_clock_.convert_deadline(
+        std::min(std::max(call.deadline, progress_time + call.timeout), call.execution_deadline),
+        progress_time);
+  });
+}
+
 void Channel::State::prepare_output(FrameQueue& output) {
   const auto self = shared_from_this();
   send_queued_calls();
   if (!is_established) return start_refusal_timer();
+  extend_upload_deadlines(output);
   output.raise_limit(queue_.get_byte_limit());
   if (const auto demand = queue_.update_demand(output.get_sendable_size() > 0))
     output.push_credits(FrameType::kDemand, *demand);
@@ -120,6 +138,7 @@ Result<> Channel::State::connect(TimePoint now) {
   connection = std::make_shared<ClientConnection>(loop, credentials_.tls, endpoint, digests, *this);
   connection->set_paused(is_paused_);
   last_call_id_ = 0;
+  server_clock_ = {};
   send_hello();
   return {};
 }
@@ -179,6 +198,7 @@ void Channel::State::handle_message(const FrameHeader& header, std::string_view 
   switch (header.type) {
     case FrameType::kReply:
     case FrameType::kError:
+      record_timestamp(header);
       parked_duration = header.timeout_ms * 1ms;
       complete_call(header.call_id, header.type == FrameType::kReply
                                         ? Result<std::string_view>(payload)
@@ -199,6 +219,7 @@ void Channel::State::handle_message(const FrameHeader& header, std::string_view 
       if (on_notification) on_notification(header.method_id, payload);
       return;
     case FrameType::kWelcome:
+      record_timestamp(header);
       backoff.record_success();
       establish_time_ = Clock::now();
       credit_timeout_ = sched::kCreditTimeout + connection->get_min_round_trip();
@@ -210,6 +231,13 @@ void Channel::State::handle_message(const FrameHeader& header, std::string_view 
     default:
       return;
   }
+}
+
+void Channel::State::record_timestamp(const FrameHeader& header) {
+  const auto entry = sent_calls_.find(header.call_id);
+  server_clock_.record_timestamp(
+      header.method_id, entry == sent_calls_.end() ? establish_time_ : entry->second.send_time,
+      connection->get_activity_time());
 }
 
 void Channel::State::handle_close(uint32_t last_call_id, Error error) {

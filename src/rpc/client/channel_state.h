@@ -5,6 +5,7 @@
 #include "rpc/client/call_queue.h"
 #include "rpc/client/client_connection.h"
 #include "rpc/client/reconnect_backoff.h"
+#include "rpc/client/server_clock.h"
 #include "rpc/client/silence_detector.h"
 #include "rpc/message_assembler.h"
 
@@ -44,10 +45,12 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
   bool can_send(const FrameHeader& header) const;
   void send_call(QueuedCall queued, TimePoint now);
   void send_queued_calls();
+  void extend_upload_deadlines(FrameQueue& output);
 
   void prepare_output(FrameQueue& output) override;
   Result<> handle_frame(const FrameHeader& header, std::string_view payload) override;
   void handle_message(const FrameHeader& header, std::string_view payload);
+  void record_timestamp(const FrameHeader& header);
   void handle_close(uint32_t last_call_id, Error error);
   void handle_failure(Error error) override;
   void complete_call(uint32_t call_id, Result<std::string_view> reply);
@@ -68,6 +71,8 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
   boost::unordered_flat_map<uint32_t, PendingCall> sent_calls_;
   MessageAssembler assembler_;
   SilenceDetector silence_;
+  ServerClock server_clock_;
+  TimePoint upload_extension_time_;
   Timer timer_{loop};
   Timer refusal_timer_{loop};
   TimePoint establish_time_;

@@ -10,8 +10,11 @@ namespace cellfs::rpc {
 
 // A call that a Channel has yet to complete.
 struct PendingCall {
+  TimePoint get_server_deadline() const { return std::min(deadline, execution_deadline); }
+
   Channel::ReplyCallback on_reply;
   TimePoint deadline;
+  TimePoint execution_deadline = TimePoint::max();  // See Channel::start_call.
   Duration timeout{0};
   TimePoint send_time;
   TimePoint reply_start_time;  // Of a reply that comes in fragments.

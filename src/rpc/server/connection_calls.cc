@@ -1,6 +1,7 @@
 #include "rpc/server/connection_calls.h"
 
 #include "proto/common.pb.h"
+#include "rpc/refusal.h"
 #include "rpc/server/server_connection.h"
 
 namespace cellfs::rpc {
@@ -29,7 +30,8 @@ Result<> ConnectionCalls::handle_frame(const Transport::Frame& frame, bool shoul
   if (is_fragment ? header.needs_credit != 0 : header.get_credit_bytes() > 0)
     ledger_.record_request_bytes(payload.size());
   if (is_fragment) {
-    TRY_ASSIGN(const auto message, assembler_.add_fragment(header.call_id, payload));
+    TRY_ASSIGN(auto message, assembler_.add_fragment(header.call_id, payload));
+    if (message) message->header.timeout_ms = header.timeout_ms;  // It extends during an upload.
     // The token may have expired during the upload.
     if (const auto* method = message ? authorize_call(message->header, now) : nullptr)
       execute_call(*method, message->header, message->payload.get_view(), now);
@@ -51,9 +53,8 @@ const ServerContext::Method* ConnectionCalls::authorize_call(const FrameHeader& 
       entry == methods.end()
           ? make_error(ErrorCode::kUnsupported, "the server has no method {}", header.method_id)
           : connection_.get_identity().authorize(entry->second.role_mask, now);
-  // The call may have arrived just before the last read, so its timeout is counted from there.
-  if (result && now - connection_.get_receive_time() > header.timeout_ms * 1ms)
-    result = make_error(ErrorCode::kTimeout, "the deadline passed while the call was queued");
+  // Its caller may have reported the failure, so a late call could undo a later change.
+  if (result) result = check_call_deadline(decode_deadline(header, now), now);
   if (result) return &entry->second;
   const pb::Error error = to_proto(result.error());
   connection_.send_frame(FrameType::kError, &error, header.call_id);
@@ -93,6 +94,11 @@ Result<const ServerContext::Method*> ConnectionCalls::admit_call(const FrameHead
   return method;
 }
 
+TimePoint ConnectionCalls::decode_deadline(const FrameHeader& header, TimePoint now) const {
+  return now - (now - clock_origin_) % 1ms +
+         static_cast<int32_t>(header.timeout_ms - get_timestamp_ms(now)) * 1ms;
+}
+
 bool ConnectionCalls::is_exempt_from_shedding(pb::CallClass call_class) const {
   if (call_class != pb::CALL_CLASS_LEASE) return call_class == pb::CALL_CLASS_CONTROL;
   return connection_.get_account()->user == auth::kServerUser ||
@@ -116,9 +122,8 @@ void ConnectionCalls::execute_call(const ServerContext::Method& method, const Fr
   is_in_handler_ = true;
   method.handler(Call(std::make_unique<Call::State>(
                      connection_.shared_from_this(), connection_.get_identity().get_identity(),
-                     header, method.call_class, arrival_time_,
-                     connection_.get_receive_time() + header.timeout_ms * 1ms, memory_size,
-                     now < account.heavy_end_time)),
+                     header, method.call_class, arrival_time_, decode_deadline(header, now),
+                     memory_size, now < account.heavy_end_time)),
                  payload);
   is_in_handler_ = false;
   const VolumeId volume = std::exchange(answered_volume_, {});

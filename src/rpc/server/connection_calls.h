@@ -44,6 +44,8 @@ class ConnectionCalls {
   // Slows the new connections of the client's token.
   void throttle_token();
 
+  // The connection's clock, on which the client states deadlines.
+  uint32_t get_timestamp_ms(TimePoint time) const { return (time - clock_origin_) / 1ms; }
   TimePoint get_arrival_time() const { return arrival_time_; }
   // Of the last call that was not a lease call.
   pb::CallClass get_class() const { return call_class_; }
@@ -57,6 +59,7 @@ class ConnectionCalls {
                                                   TimePoint now);
   // Answers the call and returns null if its caller may not make it.
   const ServerContext::Method* authorize_call(const FrameHeader& header, TimePoint now);
+  TimePoint decode_deadline(const FrameHeader& header, TimePoint now) const;
   bool is_exempt_from_shedding(pb::CallClass call_class) const;
   void execute_call(const ServerContext::Method& method, const FrameHeader& header,
                     std::string_view payload, TimePoint now);
@@ -69,6 +72,7 @@ class ConnectionCalls {
   uint32_t last_call_id_ = 0;
   uint32_t lease_call_count_ = 0;  // Since begin_input.
   bool is_in_handler_ = false;
+  TimePoint clock_origin_ = Clock::now();
   TimePoint arrival_time_;
   TimePoint next_throttle_time_;
   VolumeId answered_volume_{};          // Of the call that the running handler has answered.

@@ -178,6 +178,11 @@ void ServerConnection::send_frame(FrameType type, const Message* payload, uint32
 
 void ServerConnection::send_frame(Buffer frame) {
   if (phase_ == Phase::kClosed) return;
+  if (FrameHeader header = parse_frame_header(frame.get_view());
+      header.type != FrameType::kNotification) {
+    header.method_id = calls_.get_timestamp_ms(Clock::now());
+    std::memcpy(frame.get_data(), &header, sizeof(header));
+  }
   transport_->get_output().push(std::move(frame));
   if (is_in_turn_) return;
   update_buffer_size();
