@@ -17,10 +17,14 @@ namespace cellfs::cli {
 namespace {
 
 constexpr Duration kCallTimeout = 30s;
-// A mount answers it with "VOLUME_ID KIND NUMBER INODE INCARNATION".
+// A mount answers it with "VOLUME_ID KIND NUMBER INODE INCARNATION DATABASE_ID".
 constexpr char kAddressAttribute[] = "system.cellfs.id";
 
-std::optional<client::InodeAddress> find_mounted_address(const Path& path) {
+struct MountedPath : CellPath {
+  uint64_t database_id = 0;  // Of the mount's cell. 0 if it had none yet.
+};
+
+std::optional<MountedPath> find_mounted_address(const Path& path) {
   std::array<char, 128> text{};
   if (getxattr(path.c_str(), kAddressAttribute, text.data(), text.size() - 1) < 0) return {};
   uint64_t volume = 0;
@@ -28,14 +32,16 @@ std::optional<client::InodeAddress> find_mounted_address(const Path& path) {
   uint64_t number = 0;
   uint64_t inode = 0;
   uint64_t incarnation = 0;
-  if (!(std::istringstream(text.data()) >> volume >> kind >> number >> inode >> incarnation))
+  uint64_t database_id = 0;
+  if (!(std::istringstream(text.data()) >> volume >> kind >> number >> inode >> incarnation >>
+        database_id))
     return {};
-  return client::InodeAddress{
-      {VolumeId{volume}, static_cast<pb::ViewKind>(kind), number, incarnation}, InodeId{inode}};
+  const client::View view{VolumeId{volume}, static_cast<pb::ViewKind>(kind), number, incarnation};
+  return MountedPath{{.root = {view, InodeId{inode}}}, database_id};
 }
 
 // Starts at the nearest existing ancestor, so that the last component need not exist.
-std::optional<CellPath> find_mounted_path(const std::string& argument) {
+std::optional<MountedPath> find_mounted_path(const std::string& argument) {
   Path path = Path(".") / argument;
   if (!path.has_filename()) path = path.parent_path();
   Path suffix = argument.ends_with('/') ? path.filename() / "" : path.filename();
@@ -44,13 +50,27 @@ std::optional<CellPath> find_mounted_path(const std::string& argument) {
     suffix = parent.filename() / suffix;
     parent = parent.parent_path();
   }
-  const auto parent_address = path.filename() == ".." ? std::nullopt : find_mounted_address(parent);
+  auto parent_address = path.filename() == ".." ? std::nullopt : find_mounted_address(parent);
   if (!parent_address ||
-      is_reserved_name(path.filename().native(), parent_address->inode == kRootInode)) {
-    if (const auto address = find_mounted_address(path)) return CellPath{.root = *address};
+      is_reserved_name(path.filename().native(), parent_address->root.inode == kRootInode)) {
+    if (auto address = find_mounted_address(path)) return address;
   }
-  if (!parent_address) return {};
-  return CellPath{*parent_address, suffix};
+  if (parent_address) parent_address->path = suffix;
+  return parent_address;
+}
+
+// Volume IDs and inode numbers repeat between cells.
+Task<Result<CellPath>> check_same_cell(FileContext& context, MountedPath path,
+                                       std::string argument) {
+  CO_TRY_ASSIGN(const uint64_t database_id,
+                name_argument(co_await context.client.fetch_database_id(path.root.view.volume,
+                                                                        context.options),
+                              argument));
+  if (path.database_id == 0 || path.database_id == database_id) co_return path;
+  co_return make_error(
+      ErrorCode::kInvalidArgument,
+      "'{}' is in a mount of another cell than the configured cell {}: pass the mount's --config",
+      argument, context.cell.config.cell.name);
 }
 
 bool has_volume_prefix(std::string_view argument) {
@@ -78,7 +98,8 @@ Task<Result<CellPath>> FileContext::parse_path(std::string argument) {
                   co_await client.resolve_volume(argument.substr(0, colon), options));
     co_return CellPath{{view}, argument.substr(colon + 1)};
   }
-  if (const auto path = find_mounted_path(argument)) co_return *path;
+  if (const auto path = find_mounted_path(argument))
+    co_return co_await check_same_cell(*this, *path, argument);
   co_return make_error(
       ErrorCode::kInvalidArgument,
       "'{}' is neither VOLUME:/PATH nor in an existing directory of a cellfs mount", argument);
@@ -87,10 +108,8 @@ Task<Result<CellPath>> FileContext::parse_path(std::string argument) {
 Task<Result<client::Status>> FileContext::resolve_path(std::string argument) {
   // Only the mount can follow @sys, OldFiles and absolute symlinks.
   const auto mounted = has_volume_prefix(argument) ? std::nullopt : find_mounted_address(argument);
-  CellPath path{.root = mounted.value_or(client::InodeAddress{})};
-  if (!mounted) {
-    CO_TRY_ASSIGN(path, co_await parse_path(argument));
-  }
+  CO_TRY_ASSIGN(const CellPath path, co_await (mounted ? check_same_cell(*this, *mounted, argument)
+                                                       : parse_path(argument)));
   co_return name_argument(co_await client::resolve_path(client, path.root, path.path, options),
                           argument);
 }

@@ -64,6 +64,8 @@ class Client {
   // write View{id} or View{id, pb::VIEW_KIND_RELEASE} instead. A file server confirms the name;
   // for a release, only if a copy answers.
   Task<Result<View>> resolve_volume(std::string name, CallOptions options = {});
+  // LocationCache::get_database_id, after a lookup of `volume`.
+  Task<Result<uint64_t>> fetch_database_id(VolumeId volume, CallOptions options = {});
   // The current view that a mount point with `target` ("#NAME" or "%NAME") leads to. "#" prefers
   // the release, unless the mount point is itself in a read-write volume that has releases.
   Task<Result<View>> resolve_mount_point(View parent, std::string target, CallOptions options = {});

@@ -5,6 +5,7 @@
 #include <charconv>
 #include <cstring>
 #include <map>
+#include <ranges>
 
 #include "base/bytes.h"
 #include "base/checksum.h"
@@ -17,6 +18,7 @@ namespace {
 constexpr std::string_view kFormatDirectory = "cellfs-cache-v1";
 constexpr std::string_view kLockFile = "lock";
 constexpr uint64_t kSegmentCount = 16;
+constexpr int kSpareFileCount = 128;  // A volume's first release takes two.
 constexpr uint64_t kMinCacheBytes = kMiB;
 constexpr uint64_t kMaxSegmentBytes = 256 * kMiB;
 constexpr size_t kMaxQueuedBytes = 128 * kMiB;
@@ -59,12 +61,12 @@ void remove_segment(const Path& data_path) {
 class SegmentCache : public DiskCache {
  public:
   SegmentCache(EventLoop& loop, Path directory, File lock, uint64_t max_bytes,
-               std::string_view cell_identity)
+               std::string_view authority_pem)
       : loop_(loop),
         directory_(std::move(directory)),
         lock_(std::move(lock)),
         max_bytes_(max_bytes),
-        cell_seed_(compute_checksum(cell_identity)) {
+        authority_seed_(compute_checksum(authority_pem)) {
     std::error_code error;
     for (const auto& entry : std::filesystem::directory_iterator(directory_, error)) {
       load_file(entry.path());
@@ -72,6 +74,20 @@ class SegmentCache : public DiskCache {
     // An earlier run may have torn its last segment, so that one is never appended to.
     start_segment();
     evict_segments();
+    std::ignore = create_spare_files();
+  }
+
+  // The first cell inherits what was stored under the authority alone.
+  void select_cell(uint64_t database_id) override {
+    if (database_id == 0) return;
+    if (!first_cell_) {
+      first_cell_ = {database_id, authority_seed_};
+      // Without this record, the next mount makes the same choice.
+      writer_.post([this, path = get_record_path(database_id, authority_seed_, ".cell")] {
+        std::ignore = create_record(path, {});
+      });
+    }
+    cell_seed_ = database_id == first_cell_->first ? first_cell_->second : database_id;
   }
 
   bool has_block(const View& view, const pb::Attributes& file, uint64_t offset) const override {
@@ -120,18 +136,13 @@ class SegmentCache : public DiskCache {
     return release == minimum_releases_.end() ? 0 : release->second;
   }
 
-  // The release is part of an empty file's name, so that saving it needs no free disk space.
   Task<Result<>> save_minimum_release(View view) override {
     const uint64_t previous = get_minimum_release(view);
     if (view.number <= previous) co_return {};
     const uint64_t key = make_volume_key(view);
-    CO_TRY(co_await run_on_pool(loop_, readers_, [&]() -> Result<> {
-      TRY(make_directories(directory_));
-      TRY(File::open(get_release_path(key, view.number), O_WRONLY | O_CREAT));
-      TRY(sync_directory(directory_));
-      std::error_code ignored_error;
-      std::filesystem::remove(get_release_path(key, previous), ignored_error);
-      return {};
+    CO_TRY(co_await run_on_pool(loop_, readers_, [&] {
+      return create_record(get_record_path(key, view.number, ".release"),
+                           get_record_path(key, previous, ".release"));
     }));
     minimum_releases_[key] = view.number;
     co_return {};
@@ -153,8 +164,34 @@ class SegmentCache : public DiskCache {
     return directory_ / fmt::format("{:016x}{}", number, extension);
   }
 
-  Path get_release_path(uint64_t volume_key, uint64_t release) const {
-    return get_path(volume_key, fmt::format("-{:016x}.release", release));
+  // A record is the name of an empty file.
+  Path get_record_path(uint64_t key, uint64_t value, std::string_view extension) const {
+    return get_path(key, fmt::format("-{:016x}{}", value, extension));
+  }
+
+  Path get_spare_path(int index) const { return get_record_path(index, 0, ".reserve"); }
+
+  Result<> create_spare_files() const {
+    for (int index = 0; index < kSpareFileCount; ++index)
+      TRY(File::open(get_spare_path(index), O_WRONLY | O_CREAT));
+    return {};
+  }
+
+  // A full disk may refuse even an empty file, so this prefers to rename one. Blocks.
+  Result<> create_record(const Path& path, const Path& replaced_path) const {
+    const auto try_rename = [&](const Path& source) {
+      return std::rename(source.c_str(), path.c_str()) == 0;
+    };
+    TRY(make_directories(directory_));
+    if (!try_rename(replaced_path)) {
+      const Result<File> file = File::open(path, O_WRONLY | O_CREAT);
+      if (!file && std::ranges::none_of(std::views::iota(0, kSpareFileCount), [&](int index) {
+            return try_rename(get_spare_path(index));
+          })) {
+        return std::unexpected(file.error());
+      }
+    }
+    return sync_directory(directory_);
   }
 
   uint64_t make_volume_key(const View& view) const {
@@ -173,9 +210,11 @@ class SegmentCache : public DiskCache {
     uint64_t number = 0;
     if (std::from_chars(stem.data(), stem.data() + stem.size(), number, 16).ec != std::errc{})
       return;
+    const uint64_t value = std::strtoull(&stem[stem.find('-') + 1], nullptr, 16);
     if (path.extension() == ".release" && stem.contains('-')) {
-      const uint64_t release = std::strtoull(&stem[stem.find('-') + 1], nullptr, 16);
-      minimum_releases_[number] = std::max(minimum_releases_[number], release);
+      minimum_releases_[number] = std::max(minimum_releases_[number], value);
+    } else if (path.extension() == ".cell") {
+      first_cell_ = {number, value};
     } else if (path.extension() == ".data") {
       for (const IndexRecord& record : read_records<IndexRecord>(get_path(number, ".index"))) {
         if (record.length <= kBlockBytes) add_block({number, record});
@@ -291,7 +330,9 @@ class SegmentCache : public DiskCache {
   const Path directory_;
   const File lock_;
   const uint64_t max_bytes_;
-  const uint64_t cell_seed_;
+  const uint64_t authority_seed_;
+  uint64_t cell_seed_ = authority_seed_;
+  std::optional<std::pair<uint64_t, uint64_t>> first_cell_;  // Its database ID and seed.
 
   boost::unordered_flat_map<uint64_t, BlockLocation> blocks_;
   std::map<uint64_t, Segment> segments_;
@@ -312,7 +353,7 @@ class SegmentCache : public DiskCache {
 
 Result<std::shared_ptr<DiskCache>> open_disk_cache(EventLoop& loop, const Path& directory,
                                                    uint64_t max_bytes,
-                                                   std::string_view cell_identity) {
+                                                   std::string_view authority_pem) {
   if (max_bytes < kMinCacheBytes) {
     return make_error(ErrorCode::kInvalidArgument,
                       "a disk cache of {} bytes is below the minimum of {}", max_bytes,
@@ -323,7 +364,7 @@ Result<std::shared_ptr<DiskCache>> open_disk_cache(EventLoop& loop, const Path& 
   TRY_ASSIGN(File lock, File::open(format_directory / kLockFile, O_RDWR | O_CREAT));
   TRY(lock.try_lock());
   return std::make_shared<SegmentCache>(loop, format_directory, std::move(lock), max_bytes,
-                                        cell_identity);
+                                        authority_pem);
 }
 
 // Takes no lock, because that would fail a mount that is starting. Such a mount only gets misses.

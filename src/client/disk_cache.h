@@ -18,6 +18,9 @@ class DiskCache {
  public:
   virtual ~DiskCache() = default;
 
+  // Later calls concern the cell with this LocationCache::get_database_id.
+  virtual void select_cell(uint64_t database_id) = 0;
+
   // Whether the block that contains `offset` is probably stored.
   virtual bool has_block(const View& view, const pb::Attributes& file, uint64_t offset) const = 0;
   // The stored blocks at the start of the range. `offset` is a multiple of kBlockBytes.
@@ -34,12 +37,12 @@ class DiskCache {
   virtual Task<Result<>> save_minimum_release(View view) = 0;
 };
 
-// Creates `directory` with mode 0700 if it is missing. `cell_identity` tells cells apart, also
-// those of the same name: pass the certificate authority's PEM text. kLocked if another process
+// Creates `directory` with mode 0700 if it is missing. `authority_pem` identified the cell before
+// databases had IDs. kLocked if another process
 // uses the directory.
 Result<std::shared_ptr<DiskCache>> open_disk_cache(EventLoop& loop, const Path& directory,
                                                    uint64_t max_bytes,
-                                                   std::string_view cell_identity);
+                                                   std::string_view authority_pem);
 
 // Deletes the oldest segments of the caches in `root` that no process uses, until they take at most
 // `max_bytes` together. Keeps minimum releases, and all of `excluded_directory`. Blocks.

@@ -95,6 +95,10 @@ void LocationCache::finish_lookup(const Key& key, Result<pb::LookupVolume::Reply
 const VolumeLocation& LocationCache::add_location(const pb::LookupVolume::Reply& reply) {
   const pb::VolumeEntry& entry = reply.volume();
   const uint64_t cell_incarnation = reply.freshness().cell_incarnation();
+  if (database_id_ == 0 || cell_incarnation > cell_incarnation_) {
+    cell_incarnation_ = cell_incarnation;
+    database_id_ = reply.freshness().database_id();
+  }
   VolumeLocation& location = locations_[VolumeId{entry.id()}];
   if (std::tuple(cell_incarnation, entry.generation()) <
       std::tuple(location.cell_incarnation, location.generation)) {

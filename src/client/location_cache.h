@@ -66,6 +66,8 @@ class LocationCache : public std::enable_shared_from_this<LocationCache> {
   // A file server has reported `release`. Only the first release changes what a name means.
   void apply_first_release(VolumeId id, uint64_t release);
 
+  // Identifies the cell. 0 before the first lookup, and before an upgraded cell's first change.
+  uint64_t get_database_id() const { return database_id_; }
   LocationClient& get_location_client() { return location_client_; }
 
  private:
@@ -78,6 +80,8 @@ class LocationCache : public std::enable_shared_from_this<LocationCache> {
   std::unordered_map<VolumeId, VolumeLocation> locations_;
   std::unordered_map<std::string, VolumeId> ids_by_name_;
   std::map<Key, std::shared_ptr<Lookup>> lookups_;
+  uint64_t cell_incarnation_ = 0;
+  uint64_t database_id_ = 0;
   bool is_database_unreachable_ = false;
 };
 

@@ -28,6 +28,11 @@ Task<> erase_unused_views(ClientState& client) {
   client.next_sweep_size = 2 * client.volumes.size() + ClientState::kMinSweepSize;
 }
 
+void select_cell(const ClientState& client) {
+  if (const auto& disk_cache = client.options.disk_cache)
+    disk_cache->select_cell(client.locations->get_database_id());
+}
+
 // The disk cache keeps the highest incarnation that was shown as the minimum of incarnation 0.
 View make_incarnation_record(const View& view) {
   return {view.volume, view.kind, view.incarnation};
@@ -255,6 +260,7 @@ VolumeState* find_volume(const ClientState& client, const View& view) {
 VolumeState& get_volume(ClientState& client, const View& view) {
   std::shared_ptr<VolumeState>& volume = client.volumes[{view.volume, view.kind, view.number}];
   if (volume) return *volume;
+  select_cell(client);
   volume = std::make_shared<VolumeState>();
   volume->location = client.locations->find_location(view.volume);
   CHECK(volume->location != nullptr);
@@ -312,6 +318,7 @@ void follow_location(ClientState& client, VolumeState& volume) {
   const uint64_t incarnation = location.get_incarnation(volume.view.kind);
   if (location.cell_incarnation != volume.cell_incarnation ||
       incarnation > volume.view.incarnation) {
+    select_cell(client);
     volume.cell_incarnation = location.cell_incarnation;
     adopt_incarnation(client, volume, choose_incarnation(client, volume));
   }

@@ -210,6 +210,12 @@ Task<Result<View>> Client::resolve_volume(std::string name, CallOptions options)
   return resolve_mount_point({}, "%" + std::move(name), options);
 }
 
+Task<Result<uint64_t>> Client::fetch_database_id(VolumeId volume, CallOptions options) {
+  state_->set_default_deadline(options);
+  CO_TRY(co_await locate_volume(*state_, volume, options));
+  co_return state_->locations->get_database_id();
+}
+
 Task<Result<View>> Client::resolve_mount_point(View parent, std::string target,
                                                CallOptions options) {
   state_->set_default_deadline(options);

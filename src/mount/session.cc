@@ -78,9 +78,9 @@ Result<> attach_session(fuse_session* session, const MountOptions& options) {
 Result<> create_client(MountState& mount, const CellConfig& cell,
                        const rpc::Credentials& credentials) {
   const MountOptions& options = mount.options;
-  TRY_ASSIGN(const std::string cell_identity, read_file(cell.certificate_authority_file));
+  TRY_ASSIGN(const std::string authority_pem, read_file(cell.certificate_authority_file));
   TRY_ASSIGN(auto disk_cache, client::open_disk_cache(mount.loop, options.cache_directory,
-                                                      options.disk_cache_bytes, cell_identity));
+                                                      options.disk_cache_bytes, authority_pem));
   mount.client = std::make_unique<client::Client>(
       mount.loop, credentials,
       std::make_shared<client::LocationCache>(mount.loop, credentials, cell.location_servers),

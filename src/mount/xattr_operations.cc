@@ -52,8 +52,9 @@ Task<Result<>> send_address(Request& request, size_t max_bytes) {
     view = status.view;
   }
   const std::string address =
-      fmt::format("{} {} {} {} {}", std::to_underlying(view.volume), std::to_underlying(view.kind),
-                  view.number, std::to_underlying(node.inode), view.incarnation);
+      fmt::format("{} {} {} {} {} {}", std::to_underlying(view.volume),
+                  std::to_underlying(view.kind), view.number, std::to_underlying(node.inode),
+                  view.incarnation, request.client.get_locations().get_database_id());
   co_return send_value(request, address, max_bytes);
 }
 
