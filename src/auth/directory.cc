@@ -19,19 +19,37 @@ uint32_t get_token_epoch(const pb::Principal& user, const std::string& token_nam
   return server ? server->token_epoch() : user.token_epoch();
 }
 
-Result<> check_revocation(const pb::Principal& user, const pb::TokenClaims& claims) {
-  if (user.is_removed() || user.is_disabled()) {
-    return make_error(ErrorCode::kUnauthenticated, "user {} is {}", user.name(),
-                      user.is_removed() ? "removed" : "disabled");
+// The holder of the cell's secrets must be able to recover from any earlier revocation.
+bool is_issued_offline_after_revocation(const pb::Principal& user, const pb::TokenClaims& claims) {
+  const auto* server = find_element(user.server_epochs(), claims.name(), &pb::ServerEpoch::server);
+  return claims.offline_issue_time_ns() >
+         (server ? server->revocation_time_ns() : user.revocation_time_ns());
+}
+
+Result<> check_account(const pb::Principal& user, const pb::TokenClaims& claims) {
+  // After a loss of the database, another account can have the ID.
+  if (claims.roles().empty() && claims.name() != user.name()) {
+    return make_error(ErrorCode::kUnauthenticated, "the ID {} no longer belongs to user {}",
+                      user.id(), claims.name());
   }
-  if (claims.epoch() < get_token_epoch(user, claims.name()) ||
-      find_element(user.revoked_tokens(), claims.token_id(), &pb::RevokedToken::token_id)) {
+  if (is_token_revoked(user, claims)) {
+    if (user.is_removed())
+      return make_error(ErrorCode::kUnauthenticated, "user {} is removed", user.name());
     return make_error(ErrorCode::kUnauthenticated, "the token of {} is revoked", claims.name());
   }
+  if (user.is_disabled() && !is_issued_offline_after_revocation(user, claims))
+    return make_error(ErrorCode::kUnauthenticated, "user {} is disabled", user.name());
   return {};
 }
 
 }  // namespace
+
+bool is_token_revoked(const pb::Principal& user, const pb::TokenClaims& claims) {
+  if (find_element(user.revoked_tokens(), claims.token_id(), &pb::RevokedToken::token_id))
+    return true;
+  return !is_issued_offline_after_revocation(user, claims) &&
+         (user.is_removed() || claims.epoch() < get_token_epoch(user, claims.name()));
+}
 
 void Directory::put(pb::Principal principal) {
   pb::Principal& record = principals_[principal.id()];
@@ -89,9 +107,15 @@ Result<pb::TokenClaims> Directory::make_claims(const std::string& user_name) con
 }
 
 Result<Identity> Directory::resolve_claims(const pb::TokenClaims& claims) const {
-  if (const pb::Principal* user = find_by_id(claims.user())) TRY(check_revocation(*user, claims));
-  const std::vector<PrincipalId> groups = list_groups(claims.user());
   pb::TokenClaims extended_claims = claims;
+  if (const pb::Principal* user = find_by_id(claims.user())) {
+    TRY(check_account(*user, claims));
+    if (PrincipalId{user->id()} == kInitialAdministrator &&
+        !is_issued_offline_after_revocation(*user, claims)) {
+      extended_claims.clear_roles();
+    }
+  }
+  const std::vector<PrincipalId> groups = list_groups(claims.user());
   for (const auto& [group, role] : kRolesByGroup) {
     if (std::ranges::binary_search(groups, group)) extended_claims.add_roles(role);
   }

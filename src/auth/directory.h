@@ -9,6 +9,9 @@
 
 namespace cellfs::auth {
 
+// Whether the token is invalid for good. Disabling `user` can be undone, so it does not count.
+bool is_token_revoked(const pb::Principal& user, const pb::TokenClaims& claims);
+
 // Not thread-safe. A returned pointer is valid until the record is replaced.
 class Directory {
  public:

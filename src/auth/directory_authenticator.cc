@@ -76,6 +76,12 @@ Result<Identity> DirectoryAuthenticator::resolve_claims(const pb::TokenClaims& c
     return make_error(ErrorCode::kUnavailable,
                       "the server has not received the user directory yet");
   }
+  // No command could revoke such a token, because no record of its user will ever arrive.
+  if (claims.issue_time_ns() < key_changes_.recovery_time_ns() &&
+      !directory_.find_by_id(claims.user())) {
+    return make_error(ErrorCode::kUnauthenticated,
+                      "user {} was lost in a recovery of the location database", claims.name());
+  }
   return directory_.resolve_claims(claims);
 }
 

@@ -118,7 +118,8 @@ TokenVerifier TokenVerifier::apply_key_changes(const pb::TokenKeys& changes) con
   return verifier;
 }
 
-Result<pb::TokenClaims> TokenVerifier::verify_token(std::string_view token, TokenKind kind) const {
+Result<pb::TokenClaims> TokenVerifier::verify_signature(std::string_view token,
+                                                        TokenKind kind) const {
   TRY_ASSIGN(ParsedToken parsed, parse_token(token));
   const auto key = keys_by_id_.find(parsed.envelope.key_id());
   if (parsed.claims.cell() != cell_ || key == keys_by_id_.end() ||
@@ -129,11 +130,16 @@ Result<pb::TokenClaims> TokenVerifier::verify_token(std::string_view token, Toke
     return make_error(ErrorCode::kUnauthenticated, "expected {}",
                       kind == TokenKind::kAccess ? "a token, not an invitation" : "an invitation");
   }
-  if (parsed.claims.expiry_time_ns() <= get_wall_time_ns()) {
-    return make_error(ErrorCode::kUnauthenticated, "the token of {} expired at {}",
-                      parsed.claims.name(), format_wall_time(parsed.claims.expiry_time_ns()));
-  }
   return std::move(parsed.claims);
+}
+
+Result<pb::TokenClaims> TokenVerifier::verify_token(std::string_view token, TokenKind kind) const {
+  TRY_ASSIGN(pb::TokenClaims claims, verify_signature(token, kind));
+  if (claims.expiry_time_ns() <= get_wall_time_ns()) {
+    return make_error(ErrorCode::kUnauthenticated, "the token of {} expired at {}", claims.name(),
+                      format_wall_time(claims.expiry_time_ns()));
+  }
+  return claims;
 }
 
 Result<std::shared_ptr<const Identity>> TokenVerifier::authenticate(std::string_view token) const {
@@ -162,6 +168,10 @@ Identity make_identity(const pb::TokenClaims& claims) {
     identity.groups.insert(identity.groups.begin(), kAdministratorsGroup);
   }
   return identity;
+}
+
+int64_t get_final_expiry_time_ns(const pb::TokenClaims& claims) {
+  return std::max(claims.expiry_time_ns(), claims.renewal_limit_ns());
 }
 
 Result<pb::TokenClaims> decode_token(std::string_view token) {

@@ -40,6 +40,8 @@ class TokenVerifier : public Authenticator {
   // Checks the signature, the cell and the expiry. Every failure is kUnauthenticated.
   Result<pb::TokenClaims> verify_token(std::string_view token,
                                        TokenKind kind = TokenKind::kAccess) const;
+  // The same without the expiry.
+  Result<pb::TokenClaims> verify_signature(std::string_view token, TokenKind kind) const;
   const std::map<uint64_t, Key>& get_keys_by_id() const { return keys_by_id_; }
 
   Result<std::shared_ptr<const Identity>> authenticate(std::string_view token) const override;
@@ -57,6 +59,9 @@ Result<uint64_t> get_public_key_id(std::string_view public_key_pem);
 
 // The identity that `claims` prove without the user database.
 Identity make_identity(const pb::TokenClaims& claims);
+
+// When the last renewal of the token expires.
+int64_t get_final_expiry_time_ns(const pb::TokenClaims& claims);
 
 // Reads the claims without verifying them, for display on a client.
 Result<pb::TokenClaims> decode_token(std::string_view token);

@@ -13,15 +13,17 @@
 namespace cellfs::cli {
 namespace {
 
-constexpr std::pair<std::string_view, pb::Role> kRolesByKind[] = {{"file", pb::ROLE_SERVER},
-                                                                  {"location", pb::ROLE_SERVER},
-                                                                  {"location", pb::ROLE_LOCATION},
-                                                                  {"backup", pb::ROLE_BACKUP}};
+// The value of --kind, the section of node.toml, and a role that such a node needs.
+constexpr std::tuple<std::string_view, const char*, pb::Role> kRolesByKind[] = {
+    {"file", "file_server", pb::ROLE_SERVER},
+    {"location", "location_server", pb::ROLE_SERVER},
+    {"location", "location_server", pb::ROLE_LOCATION},
+    {"backup", "nightly", pb::ROLE_BACKUP}};
 
 std::string format_key_id(uint64_t id) { return fmt::format("{:016x}", id); }
 
 Result<> write_new_file(const Path& path, std::string_view contents, mode_t mode = 0600) {
-  if (std::filesystem::exists(path))
+  if (std::error_code ignored; std::filesystem::exists(path, ignored))
     return make_error(ErrorCode::kExists, "{} exists", path.string());
   return write_file_atomically(path, contents, mode);
 }
@@ -39,7 +41,7 @@ class InviteServer : public CellCommand {
     if (kinds_.empty()) kinds_ = {"file"};
     for (const std::string& kind : kinds_) {
       const int previous_count = request.roles_size();
-      for (const auto& [name, role] : kRolesByKind) {
+      for (const auto& [name, section, role] : kRolesByKind) {
         if (name == kind) request.add_roles(role);
       }
       if (request.roles_size() > previous_count) continue;
@@ -56,20 +58,47 @@ class InviteServer : public CellCommand {
   std::vector<std::string> kinds_;
 };
 
-Result<> write_node_credentials(const Config& config, const auth::KeyPair& key,
-                                const pb::EnrolServer::Reply& reply) {
-  const NodeConfig& node = config.node;
-  std::vector<std::pair<Path, std::string>> files = {{node.token_keys_file, reply.token_keys()},
-                                                     {node.token_file, reply.token() + "\n"},
-                                                     {node.private_key_file, key.private_key_pem},
-                                                     {node.certificate_file, reply.certificate()}};
-  if (!reply.token_signing_key().empty() && config.root.has_key("location_server")) {
-    TRY_ASSIGN(const auto settings, read_location_server_config(config.root));
-    const Path& path = settings.signing_key_file;
-    files.emplace_back(path, reply.token_signing_key());
-    files.emplace_back(auth::get_authority_key_path(path), reply.authority_key());
+// A token with too few roles would replace one that works.
+Result<> check_invited_roles(const Config& config, const pb::TokenClaims& invitation) {
+  for (const auto& [kind, section, role] : kRolesByKind) {
+    const bool is_invited = find_element(invitation.invited_roles(), role) != nullptr;
+    if (config.root.has_key(section) ? is_invited : !is_invited || role != pb::ROLE_LOCATION)
+      continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "this node has {} [{}] section, but the invitation was made {} --kind {}",
+                      is_invited ? "no" : "a", section, is_invited ? "with" : "without", kind);
   }
-  for (const auto& [path, contents] : files) TRY(write_file_atomically(path, contents));
+  return {};
+}
+
+// In the order of write_node_credentials.
+Result<std::vector<ReplacementFile>> create_node_files(const Config& config, bool is_invited) {
+  const NodeConfig& node = config.node;
+  std::vector<Path> paths = {node.token_keys_file, node.token_file, node.private_key_file,
+                             node.certificate_file};
+  if (is_invited && config.root.has_key("location_server")) {
+    TRY_ASSIGN(const auto settings, read_location_server_config(config.root));
+    paths.push_back(settings.signing_key_file);
+    paths.push_back(auth::get_authority_key_path(settings.signing_key_file));
+  }
+  std::vector<ReplacementFile> files;
+  for (const Path& path : paths) {
+    TRY_ASSIGN(ReplacementFile file,
+               client::create_credential_file(path, /*inherits_directory_owner=*/true));
+    files.push_back(std::move(file));
+  }
+  return files;
+}
+
+Result<> write_node_credentials(const std::vector<ReplacementFile>& files, const auth::KeyPair& key,
+                                const pb::EnrolServer::Reply& reply) {
+  const std::string contents[] = {reply.token_keys(),        reply.token() + "\n",
+                                  key.private_key_pem,       reply.certificate(),
+                                  reply.token_signing_key(), reply.authority_key()};
+  // A full disk must not leave a new key beside the old certificate.
+  for (size_t index = 0; index < files.size(); ++index)
+    TRY(files[index].get_file().write(contents[index]));
+  for (const ReplacementFile& file : files) TRY(file.commit());
   return {};
 }
 
@@ -92,13 +121,20 @@ class EnrolServer : public CellCommand {
       co_return make_error(ErrorCode::kInvalidArgument, "the {} is for {}, but this node is {}",
                            is_invited ? "invitation" : "token", claims.name(), config.node.name);
     }
+    if (is_invited) CO_TRY(check_invited_roles(config, claims));
+    // Before the call, which revokes the node's tokens and uses up the invitation.
+    CO_TRY_ASSIGN(const auto files, create_node_files(config, is_invited));
     const auth::KeyPair key = auth::generate_certificate_key();
     pb::EnrolServer::Request request;
     *(is_invited ? request.mutable_invitation() : request.mutable_token()) = proof;
     request.set_public_key(key.public_key_pem);
     CO_TRY_ASSIGN(const auto reply, co_await context.location.write<pb::EnrolServer>(
                                         request, context.get_deadline()));
-    co_return write_node_credentials(config, key, reply);
+    const Result<> written = write_node_credentials(files, key, reply);
+    if (written || !is_invited) co_return written;
+    co_return make_error(ErrorCode::kOutcomeUnknown,
+                         "the node's tokens are revoked, and it needs a new invitation: {}",
+                         written.error().message);
   }
 
   Path invitation_path_;
@@ -141,7 +177,7 @@ class AddKey : public CellCommand {
     request.set_added_public_key(key.public_key_pem);
     const auto reply =
         co_await context.location.write<pb::UpdateTokenKeys>(request, context.get_deadline());
-    if (!reply) std::filesystem::remove(output_path_);
+    if (!reply && reply.error().code != ErrorCode::kOutcomeUnknown) unlink(output_path_.c_str());
     CO_TRY(reply);
     print_result({{"id", format_key_id(*auth::get_public_key_id(key.public_key_pem))}},
                  context.options.prints_json);
@@ -182,8 +218,21 @@ class RetireKey : public CellCommand {
     CO_TRY_ASSIGN(const auto keys, co_await context.location.read<pb::ListTokenKeys>({}, deadline));
     const uint64_t* id = find_element(keys.key_ids(), id_, format_key_id);
     if (!id) co_return make_error(ErrorCode::kNotFound, "the cell has no key {}", id_);
-    if (*id == keys.signing_key_id()) {
-      co_return make_error(ErrorCode::kConflict, "a location server still signs with key {}", id_);
+    CO_TRY_ASSIGN(const auto listing, co_await context.location.list_servers(
+                                          client::Consistency::kLinearizable, deadline));
+    for (const pb::ServerEntry& server : listing.servers()) {
+      if (server.kind() != pb::SERVER_KIND_LOCATION) continue;
+      const auto channel = context.open_channel({server.name(), server.address()});
+      const auto member_keys =
+          co_await channel->call_until_admitted<pb::ListTokenKeys>({}, deadline);
+      if (!member_keys) {
+        co_return add_context(member_keys.error(),
+                              "cannot learn the signing key of " + server.name());
+      }
+      if (*id == member_keys->signing_key_id()) {
+        co_return make_error(ErrorCode::kConflict, "location server {} still signs with key {}",
+                             server.name(), id_);
+      }
     }
     pb::UpdateTokenKeys::Request request;
     request.set_retired_key_id(*id);

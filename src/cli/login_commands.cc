@@ -136,22 +136,25 @@ class LogIn : public CellCommand {
 };
 
 class LogOut : public CellCommand {
+  bool presents_token() const override { return false; }
+
   Task<Result<>> run(Context& context) override {
-    if (context.credentials.token.empty()) co_return {};
     const Path path = get_token_path(context.options, context.config);
-    CO_TRY_ASSIGN(const pb::TokenClaims claims, auth::decode_token(context.credentials.token));
+    const Result<std::string> token = client::read_token_file(path);
+    if (token ? token->empty() : token.error().code == ErrorCode::kNotFound) co_return {};
+    CO_TRY(token);
+    CO_TRY_ASSIGN(const pb::TokenClaims claims, auth::decode_token(*token));
     if (!claims.roles().empty()) {
       co_return make_error(ErrorCode::kNotPermitted,
                            "{} is not from a login: revoke it with `cellfs user revoke-token`",
                            path.string());
     }
-    const TimePoint deadline = context.get_deadline();
-    Result<> revoked = co_await client::revoke_token(context.location, claims, deadline);
-    // A slow revocation causes the refusal of its own retry.
-    if (!revoked && revoked.error().code == ErrorCode::kOutcomeUnknown && Clock::now() < deadline)
-      revoked = co_await client::revoke_token(context.location, claims, deadline);
+    pb::LogOut::Request request;
+    request.set_token(*token);
+    const auto revoked =
+        co_await context.location.write<pb::LogOut>(request, context.get_deadline());
     if (unlink(path.c_str()) != 0) co_return make_system_error(errno, "remove " + path.string());
-    if (revoked || revoked.error().code == ErrorCode::kUnauthenticated) co_return {};
+    if (revoked) co_return {};
     co_return make_error(ErrorCode::kOutcomeUnknown,
                          "removed the token file, but copies of the token may still be valid: {}",
                          revoked.error().message);

@@ -191,6 +191,9 @@ Task<> check_release(ClientState& client, VolumeState& volume, SharedResult chec
   watch.has_callback = false;
   watch.next_check_time = {};
   const Result<> result = co_await update_release(client, volume, std::move(report));
+  // A refusal is no disconnection: the cached rights end with the token.
+  if (!result && result.error().code == ErrorCode::kUnauthenticated)
+    volume.cache.invalidate_all(Clock::now());
   watch.is_disconnected = !result;
   watch.next_check_time = Clock::now() + kReleaseCheckInterval;
   watch.check.reset();

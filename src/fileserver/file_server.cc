@@ -184,7 +184,7 @@ Result<> run_file_server(const Config& config) {
   TRY(server.partitions->open_partitions());
   options.partition_count = server.partitions->get_partition_count();
   TRY_ASSIGN(server.directory, client::DirectoryFollower::start(
-                                   config, server.partitions->get_state_path(kPrincipalsFile)));
+                                   config, server.partitions->list_state_paths(kPrincipalsFile)));
   options.authenticator = server.directory->get_authenticator();
   TRY_ASSIGN(server.files,
              FileService::create({.runtime_directory = config.node.runtime_directory,

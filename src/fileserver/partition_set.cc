@@ -183,10 +183,12 @@ Path PartitionSet::get_state_directory() const {
   return partitions.empty() ? runtime_directory_ : partitions.front()->get_directory();
 }
 
-Path PartitionSet::get_state_path(std::string_view name) const {
-  // Once the runtime directory has the file, a partition's copy is older.
-  const Path runtime_path = runtime_directory_ / name;
-  return std::filesystem::exists(runtime_path) ? runtime_path : get_state_directory() / name;
+std::vector<Path> PartitionSet::list_state_paths(std::string_view name) const {
+  std::vector<Path> paths;
+  for (const ServedPartition* partition : list_open_partitions())
+    paths.push_back(partition->get_directory() / name);
+  paths.push_back(runtime_directory_ / name);
+  return paths;
 }
 
 bool PartitionSet::may_inherit_leases() const {

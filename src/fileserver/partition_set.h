@@ -29,7 +29,8 @@ class PartitionSet {
   uint64_t get_start_position() const;
   // For files that belong to no partition: the first open partition's, or the runtime directory.
   Path get_state_directory() const;
-  Path get_state_path(std::string_view name) const;  // Of the newest copy of such a file.
+  // Where copies of such a file can be. The first is in get_state_directory.
+  std::vector<Path> list_state_paths(std::string_view name) const;
   bool may_inherit_leases() const;
   // Whether only the location database can tell that a partition is retired, rolled back or new.
   bool needs_verification() const;

@@ -11,8 +11,8 @@ constexpr Duration kDefaultTokenLifetime = std::chrono::days(30);
 constexpr Duration kInvitationLifetime = 24h;
 constexpr Duration kServerTokenLifetime = std::chrono::years(10);
 
-using CredentialMethods = MethodList<pb::IssueTokens, pb::LogIn, pb::RenewToken, pb::InviteServer,
-                                     pb::EnrolServer, pb::ListTokenKeys>;
+using CredentialMethods = MethodList<pb::IssueTokens, pb::LogIn, pb::RenewToken, pb::LogOut,
+                                     pb::InviteServer, pb::EnrolServer, pb::ListTokenKeys>;
 
 Result<std::string> get_client_name(const CellConfig& cell, const LocationServerConfig& options,
                                     const auth::KerberosContext& context) {
@@ -69,10 +69,19 @@ Result<auth::TokenSigner> CredentialService::load_signer() const {
   return auth::TokenSigner::create(cell_.name, pem);
 }
 
+// Callers replace valid tokens with the new ones, so no member may issue an invalid one.
+Result<auth::TokenSigner> CredentialService::load_trusted_signer() const {
+  TRY_ASSIGN(auth::TokenSigner signer, load_signer());
+  if (authenticator_.get_verifier()->get_keys_by_id().contains(signer.get_key_id())) return signer;
+  return make_error(ErrorCode::kUnavailable,
+                    "the cell does not trust key {:016x}: replace {} on this location server",
+                    signer.get_key_id(), options_.signing_key_file.string());
+}
+
 Task<Result<std::string>> CredentialService::sign_token(const pb::TokenClaims& claims,
                                                         Duration lifetime) {
   return run_on_pool([this, claims, lifetime]() -> Result<std::string> {
-    TRY_ASSIGN(const auth::TokenSigner signer, load_signer());
+    TRY_ASSIGN(const auth::TokenSigner signer, load_trusted_signer());
     return signer.issue_token(claims, lifetime);
   });
 }
@@ -93,7 +102,7 @@ Task<Reply<pb::IssueTokens>> CredentialService::serve(rpc::Call& call,
   CO_TRY_ASSIGN(auto reply, co_await database_service_.write<pb::IssueTokens>(
                                 call.get_identity(), std::move(request), call.get_deadline()));
   co_return co_await run_on_pool([&]() -> Reply<pb::IssueTokens> {
-    TRY_ASSIGN(const auth::TokenSigner signer, load_signer());
+    TRY_ASSIGN(const auth::TokenSigner signer, load_trusted_signer());
     for (const pb::TokenClaims& claims : reply.claims()) {
       reply.add_tokens(signer.issue_token(claims, lifetime));
     }
@@ -140,6 +149,30 @@ Task<Reply<pb::RenewToken>> CredentialService::serve(rpc::Call& /*call*/,
   co_return reply;
 }
 
+Task<Reply<pb::LogOut>> CredentialService::serve(rpc::Call& call, pb::LogOut::Request request) {
+  CO_TRY_ASSIGN(const pb::TokenClaims claims, co_await run_on_pool([&] {
+                  return authenticator_.get_verifier()->verify_signature(request.token(),
+                                                                         auth::TokenKind::kAccess);
+                }));
+  if (!claims.roles().empty())
+    co_return make_error(ErrorCode::kNotPermitted, "the token is not from a login");
+  CO_TRY(co_await replica_.synchronize(call.get_deadline()));
+  const pb::Principal* user = replica_.get_database().directory.find_by_id(claims.user());
+  const int64_t expiry_time_ns = auth::get_final_expiry_time_ns(claims);
+  if (!user || user->name() != claims.name() || auth::is_token_revoked(*user, claims) ||
+      expiry_time_ns <= get_wall_time_ns()) {
+    co_return pb::LogOut::Reply{};
+  }
+  pb::UpdatePrincipal::Request update;
+  *update.mutable_request_id() = request.request_id();
+  update.set_name(claims.name());
+  update.mutable_revoked_token()->set_token_id(claims.token_id());
+  update.mutable_revoked_token()->set_expiry_time_ns(expiry_time_ns);
+  CO_TRY(co_await database_service_.write<pb::UpdatePrincipal>(auth::make_identity(claims), update,
+                                                               call.get_deadline()));
+  co_return pb::LogOut::Reply{};
+}
+
 Task<Reply<pb::InviteServer>> CredentialService::serve(rpc::Call& call,
                                                        pb::InviteServer::Request request) {
   CO_TRY_ASSIGN(auto reply, co_await database_service_.write<pb::InviteServer>(
@@ -174,6 +207,8 @@ Task<Result<pb::TokenClaims>> CredentialService::redeem_invitation(
   claims.set_user(std::to_underlying(auth::kServerUser));
   claims.set_name(invitation.name());
   *claims.mutable_roles() = invitation.invited_roles();
+  // The node's tokens stay valid if this member cannot issue new ones.
+  CO_TRY(co_await run_on_pool([&] { return issue_server_credentials(claims, request); }));
   pb::RevokeServer::Request revocation;
   *revocation.mutable_request_id() = request.request_id();
   revocation.set_server(invitation.name());
@@ -190,7 +225,7 @@ Reply<pb::EnrolServer> CredentialService::issue_server_credentials(
   TRY_ASSIGN(authority.certificate_pem, read_file(cell_.certificate_authority_file));
   TRY_ASSIGN(authority.private_key_pem,
              read_file(auth::get_authority_key_path(options_.signing_key_file)));
-  TRY_ASSIGN(const auth::TokenSigner signer, load_signer());
+  TRY_ASSIGN(const auth::TokenSigner signer, load_trusted_signer());
   pb::EnrolServer::Reply reply;
   TRY_ASSIGN(*reply.mutable_certificate(),
              auth::certify_server_key(authority, claims.name(), request.public_key()));

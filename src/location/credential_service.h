@@ -26,6 +26,7 @@ class CredentialService {
   Task<Reply<pb::IssueTokens>> serve(rpc::Call& call, pb::IssueTokens::Request request);
   Task<Reply<pb::LogIn>> serve(rpc::Call& call, pb::LogIn::Request request);
   Task<Reply<pb::RenewToken>> serve(rpc::Call& call, pb::RenewToken::Request request);
+  Task<Reply<pb::LogOut>> serve(rpc::Call& call, pb::LogOut::Request request);
   Task<Reply<pb::InviteServer>> serve(rpc::Call& call, pb::InviteServer::Request request);
   Task<Reply<pb::EnrolServer>> serve(rpc::Call& call, pb::EnrolServer::Request request);
   Task<Reply<pb::ListTokenKeys>> serve(rpc::Call& call, pb::ListTokenKeys::Request request);
@@ -39,6 +40,7 @@ class CredentialService {
                                                   TimePoint deadline);
   // These block.
   Result<auth::TokenSigner> load_signer() const;
+  Result<auth::TokenSigner> load_trusted_signer() const;
   Reply<pb::EnrolServer> issue_server_credentials(const pb::TokenClaims& claims,
                                                   const pb::EnrolServer::Request& request) const;
 

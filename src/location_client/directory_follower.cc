@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/log.h"
 #include "location_client/identity_calls.h"
+#include "location_client/token_renewal.h"
 
 namespace cellfs::client {
 namespace {
@@ -13,18 +14,30 @@ constexpr Duration kPollTimeout = 30s;
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kMaxDirectoryAge = 10s;
 
+Result<pb::FollowPrincipals::Reply> read_state(const Path& state_file) {
+  TRY_ASSIGN(const std::string data, read_file(state_file));
+  pb::StoredDirectory stored;
+  pb::FollowPrincipals::Reply state;
+  if (stored.ParseFromString(data) && stored.format_version() != kFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion, "{} has the unknown format version {}",
+                      state_file.string(), stored.format_version());
+  }
+  if (stored.checksum() != compute_checksum(stored.state()) ||
+      !state.ParseFromString(stored.state())) {
+    return make_error(ErrorCode::kCorrupt, "{} is damaged", state_file.string());
+  }
+  return state;
+}
+
 }  // namespace
 
-Result<std::unique_ptr<DirectoryFollower>> DirectoryFollower::start(const Config& config,
-                                                                    Path state_file) {
+Result<std::unique_ptr<DirectoryFollower>> DirectoryFollower::start(
+    const Config& config, const std::vector<Path>& state_files) {
   TRY_ASSIGN(auto credentials, rpc::load_credentials(config.cell, config.node.token_file));
   TRY_ASSIGN(auto authenticator, auth::load_directory_authenticator(config));
   std::unique_ptr<DirectoryFollower> follower(
-      new DirectoryFollower(std::move(authenticator), std::move(state_file)));
-  if (const Result<> loaded = follower->load_state();
-      !loaded && loaded.error().code != ErrorCode::kNotFound) {
-    log_warning("fetching the user directory again: {}", loaded.error().message);
-  }
+      new DirectoryFollower(std::move(authenticator), config.node.token_file));
+  follower->load_newest_state(state_files);
   EventLoop& loop = follower->thread_.get_loop();
   follower->location_.emplace(loop, std::move(credentials), config.cell.location_servers);
   loop.post([self = follower.get()] {
@@ -39,20 +52,31 @@ DirectoryFollower::~DirectoryFollower() {
   stopped.wait();
 }
 
-Result<> DirectoryFollower::load_state() {
-  TRY_ASSIGN(const std::string data, read_file(state_file_));
-  pb::StoredDirectory stored;
-  pb::FollowPrincipals::Reply state;
-  if (stored.ParseFromString(data) && stored.format_version() != kFormatVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion, "{} has the unknown format version {}",
-                      state_file_.string(), stored.format_version());
+// A disk that was absent for a while returns with an old copy.
+void DirectoryFollower::load_newest_state(const std::vector<Path>& state_files) {
+  const auto get_position = [](const pb::FollowPrincipals::Reply& state) {
+    return std::pair(state.freshness().cell_incarnation(), state.freshness().applied_index());
+  };
+  state_file_ = state_files.front();
+  std::optional<pb::FollowPrincipals::Reply> newest;
+  std::vector<Path> outdated_files;
+  for (const Path& path : state_files) {
+    auto state = read_state(path);
+    if (!state) {
+      if (state.error().code != ErrorCode::kNotFound)
+        log_warning("ignoring a copy of the user directory: {}", state.error().message);
+    } else if (newest && get_position(*state) <= get_position(*newest)) {
+      outdated_files.push_back(path);
+    } else {
+      if (newest) outdated_files.push_back(state_file_);
+      newest = *std::move(state);
+      state_file_ = path;
+    }
   }
-  if (stored.checksum() != compute_checksum(stored.state()) ||
-      !state.ParseFromString(stored.state())) {
-    return make_error(ErrorCode::kCorrupt, "{} is damaged", state_file_.string());
-  }
-  apply_changes(state);
-  return {};
+  if (newest) apply_changes(*newest);
+  writer_.post([outdated_files] {
+    for (const Path& path : outdated_files) unlink(path.c_str());
+  });
 }
 
 void DirectoryFollower::apply_changes(const pb::FollowPrincipals::Reply& changes) {
@@ -97,6 +121,7 @@ Task<> DirectoryFollower::follow_changes() {
   while (location_) {
     const auto changes = co_await follow_principals(*location_, position_, kPollDuration,
                                                     Clock::now() + kPollTimeout);
+    is_token_refused_ = !changes && changes.error().code == ErrorCode::kUnauthenticated;
     if (changes) {
       apply_changes(*changes);
       // A reply from a member that lags does not make the copy older.
@@ -108,6 +133,9 @@ Task<> DirectoryFollower::follow_changes() {
     } else if (changes.error().code == ErrorCode::kCancelled) {
       break;
     } else {
+      if (is_token_refused_ && location_) {  // `server renew` may have replaced it.
+        if (auto token = read_token_file(token_file_)) location_->set_token(*std::move(token));
+      }
       co_await thread_.get_loop().sleep_for(kRetryDelay);
     }
   }

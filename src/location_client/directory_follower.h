@@ -8,34 +8,39 @@
 namespace cellfs::client {
 
 // Follows the location database on its own thread, so no call waits for it. The copy is saved in
-// `state_file`, so that a server that restarts without the database still knows it. Thread-safe.
+// a file, so that a server that restarts without the database still knows it. Thread-safe.
 class DirectoryFollower {
  public:
-  // Without a usable `state_file`, tokens without a role get kUnavailable until the first reply.
-  static Result<std::unique_ptr<DirectoryFollower>> start(const Config& config, Path state_file);
+  // Continues with the newest of `state_files`, or else saves to the first. Without a usable one,
+  // tokens without a role get kUnavailable until the first reply.
+  static Result<std::unique_ptr<DirectoryFollower>> start(const Config& config,
+                                                          const std::vector<Path>& state_files);
   ~DirectoryFollower();
 
   // For rpc::ServerOptions.
   std::shared_ptr<const auth::Authenticator> get_authenticator() const { return authenticator_; }
   void collect_status(pb::ServerStatus& status) const;  // A StatusCollector.
+  bool is_token_refused() const { return is_token_refused_; }
   // Saves to `state_file` from now on, and removes the previous file. Does not block.
   void move_state_file(Path state_file);
 
  private:
-  DirectoryFollower(std::shared_ptr<auth::DirectoryAuthenticator> authenticator, Path state_file)
-      : authenticator_(std::move(authenticator)), state_file_(std::move(state_file)) {}
+  DirectoryFollower(std::shared_ptr<auth::DirectoryAuthenticator> authenticator, Path token_file)
+      : authenticator_(std::move(authenticator)), token_file_(std::move(token_file)) {}
 
-  Result<> load_state();
+  void load_newest_state(const std::vector<Path>& state_files);
   void apply_changes(const pb::FollowPrincipals::Reply& changes);
   void save_state();
   Task<> follow_changes();
 
   const std::shared_ptr<auth::DirectoryAuthenticator> authenticator_;
+  const Path token_file_;
   Path state_file_;         // After start, used only on writer_.
   std::mutex state_mutex_;  // Keeps position_ and the authenticator's state in step.
   pb::Freshness position_;
   std::atomic<bool> is_save_queued_ = false;
   std::atomic<bool> has_save_failed_ = false;
+  std::atomic<bool> is_token_refused_ = false;
   std::atomic<TimePoint> up_to_date_time_ = Clock::now();
   std::optional<LocationClient> location_;  // Reset to stop.
   std::promise<void> stopped_;

@@ -1,6 +1,9 @@
 #include "location_client/identity_calls.h"
 
+#include <charconv>
 #include <set>
+
+#include "auth/token.h"
 
 namespace cellfs::client {
 namespace {
@@ -20,6 +23,12 @@ void rename_duplicates(std::vector<pb::VolumeEntry>& volumes) {
       volume.set_name(fmt::format("renamed.{}", volume.id()));
   }
   std::ranges::sort(volumes, {}, &pb::VolumeEntry::id);
+}
+
+// Another account can have the name of a removed one, so that is shown as NAME#ID.
+std::string format_principal(const pb::Principal& principal) {
+  return principal.is_removed() ? fmt::format("{}#{}", principal.name(), principal.id())
+                                : principal.name();
 }
 
 // A new cell refuses it until a store has registered, and while it creates its root volume.
@@ -43,12 +52,16 @@ Task<Result<>> import_part(LocationClient& location, pb::ImportDatabase::Request
 Task<Result<pb::Principal>> find_principal(LocationClient& location, std::string name,
                                            TimePoint deadline) {
   pb::LookupPrincipals::Request request;
-  request.add_names(name);
+  int32_t removed_id = 0;
+  if (const size_t separator = name.rfind('#'); separator != std::string::npos)
+    std::from_chars(name.data() + separator + 1, name.data() + name.size(), removed_id);
+  removed_id != 0 ? request.add_ids(removed_id) : request.add_names(name);
   for (const bool requires_linearizable : {false, true}) {
     request.set_requires_linearizable(requires_linearizable);
     CO_TRY_ASSIGN(const auto reply,
                   co_await location.read<pb::LookupPrincipals>(request, deadline));
-    if (reply.principals(0).id() != 0) co_return reply.principals(0);
+    const pb::Principal& principal = reply.principals(0);
+    if (principal.id() != 0 && format_principal(principal) == name) co_return principal;
   }
   co_return make_error(ErrorCode::kNotFound, "no such user or group: {}", name);
 }
@@ -79,7 +92,8 @@ Task<std::vector<std::string>> get_principal_names(LocationClient& location,
     const auto reply = co_await location.read<pb::LookupPrincipals>(request, deadline);
     for (int index = 0; index < request.ids_size(); ++index) {
       const bool is_known = reply && !reply->principals(index).name().empty();
-      names.push_back(is_known ? reply->principals(index).name() : std::to_string(batch[index]));
+      names.push_back(is_known ? format_principal(reply->principals(index))
+                               : std::to_string(batch[index]));
     }
   }
   co_return names;
@@ -108,8 +122,7 @@ Task<Result<>> revoke_token(LocationClient& location, pb::TokenClaims claims, Ti
   pb::UpdatePrincipal::Request request;
   request.set_name(claims.name());
   request.mutable_revoked_token()->set_token_id(claims.token_id());
-  request.mutable_revoked_token()->set_expiry_time_ns(
-      std::max(claims.expiry_time_ns(), claims.renewal_limit_ns()));
+  request.mutable_revoked_token()->set_expiry_time_ns(auth::get_final_expiry_time_ns(claims));
   CO_TRY(co_await location.write<pb::UpdatePrincipal>(request, deadline));
   co_return {};
 }

@@ -1,5 +1,8 @@
 #include "location_client/token_renewal.h"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <boost/algorithm/string/trim.hpp>
 #include <numeric>
 
@@ -33,6 +36,16 @@ Task<Result<>> renew_token_file_if_due(LocationClient& location, Path token_file
   co_return co_await renew_token_file(location, std::move(token_file), deadline);
 }
 
+Duration get_renewal_check_interval(const Path& token_file) {
+  constexpr Duration kMinInterval = 1s;
+  constexpr Duration kMaxInterval = 60s;
+  constexpr int kChecksPerLifetime = 8;
+  const auto claims = auth::decode_token(read_token_file(token_file).value_or(""));
+  if (!claims) return kMinInterval;  // A login can store a token of any lifetime.
+  const Duration lifetime(claims->expiry_time_ns() - claims->issue_time_ns());
+  return std::clamp(lifetime / kChecksPerLifetime, kMinInterval, kMaxInterval);
+}
+
 Result<std::string> read_token_file(const Path& path) {
   TRY_ASSIGN(const std::string text, read_text_file(path));
   return boost::trim_copy(text);
@@ -40,7 +53,28 @@ Result<std::string> read_token_file(const Path& path) {
 
 Result<> write_token_file(const Path& path, const std::string& token) {
   TRY(make_directories(std::filesystem::absolute(path).parent_path()));
-  return write_file_atomically(path, token + "\n");
+  TRY_ASSIGN(const ReplacementFile replacement, create_credential_file(path));
+  TRY(replacement.get_file().write(token + "\n"));
+  return replacement.commit();
+}
+
+Result<ReplacementFile> create_credential_file(const Path& path, bool inherits_directory_owner) {
+  TRY_ASSIGN(ReplacementFile replacement, ReplacementFile::create(path));
+  struct stat directory = {};
+  // Anybody could have put a file of their own in a world-writable directory.
+  if (geteuid() != 0 || is_output_stream(path) ||
+      stat(std::filesystem::absolute(path).parent_path().c_str(), &directory) != 0 ||
+      (directory.st_mode & S_IWOTH) != 0) {
+    return replacement;
+  }
+  struct stat previous = {};
+  if (stat(path.c_str(), &previous) != 0) {
+    if (!inherits_directory_owner) return replacement;
+    previous = directory;
+  }
+  if (fchown(replacement.get_file().get_descriptor(), previous.st_uid, previous.st_gid) != 0)
+    return make_system_error(errno, fmt::format("set the owner of {}", path.string()));
+  return replacement;
 }
 
 }  // namespace cellfs::client

@@ -1,5 +1,6 @@
 #include "mount/attribute_changes.h"
 
+#include "base/set_id_bits.h"
 #include "mount/name_space.h"
 
 namespace cellfs::mount {
@@ -40,10 +41,10 @@ Task<Result<client::Status>> send_changes(Request& request, NodePointer node,
 
 bool clear_set_id_bits(const Node& node, pb::AttributeChanges& changes) {
   const mode_t mode = node.attributes.st_mode;
-  const mode_t cleared_bits = S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0);
-  if (S_ISDIR(mode) || (mode & cleared_bits) == 0 || changes.has_mode()) return false;
-  changes.set_mode(mode & ALLPERMS & ~cleared_bits);
-  return true;
+  if (S_ISDIR(mode) || changes.has_mode()) return false;
+  // The cached mode can be out of date, so the server computes the new one.
+  changes.set_clears_set_id_bits(true);
+  return get_set_id_bits(mode) != 0;
 }
 
 Task<Result<pb::Attributes>> change_attributes(Request& request, NodePointer node,

@@ -2,6 +2,7 @@
 #include "mount/name_space.h"
 #include "mount/node_eviction.h"
 #include "mount/operations.h"
+#include "mount/shared_access.h"
 
 namespace cellfs::mount {
 namespace {
@@ -118,6 +119,7 @@ Task<Result<>> handle_opendir(Request& request, fuse_file_info info) {
   if (request.node->has_inode()) {
     CO_TRY_ASSIGN(const client::Status status, co_await request.get_status());
     CO_TRY(request.check_access(status, R_OK));
+    CO_TRY(co_await check_hidden_mode(request, R_OK));
   }
   // A listing stays on the release that it was opened on. Other directories are often opened only
   // for openat or fsync, so they are listed at the first read.

@@ -5,6 +5,7 @@
 #include "mount/lmdb_readers.h"
 #include "mount/locks.h"
 #include "mount/mapped_writes.h"
+#include "mount/shared_access.h"
 
 namespace cellfs::mount {
 namespace {
@@ -86,6 +87,7 @@ bool needs_mapping_lock(int flags) {
 }
 
 Task<Result<>> open_file(Request& request, fuse_file_info& info) {
+  CO_TRY(co_await check_hidden_mode(request, R_OK));
   CO_TRY(co_await create_handle(request, request.node, info));
   info.keep_cache = true;
   if (const auto file = find_mutable_file(*request.node)) {
@@ -98,7 +100,10 @@ Task<Result<>> open_file(Request& request, fuse_file_info& info) {
 }
 
 // The reply to CREATE makes the kernel drop the pages and adopt the size.
-Task<Result<>> open_existing_file(Request& request, NodePointer node, fuse_file_info& info) {
+Task<Result<>> open_existing_file(Request& request, NodePointer node,
+                                  const pb::Attributes& attributes, fuse_file_info& info) {
+  // The kernel has checked only the directory.
+  CO_TRY(check_mode(request, attributes, get_required_access(info.flags)));
   const uint64_t entry_size = node->attributes.st_size;
   CO_TRY(co_await create_handle(request, node, info));
   node->kernel_file.record_forced_size(entry_size, request.get_caller().pid, Clock::now());

@@ -4,6 +4,7 @@
 #include "base/snapshot_labels.h"
 #include "client/mount_point_trust.h"
 #include "mount/operations.h"
+#include "mount/shared_access.h"
 
 namespace cellfs::mount {
 namespace {
@@ -17,6 +18,12 @@ double grant_entry(MountState& mount, Node& directory, const client::View& view,
                    const std::string& name, Node* child, TimePoint expiry) {
   if (directory.id == kRootNodeId && mount.checks_each_path_walk) expiry = {};
   if (directory.key.kind == NodeKind::kMountPoint) {
+    // Another path walk may have passed the placeholder mode, and must reach check_hidden_mode.
+    if (mount.options.is_shared && directory.id != kRootNodeId) {
+      constexpr mode_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
+      const auto root = mount.client->find_status(directory.view, directory.inode);
+      if (!root || (root->attributes.mode() & kSearchBits) != kSearchBits) expiry = {};
+    }
     expiry = std::min(expiry, mount.client->get_mount_point_expiry(get_parent_view(directory),
                                                                    directory.target, view));
   }
@@ -28,6 +35,8 @@ void set_synthetic_attributes(const MountState& mount, Node& node, pb::Attribute
   attributes.set_type(is_link ? pb::FILE_TYPE_SYMLINK : pb::FILE_TYPE_DIRECTORY);
   attributes.set_mode(is_link ? 0777 : 0755);
   attributes.set_link_count(1);  // For a directory: the number of subdirectories is unknown.
+  // The owner of a placeholder would pass the kernel's checks for changing the volume's root.
+  if (mount.options.is_shared) attributes.set_owner(mount.owners.cell_user);
   node.attributes = make_stat(attributes, compute_inode_number(node.key), mount.owners);
 }
 
@@ -94,9 +103,14 @@ Task<Result<fuse_entry_param>> look_up_entry(Request& request, const std::string
   Node& directory = *request.node;
   if (const auto entry = request.mount.size_probes.look_up_probe(directory, name)) co_return *entry;
   const client::CallOptions options = request.get_call_options();
+  const bool was_placeholder = !directory.has_inode() && directory.id != kRootNodeId;
   CO_TRY(co_await resolve_mount_point(request.mount, request.node, options));
+  CO_TRY(co_await check_hidden_mode(request, X_OK));
   CO_TRY_ASSIGN(client::LookupResult result, co_await request.client.lookup_name(
                                                  directory.view, directory.inode, name, options));
+  // The kernel may be about to refuse a creation by the placeholder mode. ESTALE makes it retry.
+  if (!result.child && was_placeholder && request.mount.options.is_shared)
+    co_return make_error(ErrorCode::kStale, "the mount point had no attributes yet");
   if (!result.child) co_return co_await look_up_missing_name(request, name, result);
 
   // The kernel adopts the size in the reply, so it must match the queued writes and the pages.

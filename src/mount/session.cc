@@ -24,7 +24,6 @@ namespace cellfs::mount {
 namespace {
 
 constexpr Duration kMaintenanceInterval = 1s;
-constexpr Duration kTokenCheckInterval = 60s;
 constexpr Duration kTokenRenewalTimeout = 5s;
 constexpr Duration kMinSuspendDuration = 100ms;
 constexpr Duration kReplyPollDuration = 5ms;
@@ -117,7 +116,8 @@ Task<> run_token_renewal(MountState& mount) {
     std::ignore = co_await client::renew_token_file_if_due(
         mount.client->get_locations().get_location_client(), mount.options.token_file,
         Clock::now() + kTokenRenewalTimeout);
-    co_await client::sleep_until(mount.loop, Clock::now() + kTokenCheckInterval, &mount.shutdown);
+    const Duration interval = client::get_renewal_check_interval(mount.options.token_file);
+    co_await client::sleep_until(mount.loop, Clock::now() + interval, &mount.shutdown);
   }
 }
 

@@ -112,6 +112,10 @@ void add_thread_if_blocked(BlockedThreads& threads, pid_t thread_id) {
   }
 }
 
+bool has_capability(pid_t thread_id, int capability) {
+  return (read_thread_mask(thread_id, {"\nCapEff:"}).value_or(0) & CAP_TO_MASK(capability)) != 0;
+}
+
 }  // namespace
 
 bool has_termination_signal(pid_t thread_id) {
@@ -126,9 +130,26 @@ bool has_fatal_signal(pid_t thread_id) {
   return !pending_signals || (*pending_signals & kTerminationSignals & ~survived_signals) != 0;
 }
 
-bool has_mode_override(pid_t thread_id) {
-  return (read_thread_mask(thread_id, {"\nCapEff:"}).value_or(0) & CAP_TO_MASK(CAP_DAC_OVERRIDE)) !=
-         0;
+bool has_mode_override(pid_t thread_id) { return has_capability(thread_id, CAP_DAC_OVERRIDE); }
+
+bool has_read_override(pid_t thread_id) { return has_capability(thread_id, CAP_DAC_READ_SEARCH); }
+
+bool is_in_own_user_namespace(pid_t thread_id) {
+  std::error_code ignored;
+  return std::filesystem::equivalent(fmt::format("/proc/{0}/task/{0}/ns/user", thread_id),
+                                     "/proc/self/ns/user", ignored);
+}
+
+std::optional<bool> has_supplementary_group(pid_t thread_id, gid_t group) {
+  constexpr std::string_view kLabel = "\nGroups:";
+  const std::string status = read_thread_file(thread_id, "status");
+  const size_t position = status.find(kLabel);
+  if (position == std::string::npos) return std::nullopt;
+  std::istringstream groups(status.substr(position + kLabel.size()));
+  for (gid_t member = 0; groups >> member;) {
+    if (member == group) return true;
+  }
+  return false;
 }
 
 std::optional<SystemCall> parse_system_call(std::string text) {

@@ -19,6 +19,10 @@ bool has_fatal_signal(pid_t thread_id);
 
 // The root of a user namespace, as in a rootless container, has this capability on its own files.
 bool has_mode_override(pid_t thread_id);
+bool has_read_override(pid_t thread_id);
+bool is_in_own_user_namespace(pid_t thread_id);
+// Empty if the thread cannot be inspected.
+std::optional<bool> has_supplementary_group(pid_t thread_id, gid_t group);
 
 struct SystemCall {
   uint64_t number = 0;

@@ -3,6 +3,7 @@
 #include "mount/mount_point_probe.h"
 #include "mount/name_space.h"
 #include "mount/operations.h"
+#include "mount/shared_access.h"
 
 namespace cellfs::mount {
 namespace {
@@ -63,6 +64,9 @@ Task<Result<>> send_address(Request& request, size_t max_bytes) {
 Task<Result<>> handle_getxattr(Request& request, std::string name, size_t max_bytes) {
   if (name == kAddressName) co_return co_await send_address(request, max_bytes);
   CO_TRY(check_name_space(name));
+  if (!request.node->has_inode())
+    CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
+  CO_TRY(co_await check_hidden_mode(request, R_OK));
   CO_TRY_ASSIGN(const auto reply, co_await fetch_attributes(request));
   for (const pb::ExtendedAttribute& attribute : reply.attributes()) {
     if (attribute.name() == name) co_return send_value(request, attribute.value(), max_bytes);

@@ -135,6 +135,7 @@ pb::TokenClaims make_claims(PrincipalId user, const std::string& name) {
   pb::TokenClaims claims;
   claims.set_user(std::to_underlying(user));
   claims.set_name(name);
+  claims.set_offline_issue_time_ns(get_wall_time_ns());
   return claims;
 }
 
@@ -165,7 +166,15 @@ Result<> write_node_files(const Inventory& inventory, const InventoryNode& node,
 }  // namespace
 
 Result<> write_cell_files(const Inventory& inventory, const Path& directory) {
-  if (!std::filesystem::exists(directory / "secrets")) {
+  std::error_code ignored;
+  if (!std::filesystem::exists(directory / "secrets", ignored)) {
+    for (const char* name : {"ca.pem", "admin.token", "nodes"}) {
+      if (!std::filesystem::exists(directory / name, ignored)) continue;
+      return make_error(ErrorCode::kExists,
+                        "{} has a cell's {} but not its secrets directory: put that back, or use "
+                        "an empty directory for a new cell",
+                        directory.string(), name);
+    }
     TRY(create_secrets(directory, inventory.cell_name));
   }
   TRY_ASSIGN(const Secrets secrets, load_secrets(directory));

@@ -113,6 +113,10 @@ void add_supervisor_status(pb::ServerStatus& node, const pb::SupervisorStatus& s
     add_nightly_metrics(node, supervisor.nightly());
     add_nightly_problems(node, supervisor.nightly());
   }
+  if (supervisor.is_token_refused()) {
+    add_problem(node, "the cell refuses the node's token, so revocations do not reach it",
+                "run `cellfs server invite` and `cellfs server enrol` for it");
+  }
   add_metric(node, "cellfs_node_ready", node.is_ready() ? 1 : 0);
   add_metric(node, "cellfs_node_problems", node.problems_size());
 }

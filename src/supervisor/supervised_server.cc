@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "base/log.h"
+#include "location_client/token_renewal.h"
 #include "supervisor/log_file.h"
 
 namespace cellfs::supervisor {
@@ -152,6 +153,14 @@ void SupervisedServer::send_probe() {
 void SupervisedServer::handle_probe_reply(const Result<pb::GetServerStatus::Reply>& reply) {
   server_status_ = reply ? reply->status() : pb::ServerStatus();
   if (reply) load_window_.add_sample(server_status_, Clock::now());
+  if (!reply && reply.error().code == ErrorCode::kUnauthenticated) {
+    // `server renew` may have replaced the token, whose key is now retired.
+    const auto token = client::read_token_file(node_.token_file);
+    if (token && *token != credentials_.token) {
+      credentials_.token = *token;
+      control_channel_->set_token(*token);
+    }
+  }
   // A refused token is an answer too: restarting the server would not help.
   if (reply || reply.error().code == ErrorCode::kUnauthenticated) {
     policy_.record_answer(server_status_.stall_ms() * 1ms, Clock::now());

@@ -61,8 +61,9 @@ class Supervisor {
           settings.limits);
     }
     TRY_ASSIGN(auto options, rpc::load_server_options(config, config.node.supervisor_address));
-    TRY_ASSIGN(directory_, client::DirectoryFollower::start(
-                               config, config.node.runtime_directory / "directory"));
+    // A reboot empties the runtime directory, and revoked tokens must stay refused.
+    const Path state_file = settings.log_directory / (config.node.name + "-directory");
+    TRY_ASSIGN(directory_, client::DirectoryFollower::start(config, {state_file}));
     options.authenticator = directory_->get_authenticator();
     channel_.emplace(std::move(options));
     add_handler<pb::GetSupervisorStatus>(&Supervisor::send_status);
@@ -99,6 +100,7 @@ class Supervisor {
     status.set_state(pb::PROCESS_STATE_NONE);
     if (server_) status = server_->get_status();
     if (nightly_) *status.mutable_nightly() = nightly_->get_status();
+    status.set_is_token_refused(directory_->is_token_refused());
     return status;
   }
 

@@ -1,6 +1,7 @@
 // The operations of a Transaction on the data and attributes of one inode.
 #include <sys/stat.h>
 
+#include "base/set_id_bits.h"
 #include "volume/deferred_erasure.h"
 #include "volume/file_data.h"
 #include "volume/inode_changes.h"
@@ -123,6 +124,8 @@ Result<> Transaction::set_attributes(InodeId inode, const pb::AttributeChanges& 
   TRY_ASSIGN(pb::Node* const node, touch_inode(changes_, inode));
   pb::Attributes& attributes = *node->mutable_attributes();
   if (changes.has_mode()) attributes.set_mode(changes.mode() & ALLPERMS);
+  if (changes.clears_set_id_bits())
+    attributes.set_mode(attributes.mode() & ~get_set_id_bits(attributes.mode()));
   if (changes.has_owner()) attributes.set_owner(changes.owner());
   if (changes.has_group()) attributes.set_group(changes.group());
   if (changes.has_access_time_ns()) attributes.set_access_time_ns(changes.access_time_ns());

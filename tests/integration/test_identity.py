@@ -1,14 +1,11 @@
 """Users, groups, revocation, enrolment, key rotation and `user import`."""
 
-import os
-import select
 import shutil
-import signal
 
 import pytest
 
 from support.cell import run_cellfs, wait_until
-from support.identity import create_user, issue_token, run_enrolled_node
+from support.identity import create_user, issue_token, restart_supervisor, run_enrolled_node
 
 
 def wait_for_access(cell, path, token_file, is_expected):
@@ -153,14 +150,6 @@ def test_invited_file_server_serves_and_the_invitation_works_once(start_cell):
     run_cellfs("server", "renew", *config)
     cell.run("server", "revoke", "file-1")
     assert b"revoked" in run_cellfs("server", "renew", *config, status=1).stderr
-
-
-def restart_supervisor(cell, node):
-    pid = int((cell.directory / "nodes" / node / "run/supervisor.pid").read_text())
-    with open(os.pidfd_open(pid)) as process:
-        os.kill(pid, signal.SIGTERM)
-        select.select([process], [], [])
-    cell.start_node(node)
 
 
 def test_signing_key_and_authority_rotate_while_the_cell_serves(start_cell, tmp_path):

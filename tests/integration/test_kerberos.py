@@ -33,6 +33,29 @@ def test_ticket_gives_a_token_that_logout_revokes_with_its_renewals(cell, tmp_pa
     assert b"revoked" in cell.run("whoami", token_file=copy, status=1).stderr
 
 
+def test_logout_of_a_disabled_user_revokes_the_copies(cell, tmp_path):
+    token, copy = tmp_path / "token", tmp_path / "copy"
+    cell.run("login", token_file=token)
+    shutil.copy(token, copy)
+    cell.run("user", "disable", "alice")
+    cell.run("logout", token_file=token)
+    cell.run("user", "enable", "alice")
+    assert b"revoked" in cell.run("whoami", token_file=copy, status=1).stderr
+
+
+def test_mount_renews_its_token_and_logout_of_the_expired_original_revokes_it(
+        cell, start_mount, tmp_path):
+    token, copy = tmp_path / "token", tmp_path / "copy"
+    volume = cell.create_volume("--owner", "alice")
+    cell.run("login", token_file=token)
+    shutil.copy(token, copy)
+    start_mount(cell, volume, token_file=copy)
+    wait_until(lambda: b"expired" in cell.run("whoami", token_file=token, status=None).stderr)
+    assert cell.run_json("whoami", token_file=copy)["user"] == "alice"
+    cell.run("logout", token_file=token)
+    assert b"revoked" in cell.run("whoami", token_file=copy, status=1).stderr
+
+
 def test_keep_alive_renews_the_token(cell, tmp_path):
     token = tmp_path / "token"
     with cell.start_command("login", "--keep-alive", token_file=token) as process:

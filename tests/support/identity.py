@@ -1,8 +1,11 @@
 """Users and further nodes for a running cell."""
 
 import contextlib
+import os
 import re
+import select
 import shutil
+import signal
 import subprocess
 import tomllib
 
@@ -21,6 +24,18 @@ def create_user(cell, name, *token_options):
     """Creates the user, and returns the path of a token."""
     cell.run("user", "create", name)
     return issue_token(cell, name, *token_options)
+
+
+def stop_supervisor(cell, node):
+    pid = int((cell.directory / "nodes" / node / "run/supervisor.pid").read_text())
+    with open(os.pidfd_open(pid)) as process:
+        os.kill(pid, signal.SIGTERM)
+        select.select([process], [], [])
+
+
+def restart_supervisor(cell, node):
+    stop_supervisor(cell, node)
+    cell.start_node(node)
 
 
 def write_node_config(cell, name, template_node):

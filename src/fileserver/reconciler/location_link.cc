@@ -1,5 +1,6 @@
 #include "fileserver/reconciler/location_link.h"
 
+#include "auth/token.h"
 #include "base/log.h"
 #include "base/repeated_field.h"
 #include "base/retirement.h"
@@ -67,6 +68,7 @@ void finish_oldest(auto& pending, pb::VolumeResult result) {
 LocationLink::LocationLink(Context& context, const Config& config, rpc::Credentials credentials)
     : context_(context),
       node_(config.node),
+      token_key_id_(auth::get_token_key_id(credentials.token).value_or(0)),
       client_(context.loop, std::move(credentials), config.cell.location_servers) {}
 
 void LocationLink::start(Observer observer) {
@@ -267,6 +269,7 @@ pb::ServerEntry LocationLink::make_server_entry() const {
   entry.set_control_address(node_.control_address);
   entry.set_supervisor_address(node_.supervisor_address);
   entry.set_zone(node_.zone);
+  entry.set_token_key_id(token_key_id_);
   for (const ServedPartition* partition : context_.volumes.get_partitions()) {
     *entry.add_stores() = partition->make_store_entry();
   }

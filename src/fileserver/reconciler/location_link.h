@@ -68,6 +68,7 @@ class LocationLink {
 
   Context& context_;
   NodeConfig node_;
+  uint64_t token_key_id_;
   client::LocationClient client_;
   Observer observer_;
   bool is_fetch_cancelled_ = false;

@@ -59,6 +59,7 @@ Reply<pb::RevokeServer> execute(const Transaction& transaction,
   pb::ServerEpoch& entry = *user.add_server_epochs();
   entry.set_server(request.server());
   entry.set_token_epoch(epoch + 1);
+  entry.set_revocation_time_ns(transaction.command.time_ns());
   store_principal(transaction.database, std::move(user));
   pb::RevokeServer::Reply reply;
   reply.set_token_epoch(epoch + 1);

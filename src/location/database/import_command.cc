@@ -21,6 +21,12 @@ void advance_counters(const Transaction& transaction) {
   counters.set_last_job_id(std::max<uint64_t>(counters.last_job_id(), time / 1ms));
 }
 
+void refuse_tokens_of_lost_users(const Transaction& transaction) {
+  pb::TokenKeys& keys = transaction.database.token_keys;
+  keys.set_recovery_time_ns(transaction.command.time_ns());
+  keys.set_generation(transaction.database.allocate_generation());
+}
+
 void start_incarnation(const Transaction& transaction, const pb::DatabaseExport& part) {
   Database& database = transaction.database;
   pb::DatabaseCounters& counters = database.counters;
@@ -30,7 +36,7 @@ void start_incarnation(const Transaction& transaction, const pb::DatabaseExport&
                           static_cast<uint64_t>(time / 1s)}));
   advance_counters(transaction);
   database.token_keys = part.token_keys();
-  database.token_keys.set_generation(database.allocate_generation());
+  refuse_tokens_of_lost_users(transaction);
 }
 
 void import_principal(Database& database, const pb::Principal& principal) {
@@ -231,6 +237,7 @@ Reply<pb::ImportDatabase> execute(const Transaction& transaction,
 Reply<pb::SkipLostNumbers> execute(const Transaction& transaction,
                                    const pb::SkipLostNumbers::Request& /*request*/) {
   advance_counters(transaction);
+  refuse_tokens_of_lost_users(transaction);
   pb::DatabaseCounters& counters = transaction.database.counters;
   if (counters.last_volume_id() != 0)  // Otherwise the root volume is still to be created.
     counters.set_last_volume_id(counters.last_volume_id() + kSkippedIdCount);

@@ -39,6 +39,12 @@ Result<> check_expected_state(const pb::StartJob::Request& request, const pb::Vo
 
 Result<> prepare_release(const Transaction& transaction, const pb::StartJob::Request& request,
                          pb::VolumeEntry& entry) {
+  // An earlier release brings back its ACLs.
+  if (request.source_release() != 0 && !transaction.has_role(pb::ROLE_OPERATOR) &&
+      !transaction.has_legacy_rules()) {
+    return make_error(ErrorCode::kAccessDenied, "a rollback of volume {} needs the operator role",
+                      entry.name());
+  }
   if (request.source_release() > entry.release()) {
     return make_error(ErrorCode::kNotFound, "volume {} has no release {}", entry.name(),
                       request.source_release());

@@ -183,13 +183,19 @@ Result<> check_membership(const Database& database, const pb::Principal& group,
   return {};
 }
 
-void set_membership(Database& database, int32_t group_id, const std::string& name, bool is_member) {
+void set_membership(const Transaction& transaction, int32_t group_id, const std::string& name,
+                    bool is_member) {
+  Database& database = transaction.database;
   pb::Principal member = *database.directory.find_by_name(name);
   const bool was_member =
       erase_elements(*member.mutable_groups(), [&](int32_t id) { return id == group_id; });
   erase_elements(*member.mutable_groups(),
                  [&](int32_t id) { return is_removed_group(database, id); });
-  if (is_member) member.add_groups(group_id);
+  if (is_member) {
+    member.add_groups(group_id);
+  } else if (PrincipalId{group_id} == auth::kAdministratorsGroup) {
+    member.set_revocation_time_ns(transaction.command.time_ns());
+  }
   if (is_member != was_member) store_principal(database, std::move(member));
 }
 
@@ -229,6 +235,8 @@ Reply<pb::UpdatePrincipal> execute(const Transaction& transaction,
     principal.set_token_epoch(principal.token_epoch() + 1);
     principal.clear_revoked_tokens();
   }
+  if (request.revokes_all_tokens() || request.is_disabled() || request.is_removed())
+    principal.set_revocation_time_ns(transaction.command.time_ns());
   if (principal.revoked_tokens_size() > kMaxRevokedTokenCount) {
     return make_error(ErrorCode::kTooLarge,
                       "{} has {} revoked tokens: revoke all with `cellfs user revoke`",
@@ -260,10 +268,10 @@ Reply<pb::ChangeGroupMembers> execute(const Transaction& transaction,
     TRY(check_membership(database, group, member));
   }
   for (const std::string& name : request.removed_members()) {
-    set_membership(database, group.id(), name, /*is_member=*/false);
+    set_membership(transaction, group.id(), name, /*is_member=*/false);
   }
   for (const std::string& name : request.added_members()) {
-    set_membership(database, group.id(), name, /*is_member=*/true);
+    set_membership(transaction, group.id(), name, /*is_member=*/true);
   }
   return {};
 }

@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/trim.hpp>
 
 #include "rpc/client/channel_state.h"
+#include "rpc/tls/tls.h"
 
 namespace cellfs::rpc {
 
@@ -10,6 +11,7 @@ Result<Credentials> load_credentials(const CellConfig& cell, const Path& token_f
   TRY_ASSIGN(const std::string authority_pem, read_file(cell.certificate_authority_file));
   auto tls = create_client_tls_context(authority_pem);
   if (!tls) return add_context(std::move(tls).error(), cell.certificate_authority_file.string());
+  (*tls)->follow_authority_file(cell.certificate_authority_file);
   Credentials credentials{.tls = *std::move(tls)};
   if (!token_file.empty()) {
     TRY_ASSIGN(credentials.token, read_text_file(token_file));

@@ -22,7 +22,7 @@ class RedactingPrinter : public TextFormat::FastFieldValuePrinter {
 
 }  // namespace
 
-void log_audited_call(std::string_view caller_name, const google::protobuf::Message& request) {
+Result<> log_audited_call(std::string_view caller_name, const google::protobuf::Message& request) {
   TextFormat::Printer printer;
   printer.SetSingleLineMode(true);
   printer.SetDefaultFieldValuePrinter(new RedactingPrinter);  // Takes ownership.
@@ -32,7 +32,7 @@ void log_audited_call(std::string_view caller_name, const google::protobuf::Mess
                          request.GetDescriptor()->containing_type()->name(),
                          text.substr(0, kMaxLoggedRequestBytes)};
   log_info("audit: {} called {}: {}", entry.user, entry.method, entry.request);
-  append_audit_entry(entry);
+  return append_audit_entry(entry);
 }
 
 }  // namespace cellfs::rpc

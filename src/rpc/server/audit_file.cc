@@ -1,8 +1,11 @@
 #include "rpc/server/audit_file.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <nlohmann/json.hpp>
 
-#include "base/log.h"
+#include "base/limits.h"
 #include "base/server_config.h"
 
 namespace cellfs::rpc {
@@ -10,8 +13,16 @@ namespace {
 
 Path audit_path;
 
-Result<> append_text(std::string_view text) {
-  TRY_ASSIGN(const File file, File::open(audit_path, O_WRONLY | O_CREAT | O_APPEND));
+// Space beyond the end of the file, for the calls with which an operator frees a full disk.
+constexpr off_t kReserveBytes = 256 * kKiB;
+
+Result<> append_text(std::string text) {
+  TRY_ASSIGN(const File file, File::open(audit_path, O_RDWR | O_CREAT | O_APPEND));
+  TRY_ASSIGN(const off_t size, file.get_size());
+  char last_byte = '\n';
+  if (size > 0 && pread(file.get_descriptor(), &last_byte, 1, size - 1) == 1 && last_byte != '\n')
+    text.insert(0, "\n");  // A full disk has cut the last entry short.
+  std::ignore = fallocate(file.get_descriptor(), FALLOC_FL_KEEP_SIZE, size, kReserveBytes);
   return file.write(text);
 }
 
@@ -27,12 +38,13 @@ Result<Path> open_audit_file(const Config& config) {
   return audit_path;
 }
 
-void append_audit_entry(const AuditEntry& entry) {
-  if (audit_path.empty()) return;
+Result<> append_audit_entry(const AuditEntry& entry) {
+  if (audit_path.empty()) return {};
   const std::string line =
       nlohmann::json(entry).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  if (const Result<> written = append_text(line + "\n"); !written)
-    log_error("{}", written.error().message);
+  const Result<> written = append_text(line + "\n");
+  if (!written) return add_context(written.error(), "cannot record the call in the audit log");
+  return {};
 }
 
 std::optional<AuditEntry> parse_audit_entry(std::string_view line) try {

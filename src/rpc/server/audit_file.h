@@ -18,9 +18,9 @@ struct AuditEntry {
 // before any server starts.
 Result<Path> open_audit_file(const Config& config);
 
-// Thread-safe. Does nothing before open_audit_file, and logs a failure. Reopens the file for each
+// Thread-safe. Does nothing before open_audit_file. Reopens the file for each
 // entry, so renaming the file rotates it without a loss.
-void append_audit_entry(const AuditEntry& entry);
+Result<> append_audit_entry(const AuditEntry& entry);
 
 // Nothing for an incomplete line.
 std::optional<AuditEntry> parse_audit_entry(std::string_view line);

@@ -107,8 +107,10 @@ class Server {
       typename Method::Request request;
       const Result<> parsed = parse_request(call.get_identity(), payload, request);
       if (!parsed) return call.send_error(parsed.error());
-      if (get_declaration<Method>().is_audited())
-        log_audited_call(call.get_identity().name, request);
+      if (get_declaration<Method>().is_audited()) {
+        const Result<> logged = log_audited_call(call.get_identity().name, request);
+        if (!logged) return call.send_error(logged.error());
+      }
       handler(std::move(call), std::move(request));
     });
   }

@@ -29,6 +29,7 @@ struct TlsHandshake::State {
 
 namespace {
 
+constexpr Duration kAuthorityReadInterval = 1s;
 constexpr unsigned kClientDigestsExtension = 0xff43;  // From the range for private use.
 
 using Certificate = auth::OpenSslPointer<X509, X509_free>;
@@ -119,7 +120,27 @@ Result<std::shared_ptr<ClientTlsContext>> create_client_tls_context(
   for (const Certificate& authority : authorities) {
     CHECK(X509_STORE_add_cert(SSL_CTX_get_cert_store(context.get()), authority.get()) == 1);
   }
-  return std::make_shared<ClientTlsContext>(std::move(context));
+  return std::make_shared<ClientTlsContext>(std::move(context), authority_pem);
+}
+
+void ClientTlsContext::follow_authority_file(Path path) {
+  const std::lock_guard lock(mutex_);
+  authority_file_ = std::move(path);
+  next_read_time_ = Clock::now() + kAuthorityReadInterval;
+}
+
+std::shared_ptr<SSL_CTX> ClientTlsContext::get_handle() const {
+  const std::lock_guard lock(mutex_);
+  if (authority_file_.empty() || Clock::now() < next_read_time_) return handle_;
+  next_read_time_ = Clock::now() + kAuthorityReadInterval;
+  // A missing or half-written file leaves the known certificates in use.
+  if (const auto pem = read_file(authority_file_); pem && *pem != authority_pem_) {
+    if (const auto context = create_client_tls_context(*pem)) {
+      handle_ = (*context)->handle_;
+      authority_pem_ = *pem;
+    }
+  }
+  return handle_;
 }
 
 Result<ServerTlsContext> ServerTlsContext::create(const auth::CertifiedKey& certificate) {
@@ -160,7 +181,7 @@ TlsHandshake::TlsHandshake(SSL_CTX* context) : state_(std::make_unique<State>())
 
 TlsHandshake::TlsHandshake(const ClientTlsContext& context, const std::string& server_name,
                            const ClientDigests& digests)
-    : TlsHandshake(context.handle.get()) {
+    : TlsHandshake(context.get_handle().get()) {
   state_->digests = digests;
   SSL_set_connect_state(state_->ssl.get());
   X509_VERIFY_PARAM* parameters = SSL_get0_param(state_->ssl.get());

@@ -5,9 +5,12 @@
 
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <string>
 
 #include "auth/certificate.h"
+#include "base/clock.h"
+#include "base/file.h"
 #include "base/ids.h"
 #include "rpc/tls/record_cipher.h"
 
@@ -16,7 +19,19 @@ namespace cellfs::rpc {
 // The contexts are thread-safe.
 class ClientTlsContext {
  public:
-  std::shared_ptr<SSL_CTX> handle;
+  ClientTlsContext(std::shared_ptr<SSL_CTX> handle, std::string_view authority_pem)
+      : handle_(std::move(handle)), authority_pem_(authority_pem) {}
+
+  // New connections then trust the file's current certificates, so a rotation needs no restart.
+  void follow_authority_file(Path path);
+  std::shared_ptr<SSL_CTX> get_handle() const;
+
+ private:
+  mutable std::mutex mutex_;
+  mutable std::shared_ptr<SSL_CTX> handle_;
+  mutable std::string authority_pem_;
+  mutable TimePoint next_read_time_;
+  Path authority_file_;
 };
 
 struct ServerTlsContext {

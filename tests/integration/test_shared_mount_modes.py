@@ -1,0 +1,95 @@
+"""A shared mount applies mode bits also where the kernel does not know them."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from support.mount import run_program
+
+OWNER, STRANGER, GROUP = 60001, 60002, 60003
+# Prints the owner of each file that it opens.
+OPEN_EACH_NAME = """
+import os, sys
+for line in sys.stdin:
+    try:
+        descriptor = os.open(line.strip(), os.O_RDWR | os.O_CREAT, 0o666)
+        print(os.fstat(descriptor).st_uid, flush=True)
+        os.close(descriptor)
+    except PermissionError:
+        print("denied", flush=True)
+"""
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
+
+
+def is_permitted(user, *arguments, groups=()):
+    result = subprocess.run(arguments, user=user, group=user, extra_groups=groups,
+                            capture_output=True, text=True)
+    assert result.returncode == 0 or "Permission denied" in result.stderr, result.stderr
+    return result.returncode == 0
+
+
+@pytest.mark.parametrize("program, name", [("cat", "file"), ("ls", ""), ("touch", "new")])
+@pytest.mark.parametrize("user, groups, is_expected",
+                         [(STRANGER, [], False), (STRANGER, [GROUP], True), (OWNER, [], True)])
+def test_first_use_of_a_mount_point_applies_the_mode_of_its_volume(
+        cell, start_mount, program, name, user, groups, is_expected):
+    parent, child = cell.create_volume(), cell.create_volume()
+    cell.run("mountpoint", "create", f"{parent}:/child", child)
+    root = start_mount(cell, child, "--shared").path
+    (root / "file").write_bytes(b"private")
+    os.chown(root, OWNER, GROUP)
+    root.chmod(0o770)
+    path = start_mount(cell, parent, "--shared").path / "child" / name
+    assert is_permitted(user, program, path, groups=groups) == is_expected
+
+
+def test_mount_point_has_its_extended_attributes_before_its_first_use(cell, start_mount):
+    parent, child = cell.create_volume(), cell.create_volume()
+    cell.run("mountpoint", "create", f"{parent}:/child", child)
+    os.setxattr(start_mount(cell, child).path, "user.label", b"value")
+    assert os.getxattr(start_mount(cell, parent).path / "child", "user.label") == b"value"
+
+
+def test_racing_creation_does_not_open_a_private_file(cell, start_mount):
+    volume = cell.create_volume()
+    first, second = (start_mount(cell, volume, "--shared").path for _ in range(2))
+    first.chmod(0o777)
+    with subprocess.Popen([sys.executable, "-c", OPEN_EACH_NAME], user=STRANGER, text=True,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        for index in range(100):
+            print(second / str(index), file=process.stdin, flush=True)
+            os.close(os.open(first / str(index), os.O_WRONLY | os.O_CREAT, 0o600))
+            assert process.stdout.readline().strip() in ("denied", str(STRANGER))
+
+
+@pytest.mark.parametrize("change", ["chmod 600 directory/file", "chmod 700 directory",
+                                    "mv directory/file private/", "rm directory/file"])
+def test_snapshot_follows_the_current_modes(cell, start_mount, change):
+    volume = cell.create_volume()
+    root = start_mount(cell, volume, "--shared").path
+    os.chown(root, OWNER, OWNER)
+    run_program("sh", "-ec", "umask 022; mkdir -m 700 private; mkdir directory; "
+                "echo data >directory/file", cwd=root, user=OWNER)
+    cell.run("volume", "snapshot", volume, "before")
+    copy = root / "OldFiles/before/directory/file"
+    assert is_permitted(STRANGER, "cat", copy)
+    run_program("sh", "-ec", change, cwd=root, user=OWNER)
+    assert not is_permitted(STRANGER, "cat", copy)
+    assert is_permitted(OWNER, "cat", copy)
+
+
+def test_write_clears_set_id_bits_of_the_current_mode(cell, start_mount):
+    volume = cell.create_volume()
+    first, second = (start_mount(cell, volume, "--shared").path / "file" for _ in range(2))
+    second.write_bytes(b"x")
+    os.chown(second, OWNER, OWNER)
+    for mode, expected_mode in (0o600, 0o600), (0o6770, 0o770):
+        second.chmod(0o2775)
+        with open(first, "wb") as file:
+            second.chmod(mode)
+            run_program(sys.executable, "-c", f"import os; os.write({file.fileno()}, b'data')",
+                        user=OWNER, group=OWNER, pass_fds=[file.fileno()])
+        assert second.stat().st_mode & 0o7777 == expected_mode
