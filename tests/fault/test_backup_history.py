@@ -226,3 +226,37 @@ def test_restore_cell_reports_a_volume_that_the_export_lacks(start_cell, tmp_pat
     report = cell.run_json("backup", "restore-cell", "--repository", tmp_path,
                            status=0 if has_survived else 3)
     assert [failure["volume"] for failure in report["failures"]] == ([] if has_survived else [name])
+
+
+def test_deleted_newest_pack_is_reported_until_the_next_backup(volume):
+    volume.write_file("small", b"older")
+    volume.back_up()
+    volume.write_file("small", b"newest")
+    back_up_to_new_pack(volume).unlink()
+    volume.run_backup("verify", status=3)
+    volume.cell.run("backup", "restore", volume.name, "--repository", volume.repository, status=1)
+    volume.back_up()
+    volume.run_backup("verify")
+    assert extract_small_file(volume) == b"newest"
+
+
+def test_backup_after_a_structure_repair_is_complete(start_cell, tmp_path):
+    cell = start_cell(location_servers=1)
+    volume = BackedUpVolume(cell, tmp_path)
+    (tmp_path / "links").mkdir()
+    for index in range(3000):
+        (tmp_path / "links" / str(index)).symlink_to(os.urandom(100).hex())
+    cell.run("file", "put", tmp_path / "links", f"{volume.name}:/links")
+    volume.back_up()
+    cell.run("server", "stop", "file-0")
+    directory = cell.get_data_directory("file-0") / "tables"
+    table = max(directory.glob("*.sst"), key=os.path.getsize)
+    for path in (table, *directory.glob(f"mirror/*{table.name}*")):
+        flip_bit(path, path.stat().st_size // 2)
+    cell.run("server", "start", "file-0")
+    cell.run("check", "run", "--timeout", 5, status=None)  # Reads the damaged block.
+    cell.run("server", "restart", "file-0")
+    assert volume.name in cell.run_json("check", "run", status=None)["repaired"]
+    volume.write_file("small", b"after the repair")
+    volume.back_up()
+    assert extract_small_file(volume) == b"after the repair"

@@ -1,0 +1,98 @@
+"""Recovery continues from the newest copy of a volume that has a standby."""
+
+import subprocess
+
+import pytest
+
+from support.cell import BIN_DIRECTORY, wait_until
+from support.volumes import (lose_database, replace_disk, retire_server, show_volume, wait_for_jobs,
+                             wait_for_standby)
+
+
+def create_paired_volume(cell, repository, is_exported=True):
+    """Returns a volume on file-1 with a standby on file-2, and a write that no backup has."""
+    name = cell.create_volume("--server", "file-1") if is_exported else None
+    cell.run("backup", "run", "--repository", repository)
+    name = name or cell.create_volume("--server", "file-1")
+    cell.run("volume", "add-standby", name, "file-2")
+    cell.write_file(f"{name}:/file", b"after the backup")
+    return name
+
+
+def wait_for_partitions(cell, partition_count):
+    wait_until(lambda: len(cell.run_json("partition", "list")) == partition_count)
+
+
+@pytest.mark.parametrize("is_exported", [True, False])
+def test_restore_cell_adopts_the_promoted_standby(start_cell, tmp_path, is_exported):
+    cell = start_cell(file_servers=3, location_servers=1)
+    names = [create_paired_volume(cell, tmp_path / "repository", is_exported)]
+    names += [cell.create_volume("--server", "file-1") for _ in range(0 if is_exported else 3)]
+    for name in names[1:]:
+        cell.run("volume", "add-standby", name, "file-2")
+    cell.kill_node("file-1")
+    for name in names:
+        cell.write_file(f"{name}:/file", b"after the failover")
+    cell.kill_node("file-2")
+    lose_database(cell)
+    cell.start_node("file-1")
+    wait_for_partitions(cell, 2)
+    command = ["backup", "restore-cell", "--repository", tmp_path / "repository"]
+    assert b"file-2" in cell.run(*command, status=1).stderr
+    cell.start_node("file-2")
+    wait_for_partitions(cell, 3)
+    assert cell.run_json(*command)["restored_count"] == 0
+    for name in names:
+        assert cell.read_file(f"{name}:/file") == b"after the failover"
+        assert wait_for_standby(cell, name)["server"] == "file-2"
+
+
+@pytest.mark.parametrize("is_exported", [True, False])
+@pytest.mark.parametrize("lost_server", [None, "file-1", "file-2"])
+def test_restore_cell_continues_from_either_copy(start_cell, tmp_path, is_exported, lost_server):
+    cell = start_cell(file_servers=3, location_servers=1)
+    name = create_paired_volume(cell, tmp_path, is_exported)
+    cell.kill_node("location-0")
+    if lost_server:
+        replace_disk(cell, lost_server)
+        subprocess.run([BIN_DIRECTORY / "cellfs-fileserver", "--initialize", "--config",
+                        cell.get_node_config_path(lost_server)], check=True)
+    lose_database(cell)
+    if lost_server:
+        cell.start_node(lost_server)
+    wait_for_partitions(cell, 3)
+    cell.run("backup", "restore-cell", "--repository", tmp_path)
+    assert cell.read_file(f"{name}:/file") == b"after the backup"
+    cell.write_file(f"{name}:/file", b"after the recovery")
+
+
+@pytest.mark.parametrize("target", ["file-0", "file-2"])
+def test_restore_server_continues_from_a_newer_standby(start_cell, tmp_path, target):
+    cell = start_cell(file_servers=3, location_servers=1)
+    name = create_paired_volume(cell, tmp_path)
+    cell.kill_node("file-2")
+    cell.write_file(f"{name}:/lost", b"evicts the standby")
+    retire_server(cell, "file-1")
+    command = ["backup", "restore-server", "file-1", "--to", target, "--repository", tmp_path]
+    (failure,) = cell.run_json(*command, status=3)["failures"]
+    assert "file-2" in failure["reason"]
+    cell.start_node("file-2")
+    wait_until(lambda: b"volume promote" in cell.run(
+        "backup", "restore", name, "--server", target, "--repository", tmp_path, status=1).stderr)
+    wait_until(lambda: cell.run(*command, status=None).returncode == 0)
+    wait_for_jobs(cell)
+    assert show_volume(cell, name)["server"] == target
+    assert cell.read_file(f"{name}:/file") == b"after the backup"
+
+
+def test_restore_server_prefers_a_dump_to_an_older_standby(start_cell, tmp_path):
+    cell = start_cell(file_servers=3, location_servers=1)
+    name = create_paired_volume(cell, tmp_path)
+    cell.kill_node("file-2")
+    cell.write_file(f"{name}:/file", b"after the eviction")
+    cell.run("backup", "run", "--repository", tmp_path, "--volume", name)
+    retire_server(cell, "file-1")
+    cell.start_node("file-2")
+    command = ["backup", "restore-server", "file-1", "--to", "file-0", "--repository", tmp_path]
+    wait_until(lambda: cell.run(*command, status=None).returncode == 0)
+    assert cell.read_file(f"{name}:/file") == b"after the eviction"
