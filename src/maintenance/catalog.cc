@@ -9,7 +9,10 @@ namespace cellfs::maintenance {
 namespace {
 
 Result<History> sort_dumps(Result<History> dumps) {
-  if (dumps) std::ranges::sort(*dumps, is_older);
+  if (!dumps) return dumps;
+  // An insertion sort stays within bounds even if wrong clocks make the order cyclic.
+  for (auto next = dumps->begin(); next != dumps->end(); ++next)
+    std::rotate(std::upper_bound(dumps->begin(), next, *next, is_older), next, next + 1);
   return dumps;
 }
 

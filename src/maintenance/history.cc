@@ -79,6 +79,14 @@ uint64_t compute_state_id(uint64_t volume_id, uint64_t incarnation, const pb::Sn
 
 bool is_older(const pb::DumpEntry& left, const pb::DumpEntry& right) {
   if (left.run_number() == 0 && right.run_number() == 0) return left.time_ns() < right.time_ns();
+  // A run that began first can reach a volume last. Neither sign alone shows that: clocks can be
+  // wrong, and a disk that is rolled back uses its snapshot IDs again.
+  const auto precedes = [](const pb::DumpEntry& first, const pb::DumpEntry& second) {
+    return first.volume_id() == second.volume_id() && first.time_ns() < second.time_ns() &&
+           std::pair(first.incarnation(), first.snapshot_id()) <
+               std::pair(second.incarnation(), second.snapshot_id());
+  };
+  if (precedes(left, right) || precedes(right, left)) return precedes(left, right);
   // Runs that overlap can share a number.
   const auto get_order = [](const pb::DumpEntry& dump) {
     return std::tuple(dump.run_number(), dump.incarnation(), dump.snapshot_id(), dump.generation(),

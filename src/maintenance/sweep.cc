@@ -62,6 +62,7 @@ class Sweep {
     std::string server;
     uint64_t generation = 0;  // Of `server`.
     bool is_being_visited = false;
+    bool has_standby = false;
     Result<> result = make_error(ErrorCode::kNoSuchVolume, "its server does not list it");
   };
 
@@ -152,6 +153,7 @@ class Sweep {
       if (entry.store_id() == 0 || !is_selected(entry.id(), entry.name(), entry.server())) continue;
       existing_ids.insert(entry.id());
       volumes_[entry.id()].name = entry.name();
+      volumes_[entry.id()].has_standby = entry.standby().is_in_sync();
       update_server(entry.id(), entry.server(), entry.generation());
     }
     // Gone from both its server and the database: it was removed during the run.
@@ -172,7 +174,9 @@ class Sweep {
     return std::ranges::any_of(volumes_, [this](const auto& item) {
       if (item.second.result) return false;
       const ErrorCode code = get_error(item.second).code;
-      return code == ErrorCode::kNoSuchVolume || code == ErrorCode::kMoved;
+      // A server that has failed sends no redirect to the promoted standby.
+      return code == ErrorCode::kNoSuchVolume || code == ErrorCode::kMoved ||
+             (item.second.has_standby && is_transient(get_error(item.second)));
     });
   }
 

@@ -4,6 +4,7 @@ import datetime
 import os
 import random
 import shutil
+import signal
 import subprocess
 
 import pytest
@@ -260,3 +261,25 @@ def test_backup_after_a_structure_repair_is_complete(start_cell, tmp_path):
     volume.write_file("small", b"after the repair")
     volume.back_up()
     assert extract_small_file(volume) == b"after the repair"
+
+
+def test_run_that_began_first_can_take_the_newest_state(start_cell, tmp_path):
+    cell = start_cell(file_servers=2, location_servers=1)
+    volume = BackedUpVolume(cell, tmp_path, "--server", "file-1")
+    volume.back_up()
+    cell.kill_node("file-1")
+    with cell.start_command("backup", "run", "--repository", volume.repository) as cell_backup:
+        # It stores root.cell, and then retries file-1.
+        wait_until(lambda: "root.cell" in str(volume.run_backup("list")))
+        cell_backup.send_signal(signal.SIGSTOP)
+        try:
+            cell.start_node("file-1")
+            volume.write_file("small", b"older")
+            volume.back_up()
+            volume.write_file("small", b"newer")
+        finally:
+            cell_backup.send_signal(signal.SIGCONT)
+    if cell_backup.returncode != 0:  # Its retries can expire while it is stopped.
+        volume.back_up()
+    volume.run_backup("prune", *KEEP_LAST_DUMP)
+    assert extract_small_file(volume) == b"newer"

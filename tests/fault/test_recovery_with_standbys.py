@@ -96,3 +96,11 @@ def test_restore_server_prefers_a_dump_to_an_older_standby(start_cell, tmp_path)
     command = ["backup", "restore-server", "file-1", "--to", "file-0", "--repository", tmp_path]
     wait_until(lambda: cell.run(*command, status=None).returncode == 0)
     assert cell.read_file(f"{name}:/file") == b"after the eviction"
+
+
+@pytest.mark.parametrize("command", ["backup", "check"])
+def test_run_follows_a_failover(start_cell, tmp_path, command):
+    cell = start_cell(file_servers=3, location_servers=1)
+    name = create_paired_volume(cell, tmp_path)
+    cell.kill_node("file-1")
+    cell.run(command, "run", "--repository", tmp_path, "--volume", name)

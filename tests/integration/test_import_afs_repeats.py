@@ -3,7 +3,7 @@
 import pytest
 
 from support.cell import REPOSITORY_ROOT, wait_until
-from support.volumes import show_volume
+from support.volumes import show_volume, wait_for_standby
 
 FULL_DUMP = REPOSITORY_ROOT / "tests/data/openafs/full.dump"
 INCREMENTAL_DUMP = REPOSITORY_ROOT / "tests/data/openafs/incremental.dump"
@@ -39,3 +39,22 @@ def test_unchanged_volume_takes_the_next_dump(cell, tmp_path, operation):
     cell.run("volume", "import-afs", name, INCREMENTAL_DUMP)
     assert cell.read_file(f"{name}:/notes") == b"second\n"
     assert cell.run_json("check", "run", "--volume", name)["damaged"] == []
+
+
+def test_incremental_dump_applies_to_a_volume_with_a_standby(cell):
+    cell.run("volume", "import-afs", "paired", FULL_DUMP, "--server", "file-0")
+    cell.run("volume", "add-standby", "paired", "file-1")
+    cell.run("volume", "import-afs", "paired", INCREMENTAL_DUMP)
+    assert cell.read_file("paired:/notes") == b"second\n"
+    wait_for_standby(cell, "paired")
+
+
+def test_next_dump_keeps_an_owner_and_a_quota_that_were_set_since(cell):
+    cell.run("volume", "import-afs", "reassigned", FULL_DUMP)
+    cell.run("user", "create", "successor")
+    cell.run("volume", "set", "reassigned", "--quota", "7GiB", "--owner", "successor")
+    wait_until(lambda: cell.run_json("quota", "reassigned:/")["quota_bytes"] == 7 << 30)
+    result = cell.run("volume", "import-afs", "reassigned", INCREMENTAL_DUMP)
+    assert b"keeps its owner" in result.stdout + result.stderr
+    volume = show_volume(cell, "reassigned")
+    assert (volume["owner"], volume["quota_bytes"]) == ("successor", 7 << 30)

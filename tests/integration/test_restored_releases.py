@@ -3,7 +3,8 @@
 import pytest
 
 from support.backup import BackedUpVolume
-from support.volumes import replace_disk, show_volume, wait_for_replicas
+from support.known_issues import mark_known_issue
+from support.volumes import replace_disk, retire_server, show_volume, wait_for_replicas
 
 
 @pytest.mark.parametrize("options", [[], ["--discard-current"]])
@@ -51,3 +52,35 @@ def test_release_of_a_lost_disk_is_made_again(start_cell, tmp_path):
     cell.start()
     cell.run("backup", "restore-server", "file-0", "--repository", tmp_path)
     assert cell.read_file("root.cell.readonly:/file") == b"contents"
+
+
+def back_up_unreleased_change(cell, repository):
+    """Returns a volume on file-0 whose only read-only copy is on file-1."""
+    name = cell.create_volume("--server", "file-0")
+    cell.write_file(f"{name}:/file", b"released")
+    cell.run("volume", "add-replica", name, "file-1")
+    cell.run("volume", "release", name)
+    wait_for_replicas(cell, name)
+    cell.write_file(f"{name}:/file", b"not released")
+    cell.run("backup", "run", "--repository", repository)
+    return name
+
+
+def test_release_outlasts_a_restore_and_the_loss_of_its_copy(start_cell, tmp_path):
+    cell = start_cell(file_servers=2, location_servers=1)
+    name = back_up_unreleased_change(cell, tmp_path)
+    cell.run("backup", "restore", name, "--repository", tmp_path)
+    retire_server(cell, "file-1")
+    cell.run("server", "remove", "file-1")
+    cell.run("backup", "restore-server", "file-0", "--repository", tmp_path)
+    assert cell.read_file(f"{name}.readonly:/file") == b"released"
+
+
+@mark_known_issue("a restored volume cannot serve its release, and a new one needs a second server")
+def test_release_stays_readable_through_a_restore_while_its_copy_is_down(start_cell, tmp_path):
+    cell = start_cell(file_servers=2, location_servers=1)
+    name = back_up_unreleased_change(cell, tmp_path)
+    cell.kill_node("file-1")
+    cell.run("backup", "restore", name, "--repository", tmp_path)
+    result = cell.run("file", "get", f"{name}.readonly:/file", "-", "--timeout", 5, status=None)
+    assert result.stdout == b"released"

@@ -90,13 +90,10 @@ uint64_t get_next_incarnation(const LocalVolume& local) {
   return std::max(stored, local.entry->incarnation()) + 1;
 }
 
-// Releases do not pass to a new incarnation. This returns the snapshot of the current release if
-// no read-only copy has it either, so that the tool can release it again, and 0 otherwise.
-SnapshotId find_uncopied_release(const LocalVolume& local) {
+// Releases do not pass to a new incarnation. The current one's snapshot does, so that the tool can
+// release it again: the read-only copies that the entry lists may be lost. 0 if there is none.
+SnapshotId find_released_snapshot(const LocalVolume& local) {
   if (!local.read_write.is_usable() || !local.entry || local.entry->release() == 0) return {};
-  for (const pb::ReplicaEntry& replica : local.entry->replicas()) {
-    if (!replica.is_temporary() && replica.release() >= local.entry->release()) return {};
-  }
   const auto metadata = local.read_write.get_metadata();
   const bool is_former = local.entry->release_incarnation() != metadata->volume().incarnation();
   return get_labelled_snapshot(
@@ -109,7 +106,7 @@ Result<volume::TransactionHook> make_publish_hook(Context& context, const LocalV
                                                   bool is_in_place) {
   TRY(check_job(context, local, job_id));
   const uint64_t incarnation = get_next_incarnation(local);
-  const SnapshotId released = is_in_place ? find_uncopied_release(local) : SnapshotId{};
+  const SnapshotId released = is_in_place ? find_released_snapshot(local) : SnapshotId{};
   return context.claims.make_guard(grant, [=](volume::Transaction& transaction) -> Result<> {
     pb::CopyState state;
     state.set_job_id(job_id);
@@ -166,7 +163,7 @@ Result<StoredCopy> create_temporary_copy(Context& context, const LocalVolume& lo
 Task<Result<>> copy_user_snapshots(Context& context, const Restore& restore) {
   const StoredCopy source = restore.local->read_write;
   const volume::VolumeInfo info = source.volume->get_info();
-  const SnapshotId released = find_uncopied_release(*restore.local);
+  const SnapshotId released = find_released_snapshot(*restore.local);
   for (const pb::Snapshot& snapshot : info.metadata->snapshots()) {
     const SnapshotId id{snapshot.id()};
     LabelChanges labels;

@@ -21,6 +21,9 @@ Result<> RestoreSink::open(const volume::VolumePtr& volume, pb::StreamHeader hea
     snapshot.set_volume_version(*version_);
     snapshot.set_id(std::max(snapshot.id(), base->id() + 1));
     header.set_base_snapshot_id(base->id());
+  } else if (header.base_snapshot_id() != 0 && header.snapshot().id() > header.base_snapshot_id()) {
+    // The eviction of a standby raises the epoch, which the stream's author cannot know.
+    header.mutable_snapshot()->set_id(std::max(header.snapshot().id(), metadata->epoch()));
   }
   pb::StreamRecord record;
   *record.mutable_header() = std::move(header);

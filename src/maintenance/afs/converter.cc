@@ -26,17 +26,18 @@ std::string describe_id_conflict(int32_t id, std::string_view subject) {
 }  // namespace
 
 Converter::Converter(DumpReader& reader, IdClaimer claim_id, VolumeHeader header, BaseVolume base,
-                     std::string cell_name)
+                     std::string cell_name, LocalSettings local_settings)
     : reader_(reader),
       claim_id_(std::move(claim_id)),
       header_(header),
       base_(std::move(base)),
-      cell_name_(std::move(cell_name)) {}
+      cell_name_(std::move(cell_name)),
+      local_settings_(local_settings) {}
 
 pb::VolumeSettings Converter::get_settings() const {
   pb::VolumeSettings settings;
-  settings.set_owner(header_.owner);
-  settings.set_quota_bytes(header_.quota_kib * kKiB);
+  settings.set_owner(local_settings_.owner.value_or(header_.owner));
+  settings.set_quota_bytes(local_settings_.quota_bytes.value_or(header_.quota_kib * kKiB));
   return settings;
 }
 
@@ -76,6 +77,14 @@ Result<> Converter::convert_header() {
   if (!is_claimed) {
     report_changes(kRoot, {describe_id_conflict(header_.owner, "the volume's owner")});
     header_.owner = std::to_underlying(auth::kAdministratorsGroup);
+  }
+  if (get_settings().owner() != header_.owner) {
+    report_changes(kRoot, {fmt::format("the volume keeps its owner {}, not the dump's {}",
+                                       get_settings().owner(), header_.owner)});
+  }
+  if (get_settings().quota_bytes() != header_.quota_kib * kKiB) {
+    report_changes(kRoot, {fmt::format("the volume keeps its quota, not the dump's {} KiB",
+                                       header_.quota_kib)});
   }
   pb::StreamHeader& stream_header = *records_.emplace_back().mutable_header();
   stream_header.set_is_unordered(true);
@@ -144,8 +153,11 @@ Result<> Converter::read_directory(const Vnode& vnode) {
 Result<> Converter::link_directories() {
   if (!directories_.contains(kRoot))
     return reader_.make_format_error("the root directory is missing");
-  for (const auto& [name, value] : {std::pair(kDumpTimeAttribute, header_.to_time_s),
-                                    std::pair(kVolumeIdAttribute, header_.read_write_id)}) {
+  const std::pair<const char*, int64_t> values[] = {{kDumpTimeAttribute, header_.to_time_s},
+                                                    {kOwnerAttribute, header_.owner},
+                                                    {kQuotaAttribute, header_.quota_kib * kKiB},
+                                                    {kVolumeIdAttribute, header_.read_write_id}};
+  for (const auto& [name, value] : values) {
     pb::ExtendedAttribute& attribute = *directories_[kRoot].inode.add_extended_attributes();
     attribute.set_name(name);
     attribute.set_value(std::to_string(value));

@@ -13,6 +13,8 @@ namespace cellfs::maintenance::afs {
 // Extended attributes of an imported volume's root, in decimal.
 inline constexpr char kVolumeIdAttribute[] = "user.afs.volume_id";
 inline constexpr char kDumpTimeAttribute[] = "user.afs.dump_time";
+inline constexpr char kOwnerAttribute[] = "user.afs.owner";
+inline constexpr char kQuotaAttribute[] = "user.afs.quota_bytes";
 
 using Entries = std::map<std::string, uint64_t>;
 
@@ -21,6 +23,12 @@ struct BaseVolume {
   pb::Snapshot snapshot;
   std::map<uint64_t, pb::Attributes> inodes;
   std::map<uint64_t, Entries> directories;
+};
+
+// What an operator has set since the last import, which the next one keeps.
+struct LocalSettings {
+  std::optional<int32_t> owner;
+  std::optional<uint64_t> quota_bytes;
 };
 
 struct AccessChange {
@@ -36,7 +44,7 @@ class Converter : public stream::RecordSource {
 
   // Mount points that name `cell_name` become local ones.
   Converter(DumpReader& reader, IdClaimer claim_id, VolumeHeader header, BaseVolume base,
-            std::string cell_name);
+            std::string cell_name, LocalSettings local_settings = {});
 
   Result<std::optional<pb::StreamRecord>> read_record() override;
   const std::vector<AccessChange>& get_access_changes() const { return access_changes_; }
@@ -76,6 +84,7 @@ class Converter : public stream::RecordSource {
   bool is_header_converted_ = false;
   BaseVolume base_;  // Loses each inode that the dump has.
   std::string cell_name_;
+  LocalSettings local_settings_;
   std::deque<pb::StreamRecord> records_;
   std::map<uint64_t, Directory> directories_;
   std::map<uint64_t, Link> links_;  // Empty until all directories are read.

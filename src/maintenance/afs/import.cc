@@ -20,6 +20,7 @@ struct CurrentVolume {
   pb::LocalVolume local;
   uint32_t afs_volume_id = 0;
   uint32_t dump_time_s = 0;
+  LocalSettings local_settings;
 };
 
 template <typename Method>
@@ -44,11 +45,20 @@ Task<Result<CurrentVolume>> read_current_volume(Tool& tool, std::string name) {
   request.set_inode(std::to_underlying(kRootInode));
   CO_TRY_ASSIGN(const auto reply,
                 co_await tool.call<pb::GetExtendedAttributes>(volume.entry.server(), request));
+  std::map<std::string, std::string> values;
   for (const pb::ExtendedAttribute& attribute : reply.attributes()) {
+    values[attribute.name()] = attribute.value();
     const uint32_t value = std::strtoul(attribute.value().c_str(), nullptr, 10);
     if (attribute.name() == kVolumeIdAttribute) volume.afs_volume_id = value;
     if (attribute.name() == kDumpTimeAttribute) volume.dump_time_s = value;
   }
+  if (volume.afs_volume_id == 0) co_return volume;
+  // Release 0.1.0 did not record what it imported, so all of its settings count as local.
+  const pb::VolumeSettings& settings = volume.entry.settings();
+  if (values[kOwnerAttribute] != std::to_string(settings.owner()))
+    volume.local_settings.owner = settings.owner();
+  if (values[kQuotaAttribute] != std::to_string(settings.quota_bytes()))
+    volume.local_settings.quota_bytes = settings.quota_bytes();
   co_return volume;
 }
 
@@ -166,7 +176,7 @@ Task<Result<>> apply_section(Tool& tool, const ImportTarget& target, DumpReader&
                              BaseVolume base, ImportReport& report) {
   IdGuard ids(tool);
   Converter converter(reader, std::bind_front(&IdGuard::claim_id, &ids), header, std::move(base),
-                      target.afs_cell_name);
+                      target.afs_cell_name, volume.local_settings);
   const bool is_new = volume.entry.id() == 0;
   RestoreTarget restore_target{target.name, is_new ? target.server : "",
                                /*discards_current=*/!has_user_snapshots(volume.local),
@@ -178,13 +188,13 @@ Task<Result<>> apply_section(Tool& tool, const ImportTarget& target, DumpReader&
   CO_TRY(co_await restore_volume(tool, restore_target, converter));
   ++report.applied_count;
   report.access_changes = converter.get_access_changes();
-  if (is_new ||
-      volume.entry.settings().SerializeAsString() == converter.get_settings().SerializeAsString())
-    co_return {};
-
   pb::UpdateVolume::Request request;
   request.set_volume_id(volume.entry.id());
-  *request.mutable_settings() = converter.get_settings();
+  pb::VolumeSettings& settings = *request.mutable_settings() = volume.entry.settings();
+  settings.set_owner(converter.get_settings().owner());
+  settings.set_quota_bytes(converter.get_settings().quota_bytes());
+  if (is_new || settings.SerializeAsString() == volume.entry.settings().SerializeAsString())
+    co_return {};
   CO_TRY(co_await tool.get_location().write<pb::UpdateVolume>(request, tool.get_deadline()));
   co_return {};
 }
