@@ -1,13 +1,13 @@
-# `backup run` and `check run` did not follow a failover
+# `backup run`, `check run` and `volume snapshot` did not follow a failover
 
-Found by the independent test of standbys.
+Found by the independent test of standbys and the independent record of requests.
 
-**Symptom.** They retried the dead server for 25 s and exited with 3, although the standby served.
+**Symptom.** They failed although the standby served.
 
 **Cause.** They looked a volume up again only after a redirect.
 
-**Fix.** They also do so after a transient error, if its standby was in sync.
+**Fix.** They also do so after a transient error, if it has a standby.
 
 **Cost.** None.
 
-**Test.** `test_recovery_with_standbys.py::test_run_follows_a_failover`.
+**Test.** `test_recovery_with_standbys.py`, the tests that follow a failover.

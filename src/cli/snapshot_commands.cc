@@ -55,6 +55,11 @@ class SnapshotCommand : public ToolCommand {
       if (result.error().code == ErrorCode::kMoved &&
           redirect.ParseFromString(result.error().detail)) {
         lookup.mutable_volume()->set_server(redirect.server());
+      } else if (result.error().code == ErrorCode::kUnavailable && lookup.volume().has_standby()) {
+        // A primary that has failed or resigned sends no redirect.
+        CO_TRY_ASSIGN(lookup, co_await context.location.lookup_volume(
+                                  VolumeId{lookup.volume().id()}, client::Consistency::kAnyMember,
+                                  context.get_deadline()));
       } else if (result.error().code != ErrorCode::kClaimed) {
         co_return result;
       }

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/checksum.h"
 #include "base/log.h"
 #include "base/snapshot_labels.h"
 #include "maintenance/database_backup.h"
@@ -35,7 +36,12 @@ class DumpReceiver {
 
   Result<> write_chunk(std::string_view chunk) {
     TRY(decoder_.visit_chunk(chunk, [this](pb::StreamRecord& record) {
-      damaged_bytes_ += record.range().damaged_length();
+      if (record.has_inode()) inode_ = record.inode().attributes().inode();
+      if (const pb::StreamRange& range = record.range(); range.damaged_length() != 0) {
+        damaged_bytes_ += range.damaged_length();
+        damage_checksum_ += compute_checksum(
+            fmt::format("{} {} {}", inode_, range.offset(), range.damaged_length()));
+      }
       if (record.has_header()) {
         const pb::StreamHeader& header = record.header();
         state_id_ =
@@ -54,6 +60,7 @@ class DumpReceiver {
     }
     entry.set_has_damage(damaged_bytes_ > 0);
     entry.set_damaged_bytes(damaged_bytes_);
+    entry.set_damage_checksum(damage_checksum_);
     return writer_.finish(entry);
   }
 
@@ -61,7 +68,9 @@ class DumpReceiver {
   stream::Decoder decoder_;
   DumpWriter writer_;
   uint64_t state_id_ = 0;
+  uint64_t inode_ = 0;  // Of the ranges that follow.
   uint64_t damaged_bytes_ = 0;
+  uint64_t damage_checksum_ = 0;
 };
 
 // A manual run does not know [nightly], so it applies the default count only where nothing shows

@@ -68,6 +68,24 @@ Task<Result<>> write_tree(client::TreeBuilder& builder, DumpTree& tree,
   }
 }
 
+// publish_tree renames the target out of the way, so the server's checks of a replacement miss it.
+Task<Result<>> check_target(client::Client& client, client::EntryAddress target, pb::FileType type,
+                            client::CallOptions options) {
+  CO_TRY(co_await client::check_unreserved(client, target, options));
+  const auto existing = co_await client::get_entry_status(client, target, options);
+  if (!existing && existing.error().code == ErrorCode::kNotFound) co_return {};
+  CO_TRY(existing);
+  const pb::FileType existing_type = existing->attributes.type();
+  if (existing_type == type ||
+      (existing_type != pb::FILE_TYPE_DIRECTORY && existing_type != pb::FILE_TYPE_MOUNT_POINT)) {
+    co_return {};
+  }
+  co_return make_error(
+      ErrorCode::kIsDirectory,
+      "'{}' is a {}, unlike the entry in the backup: give --to the path of the copy itself",
+      target.name, existing_type == pb::FILE_TYPE_DIRECTORY ? "directory" : "mount point");
+}
+
 // Returns the new name of what was at `target`, or an empty string.
 Task<Result<std::string>> publish_tree(client::Client& client, std::string staging_name,
                                        client::EntryAddress target, client::CallOptions options) {
@@ -105,6 +123,7 @@ Task<Result<FileRestoreReport>> restore_files(client::Client& client, SourceOpen
     co_return make_error(ErrorCode::kCorrupt, "the data of {} is damaged in this backup",
                          volume_path);
   }
+  CO_TRY(co_await check_target(client, target, tree[top_inode].inode.attributes().type(), options));
   CO_TRY_ASSIGN(const auto source, open_source());
   FileRestoreReport report;
   std::vector<TreeEntry> entries = list_entries(tree, top_inode, volume_path, report.damaged_paths);

@@ -19,6 +19,12 @@ uint64_t get_damage_size(const pb::DumpEntry* dump) {
   return std::max<uint64_t>(dump->damaged_bytes(), dump->has_damage());
 }
 
+// Damage can appear in one file as it ends in another, so the size alone does not tell.
+bool may_have_new_damage(const pb::DumpEntry& dump, const pb::DumpEntry& previous) {
+  return get_damage_size(&dump) > get_damage_size(&previous) ||
+         (dump.has_damage() && dump.damage_checksum() != previous.damage_checksum());
+}
+
 Result<Chain> find_shortest_chain(const History& history, uint64_t state_id, bool allows_damage) {
   std::vector<const pb::DumpEntry*> candidates;
   for (const pb::DumpEntry& dump : history) {
@@ -146,7 +152,7 @@ History select_retained_points(const History& history, const RetentionPolicy& po
   }
   // The damaged point stays too, because it tells the next pruning to keep its predecessor.
   for (size_t index = 1; index < points.size(); ++index) {
-    if (get_damage_size(&points[index]) > get_damage_size(&points[index - 1]))
+    if (may_have_new_damage(points[index], points[index - 1]))
       retained_indexes.insert({index - 1, index});
   }
   History retained;

@@ -249,8 +249,11 @@ def test_backup_after_a_structure_repair_is_complete(start_cell, tmp_path):
         (tmp_path / "links" / str(index)).symlink_to(os.urandom(100).hex())
     cell.run("file", "put", tmp_path / "links", f"{volume.name}:/links")
     volume.back_up()
-    cell.run("server", "stop", "file-0")
     directory = cell.get_data_directory("file-0") / "tables"
+    wait_until(lambda: any(path.suffix != ".tmp" and path.stat().st_size > 100_000
+                           for path in directory.glob("mirror/*.sst*")),
+               description="a checkpoint with the links")
+    cell.run("server", "stop", "file-0")
     table = max(directory.glob("*.sst"), key=os.path.getsize)
     for path in (table, *directory.glob(f"mirror/*{table.name}*")):
         flip_bit(path, path.stat().st_size // 2)
@@ -283,3 +286,23 @@ def test_run_that_began_first_can_take_the_newest_state(start_cell, tmp_path):
         volume.back_up()
     volume.run_backup("prune", *KEEP_LAST_DUMP)
     assert extract_small_file(volume) == b"newer"
+
+
+def test_dump_before_new_damage_is_kept_although_older_damage_ends(cell, tmp_path):
+    name = cell.create_volume()
+    options = ["--repository", tmp_path]
+
+    def back_up(status):
+        cell.run("backup", "run", "--volume", name, *options, status=status)
+
+    back_up(0)
+    cell.write_file(f"{name}:/first", os.urandom(50_000))
+    cell.run("volume", "damage", name)
+    back_up(3)
+    cell.write_file(f"{name}:/thesis", os.urandom(10_000))
+    back_up(3)
+    cell.run("file", "rm", f"{name}:/first")
+    cell.run("volume", "damage", name)
+    back_up(3)
+    cell.run("backup", "prune", *options, *KEEP_LAST_DUMP)
+    assert len(cell.run_json("backup", "list", name, *options)) == 4

@@ -104,3 +104,11 @@ def test_run_follows_a_failover(start_cell, tmp_path, command):
     name = create_paired_volume(cell, tmp_path)
     cell.kill_node("file-1")
     cell.run(command, "run", "--repository", tmp_path, "--volume", name)
+
+
+def test_snapshot_follows_a_failover(start_cell, tmp_path):
+    cell = start_cell(file_servers=3, location_servers=1)
+    name = create_paired_volume(cell, tmp_path)
+    cell.kill_node("file-1")
+    cell.run("volume", "snapshot", name)
+    assert cell.read_file(f"{name}.backup:/file") == b"after the backup"

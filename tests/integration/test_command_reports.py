@@ -63,3 +63,16 @@ def test_added_partition_may_be_configured_with_a_trailing_slash(start_cell, tmp
 def test_unreachable_output_path_is_an_error(cell, tmp_path, command):
     (tmp_path / "loop").symlink_to("loop")  # Unlike a directory's mode, it also stops root.
     assert b"loop" in cell.run(*command, "--output", tmp_path / "loop/file", status=1).stderr
+
+
+@pytest.mark.parametrize("target", ["directory/", "mounted", "OldFiles"])
+def test_restored_file_displaces_no_directory(cell, tmp_path, target):
+    name = cell.create_volume()
+    cell.run("mountpoint", "create", f"{name}:/mounted", cell.create_volume())
+    for path in ("file", "directory/data"):
+        cell.write_file(f"{name}:/{path}", b"data")
+    cell.run("backup", "run", "--volume", name, "--repository", tmp_path)
+    expected_listing = cell.run("file", "ls", f"{name}:/").stdout
+    cell.run("backup", "restore-files", name, "--path", "/file", "--to", f"{name}:/{target}",
+             "--repository", tmp_path, status=1)
+    assert cell.run("file", "ls", f"{name}:/").stdout == expected_listing
