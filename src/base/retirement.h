@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string_view>
+
 #include "base/clock.h"
 
 namespace cellfs {
@@ -11,5 +13,7 @@ inline constexpr Duration kRetirementSilence = 5s;
 // A file server that has not heard from a location server for this long says so in its replies, and
 // its clients then confirm the volume's location. So a retirement takes effect within this time.
 inline constexpr Duration kIsolationTimeout = 3s;
+// The detail of such a server's denials. Its copy of the users and groups may be out of date.
+inline constexpr std::string_view kIsolatedDenialDetail = "isolated";
 
 }  // namespace cellfs

@@ -129,7 +129,7 @@ Task<Result<Attempt>> call_replicas(ClientState& client, VolumeState& volume, co
 void apply_routing_hints(ClientState& client, VolumeState& volume, ServerState& server,
                          const pb::ReadReplyHeader& header);
 
-// Makes one attempt on every server that can hold the volume's releases, and ignores the answers.
+// Makes one attempt on every server that can hold the volume's releases, without awaiting them.
 void send_to_all_copies(ClientState& client, const VolumeState& volume,
                         const pb::MethodDeclaration& method, const rpc::Message& request,
                         TimePoint deadline);

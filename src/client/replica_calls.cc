@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <span>
 
+#include "base/retirement.h"
 #include "client/calls.h"
 #include "client/views.h"
 
@@ -20,6 +21,8 @@ constexpr Duration kDeclineDuration = 300ms;
 // One probe in this many also looks the volume up, since the server's address may have changed.
 constexpr unsigned kProbesPerLookup = 16;
 constexpr Duration kProbeLookupInterval = 1min;
+// A read that waits this long looks for new copies, since busy replies do not list them.
+constexpr Duration kWaitingLookupInterval = 4s;
 
 AttemptOutcome classify_payload(const Result<std::string_view>& payload) {
   switch (payload ? ErrorKind::kFinal : classify_error(payload.error())) {
@@ -78,6 +81,10 @@ class ReplicaCall : public Waiter {
   Task<Result<Attempt>> run() {
     while (!result_) {
       const TimePoint now = Clock::now();
+      if (now >= next_lookup_time_) {
+        client_.locations->start_refresh(volume_.view.volume, kWaitingLookupInterval);
+        next_lookup_time_ = now + kWaitingLookupInterval / 4;
+      }
       add_copies(now);
       for (const Attempt& copy : copies_) update_link_state(*copy.server);
 
@@ -87,8 +94,8 @@ class ReplicaCall : public Waiter {
         result_ = std::unexpected(std::move(progress).error());
       } else {
         if (const std::optional<size_t> index = read_.start_attempt(now)) send_to_copy(*index, now);
-        co_await wait_until(
-            std::min({read_.get_next_attempt_time(), copy_error_deadline_, options_.deadline}));
+        co_await wait_until(std::min({read_.get_next_attempt_time(), copy_error_deadline_,
+                                      next_lookup_time_, options_.deadline}));
       }
     }
     save_probe_requests();
@@ -201,6 +208,10 @@ class ReplicaCall : public Waiter {
 
   void handle_error(size_t index, Error error, TimePoint now) {
     ServerState& server = *copies_[index].server;
+    if (error.code == ErrorCode::kStale || error.code == ErrorCode::kReleaseMissing ||
+        error.code == ErrorCode::kNoSuchVolume || error.code == ErrorCode::kMoved) {
+      servers_without_release_.insert(&server);
+    }
     if (error.code == ErrorCode::kBusy && error.detail == rpc::Channel::kNoCreditDetail) {
       schedule_.record_error(server, std::move(error), now);
       start_credit_wait(index);
@@ -215,6 +226,10 @@ class ReplicaCall : public Waiter {
     } else if (client_.needs_login(error, options_.login_wait)) {
       schedule_.log_wait(error, now);
       read_.delay_copy(index, now + kLoginPollInterval);
+    } else if (error.detail == kIsolatedDenialDetail) {
+      read_.delay_copy(index, TimePoint::max());
+      copy_error_deadline_ = std::min(copy_error_deadline_, now + kDamageFailoverTimeout);
+      if (!copy_error_) copy_error_ = std::move(error);
     } else if (may_differ_between_copies(server, error.code)) {
       read_.delay_copy(index, TimePoint::max());
       if (error.code != ErrorCode::kStale) {
@@ -236,8 +251,21 @@ class ReplicaCall : public Waiter {
     return !call_.accepts_newer_release && &server != call_.server_with_release;
   }
 
+  bool may_listed_copy_retain_release() const {
+    const VolumeLocation& location = *volume_.location;
+    for (size_t index = 0; index < copies_.size(); ++index) {
+      const ServerState* server = copies_[index].server;
+      const bool is_listed = server->endpoint == location.server ||
+                             std::ranges::count(location.replicas, server->endpoint) > 0;
+      if (is_listed && read_.is_retryable(index) && !servers_without_release_.contains(server))
+        return true;
+    }
+    return false;
+  }
+
   // Damage is local to one copy, so even a busy or unreachable one is worth waiting for.
   bool can_other_copy_answer() const {
+    if (call_.is_for_open_file && has_stale_copy_ && may_listed_copy_retain_release()) return true;
     return has_damaged_copy_ ? read_.has_retryable_copy() : read_.has_remaining_copy();
   }
 
@@ -258,6 +286,8 @@ class ReplicaCall : public Waiter {
   // The result if no other copy does better by copy_error_deadline_.
   std::optional<Error> copy_error_;
   TimePoint copy_error_deadline_ = TimePoint::max();
+  TimePoint next_lookup_time_ = Clock::now() + kWaitingLookupInterval;
+  std::set<const ServerState*> servers_without_release_;
   bool has_stale_copy_ = false;
   bool has_damaged_copy_ = false;
   std::optional<Result<Attempt>> result_;
@@ -291,7 +321,15 @@ void send_to_all_copies(ClientState& client, const VolumeState& volume,
     endpoints.push_back(volume.location->server);
   for (const Endpoint& endpoint : endpoints) {
     start_attempt(client, client.get_server(endpoint), method, request, {deadline},
-                  [](Result<std::string_view>) {});
+                  [weak_client = client.weak_from_this(),
+                   id = volume.view.volume](const Result<std::string_view>& reply) {
+                    // Replies list the current copies, but not the read-write volume's server.
+                    const auto client = weak_client.lock();
+                    if (!client || client->is_closed() || reply) return;
+                    const ErrorKind kind = classify_error(reply.error());
+                    if (kind == ErrorKind::kMisrouted || kind == ErrorKind::kUnreachable)
+                      client->locations->start_refresh(id, kWaitingLookupInterval);
+                  });
   }
 }
 

@@ -155,6 +155,7 @@ class HedgedRead {
   bool has_responsive_copy() const;
   // Whether any copy has yet to give this read a final answer.
   bool has_retryable_copy() const;
+  bool is_retryable(size_t index) const { return copies_[index].retry_time != TimePoint::max(); }
 
  private:
   struct Copy {

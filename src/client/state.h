@@ -60,6 +60,8 @@ struct ReleaseWatch {
   TimePoint next_check_time;  // Limits the checks while there is no callback or lease.
   std::optional<SharedResult> check;
   bool is_disconnected = false;  // The last check failed or was slow, so reads do not wait for one.
+  bool is_loading_switch = false;  // A copy has reported a newer release. The observer comes next.
+  bool has_shown_release = false;  // Of any incarnation.
   std::optional<ReleaseSwitch> pending_switch;
   SharedResult switch_result;
   std::string refused_name;                 // A copy has said that this is not the volume's name.

@@ -11,6 +11,7 @@ namespace {
 
 // How long a read waits for news of a release before it uses the known one.
 constexpr Duration kReleaseCheckWait = 400ms;
+constexpr Duration kSwitchLoadWait = 3s;  // The same, once a newer release is known.
 constexpr Duration kReleaseCheckInterval = 1s;
 constexpr Duration kChangeListTimeout = 2s;
 // A longer list costs more than revalidating the cache.
@@ -78,16 +79,19 @@ Task<Result<>> switch_release(ClientState& client, VolumeState& volume, uint64_t
   ReleaseWatch& watch = *volume.release_watch;
   ReleaseSwitch change{.old_view = volume.view, .new_view = volume.view};
   change.new_view.number = release;
-  const bool is_first = change.old_view.number == 0;
-  if (!is_first) {
+  const bool is_first = !watch.has_shown_release;
+  watch.is_loading_switch = true;
+  // After a restore, the number is 0 and everything has changed.
+  if (change.old_view.number != 0) {
     change.changed_inodes = co_await list_changes(client, volume, change.old_view, change.new_view,
                                                   std::move(first_changes));
   }
-  if (const auto disk_cache = client.options.disk_cache) {
-    const Result<> saved = co_await save_minimum_release(*disk_cache, change.new_view);
-    if (!saved) log_warning("cannot switch to release {}: {}", release, saved.error().message);
-    CO_TRY(saved);
-  }
+  Result<> saved;
+  if (const auto disk_cache = client.options.disk_cache)
+    saved = co_await save_minimum_release(*disk_cache, change.new_view);
+  watch.is_loading_switch = false;
+  if (!saved) log_warning("cannot switch to release {}: {}", release, saved.error().message);
+  CO_TRY(saved);
   if (!is_first && client.options.observer != nullptr) {
     watch.pending_switch = change;
     if (CacheObserver* observer = client.options.observer) {
@@ -99,6 +103,7 @@ Task<Result<>> switch_release(ClientState& client, VolumeState& volume, uint64_t
 
   const TimePoint now = Clock::now();
   volume.view = change.new_view;
+  watch.has_shown_release = true;
   // A rollback publishes lower versions under a new number, so no version of a changed inode
   // counts.
   const auto forget_status = [now](CachedInode& inode) {
@@ -223,8 +228,14 @@ Task<Result<>> await_release_check(ClientState& client, VolumeState& volume, Cal
     options.trace->has_awaited_background_call = true;
   if (volume.view.number != 0 && watch.check && !watch.is_disconnected) {
     CallOptions wait_options = options;
-    wait_options.deadline = std::min(options.deadline, Clock::now() + kReleaseCheckWait);
-    const Result<> result = co_await watch.check->wait(client.loop, wait_options);
+    const SharedResult check = *watch.check;
+    const TimePoint end_time = std::min(options.deadline, Clock::now() + kSwitchLoadWait);
+    Result<> result;
+    do {
+      wait_options.deadline = std::min(end_time, Clock::now() + kReleaseCheckWait);
+      result = co_await check.wait(client.loop, wait_options);
+    } while (!check.has_result() && watch.is_loading_switch && !is_cancelled(options) &&
+             Clock::now() < end_time);
     if (!result && !is_cancelled(options)) watch.is_disconnected = true;
   }
   while (volume.view.number == 0) CO_TRY(co_await await_current_release(client, volume, options));

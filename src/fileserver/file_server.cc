@@ -2,6 +2,7 @@
 
 #include "base/daemon.h"
 #include "base/log.h"
+#include "fileserver/isolated_denials.h"
 #include "fileserver/jobs/move.h"
 #include "fileserver/jobs/release.h"
 #include "fileserver/maintenance/handlers.h"
@@ -185,7 +186,8 @@ Result<> run_file_server(const Config& config) {
   options.partition_count = server.partitions->get_partition_count();
   TRY_ASSIGN(server.directory, client::DirectoryFollower::start(
                                    config, server.partitions->list_state_paths(kPrincipalsFile)));
-  options.authenticator = server.directory->get_authenticator();
+  options.authenticator = std::make_shared<IsolationAwareAuthenticator>(
+      server.directory->get_authenticator(), server.table);
   TRY_ASSIGN(server.files,
              FileService::create({.runtime_directory = config.node.runtime_directory,
                                   .may_inherit_leases = server.partitions->may_inherit_leases()},

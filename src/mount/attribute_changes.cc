@@ -56,6 +56,7 @@ Task<Result<pb::Attributes>> change_attributes(Request& request, NodePointer nod
   CO_TRY_ASSIGN(const client::Status status,
                 co_await send_changes(request, node, std::move(changes)));
   store_attributes(request.mount, *node, status.attributes);
+  co_await request.mount.kernel_cache.invalidate_alias_attributes(node);
   co_return status.attributes;
 }
 

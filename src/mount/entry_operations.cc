@@ -47,6 +47,9 @@ Task<> invalidate_aliases(MountState& mount, NodePointer directory, std::string 
        mount.nodes.list_nodes(directory->view.volume, pb::VIEW_KIND_READ_WRITE, directory->inode)) {
     if (alias != directory) co_await invalidate_name(mount, alias, name);
   }
+  // The kernel would still accept the attributes in an earlier reply whose caller has not run yet.
+  if (KernelClock::now() < directory->attribute_expiry)
+    mount.kernel_cache.try_invalidate_attributes(*directory);
 }
 
 // Until when the entries that a mutation left in `directory` may be cached.

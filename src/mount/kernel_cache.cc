@@ -92,6 +92,13 @@ Task<> KernelCache::invalidate_attributes(NodePointer node) {
   }
 }
 
+Task<> KernelCache::invalidate_alias_attributes(NodePointer node) {
+  for (const NodePointer& alias :
+       mount_.nodes.list_nodes(node->view.volume, pb::VIEW_KIND_READ_WRITE, node->inode)) {
+    if (alias != node) co_await invalidate_attributes(alias);
+  }
+}
+
 // The notification needs the directory's lock. A local mutation may hold it while it waits for the
 // very client that waits for us, so the entry's expiry ends the wait too.
 Task<> KernelCache::invalidate_entry(NodePointer directory, std::string name) {
@@ -185,9 +192,13 @@ Task<> KernelCache::prepare_release_switch(const client::ReleaseSwitch& change) 
   for (const InodeId inode : change.changed_inodes ? *change.changed_inodes : all_inodes) {
     for (const NodePointer& node :
          mount_.nodes.list_nodes(change.old_view.volume, pb::VIEW_KIND_RELEASE, inode)) {
-      latest_expiry =
-          std::max({latest_expiry, node->name_expiry, node->entries.get_latest_expiry()});
-      if (S_ISDIR(node->attributes.st_mode)) co_await invalidate_attributes(node);
+      latest_expiry = std::max(latest_expiry, node->entries.get_latest_expiry());
+      // The name of a directory leads to the same node afterwards, unless its parent has changed.
+      if (S_ISDIR(node->attributes.st_mode)) {
+        co_await invalidate_attributes(node);
+      } else {
+        latest_expiry = std::max(latest_expiry, node->name_expiry);
+      }
     }
   }
   co_await wait_until(latest_expiry);
@@ -195,6 +206,7 @@ Task<> KernelCache::prepare_release_switch(const client::ReleaseSwitch& change) 
 
 // The kernel keeps the nodes of unchanged files, which must not depend on the old release.
 void KernelCache::commit_release_switch(const client::ReleaseSwitch& change) {
+  path_walk_restarts.record_switch(change, mount_.nodes, Clock::now());
   if (!change.changed_inodes) return;
   for (const NodePointer& node :
        mount_.nodes.list_nodes(change.old_view.volume, pb::VIEW_KIND_RELEASE)) {

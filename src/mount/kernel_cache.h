@@ -8,6 +8,7 @@
 #include "base/thread_pool.h"
 #include "client/cache_observer.h"
 #include "mount/node_table.h"
+#include "mount/path_walk_restarts.h"
 
 struct fuse_session;
 
@@ -34,6 +35,8 @@ class KernelCache : public client::CacheObserver {
   // Ends when the kernel no longer uses what `invalidation` covers.
   Task<> invalidate_node(NodePointer node, pb::Invalidation invalidation);
   Task<> invalidate_attributes(NodePointer node);
+  // Those of the same directory below other mount points, after this client has changed it.
+  Task<> invalidate_alias_attributes(NodePointer node);
   // Also makes the kernel ignore those in replies to earlier requests. False if it has no such
   // node.
   bool try_invalidate_attributes(const Node& node);
@@ -47,6 +50,8 @@ class KernelCache : public client::CacheObserver {
   Task<> invalidate(pb::Invalidation invalidation) override;
   Task<> prepare_release_switch(const client::ReleaseSwitch& change) override;
   void commit_release_switch(const client::ReleaseSwitch& change) override;
+
+  PathWalkRestarts path_walk_restarts;
 
  private:
   Duration compute_timeout(TimePoint cache_expiry, TimePoint now) const;

@@ -95,6 +95,10 @@ Task<Result<fuse_entry_param>> look_up_missing_name(Request& request, const std:
     co_return make_synthetic_entry(request, NodeKind::kMountPoint,
                                    std::string("%") + kRootVolumeName);
   }
+  if (request.mount.kernel_cache.path_walk_restarts.should_restart(
+          directory, name, request.get_caller().pid, Clock::now())) {
+    co_return make_error(ErrorCode::kStale, "the path walk may have begun in the previous release");
+  }
   co_return fuse_entry_param{.entry_timeout = grant_entry(request.mount, directory, result.view,
                                                           name, nullptr, result.cache_expiry)};
 }

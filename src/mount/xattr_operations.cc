@@ -97,6 +97,7 @@ Task<Result<>> handle_setxattr(Request& request, std::string name, std::optional
   message.set_must_not_exist((flags & XATTR_CREATE) != 0);
   if (value) message.set_value(*std::move(value));
   CO_TRY(co_await request.mutate<pb::SetExtendedAttribute>(std::move(message)));
+  co_await request.mount.kernel_cache.invalidate_alias_attributes(request.node);
   co_return {};
 }
 

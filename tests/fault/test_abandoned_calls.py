@@ -18,6 +18,7 @@ CALLER_WITH_HANDLER = """
 import os, signal, sys
 signal.signal(signal.SIGHUP, lambda *_: None)
 log = os.open("log", os.O_WRONLY | os.O_APPEND | os.O_SYNC)
+os.write(log, b"-")
 print(flush=True)
 input()
 try:
@@ -100,7 +101,7 @@ def test_mkdir_that_returns_eintr_has_no_effect(interrupt_call):
     with (interrupt("os.mkdir('new')", signal.SIGHUP) as caller,
           contextlib.suppress(subprocess.TimeoutExpired)):
         caller.wait(timeout=1)
-    assert (caller.returncode, (path / "new").exists()) in {
+    assert (caller.returncode, "new" in os.listdir(path)) in {
         (0, True), (errno.EINTR, False), (errno.ETIMEDOUT, False)}
 
 
@@ -109,4 +110,4 @@ def test_handled_signal_does_not_repeat_a_synchronous_append(interrupt_call):
     with (interrupt("os.write(log, b'+')", signal.SIGHUP) as caller,
           contextlib.suppress(subprocess.TimeoutExpired)):
         caller.wait(timeout=1)
-    assert (path / "log").read_bytes() == b"old+"
+    assert (path / "log").read_bytes() == b"old-+"

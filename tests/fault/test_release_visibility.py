@@ -1,6 +1,15 @@
-"""A mount follows new releases, also after the volume has moved."""
+"""A mount switches to each new release at once, and an open file keeps its own."""
 
+import os
+import shutil
+import time
+
+from support.backup import BackedUpVolume
 from support.cell import wait_until
+from support.volumes import wait_for_replicas
+
+LEASE_DURATION_S = 5
+HOLD_DURATION_S = 20
 
 
 def release_version(cell, volume, version):
@@ -22,3 +31,86 @@ def test_reader_of_the_read_write_server_sees_a_release_after_a_move(start_cell,
     assert path.read_bytes() == b"1"
     release_version(cell, volume, b"2")
     wait_until(lambda: path.read_bytes() == b"2", 30, "release 2")
+
+
+def test_first_read_through_a_mount_point_after_idle_time_is_current(cell, start_mount):
+    volume = cell.create_volume()
+    cell.run("mountpoint", "create", f"root.cell:/{volume}", volume)
+    release_version(cell, volume, b"1")
+    path = start_mount(cell).path / volume / "version"
+    assert path.read_bytes() == b"1"
+
+    def is_first_read_current(version):
+        time.sleep(LEASE_DURATION_S + 2)
+        release_version(cell, volume, version)
+        return path.read_bytes() == version
+
+    # A read may use the known release if a loaded machine delays the copy's answer by 0.4 s.
+    assert any(map(is_first_read_current, (b"2", b"3", b"4")))
+
+
+def test_path_that_exists_in_every_release_is_found(cell, start_mount):
+    volume = cell.create_volume()
+    source = start_mount(cell, volume).path
+
+    def install_version(version):
+        (source / f"v{version}").mkdir()
+        (source / f"v{version}/program").write_bytes(bytes(version))
+        os.symlink(f"v{version}", source / "next")
+        os.rename(source / "next", source / "current")
+        shutil.rmtree(source / f"v{version - 1}", ignore_errors=True)
+
+    install_version(1)
+    cell.run("volume", "release", volume)
+    root = start_mount(cell, f"{volume}.readonly").path
+    for version in range(2, 5):
+        install_version(version)
+        time.sleep(1.2)  # The kernel's entries expire.
+        os.stat(root / f"v{version - 1}")
+        time.sleep(0.15)  # The entry of the symlink then outlasts that of its target.
+        os.stat(root / "current")
+        with cell.start_command("volume", "release", volume) as release:
+            while len((root / "current/program").read_bytes()) != version:
+                assert release.poll() in (None, 0)
+        assert not (root / f"v{version - 1}").exists()
+
+
+def test_mount_switches_at_once_to_the_first_release_after_a_restore(cell, start_mount, tmp_path):
+    volume = BackedUpVolume(cell, tmp_path, "--server", "file-0")
+    cell.run("volume", "add-replica", volume.name, "file-1")
+
+    def write_generation(generation):
+        for name in ("stat_only", "opened"):
+            volume.write_file(name, bytes(generation))
+
+    write_generation(1)
+    cell.run("volume", "release", volume.name)
+    wait_for_replicas(cell, volume.name)
+    volume.back_up()
+    root = start_mount(cell, f"{volume.name}.readonly").path
+    volume.run_backup("restore", volume.name)
+    write_generation(2)
+    generations = []
+    with cell.start_command("volume", "release", volume.name) as release:
+        while generations.count(2) < 200:
+            assert release.poll() in (None, 0)
+            generations += [(root / "stat_only").stat().st_size,
+                            len((root / "opened").read_bytes())]
+    assert generations == sorted(generations)
+
+
+def test_new_server_of_a_moved_volume_retains_the_release_of_an_open_file(start_cell, start_mount):
+    cell = start_cell(file_servers=3, location_servers=1)
+    volume = cell.create_volume("--server", "file-0")
+    cell.run("volume", "add-replica", volume, "file-1")
+    contents = os.urandom(1 << 20)
+    release_version(cell, volume, contents)
+    cell.run("mountpoint", "create", "root.cell:/software", volume)
+    with open(start_mount(cell).path / "software/version", "rb") as file:
+        for version in range(5):
+            release_version(cell, volume, b"%d" % version)
+        cell.run("volume", "move", volume, "file-2")
+        time.sleep(HOLD_DURATION_S + 10)
+        cell.run("volume", "remove-replica", volume, "file-1")
+        cell.kill_node("file-1")
+        assert file.read() == contents

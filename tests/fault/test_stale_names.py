@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from support.cell import wait_until
 from support.known_issues import mark_known_issue
 
 
@@ -27,7 +28,6 @@ def test_directory_exists_after_mkdir_fails_with_eexist(cell, start_mount):
                           [path / str(index) / "a/b" for path in paths]))
 
 
-@mark_known_issue("a second mount point keeps a directory's old mode", is_race=True)
 def test_chmod_is_visible_through_a_second_mount_point(alias_paths):
     first, second = (path / "directory" for path in alias_paths)
     first.mkdir(0o755)
@@ -36,12 +36,31 @@ def test_chmod_is_visible_through_a_second_mount_point(alias_paths):
     assert second.stat().st_mode & 0o777 == 0o700
 
 
-@mark_known_issue("a mount point that was not entered has no extended attributes", is_race=True)
 def test_mount_point_has_the_extended_attributes_of_its_volume(alias_paths):
     first, second = alias_paths
     os.listdir(first)
     os.setxattr(first, "user.key", b"value")
     assert os.getxattr(second, "user.key") == b"value"
+
+
+def test_write_is_not_acknowledged_before_the_new_name_of_its_file(client_network, start_cell,
+                                                                   start_mount):
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    replacer, writer = (start_mount(cell, volume).path for _ in range(2))
+    with client_network.enter_client_machine():
+        reader = start_mount(cell, volume, "--outage-timeout", "5s").path
+    (replacer / "file").write_bytes(b"old")
+    (replacer / "temporary").write_bytes(b"new")
+    assert (reader / "file").read_bytes() == b"old"
+    with ThreadPoolExecutor(1) as executor, client_network.drop_packets():
+        # The rename is visible at once, but waits for the reader's lease.
+        executor.submit(os.rename, replacer / "temporary", replacer / "file")
+        wait_until(lambda: (writer / "file").read_bytes() == b"new")
+        with open(writer / "file", "ab") as file:
+            file.write(b" acknowledged")
+        with pytest.raises(TimeoutError):
+            (reader / "file").read_bytes()
 
 
 @mark_known_issue("'..' is the old parent after another client's rename", is_race=True)

@@ -45,6 +45,7 @@ void await_acknowledgement(ServiceState& state, rpc::Call call,
   const TimePoint now = Clock::now();
   for (const uint64_t inode : std::set(request.inodes().begin(), request.inodes().end())) {
     state.callbacks.await_invalidations({volume, InodeId{inode}}, barrier, now);
+    state.pending_names.await_names({volume, InodeId{inode}}, barrier);
   }
 }
 

@@ -80,6 +80,7 @@ class MutationCall : public std::enable_shared_from_this<MutationCall> {
   void fill_reply_header(const volume::Commit& commit);
   void add_orphans();
   void break_callbacks();
+  void add_pending_names();
   void handle_acknowledgement(bool waited_for_expiry);
 
   ServiceState& state_;
@@ -94,6 +95,8 @@ class MutationCall : public std::enable_shared_from_this<MutationCall> {
   ResolvedView view_;
   store::DiskQueue::PermitPtr permit_;
   MutationEffects effects_;
+  std::vector<ObjectKey> pending_keys_;
+  PendingNames::Waiters name_waiters_;
   bool has_replied_ = false;
 };
 
@@ -343,13 +346,38 @@ void MutationCall::break_callbacks() {
                                                          writer, barrier, now);
     call_.add_cost(result.invalidation_count * kInvalidationCost);
     is_outstanding |= result.is_outstanding;
+    is_outstanding |= state_.pending_names.await_names(make_key(InodeId{change.inode()}), barrier);
   }
   if (!is_outstanding) return;
+  add_pending_names();
   has_replied_ = header_.reply_when_durable();
   has_replied_ ? call_.send_reply(get_reply()) : call_.mark_parked();
 }
 
+void MutationCall::add_pending_names() {
+  const auto& changes = effects_.changes;
+  if (std::ranges::all_of(changes, [](const auto& change) { return change.names().empty(); }))
+    return;
+  for (const pb::FileStatus* status : effects_.statuses) {
+    const pb::Attributes& attributes = status->attributes();
+    const auto change = std::ranges::find(changes, attributes.inode(), &pb::Invalidation::inode);
+    const bool existed = change != changes.end();
+    if (attributes.link_count() == 0 || (existed && !change->names().empty())) continue;
+    const bool has_contents = existed && attributes.type() == pb::FILE_TYPE_DIRECTORY;
+    pending_keys_.push_back(make_key(has_contents ? kWholeVolume : InodeId{attributes.inode()}));
+  }
+  if (!pending_keys_.empty()) name_waiters_ = state_.pending_names.add_mutation(pending_keys_);
+}
+
 void MutationCall::handle_acknowledgement(bool waited_for_expiry) {
+  if (name_waiters_) {
+    state_.pending_names.remove_mutation(pending_keys_, name_waiters_);
+    if (waited_for_expiry) {
+      for (const auto& barrier : *name_waiters_) barrier->mark_expired();
+    }
+    // On the loop, because a long chain of barriers would otherwise be released recursively.
+    if (!name_waiters_->empty()) loop_.post([waiters = std::move(name_waiters_)] {});
+  }
   for (const pb::Invalidation& change : effects_.changes) {
     if (change.is_orphan()) {
       state_.open_files.schedule_query(make_key(InodeId{change.inode()}), Clock::now());

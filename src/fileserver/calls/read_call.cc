@@ -2,6 +2,7 @@
 // its partition's fair queue.
 #include "fileserver/calls/handlers.h"
 #include "fileserver/calls/reads.h"
+#include "fileserver/isolated_denials.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -47,7 +48,8 @@ class ReadCall {
     // Whatever replaced the copy has broken only the callbacks that existed by then.
     if (!view->is_still_served()) return std::move(*this).run(mode);
     if (!result) {
-      const Error error = context.access.redact_error(result.error());
+      const Error error =
+          mark_isolated_denial(context.access.redact_error(result.error()), state_->volumes);
       return error.code == ErrorCode::kWouldBlock ? read_from_disk(*view) : call_.send_error(error);
     }
     // Listing the directory that holds a mount point also asks for attributes.

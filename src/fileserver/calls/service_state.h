@@ -9,6 +9,7 @@
 #include "fileserver/calls/file_waiters.h"
 #include "fileserver/calls/lease_horizon.h"
 #include "fileserver/calls/orphan_collector.h"
+#include "fileserver/calls/pending_names.h"
 #include "fileserver/calls/recent_writers.h"
 #include "fileserver/calls/session_table.h"
 #include "rpc/server/server.h"
@@ -52,6 +53,7 @@ struct ServiceState {
   std::atomic<bool> are_callbacks_recalled = false;  // Leases then cover no read-write volume.
   // Check it before a session is sampled. See FileService::set_renewal_deadline.
   std::atomic<TimePoint> renewal_deadline = TimePoint::max();
+  PendingNames pending_names;  // Outlives the barriers in `sessions` and `callbacks`.
   SessionTable sessions;
   HoldTable holds;
   OpenFileTable open_files;

@@ -1,3 +1,4 @@
+#include "base/retirement.h"
 #include "unit/client/scripted_servers.h"
 
 namespace cellfs::client {
@@ -359,6 +360,34 @@ TEST_F(CallsTest, RetriesBusyAndUnreachableCopiesAfterDamage) {
     receive_call<pb::GetAttributes>().send_error(code);
   ASSERT_FALSE(status->has_value());
   send_release_status(receive_call<pb::GetAttributes>(), 1);
+  EXPECT_OK(wait_for_result(status));
+}
+
+TEST_F(CallsTest, OnlyTheDenialOfAnIsolatedCopyIsRetried) {
+  for (const ErrorCode code : {ErrorCode::kAccessDenied, ErrorCode::kUnauthenticated}) {
+    const auto status = start_operation(client_->get_status(kReadOnly, kFile));
+    receive_call<pb::GetAttributes>().send_error(code, std::string(kIsolatedDenialDetail));
+    ASSERT_FALSE(status->has_value());
+    receive_call<pb::GetAttributes>().send_error(code);
+    EXPECT_EQ(get_error_code(wait_for_result(status)), code);
+  }
+}
+
+TEST_F(CallsTest, OpenFileWaitsForTheUnreachableCopyThatMayRetainItsRelease) {
+  const View view{kReadOnly.volume, pb::VIEW_KIND_RELEASE, 1, 1};
+  const OpenFile file = client_->open_file(view, kFile);
+  const auto status = start_operation(client_->get_status(view, kFile));
+  for (bool is_restarting = true; is_restarting;) {
+    auto call = receive_call<pb::GetAttributes>();
+    is_restarting = call.server != "file-1";
+    call.send_error(is_restarting ? ErrorCode::kStale : ErrorCode::kUnavailable);
+  }
+  for (bool is_served = false; !is_served;) {
+    ASSERT_FALSE(status->has_value());
+    auto call = receive_call<pb::GetAttributes>();
+    is_served = call.server == "file-1";
+    is_served ? send_release_status(std::move(call), 1) : call.send_error(ErrorCode::kStale);
+  }
   EXPECT_OK(wait_for_result(status));
 }
 

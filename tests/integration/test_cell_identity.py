@@ -1,0 +1,70 @@
+"""Caches and paths inside mounts belong to one cell, although volume IDs repeat between cells."""
+
+import errno
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from support.cell import wait_until
+from support.deployment import initialize_cell, run_nodes
+from support.mount import Mount, expect_errno
+
+NODES = ("location-0", "file-0")
+
+
+def read_through_cache(cell, mount_directory, cache_directory, volume):
+    mount = Mount(cell, mount_directory, ("--volume", volume, "--outage-timeout", "20s"), None)
+    mount.cache_directory = cache_directory
+    mount.start()
+    try:
+        return (mount.path / "file").read_bytes()
+    finally:
+        mount.stop()
+
+
+@pytest.mark.usefixtures("start_mount")
+def test_cache_serves_nothing_of_a_previous_installation_with_the_same_keys(tmp_path):
+    for contents, release_count in ((b"pilot", 3), (b"final", 1)):
+        shutil.rmtree(tmp_path / "cell/nodes", ignore_errors=True)
+        with run_nodes(initialize_cell(tmp_path / "cell", NODES), "--new-cell") as cell:
+            cell.run("volume", "create", "data")
+            cell.write_file("data:/file", contents)
+            for _ in range(release_count):
+                cell.run("volume", "release", "data")
+            for volume in ("data", "data.readonly"):
+                assert read_through_cache(cell, tmp_path / f"{volume}-{release_count}",
+                                          tmp_path / "cache", volume) == contents
+
+
+def test_commands_refuse_a_path_in_a_mount_of_another_cell(start_cell, start_mount):
+    cells = [start_cell(location_servers=1) for _ in range(2)]
+    for cell in cells:
+        cell.run("volume", "create", "data")
+        cell.write_file("data:/file", b"contents")
+    path = start_mount(cells[0], "data").path / "file"
+    for command in ("rm", "stat"):
+        assert b"another cell" in cells[1].run("file", command, path, status=1).stderr
+    assert [cell.read_file("data:/file") for cell in cells] == [b"contents"] * 2
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
+def test_releases_are_visible_while_the_cache_disk_can_create_no_file(cell, start_mount, tmp_path):
+    parent, volume = cell.create_volume(), cell.create_volume()
+    cell.run("mountpoint", "create", f"{parent}:/software", volume)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "nr_inodes=500", "cache", tmp_path], check=True)
+    mount = Mount(cell, tmp_path / "mount", ("--volume", parent), None)
+    try:
+        mount.start()
+        path = mount.path / "software/version"
+        for version in (b"1", b"2", b"3"):
+            with expect_errno(errno.ENOSPC):
+                while True:
+                    (tmp_path / os.urandom(8).hex()).touch()
+            cell.write_file(f"{volume}:/version", version)
+            cell.run("volume", "release", volume)
+            wait_until(lambda: path.read_bytes() == version, 30)
+    finally:
+        mount.stop()
+        subprocess.run(["umount", "--lazy", tmp_path], check=True)
