@@ -19,6 +19,8 @@ constexpr Duration kDefaultTimeout = 30s;
 constexpr Duration kExitPollInterval = 2ms;
 // By then the watchdog of a frozen daemon has revoked the pages of the open files.
 constexpr Duration kForceDelay = 5s;
+constexpr Duration kBusyTimeout = 2s;
+constexpr Duration kBusyPollInterval = 50ms;
 // The default caches that no mount uses may together take this many times disk_cache_size.
 constexpr uint64_t kUnusedCacheSizeFactor = 4;
 
@@ -62,6 +64,15 @@ void detach_daemon(const File& null_device, const File& log_file) {
   dup2(null_device.get_descriptor(), STDIN_FILENO);
   dup2(null_device.get_descriptor(), STDOUT_FILENO);
   dup2(log_file.get_descriptor(), STDERR_FILENO);
+}
+
+// The daemon keeps the mount busy until it has handled the last close.
+Result<> unmount_when_idle(const Path& directory) {
+  for (const TimePoint deadline = Clock::now() + kBusyTimeout; Clock::now() < deadline;) {
+    if (mount::unmount(directory, /*is_quiet=*/true)) return {};
+    std::this_thread::sleep_for(kBusyPollInterval);
+  }
+  return mount::unmount(directory);
 }
 
 class Mount : public Command {
@@ -164,7 +175,7 @@ class Unmount : public Command {
     if (!pid)
       return make_error(ErrorCode::kNotFound, "{} is not a cellfs mount", directory.string());
     const bool is_running = mount::is_daemon_running(*pid);
-    if (is_running && !is_forced_) TRY(mount::unmount(directory));
+    if (is_running && !is_forced_) TRY(unmount_when_idle(directory));
     if (is_running && is_forced_) std::ignore = mount::unmount(directory, /*is_quiet=*/true);
     // A mount namespace that was created meanwhile has a copy, which keeps the connection open. The
     // name guards against a process ID that was reused after a crash.

@@ -23,6 +23,7 @@ struct RouteSlot {
   mutable std::atomic<uint64_t> refused_call_count = 0;
   mutable std::atomic<bool> is_used = false;
   std::atomic<int64_t> use_time_ns = 0;
+  std::atomic<TimePoint> service_start;  // When the read-write route last stopped being an error.
   // Guarded by the table's mutex.
   VolumeRoute route;
   bool blocks_calls = false;
@@ -184,6 +185,10 @@ std::unexpected<Error> make_failover_error(VolumeId volume) {
 
 bool ResolvedView::is_still_served() const { return slot->copy_version == copy_version; }
 
+std::optional<TimePoint> ResolvedView::find_service_start() const {
+  return copy->lease_expiry ? std::nullopt : std::optional(slot->service_start.load());
+}
+
 void ResolvedView::record_use() const {
   if (!slot->is_used) slot->is_used = true;  // A store for each call would contend.
 }
@@ -269,6 +274,8 @@ void VolumeTable::publish_route(VolumeId volume, VolumeRoute route, bool is_writ
     const std::scoped_lock lock(state_->mutex);
     RouteSlot& slot = state_->slots[volume];
     route.replica_list = slot.route.replica_list;
+    if (route.read_write && (slot.version == 0 || !slot.route.read_write))
+      slot.service_start = Clock::now();
     std::swap(slot.route, route);
     ++slot.version;
     const Result<ServedCopy>& copy = slot.route.read_write;

@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "fileserver/load_meter.h"
@@ -58,6 +59,8 @@ struct ResolvedView {
   // Call last in every read. False if the read-write copy was handed off, replaced, taken offline
   // or given another owner, another name or its first release since the view was resolved.
   bool is_still_served() const;
+  // Since when clients have been able to renew their holds. Unknown for a volume with a standby.
+  std::optional<TimePoint> find_service_start() const;
   void record_use() const;  // check_writable does so too.
 };
 

@@ -12,7 +12,6 @@
 #include <utility>
 
 #include "client/waiter.h"
-#include "mount/thread_state.h"
 
 namespace cellfs::mount {
 namespace {
@@ -53,8 +52,8 @@ std::string AppendDetector::read_system_call(pid_t thread) {
   return buffer.data();
 }
 
-Task<std::optional<WriteCall>> AppendDetector::read_write_call(pid_t thread,
-                                                               client::CallOptions options) {
+Task<std::optional<SystemCall>> AppendDetector::await_system_call(pid_t thread,
+                                                                  client::CallOptions options) {
   const TimePoint spin_end_time = Clock::now() + kSpinDuration;
   std::string text = read_system_call(thread);
   while (text.starts_with("running") && Clock::now() < options.deadline && !is_cancelled(options)) {
@@ -65,7 +64,12 @@ Task<std::optional<WriteCall>> AppendDetector::read_write_call(pid_t thread,
     }
     text = read_system_call(thread);
   }
-  const std::optional<SystemCall> call = parse_system_call(std::move(text));
+  co_return parse_system_call(std::move(text));
+}
+
+Task<std::optional<WriteCall>> AppendDetector::read_write_call(pid_t thread,
+                                                               client::CallOptions options) {
+  const std::optional<SystemCall> call = co_await await_system_call(thread, options);
   if (!call || std::ranges::count(kWriteCalls, call->number) == 0) co_return std::nullopt;
   WriteCall write{.flags = call->number == SYS_pwritev2 ? static_cast<int>(call->arguments[5]) : 0};
   if (call->number == SYS_write || call->number == SYS_pwrite64) {

@@ -12,6 +12,7 @@
 #include "base/task.h"
 #include "client/types.h"
 #include "mount/elastic_thread_pool.h"
+#include "mount/thread_state.h"
 #include "runtime/event_loop.h"
 
 namespace cellfs::mount {
@@ -27,8 +28,10 @@ class AppendDetector {
  public:
   explicit AppendDetector(EventLoop& loop) : loop_(loop) {}
 
-  // The system call for which `thread` has queued a WRITE. Empty for io_uring, AIO, a
+  // The system call for which `thread` has queued a request. Empty for io_uring, AIO, a
   // thread that the daemon may not trace, and one that does not sleep before `options.deadline`.
+  Task<std::optional<SystemCall>> await_system_call(pid_t thread, client::CallOptions options);
+  // The same for a WRITE.
   Task<std::optional<WriteCall>> read_write_call(pid_t thread, client::CallOptions options);
   // The total length of the call's buffers, if the thread's memory can be read in time.
   Task<std::optional<uint64_t>> read_byte_count(pid_t thread, WriteCall call,

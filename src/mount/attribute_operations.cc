@@ -12,6 +12,7 @@ namespace cellfs::mount {
 namespace {
 
 constexpr Duration kWriteActivityDuration = 1s;
+constexpr Duration kResizePollInterval = 2ms;
 constexpr uint64_t kStatfsBlockBytes = 4096;
 // What df shows as free in a volume without a quota.
 constexpr uint64_t kUnlimitedFreeBytes = uint64_t{1} << 44;
@@ -36,6 +37,28 @@ pb::AttributeChanges make_changes(const struct stat& values, int fields, const O
   return changes;
 }
 
+// Until a truncation or fallocate has returned, newer kernels show their own size instead of the
+// reply's. That size is kept current only for some open files. True if the call had to wait.
+Task<Result<bool>> await_resize(Request& request) {
+  KernelFile& kernel = request.node->kernel_file;
+  const client::CallOptions options = request.get_call_options();
+  const uint32_t resize_count = kernel.get_started_resize_count();
+  ProgressCheck progress;
+  for (bool has_waited = false;; has_waited = true) {
+    if (kernel.needs_size() || kernel.get_started_resize_count() != resize_count)
+      co_return has_waited;
+    if (const pid_t thread = kernel.get_resizing_thread();
+        !kernel.is_resizing() &&
+        (thread == 0 || progress.read_progress(thread) != ThreadProgress::kPreempted)) {
+      kernel.record_request(thread);
+      co_return has_waited;
+    }
+    if (is_cancelled(options)) co_return make_error(ErrorCode::kCancelled, "interrupted");
+    co_await client::sleep_until(request.mount.loop, Clock::now() + kResizePollInterval,
+                                 options.cancellation);
+  }
+}
+
 // The kernel asks with a handle before a read or a seek, which need only the size. stat must show
 // the final times, so it waits for the queued writes.
 Task<Result<client::Status>> get_current_status(Request& request, bool needs_only_size) {
@@ -43,6 +66,10 @@ Task<Result<client::Status>> get_current_status(Request& request, bool needs_onl
   if (state && (!needs_only_size || state->write_back.writes.has_appends())) {
     CO_TRY(co_await state->write_back.drain_writes(request.get_call_options()));
   }
+  CO_TRY_ASSIGN(client::Status status,
+                co_await revalidate_pages(request.mount, request.node, request.get_call_options()));
+  CO_TRY_ASSIGN(const bool has_waited, co_await await_resize(request));
+  if (!has_waited) co_return status;
   co_return co_await revalidate_pages(request.mount, request.node, request.get_call_options());
 }
 
@@ -109,7 +136,8 @@ Task<Result<>> handle_getattr(Request& request, std::optional<uint64_t> handle_i
 Task<Result<>> handle_setattr(Request& request, struct stat values, int fields, bool has_handle) {
   if (has_handle) request.wait_if_token_expires();
   std::optional<ResizeScope> resize;
-  if ((fields & FUSE_SET_ATTR_SIZE) != 0) resize.emplace(request.node->kernel_file);
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0)
+    resize.emplace(request.node->kernel_file, request.get_caller().pid);
   CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
   // The kernel leaves the check for truncate(2) to the daemon. OPEN has made that for ftruncate(2).
   if ((fields & FUSE_SET_ATTR_SIZE) != 0 && !has_handle) {

@@ -126,13 +126,14 @@ Task<Result<>> rename_into_trash(Request& request, std::string name, NodePointer
                                  std::string target_name) {
   CO_TRY_ASSIGN(const client::Status directory, co_await prepare_directory(request, request.node));
   CO_TRY_ASSIGN(const client::Status trash, co_await prepare_directory(request, target));
-  CO_TRY(co_await move_to_trash(request, {get_address(directory), name},
-                                {get_address(trash), target_name}));
+  const Result<> result = co_await move_to_trash(request, {get_address(directory), name},
+                                                 {get_address(trash), target_name});
   co_await invalidate_aliases(request.mount, request.node, name);
   co_await invalidate_aliases(request.mount, target, target_name);
-  CO_TRY(request.send_reply(fuse_reply_err, 0));
-  // The kernel now gives the new name to the removed inode.
-  co_await invalidate_name(request.mount, target, target_name);
+  request.finish(result);
+  // The kernel now gives the new name to the removed inode, or may keep names that were removed.
+  co_await invalidate_name(request.mount, result ? target : request.node,
+                           result ? target_name : name);
   co_return {};
 }
 

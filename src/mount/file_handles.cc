@@ -29,11 +29,13 @@ void add_handle(MountState& mount, FileHandle handle, fuse_file_info& info) {
   handle.is_direct = handle.mode.is_writable && !handle.uses_mapping_lock;
   if (state.node->is_read_write()) {
     state.kernel.add_handle(handle.mode);
+    mount.root.add_handle(handle.uses_mapping_lock);
     mount.file_coherence.refresh_coverage(state);
   }
   info.direct_io = handle.is_direct;
   // Closing any descriptor releases the process's locks on the file, which takes a FLUSH.
-  info.noflush = !handle.mode.is_writable && !state.locks.held.has_locks(pb::LOCK_KIND_RANGE);
+  handle.omits_flush = !handle.mode.is_writable && !state.locks.held.has_locks(pb::LOCK_KIND_RANGE);
+  info.noflush = handle.omits_flush;
   handle.known_failure_count = state.write_back.failure_count;
   info.fh = ++mount.last_handle_id;
   mount.file_handles.emplace(info.fh, std::move(handle));
@@ -58,7 +60,12 @@ Task<Result<>> create_handle(Request& request, NodePointer node, fuse_file_info&
     if (!handle.uses_mapping_lock) CO_TRY(co_await refuse_lmdb_lock_file(request, node));
   }
   add_handle(request.mount, std::move(handle), info);
-  co_return {};
+  if ((info.flags & O_ACCMODE) == O_RDONLY ||
+      !request.mount.trashed_files.contains({node->view.volume, node->inode})) {
+    co_return {};
+  }
+  request.mount.spawn(close_file_handle(request.mount, info.fh));
+  co_return make_error(ErrorCode::kStale, "{:?} is being moved to the trash", node->name);
 }
 
 // The last step before the reply.
@@ -125,7 +132,10 @@ void open_new_file(MountState& mount, const NodePointer& node, const pb::CreateF
 Task<> close_file_handle(MountState& mount, uint64_t handle_id) {
   const FileHandle handle = std::move(get_file_handle(mount, handle_id));
   mount.file_handles.erase(handle_id);
-  if (handle.state->node->is_read_write()) handle.state->kernel.remove_handle(handle.mode);
+  if (handle.state->node->is_read_write()) {
+    handle.state->kernel.remove_handle(handle.mode);
+    mount.root.remove_handle();
+  }
   mount.file_coherence.publish_expiry(*handle.state);
   // Stores to a shared mapping arrive after FLUSH.
   Result<> result;

@@ -81,7 +81,7 @@ Task<Result<>> handle_fallocate(Request& request, int mode, uint64_t offset, uin
   if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) {
     co_return make_error(ErrorCode::kUnsupported, "fallocate mode {} is unsupported", mode);
   }
-  const ResizeScope resize(request.node->kernel_file);
+  const ResizeScope resize(request.node->kernel_file, request.get_caller().pid);
   CO_TRY(co_await drain_writes(request.node, request.get_call_options()));
   if ((mode & FALLOC_FL_PUNCH_HOLE) == 0) CO_TRY(co_await check_quota(request, length));
   if ((mode & kZeroingModes) != 0) CO_TRY(co_await punch_hole(request, offset, length));

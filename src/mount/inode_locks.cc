@@ -38,7 +38,7 @@ void hold_inode_lock(const Path& mount_directory, NodeId node) {
 
 void InodeLocks::cache_path(OpenState& file) {
   if (std::exchange(file.inode_lock.is_path_cached, true)) return;
-  threads_.post([path = make_node_path(mount_.options.directory, file.node->id)] {
+  threads_.post([path = make_node_path(mount_.root.get_path(), file.node->id)] {
     struct statx status = {};
     statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status);
   });
@@ -59,9 +59,9 @@ void InodeLocks::start_holder(OpenState& file) {
   if (!holders) holders = std::make_shared<InodeLockState::Holders>();
   ++holders->count;
   holders->newest_thread = 0;
-  holder_threads_.post([this, node = file.node->id, holders] {
+  holder_threads_.post([path = mount_.root.get_path(), node = file.node->id, holders] {
     holders->newest_thread = gettid();
-    hold_inode_lock(mount_.options.directory, node);
+    hold_inode_lock(path, node);
     --holders->count;
   });
 }
@@ -169,7 +169,7 @@ void InodeLocks::start_barrier(OpenState& file) {
 
 void InodeLocks::pass_through_lock(NodeId node, const char* name,
                                    const client::SharedResult& done) {
-  threads_.post([this, path = make_node_path(mount_.options.directory, node), name, done] {
+  threads_.post([this, path = make_node_path(mount_.root.get_path(), node), name, done] {
     removexattr(path.c_str(), name);
     mount_.loop.post([done] { done.set_result({}); });
   });

@@ -100,7 +100,14 @@ void KernelFile::record_size_query(pid_t thread, TimePoint now) {
   add_unapplied_reply(thread, {ReplyEffect::kReadsSize}, now);
 }
 
+void KernelFile::start_resize(pid_t thread) {
+  ++resize_count_;
+  ++started_resize_count_;
+  resizing_thread_ = thread;
+}
+
 void KernelFile::record_request(pid_t thread) {
+  if (thread == resizing_thread_) resizing_thread_ = 0;
   if (open_) open_->unapplied_replies.erase(thread);
 }
 

@@ -85,9 +85,12 @@ class KernelFile {
   // lseek reads the size once `thread` runs, even if the kernel ignores the reply to its GETATTR.
   void record_size_query(pid_t thread, TimePoint now);
   // The kernel ignores offered sizes during a truncation or fallocate.
-  void start_resize() { ++resize_count_; }
+  void start_resize(pid_t thread = 0);
   void finish_resize() { --resize_count_; }
   bool is_resizing() const { return resize_count_ > 0; }
+  uint32_t get_started_resize_count() const { return started_resize_count_; }
+  // That of the last resize, or 0 once it has applied its reply.
+  pid_t get_resizing_thread() const { return resizing_thread_; }
   bool is_size_revoked() const { return open_ && open_->is_size_revoked; }
   bool may_be_revoked() const { return may_be_revoked_; }
   // Any request proves that `thread` has applied its earlier replies.
@@ -251,12 +254,16 @@ class KernelFile {
   uint64_t max_size_ = 0;
   bool may_be_revoked_ = false;
   int resize_count_ = 0;
+  uint32_t started_resize_count_ = 0;
+  pid_t resizing_thread_ = 0;
   std::unique_ptr<Open> open_;
 };
 
 class ResizeScope {
  public:
-  explicit ResizeScope(KernelFile& file) : file_(file) { file_.start_resize(); }
+  explicit ResizeScope(KernelFile& file, pid_t thread = 0) : file_(file) {
+    file_.start_resize(thread);
+  }
   ResizeScope(const ResizeScope&) = delete;
   ~ResizeScope() { file_.finish_resize(); }
 

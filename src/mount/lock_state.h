@@ -10,6 +10,7 @@
 
 #include "client/waiter.h"
 #include "mount/byte_range.h"
+#include "mount/lock_waiters.h"
 #include "proto/file.pb.h"
 
 namespace cellfs::mount {
@@ -53,6 +54,7 @@ struct LockState {
   bool handle_loss();
 
   HeldLocks held;
+  LockWaiter::Queues waiters;
   size_t mapping_handle_count = 0;
   // Both last until the mapping lock is released.
   bool has_mapped_writes = false;

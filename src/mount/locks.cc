@@ -6,6 +6,7 @@
 #include "mount/locks.h"
 
 #include <sys/file.h>
+#include <sys/syscall.h>
 
 #include "mount/mapped_writes.h"
 #include "mount/operations.h"
@@ -14,6 +15,8 @@ namespace cellfs::mount {
 namespace {
 
 constexpr Duration kLockPollDuration = 20s;
+constexpr Duration kOwnerCheckInterval = 1s;
+constexpr Duration kDescriptorCheckInterval = 250ms;
 constexpr Duration kReleaseGracePeriod = 100ms;
 // A closed file keeps its mapping lock until a multiple of this interval, for the next open.
 constexpr Duration kMappingUnlockInterval = 50ms;
@@ -142,12 +145,28 @@ Task<Result<>> try_lock(OpenState& state, LockChange change, client::CallOptions
   co_return result;
 }
 
+// An owner's own locks do not conflict with it, so one that has any does not wait for its turn.
+Task<Result<>> await_turn(Request& request, OpenState& state, const LockWaiter& waiter,
+                          const pb::FileLock& lock) {
+  client::CallOptions options = request.get_call_options();
+  while (!waiter.get_turn().has_result() &&
+         !state.locks.held.has_locks(lock.kind(), lock.owner())) {
+    options.deadline = Clock::now() + kOwnerCheckInterval;
+    const Result<> result = co_await waiter.get_turn().wait(state.mount.loop, options);
+    if (is_cancelled(options)) co_return result;
+  }
+  co_return {};
+}
+
 // Even without `waits`, a flock waits briefly. The kernel sends RELEASE after close has returned,
 // so a conflicting lock may belong to a file that is already closed.
 Task<Result<>> acquire_lock(Request& request, OpenState& state, LockChange change, bool waits) {
   if (waits) request.allow_any_interrupt();
   bool has_grace_period = change.lock.kind() == pb::LOCK_KIND_FLOCK;
+  std::optional<LockWaiter> waiter;
+  if (waits) waiter.emplace(state.locks.waiters, change.lock);
   while (true) {
+    if (waiter) CO_TRY(co_await await_turn(request, state, *waiter, change.lock));
     const Result<> result = co_await try_lock(state, change, request.get_call_options());
     if (!is_conflict(result) || !(waits || std::exchange(has_grace_period, false)))
       co_return result;
@@ -173,6 +192,59 @@ Task<Result<>> release_lock(Request& request, LockChange unlock) {
 
 Task<Result<>> send_handle_unlocks(OpenState& state, uint64_t handle_id) {
   co_return co_await send_changes(state, state.locks.held.list_unlocks(handle_id));
+}
+
+Task<Result<>> send_unlocks_of_closed_descriptors(OpenState& state, uint64_t handle_id) {
+  const auto handle = state.mount.file_handles.find(handle_id);
+  if (handle == state.mount.file_handles.end()) co_return {};
+  std::vector<LockChange> unlocks = state.locks.held.list_unlocks(handle_id);
+  std::erase_if(
+      unlocks, [&, &descriptors = handle->second.locking_descriptors](const auto& unlock) {
+        const auto descriptor = descriptors.find(unlock.lock.owner());
+        return unlock.lock.kind() != pb::LOCK_KIND_RANGE || descriptor == descriptors.end() ||
+               may_be_open(descriptor->second, state.node->attributes.st_ino);
+      });
+  co_return co_await send_changes(state, std::move(unlocks));
+}
+
+Task<> watch_descriptors(std::shared_ptr<OpenState> state, uint64_t handle_id) {
+  MountState& mount = state->mount;
+  while (true) {
+    co_await client::sleep_until(mount.loop, Clock::now() + kDescriptorCheckInterval,
+                                 &mount.shutdown);
+    if (mount.shutdown.is_cancelled() || !mount.file_handles.contains(handle_id)) break;
+    FileHandle& handle = get_file_handle(mount, handle_id);
+    if (state->node->request_count == 0) {
+      std::erase_if(handle.locking_descriptors, [&](const auto& entry) {
+        return !state->locks.held.has_locks(pb::LOCK_KIND_RANGE, entry.first);
+      });
+    }
+    handle.is_watched = !handle.locking_descriptors.empty();
+    if (!handle.is_watched) break;
+    std::ignore =
+        co_await queue_change(*state, send_unlocks_of_closed_descriptors(*state, handle_id))
+            .wait(mount.loop, {.cancellation = &mount.shutdown});
+  }
+}
+
+// A process's fcntl locks end when it closes the file. Without FLUSH, the daemon would learn that
+// only once every child has closed its copy too, so it looks in /proc.
+Task<> record_locking_descriptor(Request& request, const fuse_file_info& info, pid_t process) {
+  FileHandle& handle = get_file_handle(request.mount, info.fh);
+  if (!handle.omits_flush) co_return;
+  client::CallOptions options = request.get_call_options();
+  options.deadline = Clock::now() + kOwnerCheckInterval;
+  const std::optional<SystemCall> call =
+      co_await request.mount.append_detector.await_system_call(request.get_caller().pid, options);
+  // FUSE reports an open file description lock in the same way.
+  if (!call || call->number != SYS_fcntl ||
+      (call->arguments[1] != F_SETLK && call->arguments[1] != F_SETLKW)) {
+    handle.locking_descriptors.erase(info.lock_owner);
+    co_return;
+  }
+  handle.locking_descriptors[info.lock_owner] = {process, static_cast<int>(call->arguments[0])};
+  if (!std::exchange(handle.is_watched, true))
+    request.mount.spawn(watch_descriptors(handle.state, info.fh));
 }
 
 // After a failure, the lock lapses.
@@ -293,6 +365,7 @@ Task<Result<>> handle_setlk(Request& request, fuse_file_info info, struct flock 
   if (!request.node->is_read_write()) co_return {};
   const LockChange change{make_range_lock(lock, info.lock_owner), info.fh};
   if (lock.l_type == F_UNLCK) co_return co_await release_lock(request, change);
+  co_await record_locking_descriptor(request, info, lock.l_pid);
   co_return co_await acquire_lock(request, *get_file_handle(request.mount, info.fh).state, change,
                                   waits);
 }

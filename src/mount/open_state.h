@@ -9,6 +9,7 @@
 #include "mount/lock_state.h"
 #include "mount/node_table.h"
 #include "mount/page_baselines.h"
+#include "mount/page_refills.h"
 #include "mount/write_back.h"
 
 namespace cellfs::mount {
@@ -23,6 +24,7 @@ struct OpenState : std::enable_shared_from_this<OpenState> {
 
   // The outcome of a change to the data, which the kernel's pages reflect already.
   void handle_stored_write(const pb::FileStatus& written);
+  // The pages may differ from the file: they have data that was not stored, or lack some that is.
   void handle_discarded_writes();
 
   // KernelFile's functions of the same names, for this file's write queue.
@@ -40,6 +42,7 @@ struct OpenState : std::enable_shared_from_this<OpenState> {
   LockState locks;
   KernelFile& kernel = node->kernel_file;
   PageBaselines baselines;
+  PageRefills refills;
   TimePoint last_write_time;
   InodeLockState inode_lock;
   // Of FileCoherence::protect_file's tasks: how many revoke the file, and when their leases end.
@@ -65,6 +68,10 @@ struct FileHandle {
   uint64_t known_failure_count = 0;  // Failures before the open are not this handle's.
   std::optional<client::SharedResult> last_direct_append;  // Ends once that WRITE is queued.
   UnfinishedWrite unfinished_write;
+  bool omits_flush = false;
+  // If it does: by owner, the descriptor of the last fcntl lock, and whether a task checks them.
+  std::map<uint64_t, ProcessDescriptor> locking_descriptors;
+  bool is_watched = false;
 };
 
 std::shared_ptr<OpenState> get_open_state(MountState& mount, const NodePointer& node);

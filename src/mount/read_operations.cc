@@ -71,6 +71,8 @@ Task<Result<std::vector<client::SharedSlice>>> fetch_pages(Request& request, Ope
   KernelFile& kernel = file.kernel;
   const client::CallOptions options = request.get_call_options();
   const ByteRange pages{offset, offset + length};
+  if (file.locks.mapping_handle_count > 0)
+    file.refills.record_read(pages, request.get_caller().pid);
   const RequestScope read(kernel, KernelFile::RequestState::kParkedRead, pages);
   for (int count = 0; count < kMaxReadAheadAttemptCount || length <= kMaxSynchronousReadBytes;
        ++count) {

@@ -31,14 +31,14 @@ Path make_node_path(const Path& mount_directory, NodeId node) {
 }
 
 void SizeProbes::cache_directory() {
-  threads_.post([path = mount_.options.directory / get_probe_directory_name()] {
-    poll_kernel_size(path, 0);
-  });
+  threads_.post(
+      [path = mount_.root.get_path() / get_probe_directory_name()] { poll_kernel_size(path, 0); });
 }
 
 Task<std::expected<void, int>> SizeProbes::set_size(OpenState& file, TimePoint deadline) {
   Probe probe{file, file.kernel.get_probe_size(file.get_queued_writes())};
   const uint64_t size_change_count = file.kernel.start_size_probe(probe.size);
+  const uint64_t root_release_count = mount_.root.get_release_count();
   const Completion<bool> done;
   Timer timer(mount_.loop);
   timer.start_at(deadline, [done] { done.set_value(false); });
@@ -53,14 +53,15 @@ Task<std::expected<void, int>> SizeProbes::set_size(OpenState& file, TimePoint d
     name = std::to_string(++name_count_);
     probes_by_name_.emplace(name, &probe);
     file.kernel.start_probe_thread();
-    threads_.post([this, path = mount_.options.directory / get_probe_directory_name() / name,
+    threads_.post([this, path = mount_.root.get_path() / get_probe_directory_name() / name,
                    size = probe.size, finish_thread] {
       poll_kernel_size(path, size);
       mount_.loop.post(finish_thread);
     });
   }
-  // After a lazy unmount no lookup arrives. Descriptors then rely on GETATTR alone.
+  // In a detached mount no lookup arrives. Descriptors then rely on GETATTR alone.
   const bool is_done = co_await done;
+  probe.is_obsolete |= root_release_count != mount_.root.get_release_count();
   if (is_done && !probe.is_obsolete) file.kernel.finish_size_probe(size_change_count);
   mount_.inode_locks.start_barrier(file);
   for (const std::string& name : names) probes_by_name_.erase(name);

@@ -32,7 +32,9 @@ void MountState::spawn(Task<> task) {
   spawn_task(std::move(task), [this] { --task_count; });
 }
 
-bool MountState::is_detached() const { return find_mount_daemon(options.directory) != getpid(); }
+bool MountState::is_detached() const {
+  return !root.is_held() && find_mount_daemon(options.directory) != getpid();
+}
 
 void MountState::update_owners() {
   const auto claims = auth::decode_token(client::read_token_file(options.token_file).value_or(""));

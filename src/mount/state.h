@@ -1,6 +1,7 @@
 // What the request handlers of one mount share. Everything is used on the loop's thread.
 #pragma once
 
+#include <set>
 #include <unordered_map>
 #include <unordered_set>
 
@@ -10,6 +11,7 @@
 #include "mount/failed_writes.h"
 #include "mount/file_coherence.h"
 #include "mount/kernel_cache.h"
+#include "mount/mount_root.h"
 #include "mount/node_table.h"
 #include "mount/open_state.h"
 #include "mount/options.h"
@@ -41,7 +43,8 @@ struct MountState {
   }
   // Reads the cell user from the token file, because the user can log in after mounting.
   void update_owners();
-  // After a lazy unmount, no path leads to the mount, so size probes and inode locks do nothing.
+  // After a lazy unmount, no path may lead to the mount. Size probes and inode locks then do
+  // nothing.
   bool is_detached() const;
 
   EventLoop& loop;
@@ -58,10 +61,13 @@ struct MountState {
   client::Cancellation persistent_calls;  // Cancelled when a shutdown has stalled.
   std::unordered_set<client::Cancellation*> request_cancellations;
 
+  MountRoot root{loop, options.directory};
   AppendDetector append_detector{loop};
   WriteBudget write_budget;
   FailedWrites failed_writes{loop, options.cache_directory};
   std::unordered_set<OpenState*> open_states;
+  // The files that a move to the trash has copied and is removing. No open may write to them.
+  std::multiset<std::pair<VolumeId, InodeId>> trashed_files;
   NodeTable nodes;
   RequestFences request_fences;
   KernelCache kernel_cache;

@@ -152,6 +152,22 @@ std::optional<bool> has_supplementary_group(pid_t thread_id, gid_t group) {
   return false;
 }
 
+// The main thread can exit before the others, so all are examined.
+bool may_be_open(ProcessDescriptor descriptor, uint64_t inode_number) {
+  const Path directory = fmt::format("/proc/{}/task", descriptor.process_id);
+  const std::vector<int> thread_ids = list_numeric_names(directory);
+  if (thread_ids.empty()) return kill(descriptor.process_id, 0) == 0 || errno != ESRCH;
+  const bool is_open = std::ranges::any_of(thread_ids, [&](pid_t thread_id) {
+    const Result<std::string> text =
+        read_file(directory / fmt::format("{}/fdinfo/{}", thread_id, descriptor.number));
+    if (text) return find_field(*text, "\nino:", 10).value_or(inode_number) == inode_number;
+    // That of a thread that has exited belongs to root.
+    return text.error().code != ErrorCode::kNotFound &&
+           read_scheduling_state(thread_id).state != 'Z';
+  });
+  return is_open || thread_ids != list_numeric_names(directory);
+}
+
 std::optional<SystemCall> parse_system_call(std::string text) {
   char* position = text.data();
   const auto parse_field = [&] { return std::strtoull(position, &position, 0); };

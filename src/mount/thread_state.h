@@ -24,6 +24,14 @@ bool is_in_own_user_namespace(pid_t thread_id);
 // Empty if the thread cannot be inspected.
 std::optional<bool> has_supplementary_group(pid_t thread_id, gid_t group);
 
+struct ProcessDescriptor {
+  pid_t process_id = 0;
+  int number = 0;
+};
+
+// False if the process has certainly exited, or no longer has that inode under that descriptor.
+bool may_be_open(ProcessDescriptor descriptor, uint64_t inode_number);
+
 struct SystemCall {
   uint64_t number = 0;
   std::array<uint64_t, 6> arguments{};

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "auth/acl.h"
+#include "base/log.h"
 #include "tree_copy/tree_builder.h"
 
 namespace cellfs::mount {
@@ -13,9 +14,32 @@ using client::TreeEntry;
 // The kernel admits no other rename between directories of the mount during the copy.
 constexpr uint64_t kMaxTreeBytes = 1 * kGiB;
 constexpr size_t kMaxEntryCount = 10'000;
+// A mount releases the mapping lock a moment after the close.
+constexpr Duration kMappingUnlockTimeout = 500ms;
 
 std::unexpected<Error> make_refusal(std::string_view reason) {
   return make_error(ErrorCode::kCrossVolume, "a rename cannot leave its volume: {}", reason);
+}
+
+// Later writes through such a descriptor would go to the removed original.
+Result<> check_local_writers(MountState& mount, VolumeId volume, InodeId inode) {
+  for (const NodePointer& node : mount.nodes.list_nodes(volume, pb::VIEW_KIND_READ_WRITE, inode)) {
+    const auto file = node->open_state.lock();
+    if (file && file->kernel.has_writers()) return make_refusal("a file is open for writing");
+  }
+  return {};
+}
+
+// The server knows only of the descriptors that hold the mapping lock.
+Task<Result<>> check_remote_writers(Request& request, const client::Status& status) {
+  pb::TestLock::Request message;
+  message.set_inode(status.attributes.inode());
+  *message.mutable_lock() = make_lock(pb::LOCK_KIND_MAPPING, pb::LOCK_MODE_SHARED, kMappingOwner);
+  message.set_max_wait_ms(to_milliseconds(kMappingUnlockTimeout));
+  CO_TRY_ASSIGN(const auto reply, co_await request.client.read<pb::TestLock>(
+                                      status.view, std::move(message), request.get_call_options()));
+  if (reply.has_conflict()) co_return make_refusal("another machine has a file open read-write");
+  co_return {};
 }
 
 Task<Result<TreeEntry>> read_entry(Request& request, client::EntryAddress address) {
@@ -32,6 +56,10 @@ Task<Result<TreeEntry>> read_entry(Request& request, client::EntryAddress addres
   if (status.attributes.type() == pb::FILE_TYPE_MOUNT_POINT ||
       (entry.is_directory() && (status.rights & auth::kDeleteRight) == 0)) {
     co_return make_refusal("the tree cannot be removed whole");
+  }
+  if (status.attributes.type() == pb::FILE_TYPE_REGULAR) {
+    CO_TRY(check_local_writers(request.mount, status.view.volume, status.get_inode()));
+    CO_TRY(co_await check_remote_writers(request, status));
   }
   pb::GetExtendedAttributes::Request message;
   message.set_inode(status.attributes.inode());
@@ -88,6 +116,41 @@ Task<Result<>> copy_tree(Request& request, const client::EntryAddress& source,
   co_return make_refusal("the tree changed during the copy");
 }
 
+// Fails with kConflict if the copy is out of date.
+Task<Result<>> remove_original(Request& request, client::View view, const TreeEntry& entry) {
+  const pb::Attributes& attributes = entry.get_attributes();
+  client::RemovalCondition condition{.inode = InodeId{attributes.inode()}};
+  if (attributes.type() == pb::FILE_TYPE_REGULAR) {
+    condition.data_version = attributes.data_version();
+    for (const NodePointer& node :
+         request.mount.nodes.list_nodes(view.volume, pb::VIEW_KIND_READ_WRITE, condition.inode)) {
+      CO_TRY(co_await drain_writes(node, request.get_call_options()));
+    }
+    CO_TRY(check_local_writers(request.mount, view.volume, condition.inode));
+  }
+  const client::EntryAddress address{{view, InodeId{entry.directory}}, entry.name};
+  co_return co_await remove_entry(request.client, address, attributes.type(),
+                                  request.get_call_options(), condition);
+}
+
+Task<Result<>> remove_originals(Request& request, client::View view,
+                                const std::vector<TreeEntry>& entries,
+                                client::TreeBuilder& builder) {
+  for (const TreeEntry& entry : std::views::reverse(entries)) {
+    const Result<> result = co_await remove_original(request, view, entry);
+    if (result) continue;
+    if (&entry != &entries.back() || result.error().code == ErrorCode::kOutcomeUnknown) {
+      log_warning("{:?} is copied to the trash, but was removed only in part: {}",
+                  entries.front().name, result.error().message);
+    } else {
+      co_await builder.remove_entries();
+    }
+    if (result.error().code == ErrorCode::kConflict) co_return make_refusal(result.error().message);
+    co_return result;
+  }
+  co_return {};
+}
+
 }  // namespace
 
 Task<Result<>> move_to_trash(Request& request, client::EntryAddress source,
@@ -111,12 +174,14 @@ Task<Result<>> move_to_trash(Request& request, client::EntryAddress source,
     co_await builder.remove_entries();
     co_return copied;
   }
-  for (const TreeEntry& entry : std::views::reverse(entries)) {
-    const client::EntryAddress address{{source.directory.view, InodeId{entry.directory}},
-                                       entry.name};
-    CO_TRY(co_await remove_entry(request.client, address, entry.get_attributes().type(), options));
-  }
-  co_return {};
+  const auto make_key = [&](const TreeEntry& entry) {
+    return std::pair(source.directory.view.volume, InodeId{entry.get_attributes().inode()});
+  };
+  for (const TreeEntry& entry : entries) request.mount.trashed_files.insert(make_key(entry));
+  const Result<> result =
+      co_await remove_originals(request, source.directory.view, entries, builder);
+  for (const TreeEntry& entry : entries) request.mount.trashed_files.extract(make_key(entry));
+  co_return result;
 }
 
 }  // namespace cellfs::mount

@@ -61,6 +61,8 @@ Task<Result<bool>> write_data(Request& request, FileHandle& handle, int flags, b
     }
   } else {
     if (appends) file.kernel.record_page_mismatch();
+    if (file.refills.may_have_missed_write(range, request.get_caller().pid))
+      file.handle_discarded_writes();
     if (file.kernel.needs_coverage(Clock::now())) coherence.check_file(file);
     coherence.publish_expiry(file);
   }

@@ -8,14 +8,18 @@ import signal
 import struct
 import subprocess
 import tempfile
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from support.cell import wait_until
-from support.mount import expect_errno, try_lock
+from support.known_issues import mark_known_issue
+from support.mount import expect_errno, start_blocked_call, try_lock
 
 FLOCK_FORMAT = "hhqqi4x"
+DESCRIPTOR_CHECK_DURATION_S = 0.6  # Two of the daemon's checks.
+WAITER_COUNT = 100
 
 
 @pytest.fixture
@@ -66,6 +70,53 @@ def test_close_releases_a_shared_lock(paths, lock):
             assert try_lock(writer, conflicting_lock, fcntl.LOCK_SH)
             assert not try_lock(writer, conflicting_lock)
         wait_until(lambda: try_lock(writer, conflicting_lock))
+
+
+@pytest.mark.parametrize("lock", [fcntl.lockf, lock_description])
+def test_only_a_description_lock_lasts_while_a_duplicate_is_open(paths, lock):
+    """A child's inherited descriptor is such a duplicate."""
+    with open(paths[1], "r+b") as writer, open(paths[0], "rb") as reader:
+        duplicate = os.dup(reader.fileno())
+        lock(duplicate, fcntl.LOCK_SH)
+        time.sleep(DESCRIPTOR_CHECK_DURATION_S)
+        assert not try_lock(writer, fcntl.lockf)
+        os.close(duplicate)
+        if lock is fcntl.lockf:
+            wait_until(lambda: try_lock(writer, fcntl.lockf), timeout_s=20)
+        else:
+            time.sleep(DESCRIPTOR_CHECK_DURATION_S)
+            assert not try_lock(writer, fcntl.lockf)
+
+
+def test_waiters_of_one_mount_take_turns(cell, start_mount):
+    """If each waiter had a call at the server, the traffic would be quadratic in their number."""
+    volume = cell.create_volume()
+    cell.write_file(f"{volume}:/file", b"")
+    mounts = [start_mount(cell, volume) for _ in range(2)]
+    paths = [mount.path / "file" for mount in mounts]
+    order = []
+
+    def take_lock(index, file):
+        with file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            order.append(index)
+
+    with ThreadPoolExecutor(WAITER_COUNT) as executor, open(paths[1], "rb") as holder:
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        for index in range(WAITER_COUNT):
+            start_blocked_call(executor, take_lock, index, open(paths[0], "rb"))
+    assert order == list(range(WAITER_COUNT))
+    assert mounts[0].count_received_bytes() < WAITER_COUNT * 2000
+
+
+@mark_known_issue("FUSE does not pass the locks of a directory to the daemon")
+def test_lock_on_a_directory_excludes_another_mount(mount_pair):
+    descriptors = [os.open(root, os.O_RDONLY) for root in mount_pair]
+    try:
+        assert [try_lock(descriptor) for descriptor in descriptors] == [True, False]
+    finally:
+        for descriptor in descriptors:
+            os.close(descriptor)
 
 
 def test_signal_interrupts_a_waiter_and_leaves_no_lock(paths):

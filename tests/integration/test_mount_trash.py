@@ -4,6 +4,7 @@ import errno
 import os
 import random
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -43,3 +44,44 @@ def test_tree_that_does_not_fit_stays(home):
     assert not move_to_trash(home, "tree")
     assert read_tree(home / "project") == expected_files
     assert os.listdir(home / ".local/share/Trash/files") == []
+
+
+@pytest.mark.parametrize("name, flags, is_remote", [
+    ("file", os.O_WRONLY | os.O_APPEND, False), ("tree/inner/large", os.O_RDWR, False),
+    ("file", os.O_RDWR, True)])
+def test_file_that_is_open_for_writing_stays(cell, start_mount, home, name, flags, is_remote):
+    project = home / "project"
+    if is_remote:
+        project = start_mount(cell, cell.run_json("mountpoint", "show", project)["volume"]).path
+    with open(os.open(project / name, flags), "wb", buffering=0) as file:
+        assert not move_to_trash(home, name.partition("/")[0])
+        file.write(b"later")
+    assert b"later" in (home / "project" / name).read_bytes()
+    assert os.listdir(home / ".local/share/Trash/files") == []
+
+
+def test_write_during_the_move_is_kept(cell, start_mount, home):
+    """Files are removed in reverse order, so the first one is written after the copy's check."""
+    directory = home / "project/many"
+    directory.mkdir()
+    names = [f"{index:03}" for index in range(300)]
+    for name in names:
+        (directory / name).touch()
+    volume = cell.run_json("mountpoint", "show", home / "project")["volume"]
+    remote = start_mount(cell, volume).path / "many"
+    with ThreadPoolExecutor() as executor:
+        move = executor.submit(move_to_trash, home, "many")
+        while (remote / names[-1]).exists():
+            assert not move.done() or move.result()
+        try:
+            with open(os.open(remote / names[0], os.O_WRONLY), "wb", buffering=0) as file:
+                file.write(b"later")
+                os.fsync(file)
+                is_late = os.fstat(file.fileno()).st_nlink == 0
+        except OSError as error:
+            assert error.errno in (errno.ENOENT, errno.ESTALE)
+            is_late = True
+    if is_late:
+        pytest.skip("the move was faster than the write")
+    trash = home / ".local/share/Trash/files/many"
+    assert (trash / names[0] if move.result() else remote / names[0]).read_bytes() == b"later"

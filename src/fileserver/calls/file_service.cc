@@ -83,7 +83,7 @@ void FileService::withdraw_callbacks(VolumeId volume, Callback on_done) {
 }
 
 void FileService::resume_callbacks(VolumeId volume) {
-  state_->holds.forget_volume(volume);
+  state_->holds.forget_volume(volume, Clock::now());
   state_->open_files.forget_volume(volume);
   start_grace_period(volume);
   state_->orphans.forget_volume(volume);

@@ -3,7 +3,7 @@
 namespace cellfs::fileserver {
 namespace {
 
-// A dead lock holder that is forgotten delays the next conflicting lock by one more hold.
+// A dead lock holder that is forgotten can delay the next conflicting lock by one more hold.
 constexpr Duration kDeadHolderRetention = 1h;
 
 }  // namespace
@@ -25,9 +25,14 @@ bool HoldTable::renew_locks(ObjectKey file, const SessionKey& session, TimePoint
   return !hold.is_revoked;
 }
 
-bool HoldTable::is_lock_holder_alive(ObjectKey file, const SessionKey& session, TimePoint now) {
+bool HoldTable::is_lock_holder_alive(ObjectKey file, const SessionKey& session, TimePoint now,
+                                     std::optional<TimePoint> service_start) {
   const std::scoped_lock lock(mutex_);
-  LockHold& hold = lock_holds_.try_emplace({file, session}, now + kHoldDuration).first->second;
+  TimePoint start = service_start.value_or(now);
+  if (const auto entry = forget_times_.find(file.volume); entry != forget_times_.end())
+    start = std::max(start, entry->second);
+  LockHold& hold = lock_holds_.try_emplace({file, session}, start + kHoldDuration).first->second;
+  if (service_start) hold.expiry = std::max(hold.expiry, *service_start + kHoldDuration);
   hold.is_revoked |= hold.expiry <= now;
   return !hold.is_revoked;
 }
@@ -47,14 +52,17 @@ std::vector<uint64_t> HoldTable::list_held_releases(VolumeId volume, TimePoint n
   return releases;
 }
 
-void HoldTable::forget_volume(VolumeId volume) {
+void HoldTable::forget_volume(VolumeId volume, TimePoint now) {
   const std::scoped_lock lock(mutex_);
+  forget_times_[volume] = now;
   std::erase_if(lock_holds_, [&](const auto& entry) { return entry.first.first.volume == volume; });
 }
 
 void HoldTable::remove_expired_holds(TimePoint now) {
   const std::scoped_lock lock(mutex_);
   std::erase_if(release_expiries_, [&](const auto& entry) { return entry.second <= now; });
+  std::erase_if(forget_times_,
+                [&](const auto& entry) { return entry.second + kHoldDuration <= now; });
   std::erase_if(lock_holds_, [&](const auto& entry) {
     return entry.second.expiry <= now - kDeadHolderRetention;
   });

@@ -5,6 +5,7 @@
 
 #include <map>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "fileserver/calls/callback_table.h"
@@ -22,13 +23,16 @@ class HoldTable {
   // Once is_lock_holder_alive has returned false, another session may be taking the locks, so
   // renew_locks returns false too. Until then, even a late renewal succeeds.
   bool renew_locks(ObjectKey file, const SessionKey& session, TimePoint now);
-  bool is_lock_holder_alive(ObjectKey file, const SessionKey& session, TimePoint now);
+  // No hold ends within kHoldDuration of `service_start`, since which the volume has been served.
+  // Without that time, the hold of an unknown holder starts now.
+  bool is_lock_holder_alive(ObjectKey file, const SessionKey& session, TimePoint now,
+                            std::optional<TimePoint> service_start = {});
 
   void hold_release(VolumeId volume, uint64_t release, TimePoint now);
   std::vector<uint64_t> list_held_releases(VolumeId volume, TimePoint now) const;
 
   // Forgets the volume's lock holders, because they may have renewed their locks elsewhere.
-  void forget_volume(VolumeId volume);
+  void forget_volume(VolumeId volume, TimePoint now);
   void remove_expired_holds(TimePoint now);
 
  private:
@@ -40,6 +44,7 @@ class HoldTable {
   mutable std::mutex mutex_;
   std::map<std::pair<ObjectKey, SessionKey>, LockHold> lock_holds_;
   std::map<std::pair<VolumeId, uint64_t>, TimePoint> release_expiries_;
+  std::map<VolumeId, TimePoint> forget_times_;  // Within the last hold.
 };
 
 }  // namespace cellfs::fileserver

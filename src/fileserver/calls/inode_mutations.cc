@@ -104,10 +104,10 @@ Result<uint64_t> change_lock(MutationContext& context, InodeId file, const pb::F
   TRY_ASSIGN(pb::LockRecord record, load_locks(context, file));
   // A client without a token has given up whatever locks it had.
   if (context.header.lock_token() == 0) remove_locks(record, context.session_key);
-  TRY(apply_lock(record, context.session_key, lock, context.header.sequence(),
-                 [&](const SessionKey& holder) {
-                   return context.holds.is_lock_holder_alive(key, holder, now);
-                 }));
+  TRY(apply_lock(
+      record, context.session_key, lock, context.header.sequence(), [&](const SessionKey& holder) {
+        return context.holds.is_lock_holder_alive(key, holder, now, context.service_start);
+      }));
   return store_locks(context, file, record);
 }
 

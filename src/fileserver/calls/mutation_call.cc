@@ -203,7 +203,8 @@ Result<std::string> MutationCall::run_transaction(volume::Transaction& transacti
                           state_.callbacks,
                           state_.holds,
                           state_.open_files,
-                          effects_};
+                          effects_,
+                          view_.find_service_start()};
   TRY(release_locks(context));
   if (const Result<> result = execute_method(context); !result) {
     return std::unexpected(access.redact_error(result.error()));

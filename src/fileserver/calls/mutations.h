@@ -36,6 +36,7 @@ struct MutationContext {
   HoldTable& holds;
   OpenFileTable& open_files;
   MutationEffects& effects;
+  std::optional<TimePoint> service_start;  // See ResolvedView.
 
   ObjectKey make_key(InodeId inode) const { return {VolumeId{header.view().volume_id()}, inode}; }
   // Returns the inode, or kAccessDenied unless the caller has one of `alternatives` on it.

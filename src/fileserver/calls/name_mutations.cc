@@ -187,9 +187,13 @@ Result<> check_removal_conditions(MutationContext& context, const Name& name,
     TRY_ASSIGN(is_expected, context.transaction.is_within_tree(
                                 name.get_directory_id(), InodeId{request.expected_ancestor()}));
   }
-  if (is_expected) return {};
-  return make_error(ErrorCode::kConflict, "'{}' was replaced or moved after it was listed",
-                    name.text);
+  if (!is_expected) {
+    return make_error(ErrorCode::kConflict, "'{}' was replaced or moved after it was listed",
+                      name.text);
+  }
+  const uint64_t data_version = request.expected_data_version();
+  if (data_version == 0 || data_version == name.child->data_version()) return {};
+  return make_error(ErrorCode::kConflict, "'{}' was written after it was read", name.text);
 }
 
 Result<> remove_replaced_name(MutationContext& context, const Name& name, pb::FileType new_type,

@@ -309,7 +309,8 @@ Result<> execute_call(ReadContext& context, const pb::TestLock::Request& request
   if (context.view.snapshot != volume::kLiveView) return {};
   TRY_ASSIGN(const pb::LockRecord record, load_locks(context, request.inode()));
   const auto is_alive = [&](const SessionKey& holder) {
-    return context.state.holds.is_lock_holder_alive(file, holder, Clock::now());
+    return context.state.holds.is_lock_holder_alive(file, holder, Clock::now(),
+                                                    context.view.find_service_start());
   };
   if (auto conflict =
           find_lock_conflict(record, get_session_key(context.call), request.lock(), is_alive)) {

@@ -223,6 +223,17 @@ TEST(HoldTable, AnUnknownLockHolderGetsOneHold) {
       holds.is_lock_holder_alive(kObject, {SessionId{1}}, start + HoldTable::kHoldDuration));
 }
 
+TEST(HoldTable, AHoldCountsFromTheStartOfTheService) {
+  HoldTable holds;
+  const TimePoint start{1h};
+  const TimePoint end = start + HoldTable::kHoldDuration;
+  EXPECT_FALSE(holds.is_lock_holder_alive(kObject, {SessionId{1}}, end, start));
+  holds.hold_locks(kObject, {SessionId{2}}, start - 1min);
+  EXPECT_TRUE(holds.is_lock_holder_alive(kObject, {SessionId{2}}, end - 1s, start));
+  holds.forget_volume(kObject.volume, end);
+  EXPECT_TRUE(holds.is_lock_holder_alive(kObject, {SessionId{2}}, end + 1s, start));
+}
+
 TEST(LeaseHorizon, HoldsAcknowledgementsOnlyWhileALeaseCanBeValid) {
   const TemporaryDirectory directory;
   const auto open_horizon = [&](const char* name) {
