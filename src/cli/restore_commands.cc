@@ -31,7 +31,7 @@ void print_restore(const RestoreTarget& target, const RestoreReport& report, boo
   fmt::print("For {} days, `cellfs volume undelete {}` brings back the replaced contents.\n",
              kRemovedVolumeRetention.count(), report.replaced_volume_name);
   if (report.snapshot_problem.empty()) return;
-  fmt::print("Only that volume has the earlier snapshots, which could not be copied: {}\n",
+  fmt::print("Only that volume has the earlier snapshots that could not be copied: {}\n",
              escape_text(report.snapshot_problem));
 }
 

@@ -1,9 +1,14 @@
 """Recovery of a cell whose names have changed."""
 
+import contextlib
+import os
+
 import pytest
 
 from support.cell import wait_until
-from support.volumes import lose_database, show_volume, wait_for_jobs
+from support.known_issues import mark_known_issue
+from support.volumes import (list_snapshot_names, lose_database, show_volume, wait_for_jobs,
+                             wait_for_standby)
 
 
 def restore_database(cell, repository):
@@ -88,3 +93,74 @@ def test_shards_with_different_exports_are_restored(start_cell, tmp_path, shard_
         assert cell.read_file(f"{name}:/file") == name.encode()
     for name in ("scratch", "recovered.7" if shard_order == (0, 1) else "recovered.8"):
         assert cell.read_file(f"{name}:/file") == b"scratch"
+
+
+def create_history(cell):
+    """Returns the expected contents by path."""
+    create_named_volumes(cell, "software", "paired", "moved", "old.name", "removed", "restored")
+    cell.run("volume", "add-replica", "software", "file-0", "file-1")
+    cell.run("volume", "release", "software")
+    cell.run("volume", "add-standby", "paired")
+    for server in ("file-0", "file-1"):
+        cell.run("volume", "move", "moved", server)
+        cell.run("volume", "move", "root.cell", server)
+    cell.run("volume", "rename", "old.name", "new.name")
+    cell.run("volume", "remove", "removed")
+    dump = cell.run("volume", "dump", "restored", "--output", "-").stdout
+    cell.run("volume", "restore", "restored", "--input", "-", stdin=dump)
+    contents = {f"{name}:/file": name.encode() for name in ("paired", "moved", "restored")}
+    return contents | {"new.name:/file": b"old.name", "software.readonly:/file": b"software"}
+
+
+@pytest.mark.parametrize("has_survived", [False, True])
+def test_interrupted_restore_of_a_cell_with_a_history_is_repeated(
+        start_cell, tmp_path, has_survived):
+    cell = start_cell(file_servers=2, location_servers=1)
+    contents = create_history(cell)
+    cell.run("backup", "run", "--repository", tmp_path)
+    if has_survived:
+        lose_database(cell)
+        wait_until(lambda: len(cell.run_json("partition", "list")) == 2)
+    else:
+        cell = start_cell(file_servers=2, location_servers=1)
+    command = ["backup", "restore-cell", "--repository", tmp_path]
+    with cell.start_command(*command) as process:
+        wait_until(lambda: len(cell.run_json("volume", "list")) > 1)
+        process.kill()
+    for _ in range(2):
+        wait_for_jobs(cell)
+        cell.run(*command)
+    assert {path: cell.read_file(path) for path in contents} == contents
+    wait_for_standby(cell, "paired")
+    assert cell.run_json("backup", "run", "--repository", tmp_path)["volume_count"] == 6
+
+
+@mark_known_issue("the adoption of a surviving volume raises its incarnation")
+def test_open_file_outlasts_the_loss_of_the_database(start_cell, start_mount, tmp_path):
+    cell = start_cell(location_servers=1)
+    create_named_volumes(cell, "home")
+    cell.run("backup", "run", "--repository", tmp_path / "repository")
+    descriptor = os.open(start_mount(cell, "home").path / "file", os.O_WRONLY | os.O_SYNC)
+    try:
+        restore_database(cell, tmp_path / "repository")
+        os.write(descriptor, b"next")
+    finally:
+        with contextlib.suppress(OSError):
+            os.close(descriptor)
+    assert cell.read_file("home:/file") == b"next"
+
+
+def test_restore_keeps_the_snapshots_that_are_intact(start_cell):
+    cell = start_cell(location_servers=1)
+    name = cell.create_volume()
+    dump = cell.run("volume", "dump", name, "--output", "-").stdout
+    cell.run("volume", "snapshot", name, "intact")
+    cell.write_file(f"{name}:/file", os.urandom(50_000))
+    cell.run("volume", "snapshot", name, "damaged")
+    cell.run("volume", "damage", name)
+    cell.run("file", "rm", f"{name}:/file")
+    cell.write_file(f"{name}:/other", b"contents")
+    cell.run("volume", "snapshot", name, "later")
+    assert cell.run_json("volume", "restore", name, "--input", "-", stdin=dump)["snapshot_problem"]
+    assert list_snapshot_names(cell, name) == ["intact", "later"]
+    assert cell.run_json("check", "run")["damaged"] == []

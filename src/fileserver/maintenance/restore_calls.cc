@@ -160,7 +160,7 @@ Result<StoredCopy> create_temporary_copy(Context& context, const LocalVolume& lo
   return context.volumes.create_copy(descriptor, {}, store_id);
 }
 
-Task<Result<>> copy_user_snapshots(Context& context, const Restore& restore) {
+Task<Result<>> copy_user_snapshots(Context& context, Restore& restore) {
   const StoredCopy source = restore.local->read_write;
   const volume::VolumeInfo info = source.volume->get_info();
   const SnapshotId released = find_released_snapshot(*restore.local);
@@ -176,8 +176,14 @@ Task<Result<>> copy_user_snapshots(Context& context, const Restore& restore) {
     if (source.partition->get_storage().get_space_usage().available_bytes <
         2 * info.usage.used_bytes)
       co_return make_error(ErrorCode::kNoSpace, "the partition has too little free space");
-    CO_TRY(co_await pull_difference(context, restore.target, make_source(context, source, id),
-                                    WorkKind::kTransfer));
+    const auto pulled = co_await pull_difference(
+        context, restore.target, make_source(context, source, id), WorkKind::kTransfer);
+    if (!pulled && pulled.error().code != ErrorCode::kNoSpace &&
+        !restore.target.get_metadata()->has_staging()) {
+      restore.snapshot_status = std::unexpected(pulled.error());  // The others may be intact.
+      continue;
+    }
+    CO_TRY(pulled);
     CO_TRY(co_await publish_received(
         context, restore.target, {},
         context.claims.make_guard(restore.grant, [&](volume::Transaction& transaction) {
@@ -193,9 +199,10 @@ Task<Result<>> prepare_full_restore(Context& context, Restore& restore) {
   CO_TRY_ASSIGN(restore.target, create_temporary_copy(context, local));
   if (!local.read_write.is_usable()) co_return {};
   restore.is_copying_snapshots = true;
-  restore.snapshot_status = co_await copy_user_snapshots(context, restore);
+  const Result<> copied = co_await copy_user_snapshots(context, restore);
   restore.is_copying_snapshots = false;
-  if (restore.snapshot_status) co_return {};
+  if (copied) co_return {};
+  restore.snapshot_status = copied;
   CO_TRY(co_await context.volumes.remove_copy(local, restore.target));
   CO_TRY_ASSIGN(restore.target, create_temporary_copy(context, local));
   co_return {};
