@@ -9,6 +9,7 @@
 
 #include "base/limits.h"
 #include "base/log.h"
+#include "base/log_output.h"
 #include "base/thread_priority.h"
 
 namespace cellfs {
@@ -53,6 +54,7 @@ void wait_for_stop_signal() {
 
 int report_exit(const Result<>& result) {
   if (!result) log_error("{}", result.error().message);
+  flush_log();
   return result ? 0 : 1;
 }
 

@@ -15,7 +15,11 @@ namespace cellfs {
 namespace {
 
 bool redirect_descriptor(int descriptor, const char* path, int flags) {
-  return *path == '\0' || dup2(open(path, flags, 0600), descriptor) >= 0;
+  if (*path == '\0') return true;
+  // O_CREAT blocks on a frozen file system even if the file exists, and vfork blocks the parent.
+  int file = open(path, flags & ~O_CREAT);
+  if (file < 0) file = open(path, flags, 0600);
+  return dup2(file, descriptor) >= 0;
 }
 
 // Runs between vfork and exec, so it makes only system calls. Returns only on failure.

@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/daemon.h"
+#include "base/log_output.h"
 #include "fileserver/file_server.h"
 
 #ifdef __LLVM_INSTR_PROFILE_GENERATE
@@ -28,6 +29,7 @@ int main(int argc, char** argv) {
   parser.add_flag("--initialize", initializes, "Format the empty data directories, and exit");
   CLI11_PARSE(parser, argc, argv);
   cellfs::prepare_daemon();
+  cellfs::start_log_thread();
   const int status = cellfs::report_exit(cellfs::fileserver::run_server(config_path, initializes));
 #ifdef __LLVM_INSTR_PROFILE_GENERATE
   __llvm_profile_dump();  // _Exit skips the handler that would.

@@ -1,6 +1,7 @@
 // cellfs-locationd: one member of the location database.
 #include <CLI/CLI.hpp>
 
+#include "base/log_output.h"
 #include "location/credential_service.h"
 #include "location/fatal_error.h"
 #include "location/load/replica_controller.h"
@@ -91,5 +92,6 @@ int main(int argc, char** argv) {
   parser.add_flag("--initialize", initializes, "Create a new cell's database and exit");
   CLI11_PARSE(parser, argc, argv);
   cellfs::prepare_daemon();
+  cellfs::start_log_thread();
   return cellfs::report_exit(cellfs::location::run(config_path, initializes));
 }

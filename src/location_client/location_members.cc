@@ -8,6 +8,7 @@
 
 #include "base/checksum.h"
 #include "base/random.h"
+#include "runtime/address_resolver.h"
 
 namespace cellfs::client {
 namespace {
@@ -182,7 +183,10 @@ void LocationMembers::finish_attempt(Read& read, const MemberPointer& member,
     const TimePoint now = Clock::now();
     attempt.retry_time = now + std::max<Duration>({kRetryDelay, reply.error().retry_delay,
                                                    (now - read.start_time) / 8});
-    attempt.last_error = std::move(reply).error();
+    // Slow DNS says nothing about the member.
+    if (reply.error().code != ErrorCode::kTimeout ||
+        !is_awaiting_first_lookup(member->endpoint.address))
+      attempt.last_error = std::move(reply).error();
     read.next_attempt_time = now;
     move_to_back(member);
   } else if (!read.result) {

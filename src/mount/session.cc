@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "base/daemon.h"
+#include "base/log_output.h"
 #include "base/log.h"
 #include "client/disk_cache.h"
 #include "client/mount_profile.h"
@@ -225,6 +226,7 @@ Result<> serve_mount(const CellConfig& cell, const rpc::Credentials& credentials
   retain_freed_buffers();
   PageExpiries page_expiries;
   TRY_ASSIGN(const Watchdog watchdog, Watchdog::start(options.directory, page_expiries));
+  start_log_thread();
   EventLoop loop;
   MountState* user_data = nullptr;
   TRY_ASSIGN(const FuseSession session, create_fuse_session(options, &user_data));
@@ -241,6 +243,7 @@ Result<> serve_mount(const CellConfig& cell, const rpc::Credentials& credentials
   // The connection has ended, so this only frees memory.
   if (fuse_session_exited(session.get()) != 0) fuse_session_unmount(session.get());
   mount.client.reset();  // Before its observer.
+  flush_log();
   return {};
 }
 

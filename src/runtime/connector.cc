@@ -13,6 +13,7 @@ Connector::Connector(EventLoop& loop, const std::string& address, ConnectCallbac
     : loop_(loop),
       on_connected_(std::move(on_connected)),
       resolver_(loop, address, [this](Result<AddressList> addresses) {
+        start_time_ = Clock::now();
         if (!addresses) return handle_failure(std::move(addresses).error());
         if (addresses->size() == 1) return report_result(start_connecting(addresses->front()));
         untried_addresses_ = *std::move(addresses);

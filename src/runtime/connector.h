@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "runtime/socket.h"
+#include "runtime/address_resolver.h"
 
 namespace cellfs {
 
@@ -16,6 +16,9 @@ class Connector {
   // `on_connected` runs at most once, never inside the constructor, and may destroy the connector.
   Connector(EventLoop& loop, const std::string& address, ConnectCallback on_connected);
   ~Connector();
+
+  // When name resolution ended. Until then, the current time.
+  TimePoint get_start_time() const { return start_time_.value_or(Clock::now()); }
 
  private:
   struct Attempt : Watcher {
@@ -34,6 +37,7 @@ class Connector {
 
   EventLoop& loop_;
   ConnectCallback on_connected_;
+  std::optional<TimePoint> start_time_;
   AddressList untried_addresses_;
   std::list<Attempt> attempts_;
   Timer timer_{loop_};

@@ -9,7 +9,6 @@
 
 #include <array>
 #include <cstring>
-#include <mutex>
 
 #include "base/cell_config.h"
 
@@ -25,25 +24,6 @@ constexpr int kKeepaliveIdleSeconds = 300;
 constexpr int kMaxSegmentBytes = 32'700;
 // Unsent bytes beyond this stay in the process, where urgent frames can overtake them.
 constexpr int kMaxUnsentBytes = 32 * 1024;
-
-// `flags` are those of getaddrinfo.
-Result<AddressList> resolve_address(const std::string& address, int flags) {
-  TRY_ASSIGN(const HostAndPort parts, parse_address(address));
-  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  addrinfo* entries = nullptr;
-  const int status =
-      getaddrinfo(parts.host.c_str(), std::to_string(parts.port).c_str(), &hints, &entries);
-  if (status != 0) {
-    return make_error(ErrorCode::kUnavailable, "resolve {}: {}", parts.host, gai_strerror(status));
-  }
-  AddressList addresses;
-  for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {
-    addresses.push_back({.size = entry->ai_addrlen});
-    std::memcpy(&addresses.back().storage, entry->ai_addr, entry->ai_addrlen);
-  }
-  freeaddrinfo(entries);
-  return addresses;
-}
 
 // The port has the same offset in IPv4 and IPv6 addresses.
 in_port_t& get_port_field(SocketAddress& address) {
@@ -68,45 +48,22 @@ Result<FileDescriptor> create_socket(int family) {
 
 }  // namespace
 
-struct AddressResolver::State : std::enable_shared_from_this<State> {
-  void post_result(Result<AddressList> addresses) {
-    const std::scoped_lock lock(mutex);
-    if (loop == nullptr) return;
-    loop->post([self = shared_from_this(), addresses = std::move(addresses)]() mutable {
-      if (self->loop != nullptr) self->on_resolved(std::move(addresses));
-    });
+Result<AddressList> resolve_address(const std::string& address, int flags) {
+  TRY_ASSIGN(const HostAndPort parts, parse_address(address));
+  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* entries = nullptr;
+  const int status =
+      getaddrinfo(parts.host.c_str(), std::to_string(parts.port).c_str(), &hints, &entries);
+  if (status != 0) {
+    return make_error(ErrorCode::kUnavailable, "resolve {}: {}", parts.host, gai_strerror(status));
   }
-
-  std::mutex mutex;
-  EventLoop* loop = nullptr;  // Null once cancelled. Written only on the loop's thread.
-  ResolveCallback on_resolved;
-};
-
-AddressResolver::AddressResolver(EventLoop& loop, const std::string& address,
-                                 ResolveCallback on_resolved)
-    : state_(std::make_shared<State>()) {
-  state_->loop = &loop;
-  state_->on_resolved = std::move(on_resolved);
-  if (auto addresses = resolve_address(address, AI_NUMERICHOST)) {
-    state_->post_result(std::move(addresses));
-    return;
+  AddressList addresses;
+  for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {
+    addresses.push_back({.size = entry->ai_addrlen});
+    std::memcpy(&addresses.back().storage, entry->ai_addr, entry->ai_addrlen);
   }
-  // getaddrinfo cannot be interrupted, so nothing may wait for this thread. The lock keeps it
-  // from exiting during pthread_detach, which in glibc 2.36 would then read its unmapped stack.
-  try {
-    const std::scoped_lock lock(state_->mutex);
-    std::thread([state = state_, address] {
-      state->post_result(resolve_address(address, 0));
-    }).detach();
-  } catch (const std::system_error& error) {
-    state_->post_result(
-        make_error(ErrorCode::kUnavailable, "no thread to resolve {}: {}", address, error.what()));
-  }
-}
-
-AddressResolver::~AddressResolver() {
-  const std::scoped_lock lock(state_->mutex);
-  state_->loop = nullptr;
+  freeaddrinfo(entries);
+  return addresses;
 }
 
 Result<FileDescriptor> start_connecting(SocketAddress address) {

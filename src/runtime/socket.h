@@ -19,21 +19,8 @@ struct SocketAddress {
 
 using AddressList = std::vector<SocketAddress>;
 
-// Resolves one HOST:PORT without blocking the loop. Destroying it cancels the callback, which
-// otherwise runs on the loop, never inside the constructor.
-class AddressResolver {
- public:
-  using ResolveCallback = std::move_only_function<void(Result<AddressList>)>;
-
-  AddressResolver(EventLoop& loop, const std::string& address, ResolveCallback on_resolved);
-  AddressResolver(const AddressResolver&) = delete;
-  AddressResolver& operator=(const AddressResolver&) = delete;
-  ~AddressResolver();
-
- private:
-  struct State;
-  std::shared_ptr<State> state_;
-};
+// Blocks unless `flags`, which are those of getaddrinfo, include AI_NUMERICHOST.
+Result<AddressList> resolve_address(const std::string& address, int flags);
 
 // The socket becomes writable when it has connected. A later failure shows in its first read.
 Result<FileDescriptor> start_connecting(SocketAddress address);

@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/daemon.h"
+#include "base/log_output.h"
 #include "supervisor/supervisor.h"
 
 int main(int argc, char** argv) {
@@ -23,6 +24,7 @@ int main(int argc, char** argv) {
   }
 
   prepare_daemon();
+  start_log_thread();
   return report_exit([&]() -> Result<> {
     TRY_ASSIGN(const Config config, load_server_config(config_file));
     if (is_new_cell) TRY(supervisor::initialize_node(config));

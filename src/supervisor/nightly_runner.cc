@@ -135,7 +135,8 @@ Result<> NightlyRunner::start_run(const std::string& night) {
   start_time_s_ = Duration(get_wall_time_ns()) / 1s;
   heartbeat_time_ = Clock::now();
   TRY_ASSIGN(process_, Process::start(process_options_));
-  return rotate_log(process_options_.error_file);
+  start_log_rotation(process_options_.error_file);
+  return {};
 }
 
 void NightlyRunner::handle_exit(int exit_status) {

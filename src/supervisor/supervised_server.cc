@@ -97,9 +97,7 @@ void SupervisedServer::advance_state() {
   if (state == pb::PROCESS_STATE_DOWN && on_stopped_) return on_stopped_();
 
   if (process_ && !is_probing_) send_probe();
-  if (const Result<> rotated = rotate_log(get_log_path()); !rotated) {
-    log_debug("{}", rotated.error().message);
-  }
+  start_log_rotation(get_log_path());
   const bool is_starting = state == pb::PROCESS_STATE_STARTING;
   timer_.start_at(Clock::now() + (is_starting ? kStartupProbeInterval : kProbeInterval),
                   [this] { advance_state(); });
@@ -124,14 +122,17 @@ void SupervisedServer::handle_exit(int exit_status) {
   if (policy_.record_exit(Clock::now())) return;
 
   status_.set_unexpected_exit_count(status_.unexpected_exit_count() + 1);
-  const auto lines = read_last_lines(get_log_path(), 1);
-  const Error error =
-      make_error(ErrorCode::kInternal, "the server of {} exited with status {}: {}", node_.name,
-                 exit_status, lines && !lines->empty() ? lines->back() : "")
-          .error();
-  log_warning("{}", error.message);
-  if (!was_starting) return;
-  for (Waiter& waiter : std::exchange(waiters_, {})) waiter.call.send_error(error);
+  auto failed_waiters = was_starting ? std::exchange(waiters_, {}) : std::vector<Waiter>();
+  auto report_failure = [name = node_.name, exit_status,
+                         waiters = std::move(failed_waiters)](const auto& lines) mutable {
+    const Error error =
+        make_error(ErrorCode::kInternal, "the server of {} exited with status {}: {}", name,
+                   exit_status, lines && !lines->empty() ? lines->back() : "")
+            .error();
+    log_warning("{}", error.message);
+    for (Waiter& waiter : waiters) waiter.call.send_error(error);
+  };
+  start_log_read(get_log_path(), 1, std::move(report_failure));
 }
 
 void SupervisedServer::send_probe() {

@@ -128,12 +128,13 @@ class Supervisor {
   }
 
   void send_log(rpc::Call call, const pb::ReadServerLog::Request& request) {
-    const auto lines = read_last_lines(request.selects_audit_file() ? audit_path_ : log_path_,
-                                       request.line_count());
-    if (!lines) return call.send_error(lines.error());
-    pb::ReadServerLog::Reply reply;
-    reply.mutable_lines()->Assign(lines->begin(), lines->end());
-    call.send_reply(reply);
+    start_log_read(request.selects_audit_file() ? audit_path_ : log_path_, request.line_count(),
+                   [call = std::move(call)](const auto& lines) mutable {
+                     if (!lines) return call.send_error(lines.error());
+                     pb::ReadServerLog::Reply reply;
+                     reply.mutable_lines()->Assign(lines->begin(), lines->end());
+                     call.send_reply(reply);
+                   });
   }
 
   EventLoop loop_;

@@ -17,6 +17,7 @@ ClientConnection::ClientConnection(EventLoop& loop, std::shared_ptr<ClientTlsCon
       endpoint_(endpoint),
       digests_(digests) {
   connector_.emplace(loop_, endpoint_.address, [this](Result<FileDescriptor> socket) {
+    activity_time_ = get_activity_time();
     connector_.reset();
     loop_.defer_expensive([weak_self = weak_from_this(), socket = std::move(socket)]() mutable {
       if (const auto self = weak_self.lock()) self->start_handshake(std::move(socket));
@@ -41,6 +42,10 @@ void ClientConnection::set_paused(bool is_paused) {
   is_paused_ = is_paused;
   activity_time_ = Clock::now();
   schedule_transfer();
+}
+
+TimePoint ClientConnection::get_activity_time() const {
+  return connector_ ? std::max(activity_time_, connector_->get_start_time()) : activity_time_;
 }
 
 std::string ClientConnection::get_channel_binding() const {

@@ -41,8 +41,8 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   void close() { listener_ = nullptr; }
   void set_paused(bool is_paused);
 
-  // The last time at which the peer showed that it is alive, or else the creation time.
-  TimePoint get_activity_time() const { return activity_time_; }
+  // The last time at which the peer showed that it is alive, or else the end of name resolution.
+  TimePoint get_activity_time() const;
   // When a fragmented message last moved.
   TimePoint get_progress_time() const { return progress_time_; }
   std::string get_channel_binding() const;

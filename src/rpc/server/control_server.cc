@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "base/log.h"
+#include "base/log_output.h"
 #include "base/thread_pool.h"
 #include "rpc/server/cap_file.h"
 
@@ -16,6 +17,7 @@ constexpr size_t kMaxConnectionCount = 64;
 constexpr uint32_t kMaxSampleMilliseconds = 60'000;
 constexpr uint32_t kMaxRowCount = 1000;
 constexpr size_t kMaxCapCount = 10'000;
+constexpr Duration kMinReportedLogDelay = 10s;
 
 // These have the names that every Prometheus client library uses.
 void add_process_metrics(pb::ServerStatus& status) {
@@ -51,6 +53,10 @@ class ControlService {
     add_process_metrics(status);
     data_server_.collect_status(status);
     collector_(status);
+    if (const Duration delay = get_log_delay(); delay >= kMinReportedLogDelay) {
+      add_problem(status, fmt::format("a write to the log has been blocked for {} s", delay / 1s),
+                  "check the disk of `log_directory`");
+    }
     if (!caps_error_.empty()) {
       add_problem(status, "no user is capped: " + caps_error_,
                   "set the caps again with `cellfs user cap`");
