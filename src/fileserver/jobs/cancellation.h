@@ -6,7 +6,7 @@
 #include <optional>
 #include <utility>
 
-#include "fileserver/volumes/context.h"
+#include "fileserver/jobs/transfer_permit.h"
 
 namespace cellfs::fileserver {
 
@@ -56,11 +56,11 @@ Task<Result<T>> run_cancellable(Context& context, const LocalVolume& local, uint
 // Fails only with kCancelled, since the jobs that hold the permits have their own timeouts.
 inline Task<Result<ScopeGuard>> acquire_job_permit(Context& context, const LocalVolume& local,
                                                    uint64_t job_id, TaskSemaphore& permits) {
-  const auto acquire_permit = [](TaskSemaphore& semaphore,
-                                 EventLoop& loop) static -> Task<Result<ScopeGuard>> {
-    co_return co_await semaphore.acquire_permit(loop);
+  const auto acquire_permit = [](TaskSemaphore& semaphore, EventLoop& loop,
+                                 const StoredCopy& copy) static -> Task<Result<ScopeGuard>> {
+    co_return co_await acquire_transfer_permit(loop, semaphore, {&copy});
   };
-  return run_cancellable(context, local, job_id, acquire_permit(permits, context.loop),
+  return run_cancellable(context, local, job_id, acquire_permit(permits, context.loop, local.read_write),
                          Duration::max());
 }
 

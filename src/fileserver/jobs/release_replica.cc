@@ -1,6 +1,7 @@
 #include "base/repeated_field.h"
 #include "fileserver/jobs/pull.h"
 #include "fileserver/jobs/release.h"
+#include "fileserver/jobs/transfer_permit.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -53,7 +54,7 @@ Task<Result<>> stage_snapshot(Context& context, LocalVolume& local, pb::Snapshot
 Task<Result<>> stage_from_any_holder(Context& context, LocalVolume& local,
                                      const pb::VolumeEntry& entry, pb::SnapshotSource source) {
   if (is_staged(local, source)) co_return {};
-  const ScopeGuard permit = co_await context.catch_up_permits.acquire_permit(context.loop);
+  const ScopeGuard permit = co_await acquire_transfer_permit(context.loop, context.catch_up_permits, {&local.replica, &local.staged_replica});
   const auto* self = find_element(entry.replicas(), context.self.name, &pb::ReplicaEntry::server);
   const auto* preferred =
       find_element(entry.replicas(), self->fill_server(), &pb::ReplicaEntry::server);

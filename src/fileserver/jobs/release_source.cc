@@ -120,8 +120,12 @@ Task<StepResult> release_volume(Context& context, LocalVolume& local,
   ReleaseQuorum& quorum = round->quorum;
   while (quorum.get_decision(Clock::now()) == ReleaseQuorum::Decision::kWait) {
     const uint64_t progress = local.get_progress();
+    const uint64_t transit_count = local.transit_count;
     co_await round->changed.wait_for(context.loop, kProgressCheckInterval);
-    if (local.get_progress() != progress) quorum.record_progress(Clock::now());
+    // A copy that needs seconds for a chunk is awaited only if the release would otherwise fail.
+    if (local.get_progress() != progress ||
+        (local.transit_count != transit_count && quorum.needs_second_holder()))
+      quorum.record_progress(Clock::now());
     if (!local.is_job_active(entry.job().id())) co_return std::nullopt;
   }
   if (quorum.get_decision(Clock::now()) == ReleaseQuorum::Decision::kFail) {
