@@ -6,8 +6,8 @@
 #include <csignal>
 
 #include "base/daemon.h"
-#include "base/log_output.h"
 #include "base/log.h"
+#include "base/log_output.h"
 #include "client/disk_cache.h"
 #include "client/mount_profile.h"
 #include "location_client/token_renewal.h"

@@ -10,7 +10,8 @@ class AddressResolver {
  public:
   using ResolveCallback = std::move_only_function<void(Result<AddressList>)>;
 
-  // `on_resolved` runs once on the loop, never inside the constructor, and may destroy the resolver.
+  // `on_resolved` runs once on the loop, never inside the constructor, and may destroy the
+  // resolver.
   AddressResolver(EventLoop& loop, const std::string& address, ResolveCallback on_resolved);
   AddressResolver(const AddressResolver&) = delete;
   AddressResolver& operator=(const AddressResolver&) = delete;

@@ -60,8 +60,8 @@ inline Task<Result<ScopeGuard>> acquire_job_permit(Context& context, const Local
                                  const StoredCopy& copy) static -> Task<Result<ScopeGuard>> {
     co_return co_await acquire_transfer_permit(loop, semaphore, {&copy});
   };
-  return run_cancellable(context, local, job_id, acquire_permit(permits, context.loop, local.read_write),
-                         Duration::max());
+  return run_cancellable(context, local, job_id,
+                         acquire_permit(permits, context.loop, local.read_write), Duration::max());
 }
 
 }  // namespace cellfs::fileserver

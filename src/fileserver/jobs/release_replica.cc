@@ -54,7 +54,8 @@ Task<Result<>> stage_snapshot(Context& context, LocalVolume& local, pb::Snapshot
 Task<Result<>> stage_from_any_holder(Context& context, LocalVolume& local,
                                      const pb::VolumeEntry& entry, pb::SnapshotSource source) {
   if (is_staged(local, source)) co_return {};
-  const ScopeGuard permit = co_await acquire_transfer_permit(context.loop, context.catch_up_permits, {&local.replica, &local.staged_replica});
+  const ScopeGuard permit = co_await acquire_transfer_permit(
+      context.loop, context.catch_up_permits, {&local.replica, &local.staged_replica});
   const auto* self = find_element(entry.replicas(), context.self.name, &pb::ReplicaEntry::server);
   const auto* preferred =
       find_element(entry.replicas(), self->fill_server(), &pb::ReplicaEntry::server);

@@ -9,7 +9,6 @@ namespace cellfs::fileserver {
 using CopySlots = std::vector<const StoredCopy*>;
 
 // Waits while the disk of one of `copies` is stalled. The permit returns early if one stalls later.
-Task<ScopeGuard> acquire_transfer_permit(EventLoop& loop, TaskSemaphore& permits,
-                                         CopySlots copies);
+Task<ScopeGuard> acquire_transfer_permit(EventLoop& loop, TaskSemaphore& permits, CopySlots copies);
 
 }  // namespace cellfs::fileserver

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "fileserver/jobs/move_protocol.h"
+#include "fileserver/jobs/transfer_permit.h"
 #include "fileserver/reconciler/standby_coordinator.h"
 #include "fileserver/standby/fill.h"
 
@@ -117,7 +118,8 @@ Task<> StandbyCoordinator::run_fill(Pair& pair) {
            Clock::now() >= pair.outage->first + kReplacementDelay;
   };
   if (Clock::now() > pair.fill_time + 2 * kMaxFillDelay) pair.fill_delay = {};
-  const ScopeGuard permit = co_await fill_permits_.acquire_permit(context_.loop);
+  const ScopeGuard permit =
+      co_await acquire_transfer_permit(context_.loop, fill_permits_, {&local.read_write});
   if (!pair.link->has_lease() && can_fill()) pair.link = get_link(local.entry->standby().server());
   if (!pair.link->has_lease() && is_replacement_due()) co_await replace_standby(pair);
   if (!can_fill()) co_return;

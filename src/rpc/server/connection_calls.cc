@@ -174,7 +174,8 @@ void ConnectionCalls::report_progress(const FrameQueue& output, TimePoint now) {
     if (now < reply.report_time + kProgressReportInterval) return false;
     if (!output.has_payload(reply.call_id)) return true;
     reply.report_time = now;
-    if (std::exchange(reply.sent_position, output.get_sent_position()) != output.get_sent_position())
+    if (std::exchange(reply.sent_position, output.get_sent_position()) !=
+        output.get_sent_position())
       reply.on_progress();
     return false;
   });

@@ -110,11 +110,11 @@ class Server {
       typename Method::Request request;
       const Result<> parsed = parse_request(call.get_identity(), payload, request);
       if (!parsed) return call.send_error(parsed.error());
-      if (get_declaration<Method>().is_audited()) {
-        const Result<> logged = log_audited_call(call.get_identity().name, request);
-        if (!logged) return call.send_error(logged.error());
-      }
-      handler(std::move(call), std::move(request));
+      if (!get_declaration<Method>().is_audited())
+        return handler(std::move(call), std::move(request));
+      execute_after_audit(std::move(call), request, [handler, request](Call audited) mutable {
+        handler(std::move(audited), std::move(request));
+      });
     });
   }
 
