@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kPeriodicWorkInterval = 1s;
 constexpr Duration kMaxPollDuration = 30s;
+constexpr auto kReadRetryDelay = 100ms;
 constexpr size_t kCallOverheadBytes = 256;
 constexpr size_t kMaxWaitingBytesPerUser = 256 * kKiB;
 constexpr size_t kMaxCommandBytes = 2 * kMiB;
@@ -100,8 +101,14 @@ Task<Reply<Method>> DatabaseService::wait_and_answer(rpc::Call& call, Method::Re
     }
   }
   const TimePoint start_time = Clock::now();
-  Reply<Method> reply = answer_now<Method>(call.get_identity(), request);
-  call.add_cost(Clock::now() - start_time);
+  const auth::Identity& caller = call.get_identity();
+  if (read_budget_.is_exhausted(caller.user, start_time))
+    co_return make_busy_error(kReadRetryDelay,
+                              "the user's reads exceed their share of the database");
+  Reply<Method> reply = answer_now<Method>(caller, request);
+  const Duration cost = Clock::now() - start_time;
+  call.add_cost(cost);
+  if (!rpc::is_privileged(caller)) read_budget_.record_read(caller.user, cost, start_time);
   co_return reply;
 }
 

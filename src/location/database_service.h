@@ -3,6 +3,7 @@
 
 #include "location/database/commands.h"
 #include "location/load/load_table.h"
+#include "location/read_budget.h"
 #include "location/replica.h"
 #include "rpc/server/server.h"
 
@@ -75,6 +76,7 @@ class DatabaseService {
   Replica& replica_;
   ServerActivity& activity_;
   LoadTable loads_;
+  ReadBudget read_budget_;
   std::map<PrincipalId, size_t> waiting_bytes_by_user_;
 };
 

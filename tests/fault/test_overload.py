@@ -19,6 +19,7 @@ from support.cell import BIN_DIRECTORY, wait_until
 BUSY_REPLY_LIMIT_MS = 200
 CONTROL_REPLY_LIMIT_MS = 2000
 PTRACE_DETACH, PTRACE_SYSCALL, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 24, 0x4206, 0x4207
+TLS_ALERT = b"\x15"
 WAIT_FOR_THREADS = 0x40000000  # __WALL
 FDATASYNC_NUMBERS = {"x86_64": "75", "aarch64": "83"}
 
@@ -225,3 +226,15 @@ def test_idle_connections_beyond_the_descriptor_limit_lock_nobody_out(start_cell
         wait_until(lambda: sum_metrics(cell, "cellfs_rpc_refusals_total") >= 400)
         cell.write_file("root.cell:/file", contents)
         assert cell.read_file("root.cell:/file") == contents
+
+
+def test_backlog_of_idle_connections_is_refused_without_evictions(start_cell):
+    cell = start_cell(location_servers=1)
+    with contextlib.ExitStack() as stack:
+        def open_sockets(count):
+            address = cell.get_address("file-0", "control_address")
+            return [stack.enter_context(socket.create_connection(address, 30)) for _ in range(count)]
+
+        # An eviction closes an older socket without an alert, and pauses the accepts.
+        assert open_sockets(200)[-1].recv(1) == TLS_ALERT
+        assert get_status(cell)["pid"] == cell.get_pid("file-0")

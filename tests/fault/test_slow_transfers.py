@@ -51,3 +51,16 @@ def test_mount_works_on_the_slowest_supported_link(client_network, start_cell, s
         (mount.path / "copy").write_bytes(contents)
         mount.stop()
     assert cell.read_file(f"{volume}:/copy") == contents
+
+
+def test_release_succeeds_while_one_chunk_takes_longer_than_its_timeout(client_network, start_cell):
+    cell = start_cell(file_servers=2, location_servers=1)
+    cell.run("volume", "create", "data", "--server", "file-0")
+    cell.write_file("data:/file", CONTENTS[:1200 << 10])
+    cell.run("volume", "add-replica", "data", "file-1")
+    run_program("ip", "link", "set", "lo", "mtu", 1500)  # Of the test's own network namespace.
+    run_program(*"tc qdisc add dev lo root tbf rate 640kbit burst 16kb latency 100ms".split())
+    try:
+        cell.run("volume", "release", "data")
+    finally:
+        run_program("tc", "qdisc", "delete", "dev", "lo", "root")

@@ -56,8 +56,14 @@ struct Server::State {
 
   // A surplus connection is refused by its ClientHello, before any shard sees it.
   void admit_connection(FileDescriptor socket) {
-    const auto digests = ClientDigests::extract(peek_input(socket.get()));
-    if (const auto refusal = context->clients.check_client(digests)) {
+    const std::string input = peek_input(socket.get());
+    const auto digests = ClientDigests::extract(input);
+    auto refusal = context->clients.check_client(digests);
+    // It has been silent for a second (see defer_accept). Evicting another connection for it would
+    // slow the accepts, and so leave real clients behind a backlog of idle sockets.
+    if (input.empty() && context->connection_count >= context->options.max_connection_count)
+      refusal = pb::REFUSAL_REASON_CONNECTION_LIMIT;
+    if (refusal) {
       ++context->accepted_count;
       shards.front()->post(
           [&shard = *shards.front(), refusal] { shard.record_connection_refusal(*refusal); });
