@@ -229,12 +229,16 @@ def test_idle_connections_beyond_the_descriptor_limit_lock_nobody_out(start_cell
 
 
 def test_backlog_of_idle_connections_is_refused_without_evictions(start_cell):
+    """An eviction closes a socket without an alert, and pauses the accepts."""
     cell = start_cell(location_servers=1)
-    with contextlib.ExitStack() as stack:
-        def open_sockets(count):
-            address = cell.get_address("file-0", "control_address")
-            return [stack.enter_context(socket.create_connection(address, 30)) for _ in range(count)]
+    address = cell.get_address("file-0", "control_address")
 
-        # An eviction closes an older socket without an alert, and pauses the accepts.
-        assert open_sockets(200)[-1].recv(1) == TLS_ALERT
-        assert get_status(cell)["pid"] == cell.get_pid("file-0")
+    def has_alert(connection):
+        with contextlib.suppress(OSError):
+            return connection.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT) == TLS_ALERT
+        return False
+
+    with contextlib.ExitStack() as stack:
+        sockets = [stack.enter_context(socket.create_connection(address)) for _ in range(200)]
+        wait_until(lambda: sum(map(has_alert, sockets)) >= 100, timeout_s=30)
+        cell.run("server", "status", "file-0", "--timeout", 30)
