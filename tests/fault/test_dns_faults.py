@@ -100,7 +100,8 @@ def run_named_cell(directory, delays_s, resolver_options=""):
 @run_in_private_namespaces
 def test_command_connects_despite_slow_dns(tmp_path, delays_s, resolver_options):
     with run_named_cell(tmp_path, delays_s, resolver_options) as cell:
-        assert cell.run("file", "get", "root.cell:/file", "-", "--timeout", 60).stdout == b"contents"
+        result = cell.run("file", "get", "root.cell:/file", "-", "--timeout", 60)
+        assert result.stdout == b"contents"
 
 
 @run_in_private_namespaces
