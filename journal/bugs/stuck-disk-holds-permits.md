@@ -10,4 +10,4 @@ Found by the independent test of overload.
 
 **Cost.** After a stall, the transfers that returned their permits run in addition to the limit.
 
-**Test.** `test_stuck_partitions.py::test_release_passes_those_of_the_stuck_partition`.
+**Test.** `test_backup_stalls.py::test_stuck_disk_does_not_delay_a_release_on_another`.

@@ -1,5 +1,6 @@
 """A stalled disk, reader or repository stops no other work."""
 
+import contextlib
 import os
 import shutil
 import subprocess
@@ -9,9 +10,10 @@ import pytest
 
 from support.cell import wait_until
 from support.deployment import initialize_cell, run_nodes
-from support.faulty_disk import FAULTY_SERVER, FaultyDisk
+from support.faulty_disk import FAULTY_SERVER, HEALTHY_SERVER, FaultyDisk
 
 DUMP_IDLE_TIMEOUT_S = 10
+RELEASE_PERMIT_COUNT = 16
 
 
 @pytest.fixture(name="disk")
@@ -30,19 +32,39 @@ def mount_faulty_disk(start_cell, tmp_path):
         subprocess.run(["umount", "--lazy", path], check=True)
 
 
-def test_stuck_disk_does_not_delay_the_backup_of_another(disk, tmp_path):
-    cell = disk.cell
-    stuck = cell.create_volume("--server", FAULTY_SERVER)
-    directory = tmp_path / "healthy"
+def create_volume_on_added_disk(cell, directory):
     directory.mkdir()
     cell.run("partition", "add", FAULTY_SERVER, directory)
 
-    def create_volume_on_healthy_disk():
+    def try_create_volume():
         name = cell.create_volume("--server", FAULTY_SERVER)
         return name if any(row["directory"] == str(directory) and row["volume_count"]
                            for row in cell.run_json("partition", "list")) else None
 
-    healthy = wait_until(create_volume_on_healthy_disk)
+    return wait_until(try_create_volume)
+
+
+def test_stuck_disk_does_not_delay_a_release_on_another(disk, tmp_path):
+    cell = disk.cell
+    stuck_volumes = [f"stuck.{index}" for index in range(RELEASE_PERMIT_COUNT + 1)]
+    cell.run("volume", "create", *stuck_volumes, "--server", FAULTY_SERVER)
+    healthy = create_volume_on_added_disk(cell, tmp_path / "healthy")
+    for name in [*stuck_volumes, healthy]:
+        cell.run("volume", "add-replica", name, HEALTHY_SERVER)
+    disk.write_settings(is_stuck=1)
+    with contextlib.ExitStack() as stack:
+        releases = [stack.enter_context(cell.start_command("volume", "release", name))
+                    for name in stuck_volumes]
+        stack.callback(disk.write_settings)
+        wait_until(lambda: len(cell.run_json("job", "list")) == len(stuck_volumes))
+        cell.run("volume", "release", healthy, "--timeout", 60)
+    assert [release.returncode for release in releases] == [0] * len(releases)
+
+
+def test_stuck_disk_does_not_delay_the_backup_of_another(disk, tmp_path):
+    cell = disk.cell
+    stuck = cell.create_volume("--server", FAULTY_SERVER)
+    healthy = create_volume_on_added_disk(cell, tmp_path / "healthy")
     options = ["--repository", tmp_path / "repository"]
     cell.run("backup", "init", *options)
     disk.write_settings(is_stuck=1)
