@@ -54,17 +54,19 @@ Result<std::string> read_bounded_file(const Path& path, size_t max_bytes) {
   }
 }
 
-// The writable descriptor of this process to whose file the symlink `path` leads.
-std::optional<int> find_output_descriptor(const Path& path) {
+// The writable descriptor that `path` names through /proc/self/fd, as /dev/stdout does.
+std::optional<int> find_output_descriptor(Path path) {
+  constexpr int kMaxSymlinkCount = 40;
   std::error_code error;
-  if (!std::filesystem::is_symlink(path, error)) return {};
-  for (std::filesystem::directory_iterator entry("/proc/self/fd", error), end; entry != end;
-       entry.increment(error)) {
-    const int descriptor = std::stoi(entry->path().filename());
-    if ((fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY &&
-        std::filesystem::equivalent(path, entry->path(), error)) {
+  for (int count = 0; count < kMaxSymlinkCount && std::filesystem::is_symlink(path, error);
+       ++count) {
+    const Path directory = get_parent_directory(path);
+    if (std::filesystem::equivalent(directory, "/proc/self/fd", error)) {
+      const int descriptor = std::stoi(path.filename());
+      if ((fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_RDONLY) return {};
       return descriptor;
     }
+    path = directory / std::filesystem::read_symlink(path, error);
   }
   return {};
 }

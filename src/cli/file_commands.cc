@@ -204,21 +204,26 @@ class MoveFile : public FileCommand {
     CO_TRY_ASSIGN(
         const client::Status moved,
         name_argument(co_await get_entry_status(context.client, source, context.options), source_));
-    if (co_await is_move_into_directory(context, moved.attributes.type())) {
-      co_return make_error(ErrorCode::kIsDirectory,
-                           "{} names a directory; append the new name of the file", target_);
+    if (co_await is_move_into_directory(context, moved.attributes.type(), target)) {
+      co_return make_error(
+          ErrorCode::kIsDirectory,
+          "{} names a directory or may lead to one; append the new name of the file", target_);
     }
     co_return name_argument(co_await rename_entry(context.client, source, target, context.options),
                             source_);
   }
 
   // Whether mv(1) would put the file inside NEW_PATH, which a rename would replace instead.
-  Task<bool> is_move_into_directory(FileContext& context, pb::FileType type) const {
+  Task<bool> is_move_into_directory(FileContext& context, pb::FileType type,
+                                    const client::EntryAddress& entry) const {
     if (is_shown_as_directory(type)) co_return false;
     if (target_.ends_with('/')) co_return true;
     if (type == pb::FILE_TYPE_SYMLINK) co_return false;  // It may replace another symlink.
     const Result<client::Status> target = co_await context.resolve_path(target_);
-    co_return target && target->attributes.type() == pb::FILE_TYPE_DIRECTORY;
+    if (target) co_return target->attributes.type() == pb::FILE_TYPE_DIRECTORY;
+    // Only a mount can follow some symlinks, and their servers may be down.
+    const auto link = co_await get_entry_status(context.client, entry, context.options);
+    co_return link && link->attributes.type() == pb::FILE_TYPE_SYMLINK;
   }
 
   std::string source_;

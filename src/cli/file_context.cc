@@ -1,13 +1,17 @@
 #include "cli/file_context.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
 #include <array>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <cstring>
+#include <future>
 #include <nlohmann/json.hpp>
 #include <sstream>
+#include <thread>
 
 #include "base/file_types.h"
 #include "base/reserved_names.h"
@@ -40,10 +44,20 @@ std::optional<MountedPath> find_mounted_address(const Path& path) {
   return MountedPath{{.root = {view, InodeId{inode}}}, database_id};
 }
 
+// Whether a file system, even a dead one, hides the entry that `path` has in its parent.
+bool is_mount_root(const Path& path) {
+  struct statx status = {};
+  if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW | AT_STATX_DONT_SYNC, 0, &status) != 0)
+    return errno == ENOTCONN;
+  return (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
 // Starts at the nearest existing ancestor, so that the last component need not exist.
 std::optional<MountedPath> find_mounted_path(const std::string& argument) {
+  if (argument.empty()) return {};
   Path path = Path(".") / argument;
   if (!path.has_filename()) path = path.parent_path();
+  if (is_mount_root(path)) return find_mounted_address(path);
   Path suffix = argument.ends_with('/') ? path.filename() / "" : path.filename();
   Path parent = path.parent_path();
   while (parent.has_parent_path() && access(parent.c_str(), F_OK) != 0 && errno == ENOENT) {
@@ -57,6 +71,18 @@ std::optional<MountedPath> find_mounted_path(const std::string& argument) {
   }
   if (parent_address) parent_address->path = suffix;
   return parent_address;
+}
+
+// A mount waits for its servers without limit, so `find` runs on a thread that can be abandoned.
+Result<std::optional<MountedPath>> query_mount(const FileContext& context, auto find,
+                                               const std::string& argument) {
+  std::packaged_task task([find, argument] { return find(argument); });
+  auto result = task.get_future();
+  std::thread(std::move(task)).detach();
+  const TimePoint deadline =
+      context.cell.options.timeout ? context.options.deadline : Clock::now() + kCallTimeout;
+  if (result.wait_for(deadline - Clock::now()) == std::future_status::ready) return result.get();
+  return make_error(ErrorCode::kTimeout, "the mount that contains '{}' does not answer", argument);
 }
 
 // Volume IDs and inode numbers repeat between cells.
@@ -98,8 +124,8 @@ Task<Result<CellPath>> FileContext::parse_path(std::string argument) {
                   co_await client.resolve_volume(argument.substr(0, colon), options));
     co_return CellPath{{view}, argument.substr(colon + 1)};
   }
-  if (const auto path = find_mounted_path(argument))
-    co_return co_await check_same_cell(*this, *path, argument);
+  CO_TRY_ASSIGN(const auto path, query_mount(*this, find_mounted_path, argument));
+  if (path) co_return co_await check_same_cell(*this, *path, argument);
   co_return make_error(
       ErrorCode::kInvalidArgument,
       "'{}' is neither VOLUME:/PATH nor in an existing directory of a cellfs mount", argument);
@@ -107,7 +133,10 @@ Task<Result<CellPath>> FileContext::parse_path(std::string argument) {
 
 Task<Result<client::Status>> FileContext::resolve_path(std::string argument) {
   // Only the mount can follow @sys, OldFiles and absolute symlinks.
-  const auto mounted = has_volume_prefix(argument) ? std::nullopt : find_mounted_address(argument);
+  std::optional<MountedPath> mounted;
+  if (!has_volume_prefix(argument)) {
+    CO_TRY_ASSIGN(mounted, query_mount(*this, find_mounted_address, argument));
+  }
   CO_TRY_ASSIGN(const CellPath path, co_await (mounted ? check_same_cell(*this, *mounted, argument)
                                                        : parse_path(argument)));
   co_return name_argument(co_await client::resolve_path(client, path.root, path.path, options),

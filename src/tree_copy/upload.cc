@@ -149,7 +149,8 @@ class Upload {
             : EntryAddress{levels_[depth - 1][entry.parent_index].address, entry.path.filename()};
     const auto upload =
         entry.type == pb::FILE_TYPE_DIRECTORY ? &Upload::make_directory : &Upload::upload_file;
-    Result<> result = co_await (this->*upload)(entry, target);
+    Result<> result = co_await check_unreserved(client_, target, options_.call);
+    if (result) result = co_await (this->*upload)(entry, target);
     if (!result && depth > 0) co_return add_context(std::move(result).error(), entry.path.native());
     co_return result;
   }

@@ -88,6 +88,8 @@ class Transaction {
   Result<> import_records(const pb::VolumeRecords& records);
   // Forgets the volume's executed requests. The body must then succeed.
   void erase_request_results();
+  // For a restored volume, whose records do not describe the changes since its snapshots.
+  void forget_access_history();
 
   pb::VolumeDescriptor& edit_descriptor();
   void set_settings(const pb::VolumeSettings& settings);

@@ -31,6 +31,11 @@ void Transaction::erase_request_results() {
   state.get_context().requests.erase_records(state.get_id(), changes_.get_batch());
 }
 
+void Transaction::forget_access_history() {
+  for (pb::Snapshot& snapshot : *changes_.edit_metadata().mutable_snapshots())
+    snapshot.clear_has_access_history();
+}
+
 void Transaction::raise_epoch(uint64_t epoch) {
   if (epoch > get_metadata().epoch()) changes_.edit_metadata().set_epoch(epoch);
 }
@@ -65,6 +70,7 @@ Result<SnapshotPin> Transaction::create_snapshot() {
   snapshot.set_id(metadata.epoch());
   snapshot.set_creation_time_ns(changes_.get_time_ns());
   snapshot.set_volume_version(get_usage().version);
+  snapshot.set_has_access_history(true);
   metadata.set_epoch(snapshot.id() + 1);
   return changes_.get_state().pin_latest_snapshot(snapshot, /*is_new=*/true);
 }

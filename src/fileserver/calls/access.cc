@@ -244,7 +244,8 @@ Result<InodePtr> AccessChecker::find_deleted_inode(InodeId inode) {
   TRY_ASSIGN(const InodePtr original, result);
   TRY_ASSIGN(const AccessChange change,
              find_access_change(live_->source_, inode, source_.get_snapshot()));
-  if (!change.attributes) return change.may_be_dropped ? InodePtr() : original;
+  if (!change.attributes)
+    return change.may_be_dropped || !source_.has_access_history() ? InodePtr() : original;
   const auto changed = std::make_shared<pb::Node>(*original);
   *changed->mutable_attributes() = *change.attributes;
   return InodePtr(changed);

@@ -14,6 +14,7 @@ class InodeSource {
   virtual Result<std::string> get_record(volume::RecordTable table, uint64_t id) = 0;
   virtual PrincipalId get_volume_owner() = 0;
   virtual SnapshotId get_snapshot() { return volume::kLiveView; }
+  virtual bool has_access_history() { return true; }
 };
 
 // Evaluates one caller's rights during one call. Errors of the source are passed on.

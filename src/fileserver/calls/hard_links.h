@@ -10,10 +10,15 @@
 
 namespace cellfs::fileserver {
 
+struct LinkName {
+  InodeId directory;
+  std::string_view text;
+};
+
 // Call it after a name of `file` was added, removed or moved. `file` may no longer exist.
 Result<> record_link_change(volume::Transaction& transaction, InodeId file,
-                            std::optional<InodeId> old_directory,
-                            std::optional<InodeId> new_directory, PrincipalId caller);
+                            std::optional<LinkName> old_name, std::optional<LinkName> new_name,
+                            PrincipalId caller);
 
 Result<std::vector<InodeId>> list_sharing_directories(const volume::Inode& file);
 

@@ -73,14 +73,15 @@ Result<> report_directory(MutationContext& context, std::initializer_list<const 
   return context.report_change((*names.begin())->directory, status, std::move(details));
 }
 
-// Reports the child of a name that was removed, or moved to `new_directory`.
+// Reports the child of a name that was removed, or moved to `new_name`.
 Result<> report_former_child(MutationContext& context, const Name& name,
-                             std::optional<InodeId> new_directory, bool is_orphan,
+                             std::optional<LinkName> new_name, bool is_orphan,
                              pb::FileStatus& status) {
-  TRY(record_link_change(context.transaction, name.get_child_id(), name.get_directory_id(),
-                         new_directory, context.identity.user));
-  if (new_directory && new_directory != name.get_directory_id()) {
-    TRY(record_submission(context, name.get_child_id(), *new_directory));
+  TRY(record_link_change(context.transaction, name.get_child_id(),
+                         LinkName{name.get_directory_id(), name.text}, new_name,
+                         context.identity.user));
+  if (new_name && new_name->directory != name.get_directory_id()) {
+    TRY(record_submission(context, name.get_child_id(), new_name->directory));
   }
   pb::Invalidation details;
   details.set_is_orphan(is_orphan);
@@ -274,11 +275,13 @@ Result<> execute_call(MutationContext& context, const pb::RenameFile::Request& r
     TRY(context.report_status(*source.child, *reply.mutable_child()));
     TRY(context.report_status(*target.child, *reply.mutable_replaced()));
   } else {
-    TRY(report_former_child(context, source, target_directory, false, *reply.mutable_child()));
+    TRY(report_former_child(context, source, LinkName{target_directory, target.text}, false,
+                            *reply.mutable_child()));
     if (target.child) {
-      TRY(report_former_child(context, target,
-                              is_exchange ? std::optional(source_directory) : std::nullopt,
-                              is_orphan, *reply.mutable_replaced()));
+      TRY(report_former_child(
+          context, target,
+          is_exchange ? std::optional(LinkName{source_directory, source.text}) : std::nullopt,
+          is_orphan, *reply.mutable_replaced()));
     }
   }
   if (source_directory == target_directory) {
@@ -316,8 +319,8 @@ Result<> execute_call(MutationContext& context, const pb::LinkFile::Request& req
       (request.publishes_unnamed() ||
        context.open_files.may_hold_orphan(key, context.session_key, Clock::now()));
   TRY(context.transaction.link_inode(file, name.get_directory_id(), name.text, links_orphan));
-  TRY(record_link_change(context.transaction, file, std::nullopt, name.get_directory_id(),
-                         context.identity.user));
+  TRY(record_link_change(context.transaction, file, std::nullopt,
+                         LinkName{name.get_directory_id(), name.text}, context.identity.user));
   TRY(context.report_change(previous, *reply.mutable_child()));
   TRY(report_directory(context, {&name}, *reply.mutable_directory()));
   // Last, because the body cannot fail after it. After the commit, it could overtake a removal.

@@ -85,7 +85,10 @@ inline Result<> check_count(std::string_view field, size_t count, size_t max_cou
 class ReaderSource : public InodeSource {
  public:
   ReaderSource(const ServedCopy& copy, volume::ReadMode mode, SnapshotId snapshot)
-      : reader_(copy.volume->get_reader(mode, snapshot)), owner_(copy.owner), snapshot_(snapshot) {}
+      : volume_(*copy.volume),
+        reader_(copy.volume->get_reader(mode, snapshot)),
+        owner_(copy.owner),
+        snapshot_(snapshot) {}
 
   const volume::Reader& get_reader() const { return reader_; }
   Result<volume::InodePtr> get_inode(InodeId inode) override { return reader_.get_inode(inode); }
@@ -97,8 +100,14 @@ class ReaderSource : public InodeSource {
   }
   PrincipalId get_volume_owner() override { return owner_; }
   SnapshotId get_snapshot() override { return snapshot_; }
+  bool has_access_history() override {
+    const auto metadata = volume_.get_info().metadata;
+    const pb::Snapshot* snapshot = volume::find_snapshot(*metadata, snapshot_);
+    return snapshot != nullptr && snapshot->has_access_history();
+  }
 
  private:
+  const volume::Volume& volume_;
   volume::Reader reader_;
   PrincipalId owner_;
   SnapshotId snapshot_;

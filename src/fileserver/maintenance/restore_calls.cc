@@ -114,6 +114,7 @@ Result<volume::TransactionHook> make_publish_hook(Context& context, const LocalV
     descriptor.set_incarnation(incarnation);
     descriptor.set_is_temporary(false);
     descriptor.set_server_state(state.SerializeAsString());
+    transaction.forget_access_history();
     if (released != SnapshotId{}) TRY(transaction.set_label(kFormerReleaseLabel, released));
     remove_release_labels(transaction);
     return {};
