@@ -208,6 +208,7 @@ void Shard::apply_cap(Account& account) const {
   const auto entry = caps_.find(account.name);
   const bool is_capped = entry != caps_.end() && account.user != auth::kServerUser;
   account.cap = is_capped ? entry->second : nullptr;
+  account.cap_end_time = {};  // The next call computes it from the new cap.
 }
 
 }  // namespace cellfs::rpc
