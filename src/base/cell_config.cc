@@ -59,6 +59,8 @@ Result<Config> load_config(const Path& path) {
   TRY(client.check_keys());
   Config config{.root = root};
   TRY_ASSIGN(config.cell, read_cell(root.get_table("cell")));
+  std::error_code ignored_error;
+  config.cell.config_file = std::filesystem::absolute(path, ignored_error);
   if (root.has_key("node")) {
     TRY_ASSIGN(config.node, read_node(root.get_table("node")));
   }

@@ -22,6 +22,7 @@ struct CellConfig {
   std::string name;
   Path certificate_authority_file;
   std::vector<Endpoint> location_servers;
+  Path config_file;  // That it was read from.
 };
 
 // [node], on server machines.

@@ -136,11 +136,29 @@ class VouchForDisk : public CellCommand {
       CO_TRY_ASSIGN(const pb::ServerEntry server, co_await context.find_server(name_));
       node.address = server.address();
     }
-    CO_TRY(co_await context.open_channel(node)->call_until_admitted<pb::VouchForDisk>(
-        {}, context.get_deadline()));
+    const auto reply = co_await context.open_channel(node)->call_until_admitted<pb::VouchForDisk>(
+        {}, context.get_deadline());
+    if (!reply &&
+        (reply.error().code != ErrorCode::kUnavailable || !co_await forward_vouch(context)))
+      CO_TRY(reply);
     co_return {};
   }
 
+  // A member with an empty disk cannot tell who is an administrator, but another one can.
+  Task<bool> forward_vouch(Context& context) const {
+    pb::VouchForDisk::Request request;
+    request.set_member(name_);
+    for (const Endpoint& member : context.config.cell.location_servers) {
+      if (member.name != name_ &&
+          co_await context.open_channel(member)->call_until_admitted<pb::VouchForDisk>(
+              request, std::min(context.get_deadline(), Clock::now() + kForwardingTimeout))) {
+        co_return true;
+      }
+    }
+    co_return false;
+  }
+
+  static constexpr Duration kForwardingTimeout = 5s;
   std::string name_;
 };
 

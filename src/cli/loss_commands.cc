@@ -77,7 +77,8 @@ class PromoteVolume : public ToolCommand {
       source_ = replica.server();
       release_ = copy->release();
     }
-    if (entry.has_standby()) co_await prefer_newer_standby(tool, entry);
+    if (entry.has_standby() || entry.has_former_standby())
+      co_await prefer_newer_standby(tool, entry);
     if (!source_.empty()) co_return {};
     co_return make_error(ErrorCode::kUnavailable,
                          "no read-only copy or out-of-sync standby of volume {} answers", name_);
@@ -87,11 +88,14 @@ class PromoteVolume : public ToolCommand {
     std::pair<uint64_t, uint64_t> newest;
     if (release_ != 0) newest = co_await fetch_position(tool, entry, source_, false);
     // A failed attempt on the standby's server has exchanged the entry's two servers.
-    for (const std::string& server : {entry.standby().server(), entry.server()}) {
-      if (co_await fetch_position(tool, entry, server, true) <= newest) continue;
+    for (const std::string& server :
+         {entry.standby().server(), entry.former_standby().server(), entry.server()}) {
+      if (server.empty()) continue;
+      const auto position = co_await fetch_position(tool, entry, server, true);
+      if (position <= newest) continue;
+      newest = position;
       source_ = server;
       release_ = 0;
-      break;
     }
   }
 

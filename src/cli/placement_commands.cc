@@ -194,11 +194,18 @@ class DrainServer : public PlacementCommand {
     for (auto& [id, entry] : entries_by_id) {
       if (entry.job().kind() == pb::JOB_KIND_REMOVE) continue;
       if (entry.server() == server_ || entry.job().target_server() == server_ ||
-          entry.standby().server() == server_ || has_configured_replica(entry)) {
+          has_standby_copy(entry) || has_configured_replica(entry)) {
         entries.push_back(std::move(entry));
       }
     }
     co_return entries;
+  }
+
+  // An interrupted drain leaves a former standby until the new one is in sync.
+  bool has_standby_copy(const pb::VolumeEntry& entry) const {
+    return entry.standby().server() == server_ ||
+           (entry.former_standby().server() == server_ && entry.has_standby() &&
+            entry.purge_time_ns() == 0);
   }
 
   // The sync site removes a draining server's temporary copies.
@@ -232,7 +239,7 @@ class DrainServer : public PlacementCommand {
   }
 
   Task<> drain_standby(Context& context, const pb::VolumeEntry& entry) {
-    if (entry.standby().server() != server_) co_return;
+    if (!has_standby_copy(entry)) co_return;
     Result<std::string> target = "(automatic)";
     if (!is_dry_run_) target = co_await add_standby(context, entry, {});
     record_move({{entry.id(), entry.name() + " (standby)"}, server_, target.value_or("")},

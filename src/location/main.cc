@@ -51,7 +51,8 @@ Result<> serve(const Config& config, const LocationServerConfig& settings,
   DatabaseService database_service(consensus, replica, activity);
   CredentialService credential_service(config.cell, settings, *authenticator, replica,
                                        database_service);
-  MemberService member_service(config.node.name, consensus, replica, database_service, directory);
+  MemberService member_service(config.node.name, credentials, consensus, replica, database_service,
+                               directory);
   rpc::Server server(std::move(options));
   database_service.add_handlers(server);
   member_service.add_handlers(server);

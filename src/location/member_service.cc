@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/random.h"
+#include "base/repeated_field.h"
 
 namespace cellfs::location {
 namespace {
@@ -31,16 +32,50 @@ void MemberService::add_handlers(rpc::Server& server) {
       call.send_result(read_snapshot(offset));
     });
   });
-  server.add_handler<pb::VouchForDisk>([this](rpc::Call call, const auto& /*request*/) {
-    log_warning("{} vouches for this member's disk", call.get_identity().name);
-    if (consensus_.get_status().disk_state != raft::DiskState::kCurrent &&
-        !is_skip_pending_.exchange(true)) {
-      replica_.get_loop().post(
-          [this, caller = call.get_identity()] { spawn_task(skip_lost_numbers(caller)); });
+  server.add_handler<pb::VouchForDisk>([this](rpc::Call call, const auto& request) {
+    if (!request.member().empty()) {
+      return replica_.get_loop().post([this, call = std::move(call), request]() mutable {
+        spawn_task(forward_vouch(std::move(call), request.member()));
+      });
     }
-    consensus_.vouch_for_disk();
+    vouch_for_disk(call.get_identity());
     call.send_reply(pb::VouchForDisk::Reply());
   });
+  server.add_handler<pb::ForwardVouch>([this](rpc::Call call, const auto& request) {
+    vouch_for_disk({.user = PrincipalId{request.user()},
+                    .name = request.user_name(),
+                    .role_mask = 1U << pb::ROLE_ADMINISTRATOR});
+    call.send_reply(pb::ForwardVouch::Reply());
+  });
+}
+
+void MemberService::vouch_for_disk(const auth::Identity& administrator) {
+  log_warning("{} vouches for this member's disk", administrator.name);
+  if (consensus_.get_status().disk_state != raft::DiskState::kCurrent &&
+      !is_skip_pending_.exchange(true)) {
+    replica_.get_loop().post(
+        [this, administrator] { spawn_task(skip_lost_numbers(administrator)); });
+  }
+  consensus_.vouch_for_disk();
+}
+
+// A member with an empty disk has no user directory.
+Task<> MemberService::forward_vouch(rpc::Call call, std::string member) {
+  const auto* peer = find_element(replica_.get_database().applied.configuration().members(), member,
+                                  &pb::RaftMember::name);
+  if (!peer) {
+    co_return call.send_error(
+        make_error(ErrorCode::kNotFound, "{} knows no member {}", name_, member).error());
+  }
+  rpc::Channel channel(replica_.get_loop(), credentials_, {member, peer->address()},
+                       SessionId{generate_random_id()});
+  pb::ForwardVouch::Request request;
+  request.set_user(std::to_underlying(call.get_identity().user));
+  request.set_user_name(call.get_identity().name);
+  const auto reply = co_await channel.call_until_admitted<pb::ForwardVouch>(
+      request, Clock::now() + kAttemptTimeout);
+  if (!reply) co_return call.send_error(reply.error());
+  call.send_reply(pb::VouchForDisk::Reply());
 }
 
 Task<> MemberService::skip_lost_numbers(auth::Identity administrator) {

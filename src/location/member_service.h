@@ -8,9 +8,10 @@ namespace cellfs::location {
 
 class MemberService {
  public:
-  MemberService(std::string name, Consensus& consensus, Replica& replica,
-                DatabaseService& database_service, const DataDirectory& directory)
+  MemberService(std::string name, rpc::Credentials credentials, Consensus& consensus,
+                Replica& replica, DatabaseService& database_service, const DataDirectory& directory)
       : name_(std::move(name)),
+        credentials_(std::move(credentials)),
         consensus_(consensus),
         replica_(replica),
         database_service_(database_service),
@@ -21,9 +22,12 @@ class MemberService {
 
  private:
   Result<pb::ReadSnapshot::Reply> read_snapshot(uint64_t offset) const;
+  void vouch_for_disk(const auth::Identity& administrator);
+  Task<> forward_vouch(rpc::Call call, std::string member);
   Task<> skip_lost_numbers(auth::Identity administrator);
 
   std::string name_;
+  rpc::Credentials credentials_;
   Consensus& consensus_;
   Replica& replica_;
   DatabaseService& database_service_;

@@ -100,6 +100,8 @@ class LocationClient {
   // The same for one job, whose failure becomes the result's error.
   Task<Result<pb::JobCompletion>> wait_for_job(uint64_t job_id, TimePoint deadline);
 
+  // After a failed read, takes the members from `cell`'s file if they have changed there.
+  void follow_config(CellConfig cell) { members_->follow_config(std::move(cell)); }
   // Later calls present `token`.
   void set_token(std::string token) { members_->set_token(std::move(token)); }
 

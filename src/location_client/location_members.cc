@@ -137,6 +137,7 @@ Task<Result<std::string>> LocationMembers::send_read(const pb::MethodDeclaration
         const Read::Attempt& attempt = read->attempts[member->endpoint.name];
         if (attempt.is_pending && !attempt.last_error) move_to_back(member);
       }
+      reload_config();
       co_return std::unexpected(*error);
     }
     start_due_attempts(read, method, request);
@@ -355,6 +356,19 @@ Task<> LocationMembers::fetch_member_set() {
     }
   }
   if (!endpoints.empty()) set_endpoints(endpoints);
+}
+
+// An idle client can miss the replacement of every member that it knows.
+void LocationMembers::reload_config() {
+  if (config_.config_file.empty() || Clock::now() < next_reload_time_) return;
+  next_reload_time_ = Clock::now() + kRefusalTimeout;
+  const Result<Config> config = load_config(config_.config_file);
+  if (!config || config->cell.name != config_.name ||
+      config->cell.location_servers == config_.location_servers) {
+    return;
+  }
+  config_ = config->cell;
+  set_endpoints(config_.location_servers);
 }
 
 void LocationMembers::set_endpoints(const std::vector<Endpoint>& endpoints) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/cell_config.h"
 #include "proto/location.pb.h"
 #include "rpc/client/channel.h"
 
@@ -37,6 +38,7 @@ class LocationMembers : public std::enable_shared_from_this<LocationMembers> {
                                                       FreshnessParser parse_freshness,
                                                       TimePoint deadline);
   void set_token(std::string token);
+  void follow_config(CellConfig cell) { config_ = std::move(cell); }
   void close();
   Result<> check_is_open() const;
 
@@ -63,6 +65,7 @@ class LocationMembers : public std::enable_shared_from_this<LocationMembers> {
                                         const rpc::Message& request, TimePoint deadline);
   Task<Result<MemberPointer>> find_write_member(TimePoint deadline);
   Task<> fetch_member_set();
+  void reload_config();
   void set_endpoints(const std::vector<Endpoint>& endpoints);
   void move_to_front(const MemberPointer& member);
   void move_to_back(const MemberPointer& member);
@@ -74,6 +77,8 @@ class LocationMembers : public std::enable_shared_from_this<LocationMembers> {
   uint64_t member_set_checksum_ = 0;
   bool is_fetching_member_set_ = false;
   bool is_closed_ = false;
+  CellConfig config_;  // As last read. Empty without follow_config.
+  TimePoint next_reload_time_;
   TimePoint next_search_time_;  // For a fresher reply.
   TimePoint next_quick_hedge_time_;
   Timer idle_timer_;

@@ -81,9 +81,11 @@ Result<> create_client(MountState& mount, const CellConfig& cell,
   TRY_ASSIGN(const std::string authority_pem, read_file(cell.certificate_authority_file));
   TRY_ASSIGN(auto disk_cache, client::open_disk_cache(mount.loop, options.cache_directory,
                                                       options.disk_cache_bytes, authority_pem));
+  const auto locations =
+      std::make_shared<client::LocationCache>(mount.loop, credentials, cell.location_servers);
+  locations->get_location_client().follow_config(cell);
   mount.client = std::make_unique<client::Client>(
-      mount.loop, credentials,
-      std::make_shared<client::LocationCache>(mount.loop, credentials, cell.location_servers),
+      mount.loop, credentials, locations,
       client::apply_mount_profile(
           {.timeout = options.outage_timeout,
            .cache_bytes = options.memory_cache_bytes,

@@ -62,19 +62,21 @@ Result<std::optional<pb::StreamRecord>> DifferenceSource::read_record() {
 }
 
 Result<> DifferenceEncoder::add_node(const NodeDifference& difference) {
-  const auto& [key, base, target] = difference;
+  const auto& [key, replaced, target] = difference;
   if (key.inode != inode_) finish_inode();
   if (key == NodeKey::for_inode(key.inode)) add_inode(difference);
   if (key.inode != inode_) {
     return make_error(ErrorCode::kCorrupt, "node {} of inode {} has no inode", key.node,
                       std::to_underlying(key.inode));
   }
+  // A receiver erases an inode whose type changes, as it can in a restore.
+  const pb::Node* const base = has_new_type_ ? nullptr : replaced.get();
   if (inode_type_ == pb::FILE_TYPE_DIRECTORY) {
-    compare_leaves(base.get(), target.get(), base_entries_, target_entries_);
+    compare_leaves(base, target.get(), base_entries_, target_entries_);
   } else if (inode_type_ == pb::FILE_TYPE_REGULAR && key.is_page()) {
     // The inode's record has already dropped the data beyond its size.
     const Extents base_extents =
-        slice_extents(get_extents(base.get()), 0, clamp_to_page(file_size_, key.get_page()));
+        slice_extents(get_extents(base), 0, clamp_to_page(file_size_, key.get_page()));
     return add_page(key.get_page() * kPageBytes, base_extents, get_extents(target.get()));
   }
   return {};
@@ -84,6 +86,7 @@ void DifferenceEncoder::add_inode(const NodeDifference& difference) {
   const NodePtr& node = difference.target;
   inode_ = difference.key.inode;
   inode_type_ = node ? node->attributes().type() : pb::FILE_TYPE_UNSPECIFIED;
+  has_new_type_ = difference.base && difference.base->attributes().type() != inode_type_;
   file_size_ = node ? node->attributes().size() : 0;
   if (!node) return records_.emplace_back().set_removed_inode(std::to_underlying(inode_));
   pb::StreamInode& record = *records_.emplace_back().mutable_inode();

@@ -38,6 +38,7 @@ class DifferenceEncoder {
   // The current inode, and the entries of its changed leaves.
   InodeId inode_{};
   pb::FileType inode_type_ = pb::FILE_TYPE_UNSPECIFIED;
+  bool has_new_type_ = false;
   uint64_t file_size_ = 0;
   std::vector<Entry> base_entries_;
   std::vector<Entry> target_entries_;

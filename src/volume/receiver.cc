@@ -37,7 +37,29 @@ class Receiver::Implementation {
         guard_(std::move(guard)),
         reservation_(std::move(reservation)) {}
 
+  Result<> stage_reversal(SnapshotId base) {
+    const auto metadata = volume_->get_info().metadata;
+    const SnapshotId newest{metadata->snapshots().empty() ? 0
+                                                          : metadata->snapshots().rbegin()->id()};
+    if (newest == base) return {};
+    TRY_ASSIGN(const auto reversal, volume_->open_difference(newest, base));
+    while (true) {
+      TRY_ASSIGN(std::optional<pb::StreamRecord> record, reversal->read_record());
+      if (!record) break;
+      if (record->range().has_damaged_length())
+        return make_error(ErrorCode::kCorrupt, "snapshot {} is damaged", std::to_underlying(base));
+      // The header of the difference replaces this ID.
+      if (record->has_header())
+        record->mutable_header()->mutable_snapshot()->set_id(metadata->epoch());
+      TRY(add_record(*std::move(record)));
+    }
+    reversal_base_ = base;
+    TRY(submit_batch({}));
+    return commits_.wait_for_all();
+  }
+
   Result<> add_record(pb::StreamRecord record) {
+    if (reversal_base_) return continue_reversal(record.header());
     if (record.has_header() == has_header_) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the first record, and no other, must be the header");
@@ -59,7 +81,8 @@ class Receiver::Implementation {
   }
 
   Result<> seal(const TransactionHook& hook) {
-    if (!has_header_) return make_error(ErrorCode::kInvalidArgument, "the stream has no header");
+    if (!has_header_ || reversal_base_)
+      return make_error(ErrorCode::kInvalidArgument, "the stream has no header");
     TRY(commits_.wait_for_all());
     TRY(submit_batch([&hook](Transaction& transaction) {
       transaction.get_change_set().edit_metadata().mutable_staging()->set_is_sealed(true);
@@ -77,6 +100,17 @@ class Receiver::Implementation {
   };
 
   store::Store& get_store() const { return volume_->get_state().get_store(); }
+
+  Result<> continue_reversal(const pb::StreamHeader& header) {
+    if (SnapshotId{header.base_snapshot_id()} != *std::exchange(reversal_base_, std::nullopt)) {
+      return make_error(ErrorCode::kConflict, "the stream's base snapshot {} is not the staged one",
+                        header.base_snapshot_id());
+    }
+    return volume_->mutate_and_wait([&](Transaction& transaction) -> Result<> {
+      TRY(guard_(transaction));
+      return set_staging_target(transaction.get_change_set(), header);
+    });
+  }
 
   Result<> reserve_growth(const pb::StreamHeader& header) {
     reservation_ = std::make_shared<store::SpaceReservation>();
@@ -134,6 +168,7 @@ class Receiver::Implementation {
   MutationGroup commits_{kMaxOutstandingBatchCount};
   bool has_header_ = false;
   bool has_base_ = false;
+  std::optional<SnapshotId> reversal_base_;  // Until the header of the difference arrives.
   InodeId inode_{};
   std::vector<Record> batch_;
   uint64_t received_bytes_ = 0;
@@ -147,6 +182,8 @@ Receiver::Receiver(VolumePtr volume, TransactionHook guard,
                                                        std::move(reservation))) {}
 
 Receiver::~Receiver() = default;
+
+Result<> Receiver::stage_reversal(SnapshotId base) { return implementation_->stage_reversal(base); }
 
 Result<> Receiver::add_record(pb::StreamRecord record) {
   return implementation_->add_record(std::move(record));

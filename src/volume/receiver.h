@@ -22,6 +22,10 @@ class Receiver {
                     std::shared_ptr<store::SpaceReservation> reservation = {});
   ~Receiver();  // Does not block, and discards nothing.
 
+  // Optional, and first. Stages the undoing of all changes after `base`, so that a difference from
+  // that snapshot can follow. The contents must equal the newest snapshot. kCorrupt if `base` has
+  // unreadable data.
+  Result<> stage_reversal(SnapshotId base);
   // Takes the records of one stream, from the header on, as stream::Decoder returns them.
   Result<> add_record(pb::StreamRecord record);
   // Makes the staged stream durable, in one commit with `hook`.

@@ -23,20 +23,11 @@ Result<> begin_staging(ChangeSet& changes, const pb::StreamHeader& header) {
                       "the contents of volume {} are not those of the stream's base snapshot {}",
                       metadata.volume().id(), base);
   }
-  const Epoch target = header.snapshot().id();
-  if ((target < metadata.epoch() && (target != base || base == 0)) || target >= kLiveEpoch / 2) {
-    return make_error(ErrorCode::kConflict, "snapshot {} cannot follow epoch {} of volume {}",
-                      target, metadata.epoch(), metadata.volume().id());
-  }
   pb::Staging& staging = *metadata.mutable_staging();
   staging.set_base_snapshot_id(base);
-  *staging.mutable_snapshot() = header.snapshot();
-  staging.mutable_snapshot()->clear_labels();
-  *staging.mutable_settings() = header.settings();
-  staging.set_next_inode(header.next_inode());
   staging.set_base_used_bytes(usage.used_bytes);
   staging.set_base_file_count(usage.file_count);
-  return {};
+  return set_staging_target(changes, header);
 }
 
 Result<> check_accepts_records(const ChangeSet& changes) {
@@ -122,6 +113,24 @@ Result<> roll_back_node(ChangeSet& changes, const VersionKey& change, bool has_b
 }
 
 }  // namespace
+
+Result<> set_staging_target(ChangeSet& changes, const pb::StreamHeader& header) {
+  pb::VolumeMetadata& metadata = changes.edit_metadata();
+  const Epoch base = header.base_snapshot_id();
+  const Epoch target = header.snapshot().id();
+  const bool is_empty =
+      base != 0 && target == base && base == metadata.staging().base_snapshot_id();
+  if ((target < metadata.epoch() && !is_empty) || target >= kLiveEpoch / 2) {
+    return make_error(ErrorCode::kConflict, "snapshot {} cannot follow epoch {} of volume {}",
+                      target, metadata.epoch(), metadata.volume().id());
+  }
+  pb::Staging& staging = *metadata.mutable_staging();
+  *staging.mutable_snapshot() = header.snapshot();
+  staging.mutable_snapshot()->clear_labels();
+  *staging.mutable_settings() = header.settings();
+  staging.set_next_inode(header.next_inode());
+  return {};
+}
 
 Result<> stage_record(ChangeSet& changes, InodeId inode, const pb::StreamRecord& record,
                       store::Stream stream) {

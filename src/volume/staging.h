@@ -14,6 +14,9 @@ Result<> stage_record(ChangeSet& changes, InodeId inode, const pb::StreamRecord&
 Result<> apply_record(ChangeSet& changes, InodeId inode, const pb::StreamRecord& record,
                       store::Stream stream);
 
+// Makes the unsealed stream end in the snapshot of `header`.
+Result<> set_staging_target(ChangeSet& changes, const pb::StreamHeader& header);
+
 // Erases a bounded part of a large file's data beyond `size`, ahead of the record that drops it.
 // Returns whether that record can erase the rest.
 Result<bool> stage_truncation_step(ChangeSet& changes, InodeId file, uint64_t size);

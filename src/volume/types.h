@@ -23,7 +23,8 @@ inline constexpr size_t kMaxExtendedAttributeBytes = 128 * kKiB;  // Names and v
 inline constexpr int kMaxExtendedAttributeCount = 1024;
 // The file server's own extended attributes, which users neither see nor pay for.
 inline constexpr std::string_view kReservedAttributePrefix = "cellfs.";
-inline constexpr int kMaxSnapshotCount = 1024;
+// Leaves room for those of backups, releases and jobs beside the named ones.
+inline constexpr int kMaxSnapshotCount = 2048;
 
 // An immutable version of an inode: attributes(), acl() and extended_attributes().
 using Inode = pb::Node;

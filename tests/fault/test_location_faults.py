@@ -11,7 +11,7 @@ import time
 import pytest
 
 from support.cell import wait_until
-from support.identity import run_enrolled_node
+from support.identity import create_user, run_enrolled_node
 
 
 def list_volume_names(cell):
@@ -156,6 +156,41 @@ def test_jobs_run_and_no_id_is_reused_after_a_vouch_that_loses_changes(start_cel
         cell.run(kind, "create", "later")
         assert cell.run_json(kind, "show", "later")["id"] > lost_id
     cell.write_file("later:/file", b"contents")
+
+
+def test_ordinary_administrator_vouches_for_members_with_empty_disks(start_cell):
+    cell = start_cell(location_servers=3)
+    token_file = create_user(cell, "ada")
+    cell.run("group", "add", "system:administrators", "ada")
+    survivor, emptied_members = cell.wait_for_sync_site(), list_followers(cell)
+    cell.create_volume()
+    for node in emptied_members:
+        cell.kill_node(node)
+        shutil.rmtree(cell.get_data_directory(node))
+    for node in emptied_members:
+        cell.start_node(node)
+    for node in (survivor, *emptied_members):
+        cell.run("location", "vouch", node, token_file=token_file)
+    wait_until(lambda: cell.run("user", "create", "ben", status=None).returncode == 0)
+
+
+def test_idle_mount_finds_replaced_members_in_its_configuration(start_cell, start_mount):
+    cell = start_cell(location_servers=1)
+    name = cell.create_volume()
+    cell.write_file(f"{name}:/file", b"contents")
+    cell.run("mountpoint", "create", "root.cell:/child", name)
+    config_path = shutil.copy(cell.config_path, cell.directory / "mount.toml")
+    mount = start_mount(cell, None, "--config", config_path, "--outage-timeout", "20s")
+    assert os.listdir(mount.path) == ["child"]
+    mount.pause()
+    with run_enrolled_node(cell, "location", "location-1") as address:
+        cell.run("location", "replace", "location-0", "location-1", address)
+        old_address = "%s:%d" % cell.get_address("location-0")
+        config_path.write_text(config_path.read_text().replace(
+            '"location-0"', '"location-1"').replace(old_address, address))
+        cell.kill_node("location-0")
+        mount.resume()
+        assert (mount.path / "child/file").read_bytes() == b"contents"
 
 
 def test_new_member_gets_a_snapshot_and_replaces_the_sync_site(start_cell):

@@ -15,15 +15,9 @@ from support.faulty_disk import FaultyDisk
 from support.monitoring import fetch_metrics
 from support.mount import try_lock
 from support.volumes import (
-    count_stored_copies, get_tree, list_snapshot_names, replace_disk, retire_server, show_volume,
-    wait_for_jobs, wait_for_replicas, wait_for_standby, write_continuously,
+    count_stored_copies, create_pair, get_tree, list_snapshot_names, replace_disk, retire_server,
+    show_volume, wait_for_jobs, wait_for_replicas, wait_for_standby, write_continuously,
 )
-
-
-def create_pair(cell):
-    name = cell.create_volume("--server", "file-1")
-    cell.run("volume", "add-standby", name, "file-2")
-    return name
 
 
 def get_filled_bytes(cell, node):

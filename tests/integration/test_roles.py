@@ -45,7 +45,7 @@ TABLE = [
     (OPERATORS, "SetStandby SetStandbyDefault"),
     (SERVERS, "ReportLoad"),
     (OPERATORS, "ChangeTemporaryReplicas"),
-    (MEMBERS, "DeliverRaftMessages ForwardCommand ReadSnapshot"),
+    (MEMBERS, "DeliverRaftMessages ForwardCommand ReadSnapshot ForwardVouch"),
     (ADMINISTRATORS, "IssueTokens InviteServer RevokeServer UpdateTokenKeys DamageVolume"),
     (ADMINISTRATORS, "ChangeMember VouchForDisk ImportDatabase ListAuditRecords SkipLostNumbers"),
 ]

@@ -22,5 +22,20 @@ TEST_F(SnapshotTest, ManualBackupKeepsMoreNightlySnapshotsThanTheDefault) {
   EXPECT_ANY_THROW(run_cellfs({"volume", "delete-snapshot", volume_name_, "nightly-2000-01-01"}));
 }
 
+TEST_F(SnapshotTest, VolumeWithTheMostNamedSnapshotsCanBeReleasedAndBackedUp) {
+  RawClient admin(issue_token("admin"), view_);
+  for (int index = 1; index <= 1025; ++index) {
+    owner_.create_file(kRoot, std::to_string(index));
+    const auto reply = admin.call<pb::CloneVolumes>("volume_ids: {} labels: '{}{}'",
+                                                    view_.volume_id(), kUserLabelPrefix, index);
+    ASSERT_EQ(reply.results(0).has_error(), index == 1025) << index;
+  }
+  EXPECT_NO_THROW(run_cellfs({"volume", "release", volume_name_}));
+  owner_.create_file(kRoot, "later");
+  const TemporaryDirectory repository;
+  EXPECT_NO_THROW(run_cellfs(
+      {"backup", "run", "--repository", repository.get_path(), "--volume", volume_name_}));
+}
+
 }  // namespace
 }  // namespace cellfs

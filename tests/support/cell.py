@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import select
 import signal
 import subprocess
 import time
@@ -111,6 +112,13 @@ class Cell:
 
     def start_node(self, node):
         run_cellfs("cluster", "start", self.directory, node)
+
+    def stop_supervisor(self, node):
+        pid_path = self.directory / "nodes" / node / "run/supervisor.pid"
+        supervisor = os.pidfd_open(int(pid_path.read_text()))
+        signal.pidfd_send_signal(supervisor, signal.SIGTERM)
+        select.select([supervisor], [], [])
+        os.close(supervisor)
 
     def pause_node(self, node):
         os.kill(self.get_pid(node), signal.SIGSTOP)

@@ -1,9 +1,6 @@
 """Injects disk faults into one file server of a local cell."""
 
-import os
-import select
 import shutil
-import signal
 
 from campaign.disk import Settings, get_layer_environment
 from support.cell import run_cellfs
@@ -22,11 +19,7 @@ class FaultyDisk:
         self.settings_path.write_bytes(bytes(Settings()))
         self.environment = cell.get_environment() | get_layer_environment(self.path, directory)
         # The server inherits that environment only from a new supervisor.
-        pid_path = cell.directory / "nodes" / FAULTY_SERVER / "run/supervisor.pid"
-        supervisor = os.pidfd_open(int(pid_path.read_text()))
-        signal.pidfd_send_signal(supervisor, signal.SIGTERM)
-        select.select([supervisor], [], [])
-        os.close(supervisor)
+        cell.stop_supervisor(FAULTY_SERVER)
         self.restart_server()
 
     def write_settings(self, **values):

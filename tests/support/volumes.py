@@ -26,6 +26,12 @@ def wait_for_replicas(cell, name):
     wait_until(are_current, description="the read-only copies")
 
 
+def create_pair(cell):
+    name = cell.create_volume("--server", "file-1")
+    cell.run("volume", "add-standby", name, "file-2")
+    return name
+
+
 def wait_for_standby(cell, name):
     """Returns the volume once its standby is in sync."""
     def get_protected_volume():
@@ -94,6 +100,30 @@ def replace_disk(cell, node, saved_directory=None):
     shutil.rmtree(cell.get_data_directory(node))
     if saved_directory:
         shutil.move(saved_directory, cell.get_data_directory(node))
+
+
+@contextlib.contextmanager
+def replace_with_second_partition(cell, node, directory):
+    """Adds a partition, and detaches the first one during the block."""
+    directory.mkdir()
+    cell.run("partition", "add", node, directory)
+    data_directory = cell.get_data_directory(node)
+    detached_directory = data_directory.rename(data_directory.with_name("detached"))
+    wait_until(lambda: any(row["problem"] for row in cell.run_json("partition", "list", node)))
+    yield
+    detached_directory.rename(data_directory)
+
+
+@contextlib.contextmanager
+def hold_move(cell, name, target):
+    """Keeps a move from advancing during the block, and then waits for its end."""
+    cell.pause_node(target)
+    with cell.start_command("volume", "move", name, target):
+        try:
+            wait_until(lambda: cell.run_json("job", "list"), description="the move")
+            yield
+        finally:
+            cell.resume_node(target)
 
 
 @contextlib.contextmanager

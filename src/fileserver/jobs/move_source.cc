@@ -95,6 +95,10 @@ class MoveSender {
     const auto metadata = copy_.get_metadata();
     for (const pb::Snapshot& snapshot : metadata->snapshots()) {
       if (std::ranges::none_of(snapshot.labels(), moves_with_volume)) continue;
+      if (snapshot.id() < metadata->first_comparable_epoch()) {
+        CO_TRY(check_is_dispensable(snapshot));
+        continue;
+      }
       *request.add_snapshots() = snapshot;
       if (SnapshotId{snapshot.id()} <= sent_snapshot_ || snapshot.id() >= newest->id()) continue;
       const auto pin = copy_.volume->pin_snapshot(SnapshotId{snapshot.id()});
@@ -135,6 +139,18 @@ class MoveSender {
 
   Task<Result<ScopeGuard>> impose_demand(JobDemand demand) {
     return context_.standbys->impose_demand(local_.id, entry_.job().id(), demand, TimePoint::max());
+  }
+
+  // A snapshot from before a loss of metadata cannot be sent.
+  Result<> check_is_dispensable(const pb::Snapshot& snapshot) const {
+    for (const std::string& label : snapshot.labels()) {
+      const bool is_release = label == make_release_label(entry_.release());
+      if (!is_release && !is_user_label(label)) continue;
+      return make_error(ErrorCode::kIo,
+                        "snapshot '{}' precedes a loss of metadata: run `cellfs {}`", label,
+                        is_release ? "volume release" : "volume delete-snapshot");
+    }
+    return {};
   }
 
   Task<Result<>> prepare_departure() {

@@ -4,6 +4,7 @@
 #include "fileserver/jobs/move.h"
 #include "fileserver/jobs/move_protocol.h"
 #include "fileserver/jobs/pull.h"
+#include "fileserver/standby/standby_control.h"
 #include "volume/size_estimate.h"
 
 namespace cellfs::fileserver {
@@ -100,11 +101,21 @@ ReplyTask<pb::StageMove> stage_move(Context& context, rpc::Call& call,
   LocalVolume& local = context.volumes.get_volume(VolumeId{request.source().volume_id()});
   ++local.transfer_count;
   const ScopeGuard lock = co_await local.incoming_lock.acquire_permit(context.loop);
-  if (local.standby) co_return make_busy_error(10ms, "the standby's copy is being removed");
+  if (local.standby &&
+      (!local.entry || local.entry->job().id() != request.job_id() ||
+       (is_moving_to_standby(*local.entry) && local.entry->standby().is_in_sync()))) {
+    co_return make_busy_error(10ms, "the standby is not evicted yet");
+  }
   if (local.failed_job_id == request.job_id())
     co_return make_error(ErrorCode::kCancelled, "job {} has failed", request.job_id());
   CO_TRY(check_stage_order(local.get_facts(), request));
   Result<> result = co_await receive_snapshot(context, local, request);
+  // It may be the only other copy, so it stays until this one is complete or needs its space.
+  if (local.standby && local.is_job_active(request.job_id()) &&
+      (result ? request.fencing_number() != 0 : result.error().code == ErrorCode::kNoSpace)) {
+    CO_TRY(co_await context.standbys->drop_standby_copy(local));
+    if (!result) co_return make_busy_error(1s, "the standby's space is being freed");
+  }
   if (result) result = add_records_part(local.incoming_records, request);
   if (result && request.fencing_number() != 0 && !request.has_more_records()) {
     const std::string records = std::exchange(local.incoming_records, {});

@@ -25,10 +25,17 @@ Result<> stage_intact_records(stream::Decoder& decoder, volume::Receiver& receiv
 }
 
 Task<Result<uint64_t>> receive_dump(Context& context, rpc::Channel& channel,
-                                    pb::OpenDump::Reply opened, StoredCopy copy, WorkKind kind,
+                                    pb::OpenDump::Request open, StoredCopy copy, WorkKind kind,
                                     std::shared_ptr<store::SpaceReservation> reservation) {
   stream::Decoder decoder;
   volume::Receiver receiver(copy.volume, {}, std::move(reservation));
+  if (copy.get_state().phase() == pb::COPY_PHASE_STANDBY && open.base_snapshot_id() != 0) {
+    CO_TRY(co_await context.workers.run_work(*copy.partition, kind, [&] {
+      return receiver.stage_reversal(SnapshotId{open.base_snapshot_id()});
+    }));
+  }
+  CO_TRY_ASSIGN(auto opened, co_await channel.call_until_admitted<pb::OpenDump>(
+                                 open, Clock::now() + kChunkTimeout));
   pb::ReadDump::Request read;
   read.set_dump_id(opened.dump_id());
   stream::Chunk chunk{std::move(*opened.mutable_chunk()), opened.is_complete()};
@@ -101,11 +108,8 @@ Task<Result<uint64_t>> pull_difference(Context& context, StoredCopy copy, pb::Sn
       co_return std::unexpected(measured.error());
     }
   }
-  CO_TRY_ASSIGN(auto opened, co_await channel->call_until_admitted<pb::OpenDump>(
-                                 open, Clock::now() + kChunkTimeout));
-
-  const Result<uint64_t> received = co_await receive_dump(context, *channel, std::move(opened),
-                                                          copy, kind, std::move(reservation));
+  const Result<uint64_t> received =
+      co_await receive_dump(context, *channel, std::move(open), copy, kind, std::move(reservation));
   if (!received) {
     std::ignore = co_await context.workers.run_work(*copy.partition, kind, [&]() -> Result<> {
       const auto metadata = copy.get_metadata();

@@ -7,6 +7,7 @@ namespace {
 // Commits in flight for one call. They share a sync, which users' mutations also wait for.
 constexpr size_t kCommitConcurrency = 128;
 constexpr size_t kMaxLabelCount = 2048;  // Of one volume.
+constexpr int kMaxNamedSnapshotCount = 1024;
 constexpr Duration kMaxClaimWait = 200ms;
 
 Result<> validate_label(std::string_view label) {
@@ -28,6 +29,18 @@ Result<> apply_tool_labels(volume::Transaction& transaction, const LabelChanges&
   if (label_count <= kMaxLabelCount) return {};
   return make_error(ErrorCode::kTooLarge, "a volume has at most {} snapshot labels",
                     kMaxLabelCount);
+}
+
+Result<> check_named_snapshot_count(const pb::VolumeMetadata& metadata) {
+  const auto is_name = [](const std::string& label) {
+    return label.starts_with(kUserLabelPrefix) && !label.starts_with(kNightlyLabelPrefix);
+  };
+  const auto count = std::ranges::count_if(metadata.snapshots(), [&](const pb::Snapshot& snapshot) {
+    return std::ranges::any_of(snapshot.labels(), is_name);
+  });
+  if (count <= kMaxNamedSnapshotCount) return {};
+  return make_error(ErrorCode::kTooLarge, "the volume has the maximum of {} named snapshots",
+                    kMaxNamedSnapshotCount);
 }
 
 // The claim lasts for one commit, and does not block users: the commit is ordered with theirs.
@@ -73,6 +86,7 @@ Task<> clone_volume(Context& context, const std::string& holder,
       labels[label] = SnapshotId{pin->id()};
     }
     TRY(apply_tool_labels(transaction, labels));
+    TRY(check_named_snapshot_count(transaction.get_metadata()));
     return prune_labels(transaction, request);
   };
   const Result<> cloned = co_await commit_under_claim(

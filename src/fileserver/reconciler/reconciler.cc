@@ -16,7 +16,8 @@ constexpr Duration kProgressInterval = 1s;
 
 bool names_server(const pb::VolumeEntry& entry, const std::string& server) {
   return entry.server() == server || entry.job().target_server() == server ||
-         entry.standby().server() == server || has_replica_on(entry, server);
+         entry.standby().server() == server || entry.former_standby().server() == server ||
+         has_replica_on(entry, server);
 }
 
 void publish_replica_list(Context& context, const pb::VolumeEntry& entry) {

@@ -45,7 +45,8 @@ StandbyCoordinator::StandbyCoordinator(Context& context, LocationLink& location,
 
 void StandbyCoordinator::observe_volume(LocalVolume& local, bool is_unlisted) {
   const bool has_standby =
-      (local.entry && local.entry->has_standby()) || local.standby || local.is_paired();
+      (local.entry && (local.entry->has_standby() || local.entry->has_former_standby())) ||
+      local.standby || local.is_paired();
   if (!has_standby && !pairs_.contains(local.id)) return;
   Pair& pair = pairs_[local.id];
   pair.local = &local;
@@ -86,6 +87,10 @@ void StandbyCoordinator::discard_standby(VolumeId id, uint64_t term) {
   log_warning("the standby of volume {} is damaged", pair.local->get_name());
   pair.needs_full_copy = true;
   pair.mirrored->get_mirror().mark_failed();
+}
+
+Task<Result<>> StandbyCoordinator::drop_standby_copy(LocalVolume& local) {
+  return copies_.drop_copy(local);
 }
 
 void StandbyCoordinator::schedule_pair(Pair& pair) {

@@ -31,6 +31,7 @@ class StandbyCoordinator final : public StandbyControl {
   Task<Result<ScopeGuard>> impose_demand(VolumeId id, uint64_t job_id, JobDemand demand,
                                          TimePoint deadline) override;
   void discard_standby(VolumeId id, uint64_t term) override;
+  Task<Result<>> drop_standby_copy(LocalVolume& local) override;
 
  private:
   // A volume that has or had a standby. It is never destroyed.

@@ -32,6 +32,11 @@ Task<Result<>> StandbyCoordinator::run_step(Pair& pair, PairStep step, PairFacts
       co_return co_await propose_change(pair, pb::STANDBY_CHANGE_IN_SYNC);
     case PairStep::kProposeEviction:
       co_return co_await propose_change(pair, pb::STANDBY_CHANGE_EVICT);
+    case PairStep::kProposeDropFormer:
+      // Only a commit shows that the disk still works.
+      CO_TRY(
+          co_await context_.volumes.commit_state(local, local.read_write, [](pb::CopyState&) {}));
+      co_return co_await propose_change(pair, pb::STANDBY_CHANGE_DROP_FORMER);
     case PairStep::kUnpair:
       co_return co_await unpair_copy(pair);
     case PairStep::kResign:
@@ -248,14 +253,10 @@ Task<Result<>> StandbyCoordinator::unpair_copy(Pair& pair) {
 Task<Result<>> StandbyCoordinator::demote_copy(Pair& pair) {
   LocalVolume& local = *pair.local;
   stop_serving(pair);
-  CO_TRY(co_await copies_.drop_copy(local));
-  const StoredCopy copy = local.read_write;
-  if (copy && copy.partition->get_storage().check_health()) {
-    CO_TRY(co_await context_.volumes.commit_state(
-        local, copy, [](pb::CopyState& state) { state.set_phase(pb::COPY_PHASE_STANDBY); }));
-  }
-  local.standby = std::exchange(local.read_write, {});
-  if (const auto primary = context_.peers.get_channel(local.entry ? local.entry->server() : "")) {
+  CO_TRY(co_await copies_.demote_copy(local));
+  const bool has_other_primary = local.entry && local.entry->server() != context_.self.name;
+  if (const auto primary =
+          context_.peers.get_channel(has_other_primary ? local.entry->server() : "")) {
     pb::Redirect redirect;
     redirect.set_server(local.entry->server());
     redirect.set_address((*primary)->get_endpoint().address);

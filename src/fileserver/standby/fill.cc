@@ -92,6 +92,7 @@ class StandbyFiller {
     pb::PrepareStandby::Request request;
     request.set_term(mirrored_->term);
     request.set_incarnation(copy_.get_metadata()->volume().incarnation());
+    request.set_version(copy_.volume->get_info().usage.version);
     for (const volume::SnapshotPin& pin : pins) *request.add_snapshots() = *pin;
     CO_TRY_ASSIGN(const auto reply,
                   co_await call_standby<pb::PrepareStandby>(request, kTransferTimeout));

@@ -42,6 +42,8 @@ PairStep plan_primary_step(const pb::VolumeEntry& entry, const PairFacts& facts)
     const bool is_rolled_back = copy.paired_term < entry.promoted_term();
     return is_rolled_back && copy.is_intact ? PairStep::kMarkRolledBack : PairStep::kUnpair;
   }
+  if (facts.attachment == Attachment::kNone && !entry.has_standby() && entry.has_former_standby())
+    return copy.is_intact ? PairStep::kProposeDropFormer : PairStep::kNone;
   const bool wants_standby = entry.has_standby() && allows_standby(entry, facts);
   if (facts.attachment == Attachment::kNone)
     return wants_standby && facts.demand == JobDemand::kNone ? PairStep::kFill : PairStep::kNone;
@@ -52,8 +54,7 @@ PairStep plan_primary_step(const pb::VolumeEntry& entry, const PairFacts& facts)
 
 PairStep plan_standby_step(const pb::VolumeEntry& entry, const PairFacts& facts) {
   const PairFacts::Copy& copy = *facts.standby;
-  if (!entry.standby().is_in_sync())
-    return is_moving_to_standby(entry) ? PairStep::kDropStandby : PairStep::kNone;
+  if (!entry.standby().is_in_sync()) return PairStep::kNone;
   if (copy.paired_term != entry.standby_term() || !copy.is_intact || !facts.is_primary_silent ||
       copy.currency == Currency::kBehind) {
     return PairStep::kNone;
@@ -100,14 +101,22 @@ PairStep plan_pair_step(const std::string& server, const pb::VolumeEntry* entry,
     return can_unpair ? PairStep::kUnpair : PairStep::kNone;
   }
   const bool is_primary = entry != nullptr && entry->server() == server;
-  if (is_primary && facts.primary)
-    return facts.standby ? PairStep::kDropStandby : plan_primary_step(*entry, facts);
+  if (is_primary && facts.primary && facts.standby) {
+    // A disk has returned with an older read-write copy, or a restore has not replaced that yet.
+    const PairStep promotion_step = plan_promoted_step(*entry, *facts.standby);
+    if (promotion_step != PairStep::kNone && facts.primary->store_id != entry->store_id())
+      return is_paired ? PairStep::kDemote : promotion_step;
+    if (facts.primary->is_intact && facts.primary->store_id == entry->store_id())
+      return PairStep::kDropStandby;
+  }
+  if (is_primary && facts.primary) return plan_primary_step(*entry, facts);
   if (is_paired) return PairStep::kDemote;
   if (is_attached) return PairStep::kUnpair;
   if (!facts.standby) return PairStep::kNone;
   if (is_primary) return plan_promoted_step(*entry, *facts.standby);
-  if (entry == nullptr || entry->standby().server() != server) return PairStep::kDropStandby;
-  return plan_standby_step(*entry, facts);
+  if (entry == nullptr) return PairStep::kDropStandby;
+  if (entry->standby().server() == server) return plan_standby_step(*entry, facts);
+  return entry->former_standby().server() == server ? PairStep::kNone : PairStep::kDropStandby;
 }
 
 pb::StandbyProposal make_proposal(const pb::VolumeEntry& entry, pb::StandbyChange change) {

@@ -95,6 +95,7 @@ enum class PairStep {
   kPair,
   kProposeInSync,
   kProposeEviction,
+  kProposeDropFormer,
   kUnpair,  // Serves alone again.
   kResign,  // Stops serving, and proposes the promotion.
   kDemote,

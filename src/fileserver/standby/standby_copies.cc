@@ -21,6 +21,17 @@ constexpr Duration kMinReportedStallDuration = 500ms;
 constexpr int kMaxCollectionAttemptCount = 3;
 constexpr uint64_t kMaxClaimCountPerLease = 1'000'000;
 
+bool is_at_newest_snapshot(const CopyFacts& copy) {
+  const auto& snapshots = copy.metadata->snapshots();
+  return !snapshots.empty() && snapshots.rbegin()->volume_version() == copy.version;
+}
+
+auto get_recency(const StoredCopy& copy) {
+  const CopyFacts facts = copy.get_facts();
+  return std::tuple(copy.is_usable(), facts.get_incarnation(), facts.metadata->epoch(),
+                    facts.version);
+}
+
 // The newest snapshot up to which `copy` has all of the primary's labelled ones.
 SnapshotId find_common_base(const StoredCopy& copy, const pb::PrepareStandby::Request& request) {
   SnapshotId base{};
@@ -28,7 +39,9 @@ SnapshotId find_common_base(const StoredCopy& copy, const pb::PrepareStandby::Re
   CopyFacts facts = copy.get_facts();
   facts.state.clear_is_rolled_back();  // A rollback leaves the older snapshots intact.
   if (!is_pairable(facts) || facts.get_incarnation() != request.incarnation()) return base;
-  bool is_extendable = true;  // The copy accepts no snapshot below its epoch.
+  // The copy accepts no snapshot below its epoch, and needs one more to keep its contents.
+  const uint64_t epoch = facts.metadata->epoch() + (is_at_newest_snapshot(facts) ? 0 : 1);
+  bool is_extendable = true;
   for (const pb::Snapshot& snapshot : request.snapshots()) {
     const pb::Snapshot* own = volume::find_snapshot(*facts.metadata, SnapshotId{snapshot.id()});
     if (own != nullptr && own->creation_time_ns() == snapshot.creation_time_ns() &&
@@ -37,7 +50,7 @@ SnapshotId find_common_base(const StoredCopy& copy, const pb::PrepareStandby::Re
       is_extendable = true;
       continue;
     }
-    is_extendable &= snapshot.id() >= facts.metadata->epoch();
+    is_extendable &= snapshot.id() >= epoch;
     if (!snapshot.labels().empty()) break;
   }
   return is_extendable ? base : SnapshotId{};
@@ -118,7 +131,7 @@ Task<Result<>> StandbyCopies::activate_copy(LocalVolume& local, bool is_current)
   local.moved_to.reset();
   co_return co_await context_.volumes.activate_copy(
       local, local.standby, local.read_write,
-      [is_current, entry](volume::Transaction& transaction) {
+      [is_current, entry](volume::Transaction& transaction) -> Result<> {
         transaction.edit_descriptor().set_name(entry->name());
         mark_unpaired(transaction);
         edit_state(transaction, [&](pb::CopyState& state) {
@@ -127,12 +140,19 @@ Task<Result<>> StandbyCopies::activate_copy(LocalVolume& local, bool is_current)
           state.set_last_use_time_ns(get_wall_time_ns());  // The primary's is unknown.
           if (!is_current) state.set_is_rolled_back(true);
         });
+        // It may not have learned that its last release was committed.
+        const SnapshotId released{entry->release_snapshot_id()};
+        if (entry->release_incarnation() == transaction.get_metadata().volume().incarnation() &&
+            has_labelled_snapshot(transaction.get_metadata(), released)) {
+          TRY(transaction.set_label(make_release_label(entry->release()), released));
+        }
         // The old primary may have deleted these snapshots, which would cost it a full copy.
         for (const auto& [label, snapshot] :
              list_labels(transaction.get_metadata(), kJobLabelPrefix))
           transaction.remove_label(label);
-        return Result<>{};
-      });
+        return {};
+      },
+      /*keeps_replaced=*/true);
 }
 
 // Does not wait for the lock: a fill that holds it makes the plan obsolete.
@@ -141,21 +161,54 @@ Task<Result<>> StandbyCopies::drop_copy(LocalVolume& local) {
   if (standby.lock.is_exhausted()) co_return make_busy_error(0s, "the copy is being filled");
   const ScopeGuard lock = co_await standby.lock.acquire_permit(context_.loop);
   end_attachment(local.id);
-  co_return co_await remove_copy(local);
+  CO_TRY(co_await remove_copy(local, standby.replacement));
+  co_return co_await remove_copy(local, local.standby);
+}
+
+Task<Result<>> StandbyCopies::demote_copy(LocalVolume& local) {
+  // The primary's disk has returned after another one got the standby.
+  if (local.standby.is_usable() &&
+      (local.standby.get_state().paired_term() > local.read_write.get_state().paired_term() ||
+       get_recency(local.standby) >= get_recency(local.read_write))) {
+    co_return co_await remove_copy(local, local.read_write);
+  }
+  CO_TRY(co_await drop_copy(local));
+  const StoredCopy copy = local.read_write;
+  if (copy && copy.partition->get_storage().check_health()) {
+    CO_TRY(co_await context_.volumes.commit_state(
+        local, copy, [](pb::CopyState& state) { state.set_phase(pb::COPY_PHASE_STANDBY); }));
+  }
+  local.standby = std::exchange(local.read_write, {});
+  co_return {};
 }
 
 // Request results outlive their copy, and would answer retries after the volume has come here.
-Task<Result<>> StandbyCopies::remove_copy(LocalVolume& local) {
-  const StoredCopy copy = local.standby;
+Task<Result<>> StandbyCopies::remove_copy(LocalVolume& local, StoredCopy& slot) {
+  const StoredCopy copy = slot;
+  // The copies of a volume in one partition share their results.
+  const bool has_served_results =
+      &slot != &local.read_write && local.read_write.partition == copy.partition;
   if (copy && copy.partition->get_storage().check_health()) {
     CO_TRY(co_await context_.volumes.commit(copy, [&](volume::Transaction& transaction) {
-      transaction.erase_request_results();
+      if (!has_served_results) transaction.erase_request_results();
       transaction.remove_volume(*copy.volume);
       return Result<>{};
     }));
   }
-  local.standby = {};
+  slot = {};
   co_return {};
+}
+
+// A crash between the two commits leaves both copies, and the next start uses either.
+Task<Result<>> StandbyCopies::install_replacement(LocalVolume& local) {
+  StandbyVolume& standby = volumes_[local.id];
+  CO_TRY(
+      co_await context_.volumes.commit(standby.replacement, [](volume::Transaction& transaction) {
+        transaction.edit_descriptor().set_is_temporary(false);
+        return Result<>{};
+      }));
+  std::swap(local.standby, standby.replacement);
+  co_return co_await remove_copy(local, standby.replacement);
 }
 
 ReplyTask<pb::PrepareStandby> StandbyCopies::handle_call(pb::PrepareStandby::Request request) {
@@ -171,28 +224,43 @@ ReplyTask<pb::PrepareStandby> StandbyCopies::handle_call(pb::PrepareStandby::Req
     co_return make_detached_error(request.volume_id());
   }
   end_attachment(local.id);
-  SnapshotId base = find_common_base(local.standby, request);
+  CO_TRY(co_await remove_copy(local, standby.replacement));
+  SnapshotId base =
+      standby.needs_full_copy ? SnapshotId{} : find_common_base(local.standby, request);
   if (base != SnapshotId{}) {
-    if (const Result<> reverted = co_await revert_copy(local.standby, request, base); !reverted) {
+    if (const auto prepared = co_await prepare_catch_up(local.standby, request, base); !prepared) {
       log_warning("the standby of volume {} needs a full copy: {}", local.get_name(),
-                  reverted.error().message);
+                  prepared.error().message);
       base = {};
     }
   }
-  if (base == SnapshotId{}) CO_TRY(co_await remove_copy(local));
+  standby.is_replacing = base == SnapshotId{};
   standby.attachment_id = request.attachment_id();
   standby.term = request.term();
   standby.is_filling = true;
   pb::PrepareStandby::Reply reply;
-  if (local.standby) reply.set_epoch(local.standby.get_metadata()->epoch());
+  if (!standby.is_replacing) reply.set_epoch(local.standby.get_metadata()->epoch());
   reply.set_base_snapshot_id(std::to_underlying(base));
   co_return reply;
 }
 
-Task<Result<>> StandbyCopies::revert_copy(StoredCopy copy,
-                                          const pb::PrepareStandby::Request& request,
-                                          SnapshotId base) {
-  CO_TRY(co_await context_.volumes.commit(copy, [&](volume::Transaction& transaction) {
+// The changes after `base` may have been acknowledged, unless the primary has none. So a snapshot
+// keeps them until the first difference is published.
+Task<Result<>> StandbyCopies::prepare_catch_up(StoredCopy copy,
+                                               const pb::PrepareStandby::Request& request,
+                                               SnapshotId base) {
+  const bool keeps_changes =
+      request.version() > volume::find_snapshot(*copy.get_metadata(), base)->volume_version();
+  if (copy.get_metadata()->has_staging()) {
+    CO_TRY(co_await context_.workers.run_work(*copy.partition, WorkKind::kTransfer, [&] {
+      return volume::discard_staged(*copy.volume);
+    }));
+  }
+  CO_TRY(co_await context_.volumes.commit(copy, [&](volume::Transaction& transaction) -> Result<> {
+    volume::SnapshotPin contents;
+    if (keeps_changes) {
+      TRY_ASSIGN(contents, transaction.create_snapshot());
+    }
     LabelChanges labels = list_labels(transaction.get_metadata());
     for (auto& [label, snapshot] : labels) snapshot = {};
     for (const pb::Snapshot& snapshot : request.snapshots()) {
@@ -202,6 +270,8 @@ Task<Result<>> StandbyCopies::revert_copy(StoredCopy copy,
         labels[volume::make_mirror_label(id)] = id;
     }
     labels[kReceivedLabel] = base;
+    if (contents)
+      labels[volume::make_mirror_label(SnapshotId{contents->id()})] = SnapshotId{contents->id()};
     edit_state(transaction, [](pb::CopyState& state) {
       state.Clear();
       state.set_phase(pb::COPY_PHASE_STANDBY);
@@ -211,6 +281,7 @@ Task<Result<>> StandbyCopies::revert_copy(StoredCopy copy,
   co_return co_await context_.workers.run_work(
       *copy.partition, WorkKind::kTransfer, [&]() -> Result<> {
         TRY(volume::erase_records(*copy.volume));
+        if (keeps_changes) return {};
         Result<> reverted = volume::revert_to_snapshot(*copy.volume, base);
         for (int attempt = 0; !reverted && attempt < kMaxCollectionAttemptCount; ++attempt) {
           // A failure may concern another volume.
@@ -231,11 +302,15 @@ ReplyTask<pb::FillStandby> StandbyCopies::handle_call(pb::FillStandby::Request r
   }
   pb::FillStandby::Reply reply;
   if (request.has_source()) {
-    CO_TRY_ASSIGN(const uint64_t byte_count, co_await receive_snapshot(local, request));
+    const Result<uint64_t> received = co_await receive_snapshot(local, request);
+    if (!received) CO_TRY(co_await handle_fill_failure(local, received.error()));
+    CO_TRY_ASSIGN(const uint64_t byte_count, received);
     filled_bytes_ += byte_count;
     reply.set_received_bytes(byte_count);
     co_return reply;
   }
+  if (standby.replacement) CO_TRY(co_await install_replacement(local));
+  standby.needs_full_copy = false;
   const bool is_last = request.link_id() != 0;
   if (is_last) standby.grantor = grantors_.at(request.link_id());
   const StoredCopy copy = local.standby;
@@ -257,18 +332,34 @@ ReplyTask<pb::FillStandby> StandbyCopies::handle_call(pb::FillStandby::Request r
 Task<Result<uint64_t>> StandbyCopies::receive_snapshot(LocalVolume& local,
                                                        const pb::FillStandby::Request& request) {
   const pb::SnapshotSource& source = request.source();
-  if (!local.standby) {
+  StandbyVolume& standby = volumes_[local.id];
+  if (std::exchange(standby.is_replacing, false)) {
     pb::CopyState state;
     state.set_phase(pb::COPY_PHASE_STANDBY);
-    CO_TRY_ASSIGN(local.standby, context_.volumes.create_copy(make_descriptor(source), state, 0,
-                                                              request.required_bytes()));
+    pb::VolumeDescriptor descriptor = make_descriptor(source);
+    descriptor.set_is_temporary(static_cast<bool>(local.standby));
+    CO_TRY_ASSIGN((local.standby ? standby.replacement : local.standby),
+                  context_.volumes.create_copy(descriptor, state, 0, request.required_bytes()));
   }
-  const StoredCopy copy = local.standby;
+  const StoredCopy copy = standby.replacement ? standby.replacement : local.standby;
   CO_TRY_ASSIGN(const uint64_t byte_count,
                 co_await pull_difference(context_, copy, source, WorkKind::kTransfer));
   CO_TRY(co_await publish_received(context_, copy,
                                    volume::make_mirror_label(SnapshotId{source.snapshot_id()})));
   co_return byte_count;
+}
+
+// Lets the next fill succeed where this one could not.
+Task<Result<>> StandbyCopies::handle_fill_failure(LocalVolume& local, Error error) {
+  StandbyVolume& standby = volumes_[local.id];
+  standby.is_filling = false;
+  standby.needs_full_copy |=
+      error.code == ErrorCode::kCorrupt || error.code == ErrorCode::kConflict;
+  if (!standby.replacement) co_return {};
+  CO_TRY(co_await remove_copy(local, standby.replacement));
+  // Without space for both copies, the volume would never get its standby back.
+  if (error.code == ErrorCode::kNoSpace) CO_TRY(co_await remove_copy(local, local.standby));
+  co_return {};
 }
 
 ReplyTask<pb::RenewStandbyLease> StandbyCopies::handle_call(

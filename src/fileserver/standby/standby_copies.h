@@ -33,6 +33,8 @@ class StandbyCopies {
   // Makes the copy of a promoted standby the read-write one. Without `is_current`, it is offline.
   Task<Result<>> activate_copy(LocalVolume& local, bool is_current);
   Task<Result<>> drop_copy(LocalVolume& local);
+  // Makes the copy of a replaced primary the standby, unless this server has a newer one.
+  Task<Result<>> demote_copy(LocalVolume& local);
   // Revokes the lease of a copy that has failed, so that the primary of an idle volume notices.
   void detach_copy(VolumeId id);
   uint64_t get_filled_bytes() const { return filled_bytes_; }
@@ -42,6 +44,9 @@ class StandbyCopies {
     uint64_t attachment_id = 0;  // Of the last fill that began, with its term.
     uint64_t term = 0;
     bool is_filling = false;
+    bool needs_full_copy = false;  // A difference has failed.
+    bool is_replacing = false;     // The fill's next snapshot starts a new copy.
+    StoredCopy replacement;        // That copy, while the old one stays. A restart discards it.
     std::shared_ptr<LeaseGrantor> grantor;  // Null unless it was attached in this process.
     TaskSemaphore lock{1};
   };
@@ -53,9 +58,11 @@ class StandbyCopies {
   ReplyTask<pb::CheckStandby> handle_call(pb::CheckStandby::Request request);
   ReplyTask<pb::GetPairPosition> handle_call(pb::GetPairPosition::Request request);
 
-  Task<Result<>> revert_copy(StoredCopy copy, const pb::PrepareStandby::Request& request,
-                             SnapshotId base);
-  Task<Result<>> remove_copy(LocalVolume& local);
+  Task<Result<>> prepare_catch_up(StoredCopy copy, const pb::PrepareStandby::Request& request,
+                                  SnapshotId base);
+  Task<Result<>> remove_copy(LocalVolume& local, StoredCopy& slot);
+  Task<Result<>> install_replacement(LocalVolume& local);
+  Task<Result<>> handle_fill_failure(LocalVolume& local, Error error);
   Task<Result<uint64_t>> receive_snapshot(LocalVolume& local,
                                           const pb::FillStandby::Request& request);
 

@@ -104,8 +104,9 @@ void LocalVolumes::add_partition(ServedPartition& partition) {
       const StoredCopy older =
           get_recency(slot.get_facts()) < get_recency(facts) ? std::exchange(slot, copy) : copy;
       if (&slot == &local.read_write) local.displaced.push_back(older);
-      if ((&slot == &local.replica || &slot == &local.staged_replica) &&
-          is_intact(slot.get_facts()))
+      const bool is_redundant = &slot == &local.replica || &slot == &local.staged_replica ||
+                                (&slot == &local.standby && slot.get_state().paired_term() != 0);
+      if (is_redundant && is_intact(slot.get_facts()))
         loop_.defer([this, &local, older] { spawn_task(remove_duplicate(local, older)); });
     }
     publish_volume(local);

@@ -1,5 +1,7 @@
 #include "fileserver/volumes/volume_status.h"
 
+#include "fileserver/volumes/labels.h"
+
 namespace cellfs::fileserver {
 namespace {
 
@@ -9,6 +11,7 @@ bool is_replica_lagging(const Context& context, const LocalVolume& local) {
 }
 
 // A restore ends the source's releases, and its tool may have stopped before it released again.
+// A failover of 0.1.0 could also delete the release's snapshot.
 bool has_lost_release(const LocalVolume& local) {
   if (!local.entry) return false;
   const pb::VolumeEntry& entry = *local.entry;
@@ -16,8 +19,10 @@ bool has_lost_release(const LocalVolume& local) {
   const auto may_have_release = [&](const pb::ReplicaEntry& replica) {
     return replica.release() >= entry.release() || entry.exported_incarnation() != 0;
   };
-  return !entry.has_job() && entry.release() != 0 &&
-         entry.release_incarnation() != entry.incarnation() &&
+  const bool has_source_release = entry.release_incarnation() == entry.incarnation() &&
+                                  has_labelled_snapshot(*local.read_write.get_metadata(),
+                                                        SnapshotId{entry.release_snapshot_id()});
+  return !entry.has_job() && entry.release() != 0 && !has_source_release &&
          std::none_of(entry.replicas().begin(), entry.replicas().end(), may_have_release);
 }
 

@@ -97,6 +97,7 @@ Result<> import_volume(const Transaction& transaction, pb::VolumeEntry entry, bo
     }
   }
   entry.clear_promoted_term();
+  entry.clear_former_standby();
   if (entry.has_standby()) {
     std::string server = entry.standby().server();
     if (server == entry.server() || !find_file_server(database, server))

@@ -1,5 +1,6 @@
 #include "base/repeated_field.h"
 #include "location/database/operations.h"
+#include "location/database/standby_rules.h"
 
 namespace cellfs::location {
 namespace {
@@ -68,8 +69,10 @@ Result<> prepare_move(const Transaction& transaction, const pb::StartJob::Reques
   job.set_target_server(request.target_server());
   job.set_target_store_id(request.target_store_id());
   // The target drops such a standby, so a delayed proposal must not mark it in sync.
-  if (request.target_server() == entry.standby().server() && !entry.standby().is_in_sync())
-    assign_standby(transaction.database, entry, request.target_server());
+  if (request.target_server() == entry.standby().server() && !entry.standby().is_in_sync()) {
+    end_standby_term(entry, transaction.database.allocate_generation());
+    if (transaction.has_legacy_rules()) entry.mutable_standby()->clear_store_id();
+  }
   return {};
 }
 

@@ -167,6 +167,8 @@ void end_job(Database& database, pb::VolumeEntry entry, pb::JobCompletion comple
     if (!completion.has_error()) record_job_result(entry, completion);
     // A move to the standby's server exchanges the two.
     if (entry.standby().server() == entry.server()) assign_standby(database, entry, job.server());
+    if (!completion.has_error() && entry.former_standby().server() == entry.server())
+      entry.clear_former_standby();
     if (is_removal) schedule_purge(database, entry, kRemovalRetryDelay);
     entry.clear_job();
     store_volume(database, std::move(entry));

@@ -52,6 +52,7 @@ Result<> drop_lost_copies(const Transaction& transaction, const std::string& ser
       start_removal(transaction, std::move(entry));
       continue;
     }
+    if (entry.former_standby().server() == server) entry.clear_former_standby();
     if (entry.standby().server() == server)
       assign_standby(database, entry, choose_standby_server(transaction, entry).value_or(""));
     if (erase_elements(*entry.mutable_replicas(),

@@ -9,13 +9,23 @@
 namespace cellfs::location {
 namespace {
 
+// As assign_standby, and the last standby that was in sync keeps its copy.
+void replace_standby(const Transaction& transaction, pb::VolumeEntry& entry,
+                     const std::string& server) {
+  if (entry.standby().store_id() != 0 && !transaction.has_legacy_rules()) {
+    *entry.mutable_former_standby() = entry.standby();
+    entry.mutable_former_standby()->clear_is_in_sync();
+  }
+  assign_standby(transaction.database, entry, server);
+}
+
 void execute_proposal(const Transaction& transaction, pb::VolumeEntry entry,
                       const pb::StandbyProposal& proposal) {
   Database& database = transaction.database;
   if (proposal.change() == pb::STANDBY_CHANGE_REPLACE) {
     const Result<std::string> server = choose_standby_server(transaction, entry);
     if (!server || is_unresponsive(transaction, *server)) return;
-    assign_standby(database, entry, *server);
+    replace_standby(transaction, entry, *server);
   }
   apply_proposal(entry, proposal, database.allocate_generation());
   if (proposal.change() == pb::STANDBY_CHANGE_IN_SYNC) {
@@ -62,6 +72,10 @@ Result<std::string> select_standby_server(const Transaction& transaction,
 void assign_standby(Database& database, pb::VolumeEntry& entry, const std::string& server) {
   pb::StandbyEntry standby;
   standby.set_server(server);
+  if (entry.former_standby().server() == server && !server.empty()) {
+    standby = entry.former_standby();
+    entry.clear_former_standby();
+  }
   entry.clear_standby();
   if (!standby.server().empty()) *entry.mutable_standby() = std::move(standby);
   end_standby_term(entry, database.allocate_generation());
@@ -90,7 +104,7 @@ Reply<pb::SetStandby> execute(const Transaction& transaction,
   TRY_ASSIGN(const std::string server, select_standby_server(transaction, entry, request));
   if (server == entry.standby().server()) return reply;
   TRY(check_standby_is_redundant(transaction, entry));
-  assign_standby(database, entry, server);
+  replace_standby(transaction, entry, server);
   entry = store_volume(database, entry);
   return reply;
 }

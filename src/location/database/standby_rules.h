@@ -19,7 +19,8 @@ inline void end_standby_term(pb::VolumeEntry& entry, uint64_t new_term) {
 inline bool accepts_proposal(const pb::VolumeEntry& entry, const std::string& caller,
                              const pb::StandbyProposal& proposal) {
   const bool is_in_sync = entry.standby().is_in_sync();
-  if (!entry.has_standby() || entry.standby_term() != proposal.expected_term() ||
+  if (entry.has_standby() == (proposal.change() == pb::STANDBY_CHANGE_DROP_FORMER) ||
+      entry.standby_term() != proposal.expected_term() ||
       is_in_sync != proposal.expects_in_sync()) {
     return false;
   }
@@ -31,11 +32,13 @@ inline bool accepts_proposal(const pb::VolumeEntry& entry, const std::string& ca
 // Requires accepts_proposal. The caller chooses the server for STANDBY_CHANGE_REPLACE.
 inline void apply_proposal(pb::VolumeEntry& entry, const pb::StandbyProposal& proposal,
                            uint64_t new_term) {
+  if (proposal.change() == pb::STANDBY_CHANGE_DROP_FORMER) return entry.clear_former_standby();
   pb::StandbyEntry& standby = *entry.mutable_standby();
   if (proposal.change() == pb::STANDBY_CHANGE_IN_SYNC) {
     standby.set_is_in_sync(true);
     standby.set_store_id(proposal.standby_store().store_id());
     entry.clear_promoted_term();
+    entry.clear_former_standby();
     return;
   }
   if (proposal.change() == pb::STANDBY_CHANGE_PROMOTE) {

@@ -15,6 +15,7 @@ std::vector<std::string_view> list_named_servers(const pb::VolumeEntry& entry) {
   for (const pb::ReplicaEntry& replica : entry.replicas()) add_name(replica.server());
   add_name(entry.job().target_server());
   add_name(entry.standby().server());
+  add_name(entry.former_standby().server());
   return names;
 }
 

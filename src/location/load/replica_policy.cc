@@ -39,6 +39,22 @@ void sort_by_load(std::vector<std::string>& servers, const LoadTable& loads, Tim
   });
 }
 
+// While no configured copy serves the release, a temporary one may be the last.
+void keep_last_holders(const pb::VolumeEntry& entry, const std::vector<std::string>& holders,
+                       pb::ChangeTemporaryReplicas::Request& change) {
+  bool has_configured_copy = false;
+  for (const pb::ReplicaEntry& replica : entry.replicas()) {
+    if (replica.is_temporary()) continue;
+    if (find_element(holders, replica.server())) return;
+    has_configured_copy = true;
+  }
+  if (!has_configured_copy || entry.purge_time_ns() != 0) return;
+  erase_elements(*change.mutable_removed_servers(), [&](const std::string& server) {
+    return find_element(entry.replicas(), server, &pb::ReplicaEntry::server)->release() >=
+           entry.release();
+  });
+}
+
 }  // namespace
 
 struct ReplicaPolicy::Observation {
@@ -100,6 +116,7 @@ std::vector<ReplicaPolicy::Change> ReplicaPolicy::plan_changes(const Database& d
     plan_failure_removals(round, volume, change);
     if (change.removed_servers().empty()) plan_slow_removals(round, volume, change);
     if (change.removed_servers().empty()) plan_surplus_removals(round, volume, change);
+    keep_last_holders(*volume.entry, volume.holders, change);
     if (!volume.is_saturated() && volume.temporary_servers.empty())
       volumes_.erase(change.volume_id());
     if (!change.added_replicas().empty() || !change.removed_servers().empty())
@@ -196,7 +213,7 @@ void ReplicaPolicy::plan_failure_removals(const Round& round, const Observation&
       volume.entry->purge_time_ns() == 0 &&
       std::cmp_less(volume.temporary_servers.size(), volume.entry->replicas_size());
   for (const std::string& server : volume.temporary_servers) {
-    if (!is_replicated || round.database.servers.at(server).is_draining()) {
+    if (!is_replicated || round.database.get_server(server).is_draining()) {
       change.add_removed_servers(server);
     } else if (!find_element(volume.holders, server)) {
       const TimePoint deadline = state.failure_deadlines[server] =

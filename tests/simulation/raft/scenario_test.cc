@@ -289,6 +289,16 @@ TEST_F(Scenario, RemovedLeaderIsReplaced) {
   EXPECT_TRUE(group_.is_committed(propose(group_.find_leader())));
 }
 
+TEST_F(Scenario, RemovalWaitsForAnswersOfTheRemainingMajority) {
+  partition("de");
+  uint64_t round = 0;
+  group_.act("a", [&](Node& node) { round = node.start_confirmation(); });
+  group_.run_for(200ms);
+  EXPECT_EQ(get_error_code(get_node("a").check_removal("b", round, group_.get_time())),
+            ErrorCode::kBusy);
+  EXPECT_OK(get_node("a").check_removal("e", round, group_.get_time()));
+}
+
 TEST_F(Scenario, RemovalThatWouldEndTheMajorityIsRefused) {
   partition("de");
   group_.run_for(2s);

@@ -1,6 +1,7 @@
 #include "location/storage/data_directory.h"
 
 #include <fstream>
+#include <thread>
 
 #include "support/proto_text.h"
 #include "support/testing.h"
@@ -56,6 +57,24 @@ TEST_F(DataDirectoryTest, IsCurrentOnlyWithItsProof) {
 TEST_F(DataDirectoryTest, ProofExposesARollbackAtEveryStart) {
   std::ofstream(log_path_) << first_log_;
   EXPECT_EQ(get_value(load()).disk_state, DiskState::kStale);
+  EXPECT_EQ(get_value(load()).disk_state, DiskState::kStale);
+}
+
+TEST_F(DataDirectoryTest, ProofDoesNotCoverALogThatWasRestoredWithIt) {
+  const std::string log = get_value(read_file(log_path_));
+  std::this_thread::sleep_for(20ms);  // The resolution of a ctime.
+  std::ofstream(log_path_) << log;
+  EXPECT_EQ(get_value(load()).disk_state, DiskState::kUnproven);
+}
+
+TEST_F(DataDirectoryTest, ProofOfARefilledMountPointExposesTheOlderDisk) {
+  const Path data_path = root_.get_path() / "data";
+  std::filesystem::rename(data_path, root_.get_path() / "disk");
+  lose_proof();
+  get_value(load());
+  append_entry(1, "refilled");
+  std::filesystem::remove_all(data_path);
+  std::filesystem::rename(root_.get_path() / "disk", data_path);
   EXPECT_EQ(get_value(load()).disk_state, DiskState::kStale);
 }
 

@@ -62,6 +62,22 @@ TEST_F(TemporaryReplicaTest, CopyLeavesAServerThatALowLoadSaturates) {
   EXPECT_THAT(changes[0].removed_servers(), ElementsAre("b1"));
 }
 
+TEST_F(TemporaryReplicaTest, IdleCopiesStayWhileNoConfiguredCopyServesTheRelease) {
+  for (const std::string server : {"a2", "b1", "c1"})
+    get_value(write<pb::ReportProgress>("replicas {volume_id: 1 release: 1}", make_server(server)));
+  ReplicaPolicy policy({.max_temporary_count = 2, .idle_timeout = 2min});
+  policy.adopt_replicas(database_);
+  LoadTable loads;
+  const auto plan_changes = [&](Duration elapsed, const std::vector<std::string>& servers) {
+    for (const std::string& server : servers) loads.record_report(server, {}, TimePoint(elapsed));
+    return policy.plan_changes(database_, loads, TimePoint(elapsed));
+  };
+  for (Duration elapsed = 0s; elapsed < 10min; elapsed += 1min)
+    EXPECT_TRUE(plan_changes(elapsed, {"c1"}).empty());
+  const size_t change_count = plan_changes(10min, {"a2", "b1", "c1"}).size();
+  EXPECT_GT(change_count + plan_changes(13min, {"a2", "b1", "c1"}).size(), 0U);
+}
+
 TEST(LoadTableTest, SaturatedAndHighlyLoadedServersAreBusyWhileTheyReport) {
   LoadTable loads;
   TimePoint now;

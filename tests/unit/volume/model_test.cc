@@ -263,7 +263,11 @@ class MirrorTest : public ModelTest {
   // Catches up from the snapshot labelled "base", if there is one.
   void attach_standby() {
     const SnapshotId next = create_snapshot("next");
-    ASSERT_OK(stage_records(standby_, read_difference(*volume_, base_, next)));
+    Receiver receiver(standby_);
+    ASSERT_OK(receiver.stage_reversal(base_));
+    for (const pb::StreamRecord& record : read_difference(*volume_, base_, next))
+      ASSERT_OK(receiver.add_record(record));
+    ASSERT_OK(receiver.seal());
     publish_with_label(*standby_, "next");
     base_ = create_snapshot("base");
     mirror_ = std::make_shared<CommitMirror>([] {});
@@ -301,7 +305,11 @@ class MirrorTest : public ModelTest {
     mirror_->detach(/*is_acknowledgeable=*/true);
     delete_other_snapshots();
     ASSERT_OK(partition_->reclaim_space());
-    ASSERT_OK(revert_to_snapshot(*volume_, base_));
+    if (choose_below(2) == 0) {
+      ASSERT_OK(revert_to_snapshot(*volume_, base_));
+    } else {
+      create_snapshot("kept");
+    }
     std::swap(volume_, standby_);
     model_ = shipped_model;
     delete_other_snapshots();

@@ -90,6 +90,34 @@ TEST_F(StreamTest, RefusesAStreamWithAnotherBase) {
   EXPECT_EQ(get_error_code(stage_records(replica_, records)), ErrorCode::kConflict);
 }
 
+TEST_F(StreamTest, ReversalAndDifferenceReplaceLaterChangesInOneCommit) {
+  const std::string changed = "x" + data_.substr(1) + "tail";
+  ASSERT_OK(replica_->mutate_and_wait([&](Transaction& transaction) -> Result<> {
+    TRY(transaction.write_file(file_, 0, "x"));
+    return transaction.write_file(file_, data_.size(), "tail");
+  }));
+  const SnapshotPin contents = get_value(replica_->create_snapshot());
+  mutate([](Transaction& transaction) {
+    transaction.raise_epoch(100);
+    return Result<>{};
+  });
+  const Records records = change_one_range();
+  const auto read_replica = [&] {
+    return get_value(read_whole_file(replica_->get_reader(ReadMode::kBlocking), file_));
+  };
+  for (const bool publishes : {false, true}) {
+    Receiver receiver(replica_);
+    ASSERT_OK(receiver.stage_reversal(base_));
+    for (const pb::StreamRecord& record : records) ASSERT_OK(receiver.add_record(record));
+    ASSERT_OK(receiver.seal());
+    if (!publishes) ASSERT_OK(discard_staged(*replica_));
+    EXPECT_TRUE(read_replica() == changed);
+  }
+  publish_with_label(*replica_, "release");
+  EXPECT_TRUE(read_replica() == get_value(read_whole_file(get_reader(), file_)));
+  expect_healthy(*replica_);
+}
+
 TEST_F(StreamTest, FencedReceiverCommitsNothing) {
   const Records records = change_one_range();
   bool holds_claim = true;
