@@ -15,7 +15,10 @@ constexpr size_t kMinBulkRangeBytes = 128 * kKiB;
 pb::VolumeMetadata select_mirrored_fields(const pb::VolumeMetadata& metadata) {
   pb::VolumeMetadata selected;
   *selected.mutable_settings() = metadata.settings();
-  *selected.mutable_snapshots() = metadata.snapshots();
+  // No stream carries a snapshot from before a loss of metadata.
+  for (const pb::Snapshot& snapshot : metadata.snapshots()) {
+    if (snapshot.id() >= metadata.first_comparable_epoch()) *selected.add_snapshots() = snapshot;
+  }
   selected.set_epoch(metadata.epoch());
   return selected;
 }

@@ -141,3 +141,37 @@ def test_failover_keeps_a_release_whose_label_the_standby_lacks(cell, tmp_path):
     if not show_volume(cell, name)["standby"]["is_in_sync"]:  # The eviction came first.
         cell.start_node("file-2")
     assert cell.read_file(f"{name}.readonly:/file") == b"released"
+
+
+def test_former_primary_gets_back_a_snapshot_whose_deletion_was_not_mirrored(cell):
+    name = create_pair(cell)
+    for snapshot_name in ("first", "second"):
+        cell.write_file(f"{name}:/file", snapshot_name.encode())
+        cell.run("volume", "snapshot", name, snapshot_name)
+    cell.pause_node("file-2")
+    with cell.start_command("volume", "delete-snapshot", name, "first") as deletion:
+        time.sleep(0.5)  # In which the primary syncs it, and the standby's lease lasts.
+        cell.pause_node("file-1")
+        deletion.kill()
+    for node in ("file-1", "file-2"):
+        cell.kill_node(node)
+    cell.start_node("file-2")
+    wait_until(lambda: not show_volume(cell, name)["standby"]["is_in_sync"])
+    cell.pause_node("file-2")
+    cell.start_node("file-1")
+    time.sleep(3)  # In which it reclaims the snapshot.
+    cell.resume_node("file-2")
+    assert wait_for_standby(cell, name)["standby"]["server"] != "file-0"
+
+
+def test_move_to_the_standby_keeps_serving_without_a_majority(cell, start_mount):
+    name = create_pair(cell)
+    cell.write_file(f"{name}:/file", b"contents")
+    reader, frozen = (start_mount(cell, name, "--outage-timeout", "20s") for _ in range(2))
+    for mount in (reader, frozen):
+        (mount.path / "file").read_bytes()
+    # The move first waits 5 s for the lease of the frozen mount.
+    with frozen.freeze(), cell.start_command("volume", "move", name, "file-2", "--timeout", 8):
+        wait_until(lambda: cell.run_json("job", "list"))
+        cell.kill_node("location-0")
+    (reader.path / "file").write_bytes(b"later")

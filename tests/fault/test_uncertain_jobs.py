@@ -4,6 +4,7 @@ import errno
 import itertools
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -18,7 +19,7 @@ from support.volumes import (
 
 
 def test_volume_that_moves_away_and_back_during_packet_loss_stays_online(client_network,
-                                                                        start_cell):
+                                                                         start_cell):
     cell = start_cell(file_servers=2, location_servers=3)
     firewall = NodeFirewall(cell, "file-0")
     name = cell.create_volume("--server", "file-0")
@@ -122,3 +123,24 @@ def test_read_only_copy_that_was_refilled_on_another_disk_is_stored_once(start_c
     cell.start_node("file-1")
     wait_until(lambda: not any(row["problem"] for row in cell.run_json("partition", "list")))
     wait_until(lambda: count_stored_copies(cell, "file-1") == 1, timeout_s=20)
+
+
+def test_reads_continue_if_the_target_disk_hangs_late_in_a_move(disk, start_mount):
+    cell = disk.cell
+    name = cell.create_volume("--server", HEALTHY_SERVER)
+    cell.write_file(f"{name}:/file", b"contents")
+    reader, frozen = (start_mount(cell, name) for _ in range(2))
+    (reader.path / "log").touch()
+    (frozen.path / "file").read_bytes()
+    # After its first rounds, the move waits 5 s for the lease of the frozen mount.
+    with (ThreadPoolExecutor(1) as executor, frozen.freeze(),
+          cell.start_command("volume", "move", name, FAULTY_SERVER)):
+        try:
+            wait_until(lambda: count_stored_copies(cell, FAULTY_SERVER))
+            time.sleep(1)
+            disk.write_settings(is_stuck=1)
+            (reader.path / "log").write_bytes(b"for the next round")
+            time.sleep(5)
+            assert executor.submit((reader.path / "file").read_bytes).result(60) == b"contents"
+        finally:
+            disk.write_settings()

@@ -20,14 +20,6 @@ def run_operation(cell, name, operation, repository):
         wait_until(lambda: show_volume(cell, name)["quota_bytes"] == 1 << 30)
 
 
-def test_volume_with_a_standby_takes_the_next_dump(cell):
-    cell.run("volume", "import-afs", "protected", FULL_DUMP, "--server", "file-0")
-    cell.run("volume", "add-standby", "protected", "file-1")
-    cell.run("volume", "import-afs", "protected", INCREMENTAL_DUMP)
-    assert cell.read_file("protected:/notes") == b"second\n"
-    wait_for_standby(cell, "protected")
-
-
 @pytest.mark.parametrize("operation", ["move", "restore"])
 def test_changed_volume_is_refused(cell, tmp_path, operation):
     name = f"changed.{operation}"

@@ -1,4 +1,4 @@
-"""No history of a volume keeps it from being moved."""
+"""No history of a volume keeps it from being copied to another server."""
 
 import random
 import shutil
@@ -30,7 +30,7 @@ def damage_largest_table(cell, node):
     shutil.copyfile(table, tables / "mirror" / f"{table.name}.copy")
 
 
-def test_volume_moves_after_the_repair_of_lost_metadata(start_cell, tmp_path):
+def test_volume_gets_a_standby_and_moves_after_the_repair_of_lost_metadata(start_cell, tmp_path):
     cell = start_cell(file_servers=2, location_servers=1)
     name = cell.create_volume("--server", "file-0")
     cell.run("volume", "snapshot", name, "before")
@@ -43,6 +43,8 @@ def test_volume_moves_after_the_repair_of_lost_metadata(start_cell, tmp_path):
         cell.run("server", command, "file-0")
         cell.run("check", "run", status=None)
     assert "repair" in list_snapshot_names(cell, name)
+    cell.run("volume", "add-standby", name, "--timeout", 60)
+    cell.run("volume", "remove-standby", name)
     assert b"delete-snapshot" in cell.run("volume", "move", name, "file-1", status=1).stderr
     cell.run("volume", "delete-snapshot", name, "before")
     cell.run("volume", "move", name, "file-1")

@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kUnreachableTimeout = 60s;
+constexpr Duration kWithdrawnStallTimeout = 5s;  // While mounts' reads wait for their callbacks.
 constexpr int kMaxHandoffAttemptCount = 10;
 
 Task<Result<pb::StageMove::Reply>> call_stage_move(rpc::Channel& target,
@@ -58,7 +59,11 @@ class MoveSender {
     co_await wait_for_callback(context_.loop, [this](auto on_done) {
       context_.files.withdraw_callbacks(local_.id, on_done);
     });
-    CO_TRY(co_await send_until_converged());
+    ++handoff_attempt_count_;
+    stall_timeout_ = kWithdrawnStallTimeout;
+    const Result<> converged = co_await send_until_converged();
+    stall_timeout_ = kStallTimeout;
+    CO_TRY(converged);
     co_return co_await hand_off();
   }
 
@@ -134,7 +139,7 @@ class MoveSender {
  private:
   template <typename T>
   Task<Result<T>> run_until_cancelled(Task<Result<T>> task) {
-    return run_cancellable(context_, local_, entry_.job().id(), std::move(task));
+    return run_cancellable(context_, local_, entry_.job().id(), std::move(task), stall_timeout_);
   }
 
   Task<Result<ScopeGuard>> impose_demand(JobDemand demand) {
@@ -219,7 +224,6 @@ class MoveSender {
     CO_TRY_ASSIGN(const ScopedClaim claim,
                   co_await context_.claims.acquire_scoped_claim(make_job_claim(entry_, "move")));
     CO_TRY(check_movable(copy_.get_facts()));
-    ++handoff_attempt_count_;
     const ScopeGuard write_block = context_.volumes.block_writes(local_);
     CO_TRY(co_await send_round(claim->fencing_number, Clock::now() + kMaxHandoffDuration));
 
@@ -258,6 +262,7 @@ class MoveSender {
   std::vector<volume::SnapshotPin> possible_bases_;
   uint64_t target_store_id_ = 0;
   uint64_t required_bytes_ = 0;
+  Duration stall_timeout_ = kStallTimeout;
   bool has_stalled_ = false;
   std::shared_ptr<WriterThrottle> throttle_ = std::make_shared<WriterThrottle>();
   TimePoint reply_time_ = Clock::now();

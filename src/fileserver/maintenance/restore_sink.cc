@@ -25,9 +25,6 @@ Result<> RestoreSink::open(const volume::VolumePtr& volume, pb::StreamHeader hea
     // The eviction of a standby raises the epoch, which the stream's author cannot know.
     header.mutable_snapshot()->set_id(std::max(header.snapshot().id(), metadata->epoch()));
   }
-  // An import chooses its own IDs, and the eviction of a standby has skipped some.
-  if (header.is_unordered() && header.snapshot().id() > header.base_snapshot_id())
-    header.mutable_snapshot()->set_id(std::max(header.snapshot().id(), metadata->epoch()));
   pb::StreamRecord record;
   *record.mutable_header() = std::move(header);
   TRY(receiver_.emplace(volume, std::move(guard)).add_record(std::move(record)));

@@ -74,6 +74,7 @@ class StandbyCoordinator final : public StandbyControl {
   Task<Result<>> transfer_copy(Pair& pair);
   Task<> replace_standby(Pair& pair);
   void advance_base_if_due(Pair& pair);
+  Task<Result<>> confirm_majority();
   Task<Result<>> pair_copy(Pair& pair);
   Task<> resign_copy(Pair& pair);
   void stop_serving(Pair& pair, FileService::Callback on_callbacks_ended = {});

@@ -18,6 +18,8 @@ constexpr Duration kMaxFillDelay = 10s;
 constexpr Duration kReplacementDelay = 30s;
 constexpr Duration kBaseInterval = 10min;
 constexpr Duration kComparisonTimeout = 2s;
+constexpr Duration kConfirmationTimeout = 1s;
+constexpr Duration kConfirmationPollInterval = 2ms;
 // For this long, reads wait so that the standby need not hold acknowledgements for a whole lease.
 constexpr Duration kMaxCallbackWait = 500ms;
 
@@ -41,6 +43,13 @@ Task<Result<>> StandbyCoordinator::run_step(Pair& pair, PairStep step, PairFacts
       co_return co_await unpair_copy(pair);
     case PairStep::kResign:
       if (const auto entry = local.entry; !pair.has_resigned) {
+        // Without a majority, nothing would replace a primary that can still serve.
+        if (facts.demand == JobDemand::kSwitchover && facts.primary->is_intact &&
+            !facts.is_disk_stalled) {
+          CO_TRY(co_await confirm_majority());
+          if (plan_pair_step(context_.self.name, local.entry.get(), collect_facts(pair)) != step)
+            co_return {};
+        }
         co_await resign_copy(pair);
         if (local.entry != entry) co_return {};
       }
@@ -69,6 +78,17 @@ Task<Result<>> StandbyCoordinator::run_step(Pair& pair, PairStep step, PairFacts
     default:
       co_return {};
   }
+}
+
+Task<Result<>> StandbyCoordinator::confirm_majority() {
+  const TimePoint start_time = Clock::now();
+  location_.request_current_entries();
+  while (location_.get_current_time() < start_time) {
+    if (Clock::now() >= start_time + kConfirmationTimeout)
+      co_return make_error(ErrorCode::kUnavailable, "the location database has no majority");
+    co_await context_.loop.sleep_for(kConfirmationPollInterval);
+  }
+  co_return {};
 }
 
 std::shared_ptr<StandbyLink> StandbyCoordinator::get_link(const std::string& server) {

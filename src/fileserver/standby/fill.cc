@@ -93,7 +93,11 @@ class StandbyFiller {
     request.set_term(mirrored_->term);
     request.set_incarnation(copy_.get_metadata()->volume().incarnation());
     request.set_version(copy_.volume->get_info().usage.version);
-    for (const volume::SnapshotPin& pin : pins) *request.add_snapshots() = *pin;
+    const auto metadata = copy_.get_metadata();  // A pin has no labels.
+    for (const volume::SnapshotPin& pin : pins) {
+      const pb::Snapshot* labelled = volume::find_snapshot(*metadata, SnapshotId{pin->id()});
+      *request.add_snapshots() = labelled != nullptr ? *labelled : *pin;
+    }
     CO_TRY_ASSIGN(const auto reply,
                   co_await call_standby<pb::PrepareStandby>(request, kTransferTimeout));
     for (const volume::SnapshotPin& pin : pins) {
