@@ -57,7 +57,7 @@ def test_retired_copy_of_a_restored_volume_is_not_reported_as_offline(start_cell
     cell.run("partition", "retire", "file-1", partition["store"], "--force")
 
     def count_offline_volumes():
-        return fetch_metrics(cell, "file-1")['cellfs_volumes{state="offline"}']
+        return fetch_metrics(cell, "file-1").get('cellfs_volumes{state="offline"}')
 
     wait_until(count_offline_volumes)
     cell.run("backup", "restore-server", "file-1", "--to", "file-0", "--repository", tmp_path)
@@ -144,3 +144,21 @@ def test_reads_continue_if_the_target_disk_hangs_late_in_a_move(disk, start_moun
             assert executor.submit((reader.path / "file").read_bytes).result(60) == b"contents"
         finally:
             disk.write_settings()
+
+
+def test_moved_volume_is_reachable_without_a_majority(start_cell):
+    cell = start_cell(file_servers=2, location_servers=3)
+    name = cell.create_volume("--server", "file-0")
+    cell.write_file(f"{name}:/file", b"contents")
+    cell.pause_node("file-1")
+    with cell.start_command("volume", "move", name, "file-1") as move:
+        wait_until(lambda: cell.run_json("job", "list"))
+        move.kill()
+    cell.create_volume("--server", "file-0")
+    cell.run("volume", "set", name, "--quota", "1G")
+    sync_site = cell.wait_for_sync_site()
+    for node in {"location-0", "location-1", "location-2"} - {sync_site}:
+        cell.kill_node(node)
+    cell.resume_node("file-1")
+    wait_until(lambda: fetch_metrics(cell, "file-1").get('cellfs_volumes{state="online"}'))
+    assert cell.read_file(f"{name}:/file") == b"contents"

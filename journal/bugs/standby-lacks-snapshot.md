@@ -1,0 +1,15 @@
+# A standby was evicted after every fill
+
+Found by the independent test of the standby.
+
+**Symptom.** "This copy lacks snapshot 2", after a primary failed with an unmirrored deletion, or after a repair of lost metadata.
+
+**Cause.** The fill listed snapshots without their labels, so the standby chose a base after a missing one. Mirrored metadata also listed snapshots
+that no stream can carry.
+
+**Fix.** The list has the labels, and mirrored metadata omits snapshots from before a loss of metadata.
+
+**Cost.** A failover loses the latter snapshots.
+
+**Test.** `test_standby_retention.py::test_former_primary_gets_back_a_snapshot_whose_deletion_was_not_mirrored`;
+`test_movable_volumes.py::test_volume_gets_a_standby_and_moves_after_the_repair_of_lost_metadata`.
