@@ -140,5 +140,4 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 
 ## Bugs
 
-[bugs/](bugs) has one entry for each fixed bug. These changes for open bugs are unfinished:
-[commit-conditions](alternatives/unfinished-commit-conditions.patch).
+[bugs/](bugs) has one entry for each fixed bug.
