@@ -9,8 +9,10 @@ mount. Paths in a mount ignored `--timeout`.
 **Cause.** Each earlier fix covered only its own case: an error counted as 'no directory', any symlink to an open file as `/dev/stdout`, and only the
 named target was checked. Paths were addressed through their parent, by blocking calls.
 
-**Fix.** `mv` refuses a symlink that it cannot follow. Only a chain through `/proc/self/fd` names a descriptor. `put` checks each entry. An empty path
+**Fix.** `mv` refuses a symlink that it cannot follow. Only a chain through `/proc` names a descriptor. `put` checks each entry. An empty path
 is refused, the root of a mount has its own address, and the mount is asked on another thread.
+
+The first version accepted only `/proc/self/fd`, and so replaced the file behind `/proc/PID/fd/N`, as the independent test of the fixes found.
 
 **Cost.** `mv` no longer replaces a dangling symlink with a file.
 

@@ -12,6 +12,9 @@ CREATE, and the old mode in a snapshot.
 the homes would contact every server. So was a retry through `ESTALE`, because two callers can both pass the placeholder. The client cannot learn the
 last mode of a deleted file, so only its owner can open it.
 
+The placeholder also refused an owner's first `open(O_CREAT)`. A first fix answered that lookup with `ESTALE`, but the independent test of the fixes
+showed that `mkdir` does not retry. GETATTR now resolves the mount point unless its caller is in `stat`.
+
 **Cost.** On a shared mount, names in a volume root that is not searchable by everybody are not cached, and an open in a snapshot reads the attributes
 of the current ancestors. Not measured.
 

@@ -1,6 +1,8 @@
 #include "base/file.h"
 
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <unistd.h>
 
 #include <array>
@@ -54,19 +56,31 @@ Result<std::string> read_bounded_file(const Path& path, size_t max_bytes) {
   }
 }
 
-// The writable descriptor that `path` names through /proc/self/fd, as /dev/stdout does.
-std::optional<int> find_output_descriptor(Path path) {
+// Whether the symlink `path` leads through a process's descriptor table, as /dev/stdout does.
+bool is_descriptor_link(Path path) {
   constexpr int kMaxSymlinkCount = 40;
   std::error_code error;
   for (int count = 0; count < kMaxSymlinkCount && std::filesystem::is_symlink(path, error);
        ++count) {
     const Path directory = get_parent_directory(path);
-    if (std::filesystem::equivalent(directory, "/proc/self/fd", error)) {
-      const int descriptor = std::stoi(path.filename());
-      if ((fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_RDONLY) return {};
+    struct statfs status = {};
+    if (statfs(directory.c_str(), &status) == 0 && status.f_type == PROC_SUPER_MAGIC) return true;
+    path = directory / std::filesystem::read_symlink(path, error);
+  }
+  return false;
+}
+
+// The writable descriptor of this process for the file that such a link names.
+std::optional<int> find_output_descriptor(const Path& path) {
+  if (!is_descriptor_link(path)) return {};
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc/self/fd", error), end; entry != end;
+       entry.increment(error)) {
+    const int descriptor = std::stoi(entry->path().filename());
+    if ((fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY &&
+        std::filesystem::equivalent(path, entry->path(), error)) {
       return descriptor;
     }
-    path = directory / std::filesystem::read_symlink(path, error);
   }
   return {};
 }

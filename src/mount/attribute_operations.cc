@@ -7,6 +7,7 @@
 #include "mount/mount_point_probe.h"
 #include "mount/name_space.h"
 #include "mount/operations.h"
+#include "mount/shared_access.h"
 
 namespace cellfs::mount {
 namespace {
@@ -111,6 +112,8 @@ Task<Result<>> handle_getattr(Request& request, std::optional<uint64_t> handle_i
   // fstat names no handle.
   if (!request.node->open_state.expired()) request.wait_if_token_expires();
   Node& node = *request.node;
+  if (!node.has_inode() && node.id != kRootNodeId && co_await needs_real_mode(request))
+    CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
   double timeout = 0;
   if (is_unused_root_of_other_user(request)) {
     node.attributes.st_mode = S_IFDIR | S_IRWXU;

@@ -107,14 +107,10 @@ Task<Result<fuse_entry_param>> look_up_entry(Request& request, const std::string
   Node& directory = *request.node;
   if (const auto entry = request.mount.size_probes.look_up_probe(directory, name)) co_return *entry;
   const client::CallOptions options = request.get_call_options();
-  const bool was_placeholder = !directory.has_inode() && directory.id != kRootNodeId;
   CO_TRY(co_await resolve_mount_point(request.mount, request.node, options));
   CO_TRY(co_await check_hidden_mode(request, X_OK));
   CO_TRY_ASSIGN(client::LookupResult result, co_await request.client.lookup_name(
                                                  directory.view, directory.inode, name, options));
-  // The kernel may be about to refuse a creation by the placeholder mode. ESTALE makes it retry.
-  if (!result.child && was_placeholder && request.mount.options.is_shared)
-    co_return make_error(ErrorCode::kStale, "the mount point had no attributes yet");
   if (!result.child) co_return co_await look_up_missing_name(request, name, result);
 
   // The kernel adopts the size in the reply, so it must match the queued writes and the pages.

@@ -1,9 +1,19 @@
 #include "mount/shared_access.h"
 
+#include <sys/syscall.h>
+
 #include "mount/thread_state.h"
 
 namespace cellfs::mount {
 namespace {
+
+constexpr uint64_t kStatCalls[] = {
+#ifdef SYS_lstat
+    SYS_stat, SYS_lstat,
+#endif
+    SYS_fstat, SYS_newfstatat, SYS_statx};
+constexpr Duration kCallerPollInterval = 1ms;
+constexpr Duration kCallerSleepTimeout = 5s;
 
 bool is_exempt(const Request& request) {
   return !request.mount.options.is_shared || request.get_caller().uid == 0;
@@ -55,6 +65,19 @@ Result<> check_mode(const Request& request, const pb::Attributes& attributes, in
   }
   return make_error(ErrorCode::kAccessDenied, "mode {:o} denies access {} to user {}",
                     attributes.mode(), access, request.get_caller().uid);
+}
+
+Task<bool> needs_real_mode(Request& request) {
+  if (is_exempt(request) || request.node->key.kind != NodeKind::kMountPoint) co_return false;
+  const TimePoint deadline = Clock::now() + kCallerSleepTimeout;
+  std::string text;
+  // The kernel shows the call once its thread sleeps.
+  while ((text = read_system_call_text(request.get_caller().pid)).starts_with("running") &&
+         Clock::now() < deadline) {
+    co_await request.mount.loop.sleep_for(kCallerPollInterval);
+  }
+  const std::optional<SystemCall> call = parse_system_call(std::move(text));
+  co_return call&& std::ranges::count(kStatCalls, call->number) == 0;
 }
 
 Task<Result<>> check_hidden_mode(Request& request, int access) {

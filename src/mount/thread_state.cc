@@ -101,7 +101,7 @@ void add_thread_if_blocked(BlockedThreads& threads, pid_t thread_id) {
   if (scheduling.state != 'D' || read_thread_file(thread_id, "wchan") == "request_wait_answer")
     return;
   threads.thread_ids.insert(thread_id);
-  const std::optional<SystemCall> call = parse_system_call(read_thread_file(thread_id, "syscall"));
+  const std::optional<SystemCall> call = parse_system_call(read_system_call_text(thread_id));
   if ((scheduling.flags & kExitingFlag) != 0 || has_termination_signal(thread_id) ||
       (call && std::ranges::count(kClosingCalls, call->number) > 0)) {
     const auto switch_count =
@@ -166,6 +166,10 @@ bool may_be_open(ProcessDescriptor descriptor, uint64_t inode_number) {
            read_scheduling_state(thread_id).state != 'Z';
   });
   return is_open || thread_ids != list_numeric_names(directory);
+}
+
+std::string read_system_call_text(pid_t thread_id) {
+  return read_thread_file(thread_id, "syscall");
 }
 
 std::optional<SystemCall> parse_system_call(std::string text) {

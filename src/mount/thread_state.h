@@ -37,6 +37,8 @@ struct SystemCall {
   std::array<uint64_t, 6> arguments{};
 };
 
+// The contents of /proc/TID/syscall. Empty if the thread cannot be inspected.
+std::string read_system_call_text(pid_t thread_id);
 // Parses /proc/TID/syscall. Empty if `text` shows no call, and for an io_uring worker.
 std::optional<SystemCall> parse_system_call(std::string text);
 

@@ -81,6 +81,20 @@ def test_running_mount_follows_a_rotation_of_the_authority(start_cell, start_mou
     path.write_bytes(b"after")
 
 
+def test_mount_reconnects_while_its_authority_file_is_blocked(start_cell, start_mount, tmp_path):
+    cell = start_cell(location_servers=1)
+    for name in "client.toml", "ca.pem":
+        shutil.copy(cell.directory / name, tmp_path)
+    path = start_mount(cell, cell.create_volume(), "--config", tmp_path / "client.toml",
+                       token_file=cell.directory / "admin.token").path
+    (tmp_path / "ca.pem").unlink()
+    os.mkfifo(tmp_path / "ca.pem")
+    with open(tmp_path / "ca.pem", "r+b", buffering=0):  # Its readers wait until it is closed.
+        for name in "first", "second":  # A read can start one second after the last one.
+            cell.run("server", "restart", "file-0")
+            subprocess.run(["mkdir", path / name], check=True, timeout=60)
+
+
 @requires_root
 def test_credentials_that_root_replaces_keep_their_owner(start_cell):
     cell = start_cell(location_servers=1)

@@ -64,3 +64,18 @@ def test_put_refuses_an_empty_target(cell, start_mount, tmp_path):
     (tmp_path / "notes").write_bytes(b"uploaded")
     cell.start_command("file", "put", tmp_path, "", cwd=root, stderr=subprocess.DEVNULL).wait()
     assert (root / "notes").read_bytes() == b"original"
+
+
+@pytest.mark.parametrize("directory", ["/proc/self/fd", "/proc/thread-self/fd",
+                                       "/proc/{parent_pid}/fd"])
+def test_get_keeps_the_log_behind_a_descriptor_path(cell, tmp_path, directory):
+    volume = cell.create_volume()
+    cell.write_file(f"{volume}:/file", b"body ")
+    with open(tmp_path / "log", "ab", buffering=0) as log:
+        log.write(b"head ")
+        path = f"{directory.format(parent_pid=os.getpid())}/{log.fileno()}"
+        process = cell.start_command("file", "get", f"{volume}:/file", path,
+                                     pass_fds=[log.fileno()], stdin=subprocess.DEVNULL)
+        assert process.wait() == 0
+        log.write(b"tail")
+    assert (tmp_path / "log").read_bytes() == b"head body tail"

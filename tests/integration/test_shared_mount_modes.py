@@ -93,3 +93,25 @@ def test_write_clears_set_id_bits_of_the_current_mode(cell, start_mount):
             run_program(sys.executable, "-c", f"import os; os.write({file.fileno()}, b'data')",
                         user=OWNER, group=OWNER, pass_fds=[file.fileno()])
         assert second.stat().st_mode & 0o7777 == expected_mode
+
+
+@pytest.mark.parametrize("user", [0, OWNER])
+@pytest.mark.parametrize("command", ["mkdir child/new", "ln -s target child/new",
+                                     "touch child", "test -w child"])
+def test_first_creation_in_a_mount_point_succeeds(cell, start_mount, command, user):
+    parent, child = cell.create_volume(), cell.create_volume()
+    cell.run("mountpoint", "create", f"{parent}:/child", child)
+    os.chown(start_mount(cell, child, "--shared").path, OWNER, OWNER)
+    root = start_mount(cell, parent, "--shared").path
+    result = subprocess.run(["sh", "-c", command], cwd=root, user=user, capture_output=True)
+    assert result.returncode == 0, result.stderr
+
+
+def test_missing_name_below_two_unused_mount_points_gives_enoent(cell, start_mount):
+    parent, child, grandchild = (cell.create_volume() for _ in range(3))
+    cell.run("mountpoint", "create", f"{parent}:/child", child)
+    cell.run("mountpoint", "create", f"{child}:/grandchild", grandchild)
+    cell.run("volume", "snapshot", child, "before")
+    root = start_mount(cell, parent, "--shared").path
+    with pytest.raises(FileNotFoundError):
+        os.open(root / "child/OldFiles/before/grandchild/missing", os.O_RDONLY)

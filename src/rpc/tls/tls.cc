@@ -3,7 +3,10 @@
 #include <openssl/err.h>
 #include <openssl/sha.h>
 #include <openssl/ssl.h>
+#include <sys/stat.h>
+
 #include <openssl/x509v3.h>
+#include <thread>
 
 #include <cstring>
 #include <vector>
@@ -30,6 +33,24 @@ struct TlsHandshake::State {
 namespace {
 
 constexpr Duration kAuthorityReadInterval = 1s;
+
+dev_t get_device(const Path& path) {
+  struct stat status = {};
+  return stat(path.c_str(), &status) == 0 ? status.st_dev : 0;
+}
+
+// The file can be on a file system that hangs. The result is empty if a mount has covered it, and
+// invalid at the user's limit of threads.
+std::future<std::string> start_authority_read(const Path& path, dev_t device) try {
+  std::packaged_task read_pem([path, device] {
+    return get_device(path) == device ? read_file(path).value_or("") : std::string();
+  });
+  std::future<std::string> pem = read_pem.get_future();
+  std::thread(std::move(read_pem)).detach();
+  return pem;
+} catch (const std::system_error&) {
+  return {};
+}
 constexpr unsigned kClientDigestsExtension = 0xff43;  // From the range for private use.
 
 using Certificate = auth::OpenSslPointer<X509, X509_free>;
@@ -125,20 +146,26 @@ Result<std::shared_ptr<ClientTlsContext>> create_client_tls_context(
 
 void ClientTlsContext::follow_authority_file(Path path) {
   const std::lock_guard lock(mutex_);
+  authority_device_ = get_device(path);
   authority_file_ = std::move(path);
   next_read_time_ = Clock::now() + kAuthorityReadInterval;
 }
 
 std::shared_ptr<SSL_CTX> ClientTlsContext::get_handle() const {
   const std::lock_guard lock(mutex_);
-  if (authority_file_.empty() || Clock::now() < next_read_time_) return handle_;
-  next_read_time_ = Clock::now() + kAuthorityReadInterval;
-  // A missing or half-written file leaves the known certificates in use.
-  if (const auto pem = read_file(authority_file_); pem && *pem != authority_pem_) {
-    if (const auto context = create_client_tls_context(*pem)) {
-      handle_ = (*context)->handle_;
-      authority_pem_ = *pem;
+  if (pending_pem_.valid()) {
+    if (pending_pem_.wait_for(0s) != std::future_status::ready) return handle_;
+    // A missing or half-written file leaves the known certificates in use.
+    if (const std::string pem = pending_pem_.get(); pem != authority_pem_) {
+      if (const auto context = create_client_tls_context(pem)) {
+        handle_ = (*context)->handle_;
+        authority_pem_ = pem;
+      }
     }
+  }
+  if (!authority_file_.empty() && Clock::now() >= next_read_time_) {
+    next_read_time_ = Clock::now() + kAuthorityReadInterval;
+    pending_pem_ = start_authority_read(authority_file_, authority_device_);
   }
   return handle_;
 }

@@ -4,6 +4,7 @@
 #include <openssl/types.h>
 
 #include <functional>
+#include <future>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -22,7 +23,8 @@ class ClientTlsContext {
   ClientTlsContext(std::shared_ptr<SSL_CTX> handle, std::string_view authority_pem)
       : handle_(std::move(handle)), authority_pem_(authority_pem) {}
 
-  // New connections then trust the file's current certificates, so a rotation needs no restart.
+  // Each new connection then starts a read of the file in the background, whose certificates the
+  // later ones trust. So a rotation needs no restart.
   void follow_authority_file(Path path);
   std::shared_ptr<SSL_CTX> get_handle() const;
 
@@ -31,7 +33,9 @@ class ClientTlsContext {
   mutable std::shared_ptr<SSL_CTX> handle_;
   mutable std::string authority_pem_;
   mutable TimePoint next_read_time_;
+  mutable std::future<std::string> pending_pem_;
   Path authority_file_;
+  dev_t authority_device_ = 0;
 };
 
 struct ServerTlsContext {
