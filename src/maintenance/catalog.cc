@@ -33,6 +33,9 @@ Result<std::unique_ptr<Catalog>> Catalog::open(const Path& path) {
             "PRIMARY KEY (pack_id, position))"),
            "CREATE INDEX IF NOT EXISTS dumps_by_volume ON dumps (volume_id, time_ns)",
            "CREATE INDEX IF NOT EXISTS dumps_by_name ON dumps (volume_name, time_ns)",
+           "CREATE TABLE IF NOT EXISTS missing_dumps AS SELECT * FROM dumps WHERE 0",
+           ("CREATE UNIQUE INDEX IF NOT EXISTS missing_dumps_by_pack "
+            "ON missing_dumps (pack_id, position)"),
            "CREATE TABLE IF NOT EXISTS runs (run_number INTEGER PRIMARY KEY)",
        }) {
     TRY(catalog->execute(sql));
@@ -71,7 +74,20 @@ Result<> Catalog::insert_dumps(const pb::PackIndex& index) {
 }
 
 Result<> Catalog::remove_pack(uint64_t pack_id) {
+  TRY(execute("DELETE FROM missing_dumps WHERE pack_id = ?", {pack_id}));
   return execute("DELETE FROM dumps WHERE pack_id = ?", {pack_id});
+}
+
+Result<> Catalog::save_missing_pack(uint64_t pack_id) {
+  return execute("INSERT OR IGNORE INTO missing_dumps SELECT * FROM dumps WHERE pack_id = ?",
+                 {pack_id});
+}
+
+Result<> Catalog::restore_missing_pack(uint64_t pack_id) {
+  return run_transaction("BEGIN IMMEDIATE", [&]() -> Result<> {
+    TRY(execute("REPLACE INTO dumps SELECT * FROM missing_dumps WHERE pack_id = ?", {pack_id}));
+    return execute("DELETE FROM missing_dumps WHERE pack_id = ?", {pack_id});
+  });
 }
 
 Result<> Catalog::remove_dumps(std::span<const pb::DumpEntry> dumps) {
@@ -100,6 +116,10 @@ Result<uint64_t> Catalog::get_last_run_number() {
 
 Result<std::vector<uint64_t>> Catalog::list_pack_ids() {
   return select_ids("SELECT DISTINCT pack_id FROM dumps");
+}
+
+Result<std::vector<uint64_t>> Catalog::list_missing_pack_ids() {
+  return select_ids("SELECT DISTINCT pack_id FROM missing_dumps");
 }
 
 Result<std::vector<uint64_t>> Catalog::list_volume_ids() {

@@ -29,9 +29,14 @@ class Catalog {
   [[nodiscard]] Result<> remove_pack(uint64_t pack_id);
   [[nodiscard]] Result<> remove_dumps(std::span<const pb::DumpEntry> dumps);
   [[nodiscard]] Result<> set_is_unreadable(pb::DumpEntry dump, bool is_unreadable);
+  // Saves the rows of a pack whose file is missing. Saving them again keeps the first version.
+  [[nodiscard]] Result<> save_missing_pack(uint64_t pack_id);
+  // Replaces the pack's rows by the saved ones, which it then discards.
+  [[nodiscard]] Result<> restore_missing_pack(uint64_t pack_id);
 
   Result<uint64_t> get_last_run_number();
   Result<std::vector<uint64_t>> list_pack_ids();
+  Result<std::vector<uint64_t>> list_missing_pack_ids();
   Result<std::vector<uint64_t>> list_volume_ids();
   // These list the oldest first.
   Result<std::vector<pb::DumpEntry>> list_volume_dumps(uint64_t volume_id);

@@ -75,6 +75,7 @@ Result<pb::DumpEntry> find_newest_dump(const History& history, int64_t time_ns,
 // A volume's newest dump stays, as unreadable. Otherwise its predecessor would pass for the newest.
 Result<> remove_missing_dumps(Catalog& catalog, const std::set<uint64_t>& missing_pack_ids) {
   for (const uint64_t pack_id : missing_pack_ids) {
+    TRY(catalog.save_missing_pack(pack_id));
     TRY_ASSIGN(const History dumps, catalog.list_pack_dumps(pack_id));
     History superseded;
     for (const pb::DumpEntry& dump : dumps) {
@@ -93,6 +94,17 @@ Result<> remove_missing_dumps(Catalog& catalog, const std::set<uint64_t>& missin
     TRY(catalog.remove_dumps(superseded));
   }
   return {};
+}
+
+// The saved rows, unlike the pack's index, have the unreadable marks that verification set.
+Result<> restore_returned_pack(Catalog& catalog, uint64_t pack_id,
+                               const std::set<DumpKey>& removed_keys) {
+  TRY(catalog.restore_missing_pack(pack_id));
+  TRY_ASSIGN(History removed, catalog.list_pack_dumps(pack_id));
+  std::erase_if(removed, [&](const pb::DumpEntry& dump) {
+    return !removed_keys.contains(get_dump_key(dump));
+  });
+  return catalog.remove_dumps(removed);
 }
 
 }  // namespace
@@ -161,9 +173,12 @@ Result<> Repository::update_catalog() const {
   // In this order, a pack that another process commits meanwhile is not taken for a missing one.
   TRY_ASSIGN(const auto catalog_ids, catalog_->list_pack_ids());
   TRY_ASSIGN(const auto file_ids, list_pack_files());
+  TRY_ASSIGN(const auto previously_missing_ids, catalog_->list_missing_pack_ids());
   std::set<uint64_t> missing_ids(catalog_ids.begin(), catalog_ids.end());
   for (const uint64_t pack_id : file_ids) {
-    if (missing_ids.erase(pack_id)) continue;
+    const bool has_returned = std::ranges::count(previously_missing_ids, pack_id) > 0;
+    if (has_returned) TRY(restore_returned_pack(*catalog_, pack_id, removed_keys));
+    if (missing_ids.erase(pack_id) || has_returned) continue;
     auto index = read_pack_index(get_pack_path(get_pack_directory(), pack_id));
     if (!index && index.error().code == ErrorCode::kCorrupt) {
       log_warning("skipping a pack: {}", index.error().message);

@@ -241,6 +241,34 @@ def test_deleted_newest_pack_is_reported_until_the_next_backup(volume):
     assert extract_small_file(volume) == b"newest"
 
 
+@pytest.mark.parametrize("prunes", [False, True])
+def test_returned_pack_has_all_its_dumps(start_cell, tmp_path, prunes):
+    cell = start_cell(location_servers=1)
+    active, idle = (BackedUpVolume(cell, tmp_path) for _ in range(2))
+    for volume in (active, idle):
+        volume.write_file("large", b"small dumps share a pack")
+    active.run_backup("run")
+    first_packs = list(active.repository.rglob("*.pack"))
+    active.write_file("second", b"second")
+    active.back_up()
+
+    for pack in first_packs:
+        pack.rename(tmp_path / pack.name)
+    for _ in range(2):  # The second command finds the rows that the first one changed.
+        active.run_backup("verify", status=3)
+    for pack in first_packs:
+        (tmp_path / pack.name).rename(pack)
+    if prunes:
+        idle.write_file("second", b"second")
+        idle.back_up()
+        active.run_backup("prune", *KEEP_LAST_DUMP)
+        for path in active.repository.glob("catalog*"):
+            path.unlink()
+    assert active.read_backup() == active.files
+    assert idle.read_backup() == idle.files
+    active.run_backup("verify")
+
+
 def test_backup_after_a_structure_repair_is_complete(start_cell, tmp_path):
     cell = start_cell(location_servers=1)
     volume = BackedUpVolume(cell, tmp_path)

@@ -4,7 +4,8 @@ import pytest
 
 from support.backup import BackedUpVolume
 from support.known_issues import mark_known_issue
-from support.volumes import replace_disk, retire_server, show_volume, wait_for_replicas
+from support.volumes import (list_snapshot_names, replace_disk, retire_server, show_volume,
+                             wait_for_replicas, wait_for_state)
 
 
 @pytest.mark.parametrize("options", [[], ["--discard-current"]])
@@ -39,6 +40,24 @@ def test_restore_releases_nothing_while_a_copy_has_the_release(cell, tmp_path):
     volume.back_up()
     volume.run_backup("restore", volume.name)
     assert show_volume(cell, volume.name)["release"] == 1
+
+
+def test_damaged_release_costs_a_restore_no_intact_snapshot(start_cell, tmp_path):
+    cell = start_cell(file_servers=2, location_servers=1)
+    volume = BackedUpVolume(cell, tmp_path, "--server", "file-0")
+    cell.run("volume", "add-replica", volume.name, "file-1")
+    cell.run("volume", "release", volume.name)
+    wait_for_replicas(cell, volume.name)
+    cell.run("volume", "damage", volume.name)
+    for name in list(volume.files):
+        volume.write_file(name, b"rewritten")
+    cell.kill_node("file-0")  # Empties the cache.
+    cell.start_node("file-0")
+    wait_for_state(cell, volume.name, "online")
+    cell.run("volume", "snapshot", volume.name, "intact")
+    volume.back_up()
+    result = cell.run("backup", "restore", volume.name, "--repository", volume.repository)
+    assert "intact" in list_snapshot_names(cell, volume.name), result.stderr
 
 
 def test_release_of_a_lost_disk_is_made_again(start_cell, tmp_path):
