@@ -45,8 +45,8 @@ struct ClientOptions {
       call_interceptor;
 };
 
-// While a copy exists, the client keeps the inode's release on the servers; or, in a read-write
-// volume, its lease, its locks and the inode itself if it loses its last name.
+// While a copy exists, the client keeps the inode's release or backup snapshot on the servers; or,
+// in a read-write volume, its lease, its locks and the inode itself if it loses its last name.
 using OpenFile = std::shared_ptr<struct OpenInode>;
 
 // One session, used only on its loop's thread. It has no thread, and no timer while it is idle.

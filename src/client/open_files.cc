@@ -321,8 +321,7 @@ void detach_open_files(VolumeState& volume) {
 OpenFile Client::open_file(const View& view, InodeId inode) {
   VolumeState& volume = get_volume(*state_, view);
   follow_location(*state_, volume);
-  const bool is_held = view.kind != pb::VIEW_KIND_SNAPSHOT &&
-                       check_incarnation(volume, view.incarnation).has_value();
+  const bool is_held = check_incarnation(volume, view.incarnation).has_value();
   OpenInode* existing = is_held ? find_open_file(volume, inode) : nullptr;
   if (existing != nullptr) return existing->shared_from_this();
   auto file = std::make_shared<OpenInode>();

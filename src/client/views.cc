@@ -23,8 +23,11 @@ Task<> erase_unused_views(ClientState& client) {
   co_await client.loop.sleep_for(1ms);  // The caller's callers may hold pointers.
   boost::unordered::erase_if(client.volumes, [&](const auto& item) {
     const std::shared_ptr<VolumeState>& volume = item.second;
-    return volume->is_fixed() && volume.use_count() == 1 && volume->cache.inodes.empty() &&
-           volume->prefetches.empty() && !client.held_volumes.contains(volume.get());
+    const bool is_unused = volume->is_fixed() && volume.use_count() == 1 &&
+                           volume->cache.inodes.empty() && volume->prefetches.empty() &&
+                           volume->open_files.empty();
+    if (is_unused) client.held_volumes.erase(volume.get());
+    return is_unused;
   });
   client.next_sweep_size = 2 * client.volumes.size() + ClientState::kMinSweepSize;
 }

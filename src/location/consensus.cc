@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "location/fatal_error.h"
+#include "rpc/refusal.h"
 
 namespace cellfs::location {
 namespace {
@@ -81,22 +82,24 @@ void Consensus::deliver_messages(std::string sender, pb::DeliverRaftMessages::Re
   });
 }
 
-void Consensus::submit(pb::ForwardCommand::Request request, bool may_forward,
+void Consensus::submit(pb::ForwardCommand::Request request, bool may_forward, TimePoint deadline,
                        IndexCallback on_index) {
-  post([this, request = std::move(request), may_forward, on_index = std::move(on_index)]() mutable {
+  post([this, request = std::move(request), may_forward, deadline,
+        on_index = std::move(on_index)]() mutable {
     if (conditions_.get_waiter_count() >= kMaxPendingRequestCount && request.has_command()) {
       on_index(make_busy_error(50ms, "too many changes are in progress"));
     } else if (node_.get_role() == raft::Role::kLeader) {
-      spawn_task(commit_request(std::move(request)), std::move(on_index));
+      spawn_task(commit_request(std::move(request), deadline), std::move(on_index));
     } else if (may_forward && !node_.get_leader().empty()) {
-      spawn_task(forward_request(std::move(request)), std::move(on_index));
+      spawn_task(forward_request(std::move(request), deadline), std::move(on_index));
     } else {
       on_index(make_refusal());
     }
   });
 }
 
-Task<Result<uint64_t>> Consensus::commit_request(pb::ForwardCommand::Request request) {
+Task<Result<uint64_t>> Consensus::commit_request(pb::ForwardCommand::Request request,
+                                                 TimePoint deadline) {
   const uint64_t round = node_.start_confirmation();
   const auto is_deposed = [this, term = node_.get_term()] {
     return node_.get_role() != raft::Role::kLeader || node_.get_term() != term;
@@ -118,6 +121,7 @@ Task<Result<uint64_t>> Consensus::commit_request(pb::ForwardCommand::Request req
     if (change->address().empty()) CO_TRY(node_.check_removal(change->name(), round, Clock::now()));
   }
 
+  CO_TRY(rpc::check_call_deadline(deadline, Clock::now()));
   stamp_command(*request.mutable_command());
   CO_TRY_ASSIGN(const raft::Position position, propose(request.command()));
   schedule_flush();
@@ -155,7 +159,8 @@ Result<raft::Position> Consensus::propose(const pb::Command& command) {
   return node_.propose_addition(std::move(member), command.SerializeAsString(), Clock::now());
 }
 
-Task<Result<uint64_t>> Consensus::forward_request(pb::ForwardCommand::Request request) {
+Task<Result<uint64_t>> Consensus::forward_request(pb::ForwardCommand::Request request,
+                                                  TimePoint proposal_deadline) {
   const std::string leader = node_.get_leader();
   const TimePoint deadline =
       Clock::now() + (request.has_command() ? kCommitTimeout : 2 * kConfirmationTimeout);
@@ -166,7 +171,8 @@ Task<Result<uint64_t>> Consensus::forward_request(pb::ForwardCommand::Request re
         completion.set_value(
             rpc::Channel::parse_payload<pb::ForwardCommand::Reply>(std::move(payload)));
         schedule_flush();
-      });
+      },
+      proposal_deadline);
   co_await conditions_.wait_until(
       [&] { return completion.is_set() || node_.get_leader() != leader; }, TimePoint::max());
   completion.set_value(

@@ -44,7 +44,9 @@ class Consensus {
   // index that includes the command and every earlier write. Only kOutcomeUnknown can follow an
   // append to the log. A follower forwards the request if `may_forward`.
   using IndexCallback = std::move_only_function<void(Result<uint64_t>)>;
-  void submit(pb::ForwardCommand::Request request, bool may_forward, IndexCallback on_index);
+  // No command is proposed after `deadline`.
+  void submit(pb::ForwardCommand::Request request, bool may_forward, TimePoint deadline,
+              IndexCallback on_index);
 
   // Reports that the snapshot at `base` is durable and applied.
   void record_snapshot(pb::LogBase base);
@@ -68,8 +70,9 @@ class Consensus {
   void deliver_committed();
   void publish_status();
 
-  Task<Result<uint64_t>> commit_request(pb::ForwardCommand::Request request);
-  Task<Result<uint64_t>> forward_request(pb::ForwardCommand::Request request);
+  Task<Result<uint64_t>> commit_request(pb::ForwardCommand::Request request, TimePoint deadline);
+  Task<Result<uint64_t>> forward_request(pb::ForwardCommand::Request request,
+                                         TimePoint proposal_deadline);
   Result<raft::Position> propose(const pb::Command& command);
   void stamp_command(pb::Command& command);
   std::unexpected<Error> make_refusal() const;

@@ -19,7 +19,8 @@ void MemberService::add_handlers(rpc::Server& server) {
     call.send_reply(pb::DeliverRaftMessages::Reply());
   });
   server.add_handler<pb::ForwardCommand>([this](rpc::Call call, auto request) {
-    consensus_.submit(std::move(request), /*may_forward=*/false,
+    const TimePoint deadline = call.get_deadline();
+    consensus_.submit(std::move(request), /*may_forward=*/false, deadline,
                       [call = std::move(call)](const Result<uint64_t>& index) mutable {
                         if (!index) return call.send_error(index.error());
                         pb::ForwardCommand::Reply reply;

@@ -115,10 +115,11 @@ void Replica::log_audit_records() {
   }
 }
 
-Task<Result<uint64_t>> Replica::submit(pb::ForwardCommand::Request request) {
+Task<Result<uint64_t>> Replica::submit(pb::ForwardCommand::Request request, TimePoint deadline) {
   const Completion<Result<uint64_t>> completion;
   consensus_.submit(
-      std::move(request), /*may_forward=*/true, [this, completion](Result<uint64_t> index) {
+      std::move(request), /*may_forward=*/true, deadline,
+      [this, completion](Result<uint64_t> index) {
         get_loop().post([completion, index = std::move(index)] { completion.set_value(index); });
       });
   co_return co_await completion;
@@ -135,7 +136,7 @@ Task<Result<>> Replica::synchronize(TimePoint deadline) {
 Task<> Replica::confirm_reads() {
   while (!unconfirmed_reads_.empty()) {
     const auto reads = std::exchange(unconfirmed_reads_, {});
-    const Result<uint64_t> index = co_await submit({});
+    const Result<uint64_t> index = co_await submit({}, TimePoint::max());
     for (const auto& read : reads) read.set_value(index);
   }
   is_confirming_ = false;
@@ -149,7 +150,7 @@ Task<Result<std::string>> Replica::execute(pb::Command command, TimePoint deadli
     pb::ForwardCommand::Request request;
     request.set_applied_index(applied_index_);
     *request.mutable_command() = std::move(command);
-    CO_TRY_ASSIGN(const uint64_t index, co_await submit(std::move(request)));
+    CO_TRY_ASSIGN(const uint64_t index, co_await submit(std::move(request), deadline));
     co_await wait_until([&] { return applied_index_ >= index; }, deadline);
   }
   const pb::RequestRecord* record = database_.requests.find(user, request_id);

@@ -49,7 +49,7 @@ class Replica : public ConsensusObserver {
   void tick();
   void publish_changes();
   void log_audit_records();
-  Task<Result<uint64_t>> submit(pb::ForwardCommand::Request request);
+  Task<Result<uint64_t>> submit(pb::ForwardCommand::Request request, TimePoint deadline);
   Task<> confirm_reads();
   Task<> take_snapshot();
   Task<Result<>> install_snapshot(Endpoint source);

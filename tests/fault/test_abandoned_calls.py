@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import json
 import os
 import signal
 import subprocess
@@ -10,7 +11,8 @@ from pathlib import Path
 
 import pytest
 
-from support.cell import wait_until
+from support.cell import BIN_DIRECTORY, wait_until
+from support.known_issues import mark_known_issue
 from support.mount import run_program
 
 # Exits with the errno of its statement, which it runs after a line of input.
@@ -26,6 +28,19 @@ try:
 except OSError as error:
     os._exit(error.errno)
 os._exit(0)
+"""
+
+# The mount queues writes only after a first one has shown the quota.
+QUEUING_WRITER = """
+import os, sys
+file = os.open(sys.argv[1], os.O_WRONLY)
+os.pwrite(file, b"old", 0)
+os.fsync(file)
+print(flush=True)
+input()
+os.pwrite(file, b"bad", 0)
+print(flush=True)
+os.close(file)
 """
 
 
@@ -58,6 +73,35 @@ def test_put_is_not_executed_after_its_timeout(start_cell):
     assert put.returncode != 0
     cell.write_file(f"{volume}:/barrier", b"")
     assert cell.read_file(f"{volume}:/file") == b"old"
+
+
+def test_location_change_is_not_proposed_after_its_timeout(start_cell):
+    cell = start_cell(location_servers=3)
+    sync_site = cell.wait_for_sync_site()
+    follower_pids = [cell.get_pid(f"location-{index}") for index in range(3)
+                     if f"location-{index}" != sync_site]
+    environment = cell.get_environment()
+    with subprocess.Popen(
+            [BIN_DIRECTORY / "cellfs-rpc-bridge", environment["CELLFS_CONFIG"],
+             cell.directory / "admin.token", sync_site, "%s:%d" % cell.get_address(sync_site)],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as bridge:
+        def allocate_id(client_id, timeout_ms=10_000):
+            request = {"count": 1, "request_id": {"client_id": client_id, "sequence": 1}}
+            print("AllocateIds", timeout_ms, json.dumps(request), file=bridge.stdin, flush=True)
+            return int(json.loads(bridge.stdout.readline().split(" ", 1)[1]).get("first_id", 0))
+
+        first_id = wait_until(lambda: allocate_id(1))
+        for pid in follower_pids:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            for pid in follower_pids:
+                wait_until(lambda: all(path.read_text().rsplit(") ")[-1].startswith("T")
+                                       for path in Path(f"/proc/{pid}").glob("task/*/stat")))
+            assert not allocate_id(2, timeout_ms=50)
+        finally:
+            for pid in follower_pids:
+                os.kill(pid, signal.SIGCONT)
+        assert wait_until(lambda: allocate_id(3)) == first_id + 1
 
 
 @pytest.fixture
@@ -111,3 +155,28 @@ def test_handled_signal_does_not_repeat_a_synchronous_append(interrupt_call):
           contextlib.suppress(subprocess.TimeoutExpired)):
         caller.wait(timeout=1)
     assert (path / "log").read_bytes() == b"old-+"
+
+
+@mark_known_issue("data that a killed program has written is sent after the outage",
+                  is_race=True, timeout_s=60)
+def test_write_of_a_killed_program_does_not_replace_a_later_one(client_network, start_cell,
+                                                                start_mount):
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    cell.write_file(f"{volume}:/file", b"old")
+    with client_network.enter_client_machine():
+        path = start_mount(cell, volume).path / "file"
+    with subprocess.Popen([sys.executable, "-c", QUEUING_WRITER, path], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, bufsize=0) as writer:
+        writer.stdout.readline()
+        with client_network.drop_packets():
+            writer.stdin.write(b"\n")
+            writer.stdout.readline()
+            wait_until(lambda: "request_wait" in Path(f"/proc/{writer.pid}/wchan").read_text())
+            writer.kill()
+            writer.wait()
+            descriptor = os.open(start_mount(cell, volume).path / "file", os.O_WRONLY)
+            os.write(descriptor, b"new")
+            os.close(descriptor)
+    os.listdir(path.parent)
+    assert path.read_bytes() == b"new"

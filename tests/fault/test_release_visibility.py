@@ -114,3 +114,17 @@ def test_new_server_of_a_moved_volume_retains_the_release_of_an_open_file(start_
         cell.run("volume", "remove-replica", volume, "file-1")
         cell.kill_node("file-1")
         assert file.read() == contents
+
+
+def test_open_file_keeps_its_backup_snapshot(cell, start_mount):
+    volume = cell.create_volume()
+    contents = os.urandom(1 << 20)
+    cell.write_file(f"{volume}:/file", contents)
+    cell.run("volume", "snapshot", volume)
+    path = start_mount(cell, volume).path / "OldFiles/backup/file"
+    with open(path, "rb") as file:
+        cell.write_file(f"{volume}:/file", b"new")
+        cell.run("volume", "snapshot", volume)
+        assert path.read_bytes() == b"new"
+        time.sleep(HOLD_DURATION_S + 5)
+        assert file.read() == contents

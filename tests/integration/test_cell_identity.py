@@ -2,6 +2,7 @@
 
 import errno
 import os
+import random
 import shutil
 import subprocess
 
@@ -9,6 +10,7 @@ import pytest
 
 from support.cell import wait_until
 from support.deployment import initialize_cell, run_nodes
+from support.known_issues import mark_known_issue
 from support.mount import Mount, expect_errno
 
 NODES = ("location-0", "file-0")
@@ -36,6 +38,19 @@ def test_cache_serves_nothing_of_a_previous_installation_with_the_same_keys(tmp_
             for volume in ("data", "data.readonly"):
                 assert read_through_cache(cell, tmp_path / f"{volume}-{release_count}",
                                           tmp_path / "cache", volume) == contents
+
+
+@mark_known_issue("a mount that stays up while its cell is reinstalled keeps its cached data")
+def test_running_mount_serves_nothing_of_a_previous_installation(start_mount, tmp_path):
+    host = f"127.{random.randint(100, 254)}.{random.randint(1, 254)}.1"
+    mount = None
+    for contents in (b"pilot", b"final"):
+        shutil.rmtree(tmp_path / "nodes", ignore_errors=True)
+        with run_nodes(initialize_cell(tmp_path, NODES, host), "--new-cell") as cell:
+            cell.run("volume", "create", "data")
+            cell.write_file("data:/file", contents)
+            mount = mount or start_mount(cell, "data")
+            assert (mount.path / "file").read_bytes() == contents
 
 
 def test_commands_refuse_a_path_in_a_mount_of_another_cell(start_cell, start_mount):

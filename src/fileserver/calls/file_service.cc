@@ -42,6 +42,7 @@ FileService::FileService(std::unique_ptr<ServiceState> service_state)
   state.timer_threads.push_back(
       start_periodic_thread("holds", kHoldCheckInterval, [&state](const std::stop_token&) {
         state.holds.remove_expired_holds(Clock::now());
+        state.snapshot_holds.remove_expired_holds(Clock::now());
         state.file_waiters.resume_all_waiters();
         for (const auto& [session, query] : state.open_files.advance_time(Clock::now())) {
           session->send_query(query);

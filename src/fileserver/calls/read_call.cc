@@ -57,6 +57,10 @@ class ReadCall {
                   std::same_as<Method, pb::ReadFile>) {
       view->record_use();
     }
+    if (header.view().kind() == pb::VIEW_KIND_SNAPSHOT && view->snapshot != volume::kLiveView) {
+      state_->snapshot_holds.hold_snapshot(get_volume(), *view->copy->volume, view->snapshot,
+                                           Clock::now());
+    }
     if (context.awaited_file)
       return wait_for_change(context.make_key(*context.awaited_file), change_count);
     if (session_ || view->release != 0) context.fill_header(*reply.mutable_header());

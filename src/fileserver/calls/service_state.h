@@ -12,6 +12,7 @@
 #include "fileserver/calls/pending_names.h"
 #include "fileserver/calls/recent_writers.h"
 #include "fileserver/calls/session_table.h"
+#include "fileserver/calls/snapshot_holds.h"
 #include "rpc/server/server.h"
 
 namespace cellfs::fileserver {
@@ -56,6 +57,7 @@ struct ServiceState {
   PendingNames pending_names;  // Outlives the barriers in `sessions` and `callbacks`.
   SessionTable sessions;
   HoldTable holds;
+  SnapshotHolds snapshot_holds;
   OpenFileTable open_files;
   CallbackTable callbacks;
   RecentWriters writers;

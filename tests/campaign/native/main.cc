@@ -11,6 +11,7 @@
 #include "base/random.h"
 #include "proto/control.pb.h"
 #include "proto/file.pb.h"
+#include "proto/location.pb.h"
 #include "proto/maintenance.pb.h"
 #include "rpc/client/channel.h"
 
@@ -37,9 +38,9 @@ auto make_method_table() {
 }
 
 Result<> forward_calls(const Path& config_file, const Path& token_file, const Endpoint& server) {
-  const auto methods =
-      make_method_table<pb::AcquireClaim, pb::RenewClaim, pb::ReleaseClaim, pb::RepairVolume,
-                        pb::CloneVolumes, pb::GetServerStatus, pb::SetAttributes>();
+  const auto methods = make_method_table<pb::AcquireClaim, pb::RenewClaim, pb::ReleaseClaim,
+                                         pb::RepairVolume, pb::CloneVolumes, pb::GetServerStatus,
+                                         pb::SetAttributes, pb::AllocateIds>();
   TRY_ASSIGN(const Config config, load_config(config_file));
   TRY_ASSIGN(const auto credentials, rpc::load_credentials(config.cell, token_file));
   EventLoop loop;
