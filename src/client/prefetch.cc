@@ -113,16 +113,19 @@ Task<> load_chunk(ClientState& client, VolumeState& volume, pb::Attributes attri
   }
 }
 
-Task<> fetch_chunk(ClientState& client, VolumeState& volume, InodeId inode, uint64_t offset) {
+Task<> fetch_chunk(ClientState& client, VolumeState& volume, InodeId inode, uint64_t offset,
+                   bool requires_callback) {
   pb::ReadFile::Request request;
   request.set_inode(std::to_underlying(inode));
   request.set_offset(offset);
   request.set_length(get_chunk_offset(offset) + kMaxIoBytes - offset);
   pb::ReadFile::Reply reply;
   const TimePoint start_time = Clock::now();
+  // A reply without a callback would end the reader's, which would then fetch the chunk again.
+  CallOptions options = client.make_background_options(kPrefetchTimeout);
+  options.requires_callback = requires_callback;
   const auto origin =
-      co_await send_read<pb::ReadFile>(client, volume, volume.view, request, reply,
-                                       client.make_background_options(kPrefetchTimeout));
+      co_await send_read<pb::ReadFile>(client, volume, volume.view, request, reply, options);
   if (!origin) co_return;
   const auto data = std::make_shared<const std::string>(std::move(*reply.mutable_data()));
   store_file_data(client, volume, *origin, reply.status(), offset, *data, data);
@@ -134,7 +137,7 @@ Task<> fetch_chunk(ClientState& client, VolumeState& volume, InodeId inode, uint
 
 // Starts to get the rest of the chunk that contains `offset`, from its first missing block.
 void start_chunk(ClientState& client, VolumeState& volume, InodeId inode, uint64_t offset,
-                 bool uses_network) {
+                 const CallOptions& options, bool uses_network) {
   const CachedInode* file = volume.cache.peek_inode(inode);
   const PrefetchKey key{inode, get_chunk_offset(offset)};
   if (file == nullptr || volume.prefetches.contains(key)) return;
@@ -147,8 +150,8 @@ void start_chunk(ClientState& client, VolumeState& volume, InodeId inode, uint64
     client.spawn_background(
         run_prefetch(volume, {key}, load_chunk(client, volume, file->attributes, offset)));
   } else if (uses_network) {
-    client.spawn_background(
-        run_prefetch(volume, {key}, fetch_chunk(client, volume, inode, offset)));
+    client.spawn_background(run_prefetch(
+        volume, {key}, fetch_chunk(client, volume, inode, offset, options.requires_callback)));
   }
 }
 
@@ -255,7 +258,7 @@ Task<> prefetch_for_lookup(ClientState& client, VolumeState& volume, InodeId dir
 }
 
 void start_read_ahead(ClientState& client, VolumeState& volume, InodeId inode, uint64_t offset,
-                      size_t length) {
+                      size_t length, const CallOptions& options) {
   CachedInode* file = client.options.prefetches ? volume.cache.peek_inode(inode) : nullptr;
   if (file == nullptr || file->attributes.size() <= kBlockBytes || !file->has_callback()) return;
   // The kernel's concurrent reads arrive slightly out of order.
@@ -282,7 +285,7 @@ void start_read_ahead(ClientState& client, VolumeState& volume, InodeId inode, u
   if (first >= limit) return;
   file->read_ahead_offset = get_chunk_offset(limit - 1) + kMaxIoBytes;
   for (uint64_t next = first; next < limit; next = get_chunk_offset(next) + kMaxIoBytes) {
-    start_chunk(client, volume, inode, next, /*uses_network=*/true);
+    start_chunk(client, volume, inode, next, options, /*uses_network=*/true);
   }
 }
 
@@ -306,7 +309,7 @@ Task<> prefetch_data(ClientState& client, VolumeState& volume, InodeId inode, ui
   if (client.options.prefetches) start_sibling_prefetch(client, volume, *file);
   for (uint64_t next = offset; next < offset + length;
        next = get_chunk_offset(next) + kMaxIoBytes) {
-    start_chunk(client, volume, inode, next, /*uses_network=*/false);
+    start_chunk(client, volume, inode, next, options, /*uses_network=*/false);
     co_await await_prefetch(client, volume, {inode, get_chunk_offset(next)}, options);
   }
 }

@@ -20,7 +20,7 @@ Task<> prefetch_for_lookup(ClientState& client, VolumeState& volume, InodeId dir
 
 // Before every read: keeps calls in flight ahead of a sequential reader.
 void start_read_ahead(ClientState& client, VolumeState& volume, InodeId inode, uint64_t offset,
-                      size_t length);
+                      size_t length, const CallOptions& options);
 
 // Before every read: credits the prefetch budget if this is the first read of a small file. If it
 // returns true, the caller reports the end of the read to the budget.

@@ -489,7 +489,7 @@ Task<Result<ReadResult>> Client::read_file(View view, InodeId inode, uint64_t of
   std::optional<ReadResult> cached;
   if (client.has_cache()) {
     if (volume->cache.is_immutable) co_await confirm_rights(client, *volume, inode, options);
-    start_read_ahead(client, *volume, inode, offset, length);
+    start_read_ahead(client, *volume, inode, offset, length, options);
     cached = find_cached_data(client, *volume, view, inode, offset, length, options);
     if (!cached && find_valid_inode(client, *volume, inode) == nullptr &&
         is_worth_revalidating(*volume, inode, offset, length)) {

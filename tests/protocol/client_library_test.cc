@@ -183,6 +183,22 @@ TEST_F(ClientLibraryTest, FetchesAndRevalidatesADirectoryInAFewCalls) {
   EXPECT_EQ(requests_.size(), 0U);
 }
 
+TEST_F(ClientLibraryTest, ReadAheadRequiresACallbackIfItsReaderDoes) {
+  put_file("file", std::string(kMaxIoBytes, 'x'));
+  const auto client = create_client({.prefetches = true});
+  const InodeId file = run_task(client->lookup_name(live_, kRootInode, "file")).child->get_inode();
+  requests_.clear();
+  run_task(client->read_file(live_, file, 0, kMaxIoBytes / 2, {.requires_callback = true}));
+  std::set<uint64_t> offsets;
+  for (const auto& [method_id, payload] : requests_) {
+    if (method_id != rpc::get_declaration<pb::ReadFile>().id()) continue;
+    const auto request = get_value(rpc::Channel::parse_payload<pb::ReadFile::Request>(payload));
+    EXPECT_TRUE(request.header().requires_callback());
+    offsets.insert(request.offset());
+  }
+  EXPECT_EQ(offsets, (std::set<uint64_t>{0, kMaxIoBytes / 2}));
+}
+
 TEST_F(ClientLibraryTest, ReleaseRefetchesOnlyTheChangedFileAndLeavesReadersOnTheOldOne) {
   put_files(50);
   run_command({"volume", "add-replica", volume_name_, "file-0"});
