@@ -12,4 +12,4 @@ its entry is written, if its deadline has not passed. `cellfs status` reports a 
 **Cost.** Two thread switches for each record. Records beyond 1 MiB of backlog are dropped, and a crash loses the backlog. Linux still
 cannot end a process whose thread is blocked in the disk.
 
-**Test.** `test_blocked_logs.py`.
+**Test.** `test_blocked_logs.py`, which also restarts a server on a frozen log disk.

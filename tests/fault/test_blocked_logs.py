@@ -5,10 +5,16 @@ A full FIFO stands for a stuck disk, because its writers can be killed.
 
 import contextlib
 import os
+import shutil
 import signal
+import subprocess
+from pathlib import Path
+
+import pytest
 
 from support.cell import wait_until
 from support.deployment import initialize_cell, run_nodes
+from support.known_issues import mark_known_issue
 
 NODES = ("location-0", "file-0")
 
@@ -101,3 +107,53 @@ def test_supervisor_restarts_its_server_while_a_log_read_blocks(tmp_path):
             descriptor = os.open(rotated_path, os.O_RDWR)
             rotated_path.unlink()
             os.close(descriptor)
+
+
+@pytest.fixture(name="logging_cell")
+def start_cell_with_log_disk(tmp_path):
+    """The log directory of file-0 is a file system of its own."""
+    if os.geteuid() != 0 or not shutil.which("mkfs.ext4"):
+        pytest.skip("requires root and mkfs.ext4")
+    cell = initialize_cell(tmp_path, NODES)
+    directory, image = get_log_path(cell, "file-0").parent, tmp_path / "image"
+    directory.mkdir(exist_ok=True)
+    subprocess.run(["mkfs.ext4", "-q", image, "16M"], check=True)
+    if subprocess.run(["mount", "-o", "loop", image, directory]).returncode:
+        pytest.skip("requires a loop device")
+    try:
+        with run_nodes(cell, "--new-cell"):
+            yield cell
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+@contextlib.contextmanager
+def freeze_log_disk(cell):
+    """Blocked writers cannot be killed, so a child thaws it even if this process dies or hangs."""
+    directory = get_log_path(cell, "file-0").parent
+    assert directory.is_mount()
+    script = 'fsfreeze -f "$0" && { echo; timeout 90 cat; fsfreeze -u "$0"; }'
+    with subprocess.Popen(["sh", "-c", script, directory], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, start_new_session=True) as freezer:
+        assert freezer.stdout.readline()
+        yield
+
+
+def test_server_restarts_while_its_log_disk_is_frozen(logging_cell):
+    pid = logging_cell.get_pid("file-0")
+    os.kill(pid, signal.SIGSTOP)  # So that it begins no write.
+    wait_until(lambda: all(path.read_text().split()[2] == "T"
+                           for path in Path(f"/proc/{pid}/task").glob("*/stat")))
+    with freeze_log_disk(logging_cell):
+        os.kill(pid, signal.SIGKILL)
+        logging_cell.run("file", "mkdir", "root.cell:/directory", "--timeout", 60)
+
+
+@mark_known_issue("Linux cannot end a process while a thread of it waits for a frozen disk")
+def test_server_restarts_while_its_log_write_is_blocked(logging_cell):
+    logging_cell.run("user", "create", "alice")
+    with freeze_log_disk(logging_cell):
+        wait_until(lambda: b"audit log" in logging_cell.run(
+            "user", "cap", "alice", "--calls", 1, "--timeout", 2, status=None).stderr)
+        os.kill(logging_cell.get_pid("file-0"), signal.SIGKILL)
+        logging_cell.run("file", "mkdir", "root.cell:/directory", "--timeout", 8)

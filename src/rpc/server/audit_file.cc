@@ -3,13 +3,17 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <future>
 #include <nlohmann/json.hpp>
 
+#include "base/detached_worker.h"
 #include "base/limits.h"
 #include "base/server_config.h"
 
 namespace cellfs::rpc {
 namespace {
+
+constexpr Duration kOpenTimeout = 2s;
 
 Path audit_path;
 
@@ -32,9 +36,16 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditEntry, time_ns, user, method, request)
 
 Result<Path> open_audit_file(const Config& config) {
   TRY_ASSIGN(const SupervisorConfig settings, read_supervisor_config(config.root));
-  TRY(make_directories(settings.log_directory));
   audit_path = settings.log_directory / (config.node.name + "-audit.jsonl");
-  TRY(append_text(""));
+  std::packaged_task<Result<>()> create_file([directory = settings.log_directory]() -> Result<> {
+    TRY(make_directories(directory));
+    return append_text("");
+  });
+  std::future<Result<>> created = create_file.get_future();
+  DetachedWorker worker("audit-open");
+  worker.post(std::move(create_file));
+  // A stuck log disk must not prevent a restart.
+  if (created.wait_for(kOpenTimeout) == std::future_status::ready) TRY(created.get());
   return audit_path;
 }
 
