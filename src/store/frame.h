@@ -1,5 +1,6 @@
-// A segment file is a sequence of frames. A frame is one write and one sync: a header, blobs, their
-// descriptions, the operations of its batches, and padding to a block boundary.
+// A segment file is a sequence of frames. A frame is one write and one sync: a header, in the log a
+// copy of the previous frame's operations, blobs, their descriptions, the operations of its
+// batches, and padding to a block boundary.
 #pragma once
 
 #include <boost/align/aligned_allocator.hpp>
@@ -27,6 +28,8 @@ class FrameBuilder {
  public:
   // Starts a frame, and keeps the allocated memory.
   void reset(const FrameAddress& address);
+  // Call it directly after reset. Recovery uses the copy if the previous frame is damaged.
+  void add_previous_operations(std::string_view operations, uint64_t salt);
   BlobPointer add_blob(const BlobOwner& owner, std::string_view data, uint64_t checksum);
   void add_operations(std::string_view operations) { operations_.append(operations); }
   // Returns the bytes to write. Call once.
@@ -34,19 +37,21 @@ class FrameBuilder {
 
   const FrameAddress& get_address() const { return address_; }
   std::string_view get_operations() const { return operations_; }
-  size_t get_blob_bytes() const { return data_size_; }
+  size_t get_blob_bytes() const { return blob_bytes_; }
   size_t get_size() const;  // With padding.
 
  private:
   FrameAddress address_;
   AlignedBuffer buffer_;
-  size_t data_size_ = 0;
+  size_t copy_bytes_ = 0;
+  size_t blob_bytes_ = 0;
   std::string descriptions_;
   std::string operations_;
 };
 
 struct Frame {
   uint64_t position = 0;
+  uint64_t offset = 0;
   std::vector<BlobDescription> blobs;
   std::string operations;
 };
@@ -60,6 +65,8 @@ class FrameReader {
   // Returns the next valid frame, or nothing at the end of the file. After an error, the reader is
   // at the block or frame that it cannot read.
   Result<std::optional<Frame>> read_frame();
+  // The copy that `frame` has of its predecessor's operations, if it has an intact one.
+  Result<std::optional<std::string>> read_previous_operations(const Frame& frame) const;
   bool is_readable() const { return read_candidate().has_value(); }
   void skip_block();
   bool has_skipped_bytes() const { return has_skipped_bytes_; }
@@ -71,6 +78,7 @@ class FrameReader {
     uint64_t end_offset = 0;     // Of that frame.
   };
 
+  Result<size_t> read_at(uint64_t offset, std::span<char> buffer) const;
   Result<Candidate> read_candidate() const;
   Result<Candidate> read_expected_frame() const;  // Reads again after a checksum mismatch.
 

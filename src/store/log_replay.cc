@@ -38,6 +38,7 @@ class LogReplay {
         may_lack_next_frame_ |= !reader.has_skipped_bytes();
         reader.skip_block();
       } else if (*frame) {
+        TRY(restore_previous_frame(reader, **frame));
         add_frame(**std::move(frame));
       } else {
         break;
@@ -74,6 +75,20 @@ class LogReplay {
   }
 
  private:
+  // If just the frame before `frame` is missing, replays its copy. That frame was complete, and its
+  // blobs have their own checksums.
+  Result<> restore_previous_frame(const FrameReader& reader, const Frame& frame) {
+    if (frame.position != result_.position + (last_frame_ ? 3 : 2)) return {};
+    const auto read_copy = [=] { return reader.read_previous_operations(frame); };
+    Result<std::optional<std::string>> operations = read_copy();
+    if (!operations)
+      return add_failed_read(operations.error(), [=] { return read_copy().has_value(); });
+    if (!*operations) return {};
+    log_warning("frame {} of the log is damaged; replaying its copy", frame.position - 1);
+    add_frame({.position = frame.position - 1, .operations = **std::move(operations)});
+    return {};
+  }
+
   void add_frame(Frame frame) {
     if (last_frame_) apply_last_frame();
     if (frame.position != result_.position + 1) return mark_rolled_back();

@@ -17,6 +17,7 @@ struct StoreOptions {
   std::optional<uint64_t> reserved_bytes;
   size_t segment_bytes = 64 * kMiB;
   Duration checkpoint_interval = 10s;
+  Duration table_scrub_period = 6h;  // In which both copies of every table are verified.
   // How long part of the log must stay unreadable before recovery gives up its commits.
   Duration bad_sector_timeout = 30s;
 

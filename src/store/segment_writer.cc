@@ -93,10 +93,14 @@ SegmentWriter::PendingFrame& SegmentWriter::get_open_frame() {
   if (!segment_pin_) segment_pin_ = segments_.add_segment(next_frame_.segment);
   open_frame_->pin = segment_pin_;
   open_frame_->builder.reset(next_frame_);
+  if (previous_operations_)
+    open_frame_->builder.add_previous_operations(*previous_operations_, options_.salt);
   return *open_frame_;
 }
 
 void SegmentWriter::close_frame() {
+  if (get_stream(next_frame_.segment) == Stream::kLog)
+    previous_operations_ = open_frame_->builder.get_operations();
   next_frame_.offset += open_frame_->builder.get_size();
   ++next_frame_.position;
   if (next_frame_.offset >= options_.segment_bytes) advance_segment();
@@ -150,7 +154,7 @@ void SegmentWriter::run() {
 }
 
 // Recovery cannot distinguish a damaged last frame from a torn write. So when the stream becomes
-// idle, an empty frame confirms that the last commit was complete.
+// idle, an empty frame confirms that the last commit was complete, and holds its copy.
 std::unique_ptr<SegmentWriter::PendingFrame> SegmentWriter::wait_for_frame(
     bool needs_confirmation) {
   const auto is_ready = [this] {

@@ -81,6 +81,7 @@ class SegmentWriter {
   std::mutex completion_mutex_;  // Held from on_frame_done until the last callback has run.
   std::mutex mutex_;
   std::condition_variable has_work_;
+  std::optional<std::string> previous_operations_;  // Of the last closed frame of the log.
   FrameAddress next_frame_;
   SegmentPin segment_pin_;  // Of next_frame_.segment, once it is in use.
   std::unique_ptr<PendingFrame> open_frame_;

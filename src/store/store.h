@@ -114,6 +114,7 @@ class Store {
   void freeze_checkpoint();
   void run_periodic_work();
   Result<> maintain_tables();
+  void scrub_tables();
   double get_checkpoint_lag() const;  // See LogThrottle.
   bool is_checkpoint_due() const;
   Result<> set_identity(const StoreIdentity& identity);
@@ -143,6 +144,8 @@ class Store {
   pb::StoreCheckpoint checkpoint_;
   bool is_checkpoint_frozen_ = false;  // checkpoint_ is not yet written.
   TimePoint checkpoint_time_;
+  // Not at once, because a start has other reads to do.
+  TimePoint next_scrub_time_ = Clock::now() + options_.table_scrub_period / 100;
   std::atomic<uint64_t> checkpoint_position_ = 0;
   std::atomic<bool> are_checkpoints_failing_ = false;
   std::atomic<double> compaction_lag_ = 0;

@@ -14,6 +14,7 @@ namespace {
 // These bound the time of recovery and the memory of the index.
 constexpr uint64_t kMaxReplayBytes = 512 * kMiB;
 constexpr size_t kMaxRecentBytes = 48 * kMiB;
+constexpr size_t kMinScrubStepCount = 32;  // For each table_scrub_period.
 
 }  // namespace
 
@@ -151,6 +152,16 @@ Result<> Store::maintain_tables() {
   return write_checkpoint();
 }
 
+// Otherwise a copy that has decayed is noticed only when the other one fails too.
+void Store::scrub_tables() {
+  if (Clock::now() < next_scrub_time_) return;
+  const std::lock_guard lock(checkpoint_mutex_);
+  const Result<size_t> table_count = tables_->scrub_next_table();
+  if (!table_count) log_warning("cannot verify a table: {}", table_count.error().message);
+  const size_t step_count = std::max(table_count.value_or(0), kMinScrubStepCount);
+  next_scrub_time_ = Clock::now() + options_.table_scrub_period / step_count;
+}
+
 double Store::get_checkpoint_lag() const {
   // The table and its mirror must fit on the disk, also at the maximum lag.
   const uint64_t max_recent_bytes =
@@ -170,6 +181,7 @@ void Store::run_periodic_work() {
   Result<> result = disk_space_.refresh();
   if (result) result = maintain_tables();
   are_checkpoints_failing_ = !result;
+  if (result) scrub_tables();
   compaction_lag_ = LogThrottle::compute_compaction_lag(tables_->count_uncompacted_tables());
   if (result || is_descriptor_or_memory_error(result.error())) return;
   if (result.error().code == ErrorCode::kNoSpace) {

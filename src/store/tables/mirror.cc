@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "base/limits.h"
+#include "base/log.h"
 #include "store/background_work.h"
 #include "store/read_retry.h"
 
@@ -97,15 +98,56 @@ Result<> copy_live_files(rocksdb::DB& database, const Path& mirror) {
   return {};
 }
 
+Result<bool> is_intact_on_disk(const rocksdb::Options& options, const Path& path) {
+  if (const Result<File> file = File::open(path, O_RDONLY))
+    posix_fadvise(file->get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+  return is_intact_table(options, path);
+}
+
+Result<> scrub_table(const rocksdb::Options& options, const rocksdb::LiveFileMetaData& table,
+                     const Path& mirror) {
+  const Path path = Path(table.directory) / table.relative_filename;
+  const Path copy_path = get_copy_path(mirror, table.relative_filename);
+  // The next update of the mirror copies the output of a compaction.
+  if (access(copy_path.c_str(), F_OK) != 0) return {};
+  TRY_ASSIGN(const bool is_intact, is_intact_on_disk(options, path));
+  TRY_ASSIGN(const bool is_copy_intact, is_intact_on_disk(options, copy_path));
+  if (is_copy_intact)
+    return is_intact ? Result<>() : make_error(ErrorCode::kCorrupt, "{} is damaged", path.string());
+  log_error("{} is damaged{}", copy_path.string(), is_intact ? "" : ", and so is its original");
+  return is_intact ? copy_durably(path, copy_path, table.size) : Result<>();
+}
+
+Result<> run_without_deletions(rocksdb::DB& database, const std::function<Result<>()>& operation) {
+  TRY(to_result(database.DisableFileDeletions()));
+  const Result<> result = operation();
+  // RocksDB disables deletions too, while a failed manifest write leaves the live files uncertain.
+  TRY(to_result(database.EnableFileDeletions(/*force=*/false)));
+  return result;
+}
+
 }  // namespace
 
 Result<> update_mirror(rocksdb::DB& database, const Path& mirror) {
   TRY(make_directories(mirror));
-  TRY(to_result(database.DisableFileDeletions()));
-  const Result<> result = copy_live_files(database, mirror);
-  // RocksDB disables deletions too, while a failed manifest write leaves the live files uncertain.
-  TRY(to_result(database.EnableFileDeletions(/*force=*/false)));
-  return result;
+  return run_without_deletions(database, [&] { return copy_live_files(database, mirror); });
+}
+
+Result<> scrub_next_table(rocksdb::DB& database, const rocksdb::Options& options,
+                          const Path& mirror, TableScrub& scrub) {
+  return run_without_deletions(database, [&]() -> Result<> {
+    std::vector<rocksdb::LiveFileMetaData> tables;
+    database.GetLiveFilesMetaData(&tables);
+    scrub.table_count = tables.size();
+    if (tables.empty()) return {};
+    // Descending, so that new tables do not keep a pass from ending.
+    std::ranges::sort(tables, std::greater(), &rocksdb::LiveFileMetaData::file_number);
+    auto table = std::ranges::upper_bound(tables, scrub.file_number, std::greater(),
+                                          &rocksdb::LiveFileMetaData::file_number);
+    if (table == tables.end()) table = tables.begin();
+    scrub.file_number = table->file_number;
+    return scrub_table(options, *table, mirror);
+  });
 }
 
 Result<bool> restore_from_mirror(const rocksdb::Options& options, const Path& primary,

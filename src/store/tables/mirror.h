@@ -10,6 +10,16 @@ namespace cellfs::store {
 // its old or its new state.
 Result<> update_mirror(rocksdb::DB& database, const Path& mirror);
 
+struct TableScrub {
+  uint64_t file_number = UINT64_MAX;  // Of the table that was verified last.
+  size_t table_count = 0;
+};
+
+// Reads both copies of the next table from disk, and replaces a damaged copy in the mirror.
+// kCorrupt if only the mirror's copy is intact.
+Result<> scrub_next_table(rocksdb::DB& database, const rocksdb::Options& options,
+                          const Path& mirror, TableScrub& scrub);
+
 // Creates a database in `output` with the mirror's state, from the intact copy of each table.
 // Returns false if some table has no intact copy; `output` then has a damaged one.
 Result<bool> restore_from_mirror(const rocksdb::Options& options, const Path& primary,

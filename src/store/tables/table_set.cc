@@ -178,6 +178,21 @@ Result<> TableSet::force_mirror_update() {
   return run_with_recovery([this] { return write_mirror(); });
 }
 
+Result<size_t> TableSet::scrub_next_table() {
+  rocksdb::Options options = make_database_options(rocksdb::NewLRUCache(0));
+  options.env = get_retrying_environment();
+  TableScrub scrub{.file_number = scrubbed_file_number_};
+  Result<> result;
+  // Only damage to the original calls for a restore from the mirror.
+  TRY(run_with_recovery([&]() -> Result<> {
+    result = store::scrub_next_table(*database_, options, mirror_path_, scrub);
+    scrubbed_file_number_ = scrub.file_number;
+    return !result && result.error().code == ErrorCode::kCorrupt ? result : Result<>();
+  }));
+  TRY(result);
+  return scrub.table_count;
+}
+
 Result<> TableSet::write_table(std::span<const TableUpdate> updates,
                                const pb::StoreCheckpoint& checkpoint) {
   const Path path = primary_path_ / kIngestedTableName;

@@ -55,6 +55,10 @@ class TableSet {
   Result<> refresh_mirror();
   Result<> force_mirror_update();  // The same, also at generation 0.
 
+  // Verifies both copies of the next table, and replaces a damaged one. Returns the number of
+  // tables.
+  Result<size_t> scrub_next_table();
+
   // What a salvage has lost. The report stays until it is removed.
   Result<std::optional<pb::SalvageReport>> read_salvage_report() const;
   Result<> remove_salvage_report() const;
@@ -92,6 +96,7 @@ class TableSet {
 
   std::atomic<uint64_t> generation_;
   uint64_t mirrored_version_ = 0;
+  uint64_t scrubbed_file_number_ = UINT64_MAX;
   uint64_t erasure_count_ = 0;  // Since compact_after_erasures last compacted.
 };
 

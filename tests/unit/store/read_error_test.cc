@@ -114,7 +114,13 @@ class BadLogSectorTest : public StoreFixture {
   const Path segment_ = store_->get_segment_path(last_.segment);
 };
 
-TEST_F(BadLogSectorTest, IsARollbackInTheMiddleOfTheLog) {
+TEST_F(BadLogSectorTest, CostsNoCommitInTheMiddleOfTheLog) {
+  ASSERT_OK(open_with_bad_sector(get_frame_offset(first_), kPermanent));
+  expect_outcome(2, /*is_rolled_back=*/false);
+}
+
+TEST_F(BadLogSectorTest, IsARollbackInTheMiddleOfTheLogIfTheNextFrameIsDamagedToo) {
+  flip_bit(segment_, get_frame_offset(first_) + 4 * kBlockBytes);
   ASSERT_OK(open_with_bad_sector(get_frame_offset(first_), kPermanent));
   expect_outcome(0, /*is_rolled_back=*/true);
 }

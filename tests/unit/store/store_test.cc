@@ -143,12 +143,28 @@ TEST_F(StoreTest, DamagedBlobInTheLogCostsOnlyThatBlob) {
   EXPECT_FALSE(store_->get_identity().is_rolled_back);
 }
 
+TEST_F(StoreTest, DamagedCommitIsReplayedFromItsCopy) {
+  for (const char* value : {"first commit", "second commit", "last commit"})
+    ASSERT_OK(put_value(value[0], value));
+  const Contents expected = read_contents();
+  ASSERT_OK(store_->commit_and_wait({}));  // Like the confirmation of an idle log.
+  crash_store();
+  damage_stored_bytes(options_.directory, "first commit");
+  damage_stored_bytes(options_.directory, "last commit");
+  for (int round = 0; round < 2; ++round) {
+    store_ = get_value(Store::open(options_));
+    EXPECT_EQ(read_contents(), expected);
+    EXPECT_FALSE(store_->get_identity().is_rolled_back);
+    crash_store();
+  }
+}
+
 TEST_F(StoreTest, DamagedCommitIsARollbackUntilTheIncarnationRises) {
   ASSERT_OK(put_value(1, "first"));
   ASSERT_OK(put_value(2, "second commit"));
   ASSERT_OK(put_value(3, "third"));
   crash_store();
-  damage_stored_bytes(options_.directory, "second commit");
+  for (int copy = 0; copy < 2; ++copy) damage_stored_bytes(options_.directory, "second commit");
   for (int round = 0; round < 2; ++round) {
     open_store();
     EXPECT_EQ(read_contents(), (Contents{{make_key(1), "first"}}));
@@ -165,7 +181,7 @@ TEST_F(StoreTest, DamagedLastCommitOfAnIdleLogIsARollback) {
   ASSERT_OK(put_value(1, "only commit"));
   while (store_->get_durable_position() < 2) std::this_thread::sleep_for(10ms);
   crash_store();
-  damage_stored_bytes(options_.directory, "only commit");
+  for (int copy = 0; copy < 2; ++copy) damage_stored_bytes(options_.directory, "only commit");
   open_store();
   EXPECT_TRUE(store_->get_identity().is_rolled_back);
 }

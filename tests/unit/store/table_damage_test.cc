@@ -78,6 +78,24 @@ TEST_F(TableDamageTest, RestoresDifferentTablesFromEachCopy) {
   expect_no_loss();
 }
 
+TEST_F(TableDamageTest, ScrubReplacesEachDamagedCopyBeforeTheOtherFails) {
+  options_.table_scrub_period = 0s;
+  open_store();
+  const auto are_copies_equal = [&] {
+    return std::ranges::equal(get_tables(), get_copies(), [](const Path& table, const Path& copy) {
+      const Result<std::string> contents = read_file(table);
+      return contents && *contents == read_file(copy).value_or("");
+    });
+  };
+  for (const bool damages_mirror : {true, false, true}) {
+    flip_middle_bit(damages_mirror ? get_copies().front() : get_tables().front());
+    const TimePoint deadline = Clock::now() + 30s;
+    while (!are_copies_equal() && Clock::now() < deadline) std::this_thread::sleep_for(50ms);
+    ASSERT_TRUE(are_copies_equal());
+  }
+  expect_no_loss();
+}
+
 TEST_F(TableDamageTest, CompactionThatMeetsDamageStopsNoWrite) {
   flip_middle_bit(get_tables().front());
   for (int round = 0; round < 10; ++round) write_table(100);
