@@ -33,10 +33,12 @@ Result<NightlyConfig> read_nightly_config(const ConfigTable& root) {
   return config;
 }
 
-bool is_due_today(uint64_t volume_id, uint64_t period_days) {
+int64_t get_current_day() { return Duration(get_wall_time_ns()) / 24h; }
+
+bool is_due_today(uint64_t volume_id, uint64_t period_days, uint64_t missed_day_count) {
   // Hashed, so that the selection is independent of the shards.
   const uint64_t phase = compute_checksum(std::to_string(volume_id)) % period_days;
-  return Duration(get_wall_time_ns()) / 24h % period_days == phase;
+  return (get_current_day() % period_days + period_days - phase) % period_days <= missed_day_count;
 }
 
 std::string get_due_night(std::chrono::minutes time_of_day, int64_t wall_time_ns) {

@@ -38,8 +38,11 @@ inline constexpr char kLastNightFile[] = "last-night";
 
 Result<NightlyConfig> read_nightly_config(const ConfigTable& root);
 
-// True on one day in `period_days`, which `volume_id` selects. Spreads periodic work evenly.
-bool is_due_today(uint64_t volume_id, uint64_t period_days);
+int64_t get_current_day();  // Since the epoch, in UTC.
+
+// True on one day in `period_days`, which `volume_id` selects. Spreads periodic work evenly. The
+// `missed_day_count` days before today count too.
+bool is_due_today(uint64_t volume_id, uint64_t period_days, uint64_t missed_day_count = 0);
 
 // The local date, as YYYY-MM-DD, on which the clock last passed `time_of_day`.
 std::string get_due_night(std::chrono::minutes time_of_day, int64_t wall_time_ns);

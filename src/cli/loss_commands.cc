@@ -2,9 +2,10 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "base/log.h"
 #include "cli/file_server_calls.h"
 #include "cli/volume_calls.h"
-#include "maintenance/restore.h"
+#include "maintenance/promotion.h"
 
 namespace cellfs::cli {
 namespace {
@@ -25,7 +26,7 @@ class PromoteVolume : public ToolCommand {
   Task<Result<>> run_tool(Context& context, Tool& tool) override {
     CO_TRY_ASSIGN(const pb::VolumeEntry entry, co_await find_volume(context, name_));
     CO_TRY(co_await find_newest_copy(tool, entry));
-    if (server_.empty()) server_ = source_;
+    if (server_.empty()) server_ = sources_.front();
     // On another server, the database requires that the old store is retired.
     if (server_ == entry.server()) {
       CO_TRY_ASSIGN(const auto current, co_await fetch_local_volume(tool, server_, entry));
@@ -33,20 +34,15 @@ class PromoteVolume : public ToolCommand {
         co_return make_error(ErrorCode::kExists, "volume {} is not offline on {}", name_, server_);
       }
     }
-    CO_TRY_ASSIGN(const auto started,
-                  co_await maintenance::start_restore_job(tool, entry, server_));
     const auto request = make_dump_request(entry, /*is_standby=*/release_ == 0);
-    const auto fetch_release = [&](maintenance::ChunkSink sink) {
-      return tool.fetch_dump(source_, request, std::move(sink));
-    };
-    CO_TRY_ASSIGN(const auto report, co_await maintenance::run_restore_job(
-                                         tool, started, {.requires_lost = true}, fetch_release));
+    CO_TRY_ASSIGN(const auto report,
+                  co_await maintenance::promote_volume(tool, entry, server_, sources_, request));
     print_result({{"name", name_},
                   {"server", server_},
                   {"source_release", release_},
                   {"replaced_volume", report.replaced_volume_name}},
                  context.options.prints_json);
-    co_return {};
+    co_return maintenance::check_no_damage(report.damaged_bytes);
   }
 
   static pb::OpenDump::Request make_dump_request(const pb::VolumeEntry& entry, bool is_standby) {
@@ -72,21 +68,23 @@ class PromoteVolume : public ToolCommand {
   Task<Result<>> find_newest_copy(Tool& tool, const pb::VolumeEntry& entry) {
     for (const pb::ReplicaEntry& replica : entry.replicas()) {
       const auto copy = co_await fetch_local_volume(tool, replica.server(), entry, true);
-      if (!copy || copy->state() != pb::VOLUME_STATE_ONLINE || copy->release() <= release_)
+      if (!copy || copy->state() != pb::VOLUME_STATE_ONLINE ||
+          copy->release() < std::max<uint64_t>(release_, 1))
         continue;
-      source_ = replica.server();
+      if (copy->release() > release_) sources_.clear();
+      sources_.push_back(replica.server());
       release_ = copy->release();
     }
     if (entry.has_standby() || entry.has_former_standby())
       co_await prefer_newer_standby(tool, entry);
-    if (!source_.empty()) co_return {};
+    if (!sources_.empty()) co_return {};
     co_return make_error(ErrorCode::kUnavailable,
                          "no read-only copy or out-of-sync standby of volume {} answers", name_);
   }
 
   Task<> prefer_newer_standby(Tool& tool, const pb::VolumeEntry& entry) {
     std::pair<uint64_t, uint64_t> newest;
-    if (release_ != 0) newest = co_await fetch_position(tool, entry, source_, false);
+    if (release_ != 0) newest = co_await fetch_position(tool, entry, sources_.front(), false);
     // A failed attempt on the standby's server has exchanged the entry's two servers.
     for (const std::string& server :
          {entry.standby().server(), entry.former_standby().server(), entry.server()}) {
@@ -94,7 +92,7 @@ class PromoteVolume : public ToolCommand {
       const auto position = co_await fetch_position(tool, entry, server, true);
       if (position <= newest) continue;
       newest = position;
-      source_ = server;
+      sources_ = {server};
       release_ = 0;
     }
   }
@@ -102,8 +100,8 @@ class PromoteVolume : public ToolCommand {
   static constexpr Duration kProbeTimeout = 5s;
   std::string name_;
   std::string server_;
-  std::string source_;
-  uint64_t release_ = 0;  // 0: the source is a standby.
+  std::vector<std::string> sources_;  // The servers that have the newest contents.
+  uint64_t release_ = 0;              // 0: the source is a standby.
 };
 
 class AcceptLoss : public ToolCommand {
@@ -129,9 +127,19 @@ class AcceptLoss : public ToolCommand {
     const auto completion = co_await watch_job(context, started.job());
     CO_TRY(reply);
     CO_TRY(completion);
-    const Json ranges = describe_ranges(reply->lost_ranges());
-    print_result({{"name", name_}, {"is_empty", reply->is_empty()}, {"zeroed_ranges", ranges}},
+    google::protobuf::RepeatedPtrField<pb::DamagedRange> live_ranges;
+    google::protobuf::RepeatedPtrField<pb::DamagedRange> snapshot_ranges;
+    for (const pb::DamagedRange& range : reply->lost_ranges())
+      *(range.snapshot_id() == 0 ? live_ranges : snapshot_ranges).Add() = range;
+    print_result({{"name", name_},
+                  {"is_empty", reply->is_empty()},
+                  {"zeroed_ranges", describe_ranges(live_ranges)},
+                  {"lost_snapshot_ranges", describe_ranges(snapshot_ranges)}},
                  context.options.prints_json);
+    if (reply->omitted_range_count() > 0) {
+      log_warning("the log of {} lists {} further ranges", entry.server(),
+                  reply->omitted_range_count());
+    }
     co_return co_await maintenance::finish_restore(tool, started);
   }
 

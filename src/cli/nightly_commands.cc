@@ -202,6 +202,16 @@ class RunNightly : public ToolCommand {
     return repository;
   }
 
+  // The days before `today` whose share of the scrub the last run has left.
+  static uint64_t count_missed_days(const Path& repository, int64_t today) {
+    const Json report =
+        Json::parse(read_file(repository / kNightlyReportFile).value_or(""), nullptr,
+                    /*allow_exceptions=*/false);
+    const auto day = report.find(kNextScrubDayKey);
+    if (day == report.end() || !day->is_number_unsigned()) return 0;
+    return today - std::min<uint64_t>(today, *day);
+  }
+
   Task<Result<>> run_tool(Context& context, Tool& tool) override {
     CO_TRY_ASSIGN(const NightlyConfig config, read_nightly_config(context.config.root));
     CO_TRY_ASSIGN(const std::jthread heartbeat, start_heartbeat(config.repository));
@@ -211,16 +221,20 @@ class RunNightly : public ToolCommand {
     CO_TRY_ASSIGN(const BackupReport backup,
                   co_await run_backup(tool, *repository, {selection, config.snapshot_count},
                                       make_progress_callback("Backup")));
+    const int64_t today = get_current_day();
+    const uint64_t missed_day_count = count_missed_days(config.repository, today);
     CO_TRY_ASSIGN(
         const CheckReport check,
         co_await run_check(tool,
                            {selection,
                             config.scrub_period_days,
                             repository.get(),
-                            {backup.damaged_volumes.begin(), backup.damaged_volumes.end()}},
+                            {backup.damaged_volumes.begin(), backup.damaged_volumes.end()},
+                            missed_day_count},
                            make_progress_callback("Check")));
     CO_TRY_ASSIGN(RepositoryReport verified,
-                  verify_repository(*repository, config.scrub_period_days));
+                  verify_repository(*repository, config.scrub_period_days,
+                                    missed_day_count + (get_current_day() - today)));
     const auto outcome =
         prune_repository(*repository, {.retention = config.retention, .staggers_full_dumps = true});
     const RepositoryReport pruned =
@@ -233,6 +247,8 @@ class RunNightly : public ToolCommand {
                          {"total_s", to_seconds(Clock::now() - context.start_time)},
                          {"backup", to_json(backup)},
                          {"check", to_json(check)},
+                         // A server that did not answer gets another attempt at today's share.
+                         {kNextScrubDayKey, today + (check.sweep.failures.empty() ? 1 : 0)},
                          {"pruned_count", pruned.dump_count},
                          {"repository_problems", problems}};
     CO_TRY(write_repository_file(config.repository / kNightlyReportFile, format_json(report)));
@@ -243,6 +259,7 @@ class RunNightly : public ToolCommand {
         "failed volume backups and checks, or pruning");
   }
 
+  static constexpr char kNextScrubDayKey[] = "next_scrub_day";
   Path heartbeat_path_;
 };
 

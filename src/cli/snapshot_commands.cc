@@ -4,6 +4,7 @@
 #include "base/units.h"
 #include "cli/file_server_calls.h"
 #include "cli/volume_calls.h"
+#include "maintenance/release_diff.h"
 #include "proto/file.pb.h"
 
 namespace cellfs::cli {
@@ -182,6 +183,9 @@ class DiffVolume : public SnapshotCommand {
       request.set_base_label(fmt::format("{}{}", kReleaseLabelPrefix, entry.release()));
     }
     CO_TRY_ASSIGN(auto reply, co_await tool.call<pb::DiffVolume>(entry.server(), request));
+    if (request.base_label().empty() && entry.release() != 0) {
+      CO_TRY_ASSIGN(reply, co_await maintenance::compare_with_former_release(tool, entry, reply));
+    }
     std::vector<pb::PathChange> changes(reply.changes().begin(), reply.changes().end());
     std::ranges::sort(changes, {}, &pb::PathChange::path);
     Json rows = Json::array();

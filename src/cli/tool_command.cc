@@ -39,6 +39,7 @@ Json describe_ranges(const google::protobuf::RepeatedPtrField<pb::DamagedRange>&
   for (const pb::DamagedRange& range : ranges) {
     rows.push_back(
         {{"path", range.path()}, {"offset", range.offset()}, {"length", range.length()}});
+    if (range.snapshot_id() != 0) rows.back()["snapshot"] = range.snapshot_label();
   }
   return rows;
 }

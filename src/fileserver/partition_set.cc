@@ -21,9 +21,10 @@ constexpr char kUnverifiedProblem[] =
 std::vector<Path> read_partition_links(const Path& runtime_directory) {
   std::vector<Path> directories;
   std::error_code error;
-  for (const auto& link :
-       std::filesystem::directory_iterator(runtime_directory / kAddedPartitionLinks, error)) {
-    if (Path target = std::filesystem::read_symlink(link, error); !error)
+  for (std::filesystem::directory_iterator link(runtime_directory / kAddedPartitionLinks, error),
+       end;
+       link != end; link.increment(error)) {
+    if (Path target = std::filesystem::read_symlink(*link, error); !error)
       directories.push_back(std::move(target));
   }
   return directories;
@@ -44,8 +45,9 @@ void resize_caches(const std::vector<ServedPartition*>& partitions, uint64_t sha
 Result<> check_new_directory(const Path& directory) {
   std::error_code error;
   bool is_empty = true;
-  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
-    is_empty &= entry.path().filename() == "lost+found";
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    is_empty &= entry->path().filename() == "lost+found";
   }
   if (directory.is_absolute() && !error && is_empty) return {};
   return make_error(ErrorCode::kInvalidArgument,
@@ -116,7 +118,7 @@ void PartitionSet::open_in_parallel(const std::vector<Path>& directories) {
     start_opening(index, /*may_format=*/false);
   }
   const TimePoint deadline = Clock::now() + kMaxOpenWait;
-  while (!pending_indexes.empty() && (Clock::now() < deadline || list_open_partitions().empty())) {
+  while (!pending_indexes.empty() && Clock::now() < deadline) {
     std::erase_if(pending_indexes,
                   [this](size_t index) { return members_[index].try_finish_opening(10ms); });
   }
@@ -126,11 +128,18 @@ Result<> PartitionSet::open_partitions() {
   TRY(make_directories(runtime_directory_));
   TRY_ASSIGN(heartbeat_time_ns_,
              map_value<std::atomic<int64_t>>(runtime_directory_ / kHeartbeatFile));
+  const auto open_added_partitions = [this] {
+    for (ServedPartition* partition : list_open_partitions())
+      open_in_parallel(partition->list_added_directories());
+  };
   open_in_parallel(settings_.data_directories);
-  for (ServedPartition* partition : list_open_partitions()) {
-    open_in_parallel(partition->list_added_directories());
-  }
+  open_added_partitions();
   open_in_parallel(read_partition_links(runtime_directory_));
+  for (bool is_opening = true; is_opening && list_open_partitions().empty();) {
+    is_opening = false;
+    for (Member& member : members_) is_opening |= !member.try_finish_opening(10ms);
+  }
+  open_added_partitions();
   for (const Member& member : members_) record_directory(member.directory, list_open_partitions());
   for (const Member& member : members_) {
     if (member.partition || member.is_missing()) continue;

@@ -14,9 +14,13 @@ std::vector<std::string> list_problems(const pb::CheckResult& result) {
   std::vector<std::string> problems(result.structure_problems().begin(),
                                     result.structure_problems().end());
   for (const pb::DamagedRange& range : result.damaged_ranges()) {
-    problems.push_back(fmt::format("{}: {} bytes at offset {} are unreadable", range.path(),
-                                   range.length(), range.offset()));
+    const std::string snapshot =
+        range.snapshot_id() == 0 ? "" : fmt::format(" in snapshot {}", range.snapshot_label());
+    problems.push_back(fmt::format("{}{}: {} bytes at offset {} are unreadable", range.path(),
+                                   snapshot, range.length(), range.offset()));
   }
+  if (const uint64_t count = result.omitted_problem_count() + result.omitted_range_count())
+    problems.push_back(fmt::format("{} further problems are not listed", count));
   return problems;
 }
 
@@ -57,7 +61,7 @@ class Check : public VolumeVisitor {
   };
 
   bool is_scrub_due(const pb::LocalVolume& volume) const {
-    return is_due_today(volume.id(), options_.scrub_period_days) ||
+    return is_due_today(volume.id(), options_.scrub_period_days, options_.missed_day_count) ||
            options_.suspect_volumes.contains(volume.name());
   }
 

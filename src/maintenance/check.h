@@ -12,6 +12,7 @@ struct CheckOptions {
   uint64_t scrub_period_days = 1;
   const Repository* repository = nullptr;      // A further source of replacement data.
   std::set<std::string> suspect_volumes = {};  // Their data is read whatever the period.
+  uint64_t missed_day_count = 0;  // The run also reads what was due on these earlier days.
 };
 
 struct DamagedVolume {

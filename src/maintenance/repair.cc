@@ -15,21 +15,28 @@ constexpr uint64_t kMaxRequestBytes = 4 * kMiB;
 constexpr uint32_t kClaimWaitMilliseconds = 15000;
 constexpr char kStandbySourceLabel[] = "repair-source";
 
-// Picks the bytes of damaged ranges out of a full stream.
+// Picks the bytes of damaged ranges out of a stream.
 class ReplacementCollector {
  public:
-  explicit ReplacementCollector(const pb::CheckResult& damage) {
+  // Takes as many of `ranges` as kMaxCollectedBytes allows.
+  explicit ReplacementCollector(std::ranges::range auto ranges) {
     uint64_t byte_count = 0;
-    for (const pb::DamagedRange& range : damage.damaged_ranges()) {
-      if (range.length() > kMaxRequestBytes || byte_count >= kMaxCollectedBytes) continue;
-      byte_count += range.length();
+    for (const pb::DamagedRange& range : ranges) {
+      if (byte_count >= kMaxCollectedBytes) break;
+      ++range_count_;
+      const bool has_blob = range.blob_length() > 0;
+      const uint64_t length = has_blob ? range.blob_length() : range.length();
+      if (length > kMaxRequestBytes) continue;
+      byte_count += length;
       pb::ReplacementData& replacement =
           replacements_.emplace(range.inode(), pb::ReplacementData())->second;
       replacement.set_inode(range.inode());
-      replacement.set_offset(range.offset());
-      replacement.mutable_data()->resize(range.length());
+      replacement.set_offset(has_blob ? range.blob_offset() : range.offset());
+      replacement.mutable_data()->resize(length);
     }
   }
+
+  uint64_t get_range_count() const { return range_count_; }
 
   Result<> operator()(const pb::StreamRecord& record) {
     if (record.has_inode()) inode_ = record.inode().attributes().inode();
@@ -58,6 +65,7 @@ class ReplacementCollector {
   std::multimap<uint64_t, pb::ReplacementData> replacements_;
   std::set<pb::ReplacementData*> found_;
   uint64_t inode_ = 0;
+  uint64_t range_count_ = 0;
 };
 
 class Repair {
@@ -73,29 +81,52 @@ class Repair {
         volume_.state() == pb::VOLUME_STATE_NEEDS_REPAIR) {
       CO_TRY(co_await apply_repair({}));
     }
-    if (repository && has_damaged_data()) {
-      CO_TRY_ASSIGN(const History history, co_await tool_.run_on_worker([&] {
-        return repository->get_catalog().list_volume_dumps(volume_.id());
-      }));
-      // Unchanged data is in the newest dump, unless that dump or an earlier one met the damage.
-      const History points = select_retained_points(history, {1, 0, 0});
-      for (const pb::DumpEntry& point : points | std::views::reverse) {
-        CO_TRY(co_await repair_from_source([&](ReplacementCollector& collector) {
-          return tool_.run_on_worker([&]() -> Result<> {
-            TRY_ASSIGN(const Chain chain, find_chain(history, point.state_id()));
-            TRY_ASSIGN(const auto source, repository->open_chain(chain));
-            return stream::visit_records(*source, std::ref(collector));
-          });
-        }));
-      }
-    }
+    if (repository && has_damaged_data()) CO_TRY(co_await repair_from_repository(*repository));
     if (has_damaged_data()) CO_TRY(co_await repair_from_copies());
     co_return report_;
   }
 
  private:
   const pb::CheckResult& get_damage() const { return report_.remaining_damage; }
-  bool has_damaged_data() const { return !get_damage().damaged_ranges().empty(); }
+  uint64_t count_damaged_ranges() const {
+    return get_damage().damaged_ranges_size() + get_damage().omitted_range_count();
+  }
+  bool has_damaged_data() const { return count_damaged_ranges() > 0; }
+  bool is_listed(uint64_t range_index) const {
+    const uint64_t first_index = get_damage().first_range_index();
+    return range_index >= first_index &&
+           range_index < first_index + get_damage().damaged_ranges_size();
+  }
+
+  Task<Result<>> repair_from_repository(const Repository& repository) {
+    CO_TRY_ASSIGN(const History history, co_await tool_.run_on_worker([&] {
+      return repository.get_catalog().list_volume_dumps(volume_.id());
+    }));
+    // Unchanged data is in the newest dump, unless that dump or an earlier one met the damage.
+    const History points = select_retained_points(history, {1, 0, 0});
+    for (const pb::DumpEntry& point : points | std::views::reverse) {
+      CO_TRY(co_await repair_from_source([&](ReplacementCollector& collector) {
+        return tool_.run_on_worker([&]() -> Result<> {
+          TRY_ASSIGN(const Chain chain, find_chain(history, point.state_id()));
+          TRY_ASSIGN(const auto source, repository.open_chain(chain));
+          return stream::visit_records(*source, std::ref(collector));
+        });
+      }));
+    }
+    // Data that was overwritten or removed since is in the dump that followed its write.
+    for (const pb::DumpEntry& dump : history | std::views::reverse) {
+      if (dump.length() == 0) continue;
+      CO_TRY(co_await repair_from_source([&](ReplacementCollector& collector) {
+        return tool_.run_on_worker([&] {
+          stream::Decoder decoder;
+          return repository.read_chunks(dump, [&](std::string_view chunk) {
+            return decoder.visit_chunk(chunk, std::ref(collector));
+          });
+        });
+      }));
+    }
+    co_return {};
+  }
 
   Task<Result<>> repair_from_copies() {
     CO_TRY_ASSIGN(const auto lookup, co_await tool_.get_location().lookup_volume(
@@ -103,13 +134,41 @@ class Repair {
                                          tool_.get_deadline()));
     for (const pb::ReplicaEntry& replica : lookup.volume().replicas()) {
       CO_TRY(co_await repair_from_source([&](ReplacementCollector& collector) {
-        return read_copy(replica.server(), 0, collector);
+        return read_copy(replica.server(), /*is_replica=*/true, 0, 0, collector);
       }));
+      CO_TRY(co_await repair_from_snapshots(replica.server(), /*is_replica=*/true));
     }
     const pb::StandbyEntry& standby = lookup.volume().standby();
     if (!standby.is_in_sync()) co_return {};
-    co_return co_await repair_from_source(
-        [&](ReplacementCollector& collector) { return read_standby(standby.server(), collector); });
+    CO_TRY(co_await repair_from_source([&](ReplacementCollector& collector) {
+      return read_standby(standby.server(), collector);
+    }));
+    co_return co_await repair_from_snapshots(standby.server(), /*is_replica=*/false);
+  }
+
+  // Reads each labelled snapshot of a read-only copy or standby as a difference from the one
+  // before.
+  Task<Result<>> repair_from_snapshots(std::string server, bool is_replica) {
+    if (!has_damaged_data()) co_return {};
+    pb::ListLocalVolumes::Request request;
+    request.add_volume_ids(volume_.id());
+    request.set_includes_snapshots(true);
+    // The standby has the snapshots of the primary.
+    const auto listing =
+        co_await tool_.call<pb::ListLocalVolumes>(is_replica ? server : server_, request);
+    if (!listing) co_return {};
+    for (const pb::LocalVolume& copy : listing->volumes()) {
+      if (copy.is_replica() != is_replica) continue;
+      uint64_t base_id = 0;
+      for (const pb::Snapshot& snapshot : copy.snapshots()) {
+        if (snapshot.labels().empty()) continue;
+        CO_TRY(co_await repair_from_source([&](ReplacementCollector& collector) {
+          return read_copy(server, is_replica, base_id, snapshot.id(), collector);
+        }));
+        base_id = snapshot.id();
+      }
+    }
+    co_return {};
   }
 
   // The standby gets its snapshots from the primary.
@@ -120,7 +179,8 @@ class Repair {
     CO_TRY_ASSIGN(const auto cloned, co_await tool_.call<pb::CloneVolumes>(server_, clone));
     const pb::CloneResult& result = cloned.results().at(0);
     if (result.error().code() != 0) co_return std::unexpected(from_proto(result.error()));
-    const Result<> read = co_await read_copy(std::move(server), result.snapshot().id(), collector);
+    const Result<> read = co_await read_copy(std::move(server), /*is_replica=*/false, 0,
+                                             result.snapshot().id(), collector);
     pb::SetSnapshotLabels::Request removal;
     pb::SnapshotLabel& label = *removal.add_labels();
     label.set_volume_id(volume_.id());
@@ -129,13 +189,14 @@ class Repair {
     co_return read;
   }
 
-  // `snapshot_id` 0: the server's read-only copy.
-  Task<Result<>> read_copy(std::string server, uint64_t snapshot_id,
-                           ReplacementCollector& collector) {
+  // Reads a read-only copy or a standby. The snapshot IDs are those of pb::OpenDump.
+  Task<Result<>> read_copy(std::string server, bool is_replica, uint64_t base_snapshot_id,
+                           uint64_t snapshot_id, ReplacementCollector& collector) {
     pb::OpenDump::Request request;
     request.set_volume_id(volume_.id());
-    request.set_is_replica(snapshot_id == 0);
-    request.set_is_standby(snapshot_id != 0);
+    request.set_is_replica(is_replica);
+    request.set_is_standby(!is_replica);
+    request.set_base_snapshot_id(base_snapshot_id);
     request.set_snapshot_id(snapshot_id);
     stream::Decoder decoder;
     co_return co_await tool_.read_dump(server, request, [&](std::string_view chunk) {
@@ -143,25 +204,37 @@ class Repair {
     });
   }
 
-  // Reads the source for as long as that reduces the damage. An unreadable source is skipped.
+  // Offers the source's data for every damaged range, in as many passes as the limits of memory and
+  // messages require. An unreadable source is skipped.
   Task<Result<>> repair_from_source(
       std::function<Task<Result<>>(ReplacementCollector&)> read_source) {
-    for (int previous_count = INT_MAX;
-         has_damaged_data() && get_damage().damaged_ranges_size() < previous_count;) {
-      previous_count = get_damage().damaged_ranges_size();
-      ReplacementCollector collector(get_damage());
-      if (const Result<> read = co_await read_source(collector); !read) {
+    // The source cannot repair the ranges before `index`.
+    for (uint64_t index = 0; index < count_damaged_ranges();) {
+      if (!is_listed(index)) CO_TRY(co_await refresh_damage(index));
+      if (!is_listed(index)) break;
+      ReplacementCollector collector(get_damage().damaged_ranges() |
+                                     std::views::drop(index - get_damage().first_range_index()));
+      const Result<> read = co_await read_source(collector);
+      if (!read) {
         log_warning("cannot read replacement data for {}: {}", volume_.name(),
                     read.error().message);
       }
+      const uint64_t previous_count = count_damaged_ranges();
       auto replacements = collector.take_replacements();
-      if (!replacements.empty()) CO_TRY(co_await apply_repair(std::move(replacements)));
+      if (!read && replacements.empty()) break;
+      if (!replacements.empty()) CO_TRY(co_await apply_repair(std::move(replacements), index));
+      const uint64_t repaired_count =
+          previous_count - std::min(previous_count, count_damaged_ranges());
+      index += collector.get_range_count() - std::min(collector.get_range_count(), repaired_count);
     }
     co_return {};
   }
 
-  // Without replacements, rebuilds the structure. Then checks the volume again.
-  Task<Result<>> apply_repair(std::vector<pb::ReplacementData> replacements) {
+  // Without replacements, rebuilds the structure. After a change, checks the volume again.
+  Task<Result<>> apply_repair(std::vector<pb::ReplacementData> replacements,
+                              uint64_t first_range_index = 0) {
+    const bool rebuilds_structure = replacements.empty();
+    const size_t action_count = report_.actions.size();
     pb::AcquireClaim::Request claim_request;
     claim_request.set_volume_id(volume_.id());
     claim_request.set_holder(tool_.get_holder_name());
@@ -171,10 +244,15 @@ class Repair {
                   co_await tool_.call<pb::AcquireClaim>(server_, claim_request));
     CO_TRY(co_await run_under_claim(tool_, server_, granted.claim(),
                                     send_repair(granted.claim(), std::move(replacements))));
+    if (!rebuilds_structure && report_.actions.size() == action_count) co_return {};
+    co_return co_await refresh_damage(first_range_index);
+  }
 
+  Task<Result<>> refresh_damage(uint64_t first_range_index) {
     pb::CheckVolumes::Request request;
     request.add_volume_ids(volume_.id());
     request.set_scrubs_data(true);
+    request.set_first_range_index(first_range_index);
     CO_TRY_ASSIGN(const auto reply, co_await tool_.call<pb::CheckVolumes>(
                                         server_, request, get_scan_timeout(volume_.used_bytes())));
     const pb::CheckResult& result = reply.results().at(0);

@@ -12,7 +12,7 @@ struct RepairReport {
 };
 
 // Rebuilds the structure, and offers the server replacement data from `repository` (optional) and
-// from the read-only copies. The data is fetched before the claim is taken, so the volume serves
+// from the other copies. The data is fetched before the claim is taken, so the volume serves
 // meanwhile and no location call happens under the claim.
 Task<Result<RepairReport>> repair_volume(Tool& tool, const Repository* repository,
                                          std::string server, pb::LocalVolume volume,

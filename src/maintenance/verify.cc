@@ -69,12 +69,13 @@ Result<> verify_history(const Repository& repository, History history,
 
 }  // namespace
 
-Result<RepositoryReport> verify_repository(const Repository& repository, uint64_t period_days) {
+Result<RepositoryReport> verify_repository(const Repository& repository, uint64_t period_days,
+                                           uint64_t missed_day_count) {
   RepositoryReport report;
   TRY_ASSIGN(const auto damaged_pack_ids, verify_indexes(repository, report));
   TRY_ASSIGN(const auto volume_ids, repository.get_catalog().list_volume_ids());
   for (const uint64_t volume_id : volume_ids) {
-    if (!is_due_today(volume_id, period_days)) continue;
+    if (!is_due_today(volume_id, period_days, missed_day_count)) continue;
     TRY_ASSIGN(History history, repository.get_catalog().list_volume_dumps(volume_id));
     TRY(verify_history(repository, std::move(history), damaged_pack_ids, report));
   }

@@ -16,12 +16,32 @@ Task<Result<>> punch_hole(Request& request, uint64_t offset, uint64_t length) {
   co_return {};
 }
 
+// The next data or hole from `offset` on, or `end` if there is none before it.
+Task<Result<uint64_t>> seek_within(Request& request, uint64_t offset, uint64_t end,
+                                   bool seeks_hole) {
+  pb::SeekFile::Request message;
+  message.set_inode(std::to_underlying(request.node->inode));
+  message.set_offset(offset);
+  message.set_seeks_hole(seeks_hole);
+  CO_TRY_ASSIGN(const auto reply, co_await request.read<pb::SeekFile>(std::move(message)));
+  co_return reply.has_offset() ? std::min(reply.offset(), end) : end;
+}
+
 // Storage is copy-on-write, so space cannot be reserved. It can be checked.
-Task<Result<>> check_quota(Request& request, uint64_t length) {
+Task<Result<>> check_quota(Request& request, uint64_t offset, uint64_t length) {
   CO_TRY_ASSIGN(const client::Status status, co_await request.get_status());
   CO_TRY(co_await request.read<pb::GetVolumeInfo>({}));
-  const uint64_t needed_bytes = length - std::min(length, status.attributes.allocated_bytes());
-  if (needed_bytes <= request.client.find_available_bytes(status.view.volume)) co_return {};
+  const uint64_t available_bytes =
+      request.client.find_available_bytes(status.view.volume).value_or(UINT64_MAX);
+  const uint64_t end = offset + length;
+  uint64_t needed_bytes = length;  // Less the data that the range already has.
+  while (needed_bytes > available_bytes && offset < end) {
+    CO_TRY_ASSIGN(const uint64_t data_begin, co_await seek_within(request, offset, end, false));
+    if (data_begin == end) break;
+    CO_TRY_ASSIGN(offset, co_await seek_within(request, data_begin, end, true));
+    needed_bytes -= offset - data_begin;
+  }
+  if (needed_bytes <= available_bytes) co_return {};
   co_return make_error(ErrorCode::kQuotaExceeded, "{} more bytes exceed the quota", needed_bytes);
 }
 
@@ -83,7 +103,7 @@ Task<Result<>> handle_fallocate(Request& request, int mode, uint64_t offset, uin
   }
   const ResizeScope resize(request.node->kernel_file, request.get_caller().pid);
   CO_TRY(co_await drain_writes(request.node, request.get_call_options()));
-  if ((mode & FALLOC_FL_PUNCH_HOLE) == 0) CO_TRY(co_await check_quota(request, length));
+  if ((mode & FALLOC_FL_PUNCH_HOLE) == 0) CO_TRY(co_await check_quota(request, offset, length));
   if ((mode & kZeroingModes) != 0) CO_TRY(co_await punch_hole(request, offset, length));
   Result<> result;
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0) result = co_await extend_file(request, offset + length);

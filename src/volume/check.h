@@ -7,7 +7,8 @@
 namespace cellfs::volume {
 
 // Verifies `snapshot`, or a temporary one, while the volume serves. With `scrubs_data`, also reads
-// all file data from its segments. Never changes the contents.
+// all file data from its segments, that of older labelled snapshots too. Never changes the
+// contents.
 Result<pb::CheckResult> check_volume(const Volume& volume, bool scrubs_data,
                                      SnapshotPin snapshot = {});
 
@@ -24,7 +25,8 @@ Result<uint32_t> replace_damaged_data(
     const google::protobuf::RepeatedPtrField<pb::ReplacementData>& replacements,
     const TransactionHook& guard = {});
 
-// Turns every damaged range into a hole, and returns those ranges.
+// Turns every damaged range of the live volume into a hole. In snapshots, the range stays
+// unreadable and loses its checksum. Returns the ranges of both kinds.
 Result<std::vector<pb::DamagedRange>> accept_data_loss(const Volume& volume,
                                                        const TransactionHook& guard = {});
 

@@ -155,7 +155,9 @@ Result<> DifferenceEncoder::add_data(uint64_t page_offset, const Extents& extent
   } else if (result.error().code != ErrorCode::kIo) {
     return result;
   } else if (extents.size() == 1) {
-    add_range(offset).set_damaged_length(length);
+    pb::StreamRange& range = add_range(offset);
+    range.set_damaged_length(length);
+    range.set_is_lost(extents.front().is_lost());
   } else {
     for (const Extent& extent : extents) TRY(add_data(page_offset, {extent}));
   }

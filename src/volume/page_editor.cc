@@ -7,30 +7,43 @@
 namespace cellfs::volume {
 namespace {
 
-constexpr size_t kMaxChunkExtentCount = 16;
-// A rewrite fills the holes of a chunk that has more separate runs of data than this.
+// A chunk is rewritten when that saves more extents than this, and it has twice as many.
+constexpr size_t kMaxExcessExtentCount = 8;
+// A rewrite fills the smaller holes of a chunk with more than kMaxChunkRunCount runs of data, which
+// bounds the size of a page's node.
+constexpr uint32_t kMinKeptHoleBytes = kKiB;
 constexpr size_t kMaxChunkRunCount = 8;
 
 uint32_t get_chunk_begin(uint32_t offset) { return offset / kChunkBytes * kChunkBytes; }
 
-// `new_bytes` of the chunk have no blob yet.
-bool is_fragmented(const Extents& chunk, uint64_t new_bytes) {
-  uint64_t stored_bytes = new_bytes;
-  for (const store::BlobPointer& blob : get_blobs(chunk)) stored_bytes += blob.size;
-  return chunk.size() > kMaxChunkExtentCount || 2 * stored_bytes > 3 * get_total_length(chunk);
-}
-
 // Only the offsets and lengths of the result are meaningful.
-Extents join_adjacent_extents(const Extents& extents) {
+Extents join_extents(const Extents& extents, uint32_t min_hole_bytes) {
   Extents runs;
   for (const Extent& extent : extents) {
-    if (!runs.empty() && runs.back().get_end() == extent.offset) {
-      runs.back().length += extent.length;
+    if (!runs.empty() && extent.offset - runs.back().get_end() < min_hole_bytes) {
+      runs.back().length = extent.get_end() - runs.back().offset;
     } else {
       runs.push_back(extent);
     }
   }
   return runs;
+}
+
+// The ranges that a rewrite of `chunk` stores.
+Extents plan_runs(const ChangeSet& changes, const Extents& chunk) {
+  Extents runs = join_extents(chunk, 1);
+  // A receiver keeps every hole, so that its copy equals the source.
+  if (runs.size() <= kMaxChunkRunCount || changes.is_received()) return runs;
+  return join_extents(chunk, kMinKeptHoleBytes);
+}
+
+// `new_bytes` of the chunk have no blob yet.
+bool is_fragmented(const ChangeSet& changes, const Extents& chunk, uint64_t new_bytes) {
+  uint64_t stored_bytes = new_bytes;
+  for (const store::BlobPointer& blob : get_blobs(chunk)) stored_bytes += blob.size;
+  return 2 * stored_bytes > 3 * get_total_length(chunk) ||
+         (chunk.size() > 2 * kMaxExcessExtentCount &&
+          chunk.size() > plan_runs(changes, chunk).size() + kMaxExcessExtentCount);
 }
 
 }  // namespace
@@ -52,7 +65,7 @@ Result<> PageEditor::write(uint32_t offset, std::string_view data, store::Stream
   const uint32_t chunk_begin = get_chunk_begin(offset);
   Extents chunk = slice_extents(extents_, chunk_begin, chunk_begin + kChunkBytes);
   splice_extents(chunk, offset, new_extent.get_end(), {new_extent});
-  if (is_fragmented(chunk, data.size())) {
+  if (is_fragmented(changes_, chunk, data.size())) {
     TRY_ASSIGN(const bool is_rewritten, rewrite_chunk(chunk, new_extent, data, stream));
     if (is_rewritten) return {};
   }
@@ -73,7 +86,7 @@ Result<> PageEditor::erase(uint32_t begin, uint32_t end) {
 
 Result<> PageEditor::compact_chunk(uint32_t chunk_begin) {
   const Extents chunk = slice_extents(extents_, chunk_begin, chunk_begin + kChunkBytes);
-  if (is_fragmented(chunk, 0) && changes_.check_space(store::SpaceUse::kData)) {
+  if (is_fragmented(changes_, chunk, 0) && changes_.check_space(store::SpaceUse::kData)) {
     TRY(rewrite_chunk(chunk, {.offset = chunk.front().offset}, {}, store::Stream::kLog));
   }
   return {};
@@ -108,11 +121,7 @@ Result<bool> PageEditor::rewrite_chunk(const Extents& chunk, const Extent& new_e
   if (!result && result.error().code == ErrorCode::kIo) return false;
   TRY(result);
 
-  Extents runs = join_adjacent_extents(chunk);
-  // A receiver keeps every hole, so that its copy equals the source.
-  if (runs.size() > kMaxChunkRunCount && !changes_.is_received()) {
-    runs = {Extent{.offset = begin, .length = end - begin}};
-  }
+  Extents runs = plan_runs(changes_, chunk);
   for (Extent& run : runs)
     run = store_extent(run.offset, std::string_view(data).substr(run.offset - begin, run.length),
                        stream);

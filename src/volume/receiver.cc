@@ -114,7 +114,8 @@ class Receiver::Implementation {
 
   Result<> reserve_growth(const pb::StreamHeader& header) {
     reservation_ = std::make_shared<store::SpaceReservation>();
-    const uint64_t stored_bytes = estimate_stored_bytes(volume_->get_info().usage);
+    // A full stream shares no data with the snapshots that the volume has.
+    const uint64_t stored_bytes = has_base_ ? estimate_stored_bytes(volume_->get_info().usage) : 0;
     return get_store().get_disk_space().reserve_space(
         *reservation_, header.volume_bytes() - std::min(header.volume_bytes(), stored_bytes));
   }

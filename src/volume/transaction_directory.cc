@@ -80,6 +80,42 @@ Result<> check_not_within(Transaction& transaction, InodeId directory, InodeId m
   return make_error(ErrorCode::kInvalidArgument, "a directory cannot be moved into itself");
 }
 
+Result<size_t> get_depth(ChangeSet& changes, InodeId directory) {
+  size_t depth = 0;
+  for (; directory != kRootInode && depth <= kMaxDirectoryDepth; ++depth) {
+    TRY_ASSIGN(const InodePtr inode, changes.get_directory(directory));
+    directory = InodeId{inode->attributes().parent()};
+  }
+  return depth;
+}
+
+// Nothing below kMaxDirectoryDepth is accessible. The check reads the whole moved tree, so it is
+// left out at the depths of ordinary renames.
+Result<> check_moved_depth(ChangeSet& changes, InodeId new_parent, const Inode& moved_directory) {
+  constexpr size_t kMaxUncheckedDepth = 64;
+  TRY_ASSIGN(const size_t parent_depth, get_depth(changes, new_parent));
+  if (parent_depth < kMaxUncheckedDepth) return {};
+  TRY_ASSIGN(const size_t old_depth, get_depth(changes, get_inode_id(moved_directory)));
+  if (parent_depth < old_depth) return {};
+  if (changes.get_read_mode() != ReadMode::kBlocking) return store::make_would_block_error();
+  std::vector<std::pair<InodeId, size_t>> pending{
+      {get_inode_id(moved_directory), parent_depth + 1}};
+  while (!pending.empty()) {
+    const auto [directory, depth] = pending.back();
+    pending.pop_back();
+    if (depth > kMaxDirectoryDepth) {
+      return make_error(ErrorCode::kNameTooLong, "directories would be nested more than {} deep",
+                        kMaxDirectoryDepth);
+    }
+    TRY_ASSIGN(const InodePtr inode, changes.get_directory(directory));
+    TRY_ASSIGN(const std::vector<Entry> entries, list_entries(changes, inode, {}, SIZE_MAX));
+    for (const Entry& entry : entries) {
+      if (entry.type == pb::FILE_TYPE_DIRECTORY) pending.emplace_back(entry.inode, depth + 1);
+    }
+  }
+  return {};
+}
+
 // Gives a new name to an inode whose old name was erased.
 Result<> add_moved_name(ChangeSet& changes, InodeId directory, std::string_view name,
                         InodeId inode) {
@@ -201,10 +237,14 @@ Result<> Transaction::rename_entry(const Rename& rename) {
     return make_error(ErrorCode::kExists, "'{}' already exists", target_name);
   if (target && get_inode_id(*target) == get_inode_id(*source)) return {};
   if (source_directory != target_directory) {
-    if (is_directory(*source))
+    if (is_directory(*source)) {
       TRY(check_not_within(*this, target_directory, get_inode_id(*source)));
-    if (is_exchange && is_directory(*target))
+      TRY(check_moved_depth(changes_, target_directory, *source));
+    }
+    if (is_exchange && is_directory(*target)) {
       TRY(check_not_within(*this, source_directory, get_inode_id(*target)));
+      TRY(check_moved_depth(changes_, source_directory, *target));
+    }
   }
 
   if (target && !is_exchange) {

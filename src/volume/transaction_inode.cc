@@ -13,6 +13,8 @@ namespace {
 
 // In the log, a larger write would noticeably delay the other commits of its frame.
 constexpr size_t kMinBulkWriteBytes = 128 * kKiB;
+// Apart from the users' limits. It has room for a directory for each link.
+constexpr size_t kMaxReservedAttributeBytes = 2 * kMiB;
 
 Result<> validate_file_range(uint64_t offset, uint64_t length) {
   if (offset <= kMaxFileBytes && length <= kMaxFileBytes - offset) return {};
@@ -31,20 +33,27 @@ Result<> set_file_size(ChangeSet& changes, InodeId inode, uint64_t size) {
 
 Result<> validate_extended_attributes(const pb::Node& node) {
   size_t total_size = 0;
+  size_t reserved_size = 0;
+  int count = 0;
   for (const pb::ExtendedAttribute& attribute : node.extended_attributes()) {
     if (attribute.name().empty() || attribute.name().size() > kMaxNameBytes ||
         attribute.name().contains('\0')) {
       return make_error(ErrorCode::kInvalidArgument,
                         "an attribute name must have 1 to {} nonzero bytes", kMaxNameBytes);
     }
+    if (attribute.name().starts_with(kReservedAttributePrefix)) {
+      reserved_size += attribute.name().size() + attribute.value().size();
+      continue;
+    }
+    ++count;
     if (attribute.value().size() > kMaxExtendedAttributeValueBytes) {
       return make_error(ErrorCode::kTooLarge, "the attribute value has {} bytes; the limit is {}",
                         attribute.value().size(), kMaxExtendedAttributeValueBytes);
     }
     total_size += attribute.name().size() + attribute.value().size();
   }
-  if (total_size > kMaxExtendedAttributeBytes ||
-      node.extended_attributes_size() > kMaxExtendedAttributeCount) {
+  if (total_size > kMaxExtendedAttributeBytes || reserved_size > kMaxReservedAttributeBytes ||
+      count > kMaxExtendedAttributeCount) {
     return make_error(ErrorCode::kNoSpace,
                       "an inode holds at most {} extended attributes of {} bytes in all",
                       kMaxExtendedAttributeCount, kMaxExtendedAttributeBytes);

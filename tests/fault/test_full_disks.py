@@ -78,6 +78,15 @@ def test_move_that_cannot_fit_with_its_snapshots_is_refused(cell):
     cell.run("volume", "move", volume, SMALL_SERVER)
 
 
+def test_restore_omits_the_snapshots_that_would_take_its_space(cell, tmp_path):
+    volume = create_filled_volume(cell, SMALL_SERVER, 38)
+    contents = cell.read_file(f"{volume}:/data")
+    cell.run("backup", "run", "--repository", tmp_path / "repository")
+    cell.run("file", "rm", f"{volume}:/data")
+    cell.run("backup", "restore", volume, "--repository", tmp_path / "repository", status=None)
+    assert cell.read_file(f"{volume}:/data") == contents
+
+
 def test_move_of_a_busy_volume_keeps_no_earlier_rounds(disk, tmp_path):
     cell = disk.cell
     volume = cell.create_volume("--server", HEALTHY_SERVER)

@@ -103,3 +103,18 @@ def test_release_stays_readable_through_a_restore_while_its_copy_is_down(start_c
     cell.run("backup", "restore", name, "--repository", tmp_path)
     result = cell.run("file", "get", f"{name}.readonly:/file", "-", "--timeout", 5, status=None)
     assert result.stdout == b"released"
+
+
+def test_diff_compares_a_restored_volume_with_its_last_release(cell, tmp_path):
+    name = cell.create_volume("--server", "file-0")
+    cell.run("volume", "add-replica", name, "file-1")
+    for path in ("unchanged", "modified", "added"):
+        cell.write_file(f"{name}:/{path}", b"old")
+    cell.run("volume", "dump", name, "--output", tmp_path / "dump")
+    for path in ("modified", "removed"):
+        cell.write_file(f"{name}:/{path}", b"new")
+    cell.run("file", "rm", f"{name}:/added")
+    cell.run("volume", "release", name)
+    cell.run("volume", "restore", name, "--input", tmp_path / "dump")
+    assert cell.run_json("volume", "diff", name) == [
+        {"change": change, "path": f"/{change}"} for change in ("added", "modified", "removed")]

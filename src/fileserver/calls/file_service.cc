@@ -48,7 +48,6 @@ FileService::FileService(std::unique_ptr<ServiceState> service_state)
           session->send_query(query);
         }
       }));
-  // This one waits for disks.
   state.timer_threads.push_back(
       start_periodic_thread("orphans", kHoldCheckInterval,
                             [&state](const std::stop_token&) { state.orphans.collect_orphans(); }));
@@ -87,7 +86,6 @@ void FileService::resume_callbacks(VolumeId volume) {
   state_->holds.forget_volume(volume, Clock::now());
   state_->open_files.forget_volume(volume);
   start_grace_period(volume);
-  state_->orphans.forget_volume(volume);
   state_->callbacks.set_withdrawn(volume, false);
 }
 
@@ -115,7 +113,10 @@ void FileService::set_renewal_deadline(TimePoint deadline) { state_->renewal_dea
 
 void FileService::start_grace_period(VolumeId volume) {
   state_->open_files.start_grace_period(volume, Clock::now());
+  search_orphans(volume);
 }
+
+void FileService::search_orphans(VolumeId volume) { state_->orphans.request_search(volume); }
 
 std::vector<uint64_t> FileService::list_releases_in_use(VolumeId volume) const {
   return state_->holds.list_held_releases(volume, Clock::now());

@@ -61,6 +61,8 @@ class FileService {
   void set_renewal_deadline(TimePoint deadline);
   // For a volume that an earlier process served. See OpenFileTable.
   void start_grace_period(VolumeId volume);
+  // Deletes the stored files without a name that no client renews. Call it after a restore.
+  void search_orphans(VolumeId volume);
 
   // The releases that clients have renewed in the last 20 s, ascending. Clients renew every 5 s, so
   // also retain a release for 20 s after it was superseded, and after the server starts.

@@ -6,6 +6,7 @@ namespace cellfs::fileserver {
 namespace {
 
 constexpr size_t kOrphanBatchSize = 64;
+constexpr Duration kRouteTimeout = 10s;
 
 std::vector<std::span<const InodeId>> split_into_batches(std::span<const InodeId> inodes) {
   std::vector<std::span<const InodeId>> batches;
@@ -18,11 +19,18 @@ std::vector<std::span<const InodeId>> split_into_batches(std::span<const InodeId
 
 void OrphanCollector::track_volume(VolumeId volume) {
   const std::scoped_lock lock(mutex_);
-  if (tracked_volumes_.insert(volume).second) unsearched_volumes_.push_back(volume);
+  if (tracked_volumes_.insert(volume).second) unsearched_volumes_.try_emplace(volume);
 }
 
-void OrphanCollector::forget_volume(VolumeId volume) {
+void OrphanCollector::request_search(VolumeId volume) {
   const std::scoped_lock lock(mutex_);
+  tracked_volumes_.insert(volume);
+  searched_volumes_.erase(volume);
+  unsearched_volumes_[volume] = Clock::now() + kRouteTimeout;
+}
+
+// The volume's next mutation then starts another search.
+void OrphanCollector::forget_volume(VolumeId volume) {
   tracked_volumes_.erase(volume);
   searched_volumes_.erase(volume);
 }
@@ -32,20 +40,52 @@ bool OrphanCollector::is_searched(VolumeId volume) {
   return searched_volumes_.contains(volume);
 }
 
-// After a failure the volume is forgotten, so that its next mutation starts another search.
 void OrphanCollector::collect_orphans() {
-  std::unique_lock lock(mutex_);
-  const std::vector<VolumeId> volumes = std::exchange(unsearched_volumes_, {});
-  lock.unlock();
-  for (const VolumeId volume : volumes) {
-    if (!find_stored_orphans(volume)) forget_volume(volume);
+  start_searches();
+  for (auto& [volume, inodes] : open_files_.list_closed_orphans(Clock::now())) {
+    const Result<ResolvedView> view = resolve_volume(volume);
+    if (!view) open_files_.forget_orphans(volume, inodes);
+    const std::scoped_lock lock(mutex_);
+    if (!view) forget_volume(volume);
+    if (!view || busy_volumes_.contains(volume)) continue;
+    start_work(volume, *view, [this, id = volume, orphans = std::move(inodes)] {
+      Result<> result;
+      for (const std::span<const InodeId> batch : split_into_batches(orphans)) {
+        if (result) result = delete_orphans(id, batch);
+        open_files_.forget_orphans(id, batch);
+      }
+      return result;
+    });
   }
-  for (const auto& [volume, inodes] : open_files_.list_closed_orphans(Clock::now())) {
-    for (const std::span<const InodeId> batch : split_into_batches(inodes)) {
-      if (!delete_orphans(volume, batch)) forget_volume(volume);
-      open_files_.forget_orphans(volume, batch);
+}
+
+void OrphanCollector::start_searches() {
+  std::unique_lock lock(mutex_);
+  const auto volumes = std::exchange(unsearched_volumes_, {});
+  lock.unlock();
+  for (const auto& [volume, deadline] : volumes) {
+    const Result<ResolvedView> view = resolve_volume(volume);
+    const std::scoped_lock volume_lock(mutex_);
+    if (view && !busy_volumes_.contains(volume)) {
+      start_work(volume, *view, [this, id = volume] { return find_stored_orphans(id); });
+    } else if (view || Clock::now() < deadline || view.error().code == ErrorCode::kUnavailable ||
+               view.error().code == ErrorCode::kClaimed) {
+      unsearched_volumes_.try_emplace(volume, deadline);
+    } else {
+      forget_volume(volume);
     }
   }
+}
+
+void OrphanCollector::start_work(VolumeId volume, const ResolvedView& view, Work work) {
+  busy_volumes_.insert(volume);
+  ThreadPool& thread = threads_.try_emplace(view.copy->partition, "orphans", 1).first->second;
+  thread.post([this, volume, work = std::move(work)]() mutable {
+    const Result<> result = work();
+    const std::scoped_lock lock(mutex_);
+    busy_volumes_.erase(volume);
+    if (!result) forget_volume(volume);
+  });
 }
 
 Result<ResolvedView> OrphanCollector::resolve_volume(VolumeId volume) const {

@@ -12,15 +12,17 @@ namespace {
 
 constexpr Duration kChunkTimeout = 60s;
 
-// A damaged range arrives without its checksum, so the receiver could never repair it.
+// A damaged range arrives without its checksum, so the receiver could never repair it. With
+// `accepts_lost_data`, a range that the source cannot repair either is staged.
 Result<> stage_intact_records(stream::Decoder& decoder, volume::Receiver& receiver,
-                              std::string_view bytes) {
+                              std::string_view bytes, bool accepts_lost_data) {
   return decoder.visit_chunk(bytes, [&](pb::StreamRecord& record) -> Result<> {
-    if (!record.range().has_damaged_length()) return receiver.add_record(std::move(record));
+    if (!record.range().has_damaged_length() || (accepts_lost_data && record.range().is_lost()))
+      return receiver.add_record(std::move(record));
     return make_error(
         ErrorCode::kIo,
         "the source has unreadable data: run `cellfs check run`; if that cannot repair it, run "
-        "`cellfs volume accept-loss` and delete the snapshots that hold it");
+        "`cellfs volume accept-loss`");
   });
 }
 
@@ -36,6 +38,7 @@ Task<Result<uint64_t>> receive_dump(Context& context, rpc::Channel& channel,
   }
   CO_TRY_ASSIGN(auto opened, co_await channel.call_until_admitted<pb::OpenDump>(
                                  open, Clock::now() + kChunkTimeout));
+  const bool accepts_lost_data = !copy.get_metadata()->volume().is_replica();
   pb::ReadDump::Request read;
   read.set_dump_id(opened.dump_id());
   stream::Chunk chunk{std::move(*opened.mutable_chunk()), opened.is_complete()};
@@ -46,14 +49,14 @@ Task<Result<uint64_t>> receive_dump(Context& context, rpc::Channel& channel,
     spawn_task(channel.call_until_admitted<pb::ReadDump>(read, Clock::now() + kChunkTimeout),
                [fetched](auto reply) { fetched.set_value(std::move(reply)); });
     const Result<> stored = co_await context.workers.run_work(*copy.partition, kind, [&] {
-      return stage_intact_records(decoder, receiver, chunk.bytes);
+      return stage_intact_records(decoder, receiver, chunk.bytes, accepts_lost_data);
     });
     CO_TRY_ASSIGN(auto reply, co_await fetched);
     CO_TRY(stored);
     chunk = {std::move(*reply.mutable_chunk()), reply.is_complete()};
   }
   co_return co_await context.workers.run_work(*copy.partition, kind, [&]() -> Result<uint64_t> {
-    TRY(stage_intact_records(decoder, receiver, chunk.bytes));
+    TRY(stage_intact_records(decoder, receiver, chunk.bytes, accepts_lost_data));
     TRY(decoder.check_complete());
     TRY(receiver.seal());
     return receiver.get_received_bytes();

@@ -2,6 +2,7 @@
 #include "fileserver/jobs/cancellation.h"
 #include "fileserver/jobs/pull.h"
 #include "fileserver/maintenance/handlers.h"
+#include "fileserver/maintenance/reply_limits.h"
 #include "fileserver/standby/standby_control.h"
 #include "volume/check.h"
 
@@ -100,6 +101,9 @@ Task<> check_volume(Context& context, const rpc::Call& call, uint64_t volume_id,
   if (checked) {
     result = *std::move(checked);
     context.scrubbed_bytes += result.scrubbed_bytes();
+    const size_t max_bytes = kMaxListBytes / request.volume_ids_size();
+    if (result.has_standby()) truncate_findings(*result.mutable_standby(), max_bytes);
+    truncate_findings(result, max_bytes, request.first_range_index());
   } else {
     *result.mutable_error() = to_proto(checked.error());
   }
@@ -149,6 +153,8 @@ ReplyTask<pb::RepairVolume> repair_volume(Context& context, rpc::Call& call,
   if (request.rebuilds_structure() && !local->is_paired()) {
     CO_TRY_ASSIGN(const auto actions, co_await rebuild_structure(context, *local, copy, grant));
     reply.mutable_actions()->Add(actions.begin(), actions.end());
+    if (const int count = truncate_list(*reply.mutable_actions(), kMaxListBytes); count > 0)
+      reply.add_actions(fmt::format("repaired {} further problems", count));
     if (!actions.empty()) co_await break_callbacks(context, local->id);
   }
   if (request.replacements().empty()) co_return reply;

@@ -1,6 +1,8 @@
+#include "base/checksum.h"
 #include "fileserver/calls/service_state.h"
 #include "fileserver/maintenance/handlers.h"
 #include "fileserver/volumes/labels.h"
+#include "store/encoding.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -96,8 +98,22 @@ class TreeComparison {
     TRY(visit_entries(snapshot_, directories.after,
                       [&](const volume::Entry& entry) { entries[entry.name].second = entry; }));
     for (const auto& [name, sides] : entries) {
+      const int change_count = reply_.changes_size();
       compare_entries(directories.path + "/" + name, sides.first, sides.second);
+      if (base_ == SnapshotId{} && reply_.changes_size() > change_count)
+        TRY(set_fingerprint(*reply_.mutable_changes(change_count), sides.second.inode));
     }
+    return {};
+  }
+
+  // Versions are comparable only within an incarnation, whereas a restore keeps these.
+  Result<> set_fingerprint(pb::PathChange& change, InodeId id) const {
+    TRY_ASSIGN(const volume::InodePtr inode,
+               copy_.volume->get_reader(volume::ReadMode::kBlocking, snapshot_).get_inode(id));
+    const pb::Attributes& attributes = inode->attributes();
+    const std::array fields{attributes.inode(), attributes.size(),
+                            static_cast<uint64_t>(attributes.change_time_ns())};
+    change.set_fingerprint(compute_checksum(as_bytes(fields)));
     return {};
   }
 
@@ -158,11 +174,45 @@ Result<> check_maintainer(Context& context, const auth::Identity& caller,
                     local->get_name());
 }
 
+// The snapshot of `release` on this server's read-only copy or, failing that, on the volume.
+Result<std::pair<StoredCopy, volume::SnapshotPin>> pin_former_release(Context& context,
+                                                                      uint64_t volume_id,
+                                                                      uint64_t release) {
+  for (const bool is_replica : {true, false}) {
+    const Result<StoredCopy> copy = find_online_copy(context, volume_id, is_replica);
+    if (!copy) continue;
+    const std::string label = is_replica ? make_release_label(release) : kFormerReleaseLabel;
+    if (auto pin = copy->volume->pin_snapshot(get_labelled_snapshot(*copy->get_metadata(), label)))
+      return std::pair(*copy, *std::move(pin));
+  }
+  return make_error(ErrorCode::kReleaseMissing, "{} does not have release {}", context.self.name,
+                    release);
+}
+
+ReplyTask<pb::DiffVolume> compare_snapshots(Context& context, StoredCopy copy, SnapshotId base,
+                                            volume::SnapshotPin target,
+                                            const auth::Identity* maintainer) {
+  const ServedCopy served{.volume = copy.volume,
+                          .owner = PrincipalId{copy.get_metadata()->settings().owner()}};
+  co_return co_await context.workers.run_work(*copy.partition, WorkKind::kDump, [&] {
+    return TreeComparison(served, base, SnapshotId{target->id()}, maintainer).compare_trees();
+  });
+}
+
 ReplyTask<pb::DiffVolume> diff_volume(Context& context, rpc::Call& call,
                                       pb::DiffVolume::Request request) {
   const auth::Identity& caller = call.get_identity();
   const bool is_privileged = caller.has_role(pb::ROLE_OPERATOR) || caller.has_role(pb::ROLE_BACKUP);
   if (!is_privileged) CO_TRY(check_maintainer(context, caller, request));
+  const auth::Identity* const maintainer = is_privileged ? nullptr : &caller;
+  if (request.listed_release() != 0) {
+    CO_TRY_ASSIGN(const auto release,
+                  pin_former_release(context, request.volume_id(), request.listed_release()));
+    CO_TRY_ASSIGN(auto reply, co_await compare_snapshots(context, release.first, {}, release.second,
+                                                         maintainer));
+    reply.set_listed_release(request.listed_release());
+    co_return reply;
+  }
   CO_TRY_ASSIGN(const StoredCopy copy, find_online_copy(context, request.volume_id()));
   const SnapshotId base = get_labelled_snapshot(*copy.get_metadata(), request.base_label());
   const auto base_pin = copy.volume->pin_snapshot(base);
@@ -171,12 +221,7 @@ ReplyTask<pb::DiffVolume> diff_volume(Context& context, rpc::Call& call,
                          request.base_label());
   }
   CO_TRY_ASSIGN(const volume::SnapshotPin pin, co_await context.volumes.take_snapshot(copy));
-  const ServedCopy served{.volume = copy.volume,
-                          .owner = PrincipalId{copy.get_metadata()->settings().owner()}};
-  co_return co_await context.workers.run_work(*copy.partition, WorkKind::kDump, [&] {
-    return TreeComparison(served, base, SnapshotId{pin->id()}, is_privileged ? nullptr : &caller)
-        .compare_trees();
-  });
+  co_return co_await compare_snapshots(context, copy, base, pin, maintainer);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include "fileserver/jobs/pull.h"
 #include "fileserver/jobs/steps.h"
 #include "fileserver/maintenance/handlers.h"
+#include "fileserver/maintenance/reply_limits.h"
 #include "fileserver/maintenance/restore_sink.h"
 #include "fileserver/standby/standby_control.h"
 #include "fileserver/volumes/labels.h"
@@ -161,10 +162,11 @@ Result<StoredCopy> create_temporary_copy(Context& context, const LocalVolume& lo
   return context.volumes.create_copy(descriptor, {}, store_id);
 }
 
-Task<Result<>> copy_user_snapshots(Context& context, Restore& restore) {
+Task<Result<>> copy_user_snapshots(Context& context, Restore& restore, uint64_t restored_bytes) {
   const StoredCopy source = restore.local->read_write;
   const volume::VolumeInfo info = source.volume->get_info();
   const SnapshotId released = find_released_snapshot(*restore.local);
+  std::shared_ptr<store::SpaceReservation> reservation;
   for (const pb::Snapshot& snapshot : info.metadata->snapshots()) {
     const SnapshotId id{snapshot.id()};
     LabelChanges labels;
@@ -177,6 +179,9 @@ Task<Result<>> copy_user_snapshots(Context& context, Restore& restore) {
     if (source.partition->get_storage().get_space_usage().available_bytes <
         2 * info.usage.used_bytes)
       co_return make_error(ErrorCode::kNoSpace, "the partition has too little free space");
+    if (!reservation) {
+      CO_TRY_ASSIGN(reservation, source.partition->get_storage().reserve_space(restored_bytes));
+    }
     const auto pulled = co_await pull_difference(
         context, restore.target, make_source(context, source, id), WorkKind::kTransfer);
     if (!pulled && pulled.error().code != ErrorCode::kNoSpace &&
@@ -195,12 +200,12 @@ Task<Result<>> copy_user_snapshots(Context& context, Restore& restore) {
 }
 
 // A restore is the remedy for damage, so it goes on without snapshots that cannot be copied.
-Task<Result<>> prepare_full_restore(Context& context, Restore& restore) {
+Task<Result<>> prepare_full_restore(Context& context, Restore& restore, uint64_t restored_bytes) {
   LocalVolume& local = *restore.local;
   CO_TRY_ASSIGN(restore.target, create_temporary_copy(context, local));
   if (!local.read_write.is_usable()) co_return {};
   restore.is_copying_snapshots = true;
-  const Result<> copied = co_await copy_user_snapshots(context, restore);
+  const Result<> copied = co_await copy_user_snapshots(context, restore, restored_bytes);
   restore.is_copying_snapshots = false;
   if (copied) co_return {};
   restore.snapshot_status = copied;
@@ -218,7 +223,7 @@ Task<Result<>> store_chunk(Context& context, Restore& restore, std::string chunk
   if (!header) co_return {};
   restore.is_full = header->base_snapshot_id() == 0;
   if (restore.is_full) {
-    CO_TRY(co_await prepare_full_restore(context, restore));
+    CO_TRY(co_await prepare_full_restore(context, restore, header->volume_bytes()));
   } else {
     CO_TRY_ASSIGN(restore.single_copy,
                   co_await evict_standby(context, *restore.local, restore.job_id));
@@ -276,6 +281,7 @@ ReplyTask<pb::CommitRestore> commit_restore(std::shared_ptr<Restores> restores, 
   context.claims.release_claim(restore->local->id, request.fencing_number());
   restore->status = make_error(ErrorCode::kFenced, "the restore has ended");
   CO_TRY(published);
+  context.files.search_orphans(restore->local->id);
   log_info("restored volume {}", restore->local->get_name());
   co_await break_callbacks(context, restore->local->id);
   pb::CommitRestore::Reply reply;
@@ -329,6 +335,9 @@ Task<Result<>> adopt_contents(Context& context, LocalVolume& local,
                   return volume::accept_data_loss(*copy.volume, guard);
                 }));
   reply.mutable_lost_ranges()->Add(ranges.begin(), ranges.end());
+  reply.set_omitted_range_count(truncate_list(*reply.mutable_lost_ranges(), 4 * kMaxListBytes));
+  for (const pb::DamagedRange& range : std::span(ranges).last(reply.omitted_range_count()))
+    log_warning("volume {} has lost {}", local.get_name(), range.ShortDebugString());
   if (local.read_write) co_return co_await context.volumes.commit(copy, hook);
   co_return co_await context.volumes.activate_copy(local, local.incoming, local.read_write, hook);
 }
@@ -342,6 +351,7 @@ ReplyTask<pb::AcceptLoss> accept_loss(Context& context, rpc::Call& call,
   const Result<> adopted = co_await adopt_contents(context, *local, request, reply);
   local->restore_deadline = {};
   CO_TRY(adopted);
+  context.files.search_orphans(local->id);
   co_await break_callbacks(context, local->id);
   co_return reply;
 }

@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "fileserver/jobs/pull.h"
+#include "fileserver/maintenance/reply_limits.h"
 #include "volume/check.h"
 #include "volume/mirrored_commit.h"
 #include "volume/receiver.h"
@@ -398,6 +399,7 @@ ReplyTask<pb::CheckStandby> StandbyCopies::handle_call(pb::CheckStandby::Request
                   return volume::check_volume(*copy.volume, request.scrubs_data(), pin);
                 }));
   context_.scrubbed_bytes += reply.result().scrubbed_bytes();
+  truncate_findings(*reply.mutable_result());
   co_return reply;
 }
 

@@ -73,6 +73,7 @@ Result<Replacements> replace_page_data(const Volume& volume, NodeKey page,
     }
   }
 
+  if (restored_blobs.empty()) return used;
   TRY(volume.mutate_and_wait([&](Transaction& transaction) -> Result<> {
     TRY(run_hook(guard, transaction));
     ChangeSet& changes = transaction.get_change_set();
@@ -115,25 +116,54 @@ Result<> flip_stored_bit(store::Store& store, const store::BlobPointer& blob, ui
   return file.sync_data();
 }
 
+NodeKey get_page_key(const pb::DamagedRange& range) {
+  return NodeKey::for_page(InodeId{range.inode()}, range.offset() / kPageBytes);
+}
+
+// Returns nothing if the data is lost, or its snapshot was deleted. The caller holds the history
+// mutex, so that the blob does not move.
+Result<std::optional<store::BlobPointer>> find_blob(VolumeState& state, const Survey& survey,
+                                                    const pb::DamagedRange& range) {
+  const SnapshotId snapshot{range.snapshot_id() != 0 ? range.snapshot_id() : survey.snapshot->id()};
+  const Result<NodePtr> node = View(state, snapshot).get_node(get_page_key(range));
+  if (!node && node.error().code == ErrorCode::kStale) return std::nullopt;
+  TRY(node);
+  const uint32_t offset = range.offset() % kPageBytes;
+  const BlobSet blobs = get_blobs(slice_extents(get_extents(node->get()), offset, offset + 1));
+  return blobs.empty() ? std::nullopt : std::optional(blobs.front());
+}
+
 // Removes the ranges that are intact now. Returns whether a read of another one failed.
 Result<bool> remove_intact_ranges(VolumeState& state, Survey& survey) {
   bool has_read_error = false;
   for (pb::DamagedRange& range : std::exchange(survey.damaged_ranges, {})) {
-    const std::lock_guard lock(state.get_context().history_mutex);  // The blob must not move.
-    const uint64_t page = range.offset() / kPageBytes;
-    const uint32_t offset = clamp_to_page(range.offset(), page);
-    TRY_ASSIGN(const NodePtr node, View(state, SnapshotId{survey.snapshot->id()})
-                                       .get_node(NodeKey::for_page(InodeId{range.inode()}, page)));
-    const BlobSet blobs = get_blobs(slice_extents(get_extents(node.get()), offset, offset + 1));
-    if (!blobs.empty()) {
+    const std::lock_guard lock(state.get_context().history_mutex);
+    TRY_ASSIGN(const auto pointer, find_blob(state, survey, range));
+    if (pointer) {
       TRY_ASSIGN(const store::InspectedBlob blob,
-                 state.get_store().get_blob_reader().inspect_blob(blobs.front()));
+                 state.get_store().get_blob_reader().inspect_blob(*pointer));
       if (blob.state == store::BlobState::kIntact) continue;
       has_read_error |= blob.state == store::BlobState::kUnreadable;
     }
     survey.damaged_ranges.push_back(std::move(range));
   }
   return has_read_error;
+}
+
+// Zeros in a snapshot would pass for its contents, so the range stays unreadable.
+Result<> mark_lost_in_snapshots(const Volume& volume, const Survey& survey,
+                                const pb::DamagedRange& range, const TransactionHook& guard) {
+  VolumeState& state = volume.get_state();
+  const std::lock_guard lock(state.get_context().history_mutex);
+  TRY_ASSIGN(const auto blob, find_blob(state, survey, range));
+  if (!blob) return {};
+  Relocation relocation{.moves = {{*blob, store::BlobPointer{}}}};
+  TRY_ASSIGN(relocation.versions, load_all_versions(state, get_page_key(range)));
+  return volume.mutate_and_wait([&](Transaction& transaction) -> Result<> {
+    TRY(run_hook(guard, transaction));
+    TRY(apply_relocation(transaction.get_change_set(), relocation));
+    return {};
+  });
 }
 
 // A read error is a bad sector only if it lasts while the disk serves other reads.
@@ -178,21 +208,27 @@ Result<uint32_t> replace_damaged_data(
 Result<std::vector<pb::DamagedRange>> accept_data_loss(const Volume& volume,
                                                        const TransactionHook& guard) {
   TRY_ASSIGN(Survey survey, survey_volume(volume, /*scrubs_data=*/true));
+  TRY(scrub_older_snapshots(volume, survey));
   TRY(confirm_damage(volume.get_state(), survey));
+  auto live_ranges = std::views::filter(survey.damaged_ranges, [](const pb::DamagedRange& range) {
+    return range.snapshot_id() == 0;
+  });
   TRY(volume.mutate_and_wait([&](Transaction& transaction) -> Result<> {
     TRY(run_hook(guard, transaction));
-    for (const pb::DamagedRange& range : survey.damaged_ranges) {
+    for (const pb::DamagedRange& range : live_ranges) {
       TRY_ASSIGN(const InodePtr file, transaction.get_inode(InodeId{range.inode()}));
       if (file->attributes().data_version() > survey.snapshot->volume_version()) {
         return make_error(ErrorCode::kConflict, "{} was written during the scrub; try again",
                           range.path());
       }
     }
-    for (const pb::DamagedRange& range : survey.damaged_ranges) {
+    for (const pb::DamagedRange& range : live_ranges) {
       TRY(transaction.punch_hole(InodeId{range.inode()}, range.offset(), range.length()));
     }
     return {};
   }));
+  for (const pb::DamagedRange& range : survey.damaged_ranges)
+    TRY(mark_lost_in_snapshots(volume, survey, range, guard));
   return survey.damaged_ranges;
 }
 

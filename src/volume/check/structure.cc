@@ -118,7 +118,8 @@ Result<> repair_first_kind(const Volume& volume, const TransactionHook& guard, c
 }  // namespace
 
 Result<pb::CheckResult> check_volume(const Volume& volume, bool scrubs_data, SnapshotPin snapshot) {
-  TRY_ASSIGN(const Survey survey, survey_volume(volume, scrubs_data, std::move(snapshot)));
+  TRY_ASSIGN(Survey survey, survey_volume(volume, scrubs_data, std::move(snapshot)));
+  if (scrubs_data) TRY(scrub_older_snapshots(volume, survey));
   pb::CheckResult result;
   result.set_volume_id(volume.get_info().metadata->volume().id());
   result.set_scrubbed_bytes(survey.scrubbed_bytes);

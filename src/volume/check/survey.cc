@@ -1,5 +1,7 @@
 #include "volume/check/survey.h"
 
+#include <ranges>
+
 #include "store/background_work.h"
 #include "volume/entry_tree.h"
 #include "volume/inode_changes.h"
@@ -64,15 +66,14 @@ class InodeSurveyor {
   std::vector<uint64_t> referenced_nodes_;
 };
 
-Result<> scrub_page(const NodeDifferences& nodes, NodeKey page, const pb::Node& node,
-                    Survey& survey) {
+Result<> scrub_extents(const NodeDifferences& nodes, NodeKey page, const Extents& extents,
+                       Survey& survey) {
   std::string data;
-  const auto is_intact = [&](const Extents& extents) -> Result<bool> {
-    const Result<> result = nodes.read_extents(page, extents, store::CachePolicy::kBypass, data);
+  const auto is_intact = [&](const Extents& parts) -> Result<bool> {
+    const Result<> result = nodes.read_extents(page, parts, store::CachePolicy::kBypass, data);
     if (!result && result.error().code != ErrorCode::kIo) return std::unexpected(result.error());
     return result.has_value();
   };
-  const Extents extents = get_extents(&node);
   if (extents.empty()) return {};
   survey.scrubbed_bytes += get_total_length(extents);
   TRY_ASSIGN(const bool is_page_intact, is_intact(extents));
@@ -84,8 +85,30 @@ Result<> scrub_page(const NodeDifferences& nodes, NodeKey page, const pb::Node& 
     range.set_inode(std::to_underlying(page.inode));
     range.set_offset(page.get_page() * kPageBytes + extent.offset);
     range.set_length(extent.length);
+    if (extent.is_lost()) continue;
+    range.set_blob_offset(range.offset() - extent.blob_offset);
+    range.set_blob_length(extent.blob.size);
   }
   return {};
+}
+
+// Reads the data of `older` that `newer` does not share.
+Result<> scrub_difference(const Volume& volume, const SnapshotPin& newer, const SnapshotPin& older,
+                          Survey& survey) {
+  TRY_ASSIGN(NodeDifferences nodes,
+             NodeDifferences::open(volume, SnapshotId{newer->id()}, SnapshotId{older->id()}));
+  nodes.enable_prefetching(store::CachePolicy::kBypass);
+  while (true) {
+    TRY_ASSIGN(const std::optional<NodeDifference> node, nodes.read_next());
+    if (!node) return {};
+    const BlobSet shared_blobs = get_blobs(get_extents(node->base.get()));
+    Extents extents;
+    for (const Extent& extent : get_extents(node->target.get())) {
+      if (!extent.is_lost() && !contains_blob(shared_blobs, extent.blob)) extents.push_back(extent);
+    }
+    TRY(scrub_extents(nodes, node->key, extents, survey));
+    store::yield_to_users();
+  }
 }
 
 }  // namespace
@@ -109,7 +132,8 @@ Result<Survey> survey_volume(const Volume& volume, bool scrubs_data, SnapshotPin
     while (node && node->key.inode == inode) {
       survey.max_version = std::max(survey.max_version, node->target->attributes().version());
       surveyor.add_node(node->key, *node->target, survey);
-      if (scrubs_data) TRY(scrub_page(nodes, node->key, *node->target, survey));
+      if (scrubs_data)
+        TRY(scrub_extents(nodes, node->key, get_extents(node->target.get()), survey));
       store::yield_to_users();
       TRY_ASSIGN(node, nodes.read_next());
     }
@@ -122,6 +146,28 @@ Result<Survey> survey_volume(const Volume& volume, bool scrubs_data, SnapshotPin
       range.set_path(paths.get_path(InodeId{range.inode()}));
   }
   return survey;
+}
+
+Result<> scrub_older_snapshots(const Volume& volume, Survey& survey) {
+  const auto metadata = volume.get_info().metadata;
+  SnapshotPin newer = survey.snapshot;
+  for (const pb::Snapshot& snapshot : metadata->snapshots() | std::views::reverse) {
+    if (snapshot.id() >= newer->id() || snapshot.labels().empty()) continue;
+    const Result<SnapshotPin> older = volume.pin_snapshot(SnapshotId{snapshot.id()});
+    if (!older && older.error().code == ErrorCode::kStale) continue;
+    TRY(older);
+    const size_t known_count = survey.damaged_ranges.size();
+    TRY(scrub_difference(volume, std::exchange(newer, *older), *older, survey));
+    if (survey.damaged_ranges.size() == known_count) continue;
+    TRY_ASSIGN(const Survey structure, survey_volume(volume, /*scrubs_data=*/false, *older));
+    const PathIndex paths(structure);
+    for (pb::DamagedRange& range : survey.damaged_ranges | std::views::drop(known_count)) {
+      range.set_path(paths.get_path(InodeId{range.inode()}));
+      range.set_snapshot_id(snapshot.id());
+      range.set_snapshot_label(snapshot.labels(0));
+    }
+  }
+  return {};
 }
 
 void Survey::visit_entries(InodeId directory,

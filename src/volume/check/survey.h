@@ -43,6 +43,10 @@ struct Survey {
 // Blocks. Without a `snapshot`, it takes a temporary one.
 Result<Survey> survey_volume(const Volume& volume, bool scrubs_data, SnapshotPin snapshot = {});
 
+// Blocks. Extends a scrub to the data that only older, labelled snapshots hold. Data whose loss was
+// accepted does not count.
+Result<> scrub_older_snapshots(const Volume& volume, Survey& survey);
+
 // Names inodes by one of their paths, or by number if they have none.
 class PathIndex {
  public:

@@ -1,0 +1,56 @@
+"""What a volume's quota counts, and when it returns."""
+
+import errno
+import os
+import random
+import subprocess
+
+from support.cell import wait_until
+from support.mount import expect_errno
+from support.volumes import show_volume
+
+KIB = 1 << 10
+MIB = 1 << 20
+
+
+def start_upload(cell, name):
+    """Returns the process once the volume stores its unnamed file."""
+    upload = cell.start_command("file", "put", "-", f"{name}:/file", stdin=subprocess.PIPE)
+    upload.stdin.write(random.randbytes(3 * MIB))
+    upload.stdin.flush()
+    wait_until(lambda: show_volume(cell, name)["used_bytes"] >= MIB)
+    return upload
+
+
+def wait_for_empty_volume(cell, name):
+    wait_until(lambda: show_volume(cell, name)["used_bytes"] == 0, description="the deletion")
+
+
+def test_killed_upload_is_deleted_after_a_restart(start_cell):
+    cell = start_cell(location_servers=1)
+    name = cell.create_volume()
+    with start_upload(cell, name) as upload:
+        upload.kill()
+    cell.run("server", "restart", "file-0")
+    wait_for_empty_volume(cell, name)
+
+
+def test_unnamed_file_of_a_restored_dump_is_deleted(start_cell, tmp_path):
+    cell = start_cell(location_servers=1)
+    name, target = cell.create_volume(), cell.create_volume()
+    with start_upload(cell, name) as upload:
+        cell.run("volume", "dump", name, "--output", tmp_path / "dump")
+        upload.kill()
+    cell.run("file", "mkdir", f"{target}:/starts-a-search")
+    cell.run("volume", "restore", target, "--input", tmp_path / "dump")
+    assert show_volume(cell, target)["used_bytes"] >= MIB
+    wait_for_empty_volume(cell, target)
+
+
+def test_fallocate_counts_only_the_data_within_its_range(cell, start_mount):
+    mount = start_mount(cell, cell.create_volume("--quota", "1M"))
+    with (mount.path / "file").open("wb", buffering=0) as file:
+        file.write(b"x" * 900 * KIB)
+        os.posix_fallocate(file.fileno(), 0, 950 * KIB)
+        with expect_errno(errno.EDQUOT):
+            os.posix_fallocate(file.fileno(), 900 * KIB, 900 * KIB)

@@ -1,0 +1,76 @@
+"""One stuck partition of a file server delays no work on its others."""
+
+import contextlib
+import random
+import shutil
+import subprocess
+
+import pytest
+
+from support.cell import BIN_DIRECTORY, wait_until
+from support.faulty_disk import FAULTY_SERVER, FaultyDisk
+from support.volumes import show_volume
+
+MIB = 1 << 20
+
+
+class Server:
+    """FAULTY_SERVER with a volume on its configured, faulty partition and one on an added one."""
+
+    def __init__(self, cell, directory, added_directory):
+        self.cell = cell
+        self.disk = FaultyDisk(cell, directory)
+        self.faulty_volume = cell.create_volume("--server", FAULTY_SERVER)
+        added_directory.mkdir()
+        cell.run("partition", "add", FAULTY_SERVER, added_directory)
+        self.healthy_volume = wait_until(lambda: self.try_create_volume(added_directory))
+
+    def try_create_volume(self, directory):
+        name, contents = self.cell.create_volume("--server", FAULTY_SERVER), random.randbytes(32)
+        self.cell.write_file(f"{name}:/file", contents)
+        return any(contents in path.read_bytes() for path in directory.glob("segments/*")) and name
+
+
+@pytest.fixture(name="server")
+def start_server(start_cell, tmp_path):
+    """The fault layer selects a file system, so the faulty partition has its own."""
+    cell = start_cell(file_servers=2, location_servers=1)
+    path = cell.get_data_directory(FAULTY_SERVER)
+    cell.kill_node(FAULTY_SERVER)
+    shutil.copytree(path, tmp_path / "data")
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=128m", "cellfs-test", path]).returncode:
+        pytest.skip("requires the right to mount a tmpfs")
+    with contextlib.ExitStack() as stack:
+        stack.callback(subprocess.run, ["umount", "--lazy", path], check=True)
+        shutil.copytree(tmp_path / "data", path, dirs_exist_ok=True)
+        server = Server(cell, tmp_path, cell.directory / "added")
+        stack.callback(server.disk.write_settings)
+        yield server
+
+
+def abandon_upload(cell, name):
+    with cell.start_command("file", "put", "-", f"{name}:/upload", stdin=subprocess.PIPE) as upload:
+        upload.stdin.write(random.randbytes(3 * MIB))
+        upload.stdin.flush()
+        wait_until(lambda: show_volume(cell, name)["used_bytes"] >= MIB)
+        upload.kill()
+
+
+def test_unnamed_file_is_deleted_on_the_healthy_partition(server):
+    abandon_upload(server.cell, server.faulty_volume)
+    server.disk.write_settings(is_stuck=1)
+    abandon_upload(server.cell, server.healthy_volume)
+    wait_until(lambda: show_volume(server.cell, server.healthy_volume)["used_bytes"] < MIB,
+               description="the deletion")
+
+
+def test_added_partition_serves_while_the_configured_one_is_opening(server):
+    cell = server.cell
+    server.disk.kill_server()
+    server.disk.write_settings(is_stuck=1)
+    with subprocess.Popen([BIN_DIRECTORY / "cellfs", "cluster", "start", cell.directory,
+                           FAULTY_SERVER], env=server.disk.environment):
+        try:
+            cell.run("file", "get", f"{server.healthy_volume}:/file", "-", "--timeout", 40)
+        finally:
+            server.disk.write_settings()
