@@ -76,8 +76,10 @@ Result<> scrub_extents(const NodeDifferences& nodes, NodeKey page, const Extents
   };
   if (extents.empty()) return {};
   survey.scrubbed_bytes += get_total_length(extents);
-  TRY_ASSIGN(const bool is_page_intact, is_intact(extents));
-  if (is_page_intact) return {};
+  if (extents.size() > 1) {
+    TRY_ASSIGN(const bool is_page_intact, is_intact(extents));
+    if (is_page_intact) return {};
+  }
   for (const Extent& extent : extents) {
     TRY_ASSIGN(const bool is_extent_intact, is_intact({extent}));
     if (is_extent_intact) continue;

@@ -194,7 +194,10 @@ TEST_F(StreamTest, DamagedRangeStaysUnreadableOnTheCopy) {
             ErrorCode::kIo);
   const pb::CheckResult result = get_value(check_volume(*copy, /*scrubs_data=*/true));
   ASSERT_EQ(result.damaged_ranges_size(), 1);
-  EXPECT_EQ(result.damaged_ranges(0).DebugString(), ranges[0].DebugString());
+  pb::DamagedRange expected = ranges[0];
+  expected.clear_blob_offset();  // The copy has no blob there.
+  expected.clear_blob_length();
+  EXPECT_EQ(result.damaged_ranges(0).DebugString(), expected.DebugString());
 }
 
 }  // namespace
