@@ -33,11 +33,16 @@ class StoreFixture : public ::testing::Test {
   void crash_store() {
     const Path copy = directory_.get_path() / "copy";
     std::error_code error;
-    do {  // A background thread may remove a file during the copy.
+    const auto read_checkpoint = [&] {
+      return get_value(read_file(options_.directory / "checkpoint"));
+    };
+    std::string checkpoint;
+    do {  // A background thread may remove a file, or finish a checkpoint, during the copy.
+      checkpoint = read_checkpoint();
       std::filesystem::remove_all(copy);
       std::filesystem::copy(options_.directory, copy, std::filesystem::copy_options::recursive,
                             error);
-    } while (error == std::errc::no_such_file_or_directory);
+    } while (error == std::errc::no_such_file_or_directory || checkpoint != read_checkpoint());
     store_.reset();
     std::filesystem::remove_all(options_.directory);
     std::filesystem::rename(copy, options_.directory);

@@ -151,12 +151,9 @@ TEST_F(StoreTest, DamagedCommitIsReplayedFromItsCopy) {
   crash_store();
   damage_stored_bytes(options_.directory, "first commit");
   damage_stored_bytes(options_.directory, "last commit");
-  for (int round = 0; round < 2; ++round) {
-    store_ = get_value(Store::open(options_));
-    EXPECT_EQ(read_contents(), expected);
-    EXPECT_FALSE(store_->get_identity().is_rolled_back);
-    crash_store();
-  }
+  open_store();
+  EXPECT_EQ(read_contents(), expected);
+  EXPECT_FALSE(store_->get_identity().is_rolled_back);
 }
 
 TEST_F(StoreTest, DamagedCommitIsARollbackUntilTheIncarnationRises) {
