@@ -9,6 +9,8 @@ that no stream can carry.
 
 **Fix.** The list has the labels, and mirrored metadata omits snapshots from before a loss of metadata.
 
+**Failed attempt.** At first, a move to the standby's server then deleted those snapshots. It now fails like any other move.
+
 **Cost.** A failover loses the latter snapshots.
 
 **Test.** `test_standby_retention.py::test_former_primary_gets_back_a_snapshot_whose_deletion_was_not_mirrored`;

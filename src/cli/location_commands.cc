@@ -138,13 +138,11 @@ class VouchForDisk : public CellCommand {
     }
     const auto reply = co_await context.open_channel(node)->call_until_admitted<pb::VouchForDisk>(
         {}, context.get_deadline());
-    if (!reply &&
-        (reply.error().code != ErrorCode::kUnavailable || !co_await forward_vouch(context)))
-      CO_TRY(reply);
+    if (!reply && !co_await forward_vouch(context)) CO_TRY(reply);
     co_return {};
   }
 
-  // A member with an empty disk cannot tell who is an administrator, but another one can.
+  // A member with an empty or old disk cannot tell who is an administrator, but another one can.
   Task<bool> forward_vouch(Context& context) const {
     pb::VouchForDisk::Request request;
     request.set_member(name_);

@@ -49,6 +49,8 @@ class VolumeManager {
         reconciler_(context_, link_),
         standbys_(context_, link_, reconciler_, credentials) {
     peers_.set_address(config.node.name, config.node.address);
+    // Mounts could not report their open files while the volume refused their calls.
+    volumes_.set_resumption_observer([&files](VolumeId id) { files.start_grace_period(id); });
   }
 
   void add_handlers(rpc::Server& server, const FileServerConfig& settings) {

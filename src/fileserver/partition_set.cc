@@ -345,6 +345,13 @@ ReplyTask<pb::AddPartition> PartitionSet::add_partition(Context& context, rpc::C
                                 index =
                                     members_.size()]() -> Result<std::unique_ptr<ServedPartition>> {
     TRY(check_new_directory(directory));
+    // An open store uses its files by path, so it could write to the new disk.
+    for (const ServedPartition* other : others) {
+      if (normalize_directory(other->get_directory()) != directory) continue;
+      return make_error(ErrorCode::kConflict,
+                        "the previous disk of {} is still open: run `cellfs server restart` first",
+                        directory.string());
+    }
     TRY_ASSIGN(auto partition, open_partition(directory, index, /*may_format=*/true));
     if (record_directory(directory, others)) {
       resize_caches(others, settings_.cache_bytes / (index + 1));

@@ -41,6 +41,23 @@ def test_partition_add_formats_a_replacement_disk(cell_without_disk, tmp_path):
     assert cell.read_file("root.cell:/file") == b"in the backup"
 
 
+@pytest.mark.parametrize("restarts", [True, pytest.param(False, marks=pytest.mark.xfail(
+    reason="a running server cannot close the store of a replaced disk", strict=True))])
+def test_disk_is_replaced_under_a_running_server(start_cell, tmp_path, restarts):
+    cell = start_cell(location_servers=1)
+    directory = tmp_path / "second"
+    directory.mkdir()
+    cell.run("partition", "add", "file-0", directory)
+    directory.rename(tmp_path / "replaced")
+    wait_until(lambda: any(row["problem"] for row in cell.run_json("partition", "list")))
+    directory.mkdir()
+    if restarts:
+        assert b"restart" in cell.run("partition", "add", "file-0", directory, status=1).stderr
+        cell.run("server", "restart", "file-0")
+        wait_for_state(cell, "root.cell", "online")
+    cell.run("partition", "add", "file-0", directory)
+
+
 def test_mount_point_is_left_empty_after_the_loss_of_the_database(cell_without_disk, tmp_path):
     cell = cell_without_disk
     cell.kill_node("file-0")

@@ -71,6 +71,7 @@ def test_unfinished_fill_keeps_what_the_standby_had(cell, fill):
     cell.write_file(f"{name}:/file", b"acknowledged")
     if fill == "full":  # The standby cannot add a snapshot that began before its eviction.
         make_unfillable(cell, name)
+        cell.write_file(f"{name}:/later", b"prevents the reuse of an earlier snapshot")
         cell.pause_node("file-2")
         cell.run("volume", "snapshot", name, "during")
     evict_standby(cell, name)
@@ -175,3 +176,19 @@ def test_move_to_the_standby_keeps_serving_without_a_majority(cell, start_mount)
         wait_until(lambda: cell.run_json("job", "list"))
         cell.kill_node("location-0")
     (reader.path / "file").write_bytes(b"later")
+
+
+def test_open_file_survives_its_removal_if_the_majority_starts_last(cell, start_mount):
+    name = create_pair(cell)
+    cell.write_file(f"{name}:/file", b"contents")
+    holder = start_mount(cell, name)
+    with (holder.path / "file").open("rb", buffering=0) as file:
+        for node in ("location-0", "file-1", "file-2"):
+            cell.kill_node(node)
+        for node in ("file-1", "file-2"):
+            cell.run("cluster", "start", cell.directory, node, "--timeout", 1, status=None)
+        time.sleep(22)  # Longer than the grace period of a start.
+        with holder.freeze():
+            cell.start_node("location-0")
+            cell.run("file", "rm", f"{name}:/file")
+        assert file.read() == b"contents"

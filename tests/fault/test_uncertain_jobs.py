@@ -2,6 +2,7 @@
 
 import errno
 import itertools
+import os
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -13,8 +14,8 @@ from support.faulty_disk import FAULTY_SERVER, HEALTHY_SERVER, FaultyDisk
 from support.monitoring import fetch_metrics
 from support.node_firewall import NodeFirewall
 from support.volumes import (
-    count_stored_copies, hold_move, replace_with_second_partition, retire_server, wait_for_jobs,
-    wait_for_replicas,
+    count_stored_copies, hold_move, replace_disk, replace_with_second_partition, retire_server,
+    save_disk, wait_for_jobs, wait_for_replicas,
 )
 
 
@@ -162,3 +163,25 @@ def test_moved_volume_is_reachable_without_a_majority(start_cell):
     cell.resume_node("file-1")
     wait_until(lambda: fetch_metrics(cell, "file-1").get('cellfs_volumes{state="online"}'))
     assert cell.read_file(f"{name}:/file") == b"contents"
+
+
+def test_rollback_after_a_reboot_is_detected_without_the_database(start_cell, start_mount,
+                                                                  tmp_path):
+    cell = start_cell(location_servers=1)
+    name = cell.create_volume()
+    cell.write_file(f"{name}:/file", b"old")
+    mount = start_mount(cell, name, "--outage-timeout", "5s")
+    assert os.listdir(mount.path) == ["file"]
+    save_disk(cell, "file-0", tmp_path / "disk")
+    cell.write_file(f"{name}:/file", b"new")
+    time.sleep(7)  # The server registers its position every 5 s.
+    cell.kill_node("file-0")
+    for path in cell.directory.glob("nodes/file-0/run/position-*"):
+        path.unlink()
+    cell.start_node("file-0")
+    assert cell.read_file(f"{name}:/file") == b"new"
+    cell.kill_node("location-0")
+    replace_disk(cell, "file-0", tmp_path / "disk")
+    cell.run("cluster", "start", cell.directory, "file-0", "--timeout", 1, status=None)
+    with pytest.raises(OSError):
+        (mount.path / "file").read_bytes()

@@ -44,6 +44,7 @@ def test_volume_gets_a_standby_and_moves_after_the_repair_of_lost_metadata(start
         cell.run("check", "run", status=None)
     assert "repair" in list_snapshot_names(cell, name)
     cell.run("volume", "add-standby", name, "--timeout", 60)
+    assert b"delete-snapshot" in cell.run("volume", "move", name, "file-1", status=1).stderr
     cell.run("volume", "remove-standby", name)
     assert b"delete-snapshot" in cell.run("volume", "move", name, "file-1", status=1).stderr
     cell.run("volume", "delete-snapshot", name, "before")

@@ -69,6 +69,11 @@ class MoveSender {
 
   // Returns when the standby's term has ended. A promotion also ends the job.
   Task<Result<>> attempt_switchover() {
+    const auto metadata = copy_.get_metadata();
+    for (const pb::Snapshot& snapshot : metadata->snapshots()) {
+      if (snapshot.id() < metadata->first_comparable_epoch())
+        CO_TRY(check_is_dispensable(snapshot));
+    }
     CO_TRY(co_await prepare_departure());
     // This commit waits for the standby, and so gets one evicted that has just failed.
     CO_TRY(co_await run_until_cancelled(

@@ -265,7 +265,10 @@ void LocalVolumes::publish_volume(LocalVolume& local) {
   const bool is_writable = local.read_write && local.write_block_count == 0 &&
                            !claims_.are_mutations_blocked(local.id) &&
                            !local.read_write.get_metadata()->has_staging();
-  table_.publish_route(local.id, {make_served_copy(local, false), make_served_copy(local, true)},
+  Result<ServedCopy> read_write = make_served_copy(local, false);
+  const bool was_withheld = std::exchange(local.is_withheld, local.read_write && !read_write);
+  if (was_withheld && read_write && resumption_observer_) resumption_observer_(local.id);
+  table_.publish_route(local.id, {std::move(read_write), make_served_copy(local, true)},
                        is_writable);
 }
 

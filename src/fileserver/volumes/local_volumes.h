@@ -66,6 +66,7 @@ struct LocalVolume {
   uint64_t read_write_call_cost = 0;  // Sums of the LoadMeter's costs.
   uint64_t release_call_cost = 0;
   size_t write_block_count = 0;
+  bool is_withheld = false;  // The read-write copy was last published as not served.
   std::shared_ptr<const pb::VolumeEntry> announced_entry;  // By the last AwaitNameChange.
   // When a copy stopped serving a release as its current one, by (is_replica, release).
   std::map<std::pair<bool, uint64_t>, TimePoint> supersession_times;
@@ -105,6 +106,10 @@ class LocalVolumes {
   void set_own_registration(pb::ServerEntry server) { own_registration_ = std::move(server); }
   // Whether every store that this server has registered is usable or retired.
   bool are_all_stores_known() const;
+  // `observer` runs just before a read-write copy that was stored but not served is served.
+  void set_resumption_observer(std::function<void(VolumeId)> observer) {
+    resumption_observer_ = std::move(observer);
+  }
   // Serves only the read-only copies of `partition`, until add_partition.
   void publish_replicas(ServedPartition& partition);
   const std::vector<ServedPartition*>& get_partitions() const { return partitions_; }
@@ -155,6 +160,7 @@ class LocalVolumes {
   std::vector<ServedPartition*> partitions_;
   std::map<uint64_t, pb::StoreEntry> registrations_;  // By store ID.
   pb::ServerEntry own_registration_;
+  std::function<void(VolumeId)> resumption_observer_;
   std::map<VolumeId, LocalVolume> volumes_;
 };
 
