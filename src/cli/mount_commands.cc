@@ -4,6 +4,7 @@
 #include <array>
 #include <csignal>
 #include <thread>
+#include <utility>
 
 #include "base/checksum.h"
 #include "cli/context.h"
@@ -73,6 +74,34 @@ Result<> unmount_when_idle(const Path& directory) {
     std::this_thread::sleep_for(kBusyPollInterval);
   }
   return mount::unmount(directory);
+}
+
+// Zero if the process has ended.
+Duration read_cpu_time(pid_t pid) {
+  clockid_t clock = 0;
+  timespec time{};
+  if (clock_getcpuclockid(pid, &clock) == 0) clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+// After SIGTERM, the daemon unmounts once it has the dirty pages of the open files. An abort would
+// lose them, so this succeeds earlier only if the daemon has ended or does not run.
+Result<> await_own_unmount(const Path& directory, pid_t pid, TimePoint deadline) {
+  Duration cpu_time = read_cpu_time(pid);
+  TimePoint progress_time = Clock::now();
+  while (mount::is_daemon_running(pid) && mount::find_mount_daemon(directory) == pid &&
+         Clock::now() < progress_time + kForceDelay) {
+    std::this_thread::sleep_for(kExitPollInterval);
+    if (const Duration time = read_cpu_time(pid); std::exchange(cpu_time, time) == time) continue;
+    progress_time = Clock::now();
+    if (progress_time >= deadline) {
+      return make_error(ErrorCode::kOutcomeUnknown,
+                        "process {} still collects the dirty pages of open files, and will then "
+                        "unmount {}",
+                        pid, directory.string());
+    }
+  }
+  return {};
 }
 
 class Mount : public Command {
@@ -182,12 +211,7 @@ class Unmount : public Command {
     const bool is_signalled =
         read_file(fmt::format("/proc/{}/comm", *pid)).value_or("") == "cellfs\n" &&
         ::kill(*pid, SIGTERM) == 0;
-    // The daemon unmounts by itself, once it has the dirty pages of the open files.
-    const TimePoint force_time = std::min(deadline, Clock::now() + kForceDelay);
-    while (is_signalled && mount::is_daemon_running(*pid) && Clock::now() < force_time &&
-           mount::find_mount_daemon(directory) == pid) {
-      std::this_thread::sleep_for(kExitPollInterval);
-    }
+    if (is_signalled) TRY(await_own_unmount(directory, *pid, deadline));
     if (mount::find_mount_daemon(directory) == pid) TRY(mount::force_unmount(directory));
     // The daemon still saves queued writes and releases its locks, leases and cache directory.
     while (mount::is_daemon_running(*pid)) {

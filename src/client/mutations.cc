@@ -34,6 +34,7 @@ class CacheUpdate {
 
   void apply(const pb::WriteFile::Request& request, const pb::WriteFile::Reply& reply) {
     cache_.apply_mutation(volume_, reply.status(), interval_);
+    if (reply.has_skipped_bytes()) return;
     cache_.store_written_data(volume_, reply.status().attributes(), reply.offset(), request.data());
   }
 

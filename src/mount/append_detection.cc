@@ -1,6 +1,7 @@
 #include "mount/append_detection.h"
 
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -11,7 +12,9 @@
 #include <climits>
 #include <utility>
 
+#include "base/limits.h"
 #include "client/waiter.h"
+#include "mount/byte_range.h"
 
 namespace cellfs::mount {
 namespace {
@@ -23,15 +26,42 @@ constexpr std::array<uint64_t, 8> kWriteCalls = {SYS_write,   SYS_pwrite64,     
                                                  SYS_splice,  SYS_copy_file_range};
 constexpr std::array<uint64_t, 3> kVectorCalls = {SYS_writev, SYS_pwritev, SYS_pwritev2};
 
-std::optional<uint64_t> sum_buffer_lengths(pid_t thread, const WriteCall& call) {
-  std::vector<iovec> buffers(call.buffer_count);
-  const iovec local{buffers.data(), buffers.size() * sizeof(iovec)};
-  const iovec remote{std::bit_cast<void*>(call.vector_address), local.iov_len};
-  if (std::cmp_not_equal(process_vm_readv(thread, &local, 1, &remote, 1, 0), local.iov_len))
-    return std::nullopt;
-  uint64_t byte_count = 0;
-  for (const iovec& buffer : buffers) byte_count += buffer.iov_len;
-  return byte_count;
+bool read_memory(pid_t thread, uint64_t address, void* data, size_t length) {
+  const iovec local{data, length};
+  const iovec remote{std::bit_cast<void*>(address), length};
+  return std::cmp_equal(process_vm_readv(thread, &local, 1, &remote, 1, 0), length);
+}
+
+// A WRITE has a maximum count of pages, and each buffer starts a new one. The kernel shortens the
+// call at the caller's limit of file sizes, and at memory that it cannot read.
+std::vector<uint64_t> compute_split_offsets(pid_t thread, const WriteCall& call, uint64_t offset) {
+  std::vector<iovec> buffers(call.buffer_count,
+                             {std::bit_cast<void*>(call.address), call.byte_count.value_or(0)});
+  if (!call.byte_count &&
+      !read_memory(thread, call.address, buffers.data(), buffers.size() * sizeof(iovec))) {
+    return {};
+  }
+  rlimit size_limit{};
+  if (prlimit(thread, RLIMIT_FSIZE, nullptr, &size_limit) != 0) return {};
+  const uint64_t max_end = offset + kMaxIoBytes;
+  std::vector<uint64_t> offsets;
+  uint64_t page_count = 0;
+  for (const iovec& buffer : buffers) {
+    if (buffer.iov_len > max_end - offset) return {};
+    auto address = std::bit_cast<uint64_t>(buffer.iov_base);
+    for (const uint64_t end = offset + buffer.iov_len; offset < end; ++page_count) {
+      if (page_count > 0 && page_count % (kMaxIoBytes / get_page_size()) == 0) {
+        char byte = 0;
+        if (offset >= size_limit.rlim_cur || !read_memory(thread, address, &byte, 1))
+          return offsets;
+        offsets.push_back(offset);
+      }
+      const uint64_t length = std::min(end - offset, get_page_size() - address % get_page_size());
+      address += length;
+      offset += length;
+    }
+  }
+  return offsets;
 }
 
 }  // namespace
@@ -74,24 +104,26 @@ Task<std::optional<WriteCall>> AppendDetector::read_write_call(pid_t thread,
   WriteCall write{.flags = call->number == SYS_pwritev2 ? static_cast<int>(call->arguments[5]) : 0};
   if (call->number == SYS_write || call->number == SYS_pwrite64) {
     write.byte_count = call->arguments[2];
+    write.buffer_count = 1;
   } else if (std::ranges::count(kVectorCalls, call->number) > 0) {
-    write.vector_address = call->arguments[1];
     write.buffer_count = std::min<uint64_t>(call->arguments[2], IOV_MAX);
   }
+  write.address = call->arguments[1];
   co_return write;
 }
 
-Task<std::optional<uint64_t>> AppendDetector::read_byte_count(pid_t thread, WriteCall call,
-                                                              client::CallOptions options) {
-  if (call.buffer_count == 0) co_return call.byte_count;
+Task<std::vector<uint64_t>> AppendDetector::list_split_offsets(pid_t thread, WriteCall call,
+                                                               uint64_t offset,
+                                                               client::CallOptions options) {
+  if (call.buffer_count == 0 || call.byte_count > kMaxIoBytes) co_return {};
   const client::SharedResult done;
-  const auto byte_count = std::make_shared<std::optional<uint64_t>>();
-  threads_.post([this, thread, call, done, byte_count] {
-    *byte_count = sum_buffer_lengths(thread, call);
+  const auto offsets = std::make_shared<std::vector<uint64_t>>();
+  threads_.post([this, thread, call, offset, done, offsets] {
+    *offsets = compute_split_offsets(thread, call, offset);
     loop_.post([done] { done.set_result({}); });
   });
-  if (!co_await done.wait(loop_, options)) co_return std::nullopt;
-  co_return *byte_count;
+  if (!co_await done.wait(loop_, options)) co_return {};
+  co_return std::move(*offsets);
 }
 
 }  // namespace cellfs::mount

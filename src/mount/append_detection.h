@@ -7,6 +7,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/file.h"
 #include "base/task.h"
@@ -20,8 +21,8 @@ namespace cellfs::mount {
 struct WriteCall {
   int flags = 0;                       // RWF_APPEND and the like.
   std::optional<uint64_t> byte_count;  // Of write and pwrite.
-  uint64_t vector_address = 0;         // Of the iovec array of writev and its variants.
-  uint64_t buffer_count = 0;           // In that array.
+  uint64_t address = 0;                // Of their buffer, or of the iovec array of writev.
+  uint64_t buffer_count = 0;           // 0 for a call without buffers, such as splice.
 };
 
 class AppendDetector {
@@ -33,9 +34,11 @@ class AppendDetector {
   Task<std::optional<SystemCall>> await_system_call(pid_t thread, client::CallOptions options);
   // The same for a WRITE.
   Task<std::optional<WriteCall>> read_write_call(pid_t thread, client::CallOptions options);
-  // The total length of the call's buffers, if the thread's memory can be read in time.
-  Task<std::optional<uint64_t>> read_byte_count(pid_t thread, WriteCall call,
-                                                client::CallOptions options);
+  // The file offsets at which the kernel ends a direct WRITE of this call, which starts at
+  // `offset`, and is certain to send another. Empty if the call is too long to be atomic, or if the
+  // thread's memory cannot be read in time.
+  Task<std::vector<uint64_t>> list_split_offsets(pid_t thread, WriteCall call, uint64_t offset,
+                                                 client::CallOptions options);
 
  private:
   // Empty if /proc refuses.

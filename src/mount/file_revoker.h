@@ -24,6 +24,7 @@ class FileRevoker {
   Entries list_final_entries() const;
   // Starts the steps that are due. Repeat it until it returns true.
   bool revoke_files(const Entries& entries);
+  size_t get_pending_count() const { return pending_count_; }
   bool has_pending_notifications() const { return pending_count_ > 0; }
 
  private:

@@ -123,6 +123,7 @@ class KernelFile {
   TimePoint get_coverage_end() const { return open_->lease_expiry - kRevocationLeadTime; }
   TimePoint get_lease_expiry() const { return open_->lease_expiry; }
   uint64_t get_ended_callback_count() const { return open_->ended_callback_count; }
+  uint64_t get_page_version() const { return page_version_; }
   uint64_t get_stored_size() const { return open_->stored_size; }
   uint64_t get_size(QueuedWrites queued) const;
 

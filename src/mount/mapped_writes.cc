@@ -25,9 +25,13 @@ Task<> write_mapped_pages(OpenState& file, uint64_t offset, std::string data,
                           client::Cancellation* cancellation) {
   const std::vector<ByteRange> ranges = list_changed_ranges(file, offset, data);
   file.baselines.record_write(offset, data);
+  file.page_versions.raise_min_version(file.kernel.get_page_version());
   for (const ByteRange range : ranges) {
-    file.write_back.queue_write(range.start,
-                                data.substr(range.start - offset, range.end - range.start));
+    for (const auto& [part, version] : file.page_versions.split_by_version(range)) {
+      file.write_back.queue_write(part.start,
+                                  data.substr(part.start - offset, part.end - part.start),
+                                  {.base_data_version = version});
+    }
   }
   while (file.write_back.is_full() && file.kernel.is_covered(Clock::now()) &&
          !cancellation->is_cancelled() && !file.mount.shutdown.is_cancelled()) {

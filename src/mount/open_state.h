@@ -10,6 +10,7 @@
 #include "mount/node_table.h"
 #include "mount/page_baselines.h"
 #include "mount/page_refills.h"
+#include "mount/page_versions.h"
 #include "mount/write_back.h"
 
 namespace cellfs::mount {
@@ -43,6 +44,7 @@ struct OpenState : std::enable_shared_from_this<OpenState> {
   KernelFile& kernel = node->kernel_file;
   PageBaselines baselines;
   PageRefills refills;
+  PageVersions page_versions;
   TimePoint last_write_time;
   InodeLockState inode_lock;
   // Of FileCoherence::protect_file's tasks: how many revoke the file, and when their leases end.
@@ -54,8 +56,8 @@ struct OpenState : std::enable_shared_from_this<OpenState> {
 // A system call of which the kernel has sent only some direct WRITEs.
 struct UnfinishedWrite {
   pid_t thread = 0;
-  ByteRange remainder{0, 0};
-  uint64_t byte_count = 0;  // Of the whole call.
+  uint64_t next_offset = 0;
+  std::vector<uint64_t> split_offsets;  // See AppendDetector.
 };
 
 struct FileHandle {

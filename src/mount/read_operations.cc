@@ -16,6 +16,9 @@ Task<Result<client::ReadResult>> fetch_data(Request& request, OpenState& file, u
                                             size_t length) {
   client::CallOptions options = client::apply_page_read_profile(request.get_call_options());
   if (file.write_back.writes.has_appends()) CO_TRY(co_await file.write_back.drain_writes(options));
+  // Only the server knows which bytes of a mapped page it will skip.
+  while (file.write_back.writes.has_mapped_write(offset, length))
+    CO_TRY(co_await file.write_back.drain_writes(options));
   const WriteOverlay overlay = file.write_back.writes.make_overlay(offset, length);
   options.shares_cached_data = overlay.patches.empty() && overlay.min_length == 0;
   CO_TRY_ASSIGN(client::ReadResult result,
@@ -87,6 +90,10 @@ Task<Result<std::vector<client::SharedSlice>>> fetch_pages(Request& request, Ope
     if (!kernel.admit_read(read.id, attributes.data_version(), Clock::now())) continue;
     coherence.publish_expiry(file);
     record_baselines(file, pages, result.slices);
+    if (file.locks.mapping_handle_count > 0) {
+      file.page_versions.raise_min_version(kernel.get_page_version());
+      file.page_versions.record_read(pages, attributes.data_version());
+    }
     co_return std::move(result.slices);
   }
   co_return make_error(ErrorCode::kStale, "the file changed during each attempt to read ahead");

@@ -33,7 +33,7 @@ constexpr Duration kShutdownPollInterval = 1ms;
 // reports the unsent writes, and saves them before systemd's SIGKILL after 90 s.
 constexpr Duration kFinalWriteTimeout = 40s;
 constexpr Duration kFinalUnlockTimeout = 5s;
-constexpr Duration kFinalRevocationTimeout = 20s;
+constexpr Duration kFinalRevocationTimeout = 20s;  // Without progress.
 constexpr Duration kRevocationPollInterval = 10ms;
 
 using FuseSession = std::unique_ptr<fuse_session, void (*)(fuse_session*)>;
@@ -143,15 +143,24 @@ Task<> await_tasks(MountState& mount) {
 // Collects the dirty pages, and leaves none that the kernel would serve after the mount has ended.
 Task<> revoke_open_files(MountState& mount, FileRevoker& revoker, int device) {
   const FileRevoker::Entries entries = revoker.list_final_entries();
-  const client::CallOptions options{.deadline = Clock::now() + kFinalRevocationTimeout};
-  while (!revoker.revoke_files(entries) && Clock::now() < options.deadline) {
+  TimePoint progress_time = Clock::now();
+  while (revoker.has_pending_notifications() || !revoker.revoke_files(entries)) {
+    const std::pair state(revoker.get_pending_count(), mount.write_budget.byte_count);
     co_await mount.loop.sleep_for(kRevocationPollInterval);
+    if (state != std::pair(revoker.get_pending_count(), mount.write_budget.byte_count))
+      progress_time = Clock::now();
+    if (Clock::now() - progress_time < kFinalRevocationTimeout) continue;
+    log_error(
+        "the kernel does not release the pages of {} files; their unsynced stores may be lost",
+        revoker.get_pending_count());
+    break;
   }
   // On Linux 6.1, WRITEs that the kernel had started by itself may still be in the request queue.
   for (const PageExpiries::Entry& entry : entries) {
     const client::SharedResult done;
     mount.request_fences.start_fence(device, entry.node, done);
-    std::ignore = co_await done.wait(mount.loop, options);
+    std::ignore =
+        co_await done.wait(mount.loop, {.deadline = Clock::now() + kFinalRevocationTimeout});
   }
 }
 

@@ -2,7 +2,9 @@
 
 #include <sys/uio.h>
 
+#include <algorithm>
 #include <climits>
+#include <utility>
 
 namespace cellfs::mount {
 namespace {
@@ -26,33 +28,15 @@ bool may_reach_page_limit(uint64_t byte_count, uint64_t buffer_count) {
   return page_count >= kMaxIoBytes / get_page_size();
 }
 
-// Records how much of the thread's system call follows a direct WRITE.
-Task<> record_remaining_bytes(Request& request, FileHandle& handle, ByteRange range, WriteCall call,
-                              client::CallOptions options) {
-  const pid_t thread = request.get_caller().pid;
-  const uint64_t length = range.end - range.start;
-  if (!may_reach_page_limit(length, std::max<uint64_t>(call.buffer_count, 1))) co_return;
-  const std::optional<uint64_t> byte_count =
-      co_await request.mount.append_detector.read_byte_count(thread, call, options);
-  if (byte_count > length) {
-    handle.unfinished_write = {thread, {range.end, range.start + *byte_count}, *byte_count};
-  }
-}
-
 }  // namespace
 
 Task<WriteClass> classify_write(Request& request, FileHandle& handle, KernelWrite write) {
   const pid_t thread = request.get_caller().pid;
   const ByteRange range = write.range;
-  UnfinishedWrite& unfinished = handle.unfinished_write;
-  const bool is_later_part = unfinished.thread == thread &&
-                             unfinished.remainder.start == range.start &&
-                             range.end <= unfinished.remainder.end;
-  if (is_later_part) {
-    unfinished.remainder.start = range.end;
-  } else {
-    unfinished = {};
-  }
+  UnfinishedWrite unfinished = std::exchange(handle.unfinished_write, {});
+  const bool is_later_part = !unfinished.split_offsets.empty() && unfinished.thread == thread &&
+                             unfinished.next_offset == range.start;
+  if (!is_later_part) unfinished = {.thread = thread};
 
   // The offset settles the kind, except at the end without O_APPEND, and elsewhere with O_APPEND.
   const bool has_append_flag = (write.flags & O_APPEND) != 0;
@@ -82,11 +66,17 @@ Task<WriteClass> classify_write(Request& request, FileHandle& handle, KernelWrit
   }
 
   if (write.is_direct) {
-    if (may_be_first_part && call)
-      co_await record_remaining_bytes(request, handle, range, *call, options);
-    // A longer write is not atomic.
-    if (range.end < unfinished.remainder.end && unfinished.byte_count <= kMaxIoBytes)
+    const uint64_t length = range.end - range.start;
+    if (may_be_first_part && call && call->byte_count != length &&
+        may_reach_page_limit(length, call->buffer_count)) {
+      unfinished.split_offsets = co_await request.mount.append_detector.list_split_offsets(
+          thread, *call, range.start, options);
+    }
+    if (std::ranges::count(unfinished.split_offsets, range.end) > 0) {
       result.mode.next_part = NextPart::kCertain;
+      unfinished.next_offset = range.end;
+      handle.unfinished_write = std::move(unfinished);
+    }
   } else if (may_be_first_part && !(call && call->byte_count)) {
     result.mode.next_part = NextPart::kPossible;
   } else if (may_be_first_part && call->byte_count > range.end - range.start) {

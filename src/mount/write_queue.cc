@@ -12,6 +12,7 @@ pb::WriteFile::Request make_write_request(std::optional<uint64_t> offset, std::s
   request.set_offset(offset.value_or(0));
   request.set_is_append(!offset);
   request.set_forbids_overwrite(mode.forbids_overwrite);
+  request.set_base_data_version(mode.base_data_version);
   request.set_data(std::move(data));
   return request;
 }
@@ -57,6 +58,7 @@ void WriteQueue::add_write(std::optional<uint64_t> offset, std::string data, Wri
   const Write* last = find_extensible_write();
   const bool can_merge = last != nullptr &&
                          last->request.forbids_overwrite() == mode.forbids_overwrite &&
+                         last->request.base_data_version() == mode.base_data_version &&
                          (last->request.is_append() ? !offset : offset == last->get_end_offset());
   const bool fits = can_merge && last->get_length() + data.size() <= kMaxIoBytes;
   const bool takes_earlier_parts =
@@ -119,6 +121,13 @@ bool WriteQueue::is_finished_through(uint64_t sequence) const {
 
 bool WriteQueue::has_appends() const {
   return std::ranges::any_of(writes_, [](const Write& write) { return write.request.is_append(); });
+}
+
+bool WriteQueue::has_mapped_write(uint64_t offset, size_t length) const {
+  return std::ranges::any_of(writes_, [&](const Write& write) {
+    return write.request.base_data_version() != 0 && write.request.offset() < offset + length &&
+           offset < write.get_end_offset();
+  });
 }
 
 std::optional<uint64_t> WriteQueue::find_sent_append() const {

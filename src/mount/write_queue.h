@@ -14,7 +14,9 @@ namespace cellfs::mount {
 using WriteRequests = std::map<uint64_t, pb::WriteFile::Request>;  // By sequence.
 
 struct WriteMode {
-  bool forbids_overwrite = false;  // See pb::WriteFile.
+  // See pb::WriteFile for these two.
+  bool forbids_overwrite = false;
+  uint64_t base_data_version = 0;
   // Whether the kernel sends more of the same system call. Unless this is kNone, the data waits for
   // the next write or release_partial_write.
   enum class NextPart { kNone, kPossible, kCertain } next_part = NextPart::kNone;
@@ -77,6 +79,8 @@ class WriteQueue {
   size_t get_call_count() const { return writes_.size(); }
 
   bool has_appends() const;
+  // Whether a write with a base_data_version overlaps the range.
+  bool has_mapped_write(uint64_t offset, size_t length) const;
   // The sequence of the append in flight.
   std::optional<uint64_t> find_sent_append() const;
   // The end of all writes, appends included. `stored_size` may include those in flight.

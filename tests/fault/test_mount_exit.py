@@ -1,14 +1,19 @@
-"""The pages of open files when their mount ends, and a daemon that cannot start threads."""
+"""The pages of open files when their daemon ends, is frozen or cannot start threads."""
 
 import contextlib
 import errno
+import fcntl
+import mmap
 import os
 import signal
 import subprocess
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
+from support.known_issues import mark_known_issue
 from support.mount import expect_errno, read_with_sendfile, run_program
 
 # Dirties a page, and prints its first bytes after one line of input.
@@ -61,6 +66,20 @@ def test_ended_mount_serves_no_pages(cell, volume, start_mount, method):
                 os.close(descriptor)
 
 
+def test_forced_unmount_with_a_short_timeout_keeps_dirty_pages(cell, volume, start_mount):
+    mount = start_mount(cell, volume)
+    with subprocess.Popen([sys.executable, "-c", MAPPER_SCRIPT, mount.path / "file"],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as mapper:
+        assert mapper.stdout.readline() == b"\n"
+        with mount.freeze():
+            unmount = cell.start_command("unmount", "--force", "--timeout", "10ms", mount.path)
+            time.sleep(1)
+        assert unmount.wait(timeout=60) in (0, 3)
+        assert mount.process.wait(timeout=60) == 0
+        mapper.kill()
+    assert cell.read_file(f"{volume}:/file") == b"mld"
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
 def test_daemon_stays_coherent_at_the_process_limit(cell, volume, start_mount):
     mount, writer = start_mount(cell, volume), start_mount(cell, volume)
@@ -71,3 +90,23 @@ def test_daemon_stays_coherent_at_the_process_limit(cell, volume, start_mount):
             assert read_with_sendfile(file.fileno(), 1, 0)
             (writer.path / "file").write_bytes(contents)
             assert read_with_sendfile(file.fileno(), 10, 0) == contents
+
+
+@mark_known_issue("the watchdog's purge waits for a dirty page, and misses later pages",
+                  is_race=True)
+def test_frozen_daemon_with_a_dirty_page_serves_no_stale_page(cell, volume, start_mount):
+    last_offset = 100 * mmap.PAGESIZE
+    cell.write_file(f"{volume}:/file", bytes(last_offset) + b"old")
+    frozen, writer = start_mount(cell, volume), start_mount(cell, volume)
+    with (open(frozen.path / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping,
+          open(writer.path / "file", "ab", buffering=0) as remote,
+          ThreadPoolExecutor() as executor):
+        fcntl.fcntl(remote, fcntl.F_SETFL, 0)
+        assert mapping[last_offset:] == b"old"
+        mapping[:1] = b"m"
+        with frozen.freeze():
+            os.pwrite(remote.fileno(), b"new", last_offset)
+            os.fsync(remote)
+            read = executor.submit(read_with_sendfile, file.fileno(), 3, last_offset)
+            wait([read], timeout=1)
+        assert read.result() == b"new"

@@ -13,6 +13,8 @@ from contextlib import ExitStack
 import pytest
 
 from support.cell import wait_until
+from support.identity import create_user
+from support.known_issues import mark_known_issue
 from support.mount import expect_errno
 from support.volumes import show_volume, wait_for_replicas
 
@@ -107,3 +109,18 @@ def test_move_carries_more_locks_than_one_call_holds(cell, start_mount):
         for path in contender.iterdir():
             with path.open("r+b") as file, pytest.raises(BlockingIOError):
                 fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, offsets[-1], os.SEEK_SET)
+
+
+@mark_known_issue("an orphan without a directory grants rights only to its owner")
+def test_open_file_of_another_user_survives_the_removal_of_its_directory(cell, start_mount):
+    token_file = create_user(cell, "orphan-reader")
+    name = cell.create_volume("--owner", "orphan-reader")
+    creator = start_mount(cell, name).path
+    (creator / "directory").mkdir()
+    (creator / "directory/file").write_bytes(bytes(8 << 20))
+    (creator / "directory/file").chmod(0o666)
+    os.chown(creator / "directory/file", 5000, -1)
+    root = start_mount(cell, name, token_file=token_file).path
+    with open(root / "directory/file", "rb", buffering=0) as file:
+        shutil.rmtree(root / "directory")
+        assert os.pread(file.fileno(), 1, 7 << 20) == b"\0"

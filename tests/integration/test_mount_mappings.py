@@ -5,7 +5,7 @@ import ctypes
 import fcntl
 import mmap
 import os
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -80,6 +80,50 @@ def test_store_under_a_lock_from_before_the_open_keeps_a_remote_write(open_file)
     fcntl.lockf(open_file(0, os.O_WRONLY), fcntl.LOCK_EX, 1, 0)
     with mmap.mmap(open_file(0, os.O_RDWR), 0) as mapping:
         check_locked_neighbors(mapping, open_file)
+
+
+@pytest.mark.parametrize("change, expected", [
+    (lambda descriptor: os.pwrite(descriptor, b"w", 1), b"mw"),
+    (lambda descriptor: os.pwrite(descriptor, b"w", 2), b"m-w"),
+    (lambda descriptor: punch_hole(descriptor, 1, 1), b"m\0"),
+    (lambda descriptor: os.ftruncate(descriptor, 1), b"m")],
+    ids=["overwrite", "extension", "hole", "truncation"])
+def test_store_without_a_lock_keeps_a_remote_change(open_file, change, expected):
+    writer = open_file(1, os.O_WRONLY)
+    with mmap.mmap(open_file(0, os.O_RDWR), 0) as mapping:
+        mapping[:1] = b"m"
+        change(writer)
+        os.fsync(writer)
+        mapping.flush()
+        assert [os.pread(open_file(index, os.O_RDONLY), 9, 0) for index in (0, 1)] == [expected] * 2
+        mapping[:] = b"no"
+        mapping.flush()
+        expected = (b"no" + expected[2:])[:len(expected)]
+        assert os.pread(open_file(1, os.O_RDONLY), 9, 0) == expected
+
+
+def test_racing_stores_and_remote_writes_to_one_page_are_all_kept(open_file):
+    """Mount 0 also overwrites each of mount 1's bytes, once that is acknowledged."""
+    mapper, writer = open_file(0, os.O_RDWR), open_file(1, os.O_WRONLY)
+    os.ftruncate(mapper, 0)
+    os.ftruncate(mapper, 3 * CHANGE_COUNT)
+    with mmap.mmap(mapper, 0) as mapping, ThreadPoolExecutor() as executor:
+        def write_bytes(offset):
+            os.pwrite(writer, b"ww", offset)
+            os.fsync(writer)
+
+        for offset in range(0, len(mapping), 3):
+            write = executor.submit(write_bytes, offset)
+            while True:
+                mapping[offset + 2:offset + 3] = b"m"
+                if offset % 2 == 0:
+                    os.fsync(mapper)
+                if wait([write], timeout=0.001).done:
+                    break
+            write.result()
+            mapping[offset + 1:offset + 2] = b"o"
+    os.fsync(mapper)
+    assert os.pread(open_file(1, os.O_RDONLY), 1 << 20, 0) == b"wom" * CHANGE_COUNT
 
 
 def test_store_to_a_mapping_keeps_a_direct_write_of_its_mount(open_file):

@@ -3,12 +3,13 @@
 import fcntl
 import functools
 import os
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support.cell import wait_until
-from support.mount import CHANGE_COUNT
+from support.mount import CHANGE_COUNT, run_program
 
 # The kernel puts at most 256 buffers into one request.
 BUFFER_COUNT = 600
@@ -63,3 +64,19 @@ def test_server_never_has_part_of_a_write(mount_pair, flags, buffer_count):
         wait_until(functools.partial(has_size, start + 2 * LARGE_RECORD_BYTES))
     os.close(descriptor)
     assert [size for size in sizes if size % LARGE_RECORD_BYTES != 0] == []
+
+
+@pytest.mark.parametrize("size_limit", [2000, 2560, 2700],
+                         ids=["first_part", "between_parts", "second_part"])
+def test_shortened_synchronous_write_is_durable(cell, start_mount, size_limit):
+    volume = cell.create_volume()
+    mount = start_mount(cell, volume)
+    script = f"""
+import os, resource
+descriptor = os.open("{mount.path}/file", os.O_WRONLY | os.O_CREAT | os.O_SYNC)
+resource.setrlimit(resource.RLIMIT_FSIZE, ({size_limit}, {size_limit}))
+print(os.writev(descriptor, [b"0123456789"] * 300), flush=True)
+os.kill({mount.process.pid}, 9)
+"""
+    assert int(run_program(sys.executable, "-c", script)) == size_limit
+    assert len(cell.read_file(f"{volume}:/file")) == size_limit

@@ -2,6 +2,8 @@
 #include <algorithm>
 #include <map>
 
+#include "base/limits.h"
+#include "fileserver/calls/foreign_writes.h"
 #include "fileserver/calls/hard_links.h"
 #include "fileserver/calls/lock_record.h"
 #include "fileserver/calls/mutations.h"
@@ -27,6 +29,40 @@ Result<uint64_t> store_locks(MutationContext& context, InodeId file, const pb::L
                   : context.holds.release_locks(key, context.session_key);
   context.effects.relocked_files.push_back(file);
   return lock_token;
+}
+
+// Call it after the bytes in `range` have changed.
+Result<> record_changed_range(MutationContext& context, InodeId file, FileRange range) {
+  TRY_ASSIGN(pb::LockRecord record, load_locks(context, file));
+  if (record.holders().empty()) return {};
+  TRY_ASSIGN(const volume::InodePtr inode, context.transaction.get_inode(file));
+  if (!record_data_change(record, context.session_key, range, inode->attributes().data_version()))
+    return {};
+  return context.transaction.set_record(volume::RecordTable::kLocks, std::to_underlying(file),
+                                        record.SerializeAsString());
+}
+
+// Returns whether any bytes were skipped.
+Result<bool> write_data(MutationContext& context, const pb::WriteFile::Request& request,
+                        uint64_t offset) {
+  const InodeId file{request.inode()};
+  const std::string_view data = request.data();
+  std::vector<FileRange> ranges = {{offset, offset + data.size()}};
+  // write_file refuses what exceeds a limit.
+  if (request.base_data_version() != 0 && !data.empty() && data.size() <= kMaxIoBytes &&
+      offset <= kMaxFileBytes) {
+    TRY_ASSIGN(const pb::LockRecord record, load_locks(context, file));
+    ranges = subtract_foreign_writes(record, context.session_key, ranges.front(),
+                                     request.base_data_version());
+  }
+  size_t written_byte_count = 0;
+  for (const FileRange range : ranges) {
+    const std::string_view part = data.substr(range.start - offset, range.end - range.start);
+    TRY(context.transaction.write_file(file, range.start, part));
+    TRY(record_changed_range(context, file, range));
+    written_byte_count += part.size();
+  }
+  return written_byte_count < data.size();
 }
 
 Result<> check_lock_token(MutationContext& context, InodeId file) {
@@ -95,7 +131,9 @@ Result<> change_attributes(MutationContext& context, const pb::Attributes& curre
       return make_error(ErrorCode::kNotPermitted, "only its owner can make a directory private");
     }
   }
-  return context.transaction.set_attributes(InodeId{current.inode()}, changes);
+  TRY(context.transaction.set_attributes(InodeId{current.inode()}, changes));
+  if (!changes.has_size() || changes.size() >= current.size()) return {};
+  return record_changed_range(context, InodeId{current.inode()}, {.start = changes.size()});
 }
 
 Result<uint64_t> change_lock(MutationContext& context, InodeId file, const pb::FileLock& lock) {
@@ -142,9 +180,12 @@ Result<> execute_call(MutationContext& context, const pb::WriteFile::Request& re
                         "another client has written at offset {}, and this write may be an append",
                         reply.offset());
   }
-  TRY(context.transaction.write_file(InodeId{request.inode()}, reply.offset(), request.data()));
+  TRY_ASSIGN(const bool has_skipped_bytes, write_data(context, request, reply.offset()));
   if (request.has_attributes()) TRY(change_attributes(context, previous, request.attributes()));
-  return context.report_change(previous, *reply.mutable_status());
+  TRY(context.report_change(previous, *reply.mutable_status()));
+  reply.set_has_skipped_bytes(has_skipped_bytes);
+  if (has_skipped_bytes) reply.mutable_status()->clear_previous_data_version();
+  return {};
 }
 
 Result<> execute_call(MutationContext& context, const pb::SetAttributes::Request& request,
@@ -160,6 +201,9 @@ Result<> execute_call(MutationContext& context, const pb::PunchHole::Request& re
                       pb::PunchHole::Reply& reply) {
   TRY_ASSIGN(const pb::Attributes previous, authorize_change(context, request.inode()));
   TRY(context.transaction.punch_hole(InodeId{request.inode()}, request.offset(), request.length()));
+  const uint64_t length = std::min(request.length(), UINT64_MAX - request.offset());
+  TRY(record_changed_range(context, InodeId{request.inode()},
+                           {request.offset(), request.offset() + length}));
   return context.report_change(previous, *reply.mutable_status());
 }
 

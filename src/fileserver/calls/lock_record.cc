@@ -7,10 +7,6 @@ namespace {
 
 constexpr uint64_t kUnboundedEnd = UINT64_MAX;
 
-SessionKey get_session_key(const pb::LockHolder& holder) {
-  return {SessionId{holder.session()}, PrincipalId{holder.user()}};
-}
-
 uint64_t get_end(const pb::FileLock& lock) {
   return lock.length() == 0 ? kUnboundedEnd : lock.offset() + lock.length();
 }
@@ -82,6 +78,10 @@ pb::LockHolder& find_or_add_holder(pb::LockRecord& record, const SessionKey& key
 }
 
 }  // namespace
+
+SessionKey get_session_key(const pb::LockHolder& holder) {
+  return {SessionId{holder.session()}, PrincipalId{holder.user()}};
+}
 
 Result<pb::LockRecord> parse_lock_record(const Result<std::string>& value) {
   if (!value) return std::unexpected(value.error());

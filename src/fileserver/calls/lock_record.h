@@ -14,6 +14,8 @@ inline constexpr size_t kMaxLockCountPerFile = 4096;
 
 using LivenessCheck = std::function<bool(const SessionKey&)>;
 
+SessionKey get_session_key(const pb::LockHolder& holder);
+
 // Passes on the error of `value`.
 Result<pb::LockRecord> parse_lock_record(const Result<std::string>& value);
 

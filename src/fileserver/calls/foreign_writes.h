@@ -1,0 +1,30 @@
+// A shared mapping writes back whole pages, which would undo other clients' writes to the same
+// page. So a file's lock record lists the ranges that others have changed under the mapping lock,
+// and a write-back skips those that are newer than its page. Pure functions.
+#pragma once
+
+#include <vector>
+
+#include "fileserver/calls/session.h"
+#include "proto/file_records.pb.h"
+
+namespace cellfs::fileserver {
+
+// Older ones are dropped. The holder purges its pages before the first one is acknowledged.
+inline constexpr int kMaxForeignWriteCount = 256;
+
+struct FileRange {
+  uint64_t start = 0;
+  uint64_t end = UINT64_MAX;
+};
+
+// Returns whether `record` has changed.
+bool record_data_change(pb::LockRecord& record, const SessionKey& writer, FileRange range,
+                        uint64_t data_version);
+
+// The parts of `range` that no other session has changed after `base_data_version`.
+std::vector<FileRange> subtract_foreign_writes(const pb::LockRecord& record,
+                                               const SessionKey& writer, FileRange range,
+                                               uint64_t base_data_version);
+
+}  // namespace cellfs::fileserver
