@@ -2,11 +2,13 @@
 
 import contextlib
 import errno
+import fcntl
 import json
 import os
 import signal
 import subprocess
 import sys
+import termios
 from pathlib import Path
 
 import pytest
@@ -20,7 +22,8 @@ CALLER_WITH_HANDLER = """
 import os, signal, sys
 signal.signal(signal.SIGHUP, lambda *_: None)
 log = os.open("log", os.O_WRONLY | os.O_APPEND | os.O_SYNC)
-os.write(log, b"-")
+os.write(log, b"-")  # Refreshes the quota, so that the statement's first call is its mutation.
+os.listdir()
 print(flush=True)
 input()
 try:
@@ -46,11 +49,14 @@ os.close(file)
 
 @contextlib.contextmanager
 def pause_file_server(cell):
-    cell.pause_node("file-0")
+    pid = cell.get_pid("file-0")
+    os.kill(pid, signal.SIGSTOP)
     try:
+        wait_until(lambda: all("\nState:\tT" in path.read_text()
+                               for path in Path(f"/proc/{pid}/task").glob("*/status")))
         yield
     finally:
-        cell.resume_node("file-0")
+        os.kill(pid, signal.SIGCONT)
 
 
 def count_unread_bytes(cell):
@@ -65,12 +71,14 @@ def test_put_is_not_executed_after_its_timeout(start_cell):
     volume = cell.create_volume()
     cell.write_file(f"{volume}:/file", b"old")
     with cell.start_command("file", "put", "-", f"{volume}:/file", "--timeout", "4s",
-                            stdin=subprocess.PIPE) as put:
-        wait_until(lambda: put.poll() is not None or any(
-            "pipe" in path.read_text() for path in Path(f"/proc/{put.pid}").glob("task/*/wchan")))
+                            stdin=subprocess.PIPE, stderr=subprocess.PIPE) as put:
+        put.stdin.write(b"abandoned")
+        put.stdin.flush()
+        # The command has resolved the path once it has read its input.
+        wait_until(lambda: fcntl.ioctl(put.stdin, termios.FIONREAD, bytes(4)) == bytes(4))
         with pause_file_server(cell):
-            put.communicate(b"abandoned")
-    assert put.returncode != 0
+            error_text = put.communicate()[1]
+    assert put.returncode == 3 and b"may have been executed" in error_text
     cell.write_file(f"{volume}:/barrier", b"")
     assert cell.read_file(f"{volume}:/file") == b"old"
 
@@ -118,7 +126,6 @@ def interrupt_call(start_cell, start_mount):
                                   stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         with caller.stdin, caller.stdout:
             caller.stdout.readline()
-            os.listdir(path)
             with pause_file_server(cell):
                 caller.stdin.write(b"\n")
                 caller.stdin.flush()
@@ -129,7 +136,7 @@ def interrupt_call(start_cell, start_mount):
         caller.wait()
         cell.write_file(f"{volume}:/barrier", b"")
 
-    return interrupt, path
+    return interrupt, start_mount(cell, volume).path  # The caller's mount has its own cache.
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGKILL])
@@ -154,7 +161,7 @@ def test_handled_signal_does_not_repeat_a_synchronous_append(interrupt_call):
     with (interrupt("os.write(log, b'+')", signal.SIGHUP) as caller,
           contextlib.suppress(subprocess.TimeoutExpired)):
         caller.wait(timeout=1)
-    assert (path / "log").read_bytes() == b"old-+"
+    assert (caller.returncode, (path / "log").read_bytes()) == (0, b"old-+")
 
 
 @mark_known_issue("data that a killed program has written is sent after the outage",
