@@ -315,7 +315,8 @@ Task<Result<>> check_no_newer_standby(Tool& tool, const Repository& repository, 
   CO_TRY(lookup);
   const pb::VolumeEntry& entry = lookup->volume();
   // The database protects a standby that is in sync.
-  if (!entry.has_standby() || entry.standby().is_in_sync()) co_return {};
+  if (entry.standby().is_in_sync()) co_return {};
+  if (!entry.has_standby() && !entry.has_former_standby()) co_return {};
   if (find_live_store(tool.find_server(entry.server()).value_or(nullptr), entry) != nullptr) {
     CO_TRY_ASSIGN(const auto volumes,
                   co_await list_read_write_volumes(tool, entry.server(), {entry.id()}));

@@ -26,6 +26,32 @@ Task<> add_server_copies(Tool& tool, const pb::ServerEntry& server, CopyListing&
   if (!serves || !listed) listing.completeness = serves ? listed : serves;
 }
 
+std::pair<uint64_t, uint64_t> get_copy_order(const ServerCopy& stored) {
+  return {stored.copy.incarnation(), stored.copy.volume_version()};
+}
+
+// Fails if the copy may be on an unavailable partition, unless `store_id` is retired.
+Task<Result<std::optional<ServerCopy>>> find_server_standby_copy(Tool& tool,
+                                                                 const pb::VolumeEntry& entry,
+                                                                 std::string name,
+                                                                 uint64_t store_id) {
+  const pb::ServerEntry* server = tool.find_server(name).value_or(nullptr);
+  if (server == nullptr || is_retired(*server)) co_return std::nullopt;
+  const auto* store = find_element(server->stores(), store_id, &pb::StoreEntry::store_id);
+  Result<> serves;
+  if (name != entry.server()) serves = co_await check_partitions_serve(tool, *server);
+  std::vector<ServerCopy> copies;
+  const Result<> listed = co_await append_copies(tool, name, entry.id(), copies);
+  for (ServerCopy& candidate : copies) {
+    if (candidate.copy.is_standby()) co_return std::move(candidate);
+  }
+  if ((serves && listed) || (store != nullptr && store->is_retired())) co_return std::nullopt;
+  co_return add_context((serves ? listed : serves).error(),
+                        fmt::format("a standby on {0} may be newer than the backup: start {0} "
+                                    "with all its partitions, or run `cellfs partition retire`",
+                                    name));
+}
+
 }  // namespace
 
 Task<CopyListing> list_stored_copies(Tool& tool) {
@@ -40,28 +66,17 @@ Task<CopyListing> list_stored_copies(Tool& tool) {
 
 Task<Result<std::optional<ServerCopy>>> find_standby_copy(Tool& tool,
                                                           const pb::VolumeEntry& entry) {
-  // An import or an interrupted restore can have made the standby's server the volume's own.
-  for (const std::string& name : {entry.standby().server(), entry.server()}) {
-    const pb::ServerEntry* server = tool.find_server(name).value_or(nullptr);
-    if (server == nullptr || is_retired(*server)) continue;
-    const bool is_standby_server = name != entry.server();
-    const auto* store = find_element(
-        server->stores(), is_standby_server ? entry.standby().store_id() : entry.store_id(),
-        &pb::StoreEntry::store_id);
-    const Result<> serves =
-        is_standby_server ? co_await check_partitions_serve(tool, *server) : Result<>();
-    std::vector<ServerCopy> copies;
-    const Result<> listed = co_await append_copies(tool, name, entry.id(), copies);
-    for (ServerCopy& candidate : copies) {
-      if (candidate.copy.is_standby()) co_return std::move(candidate);
-    }
-    if ((serves && listed) || (store != nullptr && store->is_retired())) continue;
-    co_return add_context((serves ? listed : serves).error(),
-                          fmt::format("a standby on {0} may be newer than the backup: start {0} "
-                                      "with all its partitions, or run `cellfs partition retire`",
-                                      name));
+  std::optional<ServerCopy> newest;
+  // A replacement that is not yet in sync can be older than the standby that it replaces.
+  for (const pb::StandbyEntry* standby : {&entry.standby(), &entry.former_standby()}) {
+    CO_TRY_ASSIGN(auto candidate, co_await find_server_standby_copy(tool, entry, standby->server(),
+                                                                    standby->store_id()));
+    if (candidate && (!newest || get_copy_order(*candidate) > get_copy_order(*newest)))
+      newest = std::move(candidate);
   }
-  co_return std::nullopt;
+  if (newest) co_return newest;
+  // An import or an interrupted restore can have made the standby's server the volume's own.
+  co_return co_await find_server_standby_copy(tool, entry, entry.server(), entry.store_id());
 }
 
 }  // namespace cellfs::maintenance

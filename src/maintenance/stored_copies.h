@@ -20,8 +20,9 @@ struct CopyListing {
 // Of all registered file servers.
 Task<CopyListing> list_stored_copies(Tool& tool);
 
-// The standby copy of a volume whose read-write copy is lost. Fails if its server or partition is
-// unavailable and not retired, because a restore would destroy that copy when it returns.
+// The newest copy of the current and former standbys of a volume whose read-write copy is lost.
+// Fails if the server or partition of either is unavailable and not retired, because a restore
+// would destroy that copy when it returns.
 Task<Result<std::optional<ServerCopy>>> find_standby_copy(Tool& tool, const pb::VolumeEntry& entry);
 
 }  // namespace cellfs::maintenance
