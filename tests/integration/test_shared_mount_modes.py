@@ -6,6 +6,7 @@ import sys
 
 import pytest
 
+from support.known_issues import mark_known_issue
 from support.mount import run_program
 
 OWNER, STRANGER, GROUP = 60001, 60002, 60003
@@ -115,3 +116,11 @@ def test_missing_name_below_two_unused_mount_points_gives_enoent(cell, start_mou
     root = start_mount(cell, parent, "--shared").path
     with pytest.raises(FileNotFoundError):
         os.open(root / "child/OldFiles/before/grandchild/missing", os.O_RDONLY)
+
+
+@mark_known_issue("the kernel compares the caller with the placeholder's owner, without a request")
+def test_owner_can_change_the_mode_of_an_unused_mount_point(cell, start_mount):
+    parent, child = cell.create_volume(), cell.create_volume()
+    cell.run("mountpoint", "create", f"{parent}:/child", child)
+    os.chown(start_mount(cell, child, "--shared").path, OWNER, OWNER)
+    run_program("chmod", "700", start_mount(cell, parent, "--shared").path / "child", user=OWNER)
