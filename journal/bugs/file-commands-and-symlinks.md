@@ -14,6 +14,8 @@ is refused, the root of a mount has its own address, and the mount is asked on a
 
 The first version accepted only `/proc/self/fd`, and so replaced the file behind `/proc/PID/fd/N`, as the independent test of the fixes found.
 
+At first, that thread was abandoned at the timeout. The leak checker, which stops all threads at exit, then waited for it, so it is now interrupted.
+
 **Cost.** `mv` no longer replaces a dangling symlink with a file.
 
 **Test.** `test_file_command_symlinks.py` and `test_mounted_path_arguments.py`.

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <csignal>
 #include <cstring>
 #include <future>
 #include <nlohmann/json.hpp>
@@ -21,6 +22,8 @@ namespace cellfs::cli {
 namespace {
 
 constexpr Duration kCallTimeout = 30s;
+constexpr Duration kInterruptInterval = 20ms;
+constexpr Duration kInterruptTimeout = 10s;
 // A mount answers it with "VOLUME_ID KIND NUMBER INODE INCARNATION DATABASE_ID".
 constexpr char kAddressAttribute[] = "system.cellfs.id";
 
@@ -73,15 +76,34 @@ std::optional<MountedPath> find_mounted_path(const std::string& argument) {
   return parent_address;
 }
 
-// A mount waits for its servers without limit, so `find` runs on a thread that can be abandoned.
+// A mount ends a waiting call only for a signal that asks its caller to terminate.
+void interrupt_query(std::thread& thread, const auto& result) {
+  const TimePoint deadline = Clock::now() + kInterruptTimeout;
+  struct sigaction action = {};
+  action.sa_handler = [](int) {};
+  struct sigaction previous_action = {};
+  sigaction(SIGQUIT, &action, &previous_action);
+  while (result.wait_for(kInterruptInterval) != std::future_status::ready) {
+    if (Clock::now() >= deadline) return thread.detach();  // The daemon is frozen.
+    pthread_kill(thread.native_handle(), SIGQUIT);
+  }
+  thread.join();
+  sigaction(SIGQUIT, &previous_action, nullptr);
+}
+
+// A mount waits for its servers without limit, so `find` runs on a thread that can be interrupted.
 Result<std::optional<MountedPath>> query_mount(const FileContext& context, auto find,
                                                const std::string& argument) {
   std::packaged_task task([find, argument] { return find(argument); });
   auto result = task.get_future();
-  std::thread(std::move(task)).detach();
+  std::thread thread(std::move(task));
   const TimePoint deadline =
       context.cell.options.timeout ? context.options.deadline : Clock::now() + kCallTimeout;
-  if (result.wait_for(deadline - Clock::now()) == std::future_status::ready) return result.get();
+  if (result.wait_for(deadline - Clock::now()) == std::future_status::ready) {
+    thread.join();
+    return result.get();
+  }
+  interrupt_query(thread, result);
   return make_error(ErrorCode::kTimeout, "the mount that contains '{}' does not answer", argument);
 }
 
