@@ -61,8 +61,8 @@ def pause_file_server(cell):
 
 def count_unread_bytes(cell):
     """The longest receive queue of the file server's connections."""
-    port = cell.get_address("file-0")[1]
-    sockets = run_program("ss", "-Htn", "state", "established", f"sport = :{port}")
+    sockets = run_program("ss", "-Htn", "state", "established",
+                          "src", "%s:%d" % cell.get_address("file-0"))
     return max(int(line.split()[0]) for line in sockets.splitlines())
 
 

@@ -1,0 +1,50 @@
+"""Readers on a mount that truncates a file while another mount uses it."""
+
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from support.known_issues import mark_known_issue
+from support.mount import start_blocked_call
+
+LOAD_DURATION_S = 10
+
+
+@mark_known_issue("stat waits for the truncation, to give the kernel no old size", is_race=True)
+def test_stat_does_not_wait_for_a_frozen_client(start_cell, start_mount):
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    cell.write_file(f"{volume}:/file", b"old")
+    writer, local, frozen = (start_mount(cell, volume) for _ in range(3))
+    path = local.path / "file"
+    path.stat()
+    with open(writer.path / "file", "ab") as file:
+        file.write(b"+")
+    os.stat(frozen.path / "file")
+    with ThreadPoolExecutor() as executor, frozen.freeze():
+        start_blocked_call(executor, os.truncate, path, 1)
+        start_time = time.monotonic()
+        path.stat()
+        assert time.monotonic() - start_time < 2
+
+
+@mark_known_issue("the truncation, a read and a remote append wait for each other", is_race=True)
+def test_no_call_fails_or_waits_for_a_lease(start_cell, start_mount):
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    local_path, remote_path = (start_mount(cell, volume).path / "log" for _ in range(2))
+    local_path.touch()
+    end_time = time.monotonic() + LOAD_DURATION_S
+
+    def append_record():
+        with remote_path.open("ab") as file:
+            file.write(b"y" * 100)
+
+    def repeat_operation(operation):
+        while (start_time := time.monotonic()) < end_time:
+            operation()
+            assert time.monotonic() - start_time < 3
+
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(repeat_operation, [
+            lambda: os.truncate(local_path, 50), local_path.read_bytes, append_record]))
