@@ -217,9 +217,8 @@ const Registration<DeletePrincipal<Kind::kUser>> kDeleteUser("user delete",
                                                              "cellfs user delete alice");
 const Registration<CreatePrincipals<Kind::kGroup>> kCreateGroup(
     "group create", "Create groups", "cellfs group create alice:friends");
-const Registration<ListPrincipals<Kind::kGroup>> kListGroups("group list",
-                                                             "List the groups that you may change",
-                                                             "cellfs group list");
+const Registration<ListPrincipals<Kind::kGroup>> kListGroups(
+    "group list", "List the groups that you own; operators see all", "cellfs group list");
 const Registration<ShowPrincipal<Kind::kGroup>> kShowGroup("group show",
                                                            "Show a group's owner and members",
                                                            "cellfs group show alice:friends");
