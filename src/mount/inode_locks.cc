@@ -142,8 +142,8 @@ bool InodeLocks::should_yield(OpenState& file, TimePoint min_scan_time) {
 
 void InodeLocks::start_scan() {
   next_scan_time_ = TimePoint::max();
-  threads_.post([this, start_time = Clock::now()] {
-    mount_.loop.post([this, start_time, threads = scan_blocked_threads()] {
+  threads_.post([this, start_time = Clock::now(), device = mount_.root.get_device()] {
+    mount_.loop.post([this, start_time, threads = scan_blocked_threads(device)] {
       lasting_waits_.clear();
       std::ranges::set_intersection(blocked_threads_.closing_waits, threads.closing_waits,
                                     std::back_inserter(lasting_waits_));

@@ -30,6 +30,7 @@ class MountRoot {
   // For any thread of this process. It may stop leading to the root when get_release_count rises.
   Path get_path() const;
   uint64_t get_release_count() const { return release_count_; }
+  std::optional<dev_t> get_device() const { return device_; }
   bool is_held() const { return is_held_; }
 
  private:

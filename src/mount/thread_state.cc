@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/capability.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
 #include <cctype>
@@ -86,17 +87,33 @@ std::vector<int> list_numeric_names(const Path& directory) {
   return numbers;
 }
 
+// The IDs of the mounts in the thread's namespace whose device is not `device`.
+std::set<uint64_t> list_other_mounts(pid_t thread_id, dev_t device) {
+  const std::string own_device = fmt::format("{}:{}", major(device), minor(device));
+  std::set<uint64_t> mount_ids;
+  std::istringstream table(read_thread_file(thread_id, "mountinfo"));
+  std::string listed_device;
+  std::string ignored;
+  for (uint64_t id = 0; table >> id >> ignored >> listed_device; std::getline(table, ignored)) {
+    if (listed_device != own_device) mount_ids.insert(id);
+  }
+  return mount_ids;
+}
+
 // fdinfo sends no request to a file system, unlike a stat of the descriptor's link.
-void add_writable_inodes(std::set<uint64_t>& inode_numbers, pid_t thread_id) {
+void add_writable_inodes(std::set<uint64_t>& inode_numbers, pid_t thread_id,
+                         std::optional<dev_t> device) {
+  const auto other_mounts = device ? list_other_mounts(thread_id, *device) : std::set<uint64_t>();
   const Path directory = fmt::format("/proc/{}/fdinfo", thread_id);
   for (const int descriptor : list_numeric_names(directory)) {
     const std::string text = read_file(directory / std::to_string(descriptor)).value_or("");
+    if (other_mounts.contains(find_field(text, "\nmnt_id:", 10).value_or(0))) continue;
     if ((find_field(text, "\nflags:", 8).value_or(0) & O_ACCMODE) != O_RDONLY)
       inode_numbers.insert(find_field(text, "\nino:", 10).value_or(0));
   }
 }
 
-void add_thread_if_blocked(BlockedThreads& threads, pid_t thread_id) {
+void add_thread_if_blocked(BlockedThreads& threads, pid_t thread_id, std::optional<dev_t> device) {
   const SchedulingState scheduling = read_scheduling_state(thread_id);
   if (scheduling.state != 'D' || read_thread_file(thread_id, "wchan") == "request_wait_answer")
     return;
@@ -108,7 +125,7 @@ void add_thread_if_blocked(BlockedThreads& threads, pid_t thread_id) {
         find_field(read_thread_file(thread_id, "status"), "\nvoluntary_ctxt_switches:", 10);
     threads.closing_waits.emplace(thread_id, switch_count.value_or(0));
   } else if (!call || std::ranges::count(kAppendingCalls, call->number) > 0) {
-    add_writable_inodes(threads.written_inode_numbers, thread_id);
+    add_writable_inodes(threads.written_inode_numbers, thread_id, device);
   }
 }
 
@@ -191,11 +208,11 @@ ThreadProgress ProgressCheck::read_progress(pid_t thread_id) {
   return current.state == 'D' ? ThreadProgress::kBlocked : ThreadProgress::kReturned;
 }
 
-BlockedThreads scan_blocked_threads() {
+BlockedThreads scan_blocked_threads(std::optional<dev_t> device) {
   BlockedThreads threads;
   for (const int process_id : list_numeric_names("/proc")) {
     for (const int thread_id : list_numeric_names(fmt::format("/proc/{}/task", process_id))) {
-      add_thread_if_blocked(threads, thread_id);
+      add_thread_if_blocked(threads, thread_id, device);
     }
   }
   return threads;

@@ -68,7 +68,8 @@ struct BlockedThreads {
   std::set<uint64_t> written_inode_numbers;  // Of the files to which the others may be writing.
 };
 
-// Reads a file for each thread of the machine.
-BlockedThreads scan_blocked_threads();
+// Reads a file for each thread of the machine. Other mounts have the same inode numbers, so
+// written_inode_numbers omits the files that are known not to be on `device`.
+BlockedThreads scan_blocked_threads(std::optional<dev_t> device);
 
 }  // namespace cellfs::mount

@@ -108,6 +108,28 @@ def test_waiting_append_can_be_interrupted(cell, volume, start_mount, signal_num
     assert cell.read_file(f"{volume}:/file") == b"old first last"
 
 
+def test_waiting_append_of_another_mount_does_not_delay_a_signal(cell, volume, start_mount):
+    """The file has the same inode number on both mounts."""
+    with contextlib.ExitStack() as stack:
+        mounts = [start_mount(cell, volume) for _ in range(2)]
+        files = [stack.enter_context(open(mount.path / "file", "a+b", 0)) for mount in mounts]
+        writers = [stack.enter_context(subprocess.Popen(
+            ["cat"], bufsize=0, stdin=subprocess.PIPE, stdout=file)) for file in files]
+        for writer in writers:
+            writer.stdin.write(b"-")
+        wait_until(lambda: cell.read_file(f"{volume}:/file") == b"old--")
+        for file in files:
+            os.fsync(file)
+        with pause_server(cell):
+            for file, writer in zip(files, writers):
+                wait_for_revocation(file)
+                writer.stdin.write(b"+")
+                wait_for_state(writer.pid, "D")
+            writers[0].kill()
+            assert writers[0].wait(timeout=60) == -signal.SIGKILL
+    assert cell.read_file(f"{volume}:/file") == b"old--+"
+
+
 def test_concurrent_appends_outlast_an_outage(cell, volume, start_mount):
     """One of them holds the inode's lock when the size is revoked, and the others wait for it."""
     def append_until_stopped(file):
