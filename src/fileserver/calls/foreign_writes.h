@@ -10,8 +10,9 @@
 
 namespace cellfs::fileserver {
 
-// Older ones are dropped. The holder purges its pages before the first one is acknowledged.
+// Older ones move to LockHolder.merged_writes.
 inline constexpr int kMaxForeignWriteCount = 256;
+inline constexpr int kMaxMergedWriteCount = 64;
 
 struct FileRange {
   uint64_t start = 0;
@@ -26,5 +27,10 @@ bool record_data_change(pb::LockRecord& record, const SessionKey& writer, FileRa
 std::vector<FileRange> subtract_foreign_writes(const pb::LockRecord& record,
                                                const SessionKey& writer, FileRange range,
                                                uint64_t base_data_version);
+
+// Whether a write-back of `range` may undo a change that subtract_foreign_writes no longer finds.
+// The bytes that `writer` has locked exclusively do not count.
+bool may_undo_merged_write(const pb::LockRecord& record, const SessionKey& writer, FileRange range,
+                           uint64_t base_data_version);
 
 }  // namespace cellfs::fileserver

@@ -54,6 +54,14 @@ Result<bool> write_data(MutationContext& context, const pb::WriteFile::Request& 
     TRY_ASSIGN(const pb::LockRecord record, load_locks(context, file));
     ranges = subtract_foreign_writes(record, context.session_key, ranges.front(),
                                      request.base_data_version());
+    for (const FileRange range : ranges) {
+      if (!may_undo_merged_write(record, context.session_key, range, request.base_data_version()))
+        continue;
+      return make_error(ErrorCode::kConflict,
+                        "the mapped bytes at offset {} predate over {} writes of other clients, "
+                        "and could undo some",
+                        range.start, kMaxForeignWriteCount);
+    }
   }
   size_t written_byte_count = 0;
   for (const FileRange range : ranges) {
