@@ -16,6 +16,13 @@ Result<> inherit_owner(const File& file) {
   return {};
 }
 
+Result<> make_repository_directory(const Path& path) {
+  if (std::error_code ignored; std::filesystem::exists(path, ignored)) return {};
+  TRY(make_directories(path));
+  TRY_ASSIGN(const File directory, File::open(path, O_RDONLY | O_DIRECTORY | O_NOFOLLOW));
+  return inherit_owner(directory);
+}
+
 Result<> write_repository_file(const Path& path, std::string_view contents) {
   TRY_ASSIGN(const ReplacementFile replacement, ReplacementFile::create(path));
   TRY(inherit_owner(replacement.get_file()));

@@ -9,5 +9,7 @@ namespace cellfs::maintenance {
 [[nodiscard]] Result<> inherit_owner(const File& file);
 // write_file_atomically with inherit_owner.
 [[nodiscard]] Result<> write_repository_file(const Path& path, std::string_view contents);
+// Creates `path` with the owner of its parent, unless it exists.
+[[nodiscard]] Result<> make_repository_directory(const Path& path);
 
 }  // namespace cellfs::maintenance

@@ -12,6 +12,7 @@
 #include "base/units.h"
 #include "maintenance/file_lock.h"
 #include "maintenance/file_owner.h"
+#include "maintenance/index_copies.h"
 #include "maintenance/space_reserve.h"
 #include "stream/merge.h"
 
@@ -96,6 +97,14 @@ Result<> remove_missing_dumps(Catalog& catalog, const std::set<uint64_t>& missin
   return {};
 }
 
+Result<> add_live_dumps(Catalog& catalog, pb::PackIndex index,
+                        const std::set<DumpKey>& removed_keys) {
+  erase_elements(*index.mutable_dumps(), [&](const pb::DumpEntry& dump) {
+    return removed_keys.contains(get_dump_key(dump));
+  });
+  return catalog.add_pack(index);
+}
+
 // The saved rows, unlike the pack's index, have the unreadable marks that verification set.
 Result<> restore_returned_pack(Catalog& catalog, uint64_t pack_id,
                                const std::set<DumpKey>& removed_keys) {
@@ -134,11 +143,7 @@ Result<std::unique_ptr<Repository>> Repository::open(const Path& directory, bool
 
   auto repository =
       std::make_unique<Repository>(directory, std::move(id), std::move(lock_file), lock_timeout);
-  if (const Path path = repository->get_pack_directory(); !fs::exists(path)) {
-    TRY(make_directories(path));
-    TRY_ASSIGN(const File pack_directory, File::open(path, O_RDONLY | O_DIRECTORY | O_NOFOLLOW));
-    TRY(inherit_owner(pack_directory));
-  }
+  TRY(make_repository_directory(repository->get_pack_directory()));
   // SQLite cannot open a database in WAL mode without creating files beside it.
   SpaceReserve reserve(directory);
   if (reserve.get_available_bytes() < kMinCatalogBytes) reserve.release_space(kMinCatalogBytes);
@@ -171,6 +176,8 @@ Result<> Repository::update_catalog() const {
   for (const pb::DumpEntry& dump : tombstones) removed_keys.insert(get_dump_key(dump));
 
   // In this order, a pack that another process commits meanwhile is not taken for a missing one.
+  const IndexCopies index_copies(directory_);
+  const std::vector<uint64_t> copy_ids = index_copies.list_pack_ids();
   TRY_ASSIGN(const auto catalog_ids, catalog_->list_pack_ids());
   TRY_ASSIGN(const auto file_ids, list_pack_files());
   TRY_ASSIGN(const auto previously_missing_ids, catalog_->list_missing_pack_ids());
@@ -186,10 +193,22 @@ Result<> Repository::update_catalog() const {
       continue;
     }
     TRY(index);
-    erase_elements(*index->mutable_dumps(), [&](const pb::DumpEntry& dump) {
-      return removed_keys.contains(get_dump_key(dump));
-    });
-    TRY(catalog_->add_pack(*index));
+    TRY(add_live_dumps(*catalog_, *std::move(index), removed_keys));
+  }
+  // These packs were already missing when the catalog was rebuilt.
+  std::set<uint64_t> unknown_ids(copy_ids.begin(), copy_ids.end());
+  for (const auto* known_ids : {&catalog_ids, &file_ids, &previously_missing_ids}) {
+    for (const uint64_t pack_id : *known_ids) unknown_ids.erase(pack_id);
+  }
+  for (const uint64_t pack_id : unknown_ids) {
+    auto index = index_copies.read_index(pack_id);
+    if (!index) {
+      log_warning("pack {:016x} is missing, and {}", pack_id, index.error().message);
+      skipped_pack_id_ = pack_id;
+      continue;
+    }
+    TRY(add_live_dumps(*catalog_, *std::move(index), removed_keys));
+    missing_ids.insert(pack_id);
   }
   return remove_missing_dumps(*catalog_, missing_ids);
 }
@@ -215,6 +234,9 @@ Result<std::unique_ptr<PackWriter>> Repository::create_pack() const {
 
 Result<> Repository::commit_pack(PackWriter& pack) const {
   TRY_ASSIGN(const pb::PackIndex index, pack.seal());
+  // The pack is durable, so its dumps count. Verification writes a missing copy.
+  if (const Result<> saved = IndexCopies(directory_).save_index(index); !saved)
+    log_warning("cannot copy the index of a pack: {}", saved.error().message);
   return catalog_->add_pack(index);
 }
 
@@ -292,6 +314,7 @@ Result<> Repository::write_tombstones(const History& dumps) const {
 Result<> Repository::remove_pack(uint64_t pack_id) const {
   const Path path = get_pack_path(get_pack_directory(), pack_id);
   const std::optional<Path> spilled_path = find_spilled_path(path);
+  TRY(IndexCopies(directory_).remove_index(pack_id));  // First, or a crash would look like a loss.
   if (::unlink(path.c_str()) != 0 && errno != ENOENT)
     return make_system_error(errno, "cannot remove " + path.string());
   TRY(sync_directory(get_pack_directory()));  // Keeps removals in order across a power loss.

@@ -1,6 +1,9 @@
 #include "maintenance/verify.h"
 
 #include <set>
+#include <tuple>
+
+#include "maintenance/index_copies.h"
 
 namespace cellfs::maintenance {
 namespace {
@@ -27,7 +30,12 @@ Result<std::set<uint64_t>> verify_indexes(const Repository& repository, Reposito
   TRY_ASSIGN(const auto pack_ids, repository.list_pack_files());
   for (const uint64_t pack_id : pack_ids) {
     const auto index = read_pack_index(get_pack_path(repository.get_pack_directory(), pack_id));
-    if (index) continue;
+    if (index) {
+      // The repository may be read-only or full.
+      if (repository.has_stored_catalog())
+        std::ignore = IndexCopies(repository.get_directory()).save_index(*index);
+      continue;
+    }
     std::string& problem = report.problems.emplace_back(index.error().message);
     if (index.error().code != ErrorCode::kCorrupt) continue;
     if (const Result<> rebuilt = rebuild_index(repository, pack_id)) {

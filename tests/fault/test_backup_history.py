@@ -229,16 +229,36 @@ def test_restore_cell_reports_a_volume_that_the_export_lacks(start_cell, tmp_pat
     assert [failure["volume"] for failure in report["failures"]] == ([] if has_survived else [name])
 
 
-def test_deleted_newest_pack_is_reported_until_the_next_backup(volume):
+@pytest.mark.parametrize("loses_catalog", [False, True])
+def test_deleted_newest_pack_is_reported_until_the_next_backup(volume, loses_catalog):
     volume.write_file("small", b"older")
     volume.back_up()
     volume.write_file("small", b"newest")
     back_up_to_new_pack(volume).unlink()
+    if loses_catalog:
+        remove_catalog(volume)
     volume.run_backup("verify", status=3)
     volume.cell.run("backup", "restore", volume.name, "--repository", volume.repository, status=1)
     volume.back_up()
     volume.run_backup("verify")
     assert extract_small_file(volume) == b"newest"
+
+
+def test_rebuilt_catalog_tells_pruned_packs_from_deleted_ones(volume):
+    volume.back_up()
+    volume.write_file("small", b"newest")
+    volume.back_up()
+    volume.run_backup("prune", *KEEP_LAST_DUMP)
+    assert {path.stem for path in volume.repository.glob("indexes/*")} == {
+        path.stem for path in volume.repository.glob("packs/*")}
+    remove_catalog(volume)
+    volume.run_backup("verify")
+
+    shutil.rmtree(volume.repository / "indexes")  # As in a repository of release 0.1.0.
+    volume.run_backup("verify")
+    max(volume.repository.glob("packs/*"), key=os.path.getsize).unlink()
+    remove_catalog(volume)
+    volume.run_backup("verify", status=3)
 
 
 @pytest.mark.parametrize("prunes", [False, True])

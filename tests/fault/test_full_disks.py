@@ -10,7 +10,7 @@ import pytest
 
 from support.cell import wait_until
 from support.faulty_disk import FAULTY_SERVER, HEALTHY_SERVER, FaultyDisk
-from support.volumes import count_stored_copies, show_volume, wait_for_jobs
+from support.volumes import count_stored_copies, list_snapshot_names, show_volume, wait_for_jobs
 
 MIB = 1 << 20
 SMALL_SERVER = "file-0"
@@ -78,13 +78,54 @@ def test_move_that_cannot_fit_with_its_snapshots_is_refused(cell):
     cell.run("volume", "move", volume, SMALL_SERVER)
 
 
-def test_restore_omits_the_snapshots_that_would_take_its_space(cell, tmp_path):
+def test_restore_is_refused_if_the_snapshots_would_take_its_space(cell, tmp_path):
+    resident = create_filled_volume(cell, SMALL_SERVER, 1)
     volume = create_filled_volume(cell, SMALL_SERVER, 38)
     contents = cell.read_file(f"{volume}:/data")
     cell.run("backup", "run", "--repository", tmp_path / "repository")
     cell.run("file", "rm", f"{volume}:/data")
-    cell.run("backup", "restore", volume, "--repository", tmp_path / "repository", status=None)
+    command = ("backup", "restore", volume, "--repository", tmp_path / "repository")
+    check_refused_without_writing(cell, resident, *command)
+    assert cell.read_file(f"{volume}.backup:/data") == contents
+    wait_for_jobs(cell)
+    cell.run(*command, "--discard-current")
     assert cell.read_file(f"{volume}:/data") == contents
+
+
+def test_restore_keeps_small_snapshots_of_a_large_volume(cell):
+    volume = create_filled_volume(cell, SMALL_SERVER, 1)
+    dump = cell.run("volume", "dump", volume, "--output", "-").stdout
+    cell.run("volume", "snapshot", volume, "earlier")
+    cell.write_file(f"{volume}:/data", random.randbytes(50 * MIB))
+    cell.run("volume", "restore", volume, "--input", "-", stdin=dump)
+    assert list_snapshot_names(cell, volume) == ["earlier"]
+
+
+@pytest.mark.parametrize("transfer", ["fill", "move"])
+def test_standby_is_kept_if_a_second_copy_does_not_fit(cell, transfer):
+    volume = create_filled_volume(cell, LARGE_SERVER, 60)
+    cell.run("volume", "add-standby", volume, SMALL_SERVER)
+    cell.write_file(f"{volume}:/file", b"acknowledged")
+    # A snapshot that begins before the eviction makes the next fill a full copy.
+    cell.pause_node(SMALL_SERVER)
+    cell.run("volume", "snapshot", volume, "during")
+    cell.kill_node(SMALL_SERVER)
+    cell.start_node(SMALL_SERVER)
+    if transfer == "move":
+        assert b"remove-standby" in cell.run("volume", "move", volume, SMALL_SERVER,
+                                             status=1).stderr
+    else:
+        wait_until(lambda: sum("cannot fill the standby" in line and "bytes are required" in line
+                               for line in cell.read_log_lines()) >= 5, description="failed fills")
+    metrics = cell.run_json("server", "status", SMALL_SERVER, status=None)["metrics"]
+    assert sum(metric.get("value", 0) for metric in metrics
+               if metric["name"].startswith("cellfs_partition_live_bytes")) > 60 * MIB
+    assert not show_volume(cell, volume)["standby"]["is_in_sync"]
+
+    cell.run("volume", "remove-standby", volume)
+    root_copy_count = int(show_volume(cell, "root.cell")["server"] == SMALL_SERVER)
+    wait_until(lambda: count_stored_copies(cell, SMALL_SERVER) == root_copy_count)
+    cell.run("volume", "add-standby", volume, SMALL_SERVER)
 
 
 def test_move_of_a_busy_volume_keeps_no_earlier_rounds(disk, tmp_path):

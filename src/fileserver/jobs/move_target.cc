@@ -110,11 +110,12 @@ ReplyTask<pb::StageMove> stage_move(Context& context, rpc::Call& call,
     co_return make_error(ErrorCode::kCancelled, "job {} has failed", request.job_id());
   CO_TRY(check_stage_order(local.get_facts(), request));
   Result<> result = co_await receive_snapshot(context, local, request);
-  // It may be the only other copy, so it stays until this one is complete or needs its space.
-  if (local.standby && local.is_job_active(request.job_id()) &&
-      (result ? request.fencing_number() != 0 : result.error().code == ErrorCode::kNoSpace)) {
-    CO_TRY(co_await context.standbys->drop_standby_copy(local));
-    if (!result) co_return make_busy_error(1s, "the standby's space is being freed");
+  // It may be the only other copy, so it stays until this one is complete.
+  if (local.standby && local.is_job_active(request.job_id())) {
+    if (!result && result.error().code == ErrorCode::kNoSpace)
+      co_return std::unexpected(explain_retained_standby(local.get_name(), result.error()));
+    if (result && request.fencing_number() != 0)
+      CO_TRY(co_await context.standbys->drop_standby_copy(local));
   }
   if (result) result = add_records_part(local.incoming_records, request);
   if (result && request.fencing_number() != 0 && !request.has_more_records()) {

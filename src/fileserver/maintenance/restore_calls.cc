@@ -162,6 +162,11 @@ Result<StoredCopy> create_temporary_copy(Context& context, const LocalVolume& lo
   return context.volumes.create_copy(descriptor, {}, store_id);
 }
 
+// Whether a later restore can copy the snapshot that this one could not.
+bool is_recoverable(const Error& error) {
+  return error.code == ErrorCode::kNoSpace || is_transient(error);
+}
+
 Task<Result<>> copy_user_snapshots(Context& context, Restore& restore, uint64_t restored_bytes) {
   const StoredCopy source = restore.local->read_write;
   const volume::VolumeInfo info = source.volume->get_info();
@@ -175,16 +180,14 @@ Task<Result<>> copy_user_snapshots(Context& context, Restore& restore, uint64_t 
     }
     if (id == released) labels[kFormerReleaseLabel] = id;
     if (labels.empty()) continue;
+    CO_TRY(check_movable(source.get_facts()));  // No free space would make it readable.
     // The snapshots must leave room for the restored contents.
-    if (source.partition->get_storage().get_space_usage().available_bytes <
-        2 * info.usage.used_bytes)
-      co_return make_error(ErrorCode::kNoSpace, "the partition has too little free space");
     if (!reservation) {
       CO_TRY_ASSIGN(reservation, source.partition->get_storage().reserve_space(restored_bytes));
     }
     const auto pulled = co_await pull_difference(
         context, restore.target, make_source(context, source, id), WorkKind::kTransfer);
-    if (!pulled && pulled.error().code != ErrorCode::kNoSpace &&
+    if (!pulled && !is_recoverable(pulled.error()) &&
         !restore.target.get_metadata()->has_staging()) {
       restore.snapshot_status = std::unexpected(pulled.error());  // The others may be intact.
       continue;
@@ -199,7 +202,7 @@ Task<Result<>> copy_user_snapshots(Context& context, Restore& restore, uint64_t 
   co_return {};
 }
 
-// A restore is the remedy for damage, so it goes on without snapshots that cannot be copied.
+// A restore is the remedy for damage, so it goes on without snapshots that cannot be read.
 Task<Result<>> prepare_full_restore(Context& context, Restore& restore, uint64_t restored_bytes) {
   LocalVolume& local = *restore.local;
   CO_TRY_ASSIGN(restore.target, create_temporary_copy(context, local));
@@ -208,6 +211,15 @@ Task<Result<>> prepare_full_restore(Context& context, Restore& restore, uint64_t
   const Result<> copied = co_await copy_user_snapshots(context, restore, restored_bytes);
   restore.is_copying_snapshots = false;
   if (copied) co_return {};
+  if (restore.keeps_replaced && is_recoverable(copied.error())) {
+    const bool lacks_space = copied.error().code == ErrorCode::kNoSpace;
+    // The tool would repeat a call that returns a transient code, although this restore has ended.
+    co_return make_error(
+        lacks_space ? ErrorCode::kNoSpace : ErrorCode::kCancelled,
+        "cannot keep the snapshots of volume {}: {}. {}", local.get_name(), copied.error().message,
+        lacks_space ? "Free space, delete snapshots, or restore it under another name"
+                    : "Repeat the restore");
+  }
   restore.snapshot_status = copied;
   CO_TRY(co_await context.volumes.remove_copy(local, restore.target));
   CO_TRY_ASSIGN(restore.target, create_temporary_copy(context, local));

@@ -269,9 +269,11 @@ void StandbyCoordinator::collect_status(pb::ServerStatus& status) const {
   add_metric(status, "cellfs_standby_filled_bytes_total", copies_.get_filled_bytes());
   add_metric(status, "cellfs_standby_failovers_total", failover_count_);
   add_metric(status, "cellfs_standby_evictions_total", eviction_count_);
-  add_volume_problem(status, unprotected, "volumes whose standby is out of sync",
-                     "They catch up by themselves. If this lasts, start the standby's server, or "
-                     "add a file server with free space.");
+  add_volume_problem(
+      status, unprotected, "volumes whose standby is out of sync",
+      "They catch up by themselves. If this lasts, start the standby's server, or "
+      "add a file server with free space. If a full copy does not fit beside the "
+      "old one, `cellfs volume remove-standby` and `add-standby` delete that first.");
 }
 
 }  // namespace cellfs::fileserver

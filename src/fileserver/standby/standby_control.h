@@ -25,4 +25,12 @@ class StandbyControl {
   virtual Task<Result<>> drop_standby_copy(LocalVolume& local) = 0;
 };
 
+// Adds the remedy to the kNoSpace `error` of a copy that does not fit beside the standby.
+inline Error explain_retained_standby(std::string_view volume_name, Error error) {
+  error.message += fmt::format(
+      "; the server keeps its out-of-sync standby until `cellfs volume remove-standby {}`",
+      volume_name);
+  return error;
+}
+
 }  // namespace cellfs::fileserver

@@ -10,6 +10,7 @@
 #include "base/random.h"
 #include "fileserver/jobs/pull.h"
 #include "fileserver/maintenance/reply_limits.h"
+#include "fileserver/standby/standby_control.h"
 #include "volume/check.h"
 #include "volume/mirrored_commit.h"
 #include "volume/receiver.h"
@@ -357,10 +358,13 @@ Task<Result<>> StandbyCopies::handle_fill_failure(LocalVolume& local, Error erro
   standby.needs_full_copy |=
       error.code == ErrorCode::kCorrupt || error.code == ErrorCode::kConflict;
   if (!standby.replacement) co_return {};
+  const uint64_t incarnation = standby.replacement.get_facts().get_incarnation();
   CO_TRY(co_await remove_copy(local, standby.replacement));
-  // Without space for both copies, the volume would never get its standby back.
-  if (error.code == ErrorCode::kNoSpace) CO_TRY(co_await remove_copy(local, local.standby));
-  co_return {};
+  if (error.code != ErrorCode::kNoSpace || !local.standby.is_usable()) co_return {};
+  // Unless a restore has replaced its contents, it may be the only copy besides the primary.
+  if (local.standby.get_facts().get_incarnation() < incarnation)
+    co_return co_await remove_copy(local, local.standby);
+  co_return std::unexpected(explain_retained_standby(local.get_name(), std::move(error)));
 }
 
 ReplyTask<pb::RenewStandbyLease> StandbyCopies::handle_call(
