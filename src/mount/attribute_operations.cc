@@ -1,9 +1,8 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
-#include <csignal>
-
 #include "mount/attribute_changes.h"
+#include "mount/directory_users.h"
 #include "mount/mount_point_probe.h"
 #include "mount/name_space.h"
 #include "mount/operations.h"
@@ -102,8 +101,7 @@ bool is_unused_root_of_other_user(const Request& request) {
 // locks, which must not wait for the root's server.
 bool is_root_check_for_daemon(const Request& request) {
   return request.node->id == kRootNodeId && request.mount.options.is_shared &&
-         request.node->attributes.st_mode != 0 &&
-         tgkill(getpid(), request.get_caller().pid, 0) == 0;
+         request.node->attributes.st_mode != 0 && is_own_thread(request.get_caller().pid);
 }
 
 }  // namespace
@@ -122,6 +120,7 @@ Task<Result<>> handle_getattr(Request& request, std::optional<uint64_t> handle_i
   } else if ((node.has_inode() || node.id == kRootNodeId) && !is_root_check_for_daemon(request) &&
              !co_await is_detached_mount_point(request)) {
     CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
+    CO_TRY(co_await probe_path_walk(request));
     const auto status = co_await get_current_status(request, handle_id.has_value());
     // The kernel opens FIFOs and working directories without a request, so nothing holds them.
     if (!status && status.error().code == ErrorCode::kStale && node.open_state.expired()) {
@@ -130,6 +129,8 @@ Task<Result<>> handle_getattr(Request& request, std::optional<uint64_t> handle_i
       CO_TRY(status);
       timeout = handle_id ? update_attributes_for_read(request.mount, node, *status)
                           : update_attributes(request.mount, node, *status);
+      const InodeId parent{status->attributes.parent()};
+      if (co_await request.mount.working_directories.update_parent(request, parent)) timeout = 0;
     }
   }
   if (handle_id) node.kernel_file.record_size_query(request.get_caller().pid, Clock::now());
@@ -142,6 +143,7 @@ Task<Result<>> handle_setattr(Request& request, struct stat values, int fields, 
   if ((fields & FUSE_SET_ATTR_SIZE) != 0)
     resize.emplace(request.node->kernel_file, request.get_caller().pid);
   CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
+  CO_TRY(co_await request.mount.working_directories.check_path_walk(request));
   // The kernel leaves the check for truncate(2) to the daemon. OPEN has made that for ftruncate(2).
   if ((fields & FUSE_SET_ATTR_SIZE) != 0 && !has_handle) {
     CO_TRY_ASSIGN(const client::Status status, co_await request.get_status());
@@ -171,10 +173,13 @@ Task<Result<>> handle_setattr(Request& request, struct stat values, int fields, 
 }
 
 Task<Result<>> handle_access(Request& request, int access) {
+  if (access == X_OK)
+    request.mount.working_directories.record_use(request.node, request.get_caller().pid);
   if (co_await is_detached_mount_point(request)) {
     co_return co_await check_detached_access(request, access);
   }
   CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
+  CO_TRY(co_await probe_path_walk(request));
   if (!request.node->has_inode()) {
     if ((access & W_OK) == 0) co_return {};
     co_return make_error(ErrorCode::kReadOnly, "synthetic directories are read-only");

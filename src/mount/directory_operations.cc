@@ -115,6 +115,7 @@ Task<> prefetch_statuses(Request& request, DirectoryHandle& handle, size_t index
 
 Task<Result<>> handle_opendir(Request& request, fuse_file_info info) {
   CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
+  CO_TRY(co_await request.mount.working_directories.check_path_walk(request));
   DirectoryHandle handle;
   if (request.node->has_inode()) {
     CO_TRY_ASSIGN(const client::Status status, co_await request.get_status());
@@ -127,6 +128,7 @@ Task<Result<>> handle_opendir(Request& request, fuse_file_info info) {
     CO_TRY_ASSIGN(handle.listing, co_await fetch_listing(request));
     handle.is_fixed = true;
   }
+  request.mount.working_directories.add_handle(request.node);
   info.fh = ++request.mount.last_handle_id;
   request.mount.directory_handles.emplace(info.fh, std::move(handle));
   co_return request.send_reply(fuse_reply_open, &info);
@@ -146,6 +148,7 @@ Task<Result<>> handle_readdirplus(Request& request, uint64_t handle_id, uint64_t
 
 Task<Result<>> handle_releasedir(Request& request, uint64_t handle_id) {
   request.mount.directory_handles.erase(handle_id);
+  request.mount.working_directories.remove_handle(request.node);
   co_return {};
 }
 

@@ -108,6 +108,25 @@ Result<pb::RenameMode> to_rename_mode(unsigned flags) {
   return make_error(ErrorCode::kInvalidArgument, "rename flags {} are unsupported", flags);
 }
 
+// Keeps this mount's rename of a directory from being mistaken for another client's.
+class RenameScope {
+ public:
+  explicit RenameScope(const NodePointer& node) : directory_(node && node->link ? node : nullptr) {
+    if (directory_) directory_->link->is_renaming = true;
+  }
+  RenameScope(const RenameScope&) = delete;
+  ~RenameScope() {
+    if (directory_) directory_->link->is_renaming = false;
+  }
+
+  void record_move(Node& parent, const std::string& name) const {
+    if (directory_) set_link(*directory_, &parent, name);
+  }
+
+ private:
+  const NodePointer directory_;
+};
+
 // The kernel moves an entry with its timeout. If no callback covers it in its new directory, it
 // must expire before the rename returns.
 Task<> cover_moved_entry(Request& request, NodePointer old_directory, NodePointer new_directory,
@@ -240,8 +259,12 @@ Task<Result<>> handle_rename(Request& request, std::string name, NodeId target_d
       co_return make_error(ErrorCode::kCrossVolume, "a rename cannot leave its volume");
     }
   }
-  CO_TRY(co_await prepare_child(request, source, directory.view, name));
-  CO_TRY(co_await prepare_child(request, target, directory.view, target_name));
+  CO_TRY_ASSIGN(const NodePointer child,
+                co_await prepare_child(request, source, directory.view, name));
+  CO_TRY_ASSIGN(const NodePointer replaced,
+                co_await prepare_child(request, target, directory.view, target_name));
+  const RenameScope child_scope(child);
+  const RenameScope replaced_scope(replaced);
 
   // Recorded before the call, because an invalidation of the new name can precede its reply.
   const KernelTime source_expiry = source->entries.get_expiry(name);
@@ -259,8 +282,14 @@ Task<Result<>> handle_rename(Request& request, std::string name, NodeId target_d
   CO_TRY(co_await mutate_directory<pb::RenameFile>(request, directory, std::move(message)));
   co_await invalidate_aliases(request.mount, source, name);
   co_await invalidate_aliases(request.mount, target, target_name);
+  if (source != target) {
+    co_await request.mount.working_directories.expire_alias_ancestors(child);
+    co_await request.mount.working_directories.expire_alias_ancestors(replaced);
+  }
   co_await cover_moved_entry(request, source, target, source_expiry);
   co_await cover_moved_entry(request, target, source, target_expiry);
+  child_scope.record_move(*target, target_name);
+  if (mode == pb::RENAME_MODE_EXCHANGE) replaced_scope.record_move(*source, name);
   co_return {};
 }
 

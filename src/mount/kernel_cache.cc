@@ -68,7 +68,8 @@ void KernelCache::surrender_if_idle() {
   const auto needs_callback = [](const OpenState* state) { return state->node->is_read_write(); };
   if (++idle_invalidation_count_ < kMaxIdleInvalidationCount ||
       KernelClock::now() < latest_entry_expiry_ ||
-      std::ranges::any_of(mount_.open_states, needs_callback)) {
+      std::ranges::any_of(mount_.open_states, needs_callback) ||
+      mount_.working_directories.needs_callbacks()) {
     return;
   }
   idle_invalidation_count_ = 0;
@@ -126,6 +127,7 @@ Task<> KernelCache::invalidate_node(NodePointer node, pb::Invalidation invalidat
     co_await invalidate_attributes(node);
     co_return co_await mount_.file_coherence.protect_file(file);
   }
+  WorkingDirectories::expire_links(*node, invalidation);
   // A closed file's pages are checked at the next OPEN. Unchanged entries are left to expire,
   // because a notification would break getcwd in those that are directories.
   std::vector<Task<>> tasks;
@@ -135,6 +137,12 @@ Task<> KernelCache::invalidate_node(NodePointer node, pb::Invalidation invalidat
   for (const std::string& name : invalidation.names())
     tasks.push_back(invalidate_entry(node, name));
   co_await wait_for_all(std::move(tasks));
+  mount_.working_directories.relocate_children(*node, invalidation);
+}
+
+Task<> KernelCache::apply_remote_change(NodePointer node, pb::Invalidation invalidation) {
+  co_await invalidate_node(node, std::move(invalidation));
+  co_await mount_.working_directories.update_links(node);
 }
 
 Task<> KernelCache::invalidate_all() {
@@ -181,7 +189,7 @@ Task<> KernelCache::invalidate(pb::Invalidation invalidation) {
        mount_.nodes.list_nodes(VolumeId{invalidation.volume_id()}, pb::VIEW_KIND_READ_WRITE,
                                InodeId{invalidation.inode()})) {
     if (invalidation.inode() != 0) mark_contended(*node);
-    tasks.push_back(invalidate_node(node, invalidation));
+    tasks.push_back(apply_remote_change(node, invalidation));
   }
   return wait_for_all(std::move(tasks));
 }
@@ -207,11 +215,13 @@ Task<> KernelCache::prepare_release_switch(const client::ReleaseSwitch& change) 
 // The kernel keeps the nodes of unchanged files, which must not depend on the old release.
 void KernelCache::commit_release_switch(const client::ReleaseSwitch& change) {
   path_walk_restarts.record_switch(change, mount_.nodes, Clock::now());
-  if (!change.changed_inodes) return;
   for (const NodePointer& node :
        mount_.nodes.list_nodes(change.old_view.volume, pb::VIEW_KIND_RELEASE)) {
-    if (node->view == change.old_view &&
-        !std::ranges::binary_search(*change.changed_inodes, node->inode)) {
+    if (node->link && node->link->pin_count > 0 && node->key.volume == change.old_view.volume &&
+        may_have_changed(change.changed_inodes, node->key.inode)) {
+      mount_.working_directories.relocator.start_relocation(*node);
+    }
+    if (node->view == change.old_view && !may_have_changed(change.changed_inodes, node->inode)) {
       set_file_view(mount_, *node, change.new_view);
     }
   }

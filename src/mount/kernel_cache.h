@@ -55,6 +55,7 @@ class KernelCache : public client::CacheObserver {
 
  private:
   Duration compute_timeout(TimePoint cache_expiry, TimePoint now) const;
+  Task<> apply_remote_change(NodePointer node, pb::Invalidation invalidation);
   Task<> invalidate_entry(NodePointer directory, std::string name);
   Task<> wait_until(KernelTime time);
   Task<> prepare_suspend();

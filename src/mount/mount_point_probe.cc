@@ -41,6 +41,12 @@ bool detach_after_error(Node& node, const Error& error) {
   return true;
 }
 
+Task<Result<>> probe_path_walk(Request& request) {
+  const Result<> result = co_await request.mount.working_directories.check_path_walk(
+      request, {}, get_probe_options(request));
+  co_return result || detach_after_error(*request.node, result.error()) ? Result<>() : result;
+}
+
 Task<bool> is_detached_mount_point(Request& request) {
   Node& node = *request.node;
   if (!is_inner_mount_point(node)) co_return false;

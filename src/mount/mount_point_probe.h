@@ -17,5 +17,7 @@ Task<Result<>> check_detached_access(Request& request, int access);
 client::CallOptions get_probe_options(Request& request);
 // Returns whether the `error` of such a call has made the node a detached mount point.
 bool detach_after_error(Node& node, const Error& error);
+// WorkingDirectories::check_path_walk for a call that describes the node.
+Task<Result<>> probe_path_walk(Request& request);
 
 }  // namespace cellfs::mount

@@ -54,6 +54,11 @@ fuse_entry_param make_synthetic_entry(Request& request, NodeKind kind, std::stri
   pb::Attributes attributes;
   attributes.set_owner(request.mount.owners.cell_user);
   set_synthetic_attributes(request.mount, *node, attributes);
+  if (kind != NodeKind::kPlatformLink) {
+    const std::string name(kind == NodeKind::kSnapshotList ? kSnapshotListName
+                                                           : kReadWriteRootName);
+    request.mount.working_directories.record_entry(*request.node, name, *node, {});
+  }
   return {.ino = node->id, .attr = node->attributes};
 }
 
@@ -106,8 +111,14 @@ Task<Result<fuse_entry_param>> look_up_missing_name(Request& request, const std:
 Task<Result<fuse_entry_param>> look_up_entry(Request& request, const std::string& name) {
   Node& directory = *request.node;
   if (const auto entry = request.mount.size_probes.look_up_probe(directory, name)) co_return *entry;
+  WorkingDirectories& working_directories = request.mount.working_directories;
+  if (const auto entry = working_directories.relocator.look_up_placeholder(
+          directory, name, request.get_caller().pid)) {
+    co_return *entry;
+  }
   const client::CallOptions options = request.get_call_options();
   CO_TRY(co_await resolve_mount_point(request.mount, request.node, options));
+  CO_TRY(co_await working_directories.check_path_walk(request, name));
   CO_TRY(co_await check_hidden_mode(request, X_OK));
   CO_TRY_ASSIGN(client::LookupResult result, co_await request.client.lookup_name(
                                                  directory.view, directory.inode, name, options));
@@ -209,6 +220,8 @@ fuse_entry_param make_entry(MountState& mount, Node& directory, const std::strin
     set_file_view(mount, *node, view);
     entry.attr_timeout = update_attributes(mount, *node, child);
   }
+  if (S_ISDIR(node->attributes.st_mode))
+    mount.working_directories.record_entry(directory, name, *node, child);
   // A release that changes only the file still makes its name lead to a new node.
   if (child.view.kind == pb::VIEW_KIND_RELEASE) {
     entry_expiry = std::min(entry_expiry, child.cache_expiry);

@@ -43,6 +43,8 @@ NodeTable::NodeTable(std::string root_target) {
   // A mount point in a release prefers its target's release.
   const NodePointer root =
       add_lookup({.view_kind = pb::VIEW_KIND_RELEASE, .kind = NodeKind::kMountPoint});
+  root->link = std::make_unique<DirectoryLink>();
+  root->link->expiry = TimePoint::max();
   root->target = std::move(root_target);
   root->parent_inode_number = compute_inode_number(root->key);
 }

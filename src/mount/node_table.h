@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "client/types.h"
+#include "mount/directory_link.h"
 #include "mount/entry_expiries.h"
 #include "mount/kernel_file.h"
 
@@ -23,6 +24,7 @@ enum class NodeKind {
   kSnapshotList,    // OldFiles.
   kPlatformLink,    // @sys.
   kProbeDirectory,  // See size_probes.h.
+  kPlaceholder,     // See directory_relocator.h.
 };
 
 // Lookups with equal keys give the same node.
@@ -75,6 +77,7 @@ struct Node : std::enable_shared_from_this<Node> {
   KernelTime attribute_expiry;
   KernelTime name_expiry;  // Of the entries that lead to this node.
   EntryExpiries entries;
+  std::unique_ptr<DirectoryLink> link;  // Of a directory that programs can enter.
   TimePoint contention_end;  // Until then, the node counts as changing on another client.
 
   std::weak_ptr<OpenState> open_state;

@@ -7,11 +7,11 @@ namespace {
 
 constexpr Duration kMaxPathWalkDuration = 1s;
 
+}  // namespace
+
 bool may_have_changed(const std::optional<std::vector<InodeId>>& changed_inodes, InodeId inode) {
   return !changed_inodes || std::ranges::binary_search(*changed_inodes, inode);
 }
-
-}  // namespace
 
 void PathWalkRestarts::record_switch(const client::ReleaseSwitch& change, const NodeTable& nodes,
                                      TimePoint now) {

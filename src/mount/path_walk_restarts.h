@@ -10,6 +10,8 @@
 
 namespace cellfs::mount {
 
+bool may_have_changed(const std::optional<std::vector<InodeId>>& changed_inodes, InodeId inode);
+
 class PathWalkRestarts {
  public:
   void record_switch(const client::ReleaseSwitch& change, const NodeTable& nodes, TimePoint now);

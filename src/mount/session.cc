@@ -218,6 +218,7 @@ void serve_requests(MountState& mount, fuse_session* session) {
   mount.size_probes.cache_directory();
   mount.spawn(run_maintenance(mount));
   mount.spawn(run_token_renewal(mount));
+  mount.spawn(mount.working_directories.run_checks());
   mount.spawn(run_node_eviction(mount, device));
   loop.run();
 

@@ -18,6 +18,7 @@
 #include "mount/page_expiries.h"
 #include "mount/request_fences.h"
 #include "mount/size_probes.h"
+#include "mount/working_directories.h"
 
 namespace cellfs::mount {
 
@@ -74,6 +75,7 @@ struct MountState {
   FileCoherence file_coherence;
   SizeProbes size_probes{*this};
   InodeLocks inode_locks{*this};
+  WorkingDirectories working_directories{*this};
   ThreadPool reply_threads{"reply", 2};
 
   std::weak_ptr<Node> last_lookup_directory;

@@ -32,6 +32,7 @@ Task<Result<pb::GetExtendedAttributes::Reply>> fetch_attributes(Request& request
       co_await is_detached_mount_point(request)) {
     co_return pb::GetExtendedAttributes::Reply{};
   }
+  CO_TRY(co_await probe_path_walk(request));
   pb::GetExtendedAttributes::Request message;
   message.set_inode(std::to_underlying(node.inode));
   auto reply = co_await request.client.read<pb::GetExtendedAttributes>(
@@ -44,6 +45,7 @@ Task<Result<pb::GetExtendedAttributes::Reply>> fetch_attributes(Request& request
 
 Task<Result<>> send_address(Request& request, size_t max_bytes) {
   CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
+  CO_TRY(co_await request.mount.working_directories.check_path_walk(request));
   const Node& node = *request.node;
   if (!node.has_inode()) co_return make_error(ErrorCode::kNoAttribute, "the node is synthetic");
   client::View view = node.view;
@@ -90,6 +92,7 @@ Task<Result<>> handle_setxattr(Request& request, std::string name, std::optional
                                                       request.get_call_options().cancellation);
   CO_TRY(check_name_space(name));
   CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
+  CO_TRY(co_await request.mount.working_directories.check_path_walk(request));
   pb::SetExtendedAttribute::Request message;
   message.set_inode(std::to_underlying(request.node->inode));
   message.set_name(std::move(name));

@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.cell import wait_until
-from support.known_issues import mark_known_issue
 
 
 @pytest.fixture
@@ -63,7 +62,6 @@ def test_write_is_not_acknowledged_before_the_new_name_of_its_file(client_networ
             (reader / "file").read_bytes()
 
 
-@mark_known_issue("'..' is the old parent after another client's rename", is_race=True)
 def test_parent_follows_a_remote_rename(mount_pair):
     first, second = mount_pair
     (first / "old/child").mkdir(parents=True)

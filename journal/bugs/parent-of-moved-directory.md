@@ -1,0 +1,30 @@
+# `..` led to the old parent of a moved directory
+
+Found by the independent tests of the mount, the clients and recorded requests.
+
+**Symptom.** Another machine moved a process's working directory. A write to `../notes` then overwrote the file in the old parent, and `getcwd` failed
+or gave the old path. No fault was needed.
+
+**Cause.** Linux resolves `..` and `getcwd` in its dentry tree, without a FUSE request. FUSE has no notification that moves a dentry.
+
+**Fix.** The kernel does move a directory when a lookup finds it under a new path (`d_splice_alias`), so the daemon looks that path up in its own mount.
+
+- The daemon mirrors the kernel's parent links. It learns of a working directory from the ACCESS request of `chdir`, and forgets it when two scans of
+  `/proc` find no process there. It keeps callbacks on working and open directories and their ancestors, and follows a move before it confirms it.
+- A shared mount sends no ACCESS, but a GETATTR precedes each `..`. That request follows the move.
+- After a missed callback, a request on an old ancestor first checks the links below it, in the same volume. If one has moved and the caller is in it, the
+  request gets `ESTALE`, which restarts the path walk. `__d_unalias` only tries the old parent's lock, so a call that holds it, such as `open(O_CREAT)`,
+  can return `ESTALE` once. The kernel discards an `ESTALE` from a revalidation, so the repeated lookup gets it too.
+- If the new path is inaccessible, the directory moves below 32 placeholders, which answer `EACCES`.
+
+**Rejected.** Checking only at requests: `getcwd` and cached entries send none, and creations would fail in plain use. A first version did not follow
+moves at an invalidation of the whole volume, and a move into a private directory gave `ESTALE`.
+
+**Still open.** No request announces an `O_PATH` descriptor, so on a mount that is not shared its `..` stays old until an `fstat` or a lookup of the new
+path. A shared mount does not follow a moved mount point, and its `getcwd` stays old until the directory is used. After a missed callback, a `..` that
+leaves the volume is not checked, because requests must not wait for another volume's server.
+
+**Cost.** A mount with a process below a read-write volume's root is not idle: it renews its lease, and a writer waits for it if it is cut off. Each
+ended callback on such a directory adds a call before the confirmation. Not measured.
+
+**Test.** `test_working_directories.py`, `test_stale_names.py`.

@@ -1,0 +1,182 @@
+#include "mount/directory_relocator.h"
+
+#include <algorithm>
+
+#include "base/random.h"
+#include "mount/directory_users.h"
+#include "mount/state.h"
+
+namespace cellfs::mount {
+namespace {
+
+constexpr char kPlaceholderName[] = "_";
+constexpr size_t kPlaceholderDepth = 32;
+constexpr Duration kMinRetryDelay = 1ms;
+constexpr Duration kMaxRetryDelay = 1s;
+// A concurrent rename can make a path seem inaccessible.
+constexpr int kMaxFailureCount = 3;
+
+// It is random, so that no stored entry has it.
+const std::string& get_first_placeholder_name() {
+  static const std::string name = fmt::format(".cellfs-unreachable-{:016x}", generate_random_id());
+  return name;
+}
+
+// kBusy if the kernel cannot move a directory now: it only tries the locks that it needs for that.
+Result<> open_path(const Path& root, const std::vector<std::string>& names,
+                   uint64_t expected_inode_number) {
+  constexpr int kFlags = O_PATH | O_DIRECTORY | O_CLOEXEC;
+  FileDescriptor directory(open(root.c_str(), kFlags));
+  for (const std::string& name : names) {
+    const int child = openat(directory.get(), name.c_str(), kFlags | O_NOFOLLOW);
+    if (child < 0) {
+      return make_error(errno == ESTALE ? ErrorCode::kBusy : ErrorCode::kNotFound,
+                        "cannot open directory '{}'", name);
+    }
+    directory = FileDescriptor(child);
+  }
+  struct statx status = {};
+  statx(directory.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status);
+  if (status.stx_ino == expected_inode_number) return {};
+  return make_error(ErrorCode::kNotFound, "the path leads to inode {}", status.stx_ino);
+}
+
+Task<Result<std::string>> find_name(client::Client& client, client::Status child,
+                                    std::string likely_name, client::CallOptions options) {
+  const InodeId parent{child.attributes.parent()};
+  if (!likely_name.empty()) {
+    CO_TRY_ASSIGN(const client::LookupResult result,
+                  co_await client.lookup_name(child.view, parent, likely_name, options));
+    if (result.child && result.child->get_inode() == child.get_inode()) co_return likely_name;
+  }
+  CO_TRY_ASSIGN(const client::Listing listing,
+                co_await client.list_directory(child.view, parent, options));
+  const auto entry =
+      std::ranges::find(*listing.entries, child.get_inode(), &client::DirectoryEntry::inode);
+  if (entry != listing.entries->end()) co_return entry->name;
+  co_return make_error(ErrorCode::kBusy, "inode {} has moved again", child.attributes.inode());
+}
+
+}  // namespace
+
+client::View get_link_view(const Node& directory) {
+  const NodeKey& key = directory.key;
+  return {key.volume, key.view_kind, key.snapshot, key.incarnation};
+}
+
+void DirectoryRelocator::start_relocation(Node& directory, bool has_moved) {
+  directory.link->has_moved |= has_moved;
+  set_link_expiry(directory, {});
+  directory.link->version = 0;
+  if (directory.link->relocation || mount_.shutdown.is_cancelled()) return;
+  directory.link->relocation.emplace();
+  mount_.spawn(run_relocation(directory.shared_from_this()));
+}
+
+Task<> DirectoryRelocator::run_relocation(NodePointer directory) {
+  DirectoryLink& link = *directory->link;
+  int failure_count = 0;
+  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    // The first delay lets the other invalidations of the same rename arrive.
+    co_await client::sleep_until(mount_.loop, Clock::now() + delay, &mount_.shutdown);
+    if (mount_.shutdown.is_cancelled() || link.pin_count == 0 || directory->lookup_count == 0)
+      break;
+    link.version = UINT64_MAX;  // Until start_relocation is called again.
+    Result<> result = co_await move_to_current_path(directory);
+    // A removed directory keeps its last parent, as on a local file system.
+    if (!result && result.error().code == ErrorCode::kStale) break;
+    if (!result && result.error().code != ErrorCode::kBusy && ++failure_count >= kMaxFailureCount)
+      result = co_await move_below_placeholders(directory);
+    if (result && link.version != 0) break;
+    if (result) delay = kMinRetryDelay;
+  }
+  link.has_moved = false;
+  if (!is_movable(*directory)) set_link_expiry(*directory, TimePoint::max());
+  std::exchange(link.relocation, std::nullopt)->set_result({});
+}
+
+Task<Result<>> DirectoryRelocator::move_to_current_path(NodePointer directory) {
+  CO_TRY_ASSIGN(const std::vector<Component> path, co_await find_current_path(directory));
+  CO_TRY(co_await walk_path(path));
+  NodePointer parent = mount_.nodes.find_node(kRootNodeId);
+  for (const Component& component : path) {
+    NodePointer child = mount_.nodes.find_node(component.key);
+    if (!child) co_return make_error(ErrorCode::kBusy, "'{}' was replaced", component.name);
+    set_link(*child, parent.get(), component.name);
+    parent = std::move(child);
+  }
+  co_return {};
+}
+
+Task<Result<>> DirectoryRelocator::move_below_placeholders(NodePointer directory) {
+  if (!directory->link->has_moved) co_return {};
+  std::vector<Component> path(kPlaceholderDepth, {.name = kPlaceholderName});
+  path.front().name = get_first_placeholder_name();
+  path.push_back({std::to_string(directory->id), directory->key});
+  CO_TRY(co_await walk_path(path));
+  set_link(*directory, nullptr, path.back().name);
+  co_return {};
+}
+
+Task<Result<std::vector<DirectoryRelocator::Component>>> DirectoryRelocator::find_current_path(
+    NodePointer directory) {
+  const client::CallOptions options{.cancellation = &mount_.shutdown};
+  const client::View view = get_link_view(*directory);
+  std::vector<Component> path;
+  std::set<InodeId> visited_inodes;
+  for (InodeId inode = directory->key.inode; inode != kRootInode;) {
+    if (!visited_inodes.insert(inode).second)
+      co_return make_error(ErrorCode::kBusy, "an ancestor has moved meanwhile");
+    CO_TRY_ASSIGN(const client::Status status,
+                  co_await mount_.client->get_status(view, inode, options));
+    const NodeKey key = make_node_key(status.view, status.attributes, directory->key.scope);
+    std::string name;
+    if (const NodePointer node = mount_.nodes.find_node(key)) name = node->name;
+    CO_TRY_ASSIGN(name, co_await find_name(*mount_.client, status, name, options));
+    path.push_back({std::move(name), key});
+    inode = InodeId{status.attributes.parent()};
+  }
+  for (NodePointer node = mount_.nodes.find_node(directory->key.scope);
+       node && node->id != kRootNodeId; node = node->link->parent) {
+    path.push_back({node->link->name, node->key});
+  }
+  std::ranges::reverse(path);
+  co_return path;
+}
+
+Task<Result<>> DirectoryRelocator::walk_path(std::vector<Component> path) {
+  std::vector<std::string> names(path.size());
+  std::ranges::transform(path, names.begin(), &Component::name);
+  const client::SharedResult done;
+  threads_.post([this, root = mount_.root.get_path(), names = std::move(names),
+                 inode_number = compute_inode_number(path.back().key), done] {
+    mount_.loop.post(
+        [done, result = open_path(root, names, inode_number)] { done.set_result(result); });
+  });
+  // A shutdown waits too, because only the loop can answer the thread's requests.
+  return done.wait(mount_.loop, {.deadline = Clock::now() + client::kNoTimeout});
+}
+
+bool DirectoryRelocator::is_placeholder(const Node& node) {
+  return node.key.kind == NodeKind::kPlaceholder;
+}
+
+std::optional<fuse_entry_param> DirectoryRelocator::look_up_placeholder(const Node& directory,
+                                                                        const std::string& name,
+                                                                        pid_t thread_id) {
+  const bool is_first = directory.id == kRootNodeId && name == get_first_placeholder_name();
+  if ((!is_first && !is_placeholder(directory)) || !is_own_thread(thread_id)) return std::nullopt;
+  NodePointer node;
+  if (is_first || name == kPlaceholderName) {
+    node = mount_.nodes.add_lookup({.kind = NodeKind::kPlaceholder, .scope = directory.id});
+    node->attributes.st_mode = S_IFDIR | S_IXUSR | S_IXGRP | S_IXOTH;
+    node->attributes.st_nlink = 1;
+  } else {
+    node = mount_.nodes.find_node(std::strtoull(name.c_str(), nullptr, 10));
+    if (!node) return fuse_entry_param{};
+    mount_.nodes.add_lookup(node->key);
+  }
+  return fuse_entry_param{.ino = node->id, .attr = node->attributes};
+}
+
+}  // namespace cellfs::mount

@@ -1,0 +1,30 @@
+// What /proc shows of the directories that threads use. All functions are thread-safe.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+
+namespace cellfs::mount {
+
+struct DirectoryUser {
+  std::string directory_name;
+  uint64_t inode_number = 0;
+  std::optional<pid_t> thread_id;
+};
+
+// Replaces each `thread_id` that has certainly left its working directory by a process that is in
+// it, or resets it.
+void update_directory_users(std::span<DirectoryUser> users);
+
+// The last path components of the thread's working directory and descriptors. It sends no request
+// to a file system. Empty if the thread cannot be inspected.
+std::optional<std::set<std::string>> list_open_names(pid_t thread_id);
+
+bool is_own_thread(pid_t thread_id);
+
+}  // namespace cellfs::mount

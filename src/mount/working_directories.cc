@@ -1,0 +1,287 @@
+#include "mount/working_directories.h"
+
+#include <algorithm>
+
+#include "client/calls.h"
+#include "mount/directory_users.h"
+#include "mount/request.h"
+
+namespace cellfs::mount {
+namespace {
+
+constexpr Duration kCheckInterval = 1s;
+constexpr Duration kRefusedCheckInterval = 10s;
+// A relocation needs kernel locks, whose holder may wait for the waiter. This outlasts an entry.
+constexpr Duration kRelocationTimeout = 1200ms;
+// One scan can miss a process that is still in chdir, or that forks and exits.
+constexpr int kMaxMissCount = 2;
+
+bool is_refusal(const Error& error) {
+  return error.code != ErrorCode::kCancelled && error.code != ErrorCode::kTimeout &&
+         (error.code == ErrorCode::kNoSuchVolume ||
+          client::classify_error(error) == client::ErrorKind::kFinal);
+}
+
+std::vector<Node*> list_named_children(const Node& node, const pb::Invalidation& invalidation) {
+  std::vector<Node*> children;
+  if (!node.link) return children;
+  for (Node* child : node.link->pinned_children) {
+    if (is_movable(*child) && std::ranges::count(invalidation.names(), child->link->name) > 0)
+      children.push_back(child);
+  }
+  return children;
+}
+
+bool has_pinned_name(const Node& directory, const std::set<std::string>& names) {
+  return names.contains(directory.link->name) || names.contains(directory.name) ||
+         std::ranges::any_of(directory.link->pinned_children,
+                             [&](const Node* child) { return has_pinned_name(*child, names); });
+}
+
+}  // namespace
+
+void WorkingDirectories::record_entry(Node& parent, const std::string& name, Node& child,
+                                      const client::Status& status) {
+  if (!child.link) child.link = std::make_unique<DirectoryLink>();
+  DirectoryLink& link = *child.link;
+  if (link.pin_count == 0 || !is_movable(child)) {
+    set_link(child, &parent, name);
+    set_link_expiry(child, is_movable(child) ? status.cache_expiry : TimePoint::max());
+    link.version = status.attributes.version();
+  } else if (!link.relocation && (link.parent.get() != &parent || link.name != name)) {
+    relocator.start_relocation(child);  // The kernel may fail to apply this entry.
+  }
+}
+
+WorkingDirectories::Use& WorkingDirectories::add_use(const NodePointer& directory) {
+  const auto [entry, is_new] = uses_.try_emplace(directory);
+  if (is_new) pin_directory(*directory);
+  return entry->second;
+}
+
+void WorkingDirectories::remove_if_unused(const NodePointer& directory) {
+  if (const Use& use = uses_.at(directory); use.handle_count > 0 || use.thread_id) return;
+  unpin_directory(*directory);
+  uses_.erase(directory);
+}
+
+void WorkingDirectories::record_use(const NodePointer& directory, pid_t thread_id) {
+  if (!directory->link || directory->id == kRootNodeId) return;
+  Use& use = add_use(directory);
+  use.thread_id = thread_id;
+  use.miss_count = 0;
+}
+
+void WorkingDirectories::add_handle(const NodePointer& directory) {
+  if (directory->link) ++add_use(directory).handle_count;
+}
+
+void WorkingDirectories::remove_handle(const NodePointer& directory) {
+  if (!directory->link) return;
+  --uses_.at(directory).handle_count;
+  remove_if_unused(directory);
+}
+
+void WorkingDirectories::expire_links(Node& node, const pb::Invalidation& invalidation) {
+  if (node.link && is_movable(node) &&
+      (!invalidation.keeps_callback() || invalidation.names().empty())) {
+    set_link_expiry(node, {});
+  }
+  for (Node* child : list_named_children(node, invalidation)) set_link_expiry(*child, {});
+}
+
+void WorkingDirectories::relocate_children(const Node& node, const pb::Invalidation& invalidation) {
+  for (Node* child : list_named_children(node, invalidation)) relocator.start_relocation(*child);
+}
+
+Task<> WorkingDirectories::update_links(NodePointer node) {
+  if (!node->link || node->link->pin_count == 0) co_return;
+  client::CallOptions options{.deadline = Clock::now() + kRelocationTimeout,
+                              .cancellation = &mount_.shutdown};
+  if (Clock::now() >= node->link->expiry) std::ignore = co_await check_link(node, options);
+  std::vector<client::SharedResult> relocations;
+  if (node->link->relocation) relocations.push_back(*node->link->relocation);
+  for (const Node* child : node->link->pinned_children) {
+    if (child->link->relocation) relocations.push_back(*child->link->relocation);
+  }
+  for (const client::SharedResult& relocation : relocations)
+    std::ignore = co_await relocation.wait(mount_.loop, options);
+  if (node->link->has_moved) stop_caching_ancestors(*node);
+}
+
+// Returns the time from which each path walk through them reaches check_path_walk.
+KernelTime WorkingDirectories::stop_caching_ancestors(const Node& directory) {
+  KernelTime expiry;
+  for (NodePointer node = directory.link->parent; node; node = node->link->parent) {
+    KernelCache::mark_contended(*node);
+    mount_.kernel_cache.try_invalidate_attributes(*node);
+    expiry = std::max(expiry, node->entries.get_latest_expiry());
+  }
+  return expiry;
+}
+
+Task<> WorkingDirectories::expire_alias_ancestors(NodePointer directory) {
+  if (!directory || !directory->link) co_return;
+  const NodeKey& key = directory->key;
+  KernelTime expiry;
+  for (const NodePointer& alias : mount_.nodes.list_nodes(key.volume, key.view_kind, key.inode)) {
+    if (alias != directory && alias->link && alias->link->pin_count > 0)
+      expiry = std::max(expiry, stop_caching_ancestors(*alias));
+  }
+  if (expiry > KernelClock::now()) co_await mount_.loop.sleep_for(expiry - KernelClock::now());
+}
+
+// Renews the link's expiry, or starts a relocation.
+Task<Result<>> WorkingDirectories::check_link(NodePointer directory, client::CallOptions options) {
+  DirectoryLink& link = *directory->link;
+  const NodePointer parent = link.parent;
+  const std::string name = link.name;
+  const auto is_obsolete = [&] {
+    return link.has_moved || link.is_renaming || link.parent != parent || link.name != name;
+  };
+  if (is_obsolete() || directory->lookup_count == 0) co_return {};
+  const client::View view = get_link_view(*directory);
+  options.requires_callback = true;
+  const auto status = co_await mount_.client->get_status(view, directory->key.inode, options);
+  if (is_obsolete()) co_return {};
+  if (!status && status.error().code == ErrorCode::kStale) {
+    set_link_expiry(*directory, TimePoint::max());
+    co_return {};
+  }
+  // After a move to an inaccessible directory, only the old parent shows the change.
+  if (!parent || (!status && status.error().code != ErrorCode::kAccessDenied)) CO_TRY(status);
+  if (status) {
+    if (!parent || InodeId{status->attributes.parent()} != parent->inode) {
+      relocator.start_relocation(*directory, /*has_moved=*/parent != nullptr);
+      co_return {};
+    }
+    if (link.relocation) co_return {};
+    set_link_expiry(*directory, status->cache_expiry);
+    const uint64_t version = status->attributes.version();
+    if (std::exchange(link.version, version) == version) co_return {};
+  }
+  options.requires_callback = false;
+  CO_TRY_ASSIGN(const client::LookupResult entry,
+                co_await mount_.client->lookup_name(view, parent->inode, name, options));
+  if (!is_obsolete() && (!entry.child || entry.child->get_inode() != directory->key.inode))
+    relocator.start_relocation(*directory, /*has_moved=*/!status);
+  co_return {};
+}
+
+Task<Result<>> WorkingDirectories::check_path_walk(
+    Request& request, std::string name, std::optional<client::CallOptions> probe_options) {
+  Node& node = *request.node;
+  const pid_t thread_id = request.get_caller().pid;
+  if (DirectoryRelocator::is_placeholder(node))
+    co_return make_error(ErrorCode::kAccessDenied, "the parent directory is unreachable");
+  // If the refused lookup revalidated an entry, the kernel repeats it within the same path walk.
+  if (const auto refused = refused_lookups_.extract(thread_id);
+      refused && refused.mapped() == std::pair(node.id, name)) {
+    co_return make_error(ErrorCode::kStale, "the lookup of '{}' was just refused", name);
+  }
+  if (!node.link || node.link->pinned_children.empty()) co_return {};
+  std::vector<std::pair<NodePointer, std::optional<size_t>>> distances;
+  for (const NodePointer& directory : list_expired_descendants(node, Clock::now()))
+    distances.emplace_back(directory, find_distance(*directory, node));
+  if (distances.empty() || is_own_thread(thread_id)) co_return {};
+
+  client::CallOptions options = probe_options.value_or(request.get_call_options());
+  for (const auto& [directory, distance] : distances) {
+    // A request must not wait for the server of another volume.
+    if (directory->key.volume != node.view.volume || !node.is_read_write()) continue;
+    const Result<> result = co_await check_link(directory, options);
+    if (!result && !is_refusal(result.error())) co_return result;
+  }
+  const auto is_current = [&](const auto& item) {
+    return !item.first->link->has_moved && find_distance(*item.first, node) == item.second;
+  };
+  std::erase_if(distances, is_current);
+  if (distances.empty()) co_return {};
+  KernelCache::mark_contended(node);  // A cached entry would bypass this check.
+  if (const auto names = list_open_names(thread_id))
+    std::erase_if(distances,
+                  [&](const auto& item) { return !has_pinned_name(*item.first, *names); });
+  options.deadline = Clock::now() + kRelocationTimeout;
+  for (const auto& [directory, distance] : distances) {
+    if (const auto relocation = directory->link->relocation)
+      std::ignore = co_await relocation->wait(mount_.loop, options);
+  }
+  if (std::ranges::all_of(distances, is_current)) co_return {};
+  if (!name.empty()) refused_lookups_[thread_id] = {node.id, name};
+  co_return make_error(ErrorCode::kStale, "another client has moved a directory of thread {}",
+                       thread_id);
+}
+
+Task<bool> WorkingDirectories::update_parent(Request& request, InodeId current_parent) {
+  const NodePointer& directory = request.node;
+  const DirectoryLink* link = directory->link.get();
+  if (link == nullptr || directory->key.kind != NodeKind::kInode || !is_movable(*directory) ||
+      !link->parent || link->parent->inode == current_parent || link->is_renaming ||
+      is_own_thread(request.get_caller().pid)) {
+    co_return false;
+  }
+  record_use(directory, request.get_caller().pid);
+  relocator.start_relocation(*directory, /*has_moved=*/true);
+  co_await update_links(directory);
+  co_return true;
+}
+
+std::vector<NodePointer> WorkingDirectories::list_watched_directories() const {
+  std::set<const Node*> visited_nodes;
+  std::vector<NodePointer> directories;
+  for (const auto& [directory, use] : uses_) {
+    for (NodePointer node = directory; node && visited_nodes.insert(node.get()).second;
+         node = node->link->parent) {
+      if (is_movable(*node) && node->link->expiry != TimePoint::max()) directories.push_back(node);
+    }
+  }
+  return directories;
+}
+
+Task<> WorkingDirectories::renew_link(NodePointer directory) {
+  DirectoryLink& link = *directory->link;
+  link.next_check_time = TimePoint::max();
+  const client::CallOptions options{.cancellation = &mount_.shutdown};
+  const Result<> result = co_await check_link(directory, options);
+  const bool is_refused = result ? !link.parent : is_refusal(result.error());
+  link.next_check_time = is_refused ? Clock::now() + kRefusedCheckInterval : TimePoint{};
+}
+
+Task<> WorkingDirectories::scan_processes() {
+  std::vector<NodePointer> directories;
+  std::vector<DirectoryUser> users;
+  for (auto& [directory, use] : uses_) {
+    if (!use.thread_id) continue;
+    ++use.miss_count;
+    directories.push_back(directory);
+    users.push_back({directory->link->name, compute_inode_number(directory->key), use.thread_id});
+  }
+  if (users.empty()) co_return;
+  const Completion<> done;
+  threads_.post([this, &users, done] {
+    update_directory_users(users);
+    mount_.loop.post([done] { done.set_value(); });
+  });
+  co_await done;
+  for (size_t index = 0; index < users.size(); ++index) {
+    Use& use = uses_.at(directories[index]);
+    if (users[index].thread_id && directories[index]->lookup_count > 0) {
+      record_use(directories[index], *users[index].thread_id);
+    } else if (use.miss_count >= kMaxMissCount && !directories[index]->link->relocation) {
+      use.thread_id.reset();
+      remove_if_unused(directories[index]);
+    }
+  }
+}
+
+Task<> WorkingDirectories::run_checks() {
+  while (!mount_.shutdown.is_cancelled()) {
+    for (const NodePointer& directory : list_watched_directories()) {
+      if (Clock::now() >= directory->link->next_check_time) mount_.spawn(renew_link(directory));
+    }
+    co_await scan_processes();
+    co_await client::sleep_until(mount_.loop, Clock::now() + kCheckInterval, &mount_.shutdown);
+  }
+}
+
+}  // namespace cellfs::mount

@@ -1,0 +1,75 @@
+// Keeps ".." and getcwd current in the directories from which a path walk can start: working
+// directories and open ones.
+//
+// The mount holds callbacks on them and their ancestors, and follows a move before it is
+// acknowledged. Without a callback, requests that ".." may have led to wait for a check instead.
+// See journal/bugs/parent-of-moved-directory.md.
+#pragma once
+
+#include <map>
+
+#include "mount/directory_relocator.h"
+
+namespace cellfs::mount {
+
+class Request;
+
+class WorkingDirectories {
+ public:
+  explicit WorkingDirectories(MountState& mount) : relocator(mount), mount_(mount) {}
+
+  // For each entry of a directory that the kernel gets.
+  void record_entry(Node& parent, const std::string& name, Node& child,
+                    const client::Status& status);
+  // For a request that may be a chdir. The directory is watched until /proc shows no process in it.
+  void record_use(const NodePointer& directory, pid_t thread_id);
+  void add_handle(const NodePointer& directory);
+  void remove_handle(const NodePointer& directory);
+  bool needs_callbacks() const { return !list_watched_directories().empty(); }
+
+  // Call it before the first suspension of an invalidation.
+  static void expire_links(Node& node, const pb::Invalidation& invalidation);
+  // Call it once the kernel has dropped the invalidation's names.
+  void relocate_children(const Node& node, const pb::Invalidation& invalidation);
+  // Waits a limited time until the links of `node` and its children are current.
+  Task<> update_links(NodePointer node);
+
+  // After this mount has moved `directory`, but still holds the locks that a relocation needs: ends
+  // when the kernel caches nothing in its old ancestors below other mount points.
+  Task<> expire_alias_ancestors(NodePointer directory);
+
+  // kStale, which restarts the path walk, if an outdated ".." may have led to the request's node.
+  // `name` is that of a LOOKUP.
+  Task<Result<>> check_path_walk(Request& request, std::string name = {},
+                                 std::optional<client::CallOptions> probe_options = {});
+  // For GETATTR, which on a shared mount precedes each ".." instead of a request for chdir.
+  // True if it had to wait for a relocation.
+  Task<bool> update_parent(Request& request, InodeId current_parent);
+
+  // Ends at shutdown.
+  Task<> run_checks();
+
+  DirectoryRelocator relocator;
+
+ private:
+  struct Use {
+    int handle_count = 0;
+    std::optional<pid_t> thread_id;  // One that may work in the directory.
+    int miss_count = 0;              // Consecutive scans that found none.
+  };
+
+  Use& add_use(const NodePointer& directory);
+  void remove_if_unused(const NodePointer& directory);
+  Task<> scan_processes();
+  KernelTime stop_caching_ancestors(const Node& directory);
+  std::vector<NodePointer> list_watched_directories() const;
+  Task<Result<>> check_link(NodePointer directory, client::CallOptions options);
+  Task<> renew_link(NodePointer directory);
+
+  MountState& mount_;
+  std::map<NodePointer, Use> uses_;
+  std::map<pid_t, std::pair<NodeId, std::string>> refused_lookups_;
+  ElasticThreadPool threads_{"scan-cwd"};
+};
+
+}  // namespace cellfs::mount

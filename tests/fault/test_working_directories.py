@@ -1,0 +1,169 @@
+"""The parent and the path of a working directory follow a move by another machine."""
+
+import ast
+import contextlib
+import os
+import subprocess
+import sys
+import time
+
+import pytest
+
+from support.identity import create_user
+from support.cell import wait_until
+from support.known_issues import mark_known_issue
+
+LEASE_DURATION_S = 5
+EVALUATOR = """
+import errno, os, sys
+from pathlib import Path
+for line in sys.stdin:
+    try:
+        print(repr(eval(line)), flush=True)
+    except OSError as error:
+        print(repr(errno.errorcode[error.errno]), flush=True)
+"""
+READ_NOTES = "Path('../notes').read_text()"
+WRITE_NOTES = "Path('../notes').write_text('written')"
+
+
+@contextlib.contextmanager
+def start_evaluator(directory):
+    """Yields a function that evaluates an expression in a process that works in `directory`."""
+    # The process that called chdir exits.
+    with subprocess.Popen(["setsid", "--fork", sys.executable, "-I", "-c", EVALUATOR], text=True,
+                          cwd=directory, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        def evaluate_expression(expression):
+            print(expression, file=process.stdin, flush=True)
+            return ast.literal_eval(process.stdout.readline())
+
+        try:
+            assert evaluate_expression("os.getcwd()") == str(directory)
+            yield evaluate_expression
+        finally:
+            evaluate_expression("os.chdir('/')")
+
+
+def create_tree(root):
+    (root / "old/work/inner").mkdir(parents=True)
+    (root / "new").mkdir()
+    for name in ("old", "new"):
+        (root / name / "notes").write_text(name)
+
+
+@pytest.mark.parametrize("idle_time_s", [0, LEASE_DURATION_S + 2])
+@pytest.mark.parametrize("options", [[], ["--shared"]], ids=["private", "shared"])
+def test_ancestors_follow_remote_moves(cell, start_mount, options, idle_time_s):
+    if options and os.geteuid() != 0:
+        pytest.skip("requires root")
+    volume = cell.create_volume()
+    local, remote = start_mount(cell, volume, *options).path, start_mount(cell, volume).path
+    create_tree(remote)
+    with start_evaluator(local / "old/work/inner") as evaluate_expression:
+        assert evaluate_expression("Path('../../notes').read_text()") == "old"
+        time.sleep(idle_time_s)
+        for source, target in [("old/work", "new/moved"), ("new/moved", "old/work")] * 3:
+            os.rename(remote / source, remote / target)
+            assert evaluate_expression("Path('../../notes').read_text()") == target[:3]
+            assert evaluate_expression("os.getcwd()") == str(local / target / "inner")
+
+
+def test_getcwd_follows_local_and_remote_renames(mount_pair):
+    local, remote = mount_pair
+    create_tree(remote)
+    with start_evaluator(local / "old/work") as evaluate_expression:
+        for root, source, target in [(remote, "old/work", "old/renamed"),
+                                     (local, "old/renamed", "new/work"),
+                                     (remote, "new/work", "old/renamed")]:
+            os.rename(root / source, root / target)
+            assert evaluate_expression("os.getcwd()") == str(local / target)
+
+
+@pytest.mark.parametrize("expression, expected_result", [
+    (READ_NOTES, "new"), (WRITE_NOTES, len("written")), ("os.unlink('../notes')", None),
+    ("sorted(os.listdir('..'))", ["notes", "work"])], ids=["read", "write", "unlink", "list"])
+def test_old_parent_is_unused_after_a_move_that_the_mount_missed(cell, start_mount, expression,
+                                                                 expected_result):
+    volume = cell.create_volume()
+    local, remote = start_mount(cell, volume), start_mount(cell, volume).path
+    create_tree(remote)
+    with start_evaluator(local.path / "old/work") as evaluate_expression:
+        assert evaluate_expression(READ_NOTES) == "old"
+        with local.freeze():
+            os.rename(remote / "old/work", remote / "new/work")
+        # A call that locks the old parent keeps the kernel from moving the directory.
+        assert evaluate_expression(expression) in (expected_result, "ESTALE")
+        assert (remote / "old/notes").read_text() == "old"
+        wait_until(lambda: evaluate_expression("os.getcwd()") == str(local.path / "new/work"))
+
+
+def test_parent_follows_a_move_through_a_second_mount_point(cell, start_mount):
+    parent, child = cell.create_volume(), cell.create_volume()
+    for name in ("first", "second"):
+        cell.run("mountpoint", "create", f"{parent}:/{name}", child)
+    root = start_mount(cell, parent).path
+    create_tree(root / "first")
+    with start_evaluator(root / "first/old/work") as evaluate_expression:
+        assert evaluate_expression(READ_NOTES) == "old"
+        os.rename(root / "second/old/work", root / "second/new/work")
+        assert evaluate_expression(READ_NOTES) in ("new", "ESTALE")
+
+
+def test_parent_follows_a_moved_mount_point(cell, start_mount):
+    parent, child = cell.create_volume(), cell.create_volume()
+    local, remote = (start_mount(cell, parent).path for _ in range(2))
+    create_tree(remote)
+    cell.run("mountpoint", "create", f"{parent}:/old/child", child)
+    with start_evaluator(local / "old/child") as evaluate_expression:
+        assert evaluate_expression(READ_NOTES) == "old"
+        os.rename(remote / "old/child", remote / "new/child")
+        assert evaluate_expression(READ_NOTES) == "new"
+
+
+def test_parent_follows_a_move_in_a_release(cell, start_mount):
+    volume = cell.create_volume()
+    source = start_mount(cell, volume).path
+    create_tree(source)
+    cell.run("volume", "release", volume)
+    root = start_mount(cell, f"{volume}.readonly").path
+    with start_evaluator(root / "old/work") as evaluate_expression:
+        os.rename(source / "old/work", source / "new/work")
+        cell.run("volume", "release", volume)
+        wait_until(lambda: evaluate_expression(READ_NOTES) == "new")
+
+
+def test_inaccessible_new_parent_gives_an_error(cell, start_mount):
+    token_file = create_user(cell, "directory-guest")
+    volume = cell.create_volume()
+    cell.run("acl", "set", f"{volume}:/", "directory-guest", "rlidwk")
+    remote = start_mount(cell, volume).path
+    create_tree(remote)
+    (remote / "new").chmod(0o700)
+    local = start_mount(cell, volume, token_file=token_file).path
+    with start_evaluator(local / "old/work") as evaluate_expression:
+        os.rename(remote / "old/work", remote / "new/work")
+        assert evaluate_expression(WRITE_NOTES) == "EACCES"
+        assert evaluate_expression(f"Path('{local}/old/notes').read_text()") == "old"
+        (remote / "new").chmod(0o755)
+        wait_until(lambda: evaluate_expression(READ_NOTES) == "new", 30)
+
+
+def test_removed_directory_keeps_its_parent(mount_pair):
+    local, remote = mount_pair
+    create_tree(remote)
+    with start_evaluator(local / "old/work/inner") as evaluate_expression:
+        (remote / "old/work/inner").rmdir()
+        assert evaluate_expression("os.chdir('..')") is None
+        assert evaluate_expression(READ_NOTES) == "old"
+
+
+@mark_known_issue("the kernel reports neither an O_PATH descriptor nor '..'")
+def test_parent_of_a_path_descriptor_follows_a_remote_move(mount_pair):
+    local, remote = mount_pair
+    create_tree(remote)
+    descriptor = os.open(local / "old/work", os.O_PATH)
+    try:
+        os.rename(remote / "old/work", remote / "new/work")
+        assert os.stat("..", dir_fd=descriptor).st_ino == (remote / "new").stat().st_ino
+    finally:
+        os.close(descriptor)
