@@ -56,31 +56,41 @@ Result<std::string> read_bounded_file(const Path& path, size_t max_bytes) {
   }
 }
 
-// Whether the symlink `path` leads through a process's descriptor table, as /dev/stdout does.
-bool is_descriptor_link(Path path) {
+// The entry of a process's descriptor table that the symlink `path` leads to, as /dev/stdout does.
+std::optional<Path> find_descriptor_link(Path path) {
   constexpr int kMaxSymlinkCount = 40;
   std::error_code error;
   for (int count = 0; count < kMaxSymlinkCount && std::filesystem::is_symlink(path, error);
        ++count) {
     const Path directory = get_parent_directory(path);
     struct statfs status = {};
-    if (statfs(directory.c_str(), &status) == 0 && status.f_type == PROC_SUPER_MAGIC) return true;
+    if (statfs(directory.c_str(), &status) == 0 && status.f_type == PROC_SUPER_MAGIC) return path;
     path = directory / std::filesystem::read_symlink(path, error);
   }
-  return false;
+  return {};
+}
+
+// std::filesystem::equivalent does not compare sockets or pipes.
+bool is_writable_descriptor_of(int descriptor, const struct stat& file_status) {
+  struct stat status = {};
+  return ::fstat(descriptor, &status) == 0 && status.st_dev == file_status.st_dev &&
+         status.st_ino == file_status.st_ino &&
+         (fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY;
 }
 
 // The writable descriptor of this process for the file that such a link names.
 std::optional<int> find_output_descriptor(const Path& path) {
-  if (!is_descriptor_link(path)) return {};
+  const std::optional<Path> link = find_descriptor_link(path);
+  struct stat status = {};
+  if (!link || ::stat(path.c_str(), &status) != 0) return {};
+  // Another descriptor of the same file has its own offset and flags.
+  const int named_descriptor = static_cast<int>(std::strtol(link->filename().c_str(), nullptr, 10));
+  if (is_writable_descriptor_of(named_descriptor, status)) return named_descriptor;
   std::error_code error;
   for (std::filesystem::directory_iterator entry("/proc/self/fd", error), end; entry != end;
        entry.increment(error)) {
     const int descriptor = std::stoi(entry->path().filename());
-    if ((fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY &&
-        std::filesystem::equivalent(path, entry->path(), error)) {
-      return descriptor;
-    }
+    if (is_writable_descriptor_of(descriptor, status)) return descriptor;
   }
   return {};
 }

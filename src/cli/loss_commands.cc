@@ -6,6 +6,7 @@
 #include "cli/file_server_calls.h"
 #include "cli/volume_calls.h"
 #include "maintenance/promotion.h"
+#include "maintenance/stored_copies.h"
 
 namespace cellfs::cli {
 namespace {
@@ -53,16 +54,18 @@ class PromoteVolume : public ToolCommand {
     return request;
   }
 
-  // The incarnation and version of a copy. Zeros if it cannot be read.
-  static Task<std::pair<uint64_t, uint64_t>> fetch_position(Tool& tool,
-                                                            const pb::VolumeEntry& entry,
-                                                            std::string server, bool is_standby) {
-    const auto opened = co_await tool.call<pb::OpenDump>(
-        server, make_dump_request(entry, is_standby), kProbeTimeout);
+  // The incarnation and version of the release on `server`.
+  static Task<Result<std::pair<uint64_t, uint64_t>>> fetch_position(Tool& tool,
+                                                                    const pb::VolumeEntry& entry,
+                                                                    std::string server) {
+    CO_TRY_ASSIGN(const auto opened,
+                  co_await tool.call<pb::OpenDump>(
+                      server, make_dump_request(entry, /*is_standby=*/false), kProbeTimeout));
     stream::Decoder decoder;
-    if (opened) decoder.add_bytes(opened->chunk());
+    decoder.add_bytes(opened.chunk());
     const auto record = decoder.read_record().value_or(std::nullopt).value_or(pb::StreamRecord());
-    co_return {record.header().volume_incarnation(), record.header().snapshot().volume_version()};
+    co_return std::pair(record.header().volume_incarnation(),
+                        record.header().snapshot().volume_version());
   }
 
   Task<Result<>> find_newest_copy(Tool& tool, const pb::VolumeEntry& entry) {
@@ -76,25 +79,23 @@ class PromoteVolume : public ToolCommand {
       release_ = copy->release();
     }
     if (entry.has_standby() || entry.has_former_standby())
-      co_await prefer_newer_standby(tool, entry);
+      CO_TRY(co_await prefer_newer_standby(tool, entry));
     if (!sources_.empty()) co_return {};
     co_return make_error(ErrorCode::kUnavailable,
                          "no read-only copy or out-of-sync standby of volume {} answers", name_);
   }
 
-  Task<> prefer_newer_standby(Tool& tool, const pb::VolumeEntry& entry) {
-    std::pair<uint64_t, uint64_t> newest;
-    if (release_ != 0) newest = co_await fetch_position(tool, entry, sources_.front(), false);
-    // A failed attempt on the standby's server has exchanged the entry's two servers.
-    for (const std::string& server :
-         {entry.standby().server(), entry.former_standby().server(), entry.server()}) {
-      if (server.empty()) continue;
-      const auto position = co_await fetch_position(tool, entry, server, true);
-      if (position <= newest) continue;
-      newest = position;
-      sources_ = {server};
-      release_ = 0;
+  Task<Result<>> prefer_newer_standby(Tool& tool, const pb::VolumeEntry& entry) {
+    if (entry.standby().is_in_sync()) co_return {};  // The database protects it.
+    CO_TRY_ASSIGN(const auto standby, co_await maintenance::find_standby_copy(tool, entry));
+    if (!standby) co_return {};
+    if (release_ != 0) {
+      CO_TRY_ASSIGN(const auto released, co_await fetch_position(tool, entry, sources_.front()));
+      if (maintenance::get_copy_order(*standby) < released) co_return {};
     }
+    sources_ = {standby->server};
+    release_ = 0;
+    co_return {};
   }
 
   static constexpr Duration kProbeTimeout = 5s;
@@ -145,7 +146,8 @@ class AcceptLoss : public ToolCommand {
 
   Task<Result<>> check_has_loss(Tool& tool, const pb::VolumeEntry& entry) const {
     CO_TRY_ASSIGN(const auto volume, co_await fetch_local_volume(tool, entry.server(), entry));
-    if (volume.state() == pb::VOLUME_STATE_OFFLINE) co_return {};
+    if (volume.state() == pb::VOLUME_STATE_OFFLINE)
+      co_return co_await check_keeps_standby(tool, entry, volume);
     pb::CheckVolumes::Request request;
     request.add_volume_ids(entry.id());
     request.set_scrubs_data(true);
@@ -154,6 +156,21 @@ class AcceptLoss : public ToolCommand {
     if (!reply.results(0).damaged_ranges().empty()) co_return {};
     co_return make_error(ErrorCode::kInvalidArgument,
                          "volume {} is not offline and has no unreadable data", name_);
+  }
+
+  // An empty volume would replace the standby.
+  Task<Result<>> check_keeps_standby(Tool& tool, const pb::VolumeEntry& entry,
+                                     const pb::LocalVolume& volume) const {
+    if (!allows_empty_ || (!entry.has_standby() && !entry.has_former_standby())) co_return {};
+    CO_TRY_ASSIGN(const auto standby, co_await maintenance::find_standby_copy(tool, entry));
+    if (!standby || maintenance::get_copy_order(*standby) <=
+                        std::pair(volume.incarnation(), volume.volume_version())) {
+      co_return {};
+    }
+    co_return make_error(ErrorCode::kConflict,
+                         "the standby of volume {0} on {1} has newer data: run `cellfs volume "
+                         "promote {0}`",
+                         name_, standby->server);
   }
 
   static constexpr Duration kScrubTimeout = 24h;

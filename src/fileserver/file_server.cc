@@ -19,7 +19,6 @@
 namespace cellfs::fileserver {
 namespace {
 
-constexpr char kPrincipalsFile[] = "principals";
 constexpr Duration kTimerInterval = 20ms;
 constexpr Duration kStatusInterval = 1s;
 constexpr Duration kLocationSilenceLimit = 10s;

@@ -47,7 +47,9 @@ Result<> check_new_directory(const Path& directory) {
   bool is_empty = true;
   for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
        entry.increment(error)) {
-    is_empty &= entry->path().filename() == "lost+found";
+    // The server goes on saving the principals when the disk of its state directory is replaced.
+    const Path name = entry->path().filename();
+    is_empty &= name == "lost+found" || name == kPrincipalsFile;
   }
   if (directory.is_absolute() && !error && is_empty) return {};
   return make_error(ErrorCode::kInvalidArgument,
@@ -158,7 +160,8 @@ bool PartitionSet::record_directory(const Path& directory,
   if (std::ranges::count(settings_.data_directories, directory) > 0) return true;
   bool is_recorded = false;
   for (ServedPartition* partition : partitions) {
-    const bool is_configured = partition->get_index() < settings_.data_directories.size();
+    const bool is_configured =
+        std::ranges::count(settings_.data_directories, partition->get_directory()) > 0;
     is_recorded |= is_configured && partition->check_usable() &&
                    (std::ranges::count(partition->list_added_directories(), directory) > 0 ||
                     partition->save_state(directory));
@@ -322,12 +325,33 @@ ReplyTask<pb::AddPartition> PartitionSet::replace_partition(Context& context, si
   co_return reply;
 }
 
+Task<Result<PartitionSet::Member*>> PartitionSet::find_detached_member(Context& context,
+                                                                       const Path& directory) {
+  for (Member& member : members_) {
+    if (!member.partition || member.is_replaced ||
+        normalize_directory(member.directory) != directory)
+      continue;
+    const TimePoint deadline = Clock::now() + kMaxOpenWait;
+    while (!(*member.partition)->get_storage().is_detached()) {
+      if (Clock::now() >= deadline) {
+        co_return make_error(
+            ErrorCode::kConflict,
+            "the previous disk of {} is still open: run `cellfs server restart` first",
+            directory.string());
+      }
+      co_await context.loop.sleep_for(kHealthCheckInterval);
+    }
+    co_return &member;
+  }
+  co_return nullptr;
+}
+
 ReplyTask<pb::AddPartition> PartitionSet::add_partition(Context& context, rpc::Call& call,
                                                         pb::AddPartition::Request request) {
   call.mark_parked();
   const ScopeGuard lock = co_await addition_lock_.acquire_permit(context.loop);
   if (!has_started_) co_return make_error(ErrorCode::kUnavailable, "{}", kUnverifiedProblem);
-  const Path directory = normalize_directory(request.directory());
+  Path directory = normalize_directory(request.directory());
   for (size_t index = 0; index < members_.size(); ++index) {
     if (!members_[index].is_missing()) continue;
     const auto is_same_directory = [&directory, other = members_[index].directory] {
@@ -341,17 +365,13 @@ ReplyTask<pb::AddPartition> PartitionSet::add_partition(Context& context, rpc::C
     co_return make_error(ErrorCode::kTooLarge, "a server has at most {} partitions",
                          kMaxPartitionCount);
   }
+  CO_TRY(co_await run_on_pool(context.loop, addition_thread_,
+                              [&] { return check_new_directory(directory); }));
+  CO_TRY_ASSIGN(Member* const detached, co_await find_detached_member(context, directory));
+  if (detached != nullptr) directory = detached->directory;  // As the configuration spells it.
   const auto open_and_record = [&, others = list_open_partitions(),
                                 index =
                                     members_.size()]() -> Result<std::unique_ptr<ServedPartition>> {
-    TRY(check_new_directory(directory));
-    // An open store uses its files by path, so it could write to the new disk.
-    for (const ServedPartition* other : others) {
-      if (normalize_directory(other->get_directory()) != directory) continue;
-      return make_error(ErrorCode::kConflict,
-                        "the previous disk of {} is still open: run `cellfs server restart` first",
-                        directory.string());
-    }
     TRY_ASSIGN(auto partition, open_partition(directory, index, /*may_format=*/true));
     if (record_directory(directory, others)) {
       resize_caches(others, settings_.cache_bytes / (index + 1));
@@ -366,6 +386,7 @@ ReplyTask<pb::AddPartition> PartitionSet::add_partition(Context& context, rpc::C
   pb::AddPartition::Reply reply;
   reply.set_store_id(partition->get_store_id());
   serve_partition(context, *partition);
+  if (detached != nullptr) detached->is_replaced = true;
   members_.push_back({.directory = directory, .partition = std::move(partition)});
   co_return reply;
 }
@@ -373,7 +394,8 @@ ReplyTask<pb::AddPartition> PartitionSet::add_partition(Context& context, rpc::C
 ReplyTask<pb::ListPartitions> PartitionSet::list_partitions(
     Context& context, rpc::Call& /*call*/, pb::ListPartitions::Request /*request*/) {
   pb::ListPartitions::Reply reply;
-  for (const auto& [directory, partition, opening, store_ids] : members_) {
+  for (const auto& [directory, partition, opening, store_ids, is_replaced] : members_) {
+    if (is_replaced) continue;
     pb::LocalPartition& row = *reply.add_partitions();
     row.set_directory(directory);
     row.set_problem(describe_problem(partition));
@@ -406,7 +428,8 @@ void PartitionSet::collect_status(const Context& context, pb::ServerStatus& stat
                        "this server was retired, `cellfs server vouch NODE` makes it serve now.");
   }
   for (const Member& member : members_) {
-    const auto& [directory, partition, opening, store_ids] = member;
+    const auto& [directory, partition, opening, store_ids, is_replaced] = member;
+    if (is_replaced) continue;
     if (member.is_missing()) {
       if (!store_ids.empty() &&
           std::ranges::all_of(store_ids, std::bind_front(&Peers::is_retired, &context.peers)))

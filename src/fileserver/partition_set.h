@@ -12,6 +12,8 @@
 
 namespace cellfs::fileserver {
 
+inline constexpr char kPrincipalsFile[] = "principals";  // In the state directory.
+
 // False for a new disk, and for the mount point of a disk that is not mounted. Blocks.
 bool holds_store(const Path& directory);
 
@@ -51,6 +53,7 @@ class PartitionSet {
     Result<std::unique_ptr<ServedPartition>> partition;
     std::future<Result<std::unique_ptr<ServedPartition>>> opening;
     std::vector<uint64_t> registered_store_ids = {};  // That the directory had before this start.
+    bool is_replaced = false;                         // A later member has its directory.
 
     bool is_missing() const { return !partition && partition.error().code == ErrorCode::kOffline; }
     // Moves the result of `opening` to `partition`. False if there is none within `timeout`.
@@ -69,6 +72,8 @@ class PartitionSet {
   void serve_partition(Context& context, ServedPartition& partition);
   Task<> record_heartbeats(Context& context);
   ReplyTask<pb::AddPartition> replace_partition(Context& context, size_t index);
+  // The member whose disk was at `directory`, once its store has stopped using that path, or null.
+  Task<Result<Member*>> find_detached_member(Context& context, const Path& directory);
   Task<> serve_when_open(Context& context, size_t index);
   ReplyTask<pb::AddPartition> add_partition(Context& context, rpc::Call& call,
                                             pb::AddPartition::Request request);

@@ -129,6 +129,7 @@ Result<> ServedPartition::reserve_fencing_numbers(uint64_t fencing_number) {
 }
 
 Result<> ServedPartition::write_state() {
+  if (storage_->is_detached()) return storage_->check_health();
   state_.set_format_version(kStateFormatVersion);
   state_.set_store_id(store_id_);
   state_.set_position_offset(position_offset_);

@@ -52,8 +52,8 @@ Task<Result<pb::VolumeEntry>> start_restore_job(Tool& tool, pb::VolumeEntry entr
 Task<Result<RestoreReport>> run_restore_job(Tool& tool, pb::VolumeEntry entry, RestoreTarget target,
                                             ChunkProducer produce_chunks);
 
-// A restored volume cannot serve its earlier releases. If no read-only copy has the last one, this
-// releases the same contents again or, if they are lost, the restored contents.
+// A restored volume fills no copy with its earlier releases. If no read-only copy has the last one,
+// this releases the same contents again or, if they are lost, the restored contents.
 Task<Result<>> renew_lost_release(Tool& tool, VolumeId id);
 // The same after the restore job of `entry`, so a failure is kOutcomeUnknown, meaning partly done.
 Task<Result<>> finish_restore(Tool& tool, const pb::VolumeEntry& entry);

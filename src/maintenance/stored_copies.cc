@@ -26,10 +26,6 @@ Task<> add_server_copies(Tool& tool, const pb::ServerEntry& server, CopyListing&
   if (!serves || !listed) listing.completeness = serves ? listed : serves;
 }
 
-std::pair<uint64_t, uint64_t> get_copy_order(const ServerCopy& stored) {
-  return {stored.copy.incarnation(), stored.copy.volume_version()};
-}
-
 // Fails if the copy may be on an unavailable partition, unless `store_id` is retired.
 Task<Result<std::optional<ServerCopy>>> find_server_standby_copy(Tool& tool,
                                                                  const pb::VolumeEntry& entry,

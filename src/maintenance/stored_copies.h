@@ -12,6 +12,10 @@ struct ServerCopy {
   pb::StoredCopyInfo copy;
 };
 
+inline std::pair<uint64_t, uint64_t> get_copy_order(const ServerCopy& stored) {
+  return {stored.copy.incarnation(), stored.copy.volume_version()};
+}
+
 struct CopyListing {
   std::vector<ServerCopy> copies;
   Result<> completeness;  // An error if a partition that is not retired could not be listed.

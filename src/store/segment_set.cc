@@ -1,5 +1,6 @@
 #include "store/segment_set.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <charconv>
@@ -16,6 +17,7 @@ SegmentSet::SegmentSet(Path directory)
 
 Result<> SegmentSet::load() {
   TRY(make_directories(directory_));
+  TRY_ASSIGN(directory_file_, File::open(directory_, O_PATH | O_DIRECTORY));
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory_, error), end; entry != end;
        entry.increment(error)) {
@@ -33,6 +35,27 @@ Result<> SegmentSet::load() {
   return {};
 }
 
+bool SegmentSet::is_directory_replaced() const {
+  const std::shared_lock lock(directory_mutex_);
+  struct stat loaded = {};
+  struct stat current = {};
+  if (stat(directory_.c_str(), &current) != 0) return errno == ENOENT;
+  if (!directory_file_ || fstat(directory_file_->get_descriptor(), &loaded) != 0) return false;
+  return current.st_dev != loaded.st_dev || current.st_ino != loaded.st_ino;
+}
+
+void SegmentSet::close_directory() {
+  const std::unique_lock lock(directory_mutex_);
+  is_closed_ = true;
+  directory_file_.reset();
+}
+
+Result<std::shared_lock<std::shared_mutex>> SegmentSet::lock_directory() const {
+  std::shared_lock lock(directory_mutex_);
+  if (is_closed_) return make_error(ErrorCode::kOffline, "{} is closed", directory_.string());
+  return lock;
+}
+
 SegmentPin SegmentSet::add_segment(SegmentId id) {
   auto pin = std::make_shared<const SegmentId>(id);
   const std::lock_guard lock(mutex_);
@@ -41,6 +64,7 @@ SegmentPin SegmentSet::add_segment(SegmentId id) {
 }
 
 Result<> SegmentSet::remove_segment(SegmentId id) {
+  TRY_ASSIGN(const auto directory_lock, lock_directory());
   const Path path = get_path(id);
   if (unlink(path.c_str()) != 0 && errno != ENOENT) {
     return make_system_error(errno, "remove " + path.string());
@@ -55,6 +79,7 @@ Result<> SegmentSet::remove_segment(SegmentId id) {
 }
 
 Result<File> SegmentSet::create_file(SegmentId id) const {
+  TRY_ASSIGN(const auto directory_lock, lock_directory());
   TRY_ASSIGN(File file, File::open(get_path(id), O_WRONLY | O_CREAT));
   // EINVAL: the file system has no direct I/O, like tmpfs before Linux 6.6. Durability needs only
   // the sync.
@@ -67,6 +92,7 @@ Result<File> SegmentSet::create_file(SegmentId id) const {
 
 Result<std::shared_ptr<const File>> SegmentSet::open_file(SegmentId id) {
   if (auto file = open_files_.find(id)) return *std::move(file);
+  TRY_ASSIGN(const auto directory_lock, lock_directory());
   TRY_ASSIGN(File opened_file, File::open(get_path(id), O_RDONLY));
   // Readahead would spend much of the disk's time on blobs that nobody reads.
   posix_fadvise(opened_file.get_descriptor(), 0, 0, POSIX_FADV_RANDOM);
@@ -78,6 +104,7 @@ Result<std::shared_ptr<const File>> SegmentSet::open_file(SegmentId id) {
 }
 
 Result<std::shared_ptr<const File>> SegmentSet::open_for_scan(SegmentId id) const {
+  TRY_ASSIGN(const auto directory_lock, lock_directory());
   TRY_ASSIGN(File file, File::open(get_path(id), O_RDONLY));
   return std::make_shared<const File>(std::move(file));
 }

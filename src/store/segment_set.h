@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <shared_mutex>
 #include <vector>
 
 #include "base/file.h"
@@ -28,6 +30,10 @@ class SegmentSet {
   // Registers a segment whose file will be created later.
   SegmentPin add_segment(SegmentId id);
   Result<> remove_segment(SegmentId id);
+  // Whether the path no longer leads to the directory that `load` read, as after an unmount.
+  bool is_directory_replaced() const;
+  // Waits for the calls that open or remove a file, and makes the later ones fail.
+  void close_directory();
 
   Result<File> create_file(SegmentId id) const;  // For direct, durable writes.
   Result<std::shared_ptr<const File>> open_file(SegmentId id);
@@ -51,7 +57,12 @@ class SegmentSet {
     SegmentPin::weak_type pin;
   };
 
+  Result<std::shared_lock<std::shared_mutex>> lock_directory() const;
+
   Path directory_;
+  mutable std::shared_mutex directory_mutex_;
+  std::optional<File> directory_file_;  // Prevents the reuse of its inode number.
+  bool is_closed_ = false;
   Cache<SegmentId, std::shared_ptr<const File>, 7> open_files_;
   mutable std::mutex mutex_;
   std::map<SegmentId, Segment> segments_;

@@ -42,6 +42,9 @@ class Store {
 
   // These take no lock that a commit or a read holds.
   Result<> check_health() const;
+  // True once the store has stopped because its path leads to another directory, or to none. It
+  // then opens no further file.
+  bool is_detached() const { return is_detached_; }
   // For how long the oldest write of a commit has been waiting for the disk.
   Duration get_write_wait() const {
     return std::max(log_writer_->get_write_wait(), bulk_writer_->get_write_wait());
@@ -113,6 +116,7 @@ class Store {
 
   void freeze_checkpoint();
   void run_periodic_work();
+  void detach_directory();
   Result<> maintain_tables();
   void scrub_tables();
   double get_checkpoint_lag() const;  // See LogThrottle.
@@ -134,6 +138,7 @@ class Store {
   StoreIdentity identity_;
   Result<> health_;
   std::atomic<bool> has_failed_ = false;
+  std::atomic<bool> is_detached_ = false;
 
   std::mutex apply_mutex_;  // Held while a frame is applied, so a checkpoint falls between frames.
   FrameAddress log_end_;

@@ -176,7 +176,18 @@ bool Store::is_checkpoint_due() const {
          (replay_bytes_ > 0 && Clock::now() - checkpoint_time_ > options_.checkpoint_interval);
 }
 
+// Files are opened by path, so the store would otherwise write to the disk that replaces its own.
+void Store::detach_directory() {
+  record_failure({.code = ErrorCode::kOffline, .message = "its disk was unmounted or replaced"});
+  const std::lock_guard lock(checkpoint_mutex_);
+  tables_->close_database();
+  segments_.close_directory();
+  is_detached_ = true;
+}
+
 void Store::run_periodic_work() {
+  if (is_detached_) return;
+  if (segments_.is_directory_replaced()) return detach_directory();
   set_background_account(&disk_queue_, sched::kUrgentAccount);
   Result<> result = disk_space_.refresh();
   if (result) result = maintain_tables();

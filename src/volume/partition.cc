@@ -52,6 +52,8 @@ uint64_t Partition::get_durable_position() const {
 
 Result<> Partition::check_health() const { return implementation_->context.store->check_health(); }
 
+bool Partition::is_detached() const { return implementation_->context.store->is_detached(); }
+
 store::DiskQueue& Partition::get_disk_queue() {
   return implementation_->context.store->get_disk_queue();
 }

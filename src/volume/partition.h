@@ -34,6 +34,7 @@ class Partition {
   uint64_t get_durable_position() const;  // Rises with every sync, across restarts too.
   // The error that stopped the partition, after which every mutation fails.
   Result<> check_health() const;
+  bool is_detached() const;         // See store::Store.
   Duration get_write_wait() const;  // Of the oldest commit that waits for the disk.
   SpaceUsage get_space_usage() const;
   // For a Receiver. kNoSpace if less is available.

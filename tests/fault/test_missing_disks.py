@@ -41,8 +41,7 @@ def test_partition_add_formats_a_replacement_disk(cell_without_disk, tmp_path):
     assert cell.read_file("root.cell:/file") == b"in the backup"
 
 
-@pytest.mark.parametrize("restarts", [True, pytest.param(False, marks=pytest.mark.xfail(
-    reason="a running server cannot close the store of a replaced disk", strict=True))])
+@pytest.mark.parametrize("restarts", [True, False])
 def test_disk_is_replaced_under_a_running_server(start_cell, tmp_path, restarts):
     cell = start_cell(location_servers=1)
     directory = tmp_path / "second"
@@ -52,10 +51,29 @@ def test_disk_is_replaced_under_a_running_server(start_cell, tmp_path, restarts)
     wait_until(lambda: any(row["problem"] for row in cell.run_json("partition", "list")))
     directory.mkdir()
     if restarts:
-        assert b"restart" in cell.run("partition", "add", "file-0", directory, status=1).stderr
         cell.run("server", "restart", "file-0")
         wait_for_state(cell, "root.cell", "online")
     cell.run("partition", "add", "file-0", directory)
+
+
+def test_volumes_are_restored_to_a_disk_that_was_replaced_without_a_restart(start_cell, tmp_path):
+    cell = start_cell(location_servers=1)
+    cell.write_file("root.cell:/file", b"in the backup")
+    cell.run("backup", "run", "--repository", tmp_path)
+    (old_partition,) = cell.run_json("partition", "list")
+    directory = cell.get_data_directory("file-0")
+    cell.pause_node("file-0")  # The server never finds the path absent.
+    directory.rename(directory.with_name("replaced"))
+    directory.mkdir()
+    cell.resume_node("file-0")
+    cell.run("partition", "add", "file-0", directory)
+    cell.run("backup", "restore-server", "file-0", "--repository", tmp_path)
+    cell.write_file("root.cell:/later", b"after the restore")
+    wait_until(lambda: cell.run_json("status", status=None)["is_healthy"])
+    cell.run("partition", "retire", "file-0", old_partition["store"], "--force")
+    cell.run("server", "restart", "file-0")
+    assert cell.read_file("root.cell:/file") == b"in the backup"
+    assert cell.read_file("root.cell:/later") == b"after the restore"
 
 
 def test_mount_point_is_left_empty_after_the_loss_of_the_database(cell_without_disk, tmp_path):

@@ -9,8 +9,9 @@ import pytest
 from support.cell import wait_until
 from support.faulty_disk import FaultyDisk
 from support.volumes import (
-    count_stored_copies, create_pair, get_tree, put_random_tree, replace_with_second_partition,
-    retire_server, show_volume, wait_for_jobs, wait_for_standby,
+    count_stored_copies, create_pair, get_tree, put_random_tree, replace_disk,
+    replace_with_second_partition, retire_server, show_volume, wait_for_jobs, wait_for_standby,
+    wait_for_state,
 )
 
 
@@ -192,3 +193,30 @@ def test_open_file_survives_its_removal_if_the_majority_starts_last(cell, start_
             cell.start_node("location-0")
             cell.run("file", "rm", f"{name}:/file")
         assert file.read() == b"contents"
+
+
+def test_promotion_of_a_release_waits_for_a_standby_that_is_down(cell):
+    name = create_pair(cell)
+    cell.run("volume", "add-replica", name, "file-0")
+    cell.run("volume", "release", name)
+    cell.write_file(f"{name}:/file", b"acknowledged")
+    wait_for_standby(cell, name)
+    evict_standby(cell, name)
+    retire_server(cell, "file-1")
+    assert b"start file-2" in cell.run("volume", "promote", name, status=1).stderr
+    cell.start_node("file-2")
+    assert read_surviving_file(cell, name) == b"acknowledged"
+
+
+def test_empty_volume_does_not_replace_a_surviving_standby(cell):
+    name = create_pair(cell)
+    cell.write_file(f"{name}:/file", b"acknowledged")
+    wait_for_standby(cell, name)
+    evict_standby(cell, name)
+    replace_disk(cell, "file-1")
+    cell.get_data_directory("file-1").mkdir()
+    cell.start(file_servers=3, location_servers=1)
+    wait_for_state(cell, name, "offline")
+    assert b"promote" in cell.run("volume", "accept-loss", name, "--empty", status=1).stderr
+    cell.run("volume", "promote", name, "file-1")
+    assert cell.read_file(f"{name}:/file") == b"acknowledged"

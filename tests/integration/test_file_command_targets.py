@@ -2,6 +2,7 @@
 
 import errno
 import os
+import socket
 
 import pytest
 
@@ -98,6 +99,25 @@ def test_get_to_a_descriptor_path_keeps_the_other_output(cell, volume, tmp_path)
         assert process.wait() == 0
         log.write(b"after")
     assert (tmp_path / "log").read_bytes() == b"before file after"
+
+
+def test_get_to_a_descriptor_path_uses_that_descriptor(cell, volume, tmp_path):
+    cell.write_file(f"{volume}:/file", b"file")
+    path = tmp_path / "log"
+    path.write_bytes(b"before ")
+    with path.open("r+b") as lock_file, path.open("ab") as log:
+        assert cell.start_command("file", "get", f"{volume}:/file", "/dev/stdout",
+                                  stdin=lock_file, stdout=log).wait() == 0
+    assert path.read_bytes() == b"before file"
+
+
+def test_get_to_standard_output_that_is_a_socket(cell, volume):
+    cell.write_file(f"{volume}:/file", b"file")
+    reader, writer = socket.socketpair()
+    with reader, writer:
+        assert cell.start_command("file", "get", f"{volume}:/file", "/dev/stdout",
+                                  stdout=writer).wait() == 0
+        assert reader.recv(100) == b"file"
 
 
 def test_command_fails_in_a_directory_that_a_restore_replaced(cell, volume, root, tmp_path):

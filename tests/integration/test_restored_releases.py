@@ -3,7 +3,6 @@
 import pytest
 
 from support.backup import BackedUpVolume
-from support.known_issues import mark_known_issue
 from support.volumes import (list_snapshot_names, replace_disk, retire_server, show_volume,
                              wait_for_replicas, wait_for_state)
 
@@ -95,14 +94,19 @@ def test_release_outlasts_a_restore_and_the_loss_of_its_copy(start_cell, tmp_pat
     assert cell.read_file(f"{name}.readonly:/file") == b"released"
 
 
-@mark_known_issue("a restored volume cannot serve its release, and a new one needs a second server")
 def test_release_stays_readable_through_a_restore_while_its_copy_is_down(start_cell, tmp_path):
     cell = start_cell(file_servers=2, location_servers=1)
     name = back_up_unreleased_change(cell, tmp_path)
     cell.kill_node("file-1")
     cell.run("backup", "restore", name, "--repository", tmp_path)
-    result = cell.run("file", "get", f"{name}.readonly:/file", "-", "--timeout", 5, status=None)
-    assert result.stdout == b"released"
+    assert cell.read_file(f"{name}.readonly:/file") == b"released"
+    cell.kill_node("file-0")
+    cell.start_node("file-0")
+    assert cell.read_file(f"{name}.readonly:/file") == b"released"
+    cell.start_node("file-1")
+    cell.run("volume", "release", name)
+    cell.kill_node("file-1")
+    assert cell.read_file(f"{name}.readonly:/file") == b"not released"
 
 
 def test_diff_compares_a_restored_volume_with_its_last_release(cell, tmp_path):

@@ -82,12 +82,25 @@ void Reconciler::apply_entries(const pb::FollowVolumes::Reply& reply) {
     cell_incarnation_ = reply.freshness().cell_incarnation();
     for (auto& [id, tracked] : tracked_) tracked.min_generation = 0;
   }
+  if (reply.vouch_generation() > std::exchange(vouch_generation_, reply.vouch_generation()))
+    report_cached_entries();
   for (const uint64_t id : reply.dropped_volume_ids())
     apply_drop(VolumeId{id}, reply.freshness().applied_index());
   for (const pb::VolumeEntry& entry : reply.volumes()) apply_entry(VolumeId{entry.id()}, &entry);
   if (reply.is_import_complete() && !reply.has_more() &&
       std::exchange(imported_incarnation_, cell_incarnation_) != cell_incarnation_) {
     track_unlisted_volumes();
+  }
+}
+
+// The database keeps those that are newer than its own, and the poll then returns them.
+void Reconciler::report_cached_entries() {
+  for (const auto& [id, tracked] : tracked_) {
+    if (!tracked.local->entry || tracked.cell_incarnation != cell_incarnation_) continue;
+    pb::CopyReport report;
+    *report.mutable_volume() = *tracked.local->entry;
+    report.set_is_cached_entry(true);
+    spawn_task(link_.report_copy(std::move(report)), [](const pb::VolumeResult&) {});
   }
 }
 
@@ -141,7 +154,10 @@ void Reconciler::apply_entry(VolumeId id, const pb::VolumeEntry* entry) {
       if (grant.request.volume == id) context_.claims.release_claim(id, grant.fencing_number);
     }
   }
-  if (!local.read_write || local.read_write.is_handed_off()) context_.volumes.publish_volume(local);
+  if (!local.read_write || local.read_write.is_handed_off() ||
+      find_former_release(local.entry.get(), *local.read_write.get_metadata()) != SnapshotId{}) {
+    context_.volumes.publish_volume(local);
+  }
   if (entry != nullptr && entry->release() != 0) publish_replica_list(context_, *entry);
   schedule_volume(tracked);
 }

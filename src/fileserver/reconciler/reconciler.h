@@ -41,6 +41,7 @@ class Reconciler {
   void apply_entries(const pb::FollowVolumes::Reply& reply);
   void apply_drop(VolumeId id, uint64_t generation);
   void track_unlisted_volumes();
+  void report_cached_entries();
   void schedule_volume(TrackedVolume& tracked);
   Task<> run_steps(TrackedVolume& tracked, StepRunner& runner);
   Task<bool> confirm_step(const LocalVolume& local, StepRunner& runner, Step step);
@@ -58,6 +59,7 @@ class Reconciler {
   LocationLink& link_;
   Observer observer_;
   uint64_t cell_incarnation_ = 0;
+  uint64_t vouch_generation_ = 0;
   uint64_t imported_incarnation_ = 0;   // The last one whose unlisted volumes were tracked.
   uint64_t last_inherited_job_id_ = 0;  // Of the jobs that an earlier process may have seen.
   // A local volume that the database has never mentioned is not here, so nothing changes it,

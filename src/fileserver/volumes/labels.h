@@ -13,7 +13,7 @@ namespace cellfs::fileserver {
 inline constexpr std::string_view kJobLabelPrefix = "job/";
 // On a snapshot that the standby has too, from which it catches up after an outage.
 inline constexpr char kStandbyLabel[] = "standby";
-// On the previous incarnation's last release, if no read-only copy had it, until the next release.
+// On the previous incarnation's last release, until the next release.
 inline constexpr char kFormerReleaseLabel[] = "former-release";
 
 // Snapshot 0 removes the label.

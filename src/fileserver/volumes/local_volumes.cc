@@ -29,6 +29,17 @@ auto get_recency(const CopyFacts& copy) {
                     copy.metadata->epoch(), copy.version, copy.state.creation_time_ns());
 }
 
+// The source is the copy of last resort also for the release of an earlier incarnation.
+std::optional<ServedCopy> make_former_release_copy(const pb::VolumeEntry* entry,
+                                                   const ServedCopy& source) {
+  const SnapshotId snapshot = find_former_release(entry, *source.volume->get_info().metadata);
+  if (snapshot == SnapshotId{}) return std::nullopt;
+  ServedCopy copy = source;
+  copy.incarnation = entry->release_incarnation();
+  copy.releases = {{entry->release(), snapshot}};
+  return copy;
+}
+
 }  // namespace
 
 pb::CopyState StoredCopy::get_state() const { return parse_state(get_metadata()->volume()); }
@@ -268,8 +279,12 @@ void LocalVolumes::publish_volume(LocalVolume& local) {
   Result<ServedCopy> read_write = make_served_copy(local, false);
   const bool was_withheld = std::exchange(local.is_withheld, local.read_write && !read_write);
   if (was_withheld && read_write && resumption_observer_) resumption_observer_(local.id);
-  table_.publish_route(local.id, {std::move(read_write), make_served_copy(local, true)},
-                       is_writable);
+  Result<ServedCopy> replica = make_served_copy(local, true);
+  if (read_write && !replica) {
+    if (auto former = make_former_release_copy(local.entry.get(), *read_write))
+      replica = *std::move(former);
+  }
+  table_.publish_route(local.id, {std::move(read_write), std::move(replica)}, is_writable);
 }
 
 ScopeGuard LocalVolumes::block_writes(LocalVolume& local) {

@@ -31,6 +31,15 @@ bool is_lagging_temporary_replica(const pb::VolumeEntry* entry, const std::strin
          (!staging.is_sealed() || staging.snapshot().id() != entry->release_snapshot_id());
 }
 
+SnapshotId find_former_release(const pb::VolumeEntry* entry, const pb::VolumeMetadata& source) {
+  if (entry == nullptr || entry->release() == 0 ||
+      entry->release_incarnation() >= source.volume().incarnation()) {
+    return {};
+  }
+  const SnapshotId snapshot = get_labelled_snapshot(source, kFormerReleaseLabel);
+  return snapshot == SnapshotId{entry->release_snapshot_id()} ? snapshot : SnapshotId{};
+}
+
 bool has_all_acknowledged_changes(const CopyFacts& copy) {
   return copy.partition_health && copy.state.phase() == pb::COPY_PHASE_ACTIVE &&
          !copy.state.is_rolled_back();

@@ -42,6 +42,9 @@ bool has_temporary_replica_on(const pb::VolumeEntry* entry, const std::string& s
 bool is_lagging_temporary_replica(const pb::VolumeEntry* entry, const std::string& server,
                                   const pb::VolumeMetadata& replica);
 
+// The snapshot of the entry's release, if that precedes a restore and `source` has kept it, or 0.
+SnapshotId find_former_release(const pb::VolumeEntry* entry, const pb::VolumeMetadata& source);
+
 bool has_all_acknowledged_changes(const CopyFacts& copy);
 // Fails with the error that file calls get: kOffline, kMoved, kNoSuchVolume or kNeedsRepair.
 Result<> check_online(const CopyFacts& copy);

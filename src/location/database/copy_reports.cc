@@ -66,9 +66,46 @@ const pb::VolumeEntry* adopt_copy(const Transaction& transaction, const pb::Copy
   return &store_volume(database, std::move(entry));
 }
 
+// Whether `cached` is a later state of its volume than the database has kept through a vouch.
+bool is_lost_entry(const Database& database, const pb::VolumeEntry& cached) {
+  if (cached.generation() >= database.counters.vouch_generation()) return false;
+  const pb::VolumeEntry* stored = database.volumes.find_by_id(cached.id());
+  if (!stored) return !database.volumes.has_ever_held(cached.id());
+  return cached.generation() >
+         (stored->lost_generation() != 0 ? stored->lost_generation() : stored->generation());
+}
+
+// The stored copies follow the lost entry, so the obsolete one would take them offline.
+const pb::VolumeEntry* restore_lost_entry(const Transaction& transaction, pb::VolumeEntry entry) {
+  Database& database = transaction.database;
+  const pb::VolumeEntry* stored = database.volumes.find_by_id(entry.id());
+  const auto servers = list_named_servers(entry);
+  const auto is_registered = [&](std::string_view server) {
+    return find_file_server(database, std::string(server)).has_value();
+  };
+  const auto& jobs = database.volumes.get_entries_by_job_id();
+  if (!is_lost_entry(database, entry) || !std::ranges::all_of(servers, is_registered) ||
+      std::ranges::count(servers, transaction.command.user_name()) == 0 ||
+      (jobs.contains(entry.job().id()) && jobs.at(entry.job().id()) != stored)) {
+    return stored;
+  }
+  if (const auto* holder = database.volumes.find_by_name(entry.name());
+      holder && holder != stored && entry.purge_time_ns() == 0) {
+    const bool has_name = stored && stored->purge_time_ns() == 0;
+    entry.set_name(has_name ? stored->name() : make_recovered_name(entry.id()));
+    if (!has_name && database.volumes.find_by_name(entry.name())) return stored;
+  }
+  if (stored) database.job_progress.erase(stored->job().id());
+  database.counters.set_last_volume_id(std::max(database.counters.last_volume_id(), entry.id()));
+  entry.set_lost_generation(entry.generation());
+  entry.set_generation(database.allocate_generation());
+  return &database.volumes.put(std::move(entry));
+}
+
 }  // namespace
 
 const pb::VolumeEntry* register_copy(const Transaction& transaction, const pb::CopyReport& report) {
+  if (report.is_cached_entry()) return restore_lost_entry(transaction, report.volume());
   return report.is_displaced() ? retain_copy(transaction, report) : adopt_copy(transaction, report);
 }
 

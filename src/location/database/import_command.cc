@@ -240,6 +240,7 @@ Reply<pb::SkipLostNumbers> execute(const Transaction& transaction,
   advance_counters(transaction);
   refuse_tokens_of_lost_users(transaction);
   pb::DatabaseCounters& counters = transaction.database.counters;
+  counters.set_vouch_generation(counters.generation());
   if (counters.last_volume_id() != 0)  // Otherwise the root volume is still to be created.
     counters.set_last_volume_id(counters.last_volume_id() + kSkippedIdCount);
   counters.set_last_user_id(counters.last_user_id() + kSkippedIdCount);

@@ -68,6 +68,7 @@ Result<> check_expected_name(const pb::VolumeEntry& entry, const std::string& ex
 
 const pb::VolumeEntry& store_volume(Database& database, pb::VolumeEntry entry) {
   entry.set_generation(database.allocate_generation());
+  entry.clear_lost_generation();
   return database.volumes.put(std::move(entry));
 }
 

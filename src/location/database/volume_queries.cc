@@ -150,6 +150,7 @@ Reply<pb::FollowVolumes> answer(const Query& query, const pb::FollowVolumes::Req
   pb::FollowVolumes::Reply reply;
   reply.set_is_full(start == 0);
   reply.set_is_import_complete(database.counters.is_import_complete());
+  reply.set_vouch_generation(database.counters.vouch_generation());
   if (start == 0 || database.counters.servers_generation() > start) {
     list_servers(database, *reply.mutable_servers());
   }

@@ -86,11 +86,16 @@ TableSet::TableSet(const Path& directory, size_t cache_bytes, uint64_t generatio
 
 TableSet::~TableSet() = default;
 
+void TableSet::close_database() {
+  const std::unique_lock lock(mutex_);
+  is_restorable_ = false;
+  database_.reset();
+}
+
 template <typename Operation>
 auto TableSet::run_with_recovery(Operation operation) -> decltype(operation()) {
   const auto attempt = [&]() -> decltype(operation()) {
-    if (!database_)
-      return make_error(ErrorCode::kIo, "{} could not be reopened", primary_path_.string());
+    if (!database_) return make_error(ErrorCode::kIo, "{} is not open", primary_path_.string());
     return operation();
   };
   std::shared_lock shared_lock(mutex_);
@@ -101,7 +106,7 @@ auto TableSet::run_with_recovery(Operation operation) -> decltype(operation()) {
   shared_lock.unlock();
 
   const std::unique_lock lock(mutex_);
-  if (restore_count_ == restore_count) {
+  if (restore_count_ == restore_count && is_restorable_) {
     ++restore_count_;
     log_error("restoring {} from its mirror: {}", primary_path_.string(), result.error().message);
     if (const Result<> restored = restore(); !restored) {

@@ -43,6 +43,8 @@ class TableSet {
   void set_cache_bytes(size_t cache_bytes);
   // The ingested tables that wait for a compaction. 0 unless one is running, as on a full disk.
   uint64_t count_uncompacted_tables();
+  // Waits for the running calls and compactions. Later reads and writes fail.
+  void close_database();
 
   // The rest are called by one thread at a time.
 
