@@ -140,4 +140,4 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 
 ## Bugs
 
-[bugs/](bugs) has one entry for each fixed bug.
+[bugs/](bugs) has one entry for each fixed bug, and [Cost of fixes](cost-of-fixes.md) their measured cost.
