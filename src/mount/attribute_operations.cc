@@ -85,6 +85,20 @@ double update_attributes_for_read(MountState& mount, Node& node, client::Status 
   return update_attributes(mount, node, status);
 }
 
+// Ends when the kernel may have the file's newest known size. False if its size must stay revoked.
+Task<bool> prepare_forced_size(Request& request, OpenState& file) {
+  const client::CallOptions options = request.get_call_options();
+  do {
+    if (file.kernel.needs_coverage(Clock::now())) {
+      const auto status = co_await request.mount.file_coherence.fetch_status(file, options);
+      if (!status) co_return !file.kernel.is_size_revoked();
+      store_attributes(request.mount, *file.node, status->attributes);
+    }
+    co_await prepare_size_reply(request.mount, file.node, options);
+  } while (file.kernel.needs_coverage(Clock::now()) && file.kernel.may_be_revoked());
+  co_return true;
+}
+
 // It keeps its last attributes, so that its directory can still be listed.
 bool is_forbidden_mount_point(const Node& node, const Error& error) {
   return node.key.kind == NodeKind::kMountPoint && node.id != kRootNodeId &&
@@ -149,22 +163,21 @@ Task<Result<>> handle_setattr(Request& request, struct stat values, int fields, 
     CO_TRY_ASSIGN(const client::Status status, co_await request.get_status());
     CO_TRY(request.check_access(status, W_OK));
   }
-  CO_TRY(co_await change_attributes(request, request.node,
-                                    make_changes(values, fields, request.mount.owners)));
+  CO_TRY_ASSIGN(const pb::Attributes changed,
+                co_await change_attributes(request, request.node,
+                                           make_changes(values, fields, request.mount.owners)));
   // The kernel applies this reply even if a notification overtook it. So it gets no timeout, and
   // an open file's size must be current.
   Node& node = *request.node;
-  if (const auto file = find_mutable_file(node);
-      file && file->kernel.needs_coverage(Clock::now())) {
-    const auto status =
-        co_await request.mount.file_coherence.fetch_status(*file, request.get_call_options());
-    if (status) {
-      update_attributes(request.mount, node, *status);
-    } else if (file->kernel.is_size_revoked()) {
+  if (const auto file = find_mutable_file(node)) {
+    if (!co_await prepare_forced_size(request, *file)) {
       struct stat attributes = node.attributes;
       attributes.st_size = KernelFile::kRevokedSize;
       co_return request.send_reply(fuse_reply_attr, &attributes, 0.0);
     }
+    node.attributes.st_size =
+        resize ? file->kernel.get_truncation_size(changed.size(), file->get_queued_writes())
+               : file->get_size();
   }
   node.kernel_file.record_forced_size(node.attributes.st_size, request.get_caller().pid,
                                       Clock::now());

@@ -142,8 +142,13 @@ Task<Result<>> FileCoherence::update_file(OpenState& file, client::CallOptions o
     CO_TRY(co_await file.write_back.drain_writes(options));
   }
   Duration probe_timeout = kMinProbeTimeout;
+  const bool is_read = caller == Caller::kRead || caller == Caller::kShortRead;
+  bool has_queried_size = false;
   for (Step step = file.plan_update(); step != Step::kNone; step = file.plan_update()) {
-    if (caller == Caller::kRead && !KernelFile::blocks_read(step)) break;
+    if (is_read && !KernelFile::blocks_read(step)) break;
+    if (caller == Caller::kShortRead && !file.kernel.may_exceed_size(file.get_size())) break;
+    if (caller == Caller::kInvalidation && file.kernel.is_resizing() && step != Step::kPurgePages)
+      co_return make_error(ErrorCode::kBusy, "the file is being resized");
     CO_TRY(check_options(options));
     if (file.node->lookup_count == 0) break;  // The kernel has forgotten the file.
     if (step == Step::kPurgePages) {
@@ -155,12 +160,18 @@ Task<Result<>> FileCoherence::update_file(OpenState& file, client::CallOptions o
     } else if (step == Step::kSetSize) {
       TimePoint deadline = Clock::now() + probe_timeout;
       if (options.deadline != TimePoint{}) deadline = std::min(deadline, options.deadline);
-      const auto probe = co_await mount_.size_probes.set_size(file, deadline);
+      has_queried_size = caller == Caller::kShortRead && !has_queried_size;
+      if (has_queried_size) {
+        co_await mount_.size_probes.query_size(file, deadline);
+        publish_expiry(file);
+        continue;
+      }
+      const auto probe = co_await mount_.size_probes.set_size(file, deadline, is_read);
       publish_expiry(file);
       if (probe) continue;
+      if (probe.error() == 0 && caller == Caller::kRead) break;
       if (probe.error() == 0) probe_timeout = std::min(2 * probe_timeout, kMaxProbeTimeout);
-      if (file.kernel.record_probe_timeout(Clock::now(), probe.error()) &&
-          caller == Caller::kRead) {
+      if (file.kernel.record_probe_timeout(Clock::now(), probe.error()) && is_read) {
         co_return make_error(ErrorCode::kIo, "the kernel ignores the size of node {}",
                              file.node->id);
       }
@@ -227,8 +238,6 @@ Task<bool> FileCoherence::try_update(OpenState& file, TimePoint coverage_end) {
     if (count == kMaxCallbackAttemptCount) co_return false;
   }
   if (kernel.has_readers() && !co_await file.write_back.await_sent_append(options)) co_return false;
-  // The truncation may wait for the very client that waits for this task.
-  if (kernel.is_resizing() && file.plan_update() != Step::kNone) co_return false;
   if (!co_await update_file(file, options, Caller::kInvalidation)) co_return false;
   co_await mount_.inode_locks.await_barrier(file, /*own_request_count=*/0);
   co_return true;
@@ -260,7 +269,9 @@ Task<bool> FileCoherence::try_revocation(OpenState& file, TimePoint coverage_end
     } else {
       std::ignore = co_await wait_before_retry(mount_.loop, start_time, options);
     }
-    if (!kernel.is_covered(Clock::now()) || kernel.is_resizing()) continue;
+    if (!kernel.is_covered(Clock::now())) continue;
+    // Replies for a current file offer its size, so they would restart the revocation indefinitely.
+    if (kernel.is_resizing() && file.plan_update() != Step::kNone) continue;
     if (Clock::now() < coverage_end) co_return false;
     if (file.plan_update() == Step::kNone) break;
   }

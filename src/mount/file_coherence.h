@@ -23,8 +23,11 @@ class FileCoherence {
   enum class Caller {
     kRequest,
     // Fails if the kernel keeps ignoring the size: a truncation or write may wait for its page.
+    // Newer kernels wait for that page before any extension, so it gives up if a probe blocks.
     kRead,
-    // Fails if it needs a callback: the server may grant none until it is confirmed.
+    // Fails likewise. It ends once the kernel's size is not too large, and not earlier.
+    kShortRead,
+    // Fails if it needs a callback or the end of a resize: both may wait for its confirmation.
     kInvalidation,
   };
 

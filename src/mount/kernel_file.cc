@@ -9,6 +9,7 @@ namespace {
 // A gap in the versions of this mount's writes that lasts this long is another client's change.
 constexpr size_t kMaxReorderedWriteCount = 128;
 constexpr Duration kProgressCheckInterval = 10ms;
+constexpr Duration kEarlyCheckInterval = 500us;
 constexpr Duration kMaxTimeoutGap = 5s;
 constexpr Duration kMaxTimeoutSeriesDuration = 2s;
 // On a slow machine, probes time out although the kernel ignores few or none.
@@ -35,12 +36,13 @@ void KernelFile::record_size_change(uint64_t size) {
   if (std::exchange(open_->last_size, size) == size) return;
   ++open_->size_change_count;
   open_->probe_thread_count = 0;
-  open_->has_write_beyond_last_size = false;
 }
 
 void KernelFile::add_unapplied_reply(pid_t thread, UnappliedReply reply, TimePoint now) {
   if (!open_) return;
-  reply.deadline = reply.check_time = now + kReplyDelay;
+  reply.deadline = reply.min_deadline = reply.check_time = now + kReplyDelay;
+  // Frequent truncations would otherwise leave no time for a probe.
+  if (thread != 0 && thread == resizing_thread_) reply.check_time = now;
   open_->unapplied_replies[thread] = reply;
 }
 
@@ -51,10 +53,13 @@ void KernelFile::check_unapplied_replies(TimePoint now, const ProgressReader& re
     UnappliedReply& reply = entry->second;
     if (now < reply.check_time) continue;
     const ThreadProgress progress = read_progress(reply.progress, entry->first);
-    reply.check_time = now + kProgressCheckInterval;
+    const bool is_early = now < reply.min_deadline;
+    reply.check_time = now + (is_early ? kEarlyCheckInterval : kProgressCheckInterval);
     if (progress == ThreadProgress::kPreempted)
       reply.deadline = std::max(reply.deadline, reply.check_time);
-    if (progress == ThreadProgress::kReturned) replies.erase(entry);
+    if (progress == ThreadProgress::kSleeping ||
+        (progress == ThreadProgress::kReturned && !is_early))
+      replies.erase(entry);
   }
 }
 
@@ -127,7 +132,6 @@ void KernelFile::observe_status(uint64_t data_version, uint64_t size, TimePoint 
 void KernelFile::record_stored_write(uint64_t previous_version, uint64_t data_version,
                                      uint64_t size) {
   observe_status(data_version, size);
-  if (size > open_->last_size) open_->has_write_beyond_last_size = true;
   if (previous_version != 0 && previous_version < data_version)
     open_->next_versions.emplace(previous_version, data_version);
   follow_stored_writes();
@@ -229,10 +233,12 @@ std::vector<ByteRange> KernelFile::list_purge_ranges(ByteRange range, bool is_re
 }
 
 uint64_t KernelFile::get_probe_size(QueuedWrites queued) const {
-  // Unlike another client's extension, a local write has returned already, so it must be visible.
-  const bool may_grow = open_->probe_thread_count == 0 || open_->has_write_beyond_last_size ||
-                        queued.end_offset > open_->last_size;
-  return may_grow ? get_size(queued) : std::min(get_size(queued), open_->last_size);
+  return may_zero_bytes_before(get_size(queued)) ? open_->last_size : get_size(queued);
+}
+
+uint64_t KernelFile::get_truncation_size(uint64_t size, QueuedWrites queued) const {
+  if (!has_readers() || may_be_revoked_ || open_->keeps_size) return get_size(queued);
+  return std::min(get_size(queued), std::max({size, max_size_, queued.end_offset}));
 }
 
 void KernelFile::finish_probe_thread(uint64_t size_change_count) {
@@ -246,10 +252,15 @@ uint64_t KernelFile::start_size_probe(uint64_t size) {
 
 void KernelFile::finish_size_probe(uint64_t size_change_count) {
   open_->last_timeout_time = {};
-  if (size_change_count != open_->size_change_count) return;
-  min_size_ = max_size_ = open_->last_size;
+  finish_size_query(size_change_count, open_->last_size);
+}
+
+void KernelFile::finish_size_query(uint64_t size_change_count, uint64_t kernel_size) {
+  if (size_change_count != open_->size_change_count || kernel_size > open_->last_size) return;
+  min_size_ = kernel_size;
+  max_size_ = open_->last_size;
   may_be_revoked_ = false;
-  open_->end_offsets.replace_size(max_size_);
+  if (min_size_ == max_size_) open_->end_offsets.replace_size(max_size_);
   keep_unapplied_sizes();
   for (auto& [thread, reply] : open_->unapplied_replies) {
     if (reply.effect == ReplyEffect::kExtendsFile && reply.size > max_size_) {
@@ -322,7 +333,7 @@ bool KernelFile::prepare_short_read(uint64_t size, TimePoint now) {
     if (now >= reply.deadline) continue;
     max_size_ = std::max(max_size_, std::exchange(reply.previous_max_size, 0));
   }
-  const bool may_be_too_large = may_be_revoked_ || max_size_ > size;
+  const bool may_be_too_large = may_exceed_size(size);
   if (may_be_too_large) open_->end_offsets.add_size(size);  // The reply can lower the size too.
   return may_be_too_large;
 }

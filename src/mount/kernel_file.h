@@ -126,10 +126,12 @@ class KernelFile {
   uint64_t get_page_version() const { return page_version_; }
   uint64_t get_stored_size() const { return open_->stored_size; }
   uint64_t get_size(QueuedWrites queued) const;
+  bool may_exceed_size(uint64_t size) const { return may_be_revoked_ || max_size_ > size; }
 
   // The next step towards each of the two states.
   Step plan_update(QueuedWrites queued, TimePoint now) const;
   Step plan_revocation(TimePoint now);
+  bool has_stale_pages() const;
   bool may_have_pages() const {
     return page_end_ > 0 && open_->fill_count > open_->purged_fill_count;
   }
@@ -150,11 +152,18 @@ class KernelFile {
   uint64_t get_probe_size(QueuedWrites queued) const;
   uint64_t start_size_probe(uint64_t size);
   void finish_size_probe(uint64_t size_change_count);
+  // Instead of a probe's offers: the kernel, which now ignores earlier ones, had `kernel_size`.
+  void finish_size_query(uint64_t size_change_count, uint64_t kernel_size);
   // A probe's thread sets the size, waits for the last page's lock, and then zeroes that page
-  // beyond its own size. So another client's extension is not offered until the thread has
-  // returned.
+  // beyond its own size. So no extension is offered until the thread has returned.
   void start_probe_thread() { ++open_->probe_thread_count; }
   void finish_probe_thread(uint64_t size_change_count);
+  bool may_zero_bytes_before(uint64_t offset) const {
+    return open_->probe_thread_count > 0 && open_->last_size < offset;
+  }
+  // For the reply to a truncation to `size`. Another client's later extension is left to a probe,
+  // unless this mount may have confirmed it already.
+  uint64_t get_truncation_size(uint64_t size, QueuedWrites queued) const;
   // True if the kernel has ignored probes for so long that waiting READs must fail.
   bool record_probe_timeout(TimePoint now, int ignored_offer_count);
   // kRevokeSize. Call the first function alone if the watchdog may have performed it.
@@ -193,7 +202,8 @@ class KernelFile {
     ReplyEffect effect = ReplyEffect::kReadsSize;
     uint64_t size = 0;
     uint64_t previous_max_size = 0;
-    TimePoint deadline{};  // Of waits for the thread. A blocked one may wait for a READ.
+    TimePoint deadline{};      // Of waits for the thread. A blocked one may wait for a READ.
+    TimePoint min_deadline{};  // Until then, only a sleeping thread has applied the reply.
     TimePoint check_time{};
     ProgressCheck progress{};
     // Newer kernels purge after a direct write and before they extend the file. So READs up to this
@@ -223,10 +233,9 @@ class KernelFile {
     RequestId last_request_id = 0;
     std::map<RequestId, PendingRequest> requests;
 
-    uint64_t last_size = kRevokedSize;        // The last one that the kernel was given.
-    uint64_t size_change_count = 0;           // Of last_size.
-    int probe_thread_count = 0;               // Of those that offer last_size.
-    bool has_write_beyond_last_size = false;  // A stored one of this mount.
+    uint64_t last_size = kRevokedSize;  // The last one that the kernel was given.
+    uint64_t size_change_count = 0;     // Of last_size.
+    int probe_thread_count = 0;         // Of those that offer last_size.
     EndOffsets end_offsets;
     std::map<pid_t, UnappliedReply> unapplied_replies;
     // Another client's change must not rely on a reply that a local thread has yet to apply.
@@ -246,7 +255,6 @@ class KernelFile {
   void add_unapplied_reply(pid_t thread, UnappliedReply reply, TimePoint now);
   void keep_unapplied_sizes();
   void follow_stored_writes();
-  bool has_stale_pages() const;
 
   uint64_t page_version_ = 0;  // No page is older than this data_version. 0: unknown.
   uint64_t page_end_ = 0;      // No page lies beyond this offset.

@@ -110,7 +110,9 @@ Task<Result<fuse_entry_param>> look_up_missing_name(Request& request, const std:
 
 Task<Result<fuse_entry_param>> look_up_entry(Request& request, const std::string& name) {
   Node& directory = *request.node;
-  if (const auto entry = request.mount.size_probes.look_up_probe(directory, name)) co_return *entry;
+  if (const auto entry =
+          request.mount.size_probes.look_up_probe(directory, name, request.get_caller().pid))
+    co_return *entry;
   WorkingDirectories& working_directories = request.mount.working_directories;
   if (const auto entry = working_directories.relocator.look_up_placeholder(
           directory, name, request.get_caller().pid)) {

@@ -5,6 +5,10 @@
 namespace cellfs::mount {
 namespace {
 
+// A purge waits for write-backs, which the kernel withholds during a truncation.
+constexpr Duration kSizeReplyTimeout = 1s;
+constexpr Duration kProbePollInterval = 500us;
+
 // Returns the time of the check.
 TimePoint check_unapplied_replies(KernelFile& kernel) {
   const TimePoint now = Clock::now();
@@ -98,6 +102,25 @@ Task<Result<client::Status>> revalidate_pages(MountState& mount, NodePointer nod
     co_return co_await mount.file_coherence.revalidate_file(*file, options);
   }
   co_return co_await mount.client->get_status(node->view, node->inode, options);
+}
+
+Task<> prepare_size_reply(MountState& mount, NodePointer node, client::CallOptions options) {
+  const auto file = find_mutable_file(*node);
+  if (!file || !file->kernel.has_readers()) co_return;
+  options.deadline = Clock::now() + kSizeReplyTimeout;
+  if (!file->kernel.is_resizing()) {
+    std::ignore = co_await mount.file_coherence.update_file(*file, options);
+    co_return;
+  }
+  while (file->kernel.has_stale_pages() && Clock::now() < options.deadline) {
+    if (!co_await mount.file_coherence.purge_pages(*file, {}, options)) break;
+  }
+}
+
+Task<> prepare_extension(OpenState& file, uint64_t end_offset) {
+  const TimePoint deadline = Clock::now() + kSizeReplyTimeout;
+  while (file.kernel.may_zero_bytes_before(end_offset) && Clock::now() < deadline)
+    co_await file.mount.loop.sleep_for(kProbePollInterval);
 }
 
 void set_file_view(MountState& mount, Node& node, const client::View& view) {

@@ -92,6 +92,12 @@ Task<Result<>> drain_writes(NodePointer node, client::CallOptions options);
 Task<Result<client::Status>> revalidate_pages(MountState& mount, NodePointer node,
                                               client::CallOptions options);
 
+// Call it before a reply whose size the kernel always adopts. If that reply extended the file,
+// readers would get zeros from the old last page. During a truncation, it updates only the pages.
+Task<> prepare_size_reply(MountState& mount, NodePointer node, client::CallOptions options);
+// The same for the reply to a direct write. See KernelFile::start_probe_thread.
+Task<> prepare_extension(OpenState& file, uint64_t end_offset);
+
 // Moves a file, which may be open, to a view in which it has the same version.
 void set_file_view(MountState& mount, Node& node, const client::View& view);
 

@@ -30,9 +30,10 @@ Task<Result<client::ReadResult>> fetch_data(Request& request, OpenState& file, u
   co_return result;
 }
 
-// Ends when the file is covered, and the kernel's size hides the padding of a short reply.
-Task<Result<>> prepare_reply(Request& request, OpenState& file, uint64_t stored_size,
-                             bool is_short) {
+// Ends when the file is covered, and the kernel's size hides the padding of a short reply. False if
+// the data must be fetched again, because the kernel may already have a newer, larger size.
+Task<Result<bool>> prepare_reply(Request& request, OpenState& file, uint64_t stored_size,
+                                 bool is_short) {
   FileCoherence& coherence = request.mount.file_coherence;
   const client::CallOptions options = request.get_call_options();
   bool has_tried_extension = false;
@@ -50,11 +51,10 @@ Task<Result<>> prepare_reply(Request& request, OpenState& file, uint64_t stored_
       continue;
     }
     const uint64_t size = std::max(stored_size, file.get_queued_writes().end_offset);
-    if (!is_short || !file.prepare_short_read(size) ||
-        !KernelFile::blocks_read(file.plan_update())) {
-      co_return {};
-    }
-    CO_TRY(co_await coherence.update_file(file, options, FileCoherence::Caller::kRead));
+    if (!is_short || !file.prepare_short_read(size)) co_return true;
+    if (size < file.get_size()) co_return false;
+    if (!KernelFile::blocks_read(file.plan_update())) co_return true;
+    CO_TRY(co_await coherence.update_file(file, options, FileCoherence::Caller::kShortRead));
   }
 }
 
@@ -86,8 +86,10 @@ Task<Result<std::vector<client::SharedSlice>>> fetch_pages(Request& request, Ope
     const pb::Attributes& attributes = result.status.attributes;
     file.observe_status(attributes);
     const bool is_short = client::count_bytes(result.slices) < length;
-    CO_TRY(co_await prepare_reply(request, file, attributes.size(), is_short));
-    if (!kernel.admit_read(read.id, attributes.data_version(), Clock::now())) continue;
+    CO_TRY_ASSIGN(const bool is_usable,
+                  co_await prepare_reply(request, file, attributes.size(), is_short));
+    if (!is_usable || !kernel.admit_read(read.id, attributes.data_version(), Clock::now()))
+      continue;
     coherence.publish_expiry(file);
     record_baselines(file, pages, result.slices);
     if (file.locks.mapping_handle_count > 0) {

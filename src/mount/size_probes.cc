@@ -10,12 +10,18 @@ namespace {
 
 constexpr std::string_view kNodePrefix = "node-";
 constexpr Duration kEntryTimeout = std::chrono::years(1);
+constexpr Duration kProgressCheckInterval = 2ms;
+
+std::optional<uint64_t> find_kernel_size(const Path& path) {
+  struct statx status = {};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_SIZE, &status) != 0) return {};
+  return status.stx_size;
+}
 
 // Also ends when the name stops existing.
 void poll_kernel_size(const Path& path, uint64_t size) {
-  struct statx status = {};
-  while (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_SIZE, &status) == 0) {
-    if (status.stx_size == size) return;
+  while (const std::optional<uint64_t> kernel_size = find_kernel_size(path)) {
+    if (kernel_size == size) return;
   }
 }
 
@@ -35,7 +41,8 @@ void SizeProbes::cache_directory() {
       [path = mount_.root.get_path() / get_probe_directory_name()] { poll_kernel_size(path, 0); });
 }
 
-Task<std::expected<void, int>> SizeProbes::set_size(OpenState& file, TimePoint deadline) {
+Task<std::expected<void, int>> SizeProbes::set_size(OpenState& file, TimePoint deadline,
+                                                    bool locks_pages) {
   Probe probe{file, file.kernel.get_probe_size(file.get_queued_writes())};
   const uint64_t size_change_count = file.kernel.start_size_probe(probe.size);
   const uint64_t root_release_count = mount_.root.get_release_count();
@@ -59,6 +66,18 @@ Task<std::expected<void, int>> SizeProbes::set_size(OpenState& file, TimePoint d
       mount_.loop.post(finish_thread);
     });
   }
+  Timer progress_timer(mount_.loop);
+  const std::function<void()> check_progress = [&] {
+    const auto is_blocked = [](pid_t thread) {
+      return ProgressCheck().read_progress(thread) == ThreadProgress::kBlocked;
+    };
+    if (std::ranges::count_if(probe.threads, is_blocked) == std::ssize(names)) {
+      timer.start_at(Clock::now(), [done] { done.set_value(false); });
+    } else {
+      progress_timer.start_at(Clock::now() + kProgressCheckInterval, check_progress);
+    }
+  };
+  if (locks_pages) check_progress();
   // In a detached mount no lookup arrives. Descriptors then rely on GETATTR alone.
   const bool is_done = co_await done;
   probe.is_obsolete |= root_release_count != mount_.root.get_release_count();
@@ -67,6 +86,26 @@ Task<std::expected<void, int>> SizeProbes::set_size(OpenState& file, TimePoint d
   for (const std::string& name : names) probes_by_name_.erase(name);
   if (is_done) co_return {};
   co_return std::unexpected(std::max<int>(probe.lookup_count - std::ssize(names), 0));
+}
+
+Task<std::optional<uint64_t>> SizeProbes::read_kernel_size(NodeId node, TimePoint deadline) {
+  const Completion<std::optional<uint64_t>> done;
+  Timer timer(mount_.loop);
+  timer.start_at(deadline, [done] { done.set_value(std::nullopt); });
+  threads_.post([this, path = make_node_path(mount_.root.get_path(), node), done] {
+    mount_.loop.post([done, size = find_kernel_size(path)] { done.set_value(size); });
+  });
+  co_return co_await done;
+}
+
+Task<> SizeProbes::query_size(OpenState& file, TimePoint deadline) {
+  const uint64_t size_change_count =
+      file.kernel.start_size_probe(file.kernel.get_probe_size(file.get_queued_writes()));
+  if (!mount_.kernel_cache.try_invalidate_attributes(*file.node)) co_return;
+  const std::optional<uint64_t> size = co_await read_kernel_size(file.node->id, deadline);
+  mount_.file_coherence.observe_watchdog();
+  if (size) file.kernel.finish_size_query(size_change_count, *size);
+  mount_.inode_locks.start_barrier(file);
 }
 
 fuse_entry_param SizeProbes::look_up_node(NodeId id) {
@@ -79,7 +118,7 @@ fuse_entry_param SizeProbes::look_up_node(NodeId id) {
 }
 
 std::optional<fuse_entry_param> SizeProbes::look_up_probe(const Node& directory,
-                                                          const std::string& name) {
+                                                          const std::string& name, pid_t thread) {
   if (directory.id == kRootNodeId && name == get_probe_directory_name()) {
     const NodePointer node = mount_.nodes.add_lookup({.kind = NodeKind::kProbeDirectory});
     node->attributes.st_mode = S_IFDIR | S_IXUSR | S_IXGRP | S_IXOTH;
@@ -95,7 +134,8 @@ std::optional<fuse_entry_param> SizeProbes::look_up_probe(const Node& directory,
     return look_up_node(std::strtoull(name.c_str() + kNodePrefix.size(), nullptr, 10));
   const auto entry = probes_by_name_.find(name);
   if (entry == probes_by_name_.end()) return fuse_entry_param{};
-  auto& [file, size, is_obsolete, lookup_count] = *entry->second;
+  auto& [file, size, is_obsolete, lookup_count, threads] = *entry->second;
+  threads.insert(thread);
   ++lookup_count;
   is_obsolete |= file.plan_update() != KernelFile::Step::kSetSize ||
                  file.kernel.get_probe_size(file.get_queued_writes()) != size ||

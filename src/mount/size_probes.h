@@ -9,6 +9,7 @@
 #include <expected>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/file.h"
@@ -35,11 +36,15 @@ class SizeProbes {
   void cache_directory();
 
   // One attempt at KernelFile::Step::kSetSize. If it reaches `deadline`, the error is how often
-  // the kernel has ignored the size.
-  Task<std::expected<void, int>> set_size(OpenState& file, TimePoint deadline);
+  // the kernel has ignored the size. If the caller `locks_pages`, it also fails once all of its
+  // threads are blocked, because they may wait for those pages.
+  Task<std::expected<void, int>> set_size(OpenState& file, TimePoint deadline, bool locks_pages);
+  // Reads the kernel's size instead, which waits for no page. Requires the same step.
+  Task<> query_size(OpenState& file, TimePoint deadline);
 
   // Empty if the lookup is not a probe's.
-  std::optional<fuse_entry_param> look_up_probe(const Node& directory, const std::string& name);
+  std::optional<fuse_entry_param> look_up_probe(const Node& directory, const std::string& name,
+                                                pid_t thread);
 
  private:
   struct Probe {
@@ -47,8 +52,10 @@ class SizeProbes {
     uint64_t size = 0;
     bool is_obsolete = false;
     int lookup_count = 0;
+    std::set<pid_t> threads{};  // Those whose lookup has arrived.
   };
 
+  Task<std::optional<uint64_t>> read_kernel_size(NodeId node, TimePoint deadline);
   fuse_entry_param look_up_node(NodeId id);
 
   MountState& mount_;

@@ -205,6 +205,7 @@ ThreadProgress ProgressCheck::read_progress(pid_t thread_id) {
   if (current.tick_count >= *first_tick_count_ + kMinProgressTickCount)
     return ThreadProgress::kReturned;
   if (current.state == 'R') return ThreadProgress::kPreempted;
+  if (current.state == 'S') return ThreadProgress::kSleeping;
   return current.state == 'D' ? ThreadProgress::kBlocked : ThreadProgress::kReturned;
 }
 

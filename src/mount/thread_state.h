@@ -45,7 +45,8 @@ std::optional<SystemCall> parse_system_call(std::string text);
 enum class ThreadProgress {
   kPreempted,
   kBlocked,   // In an uninterruptible wait, which may be part of the same system call.
-  kReturned,  // It sleeps, has exited, has used CPU time, or cannot be inspected.
+  kSleeping,  // It has certainly returned.
+  kReturned,  // It is stopped, has exited, has used CPU time, or cannot be inspected.
 };
 
 // Follows a thread that a reply has woken.

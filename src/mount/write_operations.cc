@@ -140,8 +140,10 @@ Task<Result<>> handle_write(Request& request, fuse_file_info info, uint64_t offs
     CO_TRY(co_await file.write_back.flush_writes(handle.known_failure_count,
                                                  request.get_call_options()));
   }
-  if (handle.is_direct && !has_next_part)
+  if (handle.is_direct && !has_next_part) {
+    co_await prepare_extension(file, offset + length);
     co_await request.mount.inode_locks.restore_size(file, request.get_call_options());
+  }
   if (info.writepage == 0)
     file.kernel.record_extension(offset + length, request.get_caller().pid, Clock::now());
   co_return request.send_reply(fuse_reply_write, length);

@@ -28,7 +28,6 @@ def test_stat_does_not_wait_for_a_frozen_client(start_cell, start_mount):
         assert time.monotonic() - start_time < 2
 
 
-@mark_known_issue("the truncation, a read and a remote append wait for each other", is_race=True)
 def test_no_call_fails_or_waits_for_a_lease(start_cell, start_mount):
     cell = start_cell(location_servers=1)
     volume = cell.create_volume()

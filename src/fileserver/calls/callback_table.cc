@@ -120,7 +120,7 @@ CallbackTable::BreakResult CallbackTable::break_callbacks(ObjectKey key,
                                                           const pb::Invalidation& details,
                                                           const Session* writer,
                                                           const std::shared_ptr<Barrier>& barrier,
-                                                          TimePoint now) {
+                                                          TimePoint now, bool awaits_writer) {
   BreakResult result{.is_outstanding = await_recovery(key, barrier, now)};
   Shard& shard = get_shard(key);
   const std::scoped_lock lock(shard.mutex);
@@ -141,7 +141,8 @@ CallbackTable::BreakResult CallbackTable::break_callbacks(ObjectKey key,
     entry.history.record_change(writer != nullptr ? writer->get_key().session : SessionId{},
                                 result.invalidation_count > 0, now);
   }
-  result.is_outstanding |= await_holders(shard, entry, barrier, now);
+  result.is_outstanding |=
+      await_holders(shard, entry, barrier, now, awaits_writer ? nullptr : writer);
   if (entry.is_unused(now)) shard.entries.erase(iterator);
   return result;
 }
@@ -186,11 +187,12 @@ CallbackTable::Shard& CallbackTable::get_shard(ObjectKey key) {
 
 // Also removes the holders that have neither the callback nor an outstanding invalidation.
 bool CallbackTable::await_holders(Shard& shard, Entry& entry,
-                                  const std::shared_ptr<Barrier>& barrier, TimePoint now) {
+                                  const std::shared_ptr<Barrier>& barrier, TimePoint now,
+                                  const Session* ignored_session) {
   bool is_any_outstanding = false;
   for (Holder& holder : entry.holders) {
     uint64_t& sequence = holder.invalidation_sequence;
-    if (sequence == 0) continue;
+    if (sequence == 0 || holder.session.get() == ignored_session) continue;
     if (!(barrier ? holder.session->hold_barrier(sequence, barrier, now)
                   : holder.session->is_outstanding(sequence, now))) {
       sequence = 0;

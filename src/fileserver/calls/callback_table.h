@@ -70,9 +70,11 @@ class CallbackTable {
                     Duration time_since_change = Duration::max());
 
   // Sends `details`, completed with `key`, to every holder but `writer`. `barrier` is held until no
-  // invalidation of `key` is outstanding, earlier ones included. Both may be null.
+  // invalidation of `key` is outstanding, earlier ones included. Both may be null. Without
+  // `awaits_writer`, the earlier invalidations that were sent to `writer` do not count.
   BreakResult break_callbacks(ObjectKey key, const pb::Invalidation& details, const Session* writer,
-                              const std::shared_ptr<Barrier>& barrier, TimePoint now);
+                              const std::shared_ptr<Barrier>& barrier, TimePoint now,
+                              bool awaits_writer = true);
   // Holds `barrier` in the same way, and breaks nothing. Returns whether it is held.
   bool await_invalidations(ObjectKey key, const std::shared_ptr<Barrier>& barrier, TimePoint now);
 
@@ -97,7 +99,7 @@ class CallbackTable {
 
   Shard& get_shard(ObjectKey key);
   bool await_holders(Shard& shard, Entry& entry, const std::shared_ptr<Barrier>& barrier,
-                     TimePoint now);
+                     TimePoint now, const Session* ignored_session = nullptr);
   bool await_recovery(ObjectKey key, const std::shared_ptr<Barrier>& barrier, TimePoint now);
   void expire_barriers(TimePoint now);
   void remove_unused_entries(Shard& shard, TimePoint now);

@@ -202,6 +202,7 @@ Result<> execute_call(MutationContext& context, const pb::SetAttributes::Request
   pb::AttributeChanges changes = request.changes();
   if (request.only_extends()) changes.set_size(std::max(changes.size(), previous.size()));
   TRY(change_attributes(context, previous, changes));
+  context.effects.is_resize = changes.has_size();
   return context.report_change(previous, *reply.mutable_status());
 }
 

@@ -343,8 +343,9 @@ void MutationCall::break_callbacks() {
   state_.writers.record_mutation(get_volume(), call_.get_identity().user, now);
   bool is_outstanding = false;
   for (pb::Invalidation& change : effects_.changes) {
-    const auto result = state_.callbacks.break_callbacks(make_key(InodeId{change.inode()}), change,
-                                                         writer, barrier, now);
+    const auto result =
+        state_.callbacks.break_callbacks(make_key(InodeId{change.inode()}), change, writer, barrier,
+                                         now, /*awaits_writer=*/!effects_.is_resize);
     call_.add_cost(result.invalidation_count * kInvalidationCost);
     is_outstanding |= result.is_outstanding;
     is_outstanding |= state_.pending_names.await_names(make_key(InodeId{change.inode()}), barrier);

@@ -62,7 +62,9 @@ class DaemonModel : public PageRequests {
       co_await scheduler_.delay();
       file_.park_read(read.id);
       file_.observe_status(status->version, status->size);
-      if (!co_await prepare_reply(status->size, page_index)) co_return std::nullopt;
+      const std::optional<bool> is_usable = co_await prepare_reply(status->size, page_index);
+      if (!is_usable) co_return std::nullopt;
+      if (!*is_usable) continue;
       if (!file_.admit_read(read.id, status->version, scheduler_.get_time()) &&
           defect_ != Defect::kAdmitsEveryRead)
         continue;
@@ -105,8 +107,9 @@ class DaemonModel : public PageRequests {
       co_return std::nullopt;
     if (needs_coverage() && !co_await fetch_status() && file_.is_size_revoked())
       co_return KernelFile::kRevokedSize;
-    file_.record_forced_size(file_.get_size({}), kTruncatingThread, scheduler_.get_time());
-    co_return file_.get_size({});
+    const uint64_t size = file_.get_truncation_size(to_bytes(record_count), {});
+    file_.record_forced_size(size, kTruncatingThread, scheduler_.get_time());
+    co_return size;
   }
 
   Task<> handle_unlock() {
@@ -170,16 +173,16 @@ class DaemonModel : public PageRequests {
     co_return false;
   }
 
-  Task<bool> prepare_reply(uint64_t size, size_t page_index) {
+  Task<std::optional<bool>> prepare_reply(uint64_t size, size_t page_index) {
     while (!needs_coverage() || co_await fetch_status()) {
       const TimePoint now = check_replies();
-      if (size >= get_page_range(page_index).end || !file_.prepare_short_read(size, now) ||
-          !KernelFile::blocks_read(file_.plan_update({}, now))) {
+      if (size >= get_page_range(page_index).end || !file_.prepare_short_read(size, now))
         co_return true;
-      }
+      if (size < file_.get_size({})) co_return false;
+      if (!KernelFile::blocks_read(file_.plan_update({}, now))) co_return true;
       if (!co_await update_file(TimePoint::max(), Caller::kRead)) break;
     }
-    co_return false;
+    co_return std::nullopt;
   }
 
   Task<bool> change_file(std::function<void(Records&)> change) {
@@ -260,11 +263,29 @@ class DaemonModel : public PageRequests {
     co_return outcome.has_value();
   }
 
+  Task<> query_size() {
+    const uint64_t size_change_count = file_.start_size_probe(file_.get_probe_size({}));
+    ++kernel.attribute_version;
+    co_await scheduler_.delay();
+    const uint64_t kernel_size = kernel.size;
+    co_await scheduler_.delay();
+    file_.finish_size_query(size_change_count, kernel_size);
+  }
+
   Task<bool> update_file(TimePoint deadline, Caller caller = Caller::kRequest) {
+    bool has_queried_size = false;
     while (scheduler_.get_time() < deadline) {
       const Step step = file_.plan_update({}, check_replies());
       if (step == Step::kNone || (caller == Caller::kRead && !KernelFile::blocks_read(step)))
         co_return true;
+      if (caller == Caller::kRead && !file_.may_exceed_size(file_.get_size({}))) co_return true;
+      if (caller == Caller::kInvalidation && file_.is_resizing() && step != Step::kPurgePages)
+        break;
+      if (step == Step::kSetSize) has_queried_size = caller == Caller::kRead && !has_queried_size;
+      if (step == Step::kSetSize && has_queried_size) {
+        co_await query_size();
+        continue;
+      }
       if (step == Step::kPurgePages) co_await purge_pages({}, deadline);
       if (step == Step::kRenewCallback &&
           (caller == Caller::kInvalidation || !co_await fetch_status()))
@@ -288,8 +309,6 @@ class DaemonModel : public PageRequests {
         defect_ != Defect::kKeepsPagesWithoutCallback) {
       co_return false;
     }
-    if (file_.is_resizing() && file_.plan_update({}, check_replies()) != Step::kNone)
-      co_return false;
     co_return co_await update_file(deadline, Caller::kInvalidation);
   }
 
@@ -307,7 +326,8 @@ class DaemonModel : public PageRequests {
           kernel.extend_size(KernelFile::kRevokedSize);
         file_.finish_size_revocation(size_change_count);
       }
-      if (!file_.is_covered(scheduler_.get_time()) || file_.is_resizing()) continue;
+      if (!file_.is_covered(scheduler_.get_time())) continue;
+      if (file_.is_resizing() && file_.plan_update({}, check_replies()) != Step::kNone) continue;
       if (scheduler_.get_time() < coverage_end) co_return false;
       if (file_.plan_update({}, check_replies()) == Step::kNone) co_return true;
     }

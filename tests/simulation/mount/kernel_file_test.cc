@@ -96,7 +96,8 @@ class Simulation {
   }
 
   void finish_system_call(pid_t thread) {
-    kernel_.progress_by_thread[thread] = ThreadProgress::kReturned;
+    kernel_.progress_by_thread[thread] =
+        scheduler_.draw_below(2) == 0 ? ThreadProgress::kReturned : ThreadProgress::kSleeping;
     kernel_.is_inode_locked = false;
   }
 

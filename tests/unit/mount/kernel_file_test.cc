@@ -52,9 +52,19 @@ TEST_F(RunningProbeTest, RemoteExtensionWaitsForTheProbeThread) {
   EXPECT_EQ(file_.get_probe_size({}), 116u);
 }
 
-TEST_F(RunningProbeTest, LocalWriteDoesNotWaitForTheProbeThread) {
-  EXPECT_EQ(file_.get_probe_size({.end_offset = 132}), 132u);
+TEST_F(RunningProbeTest, QueryOfASmallerSizeLeavesOnlyTheExtension) {
+  file_.finish_size_query(size_change_count_, KernelFile::kRevokedSize);
+  EXPECT_TRUE(file_.may_exceed_size(100));
+  file_.finish_size_query(size_change_count_, 50);
+  EXPECT_FALSE(file_.may_exceed_size(100));
+  EXPECT_EQ(file_.plan_update({}, kNow), Step::kSetSize);
+}
+
+TEST_F(RunningProbeTest, LocalWriteIsOfferedFromItsReplyOn) {
+  EXPECT_EQ(file_.get_probe_size({.end_offset = 132}), 100u);
   file_.record_stored_write(/*previous_version=*/2, /*data_version=*/3, 132);
+  EXPECT_TRUE(file_.may_zero_bytes_before(132));
+  file_.record_extension(132, /*thread=*/1, kNow);
   EXPECT_EQ(file_.get_probe_size({}), 132u);
 }
 

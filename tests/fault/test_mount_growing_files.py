@@ -1,0 +1,73 @@
+"""Readers of the end of a file to which another mount appends."""
+
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.known_issues import mark_known_issue
+from support.mount import call_libc, get_kernel_size, read_with_sendfile
+
+LOAD_DURATION_S = 5
+RECORD = b"y" * 100
+MNT_DETACH = 2
+
+
+def append_record(path):
+    with path.open("ab") as file:
+        file.write(RECORD)
+
+
+def change_mode(path):
+    path.chmod(0o644)
+
+
+def add_link(path):
+    path.with_name(f"link-{time.monotonic_ns()}").hardlink_to(path)
+
+
+@pytest.mark.parametrize("change_locally", [append_record, change_mode, add_link])
+def test_local_change_causes_no_zeros_and_no_wait_for_a_lease(start_cell, start_mount,
+                                                              change_locally):
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    cell.write_file(f"{volume}:/log", RECORD)
+    local_path, remote_path = (start_mount(cell, volume).path / "log" for _ in range(2))
+    end_time = time.monotonic() + LOAD_DURATION_S
+
+    def repeat_change(change, path):
+        while (start_time := time.monotonic()) < end_time:
+            change(path)
+            assert time.monotonic() - start_time < 4
+
+    def follow_file():
+        offset = 0
+        with local_path.open("rb") as file:
+            while time.monotonic() < end_time:
+                data = read_with_sendfile(file.fileno(), 16384, offset)
+                assert set(data) == set(RECORD)
+                offset += len(data) - 1
+
+    with ThreadPoolExecutor() as executor:
+        calls = [executor.submit(repeat_change, append_record, remote_path),
+                 executor.submit(repeat_change, change_locally, local_path),
+                 executor.submit(follow_file), executor.submit(follow_file)]
+    for call in calls:
+        call.result()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
+@mark_known_issue("the daemon has no path through which it could set the kernel's size")
+def test_file_that_is_opened_after_a_lazy_unmount_grows(start_cell, start_mount):
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    cell.write_file(f"{volume}:/log", RECORD)
+    local, remote = (start_mount(cell, volume) for _ in range(2))
+    root = os.open(local.path, os.O_PATH)
+    call_libc("umount2", bytes(local.path), MNT_DETACH)
+    with open(os.open("log", os.O_RDONLY, dir_fd=root), "rb") as file:
+        os.close(root)
+        append_record(remote.path / "log")
+        assert get_kernel_size(file.fileno()) == 2 * len(RECORD)
+        assert read_with_sendfile(file.fileno(), 1000, 0) == 2 * RECORD
