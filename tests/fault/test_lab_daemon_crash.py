@@ -6,8 +6,8 @@ import subprocess
 
 import pytest
 
+from support.cell import wait_until
 from support.identity import create_user
-from support.known_issues import mark_known_issue
 from support.lab_machine import run_lab_machine
 
 pytestmark = pytest.mark.skipif(
@@ -15,21 +15,39 @@ pytestmark = pytest.mark.skipif(
 )
 
 
-@mark_known_issue("a session binds the mount once, so a new daemon does not reach it")
-def test_session_regains_its_mount_after_a_crash(start_cell, tmp_path):
+def find_daemon(machine, user):
+    match = re.search(rf":(\d+) /run/cellfs-users/{user}/", machine.run("cat", "/proc/self/mounts"))
+    return match and match[1]
+
+
+def run_timer(machine, user):
+    """Runs the command of the systemd timer, and returns the process ID of the user's daemon."""
+    machine.run("/usr/libexec/cellfs/pam-hook", "remove_unused_mounts")
+    return find_daemon(machine, user)
+
+
+@pytest.mark.parametrize("trigger", ["login", "timer"])
+def test_session_regains_its_mount_after_a_crash(start_cell, tmp_path, trigger):
     cell = start_cell(location_servers=1)
     user = "cellfscrash"
     create_user(cell, user)
-    cell.write_file("root.cell:/file", b"data")
+    cell.write_file("root.cell:/file", b"data\n")
     with run_lab_machine(cell, tmp_path) as machine:
         (machine.root / "etc/pam.d/login").write_text("@include common-session\n")
         machine.run("useradd", "--no-create-home", "--no-log-init", user)
-        session = subprocess.Popen(
-            machine.make_login_command(user, "echo ready; read line; cat /cell/file"),
-            stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        assert session.stdout.readline() == b"ready\n"
-        mounts = machine.run("cat", "/proc/self/mounts")
-        machine.run("kill", "-9", re.search(rf":(\d+) /run/cellfs-users/{user}/", mounts)[1])
-        # A further login starts a new daemon.
-        subprocess.run(machine.make_login_command(user, "sleep 2; cat /cell/file"), check=True)
-        assert session.communicate(b"\n")[0] == b"data"
+        script = "echo ready; while read line; do cat /cell/file; done"
+        with subprocess.Popen(machine.make_login_command(user, script), stdin=subprocess.PIPE,
+                              stdout=subprocess.PIPE, bufsize=0) as session:
+            assert session.stdout.readline() == b"ready\n"
+            for signal_option in ("-KILL", "-TERM", "-KILL"):
+                pid = find_daemon(machine, user)
+                machine.run("kill", signal_option, pid)
+                wait_until(lambda: not (machine.root / "proc" / pid).exists())
+                if trigger == "login":
+                    subprocess.run(machine.make_login_command(user, "cat /cell/file"), check=True)
+                else:
+                    # The background task of the login may still hold the user's lock.
+                    wait_until(lambda: run_timer(machine, user) not in (None, pid))
+                session.stdin.write(b"\n")
+                assert session.stdout.readline() == b"data\n"
+        wait_until(lambda: run_timer(machine, user) is None)
