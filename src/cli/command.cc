@@ -1,5 +1,8 @@
 #include "cli/command.h"
 
+#include <poll.h>
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <charconv>
@@ -97,9 +100,16 @@ std::string format_usage_error(const CLI::App* root, const CLI::Error& error) {
                      words.front().starts_with('-') ? ": options follow the subcommand" : "");
 }
 
+// After `2>&1`, the error message would wait for the pipe whose stall has caused the timeout.
+bool is_error_output_stalled() {
+  pollfd descriptor{.fd = STDERR_FILENO, .events = POLLOUT};
+  return poll(&descriptor, 1, /*timeout=*/1000) == 0;
+}
+
 int report_result(Result<> result) {
   if (std::fflush(stdout) != 0 && result) result = make_system_error(errno, "cannot write output");
   if (result) return kDone;
+  if (result.error().code == ErrorCode::kTimeout && is_error_output_stalled()) return kFailed;
   fmt::print(stderr, "cellfs: {}\n", escape_text(result.error().message));
   return result.error().code == ErrorCode::kOutcomeUnknown ? kOutcomeUnknown : kFailed;
 }

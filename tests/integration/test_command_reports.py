@@ -49,6 +49,17 @@ def test_timeout_applies_to_a_stalled_pipe(cell, verb):
     assert cell.run("file", "get", path, "-", "--timeout", 60).stdout == contents
 
 
+def test_timeout_applies_to_a_stalled_pipe_that_also_takes_the_errors(cell):
+    path = cell.create_volume() + ":/file"
+    cell.write_file(path, bytes(3 << 20))
+    with cell.start_command("file", "get", path, "-", "--timeout", 1, stdout=subprocess.PIPE,
+                            stderr=subprocess.STDOUT) as process:
+        try:
+            assert process.wait(timeout=30) == 1
+        finally:
+            process.kill()
+
+
 def test_added_partition_may_be_configured_with_a_trailing_slash(start_cell, tmp_path):
     cell = start_cell(location_servers=1)
     cell.run("partition", "add", "file-0", tmp_path)
