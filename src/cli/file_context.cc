@@ -43,7 +43,8 @@ std::optional<MountedPath> find_mounted_address(const Path& path) {
   if (!(std::istringstream(text.data()) >> volume >> kind >> number >> inode >> incarnation >>
         database_id))
     return {};
-  const client::View view{VolumeId{volume}, static_cast<pb::ViewKind>(kind), number, incarnation};
+  const client::View view{VolumeId{volume}, static_cast<pb::ViewKind>(kind), number,
+                          incarnation % client::kReinstallationOffset};
   return MountedPath{{.root = {view, InodeId{inode}}}, database_id};
 }
 

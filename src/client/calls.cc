@@ -50,6 +50,7 @@ bool is_execution_error(ErrorCode code) {
     case ErrorCode::kNoAttribute:
     case ErrorCode::kLocked:
     case ErrorCode::kLockLost:
+    case ErrorCode::kConflict:
       return true;
     default:
       return false;
@@ -252,9 +253,12 @@ bool RetrySchedule::update_route(const ServerState& server, const Error& error) 
     client_.locations->apply_redirect(volume_.view.volume, redirect);
     if (volume_.location->server != server.endpoint) return true;
   }
+  uint64_t detail = 0;
+  std::from_chars(error.detail.data(), error.detail.data() + error.detail.size(), detail);
+  if (error.code == ErrorCode::kNoSuchVolume && detail != 0)
+    client_.locations->set_reported_database_id(volume_.view.volume, detail);
   if (error.code == ErrorCode::kStale) {
-    uint64_t incarnation = 0;
-    std::from_chars(error.detail.data(), error.detail.data() + error.detail.size(), incarnation);
+    const uint64_t incarnation = volume_.location->incarnation_offset + detail;
     if (incarnation > volume_.view.incarnation) adopt_incarnation(client_, volume_, incarnation);
   }
   return false;

@@ -195,13 +195,13 @@ class SegmentCache : public DiskCache {
   }
 
   uint64_t make_volume_key(const View& view) const {
-    const std::array fields = {std::to_underlying(view.volume), view.incarnation};
+    const std::array fields = {std::to_underlying(view.volume), get_stored_incarnation(view)};
     return compute_checksum(as_bytes(fields), cell_seed_);
   }
 
   BlockKey make_block_key(const View& view, const pb::Attributes& file, uint64_t offset) const {
-    const std::array fields = {std::to_underlying(view.volume), view.incarnation, file.inode(),
-                               file.data_version(), offset / kBlockBytes};
+    const std::array fields = {std::to_underlying(view.volume), get_stored_incarnation(view),
+                               file.inode(), file.data_version(), offset / kBlockBytes};
     return XXH3_128bits_withSeed(fields.data(), sizeof(fields), cell_seed_);
   }
 

@@ -16,7 +16,23 @@ Endpoint find_endpoint(const pb::LookupVolume::Reply& reply, const std::string& 
   return {server_name, server == reply.servers().end() ? "" : server->address()};
 }
 
+// Whether `reply`, from a database that was initialized again, replaces `location`. Before
+// restore-cell, such a database has only an empty root.cell, and the real one may still be served.
+// After restore-cell, the reply may come from a member of the lost database.
+bool is_reinstalled(const VolumeLocation& location, const pb::LookupVolume::Reply& reply) {
+  return location.reported_database_id == reply.freshness().database_id() ||
+         (location.cell_incarnation <= 1 && reply.volume().name() != kRootVolumeName);
+}
+
 }  // namespace
+
+void VolumeLocation::fill_view(const View& view, pb::VolumeView& message) const {
+  message.set_volume_id(std::to_underlying(view.volume));
+  message.set_incarnation(get_stored_incarnation(view));
+  message.set_kind(view.kind);
+  message.set_number(view.number);
+  message.set_database_id(database_id);
+}
 
 struct LocationCache::Lookup : SharedResult {};
 
@@ -95,30 +111,37 @@ void LocationCache::finish_lookup(const Key& key, Result<pb::LookupVolume::Reply
 const VolumeLocation& LocationCache::add_location(const pb::LookupVolume::Reply& reply) {
   const pb::VolumeEntry& entry = reply.volume();
   const uint64_t cell_incarnation = reply.freshness().cell_incarnation();
-  if (database_id_ == 0 || cell_incarnation > cell_incarnation_) {
-    cell_incarnation_ = cell_incarnation;
-    database_id_ = reply.freshness().database_id();
-  }
+  const uint64_t database_id = reply.freshness().database_id();
   VolumeLocation& location = locations_[VolumeId{entry.id()}];
-  if (std::tuple(cell_incarnation, entry.generation()) <
-      std::tuple(location.cell_incarnation, location.generation)) {
+  const bool is_other_cell = cell_incarnation <= 1 && database_id != 0 &&
+                             location.database_id != 0 && database_id != location.database_id;
+  if (is_other_cell ? !is_reinstalled(location, reply)
+                    : std::tuple(cell_incarnation, entry.generation()) <
+                          std::tuple(location.cell_incarnation, location.generation)) {
     return location;
+  }
+  if (database_id != 0 && (is_other_cell || cell_incarnation >= cell_incarnation_)) {
+    cell_incarnation_ = cell_incarnation;
+    database_id_ = database_id;
   }
   if (find_location(location.name) == &location) ids_by_name_.erase(location.name);
   // The entry may be older than apply_first_release.
-  const bool is_same_cell = cell_incarnation == location.cell_incarnation;
+  const bool is_same_cell = !is_other_cell && cell_incarnation == location.cell_incarnation;
   const uint64_t release = std::max(entry.release(), is_same_cell ? location.release : 0);
+  const uint64_t offset = location.incarnation_offset + (is_other_cell ? kReinstallationOffset : 0);
   location = {.id = VolumeId{entry.id()},
               .name = entry.name(),
               .cell_incarnation = cell_incarnation,
-              .incarnation = entry.incarnation(),
-              .release_incarnation =
-                  entry.release() > 0 ? entry.release_incarnation() : entry.incarnation(),
+              .incarnation = offset + entry.incarnation(),
+              .release_incarnation = offset + (entry.release() > 0 ? entry.release_incarnation()
+                                                                   : entry.incarnation()),
               .generation = entry.generation(),
               .release = release,
               .server = find_endpoint(reply, entry.server()),
               .replica_generation = entry.generation(),
-              .lookup_time = Clock::now()};
+              .lookup_time = Clock::now(),
+              .database_id = database_id,
+              .incarnation_offset = offset};
   if (entry.has_standby()) location.standby = find_endpoint(reply, entry.standby().server());
   for (const pb::ReplicaEntry& replica : entry.replicas()) {
     if (replica.is_temporary() && replica.release() == 0) continue;  // It has no data yet.
@@ -150,6 +173,10 @@ void LocationCache::apply_first_release(VolumeId id, uint64_t release) {
   if (location.release != 0 || release == 0) return;
   location.release = release;
   start_lookup(id);  // For the list of copies. Until then, the source serves the release.
+}
+
+void LocationCache::set_reported_database_id(VolumeId id, uint64_t database_id) {
+  locations_.at(id).reported_database_id = database_id;
 }
 
 }  // namespace cellfs::client

@@ -21,6 +21,7 @@ struct VolumeLocation {
   uint64_t get_incarnation(pb::ViewKind kind) const {
     return kind == pb::VIEW_KIND_RELEASE ? release_incarnation : incarnation;
   }
+  void fill_view(const View& view, pb::VolumeView& message) const;
 
   VolumeId id{};
   std::string name;
@@ -36,6 +37,9 @@ struct VolumeLocation {
   TimePoint lookup_time;
   bool is_removed = false;
   std::optional<Endpoint> standby = {};
+  uint64_t database_id = 0;
+  uint64_t reported_database_id = 0;  // By a file server that has refused `database_id`.
+  uint64_t incarnation_offset = 0;    // Included in both incarnations. See kReinstallationOffset.
 };
 
 // Entries are hints. They are replaced but never expire, so known volumes work while every location
@@ -65,6 +69,7 @@ class LocationCache : public std::enable_shared_from_this<LocationCache> {
   void apply_replica_list(VolumeId id, const pb::ReplicaList& list);
   // A file server has reported `release`. Only the first release changes what a name means.
   void apply_first_release(VolumeId id, uint64_t release);
+  void set_reported_database_id(VolumeId id, uint64_t database_id);
 
   // Identifies the cell. 0 before the first lookup, and before an upgraded cell's first change.
   uint64_t get_database_id() const { return database_id_; }

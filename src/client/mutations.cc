@@ -130,7 +130,7 @@ Task<Result<Attempt>> send_mutation(ClientState& client, VolumeState& volume, co
   }
   const uint64_t sequence = ++client.last_sequence;
   const auto pending = volume.pending_sequences.insert(volume.pending_sequences.end(), sequence);
-  fill_view(volume.view, *header.mutable_view());
+  volume.location->fill_view(volume.view, *header.mutable_view());
   header.set_sequence(sequence);
   header.set_watermark(*volume.pending_sequences.begin());
   header.set_retains_result(client.options.waits_for_offline_volumes);
@@ -281,7 +281,7 @@ Task<Result<>> Client::await_acknowledgement(View view, std::vector<InodeId> ino
                                              CallOptions options) {
   CO_TRY_ASSIGN(const auto volume, co_await prepare_volume(*state_, view, options));
   pb::AwaitAcknowledgement::Request request;
-  fill_view(volume->view, *request.mutable_view());
+  volume->location->fill_view(volume->view, *request.mutable_view());
   for (const InodeId inode : inodes) request.add_inodes(std::to_underlying(inode));
   pb::AwaitAcknowledgement::Reply reply;
   const Call call{rpc::get_declaration<pb::AwaitAcknowledgement>(), request, reply};

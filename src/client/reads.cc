@@ -237,7 +237,7 @@ Task<Result<ReadOrigin>> send_read(ClientState& client, VolumeState& volume, Vie
     ReadOrigin origin{.view = volume.view};
     if (!follows_releases) origin.view.number = view.number;
     if (client.has_cache()) origin.interval.start_time = Clock::now();
-    fill_view(origin.view, *read.header.mutable_view());
+    volume.location->fill_view(origin.view, *read.header.mutable_view());
     client.fill_session_options(read.header);
     if (view.kind == pb::VIEW_KIND_RELEASE) fill_release_options(client, volume, read);
     const auto call_volume = view.kind == pb::VIEW_KIND_RELEASE ? call_replicas : call_primary;
@@ -528,6 +528,7 @@ Task<Result<typename Method::Reply>> Client::read(View view, Method::Request req
 #define INSTANTIATE_READ(Method)                                                               \
   template Task<Result<pb::Method::Reply>> Client::read<pb::Method>(View, pb::Method::Request, \
                                                                     CallOptions)
+INSTANTIATE_READ(FindWriters);
 INSTANTIATE_READ(GetAcl);
 INSTANTIATE_READ(GetAttributes);
 INSTANTIATE_READ(GetExtendedAttributes);

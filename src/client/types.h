@@ -29,11 +29,13 @@ struct View {
   bool operator==(const View&) const = default;
 };
 
-inline void fill_view(const View& view, pb::VolumeView& message) {
-  message.set_volume_id(std::to_underlying(view.volume));
-  message.set_incarnation(view.incarnation);
-  message.set_kind(view.kind);
-  message.set_number(view.number);
+// A reinstalled cell repeats volume IDs and incarnations. So a client adds this to a volume's
+// incarnations for each reinstallation that it sees, which makes its earlier views stale.
+inline constexpr uint64_t kReinstallationOffset = uint64_t{1} << 48;
+
+// The incarnation as servers and other clients know it.
+inline uint64_t get_stored_incarnation(const View& view) {
+  return view.incarnation % kReinstallationOffset;
 }
 
 struct Status {

@@ -39,7 +39,7 @@ void select_cell(const ClientState& client) {
 
 // The disk cache keeps the highest incarnation that was shown as the minimum of incarnation 0.
 View make_incarnation_record(const View& view) {
-  return {view.volume, view.kind, view.incarnation};
+  return {view.volume, view.kind, get_stored_incarnation(view)};
 }
 
 // A lagging location member must not lead back to the releases from before a restore. A restored
@@ -49,7 +49,8 @@ uint64_t choose_incarnation(const ClientState& client, const VolumeState& volume
   if (!volume.release_watch || !client.options.disk_cache) return incarnation;
   const uint64_t shown =
       client.options.disk_cache->get_minimum_release(make_incarnation_record(volume.view));
-  return shown < volume.location->cell_incarnation ? incarnation : std::max(incarnation, shown);
+  if (shown < volume.location->cell_incarnation) return incarnation;
+  return std::max(incarnation, volume.location->incarnation_offset + shown);
 }
 
 Task<Result<>> save_minimum_release(DiskCache& disk_cache, View view) {
@@ -63,7 +64,7 @@ Task<std::optional<std::vector<InodeId>>> list_changes(ClientState& client, Volu
                                                        pb::ListChanges::Reply reply) {
   const CallOptions options = client.make_background_options(kChangeListTimeout);
   pb::ListChanges::Request request;
-  fill_view(new_view, *request.mutable_header()->mutable_view());
+  volume.location->fill_view(new_view, *request.mutable_header()->mutable_view());
   request.set_base_number(old_view.number);
   const Call call{rpc::get_declaration<pb::ListChanges>(), request, reply};
   std::vector<InodeId> inodes;
@@ -150,7 +151,7 @@ Task<Result<ReleaseReport>> fetch_release_report(ClientState& client, VolumeStat
   while (true) {
     report.start_time = Clock::now();
     const View view = volume.view;
-    fill_view(view, *request.mutable_header()->mutable_view());
+    volume.location->fill_view(view, *request.mutable_header()->mutable_view());
     request.set_expected_name(volume.location->name);
     request.set_base_release(view.number);
     request.mutable_header()->set_replica_generation(volume.location->replica_generation);

@@ -207,6 +207,12 @@ VolumeTable::~VolumeTable() = default;
 
 Result<ResolvedView> VolumeTable::resolve_view(const pb::VolumeView& view,
                                                bool accepts_newer_release) const {
+  if (const uint64_t id = required_database_id_;
+      id != 0 && view.database_id() != 0 && view.database_id() != id) {
+    return std::unexpected(Error{.code = ErrorCode::kNoSuchVolume,
+                                 .message = "the server follows another location database",
+                                 .detail = std::to_string(id)});
+  }
   const CachedRoute* cached = state_->find_route(view.volume_id());
   if (cached == nullptr) {
     return make_error(state_->is_complete ? ErrorCode::kNoSuchVolume : ErrorCode::kUnavailable,

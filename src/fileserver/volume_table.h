@@ -107,6 +107,8 @@ class VolumeTable {
   // Until this is called, an unknown volume is kUnavailable instead of kNoSuchVolume.
   void mark_complete();
   void set_isolation_time(TimePoint time) { isolation_time_ = time; }
+  // Unless `id` is 0, resolve_view refuses a view with another nonzero database_id.
+  void require_database_id(uint64_t id) { required_database_id_ = id; }
   void expire_waiters(TimePoint now);
   uint64_t get_refused_call_count(VolumeId volume) const;
   // The wall time of the first call of this function after the last record_use, or 0.
@@ -116,6 +118,7 @@ class VolumeTable {
   struct State;
   std::unique_ptr<State> state_;
   std::atomic<TimePoint> isolation_time_;
+  std::atomic<uint64_t> required_database_id_ = 0;
   alignas(64) LoadMeter load_meter_;  // Every call reads state_.
 };
 

@@ -32,6 +32,7 @@ void add_handle(MountState& mount, FileHandle handle, fuse_file_info& info) {
     mount.root.add_handle(handle.uses_mapping_lock);
     mount.file_coherence.refresh_coverage(state);
   }
+  if (handle.mode.is_writable) client::Client::change_writer_count(state.file, 1);
   info.direct_io = handle.is_direct;
   // Closing any descriptor releases the process's locks on the file, which takes a FLUSH.
   handle.omits_flush = !handle.mode.is_writable && !state.locks.held.has_locks(pb::LOCK_KIND_RANGE);
@@ -139,9 +140,11 @@ Task<> close_file_handle(MountState& mount, uint64_t handle_id) {
   mount.file_coherence.publish_expiry(*handle.state);
   // Stores to a shared mapping arrive after FLUSH.
   Result<> result;
-  if (handle.mode.is_writable)
+  if (handle.mode.is_writable) {
     result = co_await handle.state->write_back.flush_writes(handle.state->write_back.failure_count,
                                                             mount.get_persistent_options());
+    client::Client::change_writer_count(handle.state->file, -1);
+  }
   const Result<> unlock_result = co_await release_handle_locks(handle, handle_id);
   if (result) result = unlock_result;
   if (!result) {

@@ -4,6 +4,7 @@
 
 #include "auth/acl.h"
 #include "base/log.h"
+#include "base/random.h"
 #include "tree_copy/tree_builder.h"
 
 namespace cellfs::mount {
@@ -14,8 +15,8 @@ using client::TreeEntry;
 // The kernel admits no other rename between directories of the mount during the copy.
 constexpr uint64_t kMaxTreeBytes = 1 * kGiB;
 constexpr size_t kMaxEntryCount = 10'000;
-// A mount releases the mapping lock a moment after the close.
-constexpr Duration kMappingUnlockTimeout = 500ms;
+// A mount learns of a close a moment after that call has returned.
+constexpr Duration kCloseTimeout = 500ms;
 
 std::unexpected<Error> make_refusal(std::string_view reason) {
   return make_error(ErrorCode::kCrossVolume, "a rename cannot leave its volume: {}", reason);
@@ -30,16 +31,21 @@ Result<> check_local_writers(MountState& mount, VolumeId volume, InodeId inode) 
   return {};
 }
 
-// The server knows only of the descriptors that hold the mapping lock.
-Task<Result<>> check_remote_writers(Request& request, const client::Status& status) {
-  pb::TestLock::Request message;
-  message.set_inode(status.attributes.inode());
-  *message.mutable_lock() = make_lock(pb::LOCK_KIND_MAPPING, pb::LOCK_MODE_SHARED, kMappingOwner);
-  message.set_max_wait_ms(to_milliseconds(kMappingUnlockTimeout));
-  CO_TRY_ASSIGN(const auto reply, co_await request.client.read<pb::TestLock>(
-                                      status.view, std::move(message), request.get_call_options()));
-  if (reply.has_conflict()) co_return make_refusal("another machine has a file open read-write");
-  co_return {};
+Task<Result<>> check_remote_writers(Request& request, client::View view,
+                                    const std::vector<TreeEntry>& entries) {
+  pb::FindWriters::Request message;
+  for (const TreeEntry& entry : entries) {
+    const pb::Attributes& file = entry.get_attributes();
+    if (file.type() == pb::FILE_TYPE_REGULAR) message.add_inodes(file.inode());
+  }
+  const TimePoint deadline = Clock::now() + kCloseTimeout;
+  do {
+    message.set_query_id(generate_random_id());
+    CO_TRY_ASSIGN(const auto reply, co_await request.client.read<pb::FindWriters>(
+                                        view, message, request.get_call_options()));
+    if (!reply.may_have_writer()) co_return {};
+  } while (Clock::now() < deadline);
+  co_return make_refusal("another machine has a file open for writing, or does not answer");
 }
 
 Task<Result<TreeEntry>> read_entry(Request& request, client::EntryAddress address) {
@@ -59,7 +65,6 @@ Task<Result<TreeEntry>> read_entry(Request& request, client::EntryAddress addres
   }
   if (status.attributes.type() == pb::FILE_TYPE_REGULAR) {
     CO_TRY(check_local_writers(request.mount, status.view.volume, status.get_inode()));
-    CO_TRY(co_await check_remote_writers(request, status));
   }
   pb::GetExtendedAttributes::Request message;
   message.set_inode(status.attributes.inode());
@@ -112,8 +117,9 @@ Task<Result<>> copy_tree(Request& request, const client::EntryAddress& source,
   const auto get_version = [](const TreeEntry& entry) {
     return std::pair(entry.get_attributes().inode(), entry.get_attributes().data_version());
   };
-  if (std::ranges::equal(entries, current_entries, {}, get_version, get_version)) co_return {};
-  co_return make_refusal("the tree changed during the copy");
+  if (!std::ranges::equal(entries, current_entries, {}, get_version, get_version))
+    co_return make_refusal("the tree changed during the copy");
+  co_return co_await check_remote_writers(request, source.directory.view, entries);
 }
 
 // Fails with kConflict if the copy is out of date.

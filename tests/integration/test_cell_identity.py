@@ -10,7 +10,6 @@ import pytest
 
 from support.cell import wait_until
 from support.deployment import initialize_cell, run_nodes
-from support.known_issues import mark_known_issue
 from support.mount import Mount, expect_errno
 
 NODES = ("location-0", "file-0")
@@ -40,7 +39,6 @@ def test_cache_serves_nothing_of_a_previous_installation_with_the_same_keys(tmp_
                                           tmp_path / "cache", volume) == contents
 
 
-@mark_known_issue("a mount that stays up while its cell is reinstalled keeps its cached data")
 def test_running_mount_serves_nothing_of_a_previous_installation(start_mount, tmp_path):
     host = f"127.{random.randint(100, 254)}.{random.randint(1, 254)}.1"
     mount = None
@@ -51,6 +49,36 @@ def test_running_mount_serves_nothing_of_a_previous_installation(start_mount, tm
             cell.write_file("data:/file", contents)
             mount = mount or start_mount(cell, "data")
             assert (mount.path / "file").read_bytes() == contents
+
+
+def test_cell_root_follows_a_reinstallation_and_open_files_do_not(start_mount, tmp_path):
+    host = f"127.{random.randint(100, 254)}.{random.randint(1, 254)}.1"
+
+    def populate_cell(cell, contents, release_count):
+        cell.write_file("root.cell:/file", contents)
+        for volume in ("data", "software"):
+            cell.run("volume", "create", volume)
+            cell.run("mountpoint", "create", f"root.cell:/{volume}", volume)
+            cell.write_file(f"{volume}:/file", contents)
+        for _ in range(release_count):
+            cell.run("volume", "release", "software")
+
+    names = ("file", "data/file", "software/file")
+    with run_nodes(initialize_cell(tmp_path, NODES, host), "--new-cell") as cell:
+        populate_cell(cell, b"pilot", release_count=3)
+        root = start_mount(cell).path
+        assert [(root / name).read_bytes() for name in names] == [b"pilot"] * 3
+        writer = subprocess.Popen(["sh", "-c", "exec 3>>data/file; echo; exec cat >&3"], cwd=root,
+                                  stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        writer.stdout.readline()
+    shutil.rmtree(tmp_path / "nodes")
+    with run_nodes(initialize_cell(tmp_path, NODES, host), "--new-cell") as cell, writer:
+        populate_cell(cell, b"final", release_count=1)
+        writer.communicate(b" late")
+        assert writer.returncode != 0
+        # The new servers cannot recall a lease of the previous ones.
+        wait_until(lambda: [(root / name).read_bytes() for name in names] == [b"final"] * 3)
+        assert cell.read_file(root / "data/file") == b"final"
 
 
 def test_commands_refuse_a_path_in_a_mount_of_another_cell(start_cell, start_mount):

@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.backup import read_tree
-from support.known_issues import mark_known_issue
 from support.mount import expect_errno
 
 
@@ -88,8 +87,17 @@ def test_write_during_the_move_is_kept(cell, start_mount, home):
     assert (trash / names[0] if move.result() else remote / names[0]).read_bytes() == b"later"
 
 
-@mark_known_issue("the server does not know of another machine's write-only descriptors")
 def test_file_that_another_machine_appends_to_stays(cell, start_mount, home):
     remote = start_mount(cell, cell.run_json("mountpoint", "show", home / "project")["volume"]).path
     with open(remote / "file", "ab"):
         assert not move_to_trash(home, "file")
+    assert os.listdir(home / ".local/share/Trash/files") == []
+    assert move_to_trash(home, "file")
+
+
+def test_only_writers_on_another_machine_keep_a_tree(cell, start_mount, home):
+    remote = start_mount(cell, cell.run_json("mountpoint", "show", home / "project")["volume"]).path
+    with open(os.open(remote / "tree/inner/large", os.O_WRONLY), "wb"):
+        assert not move_to_trash(home, "tree")
+    with open(remote / "tree/inner/large", "rb"), open(remote / "file", "ab"):
+        assert move_to_trash(home, "tree")

@@ -14,6 +14,15 @@ namespace {
 
 constexpr size_t kShardCount = 251;  // A prime, so that strided IDs use every shard.
 constexpr Duration kHoldDuration = HoldTable::kHoldDuration;
+// After a restart or a move, a client with open files calls RenewHolds within this time.
+constexpr Duration kReturnDelay = 7s;
+constexpr Duration kWriterQueryInterval = 50ms;  // Limits the notifications that a session causes.
+
+struct WriterQuery {
+  uint64_t id = 0;
+  std::set<SessionKey> answered_sessions;
+  bool has_writer = false;
+};
 
 // A session that uses the volume.
 struct Reporter {
@@ -33,6 +42,8 @@ struct Reporter {
   std::shared_ptr<Session> session;
   uint64_t answered_sequence = 0;
   TimePoint next_query_time;
+  WriterQuery writer_query;  // This session's own.
+  TimePoint next_writer_query_time;
 };
 
 struct Orphan {
@@ -152,6 +163,33 @@ struct OpenFileTable::VolumeFiles {
       reporter.next_query_time = now + kQueryInterval * std::min<int>(1 + reporters.size() / 4, 6);
       queries.push_back({reporter.session, std::move(request)});
     }
+  }
+
+  void record_writer_answer(const SessionKey& session, const pb::RenewHolds::Request& report) {
+    for (Reporter& requester : reporters | std::views::values) {
+      WriterQuery& query = requester.writer_query;
+      if (query.id != report.writer_query_id()) continue;
+      query.answered_sessions.insert(session);
+      query.has_writer |= report.has_writer();
+    }
+  }
+
+  WriterSearch find_writers(Reporter& requester, uint64_t query_id, TimePoint now) {
+    WriterQuery& query = requester.writer_query;
+    if (query.id != query_id) query = {.id = query_id};
+    WriterSearch search;
+    for (const auto& [key, reporter] : reporters) {
+      if (&reporter != &requester && reporter.may_have_open_files(now) &&
+          !query.answered_sessions.contains(key)) {
+        search.due_sessions.push_back(reporter.session);
+      }
+    }
+    const bool awaits_clients = now + kHoldDuration < grace_end + kReturnDelay;
+    if (query.has_writer || (search.due_sessions.empty() && !awaits_clients))
+      return {.has_writer = std::exchange(query, {}).has_writer};
+    if (now < requester.next_writer_query_time) return {};
+    requester.next_writer_query_time = now + kWriterQueryInterval;
+    return search;
   }
 
   void remove_expired_entries(TimePoint now) {
@@ -297,6 +335,7 @@ void OpenFileTable::apply_report(VolumeId volume, const SessionKey& session,
     }
     for (const uint64_t inode : report.open_orphans())
       files.hold_orphan(InodeId{inode}, session, now);
+    if (report.writer_query_id() != 0) files.record_writer_answer(session, report);
     // Any other sequence answers another process.
     const uint64_t sequence = report.answered_sequence();
     const auto reporter = files.reporters.find(session);
@@ -312,6 +351,16 @@ bool OpenFileTable::may_hold_orphan(ObjectKey file, const SessionKey& session, T
     const auto orphan = files.orphans.find(file.inode);
     if (orphan == files.orphans.end()) return now < files.grace_end;
     return now < orphan->second.retention_end || orphan->second.hold_expiries.contains(session);
+  });
+}
+
+OpenFileTable::WriterSearch OpenFileTable::find_writers(VolumeId volume,
+                                                        const SessionKey& requester,
+                                                        uint64_t query_id, TimePoint now) {
+  return access_volume(volume, [&](VolumeFiles& files) {
+    const auto reporter = files.reporters.find(requester);
+    return reporter == files.reporters.end() ? WriterSearch{}
+                                             : files.find_writers(reporter->second, query_id, now);
   });
 }
 

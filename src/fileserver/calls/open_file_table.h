@@ -7,6 +7,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -24,6 +25,11 @@ class OpenFileTable {
   struct Query {
     std::shared_ptr<Session> session;
     pb::QueryOpenFiles::Request request;
+  };
+
+  struct WriterSearch {
+    std::optional<bool> has_writer;                      // Empty while an answer is missing.
+    std::vector<std::shared_ptr<Session>> due_sessions;  // The caller sends them the query.
   };
 
   // Of the orphans that no session is known to have open.
@@ -66,6 +72,10 @@ class OpenFileTable {
                     const pb::RenewHolds::Request& report, TimePoint now);
   // Also true of an orphan from before a restart or a move, while its holders are not known.
   bool may_hold_orphan(ObjectKey file, const SessionKey& session, TimePoint now);
+
+  // Starts or continues the FindWriters call of `requester`. apply_report collects its answers.
+  WriterSearch find_writers(VolumeId volume, const SessionKey& requester, uint64_t query_id,
+                            TimePoint now);
 
   // Expires holds, and returns the queries that are due. Call it often.
   std::vector<Query> advance_time(TimePoint now);

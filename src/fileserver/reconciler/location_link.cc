@@ -152,6 +152,8 @@ Task<Result<>> LocationLink::fetch_entries(Duration max_wait) {
   if (position < position_) co_return {};
   // The first write after an upgrade sets the ID, and may leave the position unchanged.
   if (reply.freshness().database_id() != 0) database_id_ = reply.freshness().database_id();
+  // A restored cell also serves the clients of the database that it replaces.
+  context_.table.require_database_id(position.first > 1 ? 0 : database_id_);
   if (std::exchange(position_, position) != position) {
     for (const pb::ServerEntry& server : reply.servers()) observe_server(server);
     observer_.on_entries(reply);
