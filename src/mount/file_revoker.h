@@ -10,6 +10,7 @@
 #include "base/file.h"
 #include "mount/elastic_thread_pool.h"
 #include "mount/page_expiries.h"
+#include "mount/purge_splitter.h"
 
 namespace cellfs::mount {
 
@@ -28,17 +29,23 @@ class FileRevoker {
   bool has_pending_notifications() const { return pending_count_ > 0; }
 
  private:
-  using SizeRevocationTime = std::atomic<TimePoint>;
+  struct Progress {
+    std::atomic<bool> is_purged = false;
+    std::atomic<TimePoint> size_revocation_time = TimePoint::max();
+    bool has_split_purge = false;
+  };
 
-  void start_purge(const PageExpiries::Entry& entry,
-                   const std::shared_ptr<SizeRevocationTime>& time);
+  void start_purge(const PageExpiries::Entry& entry, const std::shared_ptr<Progress>& progress);
+  void split_purge(const PageExpiries::Entry& entry, const std::shared_ptr<Progress>& progress);
   void start_size_revocation(NodeId node);
 
   const Path directory_;
   const PageExpiries& expiries_;
   const int device_;
-  std::map<std::pair<NodeId, TimePoint>, std::shared_ptr<SizeRevocationTime>> files_;
+  std::map<std::pair<NodeId, TimePoint>, std::shared_ptr<Progress>> files_;
   std::atomic<size_t> pending_count_ = 0;
+  PurgeSplitter splitter_{device_};
+  ElasticThreadPool splitter_threads_{"split-purge"};
   ElasticThreadPool threads_{"revoke-files"};
   ElasticThreadPool holder_threads_{"hold-inode"};
 };

@@ -92,10 +92,16 @@ def test_daemon_stays_coherent_at_the_process_limit(cell, volume, start_mount):
             assert read_with_sendfile(file.fileno(), 10, 0) == contents
 
 
-@mark_known_issue("the watchdog's purge waits for a dirty page, and misses later pages",
-                  is_race=True)
 def test_frozen_daemon_with_a_dirty_page_serves_no_stale_page(cell, volume, start_mount):
-    last_offset = 100 * mmap.PAGESIZE
+    check_read_beside_dirty_byte(cell, volume, start_mount, last_offset=100 * mmap.PAGESIZE)
+
+
+@mark_known_issue("the kernel reads a locked page, and keeps it until its write-back", is_race=True)
+def test_frozen_daemon_does_not_serve_the_dirty_page_itself(cell, volume, start_mount):
+    check_read_beside_dirty_byte(cell, volume, start_mount, last_offset=100)
+
+
+def check_read_beside_dirty_byte(cell, volume, start_mount, last_offset):
     cell.write_file(f"{volume}:/file", bytes(last_offset) + b"old")
     frozen, writer = start_mount(cell, volume), start_mount(cell, volume)
     with (open(frozen.path / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping,

@@ -1,0 +1,254 @@
+"""Write-backs and late replies that overlap another change of the same file."""
+
+import contextlib
+import ctypes
+import errno
+import mmap
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
+
+import pytest
+
+from support.cell import wait_until
+from support.known_issues import mark_known_issue
+from support.mount import (CHANGE_COUNT, call_libc, expect_errno, get_kernel_size,
+                           read_with_sendfile, start_blocked_call)
+
+PAGE_BYTES = mmap.PAGESIZE
+PUNCH_HOLE = 0x03
+ZERO_RANGE = 0x10
+SYNC_FILE_RANGE_WRITE = 2
+ISOLATION_TIMEOUT_S = 3
+
+
+@pytest.fixture
+def cell(start_cell):
+    return start_cell(location_servers=1)
+
+
+@pytest.fixture
+def volume(cell):
+    return cell.create_volume()
+
+
+@contextlib.contextmanager
+def open_descriptor(path, flags):
+    descriptor = os.open(path, flags)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+@contextlib.contextmanager
+def pause_process(process_id):
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(process_id, signal.SIGCONT)
+
+
+def start_write_back(descriptor):
+    """Unlike msync, it takes no inode lock."""
+    call_libc("sync_file_range", descriptor, ctypes.c_long(0), ctypes.c_long(0),
+              SYNC_FILE_RANGE_WRITE)
+
+
+def zero_range(descriptor, mode, offset, length):
+    call_libc("fallocate", descriptor, mode, ctypes.c_long(offset), ctypes.c_long(length))
+
+
+def store_bytes(mapping, offset, data):
+    """Releases the interpreter's lock during a page fault."""
+    ctypes.memmove(ctypes.addressof(ctypes.c_char.from_buffer(mapping, offset)), data, len(data))
+
+
+def truncate_by_open(path):
+    os.close(os.open(path, os.O_WRONLY | os.O_TRUNC))
+
+
+@mark_known_issue("the kernel sends write-backs during OPEN", is_race=True)
+def test_write_back_does_not_undo_a_truncating_open(cell, volume, start_mount):
+    cell.write_file(f"{volume}:/file", b"o" * PAGE_BYTES)
+    path = start_mount(cell, volume).path / "file"
+    server_id = cell.get_pid("file-0")
+    with (open_descriptor(path, os.O_RDWR) as mapper, mmap.mmap(mapper, 0) as mapping,
+          ThreadPoolExecutor() as executor):
+        mapping[:] = b"m" * PAGE_BYTES
+        with pause_process(server_id):
+            replacement = start_blocked_call(executor, path.write_bytes, b"new")
+            start_write_back(mapper)
+        replacement.result()
+    assert cell.read_file(f"{volume}:/file") == b"new"
+
+
+@mark_known_issue("the kernel sets the size to 0 twice", is_race=True)
+def test_append_during_a_truncating_open_is_visible(cell, volume, start_mount):
+    path, remote_path = (start_mount(cell, volume).path / "log" for _ in range(2))
+    path.touch()
+    with (open_descriptor(path, os.O_RDONLY) as reader,
+          open_descriptor(path, os.O_WRONLY | os.O_APPEND) as appender,
+          ThreadPoolExecutor() as executor):
+        for index in range(CHANGE_COUNT // 2):
+            truncation = executor.submit(truncate_by_open, path)
+            time.sleep(index % 40 * 1e-5)
+            os.write(appender, b"line")
+            os.fsync(appender)
+            truncation.result()
+            assert read_with_sendfile(reader, 100, 0) == remote_path.read_bytes()
+
+
+@mark_known_issue("a probe restores the old size", is_race=True)
+def test_truncating_open_of_a_name_that_another_mount_has_just_created(cell, volume, start_mount):
+    local, remote = (start_mount(cell, volume).path for _ in range(2))
+    with ThreadPoolExecutor() as executor:
+        for index in range(CHANGE_COUNT // 3):
+            source, target = f"source-{index}", f"target-{index}"
+            (remote / source).write_bytes(b"old contents")
+            with contextlib.ExitStack() as stack:
+                if index % 2 == 0:
+                    stack.enter_context(open_descriptor(local / source, os.O_RDWR))
+                link = executor.submit(os.link, remote / source, remote / target)
+                time.sleep(index % 25 * 2e-5)
+                descriptor = stack.enter_context(
+                    open_descriptor(local / target, os.O_RDWR | os.O_CREAT | os.O_TRUNC))
+                assert get_kernel_size(descriptor) == 0
+                with contextlib.suppress(FileExistsError):
+                    link.result()
+                assert (remote / target).read_bytes() == b""
+
+
+@pytest.mark.parametrize("mode", [PUNCH_HOLE, ZERO_RANGE], ids=["punch_hole", "zero_range"])
+@mark_known_issue("the kernel zeroes its pages after the reply", is_race=True)
+def test_write_back_does_not_undo_fallocate(cell, volume, start_mount, mode):
+    cell.write_file(f"{volume}:/file", b"oooooo")
+    path = start_mount(cell, volume).path / "file"
+    server_id = cell.get_pid("file-0")
+    with (open_descriptor(path, os.O_RDWR) as mapper, mmap.mmap(mapper, 0) as mapping,
+          ThreadPoolExecutor() as executor):
+        assert mapping[:] == b"oooooo"
+        with pause_process(server_id):
+            call = start_blocked_call(executor, zero_range, mapper, mode, 2, 2)
+            store = executor.submit(store_bytes, mapping, 0, b"m")
+            wait([store], timeout=1)
+            start_write_back(mapper)
+        call.result()
+        store.result()
+        assert mapping[:] == b"mo\0\0oo"
+    assert cell.read_file(f"{volume}:/file") == b"mo\0\0oo"
+
+
+def test_refused_fallocate_loses_no_store(cell, start_mount):
+    volume = cell.create_volume("--quota", "1M")
+    path, remote_path = (start_mount(cell, volume).path / "file" for _ in range(2))
+    path.write_bytes(b"old")
+    server_id = cell.get_pid("file-0")
+    with (open_descriptor(path, os.O_RDWR) as mapper, mmap.mmap(mapper, 0) as mapping,
+          ThreadPoolExecutor() as executor):
+        assert mapping[:] == b"old"
+        with pause_process(server_id):
+            call = start_blocked_call(executor, zero_range, mapper, ZERO_RANGE, 0, 1 << 30)
+            store = executor.submit(store_bytes, mapping, 0, b"new")
+            wait([store], timeout=1)
+            start_write_back(mapper)
+        with expect_errno(errno.EDQUOT):
+            call.result()
+        store.result()
+        mapping.flush()
+        assert mapping[:] == remote_path.read_bytes() == b"new"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
+@pytest.mark.parametrize("flags", [0, os.O_TRUNC], ids=["ftruncate", "open"])
+@mark_known_issue("the truncation's size remains a possible end", is_race=True)
+def test_untraceable_thread_overwrites_its_bytes_after_a_truncation(cell, volume, start_mount,
+                                                                    flags):
+    mount = start_mount(cell, volume)
+    mount.restart_as_nobody()
+    path = mount.path / "file"
+
+    def write_contents(descriptor):
+        os.write(descriptor, b"......body")
+        os.pwrite(descriptor, b"header", 0)
+
+    with ThreadPoolExecutor() as executor:
+        for _ in range(20):
+            path.write_bytes(b"old")
+            with open_descriptor(path, os.O_WRONLY | flags) as descriptor:
+                if flags == 0:
+                    os.ftruncate(descriptor, 0)
+                executor.submit(write_contents, descriptor).result()
+            assert path.read_bytes() == b"headerbody"
+
+
+@pytest.mark.parametrize("expected, seeks_first", [(b"BBBB", False), (b"B", False), (b"B", True)],
+                         ids=["overwrite", "truncation", "seek"])
+@mark_known_issue("a stored write is applied to newer data", is_race=True)
+def test_write_with_a_late_reply_hides_no_later_change(cell, volume, start_mount, expected,
+                                                       seeks_first):
+    """A mount delays the first reply of an isolated file server, to confirm its location."""
+    cell.write_file(f"{volume}:/file", b"oooo")
+    path, remote_path = (start_mount(cell, volume).path / "file" for _ in range(2))
+    assert remote_path.read_bytes() == b"oooo"
+    with (open_descriptor(path, os.O_WRONLY) as writer,
+          open_descriptor(path, os.O_RDONLY) as reader,
+          pause_process(cell.get_pid("location-0"))):
+        time.sleep(ISOLATION_TIMEOUT_S + 1)
+        remote_path.with_name("other").touch()
+        os.pwrite(writer, b"AAAA", 0)
+        wait_until(lambda: remote_path.read_bytes() == b"AAAA")
+        remote_path.write_bytes(expected)
+        if seeks_first:
+            assert os.lseek(reader, 0, os.SEEK_END) == len(expected)
+        assert read_with_sendfile(reader, 10, 0) == expected
+        os.fsync(writer)
+        assert os.pread(reader, 10, 0) == expected
+
+
+def check_store_after_remote_write(cell, volume, start_mount, dirty_pages, freezes_watchdog=False):
+    offset = 1000 * PAGE_BYTES
+    expected = bytearray(b"o" * (offset + PAGE_BYTES))
+    cell.write_file(f"{volume}:/file", bytes(expected))
+    local, remote = (start_mount(cell, volume) for _ in range(2))
+    with (open_descriptor(local.path / "file", os.O_RDWR) as mapper,
+          open_descriptor(remote.path / "file", os.O_WRONLY) as writer,
+          mmap.mmap(mapper, 0) as mapping, ThreadPoolExecutor() as executor):
+        assert mapping[:] == expected
+        for page_index in dirty_pages:
+            mapping[page_index * PAGE_BYTES] = expected[page_index * PAGE_BYTES] = ord("d")
+        with local.freeze(), contextlib.ExitStack() as stack:
+            if freezes_watchdog:
+                stack.enter_context(pause_process(find_watchdog(local)))
+            os.pwrite(writer, b"OLDER", offset)
+            os.fsync(writer)
+            store = executor.submit(store_bytes, mapping, offset, b"newer store")
+            wait([store], timeout=1)
+        store.result()
+        mapping.flush()
+    expected[offset:offset + 11] = b"newer store"
+    stored = cell.read_file(f"{volume}:/file")
+    assert stored[offset:offset + 11] == b"newer store"
+    assert stored == expected
+
+
+def find_watchdog(mount):
+    for path in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError):
+            process_id, name, _, parent_id = path.read_bytes().split()[:4]
+            if name == b"(cellfs-watchdog)" and int(parent_id) == mount.process.pid:
+                return int(process_id)
+    raise LookupError(f"process {mount.process.pid} has no watchdog")
+
+
+@pytest.mark.parametrize("dirty_pages", [[0], range(0, 1001, 50)], ids=["clean", "dirty"])
+def test_frozen_daemon_keeps_a_store_after_a_remote_write(cell, volume, start_mount, dirty_pages):
+    check_store_after_remote_write(cell, volume, start_mount, dirty_pages)
+
+
+@mark_known_issue("no process can unmap the page, and the server skips the remote write's bytes")
+def test_frozen_watchdog_keeps_a_store_after_a_remote_write(cell, volume, start_mount):
+    check_store_after_remote_write(cell, volume, start_mount, [], freezes_watchdog=True)
