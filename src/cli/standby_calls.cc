@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cli/volume_calls.h"
+#include "proto/maintenance.pb.h"
 #include "proto/standby.pb.h"
 
 namespace cellfs::cli {
@@ -12,6 +13,7 @@ using client::Consistency;
 
 constexpr Duration kMinPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 500ms;
+constexpr Duration kProbeTimeout = 10s;
 
 Task<bool> are_servers_responsive(Context& context, const pb::VolumeEntry& entry) {
   const auto reply = co_await context.location.list_servers(Consistency::kLinearizable,
@@ -22,12 +24,30 @@ Task<bool> are_servers_responsive(Context& context, const pb::VolumeEntry& entry
   });
 }
 
+// A replaced standby cannot take over, and the database notices a failed primary only after
+// seconds.
+Task<Result<>> check_primary_answers(Context& context, const pb::VolumeEntry& entry) {
+  CO_TRY_ASSIGN(const pb::ServerEntry primary, co_await context.find_server(entry.server()));
+  const auto channel = context.open_channel({primary.name(), primary.address()});
+  pb::ListStoredCopies::Request request;
+  request.set_volume_id(entry.id());
+  const auto reply = co_await channel->call_until_admitted<pb::ListStoredCopies>(
+      request, Clock::now() + kProbeTimeout);
+  if (reply) co_return {};
+  co_return make_error(ErrorCode::kUnavailable,
+                       "the standby of volume {} stays on {}, because {} does not answer: {}",
+                       entry.name(), entry.standby().server(), entry.server(),
+                       reply.error().message);
+}
+
 }  // namespace
 
 Task<Result<std::string>> add_standby(Context& context, pb::VolumeEntry entry, std::string server) {
   const auto get_deadline = [&](TimePoint advance_time) {
     return context.get_deadline(advance_time - context.start_time + kServerOutageTimeout);
   };
+  if (entry.standby().is_in_sync() && server != entry.standby().server())
+    CO_TRY(co_await check_primary_answers(context, entry));
   TimePoint advance_time = Clock::now();
   pb::SetStandby::Request request;
   set_request_volume(request, entry);

@@ -150,6 +150,23 @@ def test_open_file_outlasts_the_loss_of_the_database(start_cell, start_mount, tm
     assert cell.read_file("home:/file") == b"next"
 
 
+@pytest.mark.parametrize("event", ["restore", "database_loss"])
+def test_release_of_an_earlier_incarnation_outlasts_the_database(start_cell, tmp_path, event):
+    cell = start_cell(location_servers=1)
+    create_named_volumes(cell, "software")
+    cell.run("volume", "add-replica", "software", "file-0")
+    cell.run("volume", "release", "software")
+    cell.write_file("software:/file", b"not released")
+    cell.run("backup", "run", "--repository", tmp_path)
+    if event == "restore":
+        cell.run("backup", "restore", "software", "--repository", tmp_path)
+    else:
+        restore_database(cell, tmp_path)
+    cell.run("backup", "run", "--repository", tmp_path)
+    restore_database(cell, tmp_path)
+    assert cell.read_file("software.readonly:/file") == b"software"
+
+
 def test_restore_keeps_the_snapshots_that_are_intact(start_cell):
     cell = start_cell(location_servers=1)
     name = cell.create_volume()

@@ -4,6 +4,8 @@ import os
 import shutil
 import time
 
+import pytest
+
 from support.backup import BackedUpVolume
 from support.cell import wait_until
 from support.volumes import wait_for_replicas
@@ -114,6 +116,35 @@ def test_new_server_of_a_moved_volume_retains_the_release_of_an_open_file(start_
         cell.run("volume", "remove-replica", volume, "file-1")
         cell.kill_node("file-1")
         assert file.read() == contents
+
+
+@pytest.mark.parametrize("event", ["restart", "move"])
+def test_replaced_backup_snapshot_stays_open_through_an_event(start_cell, start_mount, event):
+    cell = start_cell(file_servers=2, location_servers=1)
+    volume = cell.create_volume("--server", "file-0")
+    contents = os.urandom(8 << 20)
+    cell.write_file(f"{volume}:/file", contents)
+    cell.run("volume", "snapshot", volume)
+    mount = start_mount(cell, volume)
+    with open(mount.path / "OldFiles/backup/file", "rb") as file:
+        (mount.path / "file").write_bytes(b"new")
+        cell.run("volume", "snapshot", volume)
+        server = "file-1" if event == "move" else "file-0"
+        if event == "move":
+            cell.run("volume", "move", volume, server)
+        else:
+            cell.kill_node(server)
+            cell.start_node(server)
+        time.sleep(HOLD_DURATION_S + 5)
+        assert file.read() == contents
+    mount.stop()
+
+    def get_live_bytes():
+        return sum(metric.get("value", 0)
+                   for metric in cell.run_json("server", "status", server)["metrics"]
+                   if metric["name"].startswith("cellfs_partition_live_bytes"))
+
+    wait_until(lambda: get_live_bytes() < len(contents), description="the snapshot's deletion")
 
 
 def test_open_file_keeps_its_backup_snapshot(cell, start_mount):

@@ -8,6 +8,7 @@ import pytest
 
 from support.cell import wait_until
 from support.faulty_disk import FaultyDisk
+from support.known_issues import mark_known_issue
 from support.volumes import (
     count_stored_copies, create_pair, get_tree, put_random_tree, replace_disk,
     replace_with_second_partition, retire_server, show_volume, wait_for_jobs, wait_for_standby,
@@ -177,6 +178,33 @@ def test_move_to_the_standby_keeps_serving_without_a_majority(cell, start_mount)
         wait_until(lambda: cell.run_json("job", "list"))
         cell.kill_node("location-0")
     (reader.path / "file").write_bytes(b"later")
+
+
+@mark_known_issue("a primary that has proposed a promotion cannot know whether it was committed",
+                  is_race=True)
+def test_move_to_the_standby_keeps_serving_if_its_commit_loses_the_majority(cell, start_mount):
+    name = create_pair(cell)
+    path = start_mount(cell, name, "--outage-timeout", "5s").path / "file"
+    for attempt_index in range(40):
+        target = wait_for_standby(cell, name)["standby"]["server"]
+        with cell.start_command("volume", "move", name, target):
+            time.sleep(0.003 * attempt_index)
+            cell.pause_node("location-0")
+            try:
+                time.sleep(0.1)
+                path.write_bytes(b"contents")
+            finally:
+                cell.resume_node("location-0")
+        assert path.read_bytes() == b"contents"
+
+
+def test_replacement_of_a_standby_does_not_cancel_its_takeover(cell):
+    name = create_pair(cell)
+    cell.write_file(f"{name}:/file", b"contents")
+    wait_for_standby(cell, name)
+    cell.kill_node("file-1")
+    cell.run("volume", "add-standby", name, "file-0", "--timeout", 3, status=None)
+    assert cell.read_file(f"{name}:/file") == b"contents"
 
 
 def test_open_file_survives_its_removal_if_the_majority_starts_last(cell, start_mount):

@@ -83,7 +83,7 @@ void FileService::withdraw_callbacks(VolumeId volume, Callback on_done) {
 }
 
 void FileService::resume_callbacks(VolumeId volume) {
-  state_->holds.forget_volume(volume, Clock::now());
+  restart_lock_holds(volume);
   state_->open_files.forget_volume(volume);
   start_grace_period(volume);
   state_->callbacks.set_withdrawn(volume, false);
@@ -113,6 +113,7 @@ void FileService::set_renewal_deadline(TimePoint deadline) { state_->renewal_dea
 
 void FileService::start_grace_period(VolumeId volume) {
   state_->open_files.start_grace_period(volume, Clock::now());
+  state_->snapshot_holds.start_grace_period(volume, Clock::now());
   search_orphans(volume);
 }
 
@@ -120,6 +121,18 @@ void FileService::search_orphans(VolumeId volume) { state_->orphans.request_sear
 
 std::vector<uint64_t> FileService::list_releases_in_use(VolumeId volume) const {
   return state_->holds.list_held_releases(volume, Clock::now());
+}
+
+bool FileService::is_snapshot_held(VolumeId volume, SnapshotId snapshot) const {
+  return state_->snapshot_holds.is_held(volume, snapshot);
+}
+
+bool FileService::is_snapshot_in_use(VolumeId volume, SnapshotId snapshot) const {
+  return state_->snapshot_holds.has_grace_period(volume) || is_snapshot_held(volume, snapshot);
+}
+
+void FileService::restart_lock_holds(VolumeId volume) {
+  state_->holds.forget_volume(volume, Clock::now());
 }
 
 }  // namespace cellfs::fileserver

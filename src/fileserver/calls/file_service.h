@@ -67,6 +67,12 @@ class FileService {
   // The releases that clients have renewed in the last 20 s, ascending. Clients renew every 5 s, so
   // also retain a release for 20 s after it was superseded, and after the server starts.
   std::vector<uint64_t> list_releases_in_use(VolumeId volume) const;
+  // Whether a client has read this current or former backup snapshot in the last 20 s.
+  bool is_snapshot_held(VolumeId volume, SnapshotId snapshot) const;
+  // The same, and true during the volume's grace period.
+  bool is_snapshot_in_use(VolumeId volume, SnapshotId snapshot) const;
+  // Gives every lock holder a full hold, after a time in which none could renew.
+  void restart_lock_holds(VolumeId volume);
 
  private:
   explicit FileService(std::unique_ptr<ServiceState> state);

@@ -219,6 +219,16 @@ LabelChanges plan_label_changes(const pb::VolumeEntry& entry, const CopyFacts& c
       volume::find_snapshot(metadata, kFormerReleaseLabel)) {
     changes[kFormerReleaseLabel] = {};
   }
+  const SnapshotId former = find_former_release(&entry, metadata);
+  const std::string number_label =
+      make_former_number_label(entry.release_incarnation(), entry.release());
+  for (const auto& [label, snapshot] : list_labels(metadata, kFormerNumberLabelPrefix)) {
+    if (entry.release() != 0 && label != number_label) changes[label] = {};
+  }
+  if (get_labelled_snapshot(metadata, number_label) != former) changes[number_label] = former;
+  for (const auto& [label, snapshot] : list_labels(metadata, kHeldLabelPrefix)) {
+    if (!copy.snapshots_in_use.contains(snapshot)) changes[label] = {};
+  }
   // A further restored difference needs unchanged contents.
   const pb::Snapshot* received = volume::find_snapshot(metadata, kReceivedLabel);
   if (received != nullptr && received->volume_version() != copy.version) {

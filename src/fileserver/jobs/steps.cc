@@ -124,11 +124,16 @@ Task<Result<>> adopt_copy(Context& context, LocalVolume& local, const pb::Volume
                 co_await context.claims.acquire_scoped_claim(make_job_claim(entry, "adopt")));
   const ScopeGuard write_block = context.volumes.block_writes(local);
   CO_TRY(co_await context.volumes.commit(
-      local.read_write, context.claims.make_guard(*claim, [&](volume::Transaction& transaction) {
-        transaction.edit_descriptor().set_incarnation(entry.incarnation());
+      local.read_write,
+      context.claims.make_guard(*claim, [&](volume::Transaction& transaction) -> Result<> {
         edit_state(transaction, [&](pb::CopyState& state) { state.set_job_id(entry.job().id()); });
+        if (transaction.get_metadata().volume().incarnation() == entry.incarnation()) return {};
+        transaction.edit_descriptor().set_incarnation(entry.incarnation());
+        const SnapshotId released =
+            get_labelled_snapshot(transaction.get_metadata(), make_release_label(entry.release()));
+        if (released != SnapshotId{}) TRY(transaction.set_label(kFormerReleaseLabel, released));
         remove_release_labels(transaction);
-        return Result<>{};
+        return {};
       })));
   context.files.break_volume_callbacks(local.id, [] {});
   context.files.break_release_callbacks(local.id);

@@ -7,6 +7,7 @@ namespace {
 // Commits in flight for one call. They share a sync, which users' mutations also wait for.
 constexpr size_t kCommitConcurrency = 128;
 constexpr size_t kMaxLabelCount = 2048;  // Of one volume.
+constexpr size_t kMaxHeldLabelCount = 4;
 constexpr int kMaxNamedSnapshotCount = 1024;
 constexpr Duration kMaxClaimWait = 200ms;
 
@@ -69,6 +70,19 @@ Result<> prune_labels(volume::Transaction& transaction, const pb::CloneVolumes::
   return apply_tool_labels(transaction, removals);
 }
 
+// Keeps the backup snapshot that the transaction has replaced, if it has readers.
+Result<> hold_replaced_backup(const Context& context, volume::Transaction& transaction,
+                              SnapshotId replaced) {
+  const pb::VolumeMetadata& metadata = transaction.get_metadata();
+  if (replaced == SnapshotId{} || replaced == get_labelled_snapshot(metadata, kBackupLabel) ||
+      list_labels(metadata, kHeldLabelPrefix).size() >= kMaxHeldLabelCount ||
+      !context.files.is_snapshot_held(VolumeId{metadata.volume().id()}, replaced)) {
+    return {};
+  }
+  return transaction.set_label(fmt::format("{}{}", kHeldLabelPrefix, std::to_underlying(replaced)),
+                               replaced);
+}
+
 Task<> clone_volume(Context& context, const std::string& holder,
                     const pb::CloneVolumes::Request& request, pb::CloneResult& result) {
   const auto take_snapshot = [&](volume::Transaction& transaction) -> Result<> {
@@ -85,7 +99,9 @@ Task<> clone_volume(Context& context, const std::string& holder,
       }
       labels[label] = SnapshotId{pin->id()};
     }
+    const SnapshotId backup = get_labelled_snapshot(transaction.get_metadata(), kBackupLabel);
     TRY(apply_tool_labels(transaction, labels));
+    TRY(hold_replaced_backup(context, transaction, backup));
     TRY(check_named_snapshot_count(transaction.get_metadata()));
     return prune_labels(transaction, request);
   };

@@ -55,6 +55,14 @@ pb::CopyReport make_copy_report(const CopyFacts& copy, bool is_displaced) {
   volume.set_release(get_current_release(metadata));
   volume.set_release_snapshot_id(
       std::to_underlying(get_labelled_snapshot(metadata, make_release_label(volume.release()))));
+  if (volume.release() != 0) {
+    volume.set_release_incarnation(copy.get_incarnation());
+  } else if (const auto [incarnation, release] = find_former_number(metadata); release != 0) {
+    volume.set_release(release);
+    volume.set_release_incarnation(incarnation);
+    volume.set_release_snapshot_id(
+        std::to_underlying(get_labelled_snapshot(metadata, kFormerReleaseLabel)));
+  }
   return report;
 }
 
@@ -287,6 +295,13 @@ VolumeFacts Reconciler::collect_facts(const LocalVolume& local) const {
   }
   facts.has_displaced_copy = static_cast<bool>(local.find_displaced_copy());
   facts.is_unlisted = tracked_.at(local.id).is_unlisted;
+  if (facts.read_write) {
+    for (const auto& [label, snapshot] :
+         list_labels(*facts.read_write->metadata, kHeldLabelPrefix)) {
+      if (context_.files.is_snapshot_in_use(local.id, snapshot))
+        facts.read_write->snapshots_in_use.insert(snapshot);
+    }
+  }
   if (local.supersession_times.empty()) return facts;
   const std::vector<uint64_t> held = context_.files.list_releases_in_use(local.id);
   for (const auto& [key, time] : local.supersession_times) {

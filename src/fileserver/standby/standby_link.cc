@@ -31,6 +31,9 @@ Task<> StandbyLink::renew_lease() {
   if (!reply && !is_revoked_) co_return;
   const bool has_changed = !has_lease();
   if (reply) {
+    if (has_changed) {
+      for (const MirroredPtr& mirrored : volumes_) context_.files.restart_lock_holds(mirrored->id);
+    }
     id_ = reply->link_id();
     stall_ms_by_store_ = {reply->stall_ms_by_store().begin(), reply->stall_ms_by_store().end()};
     renewal_deadline_ = expiry;

@@ -1,11 +1,28 @@
 #include "fileserver/volumes/labels.h"
 
+#include <sstream>
+
 #include "volume/transaction.h"
 
 namespace cellfs::fileserver {
 
 std::string make_release_label(uint64_t release) {
   return fmt::format("{}{}", kReleaseLabelPrefix, release);
+}
+
+std::string make_former_number_label(uint64_t incarnation, uint64_t release) {
+  return fmt::format("{}{}:{}", kFormerNumberLabelPrefix, incarnation, release);
+}
+
+std::pair<uint64_t, uint64_t> find_former_number(const pb::VolumeMetadata& metadata) {
+  std::pair<uint64_t, uint64_t> number;
+  for (const auto& [label, snapshot] : list_labels(metadata, kFormerNumberLabelPrefix)) {
+    if (snapshot != get_labelled_snapshot(metadata, kFormerReleaseLabel)) continue;
+    char separator = 0;
+    std::istringstream(label.substr(kFormerNumberLabelPrefix.size())) >> number.first >>
+        separator >> number.second;
+  }
+  return number;
 }
 
 std::string make_job_label(uint64_t job_id) { return fmt::format("{}{}", kJobLabelPrefix, job_id); }
@@ -16,7 +33,8 @@ bool is_user_label(std::string_view label) {
 
 bool is_reserved_label(std::string_view label) {
   return !moves_with_volume(label) || label.starts_with(kReleaseLabelPrefix) ||
-         label == kStandbyLabel || label == kFormerReleaseLabel;
+         label == kStandbyLabel || label.starts_with(kFormerReleaseLabel) ||
+         label.starts_with(kHeldLabelPrefix);
 }
 
 bool moves_with_volume(std::string_view label) {

@@ -15,11 +15,18 @@ inline constexpr std::string_view kJobLabelPrefix = "job/";
 inline constexpr char kStandbyLabel[] = "standby";
 // On the previous incarnation's last release, until the next release.
 inline constexpr char kFormerReleaseLabel[] = "former-release";
+// On the same snapshot, with that release's incarnation and number, for a database that is lost.
+inline constexpr std::string_view kFormerNumberLabelPrefix = "former-release:";
+// On a former backup snapshot while clients read it.
+inline constexpr std::string_view kHeldLabelPrefix = "held:";
 
 // Snapshot 0 removes the label.
 using LabelChanges = std::map<std::string, SnapshotId>;
 
 std::string make_release_label(uint64_t release);
+std::string make_former_number_label(uint64_t incarnation, uint64_t release);
+// The incarnation and number of the release that has kFormerReleaseLabel. Zeros if unknown.
+std::pair<uint64_t, uint64_t> find_former_number(const pb::VolumeMetadata& metadata);
 std::string make_job_label(uint64_t job_id);
 // Whether users see the snapshot, as NAME.backup or in OldFiles.
 bool is_user_label(std::string_view label);

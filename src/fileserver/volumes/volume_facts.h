@@ -15,8 +15,9 @@ struct CopyFacts {
   uint64_t version = 0;
   uint64_t store_id = 0;
   Result<> partition_health;
-  std::set<uint64_t> releases_in_use;  // With those that were superseded recently.
-  bool is_retired = false;             // Its partition.
+  std::set<uint64_t> releases_in_use;          // With those that were superseded recently.
+  bool is_retired = false;                     // Its partition.
+  std::set<SnapshotId> snapshots_in_use = {};  // Of those with kHeldLabelPrefix.
 
   uint64_t get_incarnation() const { return metadata->volume().incarnation(); }
 };

@@ -55,10 +55,12 @@ const pb::VolumeEntry* adopt_copy(const Transaction& transaction, const pb::Copy
   entry.set_server(transaction.command.user_name());
   entry.set_store_id(copy.store_id());
   *entry.mutable_settings() = copy.settings();
-  if (!entry.replicas().empty()) {  // Only they keep a release of an earlier incarnation.
+  // Commands that an earlier release logged have no release_incarnation.
+  if (!entry.replicas().empty() || copy.release_incarnation() != 0) {
     entry.set_release(copy.release());
     entry.set_release_snapshot_id(copy.release_snapshot_id());
-    entry.set_release_incarnation(copy.incarnation());
+    entry.set_release_incarnation(copy.release_incarnation() != 0 ? copy.release_incarnation()
+                                                                  : copy.incarnation());
   }
   if (report.is_removed()) schedule_purge(database, entry, kRemovedVolumeRetention);
   attach_job(transaction, entry, pb::JOB_KIND_RESTORE).set_adopts_copy(true);
