@@ -22,7 +22,6 @@ class FrameQueue {
 
   // Without the headers of fragments.
   size_t get_sendable_size() const;
-  int64_t get_sent_position() const { return sent_position_; }
   size_t get_memory_size() const { return urgent_.get_capacity() + payload_memory_size_; }
   bool has_large_payload() const { return !payloads_[1].empty(); }
   // Whether a payload of up to kMaxFragmentBytes waits.

@@ -1,10 +1,13 @@
 """Transfers that take many times their timeout, over a slow link."""
 
+import contextlib
 import os
 import re
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
+from support.cell import wait_until
 from support.mount import run_program
 
 CONTENTS = os.urandom(3 << 20)
@@ -22,8 +25,25 @@ def distant_cell(client_network, start_cell):
         yield cell
 
 
-def count_received_bytes():
-    return int(re.search(r"eth0: *(\d+)", run_program("cat", "/proc/net/dev"))[1])
+@contextlib.contextmanager
+def limit_replies(cell, server):
+    """In the test's own network namespace, 1 MiB from `server` then takes over 26 s."""
+    port = cell.get_address(server)[1]
+    run_program("ip", "link", "set", "lo", "mtu", 1500)
+    run_program("tc", "-batch", "-", input=f"""
+        qdisc add dev lo root handle 1: htb
+        class add dev lo parent 1: classid 1:1 htb rate 320kbit
+        qdisc add dev lo parent 1:1 tbf rate 320kbit burst 4kb latency 200ms
+        filter add dev lo parent 1: protocol ip u32 match ip sport {port} 0xffff flowid 1:1
+    """)
+    try:
+        yield
+    finally:
+        run_program("tc", "qdisc", "delete", "dev", "lo", "root")
+
+
+def count_received_bytes(device="eth0"):
+    return int(re.search(rf"{device}: *(\d+)", run_program("cat", "/proc/net/dev"))[1])
 
 
 def test_commands_neither_time_out_nor_hedge(distant_cell):
@@ -64,3 +84,20 @@ def test_release_succeeds_while_one_chunk_takes_longer_than_its_timeout(client_n
         cell.run("volume", "release", "data")
     finally:
         run_program("tc", "qdisc", "delete", "dev", "lo", "root")
+
+
+def test_releases_succeed_while_they_wait_behind_others(client_network, start_cell):
+    cell = start_cell(file_servers=3, location_servers=1)
+    volumes = [f"data.{index}" for index in range(8)]
+    cell.run("volume", "create", *volumes, "--server", "file-0")
+    for volume in volumes:
+        cell.write_file(f"{volume}:/file", CONTENTS)
+        cell.run("volume", "add-replica", volume, "file-1", "file-2")
+    with ThreadPoolExecutor(len(volumes)) as executor, limit_replies(cell, "file-0"):
+        initial_byte_count = count_received_bytes("lo")
+        releases = [executor.submit(cell.run, "volume", "release", name) for name in volumes[:4]]
+        wait_until(lambda: count_received_bytes("lo") > initial_byte_count + (192 << 10))
+        releases += [executor.submit(cell.run, "volume", "release", name) for name in volumes[4:]]
+        wait(releases, timeout=15)  # A release fails after 10 s without progress.
+    for release in releases:
+        release.result()

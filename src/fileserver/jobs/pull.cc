@@ -1,6 +1,7 @@
 #include "fileserver/jobs/pull.h"
 
 #include <tuple>
+#include "base/random.h"
 #include "base/repeated_field.h"
 #include "fileserver/volumes/labels.h"
 #include "proto/maintenance.pb.h"
@@ -11,6 +12,29 @@ namespace cellfs::fileserver {
 namespace {
 
 constexpr Duration kChunkTimeout = 60s;
+constexpr Duration kRenewalInterval = 1s;
+
+// On a full link, the credit for a call and its reply can each take any time. Renewals need no
+// credit, and meanwhile keep the dump that `open` describes, and its job, from expiring.
+template <typename Method>
+ReplyTask<Method> call_source(rpc::Channel& channel, const pb::OpenDump::Request& open,
+                              const typename Method::Request& request) {
+  pb::RenewDump::Request renewal;
+  renewal.set_renewal_id(open.renewal_id());
+  renewal.set_awaited_volume_id(open.volume_id());
+  Timer timer(channel.get_loop());
+  std::function<void()> renew_dump = [&] {
+    channel.start_call(rpc::get_declaration<pb::RenewDump>(), renewal, Clock::now() + kChunkTimeout,
+                       [](const Result<std::string_view>&) {});
+    timer.start_at(Clock::now() + kRenewalInterval, renew_dump);
+  };
+  timer.start_at(Clock::now() + kRenewalInterval, renew_dump);
+  while (true) {
+    auto reply = co_await channel.call<Method>(request, Clock::now() + kChunkTimeout);
+    if (reply || reply.error().code != ErrorCode::kBusy) co_return reply;
+    co_await channel.get_loop().sleep_for(reply.error().retry_delay);
+  }
+}
 
 // A damaged range arrives without its checksum, so the receiver could never repair it. With
 // `accepts_lost_data`, a range that the source cannot repair either is staged.
@@ -36,8 +60,7 @@ Task<Result<uint64_t>> receive_dump(Context& context, rpc::Channel& channel,
       return receiver.stage_reversal(SnapshotId{open.base_snapshot_id()});
     }));
   }
-  CO_TRY_ASSIGN(auto opened, co_await channel.call_until_admitted<pb::OpenDump>(
-                                 open, Clock::now() + kChunkTimeout));
+  CO_TRY_ASSIGN(auto opened, co_await call_source<pb::OpenDump>(channel, open, open));
   const bool accepts_lost_data = !copy.get_metadata()->volume().is_replica();
   pb::ReadDump::Request read;
   read.set_dump_id(opened.dump_id());
@@ -46,7 +69,7 @@ Task<Result<uint64_t>> receive_dump(Context& context, rpc::Channel& channel,
     // The next chunk travels while this one is stored.
     read.set_chunk_index(read.chunk_index() + 1);
     const Completion<Result<pb::ReadDump::Reply>> fetched;
-    spawn_task(channel.call_until_admitted<pb::ReadDump>(read, Clock::now() + kChunkTimeout),
+    spawn_task(call_source<pb::ReadDump>(channel, open, read),
                [fetched](auto reply) { fetched.set_value(std::move(reply)); });
     const Result<> stored = co_await context.workers.run_work(*copy.partition, kind, [&] {
       return stage_intact_records(decoder, receiver, chunk.bytes, accepts_lost_data);
@@ -91,6 +114,7 @@ Task<Result<uint64_t>> pull_difference(Context& context, StoredCopy copy, pb::Sn
   CO_TRY_ASSIGN(rpc::Channel* const channel, context.peers.get_channel(source.server()));
   pb::OpenDump::Request open;
   open.set_volume_id(source.volume_id());
+  open.set_renewal_id(generate_random_id());
   open.set_is_replica(source.is_replica());
   open.set_incarnation(source.incarnation());
   open.set_snapshot_id(source.snapshot_id());
@@ -100,8 +124,7 @@ Task<Result<uint64_t>> pull_difference(Context& context, StoredCopy copy, pb::Sn
     pb::MeasureDifference::Request measure;
     *measure.mutable_source() = source;
     measure.set_base_snapshot_id(open.base_snapshot_id());
-    const auto measured = co_await channel->call_until_admitted<pb::MeasureDifference>(
-        measure, Clock::now() + kChunkTimeout);
+    const auto measured = co_await call_source<pb::MeasureDifference>(*channel, open, measure);
     // If the measurement fails, as for a huge volume, the receiver uses the stream header's
     // estimate.
     if (measured) {
@@ -127,6 +150,8 @@ Task<Result<uint64_t>> measure_difference(Context& context, LocalVolume& local, 
                                           SnapshotId base, SnapshotId snapshot, WorkKind kind) {
   if (base >= snapshot) co_return 0;
   volume::DifferenceMeter meter(copy.volume, base, snapshot);
+  ++local.awaited_read_count;
+  const ScopeGuard awaited_read = make_scope_guard([&local] { --local.awaited_read_count; });
   for (bool is_complete = false; !is_complete; ++local.measurement_step_count) {
     CO_TRY_ASSIGN(is_complete, co_await context.workers.run_work(*copy.partition, kind,
                                                                  [&] { return meter.run_step(); }));

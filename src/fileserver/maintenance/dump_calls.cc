@@ -85,27 +85,14 @@ void restart_expiry_timer(Dumps& dumps, Context& context, uint64_t dump_id, Dump
       .start_at(Clock::now() + kClaimDuration, [&dumps, dump_id] { dumps.erase(auto(dump_id)); });
 }
 
-// On a full link, a chunk can take longer than the timeouts of its dump and its job.
-void observe_transit(Dumps& dumps, Context& context, rpc::Call& call, uint64_t dump_id) {
-  const Dump& dump = *dumps.at(dump_id);
-  const auto record_transit = [&dumps, &context, dump_id, local = dump.local,
-                               has_job = dump.job_id != 0] {
-    if (has_job) ++local->transit_count;
-    const auto found = dumps.find(dump_id);
-    if (found != dumps.end() && !found->second->has_reader)
-      restart_expiry_timer(dumps, context, dump_id, *found->second);
-  };
-  call.set_progress_observer([&context, record_transit] { context.loop.post(record_transit); });
-}
-
 template <typename Reply>
-Task<Result<Reply>> read_chunk(Dumps& dumps, Context& context, rpc::Call& call, uint64_t dump_id,
-                               Reply reply) {
+Task<Result<Reply>> read_chunk(Dumps& dumps, Context& context, uint64_t dump_id, Reply reply) {
   const std::shared_ptr<Dump> dump = dumps.at(dump_id);
-  observe_transit(dumps, context, call, dump_id);
   dump->has_reader = true;
   dump->expiry_timer.reset();
+  ++dump->local->awaited_read_count;
   Result<stream::Chunk> chunk = co_await Completion(dump->next_chunk);
+  --dump->local->awaited_read_count;
   dump->has_reader = false;
   if (dump->local->is_transfer_cancelled(dump->job_id)) {
     chunk = make_error(ErrorCode::kCancelled, "job {} was cancelled", dump->job_id);
@@ -150,7 +137,7 @@ ReplyTask<pb::OpenDump> open_dump(std::shared_ptr<Dumps> dumps, Context& context
   pb::OpenDump::Reply reply;
   reply.set_dump_id(generate_random_id());
   dumps->emplace(reply.dump_id(), dump);
-  co_return co_await read_chunk(*dumps, context, call, reply.dump_id(), reply);
+  co_return co_await read_chunk(*dumps, context, reply.dump_id(), reply);
 }
 
 ReplyTask<pb::ReadDump> read_dump(std::shared_ptr<Dumps> dumps, Context& context, rpc::Call& call,
@@ -164,7 +151,7 @@ ReplyTask<pb::ReadDump> read_dump(std::shared_ptr<Dumps> dumps, Context& context
                          "chunk_index is {}, but chunks are read one at a time and the next is {}",
                          request.chunk_index(), found->second->next_index);
   }
-  co_return co_await read_chunk(*dumps, context, call, request.dump_id(), pb::ReadDump::Reply());
+  co_return co_await read_chunk(*dumps, context, request.dump_id(), pb::ReadDump::Reply());
 }
 
 ReplyTask<pb::RenewDump> renew_dump(std::shared_ptr<Dumps> dumps, Context& context, rpc::Call& call,
@@ -175,6 +162,9 @@ ReplyTask<pb::RenewDump> renew_dump(std::shared_ptr<Dumps> dumps, Context& conte
       restart_expiry_timer(*dumps, context, id, *dump);
     }
   }
+  // A pull that waits for the disk makes no progress: that disk may be stuck.
+  const Result<LocalVolume*> local = context.volumes.find_volume(request.awaited_volume_id());
+  if (local && (*local)->awaited_read_count == 0) ++(*local)->transit_count;
   co_return {};
 }
 

@@ -52,7 +52,8 @@ struct LocalVolume {
   TimePoint restore_deadline{};           // When a restore job without a claim is abandoned.
   uint64_t sent_bytes = 0;                // To other file servers, for the current job.
   uint64_t measurement_step_count = 0;    // Of differences that are about to be sent.
-  uint64_t transit_count = 0;             // Rises while a job's chunk is being transmitted.
+  uint64_t transit_count = 0;             // Rises while another server's pull waits for the link.
+  uint64_t awaited_read_count = 0;        // Of dumps and measurements that wait for the disk.
   uint64_t failed_move_job_id = 0;        // Its target may still be pulling.
   uint64_t transfer_count = 0;            // Rises whenever another server starts to stage data.
   uint64_t last_release_job_id = 0;       // That staged data here.

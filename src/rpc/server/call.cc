@@ -66,10 +66,6 @@ void Call::mark_replicated() { state_->is_replicated = true; }
 void Call::add_cost(Duration cost) { state_->added_cost += cost; }
 void Call::set_volume(VolumeId volume) { state_->volume = volume; }
 
-void Call::set_progress_observer(std::function<void()> on_progress) {
-  state_->on_progress = std::move(on_progress);
-}
-
 void Call::mark_parked() {
   if (state_->park_time) return;
   state_->park_time = Clock::now();

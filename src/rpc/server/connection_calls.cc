@@ -8,7 +8,6 @@ namespace cellfs::rpc {
 namespace {
 
 constexpr Duration kHeavyDuration = 1s;
-constexpr Duration kProgressReportInterval = 250ms;
 // Of one overdue read. Anyone may send lease calls, so a flood of them is shed like any other.
 constexpr uint32_t kMaxExemptLeaseCallCount = 8;
 
@@ -164,21 +163,8 @@ void ConnectionCalls::finish_call(const Call::State& call, Buffer frame) {
   usage.cost = call.added_cost;
   record_volume_usage(shard, call.volume, usage);
   if (is_in_handler_) answered_volume_ = call.volume;
-  if (call.on_progress) observed_replies_.push_back({call.header.call_id, call.on_progress, now});
   connection_.send_frame(std::move(frame));
   shard.add_memory_usage(account, -call.memory_size);
-}
-
-void ConnectionCalls::report_progress(const FrameQueue& output, TimePoint now) {
-  std::erase_if(observed_replies_, [&](ObservedReply& reply) {
-    if (now < reply.report_time + kProgressReportInterval) return false;
-    if (!output.has_payload(reply.call_id)) return true;
-    reply.report_time = now;
-    if (std::exchange(reply.sent_position, output.get_sent_position()) !=
-        output.get_sent_position())
-      reply.on_progress();
-    return false;
-  });
 }
 
 void ConnectionCalls::refuse_call(uint32_t call_id, pb::RefusalReason reason) {

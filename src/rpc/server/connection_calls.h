@@ -21,7 +21,6 @@ struct Call::State {
   std::optional<TimePoint> park_time;
   bool is_refused = false;
   bool is_replicated = false;
-  std::function<void()> on_progress;
 };
 
 // The calls of one established connection: it admits or refuses each, runs its handler, and
@@ -41,8 +40,6 @@ class ConnectionCalls {
 
   // `frame` is the answer.
   void finish_call(const Call::State& call, Buffer frame);
-  // Call after a send. Runs the progress observers of the replies that are still in `output`.
-  void report_progress(const FrameQueue& output, TimePoint now);
   void add_active_calls(const FrameHeader& header, int change);
   // Slows the new connections of the client's token.
   void throttle_token();
@@ -81,14 +78,6 @@ class ConnectionCalls {
   VolumeId answered_volume_{};          // Of the call that the running handler has answered.
   std::unique_ptr<pb::Busy> refusals_;  // Of the current turn.
   MessageAssembler assembler_;
-
-  struct ObservedReply {
-    uint32_t call_id;
-    std::function<void()> on_progress;
-    TimePoint report_time;
-    int64_t sent_position = 0;  // Of the output, at the last report.
-  };
-  std::vector<ObservedReply> observed_replies_;
 };
 
 }  // namespace cellfs::rpc

@@ -66,9 +66,6 @@ class Call {
   void mark_replicated();
   // Attributes the call to `volume` in `cellfs top`.
   void set_volume(VolumeId volume);
-  // While a large reply waits and the connection is transmitting, `on_progress` runs on the
-  // connection's loop a few times a second.
-  void set_progress_observer(std::function<void()> on_progress);
 
   void send_reply(const Message& reply);
   void send_error(const Error& error);

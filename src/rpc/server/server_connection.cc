@@ -227,7 +227,6 @@ Result<> ServerConnection::send_output(TimePoint now, size_t max_payload_size) {
   TRY_ASSIGN(const size_t sent_size, transport_->send(max_payload_size));
   transferred_bytes_ += sent_size;
   if (sent_size > 0) credits_.get_ledger().record_send();
-  calls_.report_progress(transport_->get_output(), now);
   return {};
 }
 
