@@ -1,10 +1,12 @@
 #include "mount/trash.h"
 
+#include <map>
 #include <ranges>
 
 #include "auth/acl.h"
 #include "base/log.h"
 #include "base/random.h"
+#include "mount/shared_access.h"
 #include "tree_copy/tree_builder.h"
 
 namespace cellfs::mount {
@@ -20,6 +22,24 @@ constexpr Duration kCloseTimeout = 500ms;
 
 std::unexpected<Error> make_refusal(std::string_view reason) {
   return make_error(ErrorCode::kCrossVolume, "a rename cannot leave its volume: {}", reason);
+}
+
+// As for any new file.
+uint32_t choose_owner(const Request& request) {
+  const OwnerMap& owners = request.mount.owners;
+  return request.mount.options.is_shared ? owners.map_owner(request.get_caller().uid)
+                                         : owners.cell_user;
+}
+
+Result<> check_removal(const Request& request, const pb::Attributes& directory,
+                       const TreeEntry& entry) {
+  const uint32_t caller = choose_owner(request);
+  if (request.mount.options.is_shared && request.get_caller().uid != 0 &&
+      (directory.mode() & S_ISVTX) != 0 && static_cast<uint32_t>(directory.owner()) != caller &&
+      static_cast<uint32_t>(entry.get_attributes().owner()) != caller) {
+    return make_error(ErrorCode::kNotPermitted, "the sticky bit protects '{}'", entry.name);
+  }
+  return check_mode(request, directory, W_OK | X_OK);
 }
 
 // Later writes through such a descriptor would go to the removed original.
@@ -58,7 +78,8 @@ Task<Result<TreeEntry>> read_entry(Request& request, client::EntryAddress addres
   }
   TreeEntry entry{.directory = std::to_underlying(address.directory.inode), .name = address.name};
   *entry.inode.mutable_attributes() = status.attributes;
-  entry.inode.mutable_attributes()->set_owner(request.mount.owners.cell_user);
+  if (entry.is_directory() || status.attributes.type() == pb::FILE_TYPE_REGULAR)
+    CO_TRY(check_mode(request, status.attributes, R_OK));
   if (status.attributes.type() == pb::FILE_TYPE_MOUNT_POINT ||
       (entry.is_directory() && (status.rights & auth::kDeleteRight) == 0)) {
     co_return make_refusal("the tree cannot be removed whole");
@@ -78,11 +99,15 @@ Task<Result<std::vector<TreeEntry>>> read_tree(Request& request, client::EntryAd
   const client::View view = top.directory.view;
   std::vector<client::EntryAddress> addresses = {std::move(top)};
   std::vector<TreeEntry> entries;
+  std::map<uint64_t, pb::Attributes> directories;
   uint64_t byte_count = 0;
   for (size_t index = 0; index < addresses.size(); ++index) {
     CO_TRY_ASSIGN(TreeEntry entry, co_await read_entry(request, addresses[index]));
+    // The kernel has checked only the removal of the top entry.
+    if (index > 0) CO_TRY(check_removal(request, directories.at(entry.directory), entry));
     byte_count += entry.get_attributes().size();
     if (entry.is_directory()) {
+      directories[entry.get_attributes().inode()] = entry.get_attributes();
       const InodeId directory{entry.get_attributes().inode()};
       CO_TRY_ASSIGN(
           const client::Listing listing,
@@ -94,6 +119,7 @@ Task<Result<std::vector<TreeEntry>>> read_tree(Request& request, client::EntryAd
     if (byte_count > kMaxTreeBytes || addresses.size() > kMaxEntryCount) {
       co_return make_refusal("the tree is too large for the trash");
     }
+    entry.inode.mutable_attributes()->set_owner(choose_owner(request));
     entries.push_back(std::move(entry));
   }
   co_return entries;
