@@ -26,6 +26,11 @@ bool is_issued_offline_after_revocation(const pb::Principal& user, const pb::Tok
          (server ? server->revocation_time_ns() : user.revocation_time_ns());
 }
 
+bool is_token_id_revoked(const pb::Principal& user, const pb::TokenClaims& claims) {
+  return find_element(user.revoked_tokens(), claims.token_id(), &pb::RevokedToken::token_id) !=
+         nullptr;
+}
+
 Result<> check_account(const pb::Principal& user, const pb::TokenClaims& claims) {
   // After a loss of the database, another account can have the ID.
   if (claims.roles().empty() && claims.name() != user.name()) {
@@ -35,7 +40,10 @@ Result<> check_account(const pb::Principal& user, const pb::TokenClaims& claims)
   if (is_token_revoked(user, claims)) {
     if (user.is_removed())
       return make_error(ErrorCode::kUnauthenticated, "user {} is removed", user.name());
-    return make_error(ErrorCode::kUnauthenticated, "the token of {} is revoked", claims.name());
+    auto error =
+        make_error(ErrorCode::kUnauthenticated, "the token of {} is revoked", claims.name());
+    if (is_token_id_revoked(user, claims)) error.error().detail = kLoggedOutDetail;
+    return error;
   }
   if (user.is_disabled() && !is_issued_offline_after_revocation(user, claims))
     return make_error(ErrorCode::kUnauthenticated, "user {} is disabled", user.name());
@@ -45,8 +53,7 @@ Result<> check_account(const pb::Principal& user, const pb::TokenClaims& claims)
 }  // namespace
 
 bool is_token_revoked(const pb::Principal& user, const pb::TokenClaims& claims) {
-  if (find_element(user.revoked_tokens(), claims.token_id(), &pb::RevokedToken::token_id))
-    return true;
+  if (is_token_id_revoked(user, claims)) return true;
   return !is_issued_offline_after_revocation(user, claims) &&
          (user.is_removed() || claims.epoch() < get_token_epoch(user, claims.name()));
 }

@@ -9,6 +9,9 @@
 
 namespace cellfs::auth {
 
+// The Error::detail for a token that was revoked by its ID, as a logout does.
+inline constexpr std::string_view kLoggedOutDetail = "logged out";
+
 // Whether the token is invalid for good. Disabling `user` can be undone, so it does not count.
 bool is_token_revoked(const pb::Principal& user, const pb::TokenClaims& claims);
 

@@ -1,5 +1,6 @@
 #include "client/client.h"
 
+#include "auth/directory.h"
 #include "auth/token.h"
 #include "base/checksum.h"
 #include "base/random.h"
@@ -82,6 +83,9 @@ void ClientState::set_default_deadline(CallOptions& call_options) const {
 bool ClientState::needs_login(const Error& error, LoginWait wait) const {
   if (wait == LoginWait::kNever || (wait == LoginWait::kAfterExpiry && is_logged_out()))
     return false;
+  // A logout revokes the token before it removes the file, and may run on another machine.
+  if (error.code == ErrorCode::kUnauthenticated && error.detail == auth::kLoggedOutDetail)
+    return wait == LoginWait::kAfterExpiryOrLogout;
   if (error.code == ErrorCode::kAccessDenied) return is_logged_out();
   if (error.code != ErrorCode::kUnauthenticated) return false;
   const auto claims = auth::decode_token(credentials.token);

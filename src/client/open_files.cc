@@ -85,6 +85,10 @@ Task<Result<>> send_holds(ClientState& client, VolumeState& volume,
                        Clock::now() + kHoldRenewalInterval);
   }
   CO_TRY(origin);
+  // The server looks locks up by user, so it tells a logged-out client nothing about them.
+  if (!reply.lost_lock_inodes().empty() && client.is_logged_out()) {
+    co_return make_error(ErrorCode::kAccessDenied, "locks cannot be renewed without a login");
+  }
   for (const auto& [inode, lock_token] : request.lock_tokens()) {
     OpenInode* file = find_open_file(volume, InodeId{inode});
     if (file == nullptr || file->lock_token != lock_token) continue;
@@ -108,7 +112,14 @@ Task<Result<>> renew_holds(ClientState& client, VolumeState& volume, CallOptions
   requests.back().set_answered_sequence(answered_sequence);
   volume.hold_renewal_time = Clock::now();
   for (pb::RenewHolds::Request& request : requests) {
-    CO_TRY(co_await send_holds(client, volume, request, options));
+    while (true) {
+      const Result<> result = co_await send_holds(client, volume, request, options);
+      if (result) break;
+      if (!client.needs_login(result.error(), options.login_wait) ||
+          Clock::now() >= options.deadline)
+        co_return result;
+      co_await sleep_until(client.loop, Clock::now() + kLoginPollInterval, options.cancellation);
+    }
   }
   co_return {};
 }

@@ -5,6 +5,7 @@ import errno
 import fcntl
 import mmap
 import os
+import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -97,6 +98,37 @@ def test_writes_wait_for_the_next_login(cell, volume, user_mount, event):
         assert is_paused
         file.write(b" after")
     assert cell.read_file(f"{volume}:/file") == b"old before during after"
+
+
+def test_writes_wait_after_a_logout_with_a_copy_of_the_token(cell, volume, user_mount):
+    token_copy = shutil.copy(user_mount.token_file, cell.directory / "copy.token")
+    next_token_file = issue_token(cell, "ada").rename(cell.directory / "next.token")
+    with ThreadPoolExecutor() as executor, open(user_mount.path / "file", "ab", 0) as file:
+        file.write(b" before")
+        os.fsync(file.fileno())
+        cell.run("logout", token_file=token_copy)
+        wait_until(lambda: is_denied(os.listdir, user_mount.path))
+        file.write(b" during")
+        sync = executor.submit(os.fsync, file.fileno())
+        is_paused = not wait([sync], timeout=2).done
+        next_token_file.rename(user_mount.token_file)
+        sync.result()
+        assert is_paused
+    assert cell.read_file(f"{volume}:/file") == b"old before during"
+
+
+def test_lock_outlasts_a_logout_in_a_volume_that_anybody_can_list(cell, volume, user_mount):
+    cell.run("acl", "set", f"{volume}:/", "system:anyuser", "l")
+    next_token_file = issue_token(cell, "ada").rename(cell.directory / "next.token")
+    path = user_mount.path / "file"
+    with open(path, "ab", 0) as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        user_mount.token_file.unlink()
+        time.sleep(8)  # The mount notices within 1 s, and renews its locks every 5 to 6 s.
+        next_token_file.rename(user_mount.token_file)
+        wait_until(lambda: os.access(path, os.W_OK))
+        file.write(b" after")
+    assert cell.read_file(f"{volume}:/file") == b"old after"
 
 
 def test_reads_of_an_open_file_wait_for_a_new_token(cell, user_mount):
