@@ -24,6 +24,12 @@ constexpr size_t kEntriesPerCall = 4096;
 // Later entries come without attributes, which would only evict the earlier ones.
 constexpr size_t kMaxEntriesWithStatus = 64 * 1024;
 
+// Opening a private directory breaks no callback, but shares the files that have a link in it.
+bool may_become_shared(const VolumeState& volume, const CachedInode& inode) {
+  return !volume.cache.is_immutable && inode.attributes.type() == pb::FILE_TYPE_REGULAR &&
+         inode.attributes.link_count() > 1 && (inode.rights & auth::kReadRight) == 0;
+}
+
 // Until when the cached status may be served.
 TimePoint get_validity_end(const VolumeState& volume, const CachedInode& inode) {
   if (!inode.has_callback()) return {};
@@ -386,7 +392,8 @@ Task<Result<Status>> Client::get_status(View view, InodeId inode, CallOptions op
   if (state_->has_cache() && volume->cache.is_immutable)
     co_await confirm_rights(*state_, *volume, inode, options);
   const CachedInode* cached = find_permitted_inode(*state_, *volume, view, inode, 0);
-  if (cached != nullptr) co_return make_cached_status(*volume, *cached);
+  if (cached != nullptr && !may_become_shared(*volume, *cached))
+    co_return make_cached_status(*volume, *cached);
   const SharedMiss miss(*volume, inode, SharedMiss::kStatusItem, options);
   if (miss.is_duplicate()) {
     co_await miss.await_earlier_miss(*state_);

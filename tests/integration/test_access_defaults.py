@@ -104,3 +104,18 @@ def test_file_with_several_names_follows_its_moved_original_name(cell, start_mou
     cell.read_file(f"{volume}:/shared/grades.link", token_file=guest_token, status=1)
     (root / "final/grades").unlink()
     assert "w" in get_guest_rights("grades.link")
+
+
+def test_opened_directory_shares_its_hard_links_at_once(cell, start_mount):
+    tokens = [create_user(cell, name) for name in ("linker", "reader")]
+    volume = cell.create_volume("--owner", "linker")
+    cell.run("acl", "set", f"{volume}:/", "reader", "l")
+    root, reader_root = (start_mount(cell, volume, token_file=token).path for token in tokens)
+    (root / "shared").mkdir(0o700)
+    cell.run("acl", "set", f"{volume}:/shared", "reader", "read")
+    (root / "file").write_text("data")
+    (root / "shared/file").hardlink_to(root / "file")
+    with pytest.raises(PermissionError):
+        (reader_root / "file").read_text()
+    (root / "shared").chmod(0o755)
+    assert (reader_root / "file").read_text() == "data"

@@ -47,3 +47,15 @@ def test_restore_opens_no_file(start_cell, start_mount, tmp_path, restriction, e
         cell.run("volume", "restore", "home", "--input", tmp_path / "dump")
     assert cell.read_file(SNAPSHOT_PATH) == b"secret"
     cell.read_file(SNAPSHOT_PATH, token_file=guest_token, status=1)
+
+
+def test_deleted_file_without_owner_bits_stays_closed(start_cell, start_mount):
+    cell = start_cell(location_servers=1)
+    owner_token, guest_token = create_home(cell)
+    path = start_mount(cell, "home", token_file=owner_token).path / "open/secret"
+    path.write_bytes(b"secret")
+    cell.run("volume", "snapshot", "home")
+    assert cell.read_file(SNAPSHOT_PATH, token_file=guest_token) == b"secret"
+    path.chmod(0o244)
+    path.unlink()
+    cell.read_file(SNAPSHOT_PATH, token_file=guest_token, status=1)

@@ -9,6 +9,11 @@ bool is_private(const pb::Attributes& attributes) {
   return auth::is_private_file(attributes) || auth::is_private_directory(attributes);
 }
 
+// See AccessChecker::derive_file_rights.
+bool is_unreadable_file(const pb::Attributes& attributes) {
+  return attributes.type() != pb::FILE_TYPE_DIRECTORY && (attributes.mode() & 0500) == 0;
+}
+
 // Makes a change of an inode's owner, mode or parent reach snapshots and cached descendants.
 Result<> propagate_access_change(MutationContext& context, const pb::Attributes& previous,
                                  const pb::Attributes& current) {
@@ -19,7 +24,10 @@ Result<> propagate_access_change(MutationContext& context, const pb::Attributes&
   if (changes_privacy && auth::is_private_directory(current)) {
     context.effects.changes.Add()->set_inode(std::to_underlying(kWholeVolume));
   }
-  if (!changes_privacy && previous.parent() == current.parent()) return {};
+  if (!changes_privacy && previous.parent() == current.parent() &&
+      is_unreadable_file(previous) == is_unreadable_file(current)) {
+    return {};
+  }
   return record_access_change(context.transaction, current);
 }
 
