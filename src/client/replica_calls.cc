@@ -23,6 +23,10 @@ constexpr unsigned kProbesPerLookup = 16;
 constexpr Duration kProbeLookupInterval = 1min;
 // A read that waits this long looks for new copies, since busy replies do not list them.
 constexpr Duration kWaitingLookupInterval = 4s;
+// An open file's release may remain only in the read-write volume. During the handoff of a move,
+// every server that the client knows denies having it.
+constexpr Duration kHandoffTimeout = 3s;
+constexpr Duration kHandoffPollInterval = 100ms;
 
 AttemptOutcome classify_payload(const Result<std::string_view>& payload) {
   switch (payload ? ErrorKind::kFinal : classify_error(payload.error())) {
@@ -87,6 +91,7 @@ class ReplicaCall : public Waiter {
       }
       add_copies(now);
       for (const Attempt& copy : copies_) update_link_state(*copy.server);
+      if (now >= handoff_poll_time_) poll_read_write_server(now);
 
       if (copy_error_ && (now >= copy_error_deadline_ || !can_other_copy_answer())) {
         result_ = std::unexpected(get_copy_error());
@@ -95,7 +100,7 @@ class ReplicaCall : public Waiter {
       } else {
         if (const std::optional<size_t> index = read_.start_attempt(now)) send_to_copy(*index, now);
         co_await wait_until(std::min({read_.get_next_attempt_time(), copy_error_deadline_,
-                                      next_lookup_time_, options_.deadline}));
+                                      next_lookup_time_, handoff_poll_time_, options_.deadline}));
       }
     }
     save_probe_requests();
@@ -107,6 +112,16 @@ class ReplicaCall : public Waiter {
     server.health.record_progress(server.channel.get_progress_time());
     server.health.record_activity(server.channel.get_activity_time());
     server.health.set_link_latency(client_.link_latency.get_latency());
+  }
+
+  void poll_read_write_server(TimePoint now) {
+    handoff_poll_time_ = now < handoff_deadline_ ? now + kHandoffPollInterval : TimePoint::max();
+    client_.locations->start_refresh(volume_.view.volume, kHandoffPollInterval);
+    for (size_t index = 0; index < copies_.size(); ++index) {
+      const ServerState* server = copies_[index].server;
+      if (server->endpoint == volume_.location->server && servers_without_release_.contains(server))
+        read_.delay_copy(index, now);
+    }
   }
 
   // Also finds the copies that a refreshed location has added.
@@ -236,6 +251,9 @@ class ReplicaCall : public Waiter {
         copy_error_deadline_ = std::min(copy_error_deadline_, now + kDamageFailoverTimeout);
       } else if (!call_.is_for_open_file) {
         copy_error_deadline_ = std::min(copy_error_deadline_, now + kSuspectDelay);
+      } else if (!has_stale_copy_) {
+        handoff_poll_time_ = now + kHandoffPollInterval;
+        handoff_deadline_ = now + kHandoffTimeout;
       }
       has_stale_copy_ |= error.code == ErrorCode::kStale;
       has_damaged_copy_ |= error.code != ErrorCode::kStale;
@@ -265,6 +283,7 @@ class ReplicaCall : public Waiter {
 
   // Damage is local to one copy, so even a busy or unreachable one is worth waiting for.
   bool can_other_copy_answer() const {
+    if (handoff_poll_time_ != TimePoint::max()) return true;
     if (call_.is_for_open_file && has_stale_copy_ && may_listed_copy_retain_release()) return true;
     return has_damaged_copy_ ? read_.has_retryable_copy() : read_.has_remaining_copy();
   }
@@ -287,6 +306,8 @@ class ReplicaCall : public Waiter {
   std::optional<Error> copy_error_;
   TimePoint copy_error_deadline_ = TimePoint::max();
   TimePoint next_lookup_time_ = Clock::now() + kWaitingLookupInterval;
+  TimePoint handoff_poll_time_ = TimePoint::max();
+  TimePoint handoff_deadline_;
   std::set<const ServerState*> servers_without_release_;
   bool has_stale_copy_ = false;
   bool has_damaged_copy_ = false;
@@ -322,12 +343,14 @@ void send_to_all_copies(ClientState& client, const VolumeState& volume,
   for (const Endpoint& endpoint : endpoints) {
     start_attempt(client, client.get_server(endpoint), method, request, {deadline},
                   [weak_client = client.weak_from_this(),
+                   is_read_write_server = endpoint == volume.location->server,
                    id = volume.view.volume](const Result<std::string_view>& reply) {
                     // Replies list the current copies, but not the read-write volume's server.
                     const auto client = weak_client.lock();
                     if (!client || client->is_closed() || reply) return;
                     const ErrorKind kind = classify_error(reply.error());
-                    if (kind == ErrorKind::kMisrouted || kind == ErrorKind::kUnreachable)
+                    if (kind == ErrorKind::kMisrouted || kind == ErrorKind::kUnreachable ||
+                        (is_read_write_server && reply.error().code == ErrorCode::kStale))
                       client->locations->start_refresh(id, kWaitingLookupInterval);
                   });
   }

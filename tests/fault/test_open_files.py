@@ -46,6 +46,29 @@ def test_every_copy_retains_the_release_of_an_open_file(start_cell, start_mount)
             assert files[server].read() == contents[server]
 
 
+@pytest.mark.parametrize("copy_server", ["file-0", "file-2", "file-3"])
+def test_open_file_follows_the_move_of_its_only_release(start_cell, start_mount, copy_server):
+    cell = start_cell(file_servers=4, location_servers=1)
+    name = cell.create_volume("--server", "file-0")
+    cell.write_file(f"{name}:/file", b"")
+    os.truncate(start_mount(cell, name).path / "file", 1 << 36)
+    cell.run("volume", "add-replica", name, "file-1")
+    cell.run("volume", "release", name)
+    path = start_mount(cell, f"{name}.readonly").path / "file"
+    with path.open("rb", buffering=0) as file:
+        cell.write_file(f"{name}:/file", b"new")
+        cell.run("volume", "release", name)
+        cell.run("volume", "add-replica", name, copy_server)
+        wait_for_replicas(cell, name)
+        cell.run("volume", "remove-replica", name, "file-1")
+        with cell.start_command("volume", "move", name, "file-2") as move:
+            status = None
+            while status is None:
+                status = move.poll()
+                assert os.pread(file.fileno(), 1, random.randrange(1 << 36)) == b"\0"
+        assert status == 0
+
+
 def test_killed_upload_leaves_no_name_and_frees_its_quota(cell):
     name = cell.create_volume()
     with cell.start_command("file", "put", "-", f"{name}:/file", stdin=subprocess.PIPE) as upload:
