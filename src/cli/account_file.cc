@@ -5,6 +5,7 @@
 #include <boost/algorithm/string.hpp>
 #include <charconv>
 #include <map>
+#include <span>
 
 #include "base/names.h"
 #include "base/units.h"
@@ -175,6 +176,11 @@ Result<Account> read_account(const std::vector<std::optional<Column>>& columns, 
 Result<AccountFile> read_accounts(const std::vector<Row>& rows, size_t header_index,
                                   bool splits_groups_at_spaces) {
   AccountFile file;
+  std::vector<bool> has_values(rows[header_index].size());
+  for (const Row& row : std::span(rows).subspan(header_index)) {
+    for (size_t index = 0; index < std::min(row.size(), has_values.size()); ++index)
+      if (!row[index].empty()) has_values[index] = true;
+  }
   std::vector<std::optional<Column>> columns;
   for (const std::string& heading : rows[header_index]) {
     const std::optional<Column> column = find_column(heading);
@@ -182,9 +188,13 @@ Result<AccountFile> read_accounts(const std::vector<Row>& rows, size_t header_in
       return make_error(ErrorCode::kInvalidArgument, "row {}: column '{}' repeats an earlier one",
                         header_index + 1, heading);
     }
-    if (!column && !heading.empty()) file.ignored_columns.push_back(heading);
+    if (!column && has_values[columns.size()])
+      file.ignored_columns.push_back(heading.empty() ? fmt::format("#{}", columns.size() + 1)
+                                                     : heading);
     columns.push_back(column);
   }
+  // A spreadsheet that has split a cell pads the header.
+  while (rows[header_index][columns.size() - 1].empty()) columns.pop_back();
   std::map<std::string, size_t> row_numbers_by_item;
   for (size_t index = header_index + 1; index < rows.size(); ++index) {
     const Row& row = rows[index];
@@ -192,7 +202,9 @@ Result<AccountFile> read_accounts(const std::vector<Row>& rows, size_t header_in
     Result<Account> account = read_account(columns, row, splits_groups_at_spaces);
     if (!account) return add_context(account.error(), fmt::format("row {}", index + 1));
     account->row_number = index + 1;
-    for (const std::string& item : {"user " + account->user, "volume " + account->volume}) {
+    std::vector items{"user " + account->user, "volume " + account->volume};
+    if (account->id != 0) items.push_back(fmt::format("uid {}", account->id));
+    for (const std::string& item : items) {
       const auto [earlier, is_new] = row_numbers_by_item.try_emplace(item, index + 1);
       if (is_new) continue;
       return make_error(ErrorCode::kInvalidArgument, "row {}: {} is also in row {}", index + 1,

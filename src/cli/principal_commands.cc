@@ -104,7 +104,7 @@ class ShowPrincipal : public CellCommand {
       result["is_disabled"] = principal.is_disabled();
     } else {
       CO_TRY_ASSIGN(const auto members, co_await list_principals(context, principal.id()));
-      result["owner"] = related.principals(0).name();
+      result["owner"] = client::format_principal(related.principals(0));
       result["members"] = Json::array();
       for (const pb::Principal& member : members) result["members"].push_back(member.name());
     }

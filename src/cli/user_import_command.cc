@@ -24,7 +24,8 @@ class AccountImport {
     for (const Account& account : accounts) rows_.push_back({.account = account});
   }
 
-  Task<Result<>> run(client::InodeAddress home_directory, const RosterChanges& changes) {
+  Task<Result<>> run(client::InodeAddress home_directory, bool is_directory_new,
+                     const RosterChanges& changes) {
     CO_TRY(co_await create_users());
     co_await add_memberships();
     CO_TRY(co_await remove_unlisted_members(context_.cell, changes, deadline_));
@@ -43,7 +44,9 @@ class AccountImport {
       row.error ? outcome.add_failure(*row.error) : outcome.add_success({});
     }
     Result<> result = outcome.report_failures();
-    if (!result && created_user_count_ > 0) result.error().code = ErrorCode::kOutcomeUnknown;
+    const bool has_changes = is_directory_new || has_other_changes_ ||
+                             created_user_count_ + created_volume_count_ + removed_count > 0;
+    if (!result && has_changes) result.error().code = ErrorCode::kOutcomeUnknown;
     co_return result;
   }
 
@@ -112,7 +115,8 @@ class AccountImport {
     group.set_name(name);
     group.set_is_group(true);
     // If the group is still missing, the next call says so.
-    std::ignore = co_await client::create_principals(location_, {group}, deadline_);
+    const auto created = co_await client::create_principals(location_, {group}, deadline_);
+    has_other_changes_ |= created && !created->front().has_error();
     for (size_t offset = 0; offset < rows.size(); offset += client::kLocationBatchSize) {
       const auto batch = std::span(rows).subspan(
           offset, std::min(client::kLocationBatchSize, rows.size() - offset));
@@ -135,6 +139,7 @@ class AccountImport {
     request.set_group(std::move(group));
     for (const Row* row : rows) request.add_added_members(row->account.user);
     CO_TRY(co_await location_.write<pb::ChangeGroupMembers>(request, deadline_));
+    has_other_changes_ = true;
     co_return {};
   }
 
@@ -198,18 +203,22 @@ class AccountImport {
   std::vector<Row> rows_;
   size_t created_user_count_ = 0;
   size_t created_volume_count_ = 0;
+  bool has_other_changes_ = false;  // Of groups. The database does not say which members are new.
 };
 
-// The directory is about to list every user. One that is in use already keeps the ACL that it has.
-Task<Result<>> exclude_anonymous_clients(FileContext& context, client::InodeAddress directory) {
-  pb::ListDirectory::Request list_request;
-  list_request.set_directory(std::to_underlying(directory.inode));
-  list_request.set_max_entries(1);
+Task<Result<bool>> is_directory_empty(FileContext& context, client::InodeAddress directory) {
+  pb::ListDirectory::Request request;
+  request.set_directory(std::to_underlying(directory.inode));
+  request.set_max_entries(1);
   CO_TRY_ASSIGN(const auto listing, co_await context.client.read<pb::ListDirectory>(
-                                        directory.view, list_request, context.options));
-  if (!listing.entries().empty()) co_return {};
+                                        directory.view, request, context.options));
+  const bool is_empty = listing.entries().empty();
+  co_return is_empty;
+}
+
+Task<Result<>> exclude_anonymous_clients(FileContext& context, client::InodeAddress directory) {
   pb::GetAcl::Request get_request;
-  get_request.set_directory(list_request.directory());
+  get_request.set_directory(std::to_underlying(directory.inode));
   CO_TRY_ASSIGN(const auto current, co_await context.client.read<pb::GetAcl>(
                                         directory.view, get_request, context.options));
   std::map<PrincipalId, auth::Rights> rights;
@@ -219,7 +228,7 @@ Task<Result<>> exclude_anonymous_clients(FileContext& context, client::InodeAddr
   if (rights[auth::kAnyUserGroup] == 0) co_return {};
   rights[auth::kAuthenticatedUsersGroup] |= std::exchange(rights[auth::kAnyUserGroup], 0);
   pb::SetAcl::Request request;
-  request.set_directory(list_request.directory());
+  request.set_directory(std::to_underlying(directory.inode));
   for (const PrincipalId group : {auth::kAnyUserGroup, auth::kAuthenticatedUsersGroup}) {
     pb::AclEntry& entry = *request.mutable_changes()->add_entries();
     entry.set_principal(std::to_underlying(group));
@@ -306,8 +315,10 @@ class ImportUsers : public FileCommand {
                                             client::MissingDirectories::kCreate),
                       home_directory_));
     CO_TRY_ASSIGN(const auto directory, co_await context.resolve_directory(home_directory_));
-    CO_TRY(co_await exclude_anonymous_clients(context, directory));
-    co_return co_await AccountImport(context, accounts).run(directory, changes);
+    CO_TRY_ASSIGN(const bool is_new, co_await is_directory_empty(context, directory));
+    // The directory is about to list every user. One that is in use already keeps its ACL.
+    if (is_new) CO_TRY(co_await exclude_anonymous_clients(context, directory));
+    co_return co_await AccountImport(context, accounts).run(directory, is_new, changes);
   }
 
   Path path_;

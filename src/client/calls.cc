@@ -105,9 +105,11 @@ TimePoint get_deadline(const ClientState& client, const VolumeState& volume,
     const bool is_replica = volume.view.kind == pb::VIEW_KIND_RELEASE &&
                             std::ranges::count(volume.location->replicas, server->endpoint) > 0;
     if (!is_replica && server->endpoint != volume.location->server) continue;
-    const TimePoint activity_time =
-        std::max(server->channel.get_progress_time(),
-                 options.extends_deadline_while_busy ? server->busy_time : TimePoint{});
+    // A refused call makes progress while the client's other calls complete.
+    const TimePoint activity_time = std::max(
+        server->channel.get_progress_time(),
+        options.extends_deadline_while_busy ? server->busy_time
+                                            : std::min(server->busy_time, server->success_time));
     deadline = std::max(deadline, activity_time + options.stall_timeout);
   }
   return deadline;
@@ -385,6 +387,7 @@ Task<Result<Attempt>> call_primary(ClientState& client, VolumeState& volume, con
                                     : nullptr;
     if (mutation_count != nullptr) ++*mutation_count;
     result = co_await call_server(client, server, call, options, execution_deadline);
+    if (result && is_limited) server.success_time = Clock::now();
     if (result) co_return Attempt{&server, send_time, unanswered.has_value()};
     if (result.error().code == ErrorCode::kOutcomeUnknown) {
       if (has_execution_window) fence_time = execution_deadline;

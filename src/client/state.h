@@ -37,6 +37,7 @@ struct ServerState {
   size_t pending_call_count = 0;
   bool is_worth_polling = false;  // The last reply came within ClientOptions::reply_poll_duration.
   TimePoint busy_time;            // Of the last busy reply.
+  TimePoint success_time;         // Of the last user call to a read-write volume or snapshot.
   TimePoint failover_time;        // When a call last left it for a volume's standby.
 
   ServerHealth health;

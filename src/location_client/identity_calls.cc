@@ -25,12 +25,6 @@ void rename_duplicates(std::vector<pb::VolumeEntry>& volumes) {
   std::ranges::sort(volumes, {}, &pb::VolumeEntry::id);
 }
 
-// Another account can have the name of a removed one, so that is shown as NAME#ID.
-std::string format_principal(const pb::Principal& principal) {
-  return principal.is_removed() ? fmt::format("{}#{}", principal.name(), principal.id())
-                                : principal.name();
-}
-
 // A new cell refuses it until a store has registered, and while it creates its root volume.
 Task<Result<>> import_part(LocationClient& location, pb::ImportDatabase::Request request,
                            TimePoint deadline) {
@@ -48,6 +42,11 @@ Task<Result<>> import_part(LocationClient& location, pb::ImportDatabase::Request
 }
 
 }  // namespace
+
+std::string format_principal(const pb::Principal& principal) {
+  return principal.is_removed() ? fmt::format("{}#{}", principal.name(), principal.id())
+                                : principal.name();
+}
 
 Task<Result<pb::Principal>> find_principal(LocationClient& location, std::string name,
                                            TimePoint deadline) {

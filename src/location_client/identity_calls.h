@@ -15,6 +15,9 @@ Task<Result<std::vector<pb::Principal>>> list_principals(LocationClient& locatio
                                                          Consistency consistency,
                                                          TimePoint deadline);
 
+// Another account can have the name of a removed one, so that is shown as NAME#ID.
+std::string format_principal(const pb::Principal& principal);
+
 // For display: an ID that cannot be resolved, for any reason, is returned as a number.
 Task<std::vector<std::string>> get_principal_names(LocationClient& location,
                                                    std::vector<int32_t> ids, TimePoint deadline);

@@ -24,6 +24,35 @@ def test_refused_member_fails_only_its_own_row(cell, tmp_path):
     assert cell.run_json("group", "show", "staff")["members"] == ["cleo", "dan"]
 
 
+def test_import_that_changes_only_groups_is_partly_done(cell, tmp_path):
+    path = tmp_path / "people.csv"
+    path.write_text("user,groups\nfay,course\ngus,course\n")
+    cell.run("user", "import", path)
+    path.write_text("user,groups,volume\nfay,course,user.gus\n")
+    assert cell.run_json("user", "import", path, "--sync-groups", status=3)["failed_count"] == 1
+    assert cell.run_json("group", "show", "course")["members"] == ["fay"]
+    path.write_text("user,volume\nfay,user.gus\n")
+    cell.run("user", "import", path, status=1)
+
+
+def test_deleted_owner_of_a_group_is_marked(cell):
+    cell.run("group", "create", "hal:friends", token_file=create_user(cell, "hal"))
+    user_id = cell.run_json("user", "show", "hal")["id"]
+    cell.run("user", "delete", "hal")
+    assert cell.run_json("group", "show", "hal:friends")["owner"] == f"hal#{user_id}"
+
+
+def test_capped_upload_does_not_time_out_while_other_files_complete(cell, tmp_path):
+    token_file = create_user(cell, "ida")
+    name = cell.create_volume("--owner", "ida")
+    (tmp_path / "tree").mkdir()
+    for index in range(60):
+        (tmp_path / "tree" / str(index)).touch()
+    cell.run("user", "cap", "ida", "--calls", 5)
+    cell.run("file", "put", tmp_path / "tree", f"{name}:/tree", "--timeout", 4,
+             token_file=token_file)
+
+
 def test_recursive_acl_change_can_remove_its_caller(cell):
     token_file = create_user(cell, "eve")
     name = cell.create_volume()

@@ -31,6 +31,11 @@ TEST(AccountFile, SpacesSeparateGroupsOnRequest) {
   EXPECT_THAT(file.accounts.at(0).groups, testing::ElementsAre("a", "b"));
 }
 
+TEST(AccountFile, ValuesWithoutAHeadingAreReported) {
+  EXPECT_THAT(get_value(parse_account_file(",user,,notes\n1,ana,,\n")).ignored_columns,
+              testing::ElementsAre("#1", "notes"));
+}
+
 TEST(AccountFile, ErrorNamesTheRowAndTheCause) {
   const std::pair<const char*, const char*> cases[] = {
       {"", "no header row"},
@@ -41,6 +46,8 @@ TEST(AccountFile, ErrorNamesTheRowAndTheCause) {
       {"user,login\n", "row 1: column 'login'"},
       {"user,quota\r\n\r\nana,5000\r\n", "row 3: quota '5000' needs a unit"},
       {"user,quota\nana,1,5G\n", "row 2"},
+      {"user;groups;\nana;a;b\n", "row 2: 'b' is in column 3"},
+      {"user,uid\nana,5001\nben,5001\n", "row 3: uid 5001 is also in row 2"},
       {"user,uid\nana,1.2E+05\n", "row 2: uid '1.2E+05'"},
       {"user,quota\n,2G\n", "row 2: invalid user name"},
       {"user\nana\nben\nana\n", "row 4: user ana is also in row 2"},
