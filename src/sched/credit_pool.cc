@@ -5,6 +5,9 @@
 namespace cellfs::sched {
 namespace {
 
+// Over all connections: as much as the speculative calls can carry without credit for bytes.
+constexpr int64_t kServerSpeculativeBytes = kServerSpeculativeCallCount * kKiB;
+
 // Other threads read these flags for every call, so an unchanged value is not written.
 void update_flag(std::atomic<bool>& flag, bool value) {
   if (flag != value) flag = value;
@@ -17,7 +20,8 @@ Credits CreditPool::Member::get_allowance() const {
   const int64_t max_call_count =
       std::max(kServerSpeculativeCallCount / pool_->member_count_, kMinSpeculativeCallCount);
   return {std::clamp<int64_t>(kMaxGrantCallCount / user_->member_count, 1, max_call_count),
-          kLinkBurstBytes / 2 / user_->member_count};
+          std::min(kLinkBurstBytes / 2 / user_->member_count,
+                   kServerSpeculativeBytes / pool_->member_count_)};
 }
 
 void CreditPool::add_member(Member& member, PrincipalId user_id, const std::string& address) {

@@ -4,9 +4,23 @@
 #include <utility>
 
 namespace cellfs::sched {
+namespace {
+
+constexpr auto kMinSlowLinkDelay = kMinWindowBytes / kMinDrainBytesPerSecond * 1s;
+constexpr Duration kMaxSlowLinkDelay = 1s;  // A longer one comes from a paused client.
+constexpr Duration kMaxDrainDelay = 200ms;
+
+}  // namespace
 
 int64_t LinkWindow::get_confirmed_position(TimePoint now) const {
-  const double drained_size = kMinDrainBytesPerSecond * to_seconds(now - confirmation_time_);
+  // The drain would overfill a link that is slower than it, so there it awaits the next
+  // confirmation.
+  const bool is_link_slow =
+      size_ == min_size_ && delay_ > kMinSlowLinkDelay && delay_ < kMaxSlowLinkDelay;
+  const TimePoint drain_time =
+      std::max(confirmation_time_,
+               sample_time_ + (is_link_slow ? std::min(2 * delay_, kMaxDrainDelay) : 0s));
+  const double drained_size = kMinDrainBytesPerSecond * to_seconds(now - std::min(drain_time, now));
   return std::min(confirmed_position_ + static_cast<int64_t>(drained_size), position_);
 }
 

@@ -1,0 +1,78 @@
+// P5 after bursts and on slow links. docs/internals/guarantees.md lists the known violations.
+#include <gtest/gtest-spi.h>
+
+#include "simulation/rpc/overload_model.h"
+#include "support/testing.h"
+
+namespace cellfs::rpc {
+namespace {
+
+constexpr LinkModel kGigabit{.bytes_per_second = 125e6};
+constexpr ClientGroupModel kLightUsers{.client_count = 50, .calls_per_second = 200};
+
+// Most of its idle clients send one request within 10 ms.
+ClientGroupModel make_write_burst(int client_count) {
+  return {.client_count = client_count,
+          .calls_per_second = 200.0 * client_count,
+          .max_pending_call_count = 1,
+          .request_bytes = 60'000,
+          .start_time = 100ms,
+          .end_time = 110ms};
+}
+
+ClientGroupModel make_readers(int client_count) {
+  return {.client_count = client_count,
+          .calls_per_second = 50,
+          .max_pending_call_count = 8,
+          .reply_bytes = kMiB};
+}
+
+void check_first_responses(const LinkModel& link, std::vector<ClientGroupModel> groups,
+                           Duration duration) {
+  groups.insert(groups.begin(), kLightUsers);
+  const GroupResult slowest = std::ranges::max(simulate_overload(link, groups, duration), {},
+                                               &GroupResult::max_first_response);
+  EXPECT_LT(slowest.max_first_response, 200ms);
+}
+
+// An expected failure, which fails once P5 holds.
+void check_known_violation(const LinkModel& link, const std::vector<ClientGroupModel>& groups,
+                           Duration duration) {
+  EXPECT_NONFATAL_FAILURE(check_first_responses(link, groups, duration), "max_first_response");
+}
+
+TEST(FirstResponseTest, IdleClientsWriteAtOnce) {
+  for (const int client_count : {500, 2000})
+    check_first_responses(kGigabit, {make_write_burst(client_count)}, 1500ms);
+}
+
+TEST(FirstResponseTest, ReadersFillALinkOf20Megabits) {
+  for (const int client_count : {1, 10, 50})
+    check_first_responses({.bytes_per_second = 2.5e6}, {make_readers(client_count)}, 20s);
+}
+
+TEST(FirstResponseKnownIssueTest, ReadersFillALinkOf10Megabits) {
+  check_known_violation({.bytes_per_second = 1.25e6}, {make_readers(10)}, 20s);
+}
+
+TEST(FirstResponseKnownIssueTest, ThousandsOfIdleClientsCallAtOnce) {
+  check_known_violation({.packets_per_second = 150'000},
+                        {{.client_count = 9000, .calls_per_second = 110'000}}, 1s);
+}
+
+TEST(FirstResponseKnownIssueTest, WritersIgnoreCredits) {
+  ClientGroupModel writers = make_write_burst(2000);
+  writers.ignores_credits = true;
+  check_known_violation(kGigabit, {writers}, 1500ms);
+}
+
+TEST(FirstResponseKnownIssueTest, UploadWaitsAmongThousandsOfReaders) {
+  check_known_violation(
+      kGigabit,
+      {{.client_count = 20, .calls_per_second = 5, .request_bytes = kMiB},
+       {.client_count = 3000, .calls_per_second = 4000, .reply_bytes = 64 * kKiB}},
+      5s);
+}
+
+}  // namespace
+}  // namespace cellfs::rpc
