@@ -124,6 +124,7 @@ class KernelFile {
   TimePoint get_lease_expiry() const { return open_->lease_expiry; }
   uint64_t get_ended_callback_count() const { return open_->ended_callback_count; }
   uint64_t get_page_version() const { return page_version_; }
+  uint64_t get_stored_version() const { return open_->data_version; }
   uint64_t get_stored_size() const { return open_->stored_size; }
   uint64_t get_size(QueuedWrites queued) const;
   bool may_exceed_size(uint64_t size) const { return may_be_revoked_ || max_size_ > size; }

@@ -190,6 +190,12 @@ Task<Result<>> release_lock(Request& request, LockChange unlock) {
   co_return result;
 }
 
+// The unlock takes effect even if its request is interrupted, so the request must not get EINTR.
+Task<Result<>> handle_unlock(Request& request, LockChange unlock) {
+  request.record_mutation();
+  return release_lock(request, std::move(unlock));
+}
+
 Task<Result<>> send_handle_unlocks(OpenState& state, uint64_t handle_id) {
   co_return co_await send_changes(state, state.locks.held.list_unlocks(handle_id));
 }
@@ -364,7 +370,7 @@ Task<Result<>> handle_setlk(Request& request, fuse_file_info info, struct flock 
   request.wait_if_token_expires();
   if (!request.node->is_read_write()) co_return {};
   const LockChange change{make_range_lock(lock, info.lock_owner), info.fh};
-  if (lock.l_type == F_UNLCK) co_return co_await release_lock(request, change);
+  if (lock.l_type == F_UNLCK) co_return co_await handle_unlock(request, change);
   co_await record_locking_descriptor(request, info, lock.l_pid);
   co_return co_await acquire_lock(request, *get_file_handle(request.mount, info.fh).state, change,
                                   waits);
@@ -375,7 +381,7 @@ Task<Result<>> handle_flock(Request& request, uint64_t handle_id, int operation)
   if (!request.node->is_read_write()) co_return {};
   const LockChange unlock{make_lock(pb::LOCK_KIND_FLOCK, pb::LOCK_MODE_UNLOCKED, handle_id),
                           handle_id};
-  if ((operation & LOCK_UN) != 0) co_return co_await release_lock(request, unlock);
+  if ((operation & LOCK_UN) != 0) co_return co_await handle_unlock(request, unlock);
   OpenState& state = *get_file_handle(request.mount, handle_id).state;
   LockChange change = unlock;
   change.lock.set_mode((operation & LOCK_EX) != 0 ? pb::LOCK_MODE_EXCLUSIVE : pb::LOCK_MODE_SHARED);

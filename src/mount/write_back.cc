@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "mount/state.h"
+#include "rpc/frame.h"
 
 namespace cellfs::mount {
 namespace {
@@ -27,6 +28,8 @@ constexpr size_t kMinQueuedBytesPerVolume = 4 * kMiB;
 constexpr size_t kMaxCallsPerVolume = 1024;
 constexpr size_t kMaxWriterCount = 64;
 constexpr Duration kForeignWriteTimeout = 1s;
+// By then, the server can no longer begin the first attempt of a small call.
+constexpr Duration kAbandonmentTimeout = 2s;
 
 // False if `thread_id` has exited.
 bool is_thread_of_other_process(pid_t thread_id, pid_t own_thread_id) {
@@ -145,7 +148,80 @@ Task<Result<>> WriteBack::send_write(pb::WriteFile::Request& request, client::Ca
   mount_.write_budget.volumes[file_.node->view.volume].quota_check_time = Clock::now();
   if (!reply.header().is_acknowledged()) ++durable_count_;
   file_.handle_stored_write(reply.status());
+  if (expected_version_ != 0) {
+    next_versions_.emplace(reply.status().previous_data_version(),
+                           reply.status().attributes().data_version());
+    while (const auto step = next_versions_.extract(expected_version_))
+      expected_version_ = step.mapped();
+  }
   co_return {};
+}
+
+// Writes that were in flight together at abandon_writes conflict with each other. They are sent
+// again one at a time.
+Task<Result<>> WriteBack::send_queued_write(pb::WriteFile::Request& request) {
+  while (true) {
+    if (request.expected_data_version() != 0) request.set_expected_data_version(expected_version_);
+    ++unanswered_call_count_;
+    const Result<> result = co_await send_write(request, mount_.get_persistent_options());
+    --unanswered_call_count_;
+    if (result || result.error().code != ErrorCode::kConflict ||
+        request.expected_data_version() == 0) {
+      co_return result;
+    }
+    while (unanswered_call_count_ > 0) std::ignore = co_await progress_.wait(mount_.loop, {});
+    if (request.expected_data_version() == expected_version_) co_return result;
+  }
+}
+
+rpc::Channel* WriteBack::find_channel() const {
+  const Endpoint& server =
+      mount_.client->get_locations().find_location(file_.node->view.volume)->server;
+  for (rpc::Channel* channel : mount_.client->list_channels()) {
+    if (channel->get_endpoint() == server) return channel;
+  }
+  return nullptr;
+}
+
+// The attempts that the channel has sent or queued lack the condition. A disconnection ends both.
+Task<> WriteBack::abandon_writes() {
+  const uint64_t version =
+      expected_version_ != 0 ? expected_version_ : file_.kernel.get_stored_version();
+  if (!writes.make_writes_conditional(version)) co_return;
+  expected_version_ = version;
+  abandonment_handle_id_ = mount_.last_handle_id;
+  rpc::Channel* channel = find_channel();
+  if (channel == nullptr) co_return;
+  const bool is_connected = !channel->get_channel_binding().empty();
+  const Duration timeout = is_connected ? kAbandonmentTimeout : 1ms;
+  if (!co_await drain_writes({.deadline = Clock::now() + timeout})) channel->disconnect();
+}
+
+Task<Result<>> WriteBack::send_synchronous_append(size_t length, client::CallOptions options) {
+  if (writes.get_byte_count() != length || !writes.has_appends()) co_return {};
+  writes.seal_writes();
+  const std::optional<WriteQueue::Call> call =
+      writes.take_next_call(file_.kernel.get_stored_size());
+  if (!call) co_return {};
+  ++mount_.write_budget.volumes[file_.node->view.volume].call_count;
+  options.login_wait = client::LoginWait::kAfterExpiryOrLogout;
+  // A large call may not reach the server within the execution window of a fenced one.
+  options.fences_cancelled_mutation = length <= rpc::kMaxSmallMessageBytes;
+  const Result<> result = co_await send_write(*call->request, options);
+  if (!result && result.error().code == ErrorCode::kOutcomeUnknown &&
+      !options.fences_cancelled_mutation) {
+    co_await mount_.loop.sleep_for(1ms);  // Leaves the channel's callback.
+    if (rpc::Channel* channel = find_channel()) channel->disconnect();
+  }
+  finish_call(*call, result.has_value());
+  co_return result;
+}
+
+bool WriteBack::has_handle_from_before_abandonment() const {
+  return std::ranges::any_of(mount_.file_handles, [&](const auto& entry) {
+    const auto& [id, handle] = entry;
+    return id <= abandonment_handle_id_ && handle.state.get() == &file_ && handle.mode.is_writable;
+  });
 }
 
 // Later writes fail too, so that the file has no gap.
@@ -180,19 +256,33 @@ Task<> WriteBack::save_writes(WriteRequests requests, Error error) {
 }
 
 Task<> WriteBack::run_call(std::shared_ptr<OpenState> /*owner*/, WriteQueue::Call call) {
-  const Result<> result = co_await send_write(*call.request, mount_.get_persistent_options());
+  const Result<> result = co_await send_queued_write(*call.request);
   if (const auto awaited = awaited_results_.find(call.sequence);
       awaited != awaited_results_.end()) {
     awaited->second = result;
+  } else if (!result && call.request->expected_data_version() != 0 &&
+             result.error().code == ErrorCode::kConflict && !has_handle_from_before_abandonment()) {
+    // The failure does not concern the programs that have opened the file since.
+    WriteRequests requests;
+    requests.emplace(call.sequence, *call.request);
+    co_await save_writes(std::move(requests), result.error());
   } else if (!result) {
     co_await fail_writes(call, result.error());
   }
+  finish_call(call, result.has_value());
+}
+
+void WriteBack::finish_call(WriteQueue::Call call, bool is_stored) {
   const bool is_append = call.request->is_append();
   writes.finish_call(call.sequence);
+  if (expected_version_ != 0 && !writes.has_conditional_writes()) {
+    expected_version_ = 0;
+    next_versions_.clear();
+  }
   --mount_.write_budget.volumes[file_.node->view.volume].call_count;
-  if (!result) file_.handle_discarded_writes();
+  if (!is_stored) file_.handle_discarded_writes();
   // The server may have appended at another offset than the kernel assumed.
-  if (result && is_append) mount_.file_coherence.check_file(file_);
+  if (is_stored && is_append) mount_.file_coherence.check_file(file_);
   update_budget();
   start_calls();
   std::exchange(progress_, {}).set_result({});

@@ -56,6 +56,12 @@ class WriteBack {
   // `known_failure_count`.
   Task<Result<>> flush_writes(uint64_t known_failure_count, client::CallOptions options);
   Result<> check_failures(uint64_t known_failure_count) const;
+  // For a close or a synchronous write that stops waiting. Once this has ended, no queued write
+  // replaces a later change of another client. It goes to FailedWrites instead.
+  Task<> abandon_writes();
+  // If the queue holds only an unsent append of `length` bytes, sends it within the limits of
+  // `options`. After an error, it has either been stored or never will be.
+  Task<Result<>> send_synchronous_append(size_t length, client::CallOptions options);
 
   // The thread has written to the file. 0 stands for an unknown one.
   void add_writer(pid_t thread_id);
@@ -74,9 +80,13 @@ class WriteBack {
                                client::CallOptions options);
   void await_next_part(ProgressCheck writer, Duration delay);
   Task<Result<>> send_write(pb::WriteFile::Request& request, client::CallOptions options);
+  Task<Result<>> send_queued_write(pb::WriteFile::Request& request);
+  rpc::Channel* find_channel() const;
+  bool has_handle_from_before_abandonment() const;
   Task<> save_writes(WriteRequests requests, Error error);
   Task<> fail_writes(WriteQueue::Call call, Error error);
   Task<> run_call(std::shared_ptr<OpenState> owner, WriteQueue::Call call);
+  void finish_call(WriteQueue::Call call, bool is_stored);
   void start_calls();
   void update_budget();
   Task<Result<>> await_progress(client::CallOptions options);
@@ -96,6 +106,12 @@ class WriteBack {
   // Counts of the writes whose replies came before their acknowledgement.
   uint64_t durable_count_ = 0;
   uint64_t acknowledged_count_ = 0;
+  size_t unanswered_call_count_ = 0;
+  // The data_version at abandon_writes, advanced by this mount's writes. Replies can be reordered,
+  // so `next_versions_` has the version after each of them, by the version before it.
+  uint64_t expected_version_ = 0;
+  std::map<uint64_t, uint64_t> next_versions_;
+  uint64_t abandonment_handle_id_ = 0;  // MountState::last_handle_id at abandon_writes.
 };
 
 }  // namespace cellfs::mount

@@ -137,8 +137,12 @@ Task<Result<>> handle_write(Request& request, fuse_file_info info, uint64_t offs
   if (info.writepage == 0) handle.is_synchronous = (info.flags & O_DSYNC) != 0;
   // The kernel follows only a cached synchronous write with FSYNC.
   if (handle.is_direct && !has_next_part && (info.flags & O_DSYNC) != 0) {
-    CO_TRY(co_await file.write_back.flush_writes(handle.known_failure_count,
-                                                 request.get_call_options()));
+    const client::CallOptions options = request.get_call_options();
+    CO_TRY(co_await file.write_back.send_synchronous_append(length, options));
+    const Result<> result =
+        co_await file.write_back.flush_writes(handle.known_failure_count, options);
+    if (!result) co_await file.write_back.abandon_writes();
+    CO_TRY(result);
   }
   if (handle.is_direct && !has_next_part) {
     co_await prepare_extension(file, offset + length);

@@ -30,13 +30,14 @@ void WriteOverlay::apply_to(std::string& data) const {
 bool WriteQueue::Write::commutes_with(const Write& other) const {
   if (request.is_append() || other.request.is_append()) return false;
   if (request.has_attributes() || other.request.has_attributes()) return false;
+  if (is_conditional() || other.is_conditional()) return false;
   return get_end_offset() <= other.request.offset() || other.get_end_offset() <= request.offset();
 }
 
 WriteQueue::Write* WriteQueue::find_extensible_write() {
   if (writes_.empty()) return nullptr;
   Write& last = writes_.back();
-  return last.is_sent || last.request.has_attributes() ? nullptr : &last;
+  return last.is_sent || last.request.has_attributes() || last.is_conditional() ? nullptr : &last;
 }
 
 void WriteQueue::split_last_write(size_t tail_byte_count) {
@@ -78,6 +79,20 @@ bool WriteQueue::attach_changes(const pb::AttributeChanges& changes) {
   Write* last = find_extensible_write();
   if (last != nullptr) *last->request.mutable_attributes() = changes;
   return last != nullptr;
+}
+
+bool WriteQueue::make_writes_conditional(uint64_t data_version) {
+  for (Write& write : writes_) {
+    if (!write.request.is_append() && write.request.base_data_version() == 0 &&
+        !write.is_conditional()) {
+      write.request.set_expected_data_version(data_version);
+    }
+  }
+  return has_conditional_writes();
+}
+
+bool WriteQueue::has_conditional_writes() const {
+  return std::ranges::any_of(writes_, &Write::is_conditional);
 }
 
 uint64_t WriteQueue::seal_writes() { return sealed_sequence_ = last_sequence_; }

@@ -63,6 +63,9 @@ class WriteQueue {
   uint64_t allocate_sequence() { return ++last_sequence_; }
   // Applies `changes` with the last write. False if that was already sent.
   bool attach_changes(const pb::AttributeChanges& changes);
+  // Gives expected_data_version to the writes that could replace another client's data, sent ones
+  // included. Returns whether there are any.
+  bool make_writes_conditional(uint64_t data_version);
   // Lets the last call go before it is full. Returns its sequence.
   uint64_t seal_writes();
 
@@ -78,6 +81,7 @@ class WriteQueue {
   size_t get_byte_count() const { return byte_count_; }
   size_t get_call_count() const { return writes_.size(); }
 
+  bool has_conditional_writes() const;
   bool has_appends() const;
   // Whether a write with a base_data_version overlaps the range.
   bool has_mapped_write(uint64_t offset, size_t length) const;
@@ -95,6 +99,7 @@ class WriteQueue {
     uint64_t get_end_offset() const {
       return request.is_append() ? 0 : request.offset() + get_length();
     }
+    bool is_conditional() const { return request.expected_data_version() != 0; }
     bool commutes_with(const Write& other) const;
 
     uint64_t sequence = 0;

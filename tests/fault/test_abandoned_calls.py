@@ -14,15 +14,15 @@ from pathlib import Path
 import pytest
 
 from support.cell import BIN_DIRECTORY, wait_until
-from support.known_issues import mark_known_issue
 from support.mount import run_program
 
 # Exits with the errno of its statement, which it runs after a line of input.
 CALLER_WITH_HANDLER = """
-import os, signal, sys
+import fcntl, os, signal, sys
 signal.signal(signal.SIGHUP, lambda *_: None)
 log = os.open("log", os.O_WRONLY | os.O_APPEND | os.O_SYNC)
 os.write(log, b"-")  # Refreshes the quota, so that the statement's first call is its mutation.
+exec(sys.argv[2])
 os.listdir()
 print(flush=True)
 input()
@@ -41,7 +41,7 @@ os.pwrite(file, b"old", 0)
 os.fsync(file)
 print(flush=True)
 input()
-os.pwrite(file, b"bad", 0)
+exec(sys.argv[2])
 print(flush=True)
 os.close(file)
 """
@@ -79,6 +79,24 @@ def test_put_is_not_executed_after_its_timeout(start_cell):
         with pause_file_server(cell):
             error_text = put.communicate()[1]
     assert put.returncode == 3 and b"may have been executed" in error_text
+    cell.write_file(f"{volume}:/barrier", b"")
+    assert cell.read_file(f"{volume}:/file") == b"old"
+
+
+@pytest.mark.parametrize("byte_count", [10, 2000])
+def test_put_is_not_executed_after_it_is_killed(start_cell, byte_count):
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    cell.write_file(f"{volume}:/file", b"old")
+    with cell.start_command("file", "put", "-", f"{volume}:/file", stdin=subprocess.PIPE) as put:
+        put.stdin.write(bytes(byte_count))
+        put.stdin.flush()
+        wait_until(lambda: fcntl.ioctl(put.stdin, termios.FIONREAD, bytes(4)) == bytes(4))
+        with pause_file_server(cell):
+            put.stdin.close()
+            wait_until(lambda: count_unread_bytes(cell) > 0)
+            put.kill()
+            put.wait()
     cell.write_file(f"{volume}:/barrier", b"")
     assert cell.read_file(f"{volume}:/file") == b"old"
 
@@ -121,9 +139,9 @@ def interrupt_call(start_cell, start_mount):
     path = start_mount(cell, volume).path
 
     @contextlib.contextmanager
-    def interrupt(statement, signal_number):
-        caller = subprocess.Popen([sys.executable, "-c", CALLER_WITH_HANDLER, statement], cwd=path,
-                                  stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    def interrupt(statement, signal_number, setup=""):
+        caller = subprocess.Popen([sys.executable, "-c", CALLER_WITH_HANDLER, statement, setup],
+                                  cwd=path, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         with caller.stdin, caller.stdout:
             caller.stdout.readline()
             with pause_file_server(cell):
@@ -164,8 +182,33 @@ def test_handled_signal_does_not_repeat_a_synchronous_append(interrupt_call):
     assert (caller.returncode, (path / "log").read_bytes()) == (0, b"old-+")
 
 
-@mark_known_issue("data that a killed program has written is sent after the outage",
-                  is_race=True, timeout_s=60)
+@pytest.mark.parametrize("byte_count", [1, 2000])
+def test_synchronous_append_is_not_stored_after_its_error(interrupt_call, byte_count):
+    interrupt, path = interrupt_call
+    statement = f"""
+try:
+    os.write(log, bytes({byte_count}))
+except TimeoutError:
+    print(flush=True)
+    os.write(log, b"next")
+"""
+    with interrupt(statement, signal.SIGHUP) as caller:
+        caller.stdout.readline()
+    assert (caller.returncode, (path / "log").read_bytes()) == (0, b"old-next")
+
+
+@pytest.mark.parametrize("function", ["flock", "lockf"])
+def test_unlock_that_takes_effect_does_not_return_eintr(interrupt_call, function):
+    interrupt, _ = interrupt_call
+    # Python's own functions repeat a call after EINTR.
+    arguments = "fcntl.LOCK_UN" if function == "flock" else "os.F_ULOCK, ctypes.c_long(0)"
+    setup = ("import ctypes; libc = ctypes.CDLL(None, use_errno=True);"
+             f"fcntl.{function}(log, fcntl.LOCK_EX)")
+    with interrupt(f"libc.{function}(log, {arguments}); print(ctypes.get_errno(), flush=True)",
+                   signal.SIGHUP, setup) as caller:
+        assert int(caller.stdout.readline()) == errno.ETIMEDOUT
+
+
 def test_write_of_a_killed_program_does_not_replace_a_later_one(client_network, start_cell,
                                                                 start_mount):
     cell = start_cell(location_servers=1)
@@ -173,8 +216,8 @@ def test_write_of_a_killed_program_does_not_replace_a_later_one(client_network, 
     cell.write_file(f"{volume}:/file", b"old")
     with client_network.enter_client_machine():
         path = start_mount(cell, volume).path / "file"
-    with subprocess.Popen([sys.executable, "-c", QUEUING_WRITER, path], stdin=subprocess.PIPE,
-                          stdout=subprocess.PIPE, bufsize=0) as writer:
+    with subprocess.Popen([sys.executable, "-c", QUEUING_WRITER, path, "os.write(file, b'bad')"],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as writer:
         writer.stdout.readline()
         with client_network.drop_packets():
             writer.stdin.write(b"\n")
@@ -187,3 +230,53 @@ def test_write_of_a_killed_program_does_not_replace_a_later_one(client_network, 
             os.close(descriptor)
     os.listdir(path.parent)
     assert path.read_bytes() == b"new"
+
+
+@pytest.fixture
+def kill_writer(client_network, start_cell, start_mount):
+    """Returns a context manager that keeps a mount cut off after its writer was killed."""
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    cell.write_file(f"{volume}:/file", b"old")
+    with client_network.enter_client_machine():
+        mount = start_mount(cell, volume)
+
+    @contextlib.contextmanager
+    def kill(statement, is_reconnecting=False):
+        command = [sys.executable, "-c", QUEUING_WRITER, mount.path / "file", statement]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                              bufsize=0) as writer:
+            writer.stdout.readline()
+            with client_network.drop_packets():
+                writer.stdin.write(b"\n")
+                writer.stdout.readline()
+                if is_reconnecting:
+                    wait_until(lambda: run_program(
+                        "nsenter", f"--net=/proc/{mount.process.pid}/ns/net", "ss", "-Htn",
+                        "state", "syn-sent", "dst", "%s:%d" % cell.get_address("file-0")))
+                writer.kill()
+                writer.wait(timeout=60)
+                yield
+        # The append follows the abandoned writes, whose failure does not concern it.
+        with open(mount.path / "file", "ab") as file:
+            file.write(b"+")
+
+    return kill, mount, start_mount(cell, volume).path / "file"
+
+
+@pytest.mark.parametrize("is_reconnecting", [False, True])
+def test_conflicting_write_of_a_killed_program_is_saved(kill_writer, is_reconnecting):
+    kill, mount, remote_path = kill_writer
+    with kill("os.write(file, b'bad' * 100_000); print(flush=True); input()", is_reconnecting):
+        remote_path.write_bytes(b"new")
+    assert remote_path.read_bytes() == (mount.path / "file").read_bytes() == b"new+"
+    saved_paths = mount.cache_directory.glob("failed-writes/*/*.offset-0")
+    assert [path.read_bytes() for path in saved_paths] == [b"bad" * 100_000]
+
+
+def test_writes_of_a_killed_program_reach_an_unchanged_file(kill_writer):
+    kill, mount, remote_path = kill_writer
+    with kill("for index in range(40): os.pwrite(file, b'x', 4 + 2 * index)"):
+        pass
+    assert remote_path.read_bytes() == b"old" + b"\0x" * 40 + b"+"
+    assert not (mount.cache_directory / "failed-writes").exists()

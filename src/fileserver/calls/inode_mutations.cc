@@ -179,6 +179,12 @@ Result<> execute_call(MutationContext& context, const pb::WriteFile::Request& re
                       pb::WriteFile::Reply& reply) {
   TRY_ASSIGN(const pb::Attributes previous, authorize_change(context, request.inode()));
   reply.set_offset(request.is_append() ? previous.size() : request.offset());
+  if (const uint64_t version = request.expected_data_version();
+      version != 0 && version != previous.data_version()) {
+    return make_error(ErrorCode::kConflict,
+                      "another client has changed the file: its data version is {}, not {}",
+                      previous.data_version(), version);
+  }
   if (request.forbids_overwrite()) {
     TRY_ASSIGN(const bool has_data,
                context.transaction.has_data(InodeId{request.inode()}, reply.offset(),

@@ -53,8 +53,11 @@ const std::shared_ptr<const auth::Identity>& Call::get_shared_identity() const {
 const std::shared_ptr<Peer>& Call::get_peer() const { return state_->peer; }
 pb::CallClass Call::get_class() const { return state_->call_class; }
 TimePoint Call::get_arrival_time() const { return state_->arrival_time; }
-TimePoint Call::get_deadline() const { return state_->deadline; }
 EventLoop& Call::get_loop() const { return get_connection(*state_).get_shard().get_loop(); }
+
+TimePoint Call::get_deadline() const {
+  return get_connection(*state_).has_ended() ? state_->arrival_time : state_->deadline;
+}
 
 bool Call::is_user_heavy() const { return state_->is_user_heavy; }
 

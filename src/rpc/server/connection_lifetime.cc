@@ -149,6 +149,7 @@ void ServerConnection::close_with_error(const Error& error) {
 void ServerConnection::close() {
   const Phase phase = std::exchange(phase_, Phase::kClosed);
   if (phase == Phase::kClosed) return;
+  has_ended_ = true;
   const std::shared_ptr<Peer> self = shared_from_this();
   if (phase == Phase::kEstablished) {
     shard_->get_context().clients.remove_client(digests_, *this,

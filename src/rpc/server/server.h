@@ -51,6 +51,7 @@ class Call {
   pb::CallClass get_class() const;
   TimePoint get_arrival_time() const;
   const std::shared_ptr<Peer>& get_peer() const;
+  // In the past once the connection has ended, because the caller may have been killed.
   TimePoint get_deadline() const;
   EventLoop& get_loop() const;  // The connection's loop.
   // Whether the user has recently exceeded a fair share of the loop or the link.

@@ -12,6 +12,7 @@ void ServerConnection::handle_ready() {
   prefetch_object(account_.get());
   prefetch_shared_object(identity_.get_identity().get());
   // A client that has given up costs no key exchange.
+  if (transport_->is_closed_by_peer()) has_ended_ = true;
   if (phase_ < Phase::kEstablished && transport_->is_closed_by_peer()) return close();
   if (phase_ == Phase::kAccepted && transport_->can_receive()) {
     phase_ = Phase::kAwaitingSlot;

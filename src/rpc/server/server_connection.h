@@ -37,6 +37,7 @@ class ServerConnection : public Peer,
   bool begin_handshake();
   void close();
   void evict(pb::RefusalReason reason);
+  bool has_ended() const { return has_ended_; }  // Thread-safe. Input may remain.
   // These two are for any thread that holds the lock of the ClientTable.
   bool is_responsive() const;
   void post_close();
@@ -88,6 +89,7 @@ class ServerConnection : public Peer,
   Phase phase_ = Phase::kAccepted;
   bool is_flush_scheduled_ = false;
   bool is_in_turn_ = false;
+  std::atomic<bool> has_ended_ = false;
   TimePoint readable_time_ = TimePoint::max();  // Since when the socket has had unread input.
   std::atomic<TimePoint> receive_time_ = Clock::now();
   size_t buffer_size_ = 0;        // As charged to the account.
