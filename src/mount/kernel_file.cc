@@ -75,6 +75,7 @@ void KernelFile::record_offered_size(uint64_t size) {
   max_size_ = std::max(max_size_, size);
   record_size_change(size);
   if (!open_) return;
+  ++open_->offer_count;
   open_->is_size_revoked = false;
   open_->size_revocation_time.reset();
 }

@@ -123,6 +123,7 @@ class KernelFile {
   TimePoint get_coverage_end() const { return open_->lease_expiry - kRevocationLeadTime; }
   TimePoint get_lease_expiry() const { return open_->lease_expiry; }
   uint64_t get_ended_callback_count() const { return open_->ended_callback_count; }
+  uint64_t get_offer_count() const { return open_->offer_count; }
   uint64_t get_page_version() const { return page_version_; }
   uint64_t get_stored_version() const { return open_->data_version; }
   uint64_t get_stored_size() const { return open_->stored_size; }
@@ -237,6 +238,7 @@ class KernelFile {
     uint64_t last_size = kRevokedSize;  // The last one that the kernel was given.
     uint64_t size_change_count = 0;     // Of last_size.
     int probe_thread_count = 0;         // Of those that offer last_size.
+    uint64_t offer_count = 0;           // Of calls of record_offered_size.
     EndOffsets end_offsets;
     std::map<pid_t, UnappliedReply> unapplied_replies;
     // Another client's change must not rely on a reply that a local thread has yet to apply.

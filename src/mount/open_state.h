@@ -58,6 +58,8 @@ struct UnfinishedWrite {
   pid_t thread = 0;
   uint64_t next_offset = 0;
   std::vector<uint64_t> split_offsets;  // See AppendDetector.
+  // For an append whose arguments are unknown: KernelFile::get_offer_count at its last WRITE.
+  std::optional<uint64_t> offer_count;
 };
 
 struct FileHandle {

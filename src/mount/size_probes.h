@@ -41,6 +41,8 @@ class SizeProbes {
   Task<std::expected<void, int>> set_size(OpenState& file, TimePoint deadline, bool locks_pages);
   // Reads the kernel's size instead, which waits for no page. Requires the same step.
   Task<> query_size(OpenState& file, TimePoint deadline);
+  // Of an open file. Empty at `deadline`, or if the mount is detached.
+  Task<std::optional<uint64_t>> read_kernel_size(NodeId node, TimePoint deadline);
 
   // Empty if the lookup is not a probe's.
   std::optional<fuse_entry_param> look_up_probe(const Node& directory, const std::string& name,
@@ -55,7 +57,6 @@ class SizeProbes {
     std::set<pid_t> threads{};  // Those whose lookup has arrived.
   };
 
-  Task<std::optional<uint64_t>> read_kernel_size(NodeId node, TimePoint deadline);
   fuse_entry_param look_up_node(NodeId id);
 
   MountState& mount_;

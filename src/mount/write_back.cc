@@ -16,7 +16,7 @@ using NextPart = WriteMode::NextPart;
 constexpr Duration kWriteBackDelay = 100ms;
 // A writer that sends no further request for this long, and is not preempted, has finished.
 constexpr Duration kNextPartTimeout = 1s;
-// The same for a write at an offset that is probably complete, and may delay another thread's
+// The same for a write that is probably complete, and may delay another thread's
 // fsync.
 constexpr Duration kPossiblePartTimeout = 5ms;
 constexpr Duration kQuotaCheckInterval = 1s;
@@ -77,7 +77,7 @@ Task<Result<>> WriteBack::write_data(std::optional<uint64_t> offset, std::string
     CO_TRY(co_await refresh_quota(options));
   }
   // Another client could append between two parts that are sent separately.
-  const bool is_split_append = !offset && (is_later_part || mode.next_part != NextPart::kNone);
+  const bool is_split_append = !offset && (is_later_part || mode.next_part >= NextPart::kPossible);
   if (!is_split_append && !can_queue(data.size())) {
     writes.release_partial_write();
     mode.next_part = NextPart::kNone;
@@ -96,7 +96,8 @@ void WriteBack::queue_write(std::optional<uint64_t> offset, std::string data, Wr
   const size_t call_count = writes.get_call_count();
   writes.add_write(offset, std::move(data), mode);
   if (writes.has_partial_write()) {
-    const bool is_probably_complete = offset && mode.next_part == NextPart::kPossible;
+    const bool is_probably_complete =
+        mode.next_part == NextPart::kUnlikely || (offset && mode.next_part == NextPart::kPossible);
     await_next_part({}, is_probably_complete ? kPossiblePartTimeout : kNextPartTimeout);
   }
   if (writes.get_call_count() > call_count) {
@@ -120,6 +121,8 @@ void WriteBack::await_next_part(ProgressCheck writer, Duration delay) {
                               [this] { release_partial_write(last_writer_); });
   });
 }
+
+void WriteBack::hold_partial_write() { await_next_part({}, kNextPartTimeout); }
 
 void WriteBack::release_partial_write(pid_t thread_id) {
   if (!writes.has_partial_write() || thread_id != last_writer_) return;

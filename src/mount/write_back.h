@@ -43,8 +43,11 @@ class WriteBack {
                             client::CallOptions options);
   // Waits for nothing, and may exceed the queue's limits and the quota.
   void queue_write(std::optional<uint64_t> offset, std::string data, WriteMode mode = {});
+  // A WRITE has arrived that may be the next part.
+  void hold_partial_write();
   // A request other than WRITE shows that the thread's write has no further part.
   void release_partial_write(pid_t thread_id);
+  void release_partial_write() { release_partial_write(last_writer_); }
   // Gives FailedWrites data that cannot be queued, and that no program could write again.
   Task<> refuse_write(uint64_t offset, std::string data, Error error);
   bool is_full() const;

@@ -15,6 +15,7 @@ constexpr int kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
 // How long a writer may take to sleep. An asynchronous one never does.
 constexpr Duration kSynchronousSleepTimeout = 10s;
 constexpr Duration kAsynchronousSleepTimeout = 1s;
+constexpr Duration kSizeQueryTimeout = 500ms;
 
 // The kernel ends a cached WRITE after a first page that it fills partly and has not read.
 bool ends_first_page(ByteRange range) {
@@ -28,12 +29,30 @@ bool may_reach_page_limit(uint64_t byte_count, uint64_t buffer_count) {
   return page_count >= kMaxIoBytes / get_page_size();
 }
 
+// Lets the previous append go if the WRITE at `offset` begins another system call. The kernel
+// extends the file only after a call's last part, so its size shows that, unless it was offered
+// one.
+Task<> release_finished_append(Request& request, OpenState& file, UnfinishedWrite previous,
+                               uint64_t offset) {
+  if (!previous.offer_count || !file.write_back.writes.has_partial_write()) co_return;
+  if (previous.thread == request.get_caller().pid && previous.next_offset == offset) {
+    file.write_back.hold_partial_write();
+    const std::optional<uint64_t> size = co_await request.mount.size_probes.read_kernel_size(
+        file.node->id, Clock::now() + kSizeQueryTimeout);
+    if (size && (size != offset || file.kernel.get_offer_count() != previous.offer_count))
+      co_return;
+  }
+  file.write_back.release_partial_write();
+}
+
 }  // namespace
 
 Task<WriteClass> classify_write(Request& request, FileHandle& handle, KernelWrite write) {
   const pid_t thread = request.get_caller().pid;
   const ByteRange range = write.range;
   UnfinishedWrite unfinished = std::exchange(handle.unfinished_write, {});
+  const uint64_t offer_count = handle.state->kernel.get_offer_count();
+  co_await release_finished_append(request, *handle.state, unfinished, range.start);
   const bool is_later_part = !unfinished.split_offsets.empty() && unfinished.thread == thread &&
                              unfinished.next_offset == range.start;
   if (!is_later_part) unfinished = {.thread = thread};
@@ -76,6 +95,11 @@ Task<WriteClass> classify_write(Request& request, FileHandle& handle, KernelWrit
       result.mode.next_part = NextPart::kCertain;
       unfinished.next_offset = range.end;
       handle.unfinished_write = std::move(unfinished);
+    } else if (may_be_first_part && !call && result.is_append &&
+               (write.flags & (O_DSYNC | O_DIRECT)) == 0) {
+      result.mode.next_part = NextPart::kUnlikely;
+      handle.unfinished_write = {
+          .thread = thread, .next_offset = range.end, .offer_count = offer_count};
     }
   } else if (may_be_first_part && !(call && call->byte_count)) {
     result.mode.next_part = NextPart::kPossible;

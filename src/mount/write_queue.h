@@ -18,8 +18,8 @@ struct WriteMode {
   bool forbids_overwrite = false;
   uint64_t base_data_version = 0;
   // Whether the kernel sends more of the same system call. Unless this is kNone, the data waits for
-  // the next write or release_partial_write.
-  enum class NextPart { kNone, kPossible, kCertain } next_part = NextPart::kNone;
+  // the next write or release_partial_write. kUnlikely does not bypass the check of the quota.
+  enum class NextPart { kNone, kUnlikely, kPossible, kCertain } next_part = NextPart::kNone;
 };
 
 // An empty `offset` appends.

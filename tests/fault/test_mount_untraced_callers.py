@@ -1,0 +1,83 @@
+"""Callers whose system calls the daemon may not read: it runs as nobody, and they run as root."""
+
+import fcntl
+import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.cell import wait_until
+from support.known_issues import mark_known_issue
+from support.mount import CHANGE_COUNT, try_lock
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
+
+# The kernel puts at most 256 buffers into one request.
+BUFFER_COUNT = 600
+LINE_BYTES = 100
+
+
+@pytest.fixture
+def paths(start_cell, start_mount):
+    """The paths of one empty file on two mounts of nobody."""
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    cell.write_file(f"{volume}:/file", b"")
+    mounts = [start_mount(cell, volume) for _ in range(2)]
+    for mount in mounts:
+        mount.restart_as_nobody()
+    return [mount.path / "file" for mount in mounts]
+
+
+def check_racing_appends(paths, flags):
+    def append_records(path, own_lines):
+        with open(os.open(path, os.O_WRONLY | os.O_APPEND | flags), "ab") as file:
+            for line in own_lines:
+                assert os.writev(file.fileno(), [line] * BUFFER_COUNT) == record_bytes
+
+    record_bytes = LINE_BYTES * BUFFER_COUNT
+    lines = [b"%0*d" % (LINE_BYTES, index) for index in range(CHANGE_COUNT)]
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(append_records, 2 * paths, [lines[index::4] for index in range(4)]))
+    contents = paths[0].read_bytes()
+    records = [contents[start:start + record_bytes]
+               for start in range(0, len(contents), record_bytes)]
+    assert sum(record != record[:LINE_BYTES] * BUFFER_COUNT for record in records) == 0
+    assert sorted(record[:LINE_BYTES] for record in records) == lines
+
+
+def test_racing_vectored_appends_stay_whole(paths):
+    check_racing_appends(paths, 0)
+
+
+@mark_known_issue("each part may be the last, so it is stored before its reply", is_race=True)
+def test_racing_synchronous_vectored_appends_stay_whole(paths):
+    check_racing_appends(paths, os.O_DSYNC)
+
+
+def test_appends_are_sent_without_a_close(paths):
+    is_stopped = threading.Event()
+
+    def append_until_stopped(file):
+        while not is_stopped.wait(0.001):
+            file.write(b"x" * 300)
+
+    with paths[0].open("ab", 0) as file, ThreadPoolExecutor() as executor:
+        writer = executor.submit(append_until_stopped, file)
+        try:
+            wait_until(lambda: paths[1].stat().st_size > 0)
+        finally:
+            is_stopped.set()
+        writer.result()
+        wait_until(lambda: paths[1].stat().st_size == file.tell())
+
+
+@mark_known_issue("FUSE reports neither the close nor that the lock belongs to the process")
+def test_process_lock_ends_while_a_duplicate_is_open(paths):
+    """A child's inherited descriptor is such a duplicate."""
+    with paths[1].open("r+b") as writer, paths[0].open("rb") as reader:
+        duplicate = os.dup(reader.fileno())
+        fcntl.lockf(duplicate, fcntl.LOCK_SH)
+        os.close(duplicate)
+        wait_until(lambda: try_lock(writer, fcntl.lockf), timeout_s=3)
