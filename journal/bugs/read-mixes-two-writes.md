@@ -1,0 +1,10 @@
+# Open: a read that overlaps a write mixes both
+
+Known from the manual's differences from POSIX.
+
+**Cause.** In Linux 6.12, `filemap_read` copies a batch of pages at a time, and holds no lock and sends no request in between. The daemon cannot know that a read has copied old pages.
+
+**Failed attempt.** With direct I/O for read-only descriptors, the test passed 8 of 8 runs instead of none. But shared mappings then fail with `ENODEV`, which Linux 6.1 does unconditionally.
+21 of the 44 tests of the page cache and of programs failed, LMDB among them.
+
+**Test.** `test_mount_open_files.py::test_read_does_not_mix_two_remote_writes`, expected to fail.
