@@ -7,5 +7,5 @@
   switch count as the first, which skips the kernel's caches. One path walk can span a switch.
 - **Fix:** the switch ignores the names of directories, and follows a restore like any other. Once a newer release is known, reads wait up to 3 s for its list of
   changes. Within 1 s of a switch, a thread's first missing name in a changed directory gives `ESTALE`, so the kernel repeats the walk.
-- **Still open:** a walk that spans a switch and succeeds can follow an old symlink into the new release.
+- **Later:** [a walk that spans a switch and succeeds](old-symlink-into-new-release.md).
 - **Test:** `test_release_visibility.py`.

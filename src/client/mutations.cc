@@ -195,7 +195,8 @@ bool accept_reply_header(ClientState& client, VolumeState& volume, const Attempt
 template <typename Request>
 void invalidate_contradicted_entries(CachedVolume& cache, const Request& request, ErrorCode code) {
   if (code != ErrorCode::kExists && code != ErrorCode::kNotFound &&
-      code != ErrorCode::kIsDirectory && code != ErrorCode::kNotDirectory) {
+      code != ErrorCode::kIsDirectory && code != ErrorCode::kNotDirectory &&
+      code != ErrorCode::kConflict) {
     return;
   }
   if constexpr (requires { request.directory(); })

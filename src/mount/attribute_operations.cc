@@ -123,6 +123,7 @@ bool is_root_check_for_daemon(const Request& request) {
 Task<Result<>> handle_getattr(Request& request, std::optional<uint64_t> handle_id) {
   // fstat names no handle.
   if (!request.node->open_state.expired()) request.wait_if_token_expires();
+  if (!handle_id) CO_TRY(co_await finish_path_walk_of_stat(request));
   Node& node = *request.node;
   if (!node.has_inode() && node.id != kRootNodeId && co_await needs_real_mode(request))
     CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
@@ -158,6 +159,8 @@ Task<Result<>> handle_setattr(Request& request, struct stat values, int fields, 
     resize.emplace(request.node->kernel_file, request.get_caller().pid);
   CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
   CO_TRY(co_await request.mount.working_directories.check_path_walk(request));
+  if ((fields & (FUSE_SET_ATTR_MODE | FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID)) != 0)
+    CO_TRY(co_await check_owner(request));
   // The kernel leaves the check for truncate(2) to the daemon. OPEN has made that for ftruncate(2).
   if ((fields & FUSE_SET_ATTR_SIZE) != 0 && !has_handle) {
     CO_TRY_ASSIGN(const client::Status status, co_await request.get_status());

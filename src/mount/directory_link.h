@@ -20,7 +20,8 @@ struct DirectoryLink {
   uint64_t version = 0;      // Of the inode, when `name` was last confirmed.
   bool is_renaming = false;  // By a request of this mount.
   std::optional<client::SharedResult> relocation;  // See directory_relocator.h.
-  bool has_moved = false;  // During a relocation: `parent` is known to be outdated.
+  bool has_moved = false;     // During a relocation: `parent` is known to be outdated.
+  bool is_uncertain = false;  // The kernel may or may not have applied an entry in another parent.
   TimePoint next_check_time;
 
   int pin_count = 0;

@@ -116,6 +116,7 @@ Task<> prefetch_statuses(Request& request, DirectoryHandle& handle, size_t index
 Task<Result<>> handle_opendir(Request& request, fuse_file_info info) {
   CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
   CO_TRY(co_await request.mount.working_directories.check_path_walk(request));
+  CO_TRY(finish_path_walk(request));
   DirectoryHandle handle;
   if (request.node->has_inode()) {
     CO_TRY_ASSIGN(const client::Status status, co_await request.get_status());

@@ -76,7 +76,7 @@ void DirectoryRelocator::start_relocation(Node& directory, bool has_moved) {
 Task<> DirectoryRelocator::run_relocation(NodePointer directory) {
   DirectoryLink& link = *directory->link;
   int failure_count = 0;
-  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+  for (Duration delay = kMinRetryDelay;; delay = std::min(delay * 9 / 8, kMaxRetryDelay)) {
     // The first delay lets the other invalidations of the same rename arrive.
     co_await client::sleep_until(mount_.loop, Clock::now() + delay, &mount_.shutdown);
     if (mount_.shutdown.is_cancelled() || link.pin_count == 0 || directory->lookup_count == 0)
@@ -103,6 +103,7 @@ Task<Result<>> DirectoryRelocator::move_to_current_path(NodePointer directory) {
     NodePointer child = mount_.nodes.find_node(component.key);
     if (!child) co_return make_error(ErrorCode::kBusy, "'{}' was replaced", component.name);
     set_link(*child, parent.get(), component.name);
+    child->link->is_uncertain = false;
     parent = std::move(child);
   }
   co_return {};
@@ -159,6 +160,14 @@ Task<Result<>> DirectoryRelocator::walk_path(std::vector<Component> path) {
 
 bool DirectoryRelocator::is_placeholder(const Node& node) {
   return node.key.kind == NodeKind::kPlaceholder;
+}
+
+fuse_entry_param DirectoryRelocator::make_substitute_entry(const Node& directory,
+                                                           const pb::Attributes& attributes) {
+  const NodePointer node =
+      mount_.nodes.add_lookup({.kind = NodeKind::kPlaceholder, .version = ++substitute_count_});
+  node->attributes = make_stat(attributes, compute_inode_number(directory.key), mount_.owners);
+  return {.ino = node->id, .attr = node->attributes};
 }
 
 std::optional<fuse_entry_param> DirectoryRelocator::look_up_placeholder(const Node& directory,

@@ -28,6 +28,9 @@ class DirectoryRelocator {
   // Empty unless the lookup is part of such a move.
   std::optional<fuse_entry_param> look_up_placeholder(const Node& directory,
                                                       const std::string& name, pid_t thread_id);
+  // A rename holds the locks that the kernel needs to move `directory`, so its lookup would fail
+  // with ESTALE. It gets a new placeholder instead, whose entry is never cached.
+  fuse_entry_param make_substitute_entry(const Node& directory, const pb::Attributes& attributes);
 
  private:
   struct Component {
@@ -42,6 +45,7 @@ class DirectoryRelocator {
   Task<Result<>> walk_path(std::vector<Component> path);
 
   MountState& mount_;
+  uint64_t substitute_count_ = 0;
   ElasticThreadPool threads_{"relocate"};
 };
 

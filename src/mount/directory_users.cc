@@ -15,10 +15,10 @@ namespace {
 
 Path make_working_directory_path(pid_t thread_id) { return fmt::format("/proc/{}/cwd", thread_id); }
 
-std::optional<std::string> read_target_name(const Path& link) {
+std::optional<Path> read_target(const Path& link) {
   constexpr std::string_view kSuffix = " (deleted)";  // Also of an invalidated entry.
   std::error_code error;
-  std::string name = std::filesystem::read_symlink(link, error).filename();
+  std::string name = std::filesystem::read_symlink(link, error);
   if (error) return std::nullopt;
   if (name.ends_with(kSuffix)) name.resize(name.size() - kSuffix.size());
   return name;
@@ -38,7 +38,7 @@ std::vector<Path> list_paths(const Path& directory) {
 std::optional<uint64_t> find_inode_number(pid_t thread_id, const std::set<std::string>& names) {
   const Path path = make_working_directory_path(thread_id);
   struct statx status = {};
-  if (!names.contains(read_target_name(path).value_or("")) ||
+  if (!names.contains(read_target(path).value_or("").filename()) ||
       statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) != 0) {
     return std::nullopt;
   }
@@ -77,11 +77,13 @@ void update_directory_users(std::span<DirectoryUser> users) {
 }
 
 std::optional<std::set<std::string>> list_open_names(pid_t thread_id) {
-  const auto directory_name = read_target_name(make_working_directory_path(thread_id));
-  if (!directory_name) return std::nullopt;
-  std::set names = {*directory_name};
-  for (const Path& path : list_paths(fmt::format("/proc/{}/fd", thread_id)))
-    names.insert(read_target_name(path).value_or(""));
+  const std::optional<Path> directory = read_target(make_working_directory_path(thread_id));
+  if (!directory) return std::nullopt;
+  std::set<std::string> names(directory->begin(), directory->end());
+  for (const Path& path : list_paths(fmt::format("/proc/{}/fd", thread_id))) {
+    const Path target = read_target(path).value_or("");
+    names.insert(target.begin(), target.end());
+  }
   return names;
 }
 

@@ -21,7 +21,7 @@ struct DirectoryUser {
 // it, or resets it.
 void update_directory_users(std::span<DirectoryUser> users);
 
-// The last path components of the thread's working directory and descriptors. It sends no request
+// The path components of the thread's working directory and descriptors. It sends no request
 // to a file system. Empty if the thread cannot be inspected.
 std::optional<std::set<std::string>> list_open_names(pid_t thread_id);
 

@@ -6,6 +6,7 @@
 #include "mount/locks.h"
 #include "mount/name_space.h"
 #include "mount/operations.h"
+#include "mount/shared_access.h"
 #include "mount/trash.h"
 
 namespace cellfs::mount {
@@ -29,8 +30,11 @@ template <typename Method>
 Task<Result<typename Method::Reply>> mutate_directory(Request& request,
                                                       const client::Status& directory,
                                                       typename Method::Request message) {
-  return request.client.mutate<Method>(directory.view, std::move(message),
-                                       request.get_call_options());
+  auto reply = co_await request.client.mutate<Method>(directory.view, std::move(message),
+                                                      request.get_call_options());
+  // A name was replaced after check_sticky_bit. ESTALE makes the kernel retry.
+  if (!reply && reply.error().code == ErrorCode::kConflict) reply.error().code = ErrorCode::kStale;
+  co_return reply;
 }
 
 Task<> invalidate_name(MountState& mount, NodePointer directory, std::string name) {
@@ -119,7 +123,9 @@ Result<pb::RenameMode> to_rename_mode(unsigned flags) {
 // Keeps this mount's rename of a directory from being mistaken for another client's.
 class RenameScope {
  public:
-  explicit RenameScope(const NodePointer& node) : directory_(node && node->link ? node : nullptr) {
+  // If the node has another parent, the kernel moves its substitute instead.
+  RenameScope(const NodePointer& node, const NodePointer& parent)
+      : directory_(node && node->link && node->link->parent == parent ? node : nullptr) {
     if (directory_) directory_->link->is_renaming = true;
   }
   RenameScope(const RenameScope&) = delete;
@@ -153,6 +159,7 @@ Task<Result<>> rename_into_trash(Request& request, std::string name, NodePointer
                                  std::string target_name) {
   CO_TRY_ASSIGN(const client::Status directory, co_await prepare_directory(request, request.node));
   CO_TRY_ASSIGN(const client::Status trash, co_await prepare_directory(request, target));
+  CO_TRY(co_await check_sticky_bit(request, directory, name));
   const Result<> result = co_await move_to_trash(request, {get_address(directory), name},
                                                  {get_address(trash), target_name});
   co_await invalidate_aliases(request.mount, request.node, name);
@@ -247,6 +254,9 @@ Task<Result<>> handle_unlink(Request& request, std::string name, bool is_directo
   message.set_directory(std::to_underlying(request.node->inode));
   message.set_name(name);
   message.set_is_directory(is_directory);
+  CO_TRY_ASSIGN(const auto expected_inode, co_await check_sticky_bit(request, directory, name));
+  if (expected_inode == InodeId{}) co_return make_error(ErrorCode::kNotFound, "no entry {}", name);
+  message.set_expected_inode(std::to_underlying(expected_inode.value_or(InodeId{})));
   CO_TRY(co_await mutate_directory<pb::RemoveFile>(request, directory, std::move(message)));
   co_await invalidate_aliases(request.mount, request.node, name);
   co_return {};
@@ -265,9 +275,9 @@ Task<Result<>> handle_rename(Request& request, std::string name, NodeId target_d
     co_return make_error(ErrorCode::kCrossVolume, "a rename cannot cross a mount point");
   }
   CO_TRY_ASSIGN(const client::Status directory, co_await prepare_directory(request, source));
+  client::Status target_directory = directory;
   if (target != source) {
-    CO_TRY_ASSIGN(const client::Status target_directory,
-                  co_await prepare_directory(request, target));
+    CO_TRY_ASSIGN(target_directory, co_await prepare_directory(request, target));
     if (target_directory.view != directory.view) {
       co_return make_error(ErrorCode::kCrossVolume, "a rename cannot leave its volume");
     }
@@ -276,8 +286,11 @@ Task<Result<>> handle_rename(Request& request, std::string name, NodeId target_d
                 co_await prepare_child(request, source, directory.view, name));
   CO_TRY_ASSIGN(const NodePointer replaced,
                 co_await prepare_child(request, target, directory.view, target_name));
-  const RenameScope child_scope(child);
-  const RenameScope replaced_scope(replaced);
+  CO_TRY_ASSIGN(const auto source_inode, co_await check_sticky_bit(request, directory, name));
+  CO_TRY_ASSIGN(const auto target_inode,
+                co_await check_sticky_bit(request, target_directory, target_name));
+  const RenameScope child_scope(child, source);
+  const RenameScope replaced_scope(replaced, target);
 
   // Recorded before the call, because an invalidation of the new name can precede its reply.
   const KernelTime source_expiry = source->entries.get_expiry(name);
@@ -292,6 +305,8 @@ Task<Result<>> handle_rename(Request& request, std::string name, NodeId target_d
   message.set_target_directory(std::to_underlying(target->inode));
   message.set_target_name(target_name);
   message.set_mode(mode);
+  if (source_inode) message.set_expected_source_inode(std::to_underlying(*source_inode));
+  if (target_inode) message.set_expected_target_inode(std::to_underlying(*target_inode));
   CO_TRY(co_await mutate_directory<pb::RenameFile>(request, directory, std::move(message)));
   co_await invalidate_aliases(request.mount, source, name);
   co_await invalidate_aliases(request.mount, target, target_name);

@@ -1,6 +1,7 @@
 #include "mount/file_handles.h"
 #include "mount/locks.h"
 #include "mount/mapped_writes.h"
+#include "mount/name_space.h"
 #include "mount/operations.h"
 
 namespace cellfs::mount {
@@ -59,6 +60,7 @@ Task<Result<>> extend_file(Request& request, uint64_t size) {
 }  // namespace
 
 Task<Result<>> handle_open(Request& request, fuse_file_info info) {
+  CO_TRY(finish_path_walk(request));
   CO_TRY(co_await open_file(request, info));
   co_return request.send_reply(fuse_reply_open, &info);
 }

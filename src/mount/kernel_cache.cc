@@ -39,7 +39,9 @@ Duration KernelCache::compute_timeout(TimePoint cache_expiry, TimePoint now) con
 }
 
 double KernelCache::grant_attributes(Node& node, TimePoint cache_expiry) const {
-  const Duration timeout = compute_timeout(cache_expiry, Clock::now());
+  const TimePoint now = Clock::now();
+  const Duration timeout =
+      path_walk_restarts.has_recent_switch(node, now) ? 0ns : compute_timeout(cache_expiry, now);
   node.attribute_expiry =
       std::max(node.attribute_expiry, KernelClock::now() + timeout + kReplyDelayMargin);
   return to_seconds(timeout);

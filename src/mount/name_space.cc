@@ -3,6 +3,8 @@
 #include "base/reserved_names.h"
 #include "base/snapshot_labels.h"
 #include "client/mount_point_trust.h"
+#include "mount/caller_calls.h"
+#include "mount/directory_users.h"
 #include "mount/operations.h"
 #include "mount/shared_access.h"
 
@@ -17,6 +19,7 @@ client::View get_parent_view(const Node& mount_point) {
 double grant_entry(MountState& mount, Node& directory, const client::View& view,
                    const std::string& name, Node* child, TimePoint expiry) {
   if (directory.id == kRootNodeId && mount.checks_each_path_walk) expiry = {};
+  if (child != nullptr && has_placeholder_owner(mount, *child)) expiry = {};
   if (directory.key.kind == NodeKind::kMountPoint) {
     // Another path walk may have passed the placeholder mode, and must reach check_hidden_mode.
     if (mount.options.is_shared && directory.id != kRootNodeId) {
@@ -28,6 +31,10 @@ double grant_entry(MountState& mount, Node& directory, const client::View& view,
                                                                    directory.target, view));
   }
   return mount.kernel_cache.grant_entry(directory, name, child, expiry);
+}
+
+bool may_have_other_parent(const Node& child, const Node& directory) {
+  return child.link && (child.link->is_uncertain || child.link->parent.get() != &directory);
 }
 
 void set_synthetic_attributes(const MountState& mount, Node& node, pb::Attributes attributes) {
@@ -102,6 +109,8 @@ Task<Result<fuse_entry_param>> look_up_missing_name(Request& request, const std:
   }
   if (request.mount.kernel_cache.path_walk_restarts.should_restart(
           directory, name, request.get_caller().pid, Clock::now())) {
+    // These calls return the ESTALE of their last component. In a release they fail anyway.
+    if (co_await find_call_kind(request) == CallKind::kCreation) co_return fuse_entry_param{};
     co_return make_error(ErrorCode::kStale, "the path walk may have begun in the previous release");
   }
   co_return fuse_entry_param{.entry_timeout = grant_entry(request.mount, directory, result.view,
@@ -132,6 +141,13 @@ Task<Result<fuse_entry_param>> look_up_entry(Request& request, const std::string
     CO_TRY(co_await drain_writes(child, options));
     CO_TRY_ASSIGN(result.child, co_await revalidate_pages(request.mount, child, options));
     result.cache_expiry = {};
+  }
+  if (child && may_have_other_parent(*child, directory) &&
+      !is_own_thread(request.get_caller().pid)) {
+    if (co_await is_renamed_by_caller(request, name))
+      co_return working_directories.relocator.make_substitute_entry(*child,
+                                                                    result.child->attributes);
+    result.cache_expiry = result.child->cache_expiry = {};  // The task may have been suspended.
   }
   co_return make_entry(request.mount, directory, name, *result.child, result.cache_expiry);
 }
@@ -222,8 +238,10 @@ fuse_entry_param make_entry(MountState& mount, Node& directory, const std::strin
     set_file_view(mount, *node, view);
     entry.attr_timeout = update_attributes(mount, *node, child);
   }
-  if (S_ISDIR(node->attributes.st_mode))
+  if (S_ISDIR(node->attributes.st_mode)) {
     mount.working_directories.record_entry(directory, name, *node, child);
+    if (may_have_other_parent(*node, directory)) entry.attr_timeout = 0;
+  }
   // A release that changes only the file still makes its name lead to a new node.
   if (child.view.kind == pb::VIEW_KIND_RELEASE) {
     entry_expiry = std::min(entry_expiry, child.cache_expiry);
@@ -242,8 +260,34 @@ Task<Result<>> handle_lookup(Request& request, std::string name) {
   request.mount.last_lookup_directory = request.node;
   const auto look_up =
       request.node->key.kind == NodeKind::kSnapshotList ? look_up_snapshot : look_up_entry;
-  CO_TRY_ASSIGN(const fuse_entry_param entry, co_await look_up(request, name));
+  PathWalkRestarts& restarts = request.mount.kernel_cache.path_walk_restarts;
+  const uint64_t switch_count = restarts.get_switch_count();
+  CO_TRY_ASSIGN(fuse_entry_param entry, co_await look_up(request, name));
+  if (const NodePointer child = request.mount.nodes.find_node(entry.ino)) {
+    if (restarts.record_lookup(*child, request.get_caller().pid, switch_count, Clock::now()))
+      entry.attr_timeout = 0;
+    co_await fill_real_owner(request, child, entry);
+  }
   co_return request.send_reply(fuse_reply_entry, &entry);
+}
+
+Result<> finish_path_walk(Request& request) {
+  if (!request.mount.kernel_cache.path_walk_restarts.finish_walk(
+          *request.node, request.get_caller().pid, Clock::now())) {
+    return {};
+  }
+  return make_error(ErrorCode::kStale, "the path walk may have begun in the previous release");
+}
+
+Task<Result<>> finish_path_walk_of_stat(Request& request) {
+  const PathWalkRestarts& restarts = request.mount.kernel_cache.path_walk_restarts;
+  if (!restarts.may_end_walk(*request.node, request.get_caller().pid)) co_return {};
+  // fstat does not retry. It follows a lookup directly only for a descriptor with O_PATH.
+  const CallKind kind = co_await find_call_kind(request);
+  const bool is_path_stat = kind == CallKind::kUnknown
+                                ? restarts.has_recent_switch(*request.node, Clock::now())
+                                : kind == CallKind::kPathStat;
+  co_return is_path_stat ? finish_path_walk(request) : Result<>();
 }
 
 }  // namespace cellfs::mount

@@ -3,7 +3,7 @@
 
 #include <fuse_lowlevel.h>
 
-#include "mount/state.h"
+#include "mount/request.h"
 
 namespace cellfs::mount {
 
@@ -30,5 +30,10 @@ fuse_entry_param make_entry(MountState& mount, Node& directory, const std::strin
 // The kernel's node for `child`, or null.
 NodePointer find_child_node(const MountState& mount, const Node& directory,
                             const client::Status& child);
+
+// For OPEN and OPENDIR: kStale if the caller's path walk must be repeated. See PathWalkRestarts.
+Result<> finish_path_walk(Request& request);
+// The same for GETATTR.
+Task<Result<>> finish_path_walk_of_stat(Request& request);
 
 }  // namespace cellfs::mount

@@ -1,5 +1,6 @@
-// A path walk that spans a switch of releases can follow an old symlink to a name that the new
-// release lacks. ESTALE makes the kernel repeat the whole walk, but only once. No I/O or clock.
+// A path walk that spans a switch of releases can follow an old symlink into the new release,
+// or to a name that it lacks. ESTALE makes the kernel repeat the whole walk, but only once. No I/O
+// or clock.
 #pragma once
 
 #include <map>
@@ -19,16 +20,43 @@ class PathWalkRestarts {
   bool should_restart(const Node& directory, const std::string& name, pid_t thread_id,
                       TimePoint now);
 
+  // Counts the switches that change a symlink or directory that the kernel knows.
+  uint64_t get_switch_count() const { return switch_count_; }
+  // For a lookup that began at `switch_count`. True if its path walk must reach finish_walk.
+  bool record_lookup(const Node& child, pid_t thread_id, uint64_t switch_count, TimePoint now);
+  // Whether the request that ends a path walk at `node` must fail with ESTALE.
+  bool finish_walk(const Node& node, pid_t thread_id, TimePoint now);
+  // Whether `node` is the last result of a path walk that needs finish_walk.
+  bool may_end_walk(const Node& node, pid_t thread_id) const;
+  // For every ESTALE, because a second one would reach the program.
+  void record_restart(pid_t thread_id, TimePoint now);
+  // While it is true, the node's attributes are not cached, so that stat sends a request.
+  bool has_recent_switch(const Node& node, TimePoint now) const;
+
  private:
+  enum class WalkState { kStarted, kSpansSwitch, kRestarted };
+
+  struct Walk {
+    WalkState state = WalkState::kStarted;
+    TimePoint end_time;
+    NodeId last_node = 0;
+  };
+
   struct RecentSwitch {
     TimePoint end_time;
     std::optional<std::vector<InodeId>> changed_inodes;
     // Of the changed nodes: the parent's inode number, and the name.
     std::set<std::pair<uint64_t, std::string>> kernel_entries;
     std::set<pid_t> restarted_threads;
+    bool changes_paths = false;
   };
 
+  Walk& get_walk(pid_t thread_id, TimePoint now);
+
   std::map<VolumeId, RecentSwitch> switches_;
+  uint64_t switch_count_ = 0;
+  std::map<pid_t, Walk> walks_;
+  TimePoint next_prune_time_;
 };
 
 }  // namespace cellfs::mount

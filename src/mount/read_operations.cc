@@ -107,6 +107,7 @@ Task<Result<>> handle_read(Request& request, fuse_file_info info, uint64_t offse
   request.wait_if_token_expires();
   OpenState& file = *get_file_handle(request.mount, info.fh).state;
   // Only a READ that bypasses the page cache names a lock owner.
+  if (info.lock_owner == 0) request.poll_reader_signals();
   if (info.lock_owner != 0 || !request.node->is_read_write()) {
     CO_TRY_ASSIGN(const auto result, co_await fetch_data(request, file, offset, length));
     co_return co_await request.send_data(result.slices);

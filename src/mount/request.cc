@@ -8,6 +8,7 @@ namespace {
 
 // The kernel sends one interrupt for a request, so later signals are found by polling.
 constexpr Duration kSignalPollInterval = 100ms;
+constexpr Duration kReaderPollInterval = 500ms;  // An outage can hold thousands of reads.
 // How long a caller that handles its signal waits for a mutation's outcome. It exceeds a lease.
 constexpr Duration kOutcomeTimeout = 6s;
 // The kernel's default read-ahead has this size. Copying it would take a third of the loop's time.
@@ -66,6 +67,14 @@ void Request::handle_interrupt() {
   }
 }
 
+void Request::poll_reader_signals() {
+  if (fuse_req_interrupted(request_) != 0) return;
+  interrupt_timer_.start_at(Clock::now() + kReaderPollInterval, [this] {
+    if (request_ == nullptr) return;
+    is_read_interrupted(caller_.pid) ? cancellation_.cancel() : poll_reader_signals();
+  });
+}
+
 Task<Result<>> Request::send_data(std::span<const client::SharedSlice> slices) {
   std::vector<iovec> parts;
   for (const client::SharedSlice& slice : slices)
@@ -91,6 +100,8 @@ void Request::finish(const Result<>& result) {
   if (!result && needs_log_record(result.error(), error_number)) {
     log_warning("a request of process {} failed: {}", caller_.pid, result.error().message);
   }
+  if (error_number == ESTALE)
+    mount.kernel_cache.path_walk_restarts.record_restart(caller_.pid, Clock::now());
   if (request_ != nullptr) fuse_reply_err(std::exchange(request_, nullptr), error_number);
 }
 

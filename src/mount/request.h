@@ -32,6 +32,9 @@ class Request {
   void wait_if_token_expires() { login_wait_ = client::LoginWait::kAfterExpiry; }
   // For a blocking lock, which any signal interrupts.
   void allow_any_interrupt() { allows_any_interrupt_ = true; }
+  // For read-ahead, which the kernel never interrupts. After its failure, a reader that needs the
+  // page sends a request of its own.
+  void poll_reader_signals();
   // For a change that the client library does not count, such as a queued write.
   void record_mutation() { ++cancellation_.mutation_count; }
 

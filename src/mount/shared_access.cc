@@ -1,19 +1,11 @@
 #include "mount/shared_access.h"
 
-#include <sys/syscall.h>
-
+#include "mount/caller_calls.h"
+#include "mount/name_space.h"
 #include "mount/thread_state.h"
 
 namespace cellfs::mount {
 namespace {
-
-constexpr uint64_t kStatCalls[] = {
-#ifdef SYS_lstat
-    SYS_stat, SYS_lstat,
-#endif
-    SYS_fstat, SYS_newfstatat, SYS_statx};
-constexpr Duration kCallerPollInterval = 1ms;
-constexpr Duration kCallerSleepTimeout = 5s;
 
 bool is_exempt(const Request& request) {
   return !request.mount.options.is_shared || request.get_caller().uid == 0;
@@ -21,6 +13,16 @@ bool is_exempt(const Request& request) {
 
 bool is_owner(const Request& request, const pb::Attributes& attributes) {
   return request.mount.owners.map_owner(attributes.owner()) == request.get_caller().uid;
+}
+
+Result<> require_owner(const Request& request, const pb::Attributes& attributes) {
+  const pid_t caller = request.get_caller().pid;
+  if (is_owner(request, attributes) ||
+      (is_in_own_user_namespace(caller) && has_owner_override(caller))) {
+    return {};
+  }
+  return make_error(ErrorCode::kNotPermitted, "user {} does not own inode {}",
+                    request.get_caller().uid, attributes.inode());
 }
 
 int get_mode_access(const Request& request, const pb::Attributes& attributes) {
@@ -69,15 +71,48 @@ Result<> check_mode(const Request& request, const pb::Attributes& attributes, in
 
 Task<bool> needs_real_mode(Request& request) {
   if (is_exempt(request) || request.node->key.kind != NodeKind::kMountPoint) co_return false;
-  const TimePoint deadline = Clock::now() + kCallerSleepTimeout;
-  std::string text;
-  // The kernel shows the call once its thread sleeps.
-  while ((text = read_system_call_text(request.get_caller().pid)).starts_with("running") &&
-         Clock::now() < deadline) {
-    co_await request.mount.loop.sleep_for(kCallerPollInterval);
+  const CallKind kind = co_await find_call_kind(request);
+  co_return kind != CallKind::kUnknown&& kind != CallKind::kPathStat&& kind !=
+      CallKind::kDescriptorStat;
+}
+
+bool has_placeholder_owner(const MountState& mount, const Node& node) {
+  return mount.options.is_shared && node.key.kind == NodeKind::kMountPoint &&
+         node.attribute_expiry == KernelTime{};
+}
+
+Task<> fill_real_owner(Request& request, NodePointer child, fuse_entry_param& entry) {
+  if (is_exempt(request) || !has_placeholder_owner(request.mount, *child) ||
+      co_await find_call_kind(request) != CallKind::kAttributeChange) {
+    co_return;
   }
-  const std::optional<SystemCall> call = parse_system_call(std::move(text));
-  co_return call&& std::ranges::count(kStatCalls, call->number) == 0;
+  const client::CallOptions options = request.get_call_options();
+  if (!co_await resolve_mount_point(request.mount, child, options)) co_return;
+  const auto status = co_await request.client.get_status(child->view, child->inode, options);
+  if (!status) co_return;
+  store_attributes(request.mount, *child, status->attributes);
+  entry.attr = child->attributes;
+}
+
+Task<Result<>> check_owner(Request& request) {
+  if (is_exempt(request) || !request.node->has_inode()) co_return {};
+  CO_TRY_ASSIGN(const client::Status status, co_await request.get_status());
+  co_return require_owner(request, status.attributes);
+}
+
+Task<Result<std::optional<InodeId>>> check_sticky_bit(Request& request,
+                                                      const client::Status& directory,
+                                                      const std::string& name) {
+  if (is_exempt(request) || (directory.attributes.mode() & S_ISVTX) == 0 ||
+      is_owner(request, directory.attributes)) {
+    co_return std::nullopt;
+  }
+  CO_TRY_ASSIGN(const client::LookupResult result,
+                co_await request.client.lookup_name(directory.view, directory.get_inode(), name,
+                                                    request.get_call_options()));
+  if (!result.child) co_return InodeId{};
+  CO_TRY(require_owner(request, result.child->attributes));
+  co_return result.child->get_inode();
 }
 
 Task<Result<>> check_hidden_mode(Request& request, int access) {

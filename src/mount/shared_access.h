@@ -13,6 +13,18 @@ Result<> check_mode(const Request& request, const pb::Attributes& attributes, in
 // keeps the placeholder, so that listing a directory of homes contacts none of their servers.
 Task<bool> needs_real_mode(Request& request);
 
+// The kernel compares the caller of chmod with the owner that it has, without a request. So the
+// entry of such a mount point is not cached, and a LOOKUP for chmod gets the owner of its volume.
+bool has_placeholder_owner(const MountState& mount, const Node& node);
+Task<> fill_real_owner(Request& request, NodePointer child, fuse_entry_param& entry);
+
+// For these two, the kernel may have used an owner or entry from before another client's change.
+Task<Result<>> check_owner(Request& request);
+// If the sticky bit applies, returns the inode that `name` must still have, or 0 if it is missing.
+Task<Result<std::optional<InodeId>>> check_sticky_bit(Request& request,
+                                                      const client::Status& directory,
+                                                      const std::string& name);
+
 // For the request's node, once it is resolved. The kernel may have checked the placeholder mode of
 // a mount point, or the mode that an inode had at the time of a snapshot.
 Task<Result<>> check_hidden_mode(Request& request, int access);

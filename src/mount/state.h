@@ -76,6 +76,7 @@ struct MountState {
   SizeProbes size_probes{*this};
   InodeLocks inode_locks{*this};
   WorkingDirectories working_directories{*this};
+  ThreadPool argument_threads{"read-argument", 1};
   ThreadPool reply_threads{"reply", 2};
 
   std::weak_ptr<Node> last_lookup_directory;

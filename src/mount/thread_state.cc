@@ -28,6 +28,9 @@ constexpr uint64_t kMinProgressTickCount = 3;
 constexpr uint64_t kExitingFlag = 4;  // The kernel's PF_EXITING.
 constexpr std::array<uint64_t, 4> kClosingCalls = {SYS_close, SYS_close_range, SYS_execve,
                                                    SYS_execveat};
+constexpr std::array<uint64_t, 8> kReadingCalls = {SYS_read,   SYS_pread64,        SYS_readv,
+                                                   SYS_preadv, SYS_preadv2,        SYS_sendfile,
+                                                   SYS_splice, SYS_copy_file_range};
 constexpr std::array<uint64_t, 7> kAppendingCalls = {SYS_write,         SYS_pwrite64, SYS_writev,
                                                      SYS_pwritev,       SYS_pwritev2, SYS_io_submit,
                                                      SYS_io_uring_enter};
@@ -147,9 +150,20 @@ bool has_fatal_signal(pid_t thread_id) {
   return !pending_signals || (*pending_signals & kTerminationSignals & ~survived_signals) != 0;
 }
 
+bool is_read_interrupted(pid_t thread_id) {
+  const uint64_t signals =
+      read_thread_mask(thread_id, {"\nSigPnd:", "\nShdPnd:"}).value_or(0) & kTerminationSignals;
+  if (signals == 0 || (signals & ~read_thread_mask(thread_id, {"\nSigBlk:"}).value_or(0)) == 0)
+    return false;
+  const std::optional<SystemCall> call = parse_system_call(read_system_call_text(thread_id));
+  return call && std::ranges::count(kReadingCalls, call->number) > 0;
+}
+
 bool has_mode_override(pid_t thread_id) { return has_capability(thread_id, CAP_DAC_OVERRIDE); }
 
 bool has_read_override(pid_t thread_id) { return has_capability(thread_id, CAP_DAC_READ_SEARCH); }
+
+bool has_owner_override(pid_t thread_id) { return has_capability(thread_id, CAP_FOWNER); }
 
 bool is_in_own_user_namespace(pid_t thread_id) {
   std::error_code ignored;

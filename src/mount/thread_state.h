@@ -16,10 +16,13 @@ namespace cellfs::mount {
 bool has_termination_signal(pid_t thread_id);
 // Whether the thread has no handler for such a signal.
 bool has_fatal_signal(pid_t thread_id);
+// Whether the thread waits in a read call, with such a signal that it does not block.
+bool is_read_interrupted(pid_t thread_id);
 
 // The root of a user namespace, as in a rootless container, has this capability on its own files.
 bool has_mode_override(pid_t thread_id);
 bool has_read_override(pid_t thread_id);
+bool has_owner_override(pid_t thread_id);
 bool is_in_own_user_namespace(pid_t thread_id);
 // Empty if the thread cannot be inspected.
 std::optional<bool> has_supplementary_group(pid_t thread_id, gid_t group);

@@ -16,6 +16,10 @@ constexpr Duration kRelocationTimeout = 1200ms;
 // One scan can miss a process that is still in chdir, or that forks and exits.
 constexpr int kMaxMissCount = 2;
 
+bool is_checked_by_getattr(const Node& node) {
+  return node.link && node.link->parent && node.key.kind == NodeKind::kInode && is_movable(node);
+}
+
 bool is_refusal(const Error& error) {
   return error.code != ErrorCode::kCancelled && error.code != ErrorCode::kTimeout &&
          (error.code == ErrorCode::kNoSuchVolume ||
@@ -32,10 +36,8 @@ std::vector<Node*> list_named_children(const Node& node, const pb::Invalidation&
   return children;
 }
 
-bool has_pinned_name(const Node& directory, const std::set<std::string>& names) {
-  return names.contains(directory.link->name) || names.contains(directory.name) ||
-         std::ranges::any_of(directory.link->pinned_children,
-                             [&](const Node* child) { return has_pinned_name(*child, names); });
+bool has_name(const Node& directory, const std::set<std::string>& names) {
+  return names.contains(directory.link->name) || names.contains(directory.name);
 }
 
 }  // namespace
@@ -45,11 +47,13 @@ void WorkingDirectories::record_entry(Node& parent, const std::string& name, Nod
   if (!child.link) child.link = std::make_unique<DirectoryLink>();
   DirectoryLink& link = *child.link;
   if (link.pin_count == 0 || !is_movable(child)) {
+    link.is_uncertain |=
+        mount_.options.is_shared && is_checked_by_getattr(child) && link.parent.get() != &parent;
     set_link(child, &parent, name);
     set_link_expiry(child, is_movable(child) ? status.cache_expiry : TimePoint::max());
     link.version = status.attributes.version();
   } else if (!link.relocation && (link.parent.get() != &parent || link.name != name)) {
-    relocator.start_relocation(child);  // The kernel may fail to apply this entry.
+    relocator.start_relocation(child);
   }
 }
 
@@ -199,8 +203,7 @@ Task<Result<>> WorkingDirectories::check_path_walk(
   if (distances.empty()) co_return {};
   KernelCache::mark_contended(node);  // A cached entry would bypass this check.
   if (const auto names = list_open_names(thread_id))
-    std::erase_if(distances,
-                  [&](const auto& item) { return !has_pinned_name(*item.first, *names); });
+    std::erase_if(distances, [&](const auto& item) { return !has_name(*item.first, *names); });
   options.deadline = Clock::now() + kRelocationTimeout;
   for (const auto& [directory, distance] : distances) {
     if (const auto relocation = directory->link->relocation)
@@ -215,8 +218,8 @@ Task<Result<>> WorkingDirectories::check_path_walk(
 Task<bool> WorkingDirectories::update_parent(Request& request, InodeId current_parent) {
   const NodePointer& directory = request.node;
   const DirectoryLink* link = directory->link.get();
-  if (link == nullptr || directory->key.kind != NodeKind::kInode || !is_movable(*directory) ||
-      !link->parent || link->parent->inode == current_parent || link->is_renaming ||
+  if (!is_checked_by_getattr(*directory) ||
+      (link->parent->inode == current_parent && !link->is_uncertain) || link->is_renaming ||
       is_own_thread(request.get_caller().pid)) {
     co_return false;
   }

@@ -46,10 +46,11 @@ struct Entry {
 // Records are opaque values outside snapshots and change streams. They do not raise the volume's
 // version, and they travel with Volume::export_records.
 enum class RecordTable : uint8_t {
-  kLocks = 1,          // By inode. Erased with the inode.
-  kServer = 2,         // IDs are the file server's choice.
-  kOrphans = 3,        // By inode. Maintained by storage.
-  kAccessHistory = 4,  // See fileserver/calls/access_history.h.
+  kLocks = 1,               // By inode. Erased with the inode.
+  kServer = 2,              // IDs are the file server's choice.
+  kOrphans = 3,             // By inode. Maintained by storage.
+  kAccessHistory = 4,       // See fileserver/calls/access_history.h.
+  kRemovedDirectories = 5,  // See fileserver/calls/removed_directories.h.
 };
 
 struct VolumeUsage {

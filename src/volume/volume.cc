@@ -79,6 +79,8 @@ Result<std::vector<InodeId>> Volume::list_orphans() const {
   return orphans;
 }
 
+Result<pb::VolumeRecords> Volume::list_records() const { return load_records(*state_); }
+
 Result<pb::VolumeRecords> Volume::export_records() const {
   TRY_ASSIGN(pb::VolumeRecords records, load_records(*state_));
   for (pb::ExecutedRequest& request :

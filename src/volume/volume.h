@@ -66,6 +66,7 @@ class Volume {
   Result<> mutate_and_wait(const TransactionHook& body) const;
   Result<SnapshotPin> create_snapshot() const;  // Without a label.
   Result<std::vector<InodeId>> list_orphans() const;
+  Result<pb::VolumeRecords> list_records() const;  // Without request results.
   // All durable records and request results, for Transaction::import_records on a move's target.
   Result<pb::VolumeRecords> export_records() const;
   // The change stream from `base` (0: empty) to `snapshot`. The source pins both. Only reading it

@@ -70,7 +70,6 @@ def test_listing_does_not_wait_for_a_frozen_client(cell, start_mount):
         assert wait([executor.submit(os.listdir, root)], timeout=2).done
 
 
-@mark_known_issue("Linux waits for a page or a directory lock without interrupting the request")
 def test_handled_signal_ends_a_read_that_waits_for_its_server(start_cell, start_mount):
     cell = start_cell(location_servers=1)
     cell.write_file("root.cell:/file", os.urandom(8 << 20))

@@ -14,7 +14,6 @@ import pytest
 
 from support.cell import wait_until
 from support.identity import create_user
-from support.known_issues import mark_known_issue
 from support.mount import expect_errno
 from support.volumes import show_volume, wait_for_replicas
 
@@ -134,7 +133,6 @@ def test_move_carries_more_locks_than_one_call_holds(cell, start_mount):
                 fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, offsets[-1], os.SEEK_SET)
 
 
-@mark_known_issue("an orphan without a directory grants rights only to its owner")
 def test_open_file_of_another_user_survives_the_removal_of_its_directory(cell, start_mount):
     token_file = create_user(cell, "orphan-reader")
     name = cell.create_volume("--owner", "orphan-reader")
@@ -147,3 +145,33 @@ def test_open_file_of_another_user_survives_the_removal_of_its_directory(cell, s
     with open(root / "directory/file", "rb", buffering=0) as file:
         shutil.rmtree(root / "directory")
         assert os.pread(file.fileno(), 1, 7 << 20) == b"\0"
+
+
+def test_removed_directories_still_govern_an_open_file(start_cell, start_mount):
+    cell = start_cell(file_servers=1, location_servers=1)
+    token_file = create_user(cell, "guest")
+    name = cell.create_volume()
+    cell.run("acl", "set", f"{name}:/", "guest", "l")
+    creator = start_mount(cell, name).path
+    root = start_mount(cell, name, token_file=token_file).path
+    with ExitStack() as stack:
+        descriptors = {}
+        for directory in ("allowed", "revoked"):
+            (creator / "outer" / directory).mkdir(parents=True)
+            cell.run("acl", "set", f"{name}:/outer/{directory}", "guest", "rl")
+            cell.write_file(f"{name}:/outer/{directory}/file", b"x" * (32 << 20))
+            file = stack.enter_context(open(root / "outer" / directory / "file", "rb"))
+            descriptors[directory] = file.fileno()
+            (creator / "outer" / directory / "file").unlink()
+        cell.run("acl", "set", f"{name}:/outer/revoked", "guest", "l")
+        shutil.rmtree(creator / "outer")
+        cell.kill_node("file-0")
+        cell.start_node("file-0")
+        cell.write_file(f"{name}:/file", b"")
+        time.sleep(7)  # The server erases the records of removed directories that nothing needs.
+        assert os.pread(descriptors["allowed"], 1, 30 << 20) == b"x"
+        with expect_errno(errno.EACCES):
+            os.pread(descriptors["revoked"], 1, 30 << 20)
+        cell.run("acl", "set", f"{name}:/", "guest", "none")
+        with expect_errno(errno.EACCES):
+            os.pread(descriptors["allowed"], 1, 10 << 20)

@@ -1,13 +1,16 @@
 """A mount switches to each new release at once, and an open file keeps its own."""
 
+import errno
 import os
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support.backup import BackedUpVolume
 from support.cell import wait_until
+from support.mount import expect_errno, start_blocked_call
 from support.volumes import wait_for_replicas
 
 LEASE_DURATION_S = 5
@@ -75,6 +78,52 @@ def test_path_that_exists_in_every_release_is_found(cell, start_mount):
             while len((root / "current/program").read_bytes()) != version:
                 assert release.poll() in (None, 0)
         assert not (root / f"v{version - 1}").exists()
+
+
+@pytest.mark.timeout(180, func_only=True)
+@pytest.mark.parametrize("get_size, is_walk_cached", [
+    pytest.param(lambda path: len(path.read_bytes()), False, id="open"),
+    pytest.param(os.path.getsize, False, id="stat"),
+    pytest.param(os.path.getsize, True, id="cached", marks=pytest.mark.xfail(
+        reason="the daemon gets no request from the thread before the switch", strict=False))])
+def test_path_walk_does_not_follow_an_old_symlink_into_a_new_release(cell, start_mount, get_size,
+                                                                     is_walk_cached):
+    volume = cell.create_volume()
+    source, detour = start_mount(cell, volume).path, start_mount(cell, cell.create_volume())
+
+    def release_program(used_name, unused_name, size):
+        cell.write_file(f"{volume}:/{used_name}", bytes(size))
+        cell.write_file(f"{volume}:/{unused_name}", b"")
+        os.symlink(detour.path / used_name, source / "next")
+        os.rename(source / "next", source / "current")
+        cell.run("volume", "release", volume)
+
+    release_program("first", "second", 1)
+    root = start_mount(cell, f"{volume}.readonly").path
+    for name in ("first", "second"):
+        os.symlink(root / name, detour.path / name)
+    with ThreadPoolExecutor(1) as executor:
+        # The frozen mount holds the path walk between the symlink and its target.
+        with detour.freeze():
+            if is_walk_cached:
+                os.readlink(root / "current")
+            else:
+                executor.submit(os.readlink, root / "current").result()
+            size = start_blocked_call(executor, get_size, root / "current")
+            release_program("second", "first", 2)
+            wait_until(lambda: (root / "second").stat().st_size == 2)
+        assert size.result() == 2
+
+
+def test_mkdir_right_after_a_switch_gives_erofs(cell, start_mount):
+    volume = cell.create_volume()
+    release_version(cell, volume, b"1")
+    root = start_mount(cell, f"{volume}.readonly").path
+    assert (root / "version").read_bytes() == b"1"
+    release_version(cell, volume, b"2")
+    wait_until(lambda: (root / "version").read_bytes() == b"2")
+    with expect_errno(errno.EROFS):
+        (root / "directory").mkdir()
 
 
 def test_mount_switches_at_once_to_the_first_release_after_a_restore(cell, start_mount, tmp_path):

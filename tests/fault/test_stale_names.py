@@ -62,6 +62,18 @@ def test_write_is_not_acknowledged_before_the_new_name_of_its_file(client_networ
             (reader / "file").read_bytes()
 
 
+def test_directory_can_be_renamed_right_after_a_remote_move(mount_pair):
+    first, second = mount_pair
+    (first / "old/child/inner").mkdir(parents=True)
+    (first / "new").mkdir()
+    for _ in range(3):
+        (second / "old/child").rename(second / "new/child")
+        (first / "new/child").rename(first / "old/child")
+    (second / "old/child").rename(second / "new/child")
+    (first / "new/child/inner").rename(first / "new/child/child")
+    assert os.listdir(first / "new/child") == ["child"]
+
+
 def test_parent_follows_a_remote_rename(mount_pair):
     first, second = mount_pair
     (first / "old/child").mkdir(parents=True)

@@ -1,12 +1,13 @@
 """A shared mount applies mode bits also where the kernel does not know them."""
 
+import contextlib
 import os
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.known_issues import mark_known_issue
 from support.mount import run_program
 
 OWNER, STRANGER, GROUP = 60001, 60002, 60003
@@ -21,6 +22,17 @@ for line in sys.stdin:
     except PermissionError:
         print("denied", flush=True)
 """
+# Prints the name of each expression's error.
+EVALUATE_EACH_LINE = """
+import errno, os, sys
+for line in sys.stdin:
+    try:
+        eval(line)
+        print(flush=True)
+    except OSError as error:
+        print(errno.errorcode[error.errno], flush=True)
+"""
+REMOVALS = ["os.unlink('file')", "os.rename('file', 'other')", "os.rename('other', 'file')"]
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
 
@@ -141,9 +153,50 @@ def test_missing_name_below_two_unused_mount_points_gives_enoent(cell, start_mou
         os.open(root / "child/OldFiles/before/grandchild/missing", os.O_RDONLY)
 
 
-@mark_known_issue("the kernel compares the caller with the placeholder's owner, without a request")
 def test_owner_can_change_the_mode_of_an_unused_mount_point(cell, start_mount):
     parent, child = cell.create_volume(), cell.create_volume()
     cell.run("mountpoint", "create", f"{parent}:/child", child)
     os.chown(start_mount(cell, child, "--shared").path, OWNER, OWNER)
     run_program("chmod", "700", start_mount(cell, parent, "--shared").path / "child", user=OWNER)
+
+
+@contextlib.contextmanager
+def start_evaluator(directory):
+    """Yields a function that evaluates an expression as STRANGER."""
+    with subprocess.Popen([sys.executable, "-Ic", EVALUATE_EACH_LINE], user=STRANGER, text=True,
+                          cwd=directory, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        def get_error(expression):
+            print(expression, file=process.stdin, flush=True)
+            return process.stdout.readline().strip()
+
+        yield get_error
+
+
+@pytest.mark.parametrize("expression", [*REMOVALS, "os.chmod('file', 0o666)"])
+def test_former_owner_is_refused_after_a_remote_chown(cell, start_mount, expression):
+    volume = cell.create_volume()
+    local, remote = (start_mount(cell, volume, "--shared").path / "sticky" for _ in range(2))
+    remote.mkdir()
+    remote.chmod(0o1777)
+    with start_evaluator(local) as get_error:
+        assert not get_error("os.mknod('other'), os.mknod('file'), os.stat('file')")
+        os.chown(remote / "file", OWNER, OWNER)
+        assert get_error(expression) == "EPERM"
+        os.chown(local / "file", STRANGER, STRANGER)
+        assert not get_error(expression)
+
+
+@pytest.mark.parametrize("expression", REMOVALS)
+def test_sticky_bit_protects_a_file_that_replaces_another(cell, start_mount, expression):
+    volume = cell.create_volume()
+    local, remote = (start_mount(cell, volume, "--shared").path for _ in range(2))
+    remote.chmod(0o1777)
+    with start_evaluator(local) as get_error, ThreadPoolExecutor(1) as executor:
+        for _ in range(50):
+            assert not get_error("[open(name, 'w').close() for name in ('other', 'file')]")
+            (remote / "protected").touch()
+            removal = executor.submit(get_error, expression)
+            (remote / "protected").rename(remote / "file")
+            assert removal.result() in ("", "EPERM")
+            assert (remote / "file").stat().st_uid == 0
+            (remote / "file").unlink()

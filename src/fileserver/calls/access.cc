@@ -7,6 +7,7 @@
 
 #include "fileserver/calls/access_history.h"
 #include "fileserver/calls/hard_links.h"
+#include "fileserver/calls/removed_directories.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -164,17 +165,30 @@ Rights AccessChecker::evaluate_directory(const DirectoryAccess& directory) {
   return (rights & auth::kLookupRight) != 0 ? rights : rights & auth::kAdministerRight;
 }
 
-Result<Rights> AccessChecker::get_directory_rights(InodeId directory) {
-  if (directory == memoized_directory_) return memoized_rights_;
-  TRY_ASSIGN(const volume::AclPath path, source_.get_acl_path(directory));
+Rights AccessChecker::evaluate_path(const volume::AclPath& path) {
   Rights rights = 0;
   for (const DirectoryAccess& access : path) {
     const Rights own_rights = evaluate_directory(access);
     if (&access == &path.front()) rights = own_rights;
     if ((own_rights & auth::kLookupRight) == 0) rights = 0;
   }
+  return rights;
+}
+
+Result<Rights> AccessChecker::get_directory_rights(InodeId directory) {
+  if (directory == memoized_directory_) return memoized_rights_;
+  TRY_ASSIGN(const volume::AclPath path, source_.get_acl_path(directory));
   memoized_directory_ = directory;
-  return memoized_rights_ = rights;
+  return memoized_rights_ = evaluate_path(path);
+}
+
+Result<Rights> AccessChecker::get_rights_without_directory(const Inode& orphan) {
+  if (is_owner(orphan.attributes())) return get_owner_rights(identity_) | auth::kLookupRight;
+  if (source_.get_snapshot() != volume::kLiveView) return 0;
+  const Result<volume::AclPath> path = load_removed_acl_path(source_, get_parent(orphan));
+  if (is_stale(path)) return 0;
+  TRY(path);
+  return derive_file_rights(orphan, evaluate_path(*path));
 }
 
 Result<Rights> AccessChecker::get_own_view_rights(const Inode& inode) {
@@ -191,7 +205,7 @@ Result<Rights> AccessChecker::get_own_view_rights(const Inode& inode) {
   const Result<Rights> directory_rights = get_directory_rights(get_parent(inode));
   // An open orphan can outlive its directory.
   if (is_stale(directory_rights) && inode.attributes().link_count() == 0) {
-    return is_owner(inode.attributes()) ? get_owner_rights(identity_) | auth::kLookupRight : 0;
+    return get_rights_without_directory(inode);
   }
   TRY_ASSIGN(Rights rights, directory_rights);
   if (inode.attributes().link_count() > 1 && (rights & kReadRights) != kReadRights) {

@@ -45,6 +45,8 @@ class AccessChecker {
 
  private:
   auth::Rights evaluate_directory(const volume::DirectoryAccess& directory);
+  auth::Rights evaluate_path(const volume::AclPath& path);
+  Result<auth::Rights> get_rights_without_directory(const volume::Inode& orphan);
   Result<auth::Rights> get_directory_rights(InodeId directory);
   Result<auth::Rights> get_own_view_rights(const volume::Inode& inode);
   Result<auth::Rights> get_live_rights(const volume::Inode& inode);

@@ -322,6 +322,7 @@ void MutationCall::fill_reply_header(const volume::Commit& commit) {
 }
 
 void MutationCall::add_orphans() {
+  if (effects_.removes_directory) state_.orphans.request_record_pruning(get_volume());
   for (const pb::Invalidation& change : effects_.changes) {
     if (!change.is_orphan()) continue;
     const ObjectKey file = make_key(InodeId{change.inode()});

@@ -20,6 +20,7 @@ struct MutationEffects {
   // Of the orphan that is among `changes`.
   uint64_t orphan_byte_count = 0;
   bool is_orphan_held = false;  // By the caller.
+  bool removes_directory = false;
   std::vector<InodeId> relocked_files;
   // From OpenFileTable::begin_deletion. Also set after a failure.
   std::optional<InodeId> deleted_file;

@@ -3,6 +3,7 @@
 #include "fileserver/calls/hard_links.h"
 #include "fileserver/calls/mutations.h"
 #include "fileserver/calls/ownership.h"
+#include "fileserver/calls/removed_directories.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -65,6 +66,15 @@ Result<bool> needs_orphan(MutationContext& context, const Name& name) {
   return true;
 }
 
+// Returns needs_orphan.
+Result<bool> prepare_removal(MutationContext& context, const Name& name) {
+  if (name.child->type() != pb::FILE_TYPE_DIRECTORY) return needs_orphan(context, name);
+  TRY_ASSIGN(const volume::InodePtr directory, context.transaction.get_inode(name.get_child_id()));
+  TRY(record_removed_directory(context.transaction, *directory));
+  context.effects.removes_directory = true;
+  return false;
+}
+
 // Reports a change of `names`, which are in one directory.
 Result<> report_directory(MutationContext& context, std::initializer_list<const Name*> names,
                           pb::FileStatus& status) {
@@ -90,7 +100,7 @@ Result<> report_former_child(MutationContext& context, const Name& name,
 
 Result<> remove_name(MutationContext& context, const Name& name, bool is_directory,
                      pb::FileStatus& child_status) {
-  TRY_ASSIGN(const bool is_orphan, needs_orphan(context, name));
+  TRY_ASSIGN(const bool is_orphan, prepare_removal(context, name));
   TRY(context.transaction.remove_entry(name.get_directory_id(), name.text, is_directory,
                                        is_orphan));
   return report_former_child(context, name, std::nullopt, is_orphan, child_status);
@@ -197,6 +207,11 @@ Result<> check_removal_conditions(MutationContext& context, const Name& name,
   return make_error(ErrorCode::kConflict, "'{}' was written after it was read", name.text);
 }
 
+Result<> check_expected_inode(const Name& name, uint64_t expected_inode) {
+  if (!name.child || name.child->inode() == expected_inode) return {};
+  return make_error(ErrorCode::kConflict, "'{}' is not inode {}", name.text, expected_inode);
+}
+
 Result<> remove_replaced_name(MutationContext& context, const Name& name, pb::FileType new_type,
                               pb::FileStatus& child_status) {
   TRY(context.get_authorized_inode(name.get_directory_id(), auth::kDeleteRight));
@@ -261,12 +276,16 @@ Result<> execute_call(MutationContext& context, const pb::RenameFile::Request& r
   const bool is_exchange = target.child && request.mode() == pb::RENAME_MODE_EXCHANGE;
   const bool is_same_inode = target.child && target.get_child_id() == source.get_child_id();
   TRY(authorize_rename(context, source, target, is_exchange));
+  if (request.has_expected_source_inode())
+    TRY(check_expected_inode(source, request.expected_source_inode()));
+  if (request.has_expected_target_inode())
+    TRY(check_expected_inode(target, request.expected_target_inode()));
 
   bool is_orphan = false;
   if (target.child && !is_exchange && !is_same_inode) {
     if (request.mode() == pb::RENAME_MODE_REPLACE)
       TRY(check_replacement(target, source.child->type()));
-    TRY_ASSIGN(is_orphan, needs_orphan(context, target));
+    TRY_ASSIGN(is_orphan, prepare_removal(context, target));
   }
   TRY(context.transaction.rename_entry(
       {source_directory, source.text, target_directory, target.text, request.mode(), is_orphan}));

@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include "fileserver/calls/removed_directories.h"
+
 namespace cellfs::fileserver {
 namespace {
 
 constexpr size_t kOrphanBatchSize = 64;
 constexpr Duration kRouteTimeout = 10s;
+constexpr Duration kPruningDelay = 5s;  // Most orphans are deleted by then.
+constexpr Duration kUsedRecordCheckInterval = 1min;
 
 std::vector<std::span<const InodeId>> split_into_batches(std::span<const InodeId> inodes) {
   std::vector<std::span<const InodeId>> batches;
@@ -42,6 +46,7 @@ bool OrphanCollector::is_searched(VolumeId volume) {
 
 void OrphanCollector::collect_orphans() {
   start_searches();
+  start_record_pruning();
   for (auto& [volume, inodes] : open_files_.list_closed_orphans(Clock::now())) {
     const Result<ResolvedView> view = resolve_volume(volume);
     if (!view) open_files_.forget_orphans(volume, inodes);
@@ -57,6 +62,47 @@ void OrphanCollector::collect_orphans() {
       return result;
     });
   }
+}
+
+void OrphanCollector::request_record_pruning(VolumeId volume) {
+  const TimePoint time = Clock::now() + kPruningDelay;
+  const std::scoped_lock lock(mutex_);
+  TimePoint& pruning_time = pruning_times_.try_emplace(volume, time).first->second;
+  pruning_time = std::min(pruning_time, time);
+}
+
+void OrphanCollector::start_record_pruning() {
+  std::unique_lock lock(mutex_);
+  const auto pruning_times = pruning_times_;
+  lock.unlock();
+  for (const auto& [volume, time] : pruning_times) {
+    if (Clock::now() < time) continue;
+    const Result<ResolvedView> view = resolve_volume(volume);
+    const std::scoped_lock volume_lock(mutex_);
+    if (busy_volumes_.contains(volume)) continue;
+    pruning_times_.erase(volume);
+    view ? start_work(volume, *view, [this, id = volume] { return prune_records(id); })
+         : forget_volume(volume);
+  }
+}
+
+Result<> OrphanCollector::prune_records(VolumeId volume) {
+  TRY_ASSIGN(const ResolvedView view, resolve_volume(volume));
+  TRY_ASSIGN(const DirectoryRecords records, list_directory_records(*view.copy->volume));
+  for (const std::span<const InodeId> batch : split_into_batches(records.unused_directories)) {
+    TRY(view.copy->volume->mutate_and_wait([&](volume::Transaction& transaction) -> Result<> {
+      TRY(view.check_writable());
+      for (const InodeId inode : batch) {
+        TRY(transaction.set_record(volume::RecordTable::kRemovedDirectories,
+                                   std::to_underlying(inode), {}));
+      }
+      return {};
+    }));
+  }
+  const std::scoped_lock lock(mutex_);
+  if (records.used_count > 0)
+    pruning_times_.try_emplace(volume, Clock::now() + kUsedRecordCheckInterval);
+  return {};
 }
 
 void OrphanCollector::start_searches() {
@@ -110,6 +156,7 @@ Result<> OrphanCollector::find_stored_orphans(VolumeId volume) {
       return {};
     }));
   }
+  request_record_pruning(volume);
   const std::scoped_lock lock(mutex_);
   searched_volumes_.insert(volume);
   return {};

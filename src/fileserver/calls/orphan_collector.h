@@ -22,6 +22,8 @@ class OrphanCollector {
   void track_volume(VolumeId volume);
   // Queues another search, after a start, a move or a restore.
   void request_search(VolumeId volume);
+  // Queues the erasure of unused records, after a commit. See removed_directories.h.
+  void request_record_pruning(VolumeId volume);
 
   // Until then, the orphans from before a restart or a move count against the quota.
   bool is_searched(VolumeId volume);
@@ -37,6 +39,8 @@ class OrphanCollector {
   // Needs mutex_. The volume is forgotten if `work` fails.
   void start_work(VolumeId volume, const ResolvedView& view, Work work);
   void start_searches();
+  void start_record_pruning();
+  Result<> prune_records(VolumeId volume);
   Result<> find_stored_orphans(VolumeId volume);
   Result<> delete_orphans(VolumeId volume, std::span<const InodeId> inodes);
 
@@ -47,6 +51,7 @@ class OrphanCollector {
   boost::unordered_flat_set<VolumeId> searched_volumes_;
   // With the time until which a search waits for the volume to be served.
   boost::unordered_flat_map<VolumeId, TimePoint> unsearched_volumes_;
+  boost::unordered_flat_map<VolumeId, TimePoint> pruning_times_;
   boost::unordered_flat_set<VolumeId> busy_volumes_;  // Their work is queued or running.
   std::map<const ServedPartition*, ThreadPool> threads_;
 };

@@ -1,0 +1,14 @@
+# `rename` of a directory that another machine had moved gave `ESTALE`
+
+Found by a stress test of [the fix for `..`](parent-of-moved-directory.md): 1,091 of 4,499 renames failed, and none of 2,865 afterwards.
+
+**Symptom.** After another machine had moved a directory to another parent, `rename` from there to a third one failed until something looked the new path up.
+
+**Cause.** The kernel still had the directory under its old parent. Moving that entry needs the mount's rename lock, which the caller already held.
+
+**Fix.** If `/proc` shows that the caller is renaming that very name, its lookup gets a new placeholder node with an entry that is not cached. The kernel renames
+the placeholder, and the next lookup moves the real directory.
+
+**Still open.** A caller that the mount may not trace still gets `ESTALE`, unless it calls `stat` first, as `mv` does.
+
+**Test.** `test_stale_names.py`.

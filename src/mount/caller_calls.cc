@@ -1,0 +1,119 @@
+#include "mount/caller_calls.h"
+
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <climits>
+
+#include "mount/thread_state.h"
+
+namespace cellfs::mount {
+namespace {
+
+constexpr Duration kMinPollInterval = 20us;
+constexpr Duration kMaxPollInterval = 1ms;
+constexpr Duration kCallerSleepTimeout = 5s;
+
+CallKind classify_stat(uint64_t flags) {
+  return (flags & AT_EMPTY_PATH) != 0 ? CallKind::kDescriptorStat : CallKind::kPathStat;
+}
+
+CallKind classify_call(const SystemCall& call) {
+  switch (call.number) {
+#ifdef SYS_lstat
+    case SYS_stat:
+    case SYS_lstat:
+      return CallKind::kPathStat;
+    case SYS_mkdir:
+    case SYS_mknod:
+    case SYS_symlink:
+    case SYS_link:
+      return CallKind::kCreation;
+    case SYS_chmod:
+    case SYS_chown:
+    case SYS_lchown:
+    case SYS_utime:
+    case SYS_utimes:
+      return CallKind::kAttributeChange;
+#endif
+    case SYS_fstat:
+      return CallKind::kDescriptorStat;
+    case SYS_newfstatat:
+      return classify_stat(call.arguments[3]);
+    case SYS_statx:
+      return classify_stat(call.arguments[2]);
+    case SYS_mkdirat:
+    case SYS_mknodat:
+    case SYS_symlinkat:
+    case SYS_linkat:
+      return CallKind::kCreation;
+    case SYS_fchmodat:
+    case SYS_fchownat:
+    case SYS_utimensat:
+      return CallKind::kAttributeChange;
+    default:
+      return CallKind::kOther;
+  }
+}
+
+// The addresses of the paths. Empty for another call.
+std::vector<uint64_t> list_rename_arguments(const SystemCall& call) {
+  switch (call.number) {
+#ifdef SYS_rename
+    case SYS_rename:
+      return {call.arguments[0], call.arguments[1]};
+#endif
+#ifdef SYS_renameat
+    case SYS_renameat:
+#endif
+    case SYS_renameat2:
+      return {call.arguments[1], call.arguments[3]};
+    default:
+      return {};
+  }
+}
+
+// Empty if it cannot be read. It can wait for a page of this mount.
+Path read_path_argument(pid_t thread_id, uint64_t address) {
+  const FileDescriptor memory(
+      open(fmt::format("/proc/{}/mem", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, PATH_MAX + 1> text{};
+  std::ignore = pread(memory.get(), text.data(), PATH_MAX, static_cast<off_t>(address));
+  return text.data();
+}
+
+Task<std::optional<SystemCall>> find_call(Request& request) {
+  const TimePoint deadline = Clock::now() + kCallerSleepTimeout;
+  Duration interval = kMinPollInterval;
+  std::string text;
+  // The kernel shows the call once its thread sleeps.
+  while ((text = read_system_call_text(request.get_caller().pid)).starts_with("running") &&
+         Clock::now() < deadline) {
+    co_await request.mount.loop.sleep_for(interval);
+    interval = std::min(2 * interval, kMaxPollInterval);
+  }
+  co_return parse_system_call(std::move(text));
+}
+
+}  // namespace
+
+Task<CallKind> find_call_kind(Request& request) {
+  const std::optional<SystemCall> call = co_await find_call(request);
+  co_return call ? classify_call(*call) : CallKind::kUnknown;
+}
+
+Task<bool> is_renamed_by_caller(Request& request, std::string name) {
+  const std::optional<SystemCall> call = co_await find_call(request);
+  if (!call) co_return false;
+  bool is_renamed = false;
+  for (const uint64_t address : list_rename_arguments(*call)) {
+    const auto read_path = [&] { return read_path_argument(request.get_caller().pid, address); };
+    Path path = co_await run_on_pool(request.mount.loop, request.mount.argument_threads, read_path);
+    if (!path.has_filename()) path = path.parent_path();
+    if (path.empty() || std::ranges::count(path.parent_path(), Path(name)) > 0) co_return false;
+    is_renamed |= path.filename() == name;
+  }
+  co_return is_renamed;
+}
+
+}  // namespace cellfs::mount

@@ -1,0 +1,21 @@
+// The system call behind a request, where FUSE sends the same request for several.
+#pragma once
+
+#include "mount/request.h"
+
+namespace cellfs::mount {
+
+enum class CallKind {
+  kUnknown,  // The mount may not trace the caller.
+  kPathStat,
+  kDescriptorStat,
+  kCreation,         // Of a name, without opening it.
+  kAttributeChange,  // By path.
+  kOther,
+};
+
+Task<CallKind> find_call_kind(Request& request);
+// Whether the caller is certainly in a rename whose paths have `name` only as a last component.
+Task<bool> is_renamed_by_caller(Request& request, std::string name);
+
+}  // namespace cellfs::mount
