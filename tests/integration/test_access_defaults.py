@@ -107,12 +107,12 @@ def test_file_with_several_names_follows_its_moved_original_name(cell, start_mou
 
 
 def test_opened_directory_shares_its_hard_links_at_once(cell, start_mount):
-    tokens = [create_user(cell, name) for name in ("linker", "reader")]
-    volume = cell.create_volume("--owner", "linker")
-    cell.run("acl", "set", f"{volume}:/", "reader", "l")
+    tokens = [create_user(cell, name) for name in ("sharer", "link-reader")]
+    volume = cell.create_volume("--owner", "sharer")
+    cell.run("acl", "set", f"{volume}:/", "link-reader", "l")
     root, reader_root = (start_mount(cell, volume, token_file=token).path for token in tokens)
     (root / "shared").mkdir(0o700)
-    cell.run("acl", "set", f"{volume}:/shared", "reader", "read")
+    cell.run("acl", "set", f"{volume}:/shared", "link-reader", "read")
     (root / "file").write_text("data")
     (root / "shared/file").hardlink_to(root / "file")
     with pytest.raises(PermissionError):
