@@ -36,8 +36,8 @@ class PromoteVolume : public ToolCommand {
       }
     }
     const auto request = make_dump_request(entry, /*is_standby=*/release_ == 0);
-    CO_TRY_ASSIGN(const auto report,
-                  co_await maintenance::promote_volume(tool, entry, server_, sources_, request));
+    CO_TRY_ASSIGN(const auto report, co_await maintenance::promote_volume(
+                                         tool, entry, server_, sources_, request, standby_));
     print_result({{"name", name_},
                   {"server", server_},
                   {"source_release", release_},
@@ -89,6 +89,7 @@ class PromoteVolume : public ToolCommand {
     if (entry.standby().is_in_sync()) co_return {};  // The database protects it.
     CO_TRY_ASSIGN(const auto standby, co_await maintenance::find_standby_copy(tool, entry));
     if (!standby) co_return {};
+    standby_ = standby;
     if (release_ != 0) {
       CO_TRY_ASSIGN(const auto released, co_await fetch_position(tool, entry, sources_.front()));
       if (maintenance::get_copy_order(*standby) < released) co_return {};
@@ -102,7 +103,8 @@ class PromoteVolume : public ToolCommand {
   std::string name_;
   std::string server_;
   std::vector<std::string> sources_;  // The servers that have the newest contents.
-  uint64_t release_ = 0;              // 0: the source is a standby.
+  std::optional<maintenance::ServerCopy> standby_;
+  uint64_t release_ = 0;  // 0: the source is a standby.
 };
 
 class AcceptLoss : public ToolCommand {

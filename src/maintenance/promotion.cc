@@ -160,13 +160,15 @@ class Promotion {
 
 Task<Result<RestoreReport>> promote_volume(Tool& tool, pb::VolumeEntry entry, std::string server,
                                            std::vector<std::string> source_servers,
-                                           pb::OpenDump::Request request) {
+                                           pb::OpenDump::Request request,
+                                           std::optional<ServerCopy> standby) {
   Promotion promotion(tool, std::move(request));
   co_await promotion.select_source(source_servers);
   CO_TRY_ASSIGN(const auto started, co_await start_restore_job(tool, entry, server));
   const auto produce_chunks = std::bind_front(&Promotion::produce_chunks, &promotion);
+  const RestoreTarget target{.requires_lost = true, .standby = std::move(standby)};
   CO_TRY_ASSIGN(RestoreReport report,
-                co_await run_restore_job(tool, started, {.requires_lost = true}, produce_chunks));
+                co_await run_restore_job(tool, started, target, produce_chunks));
   report.damaged_bytes = promotion.get_damaged_bytes();
   co_return report;
 }

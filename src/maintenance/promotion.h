@@ -9,6 +9,7 @@ namespace cellfs::maintenance {
 // from another, and the report counts what none of them can read.
 Task<Result<RestoreReport>> promote_volume(Tool& tool, pb::VolumeEntry entry, std::string server,
                                            std::vector<std::string> source_servers,
-                                           pb::OpenDump::Request request);
+                                           pb::OpenDump::Request request,
+                                           std::optional<ServerCopy> standby);
 
 }  // namespace cellfs::maintenance

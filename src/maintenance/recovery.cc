@@ -117,8 +117,8 @@ bool is_newer_than_chain(const pb::StoredCopyInfo& copy, const Repository& repos
                    record.header().snapshot().volume_version());
 }
 
-Task<Result<RestoreReport>> restore_from_standby(Tool& tool, RestoreTarget target,
-                                                 std::string server) {
+Task<Result<RestoreReport>> restore_from_standby(Tool& tool, RestoreTarget target) {
+  const std::string& server = target.standby->server;
   const pb::VolumeEntry& entry = *target.expected_entry;
   if (entry.standby().is_in_sync()) {
     co_return make_error(
@@ -277,13 +277,15 @@ class ServerRecovery {
     CO_TRY_ASSIGN(const auto standby, co_await find_standby_copy(tool_, entry));
     auto chain = co_await tool_.run_on_worker(
         [&] { return repository_.find_chain_by_id(entry.id(), options_.time_ns); });
-    const RestoreTarget target{
-        .server = options_.target_server, .expected_entry = entry, .requires_lost = true};
+    const RestoreTarget target{.server = options_.target_server,
+                               .expected_entry = entry,
+                               .requires_lost = true,
+                               .standby = standby};
     const bool prefers_standby = co_await tool_.run_on_worker([&] {
       return standby && (!chain || is_newer_than_chain(standby->copy, repository_, *chain));
     });
     if (!prefers_standby) CO_TRY(chain);
-    auto restore = prefers_standby ? restore_from_standby(tool_, target, standby->server)
+    auto restore = prefers_standby ? restore_from_standby(tool_, target)
                                    : restore_chain(tool_, repository_, *chain, target);
     CO_TRY_ASSIGN(const RestoreReport report, co_await std::move(restore));
     co_return check_no_damage(report.damaged_bytes);

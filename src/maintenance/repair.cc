@@ -5,6 +5,7 @@
 #include "base/limits.h"
 #include "base/log.h"
 #include "maintenance/held_claim.h"
+#include "maintenance/standby_repair.h"
 
 namespace cellfs::maintenance {
 namespace {
@@ -79,7 +80,7 @@ class Repair {
   Task<Result<RepairReport>> run(const Repository* repository) {
     if (!get_damage().structure_problems().empty() ||
         volume_.state() == pb::VOLUME_STATE_NEEDS_REPAIR) {
-      CO_TRY(co_await apply_repair({}));
+      CO_TRY(co_await repair_structure());
     }
     if (repository && has_damaged_data()) CO_TRY(co_await repair_from_repository(*repository));
     if (has_damaged_data()) CO_TRY(co_await repair_from_copies());
@@ -96,6 +97,18 @@ class Repair {
     const uint64_t first_index = get_damage().first_range_index();
     return range_index >= first_index &&
            range_index < first_index + get_damage().damaged_ranges_size();
+  }
+
+  Task<Result<>> repair_structure() {
+    const auto source = co_await restore_from_current_standby(tool_, VolumeId{volume_.id()});
+    if (!source)
+      log_warning("cannot restore {} from its standby: {}", volume_.name(), source.error().message);
+    if (source && *source) {
+      report_.actions.push_back(fmt::format("restored from the standby on {}", **source));
+      CO_TRY(co_await refresh_damage(0));
+      if (get_damage().structure_problems().empty()) co_return {};
+    }
+    co_return co_await apply_repair({});
   }
 
   Task<Result<>> repair_from_repository(const Repository& repository) {
@@ -138,12 +151,17 @@ class Repair {
       }));
       CO_TRY(co_await repair_from_snapshots(replica.server(), /*is_replica=*/true));
     }
-    const pb::StandbyEntry& standby = lookup.volume().standby();
-    if (!standby.is_in_sync()) co_return {};
-    CO_TRY(co_await repair_from_source([&](ReplacementCollector& collector) {
-      return read_standby(standby.server(), collector);
-    }));
-    co_return co_await repair_from_snapshots(standby.server(), /*is_replica=*/false);
+    for (const auto* standby : {&lookup.volume().standby(), &lookup.volume().former_standby()}) {
+      if (standby->server().empty()) continue;
+      // The server verifies each replacement's checksum, so an out-of-sync copy is safe too.
+      CO_TRY(co_await repair_from_source([&](ReplacementCollector& collector) {
+        return standby->is_in_sync()
+                   ? read_standby(standby->server(), collector)
+                   : read_copy(standby->server(), /*is_replica=*/false, 0, 0, collector);
+      }));
+      CO_TRY(co_await repair_from_snapshots(standby->server(), /*is_replica=*/false));
+    }
+    co_return {};
   }
 
   // Reads each labelled snapshot of a read-only copy or standby as a difference from the one

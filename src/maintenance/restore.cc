@@ -170,6 +170,10 @@ Task<Result<RestoreReport>> run_restore_job(Tool& tool, pb::VolumeEntry entry, R
   request.set_holder(tool.get_holder_name());
   request.set_discards_replaced(target.discards_current);
   request.set_requires_lost(target.requires_lost);
+  if (target.standby) {
+    request.set_standby_server(target.standby->server);
+    *request.mutable_standby() = target.standby->copy;
+  }
   const auto begun = co_await tool.call<pb::BeginRestore>(job.server(), request);
   Result<> result = begun ? Result<>() : std::unexpected(begun.error());
   RestoreReport report{.server = job.server()};

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "maintenance/stored_copies.h"
 #include "maintenance/tool.h"
 #include "stream/stream.h"
 
@@ -17,6 +18,7 @@ struct RestoreTarget {
   std::optional<pb::VolumeEntry> expected_entry = {};
   std::optional<uint64_t> expected_version = {};  // kStale if the volume was written since.
   bool requires_lost = false;  // kExists if the volume's server has its current contents.
+  std::optional<ServerCopy> standby = {};  // The volume gets its snapshots.
 };
 
 struct RestoreReport {
@@ -52,8 +54,8 @@ Task<Result<pb::VolumeEntry>> start_restore_job(Tool& tool, pb::VolumeEntry entr
 Task<Result<RestoreReport>> run_restore_job(Tool& tool, pb::VolumeEntry entry, RestoreTarget target,
                                             ChunkProducer produce_chunks);
 
-// A restored volume fills no copy with its earlier releases. If no read-only copy has the last one,
-// this releases the same contents again or, if they are lost, the restored contents.
+// If no read-only copy has a restored volume's last release, this releases the same contents again
+// or, if they are lost, the restored contents.
 Task<Result<>> renew_lost_release(Tool& tool, VolumeId id);
 // The same after the restore job of `entry`, so a failure is kOutcomeUnknown, meaning partly done.
 Task<Result<>> finish_restore(Tool& tool, const pb::VolumeEntry& entry);

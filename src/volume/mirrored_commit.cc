@@ -15,10 +15,7 @@ constexpr size_t kMinBulkRangeBytes = 128 * kKiB;
 pb::VolumeMetadata select_mirrored_fields(const pb::VolumeMetadata& metadata) {
   pb::VolumeMetadata selected;
   *selected.mutable_settings() = metadata.settings();
-  // No stream carries a snapshot from before a loss of metadata.
-  for (const pb::Snapshot& snapshot : metadata.snapshots()) {
-    if (snapshot.id() >= metadata.first_comparable_epoch()) *selected.add_snapshots() = snapshot;
-  }
+  *selected.mutable_snapshots() = metadata.snapshots();
   selected.set_epoch(metadata.epoch());
   return selected;
 }
@@ -110,6 +107,23 @@ Result<> apply_commit(Transaction& transaction, const pb::MirroredCommit& commit
            .used_bytes = commit.used_bytes(),
            .file_count = commit.file_count()};
   return commit.has_metadata() ? apply_metadata(changes, commit.metadata()) : Result<>();
+}
+
+Result<std::unique_ptr<stream::RecordSource>> open_standby_difference(const Volume& volume,
+                                                                      SnapshotId base,
+                                                                      SnapshotId snapshot) {
+  const auto metadata = volume.get_info().metadata;
+  const SnapshotId older = base == SnapshotId{} ? snapshot : base;
+  if (older >= SnapshotId{metadata->first_comparable_epoch()} || metadata->has_lost_metadata())
+    return volume.open_difference(base, snapshot);
+  TRY_ASSIGN(NodeDifferences differences, NodeDifferences::open(volume, base, snapshot));
+  differences.enable_salvage();
+  return std::make_unique<DifferenceSource>(volume, base, std::move(differences));
+}
+
+void raise_comparable_epoch(Transaction& transaction, uint64_t epoch) {
+  if (epoch > transaction.get_metadata().first_comparable_epoch())
+    transaction.get_change_set().edit_metadata().set_first_comparable_epoch(epoch);
 }
 
 Result<> erase_records(const Volume& volume) {

@@ -32,5 +32,12 @@ Result<> erase_records(const Volume& volume);
 // Blocks. Discards all changes after `snapshot`. kConflict unless all later snapshots have been
 // deleted and collected. After a crash, the next start finishes it.
 Result<> revert_to_snapshot(const Volume& volume, SnapshotId snapshot);
+// Like Volume::open_difference, and carries the intact inodes of snapshots from before a loss of
+// metadata. The receiver must have got such a `base` from this function too.
+Result<std::unique_ptr<stream::RecordSource>> open_standby_difference(const Volume& volume,
+                                                                      SnapshotId base,
+                                                                      SnapshotId snapshot);
+// Records that the snapshots below `epoch` precede the primary's loss of metadata.
+void raise_comparable_epoch(Transaction& transaction, uint64_t epoch);
 
 }  // namespace cellfs::volume

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "store/background_work.h"
+#include "volume/check/survey.h"
 #include "volume/file_data.h"
 
 namespace cellfs::volume {
@@ -63,7 +64,8 @@ Result<> NodeDifferences::read_ahead() {
   std::vector<store::BlobPointer> blobs;
   for (size_t byte_count = 0;
        differences.size() < kMaxNodeCount && byte_count < kMaxPrefetchBytes;) {
-    TRY_ASSIGN(std::optional<NodeDifference> next, base_ ? read_next_change() : read_next_node());
+    TRY_ASSIGN(std::optional<NodeDifference> next,
+               base_ || is_salvage_ ? read_next_change() : read_next_node());
     if (!next) break;
     const NodeDifference& difference = differences.emplace_back(*std::move(next));
     if (!prefetch_policy_) break;
@@ -100,24 +102,63 @@ Result<std::optional<NodeDifference>> NodeDifferences::read_next_change() {
   while (!changed_keys_->empty()) {
     const NodeKey key = changed_keys_->back();
     changed_keys_->pop_back();
-    TRY_ASSIGN(NodePtr base, View(volume_.get_state(), SnapshotId{base_->id()}).get_node(key));
-    TRY_ASSIGN(NodePtr target, View(volume_.get_state(), SnapshotId{target_->id()}).get_node(key));
+    TRY_ASSIGN(NodePtr base, load_node(base_, key));
+    TRY_ASSIGN(NodePtr target, load_node(target_, key));
     if (base || target) return NodeDifference{key, std::move(base), std::move(target)};
   }
   return std::nullopt;
 }
 
+Result<NodePtr> NodeDifferences::load_node(const SnapshotPin& snapshot, NodeKey key) const {
+  if (!snapshot || omitted_inodes_.contains({snapshot->id(), key.inode})) return nullptr;
+  return View(volume_.get_state(), SnapshotId{snapshot->id()}).get_node(key);
+}
+
+Result<std::vector<NodeKey>> NodeDifferences::compare_all_nodes() {
+  for (const SnapshotPin& snapshot : {base_, target_}) {
+    if (!snapshot) continue;
+    TRY_ASSIGN(const Survey survey, survey_volume(volume_, /*scrubs_data=*/false, snapshot));
+    for (const auto& [id, inode] : survey.inodes) {
+      if (!inode.is_malformed && !inode.has_hidden_pages) continue;
+      if (snapshot->id() >= volume_.get_info().metadata->first_comparable_epoch()) {
+        return make_error(ErrorCode::kNeedsRepair, "inode {} of snapshot {} is damaged",
+                          std::to_underlying(id), snapshot->id());
+      }
+      omitted_inodes_.emplace(snapshot->id(), id);
+    }
+  }
+  std::vector<NodeKey> keys;
+  while (true) {
+    TRY_ASSIGN(const store::KeyValue* entry, node_cursor_.read_next());
+    if (entry == nullptr) return keys;
+    const VersionKey key = parse_node_key(entry->key);
+    TRY_ASSIGN(const NodePtr node, parse_node(entry->value));
+    const auto is_visible = [&](const SnapshotPin& snapshot) {
+      return snapshot && node->birth_epoch() <= snapshot->id() &&
+             snapshot->id() < key.death_epoch &&
+             !omitted_inodes_.contains({snapshot->id(), key.node.inode});
+    };
+    if (is_visible(base_) != is_visible(target_))
+      keys.insert(keys.end(), {NodeKey::for_inode(key.node.inode), key.node});
+    store::yield_to_users();
+  }
+}
+
 Result<> NodeDifferences::load_changed_keys() {
   const VolumeState& state = volume_.get_state();
-  const auto [older, newer] = std::minmax({base_->id(), target_->id()});
   std::vector<NodeKey> keys;
-  TRY(store::for_each_key(state.get_store().get_index(),
-                          make_change_range(state.get_id(), older, newer),
-                          [&](const store::KeyValue& entry) -> Result<> {
-                            const NodeKey key = parse_change_key(entry.key).node;
-                            if (key.inode >= first_inode_) keys.push_back(key);
-                            return {};
-                          }));
+  if (is_salvage_) {
+    TRY_ASSIGN(keys, compare_all_nodes());
+  } else {
+    const auto [older, newer] = std::minmax({base_->id(), target_->id()});
+    TRY(store::for_each_key(state.get_store().get_index(),
+                            make_change_range(state.get_id(), older, newer),
+                            [&](const store::KeyValue& entry) -> Result<> {
+                              const NodeKey key = parse_change_key(entry.key).node;
+                              if (key.inode >= first_inode_) keys.push_back(key);
+                              return {};
+                            }));
+  }
   std::ranges::sort(keys, std::greater());
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   changed_keys_ = std::move(keys);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "store/cursor.h"
 #include "volume/extent.h"
 #include "volume/volume_state.h"
@@ -22,6 +24,9 @@ class NodeDifferences {
 
   // For a caller that will read all new data with `policy`.
   void enable_prefetching(store::CachePolicy policy) { prefetch_policy_ = policy; }
+  // For snapshots from before a loss of metadata, whose change keys are incomplete. Compares all
+  // nodes, and treats the inodes that a snapshot has only in part as absent from it.
+  void enable_salvage() { is_salvage_ = true; }
   // Blocks. Returns nothing at the end.
   Result<std::optional<NodeDifference>> read_next();
 
@@ -38,6 +43,8 @@ class NodeDifferences {
   Result<std::optional<NodeDifference>> read_next_node();
   Result<std::optional<NodeDifference>> read_next_change();
   Result<> load_changed_keys();
+  Result<std::vector<NodeKey>> compare_all_nodes();
+  Result<NodePtr> load_node(const SnapshotPin& snapshot, NodeKey key) const;
 
   Volume volume_;
   SnapshotPin base_;
@@ -45,6 +52,8 @@ class NodeDifferences {
   InodeId first_inode_;
   store::Cursor node_cursor_;
   std::optional<std::vector<NodeKey>> changed_keys_;  // Descending.
+  bool is_salvage_ = false;
+  std::set<std::pair<Epoch, InodeId>> omitted_inodes_;  // With the ID of their snapshot.
   std::optional<store::CachePolicy> prefetch_policy_;
   std::vector<NodeDifference> next_differences_;  // Descending.
 };

@@ -1,10 +1,9 @@
 """No history of a volume keeps it from being copied to another server."""
 
 import random
-import shutil
 
 from support.cell import wait_until
-from support.volumes import list_snapshot_names, put_random_tree
+from support.volumes import damage_largest_table, list_snapshot_names, put_random_tree
 
 
 def test_volume_moves_after_a_restore_has_turned_a_file_into_a_directory(cell):
@@ -18,16 +17,6 @@ def test_volume_moves_after_a_restore_has_turned_a_file_into_a_directory(cell):
     cell.run("volume", "move", name, "file-1")
     assert cell.read_file(f"{name}:/directory/file") == b"contents"
     assert "before" in list_snapshot_names(cell, name)
-
-
-def damage_largest_table(cell, node):
-    """Flips one bit in both of its copies."""
-    tables = cell.get_data_directory(node) / "tables"
-    table = max(tables.glob("*.sst"), key=lambda path: path.stat().st_size)
-    data = bytearray(table.read_bytes())
-    data[len(data) * 2 // 3] ^= 1
-    table.write_bytes(data)
-    shutil.copyfile(table, tables / "mirror" / f"{table.name}.copy")
 
 
 def test_volume_gets_a_standby_and_moves_after_the_repair_of_lost_metadata(start_cell, tmp_path):

@@ -122,3 +122,15 @@ def test_diff_compares_a_restored_volume_with_its_last_release(cell, tmp_path):
     cell.run("volume", "restore", name, "--input", tmp_path / "dump")
     assert cell.run_json("volume", "diff", name) == [
         {"change": change, "path": f"/{change}"} for change in ("added", "modified", "removed")]
+
+
+def test_new_copy_gets_the_release_from_a_restored_volume(start_cell, tmp_path):
+    cell = start_cell(file_servers=3, location_servers=1)
+    name = back_up_unreleased_change(cell, tmp_path)
+    cell.run("backup", "restore", name, "--repository", tmp_path)
+    cell.kill_node("file-1")
+    cell.run("volume", "remove-replica", name, "file-1")
+    cell.run("volume", "add-replica", name, "file-2")
+    wait_for_replicas(cell, name)
+    cell.kill_node("file-0")
+    assert cell.read_file(f"{name}.readonly:/file") == b"released"

@@ -73,6 +73,16 @@ def get_tree(cell, source, directory):
     return files
 
 
+def damage_largest_table(cell, node):
+    """Flips one bit in both of its copies."""
+    tables = cell.get_data_directory(node) / "tables"
+    table = max(tables.glob("*.sst"), key=lambda path: path.stat().st_size)
+    data = bytearray(table.read_bytes())
+    data[len(data) * 2 // 3] ^= 1
+    table.write_bytes(data)
+    shutil.copyfile(table, tables / "mirror" / f"{table.name}.copy")
+
+
 def retire_server(cell, node):
     """Kills the server, and retires its only partition."""
     (partition,) = cell.run_json("partition", "list", node)

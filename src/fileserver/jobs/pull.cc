@@ -118,6 +118,8 @@ Task<Result<uint64_t>> pull_difference(Context& context, StoredCopy copy, pb::Sn
   open.set_is_replica(source.is_replica());
   open.set_incarnation(source.incarnation());
   open.set_snapshot_id(source.snapshot_id());
+  open.set_is_standby(source.is_standby());
+  open.set_fills_standby(copy.get_state().phase() == pb::COPY_PHASE_STANDBY);
   open.set_base_snapshot_id(
       std::to_underlying(get_labelled_snapshot(*copy.get_metadata(), kReceivedLabel)));
   if (!reservation) {
@@ -164,7 +166,8 @@ ReplyTask<pb::MeasureDifference> handle_measure_difference(Context& context, rpc
   call.mark_parked();
   const pb::SnapshotSource& source = request.source();
   CO_TRY_ASSIGN(LocalVolume* const local, context.volumes.find_volume(source.volume_id()));
-  const StoredCopy copy = source.is_replica() ? local->replica : local->read_write;
+  StoredCopy copy = source.is_replica() ? local->replica : local->read_write;
+  if (source.is_standby()) copy = local->standby;
   pb::MeasureDifference::Reply reply;
   if (!copy.is_usable()) co_return reply;
   const Result<uint64_t> byte_count = co_await measure_difference(

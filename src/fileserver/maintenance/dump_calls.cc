@@ -2,6 +2,7 @@
 #include "fileserver/jobs/pull.h"
 #include "fileserver/maintenance/handlers.h"
 #include "fileserver/volumes/labels.h"
+#include "volume/mirrored_commit.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -28,9 +29,14 @@ using Dumps = std::map<uint64_t, std::shared_ptr<Dump>>;
 Result<StoredCopy> find_source_copy(Context& context, const LocalVolume& local,
                                     const pb::OpenDump::Request& request) {
   if (request.is_standby()) {
-    // An in-sync standby gets all its snapshots from the primary.
+    // An attached standby gets all its snapshots from the primary.
     if (local.standby.is_usable() && local.entry &&
-        (request.snapshot_id() != 0 || !local.entry->standby().is_in_sync())) {
+        (request.incarnation() == 0 ||
+         request.incarnation() == local.standby.get_facts().get_incarnation()) &&
+        (request.snapshot_id() != 0 ||
+         (!local.entry->standby().is_in_sync() &&
+          (local.standby.get_state().paired_term() != local.entry->standby_term() ||
+           local.entry->job().kind() == pb::JOB_KIND_RESTORE)))) {
       return local.standby;
     }
     return make_error(ErrorCode::kNotFound, "{} has no such standby of volume {}",
@@ -45,6 +51,14 @@ Result<StoredCopy> find_source_copy(Context& context, const LocalVolume& local,
   }
   if (!copy && request.is_replica() && local.replica && check_movable(local.replica.get_facts()))
     copy = local.replica;
+  // A restored volume still has its release, but not the bases of the earlier incarnation.
+  if (copy && !request.is_replica() && request.base_snapshot_id() == 0 &&
+      request.snapshot_id() != 0 &&
+      find_former_release(local.entry.get(), *copy->get_metadata()) ==
+          SnapshotId{request.snapshot_id()} &&
+      request.incarnation() == local.entry->release_incarnation()) {
+    return copy;
+  }
   if (copy && copy->get_metadata()->volume().incarnation() != request.incarnation()) {
     return make_error(ErrorCode::kStale, "volume {} no longer has incarnation {}", local.get_name(),
                       request.incarnation());
@@ -125,8 +139,12 @@ ReplyTask<pb::OpenDump> open_dump(std::shared_ptr<Dumps> dumps, Context& context
     co_return make_error(ErrorCode::kStale, "base snapshot {} is newer than snapshot {}",
                          request.base_snapshot_id(), pin->id());
   }
-  CO_TRY_ASSIGN(dump->source, dump->copy.volume->open_difference(
-                                  SnapshotId{request.base_snapshot_id()}, SnapshotId{pin->id()}));
+  const SnapshotId base{request.base_snapshot_id()};
+  const volume::Volume& source = *dump->copy.volume;
+  CO_TRY_ASSIGN(dump->source,
+                request.fills_standby()
+                    ? volume::open_standby_difference(source, base, SnapshotId{pin->id()})
+                    : source.open_difference(base, SnapshotId{pin->id()}));
   if (request.incarnation() != 0 && dump->local->entry)
     dump->job_id = dump->local->entry->job().id();
   dump->peer = call.get_peer();

@@ -52,7 +52,8 @@ void describe_contents(const StoredCopy& copy, bool includes_snapshots, pb::Loca
   if (includes_snapshots) *result.mutable_snapshots() = info.metadata->snapshots();
 }
 
-void describe_stored_copy(const CopyFacts& copy, pb::StoredCopyInfo& info) {
+void describe_stored_copy(const CopyFacts& copy, bool includes_snapshots,
+                          pb::StoredCopyInfo& info) {
   info.set_volume_id(copy.metadata->volume().id());
   info.set_name(copy.metadata->volume().name());
   info.set_store_id(copy.store_id);
@@ -62,6 +63,8 @@ void describe_stored_copy(const CopyFacts& copy, pb::StoredCopyInfo& info) {
   info.set_is_standby(copy.state.phase() == pb::COPY_PHASE_STANDBY);
   info.set_is_removed(copy.state.is_removed());
   *info.mutable_settings() = copy.metadata->settings();
+  info.set_job_id(copy.state.job_id());
+  if (includes_snapshots) *info.mutable_snapshots() = copy.metadata->snapshots();
 }
 
 ReplyTask<pb::ListStoredCopies> list_stored_copies(Context& context, rpc::Call& /*call*/,
@@ -76,9 +79,11 @@ ReplyTask<pb::ListStoredCopies> list_stored_copies(Context& context, rpc::Call& 
   for (; next != end && reply.copies_size() < kMaxPageSize; ++next) {
     const LocalVolume& local = next->second;
     if (local.read_write && has_all_acknowledged_changes(local.read_write.get_facts()))
-      describe_stored_copy(local.read_write.get_facts(), *reply.add_copies());
+      describe_stored_copy(local.read_write.get_facts(), request.volume_id() != 0,
+                           *reply.add_copies());
     if (local.standby.is_usable())
-      describe_stored_copy(local.standby.get_facts(), *reply.add_copies());
+      describe_stored_copy(local.standby.get_facts(), request.volume_id() != 0,
+                           *reply.add_copies());
   }
   if (next != end) reply.set_next_id(std::to_underlying(next->first));
   co_return reply;

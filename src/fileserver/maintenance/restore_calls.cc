@@ -23,6 +23,8 @@ struct Restore {
   bool is_full = false;
   bool keeps_replaced = true;
   bool requires_lost = false;
+  std::string standby_server;  // Not empty: the snapshots come from `standby` on that server.
+  pb::StoredCopyInfo standby;
   bool is_copying_snapshots = false;
   Result<> snapshot_status;  // Of copying the replaced volume's snapshots.
   RestoreSink sink;
@@ -130,6 +132,8 @@ ReplyTask<pb::BeginRestore> begin_restore(std::shared_ptr<Restores> restores, Co
   CO_TRY_ASSIGN(restore->local,
                 co_await wait_for_job(context, request.volume_id(), request.job_id()));
   restore->requires_lost = request.requires_lost();
+  restore->standby_server = request.standby_server();
+  restore->standby = request.standby();
   if (restore->requires_lost) CO_TRY(check_contents_are_lost(*restore->local));
   pb::AcquireClaim::Request claim;
   claim.set_volume_id(request.volume_id());
@@ -167,26 +171,58 @@ bool is_recoverable(const Error& error) {
   return error.code == ErrorCode::kNoSpace || is_transient(error);
 }
 
+// The copy whose snapshots the restored volume gets.
+struct SnapshotOrigin {
+  pb::SnapshotSource source;  // Without a snapshot_id.
+  google::protobuf::RepeatedPtrField<pb::Snapshot> snapshots;
+  SnapshotId released{};
+  Result<> readability;
+};
+
+SnapshotOrigin find_snapshot_origin(const Context& context, const Restore& restore) {
+  const LocalVolume& local = *restore.local;
+  if (restore.standby_server.empty()) {
+    if (!local.read_write.is_usable()) return {};
+    return {make_source(context, local.read_write, {}),
+            local.read_write.get_metadata()->snapshots(), find_released_snapshot(local),
+            check_movable(local.read_write.get_facts())};
+  }
+  SnapshotOrigin origin;
+  origin.source.set_volume_id(std::to_underlying(local.id));
+  origin.source.set_incarnation(restore.standby.incarnation());
+  origin.source.set_server(restore.standby_server);
+  origin.source.set_is_standby(true);
+  origin.snapshots = restore.standby.snapshots();
+  for (const pb::Snapshot& snapshot : origin.snapshots) {
+    if (local.entry && snapshot.id() == local.entry->release_snapshot_id() &&
+        (local.entry->release_incarnation() == restore.standby.incarnation() ||
+         std::ranges::count(snapshot.labels(), kFormerReleaseLabel) > 0)) {
+      origin.released = SnapshotId{snapshot.id()};
+    }
+  }
+  return origin;
+}
+
 Task<Result<>> copy_user_snapshots(Context& context, Restore& restore, uint64_t restored_bytes) {
-  const StoredCopy source = restore.local->read_write;
-  const volume::VolumeInfo info = source.volume->get_info();
-  const SnapshotId released = find_released_snapshot(*restore.local);
+  SnapshotOrigin origin = find_snapshot_origin(context, restore);
   std::shared_ptr<store::SpaceReservation> reservation;
-  for (const pb::Snapshot& snapshot : info.metadata->snapshots()) {
+  for (const pb::Snapshot& snapshot : origin.snapshots) {
     const SnapshotId id{snapshot.id()};
     LabelChanges labels;
     for (const std::string& label : snapshot.labels()) {
       if (restore.keeps_replaced && is_user_label(label)) labels[label] = id;
     }
-    if (id == released) labels[kFormerReleaseLabel] = id;
+    if (id == origin.released) labels[kFormerReleaseLabel] = id;
     if (labels.empty()) continue;
-    CO_TRY(check_movable(source.get_facts()));  // No free space would make it readable.
+    CO_TRY(origin.readability);  // No free space would make it readable.
     // The snapshots must leave room for the restored contents.
     if (!reservation) {
-      CO_TRY_ASSIGN(reservation, source.partition->get_storage().reserve_space(restored_bytes));
+      CO_TRY_ASSIGN(reservation,
+                    restore.target.partition->get_storage().reserve_space(restored_bytes));
     }
-    const auto pulled = co_await pull_difference(
-        context, restore.target, make_source(context, source, id), WorkKind::kTransfer);
+    origin.source.set_snapshot_id(snapshot.id());
+    const auto pulled =
+        co_await pull_difference(context, restore.target, origin.source, WorkKind::kTransfer);
     if (!pulled && !is_recoverable(pulled.error()) &&
         !restore.target.get_metadata()->has_staging()) {
       restore.snapshot_status = std::unexpected(pulled.error());  // The others may be intact.
@@ -206,7 +242,6 @@ Task<Result<>> copy_user_snapshots(Context& context, Restore& restore, uint64_t 
 Task<Result<>> prepare_full_restore(Context& context, Restore& restore, uint64_t restored_bytes) {
   LocalVolume& local = *restore.local;
   CO_TRY_ASSIGN(restore.target, create_temporary_copy(context, local));
-  if (!local.read_write.is_usable()) co_return {};
   restore.is_copying_snapshots = true;
   const Result<> copied = co_await copy_user_snapshots(context, restore, restored_bytes);
   restore.is_copying_snapshots = false;
@@ -217,7 +252,7 @@ Task<Result<>> prepare_full_restore(Context& context, Restore& restore, uint64_t
     co_return make_error(
         lacks_space ? ErrorCode::kNoSpace : ErrorCode::kCancelled,
         "cannot keep the snapshots of volume {}: {}. {}", local.get_name(), copied.error().message,
-        lacks_space ? "Free space, delete snapshots, or restore it under another name"
+        lacks_space ? "Free space, delete snapshots, or choose another name or server"
                     : "Repeat the restore");
   }
   restore.snapshot_status = copied;

@@ -78,9 +78,7 @@ class StandbyFiller {
     std::vector<volume::SnapshotPin> pins;
     const auto metadata = copy_.get_metadata();
     for (const pb::Snapshot& snapshot : metadata->snapshots()) {
-      if (snapshot.id() <= after || snapshot.id() > last ||
-          snapshot.id() < metadata->first_comparable_epoch())
-        continue;
+      if (snapshot.id() <= after || snapshot.id() > last) continue;
       if (const auto pin = copy_.volume->pin_snapshot(SnapshotId{snapshot.id()}))
         pins.push_back(*pin);
     }
@@ -94,6 +92,7 @@ class StandbyFiller {
     request.set_incarnation(copy_.get_metadata()->volume().incarnation());
     request.set_version(copy_.volume->get_info().usage.version);
     const auto metadata = copy_.get_metadata();  // A pin has no labels.
+    request.set_first_comparable_epoch(metadata->first_comparable_epoch());
     for (const volume::SnapshotPin& pin : pins) {
       const pb::Snapshot* labelled = volume::find_snapshot(*metadata, SnapshotId{pin->id()});
       *request.add_snapshots() = labelled != nullptr ? *labelled : *pin;

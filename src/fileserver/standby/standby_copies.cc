@@ -41,6 +41,7 @@ SnapshotId find_common_base(const StoredCopy& copy, const pb::PrepareStandby::Re
   CopyFacts facts = copy.get_facts();
   facts.state.clear_is_rolled_back();  // A rollback leaves the older snapshots intact.
   if (!is_pairable(facts) || facts.get_incarnation() != request.incarnation()) return base;
+  if (facts.metadata->first_comparable_epoch() < request.first_comparable_epoch()) return base;
   // The copy accepts no snapshot below its epoch, and needs one more to keep its contents.
   const uint64_t epoch = facts.metadata->epoch() + (is_at_newest_snapshot(facts) ? 0 : 1);
   bool is_extendable = true;
@@ -55,6 +56,7 @@ SnapshotId find_common_base(const StoredCopy& copy, const pb::PrepareStandby::Re
     is_extendable &= snapshot.id() >= epoch;
     if (!snapshot.labels().empty()) break;
   }
+  is_extendable &= base >= SnapshotId{facts.metadata->first_comparable_epoch()};
   return is_extendable ? base : SnapshotId{};
 }
 
@@ -210,7 +212,23 @@ Task<Result<>> StandbyCopies::install_replacement(LocalVolume& local) {
         return Result<>{};
       }));
   std::swap(local.standby, standby.replacement);
-  co_return co_await remove_copy(local, standby.replacement);
+  const StoredCopy replaced = standby.replacement;
+  if (!replaced.is_usable() || replaced.get_metadata()->snapshots().empty() ||
+      replaced.get_metadata()->first_comparable_epoch() >= standby.first_comparable_epoch) {
+    co_return co_await remove_copy(local, standby.replacement);
+  }
+  // It may have the metadata that the primary has lost, so it becomes a removed volume.
+  CO_TRY(co_await context_.volumes.commit(replaced, [&](volume::Transaction& transaction) {
+    transaction.erase_request_results();
+    edit_state(transaction, [&](pb::CopyState& state) {
+      state.Clear();
+      state.set_phase(pb::COPY_PHASE_DISOWNED);
+      state.set_job_id(standby.term);  // Makes that volume's name unique.
+    });
+    return Result<>{};
+  }));
+  local.displaced.push_back(std::exchange(standby.replacement, {}));
+  co_return {};
 }
 
 ReplyTask<pb::PrepareStandby> StandbyCopies::handle_call(pb::PrepareStandby::Request request) {
@@ -239,6 +257,7 @@ ReplyTask<pb::PrepareStandby> StandbyCopies::handle_call(pb::PrepareStandby::Req
   standby.is_replacing = base == SnapshotId{};
   standby.attachment_id = request.attachment_id();
   standby.term = request.term();
+  standby.first_comparable_epoch = request.first_comparable_epoch();
   standby.is_filling = true;
   pb::PrepareStandby::Reply reply;
   if (!standby.is_replacing) reply.set_epoch(local.standby.get_metadata()->epoch());
@@ -264,6 +283,11 @@ Task<Result<>> StandbyCopies::prepare_catch_up(StoredCopy copy,
       TRY_ASSIGN(contents, transaction.create_snapshot());
     }
     LabelChanges labels = list_labels(transaction.get_metadata());
+    // The first mirrored commit replaces all labels. Until then, a recovery needs these.
+    std::erase_if(labels, [&](const auto& item) {
+      return item.second <= base &&
+             (is_user_label(item.first) || item.first == kFormerReleaseLabel);
+    });
     for (auto& [label, snapshot] : labels) snapshot = {};
     for (const pb::Snapshot& snapshot : request.snapshots()) {
       // This copy may already have retired a snapshot that has no label.
@@ -346,8 +370,13 @@ Task<Result<uint64_t>> StandbyCopies::receive_snapshot(LocalVolume& local,
   const StoredCopy copy = standby.replacement ? standby.replacement : local.standby;
   CO_TRY_ASSIGN(const uint64_t byte_count,
                 co_await pull_difference(context_, copy, source, WorkKind::kTransfer));
+  const auto copy_comparable_epoch = [&](volume::Transaction& transaction) {
+    volume::raise_comparable_epoch(transaction, standby.first_comparable_epoch);
+    return Result<>{};
+  };
   CO_TRY(co_await publish_received(context_, copy,
-                                   volume::make_mirror_label(SnapshotId{source.snapshot_id()})));
+                                   volume::make_mirror_label(SnapshotId{source.snapshot_id()}),
+                                   copy_comparable_epoch));
   co_return byte_count;
 }
 

@@ -43,6 +43,7 @@ class StandbyCopies {
   struct StandbyVolume {
     uint64_t attachment_id = 0;  // Of the last fill that began, with its term.
     uint64_t term = 0;
+    uint64_t first_comparable_epoch = 0;  // The primary's.
     bool is_filling = false;
     bool needs_full_copy = false;  // A difference has failed.
     bool is_replacing = false;     // The fill's next snapshot starts a new copy.

@@ -17,7 +17,7 @@ class InodeSurveyor {
     if (key.node == 0) {
       const pb::Attributes& attributes = node.attributes();
       inode_ = {attributes.type(), attributes.link_count(), InodeId{attributes.parent()},
-                get_inode_id(node) != key.inode};
+                get_inode_id(node) != key.inode, node.hidden_page_end() != 0};
       size_ = attributes.size();
       metadata_bytes_ = get_metadata_bytes(node);
       recorded_bytes_ = attributes.allocated_bytes();

@@ -15,7 +15,8 @@ struct SurveyedInode {
   pb::FileType type = pb::FILE_TYPE_UNSPECIFIED;  // Unspecified: node 0 is missing.
   uint32_t link_count = 0;
   InodeId parent{};
-  bool is_malformed = false;  // Its nodes contradict each other.
+  bool is_malformed = false;      // Its nodes contradict each other.
+  bool has_hidden_pages = false;  // Only in the snapshot that starts a repair.
 };
 
 // A deque, because a vector needs three times its size while it grows.

@@ -1,0 +1,138 @@
+"""A standby keeps what its damaged or lost primary had, also while it is out of sync."""
+
+import random
+
+import pytest
+
+from support.backup import read_tree
+from support.cell import wait_until
+from support.volumes import (
+    create_pair, damage_largest_table, get_tree, list_snapshot_names, put_random_tree,
+    retire_server, show_volume, wait_for_standby,
+)
+
+
+@pytest.fixture
+def cell(start_cell):
+    return start_cell(file_servers=3, location_servers=1)
+
+
+def evict_standby(cell, name):
+    wait_for_standby(cell, name)
+    cell.kill_node("file-2")
+    wait_until(lambda: not show_volume(cell, name)["standby"]["is_in_sync"])
+
+
+def start_file_server(cell, node):
+    cell.start_node(node)
+    wait_until(lambda: not cell.run_json("partition", "list", node)[0]["problem"])
+
+
+def put_checkpointed_tree(cell, name, directory):
+    def get_replay_bytes():
+        return sum(metric.get("value", 0)
+                   for metric in cell.run_json("server", "status", "file-1")["metrics"]
+                   if metric["name"].startswith("cellfs_partition_replay_bytes"))
+
+    files = put_random_tree(cell, directory, f"{name}:/tree", 2000, max_bytes=10)
+    tables = cell.get_data_directory("file-1") / "tables"
+    wait_until(lambda: any(path.stat().st_size > 50_000 for path in tables.glob("mirror/*.copy")))
+    wait_until(lambda: get_replay_bytes() == 0)
+    return files
+
+
+def lose_metadata(cell):
+    """Leaves the volumes of file-1 marked for repair."""
+    cell.kill_node("file-1")
+    damage_largest_table(cell, "file-1")
+    start_file_server(cell, "file-1")
+    cell.run("check", "run", status=None)  # Finds the damage, which the next start salvages.
+    cell.kill_node("file-1")
+    start_file_server(cell, "file-1")
+
+
+@pytest.mark.parametrize("command", ["promote", "restore-server"])
+def test_recovery_from_a_standby_keeps_its_snapshots_and_release(cell, tmp_path, command):
+    name = create_pair(cell)
+    cell.write_file(f"{name}:/file", b"released")
+    cell.run("volume", "release", name)
+    cell.run("backup", "run", "--repository", tmp_path)
+    cell.write_file(f"{name}:/file", b"in the snapshots")
+    cell.run("volume", "snapshot", name)
+    cell.run("volume", "snapshot", name, "named")
+    cell.write_file(f"{name}:/file", b"current")
+    evict_standby(cell, name)
+    retire_server(cell, "file-1")
+    start_file_server(cell, "file-2")
+    if command == "promote":
+        cell.run("volume", "promote", name)
+    else:
+        cell.run("backup", "restore-server", "file-1", "--to", "file-0", "--repository", tmp_path)
+    assert "named" in list_snapshot_names(cell, name)
+    assert cell.read_file(f"{name}:/file") == b"current"
+    assert cell.read_file(f"{name}.backup:/file") == b"in the snapshots"
+    assert cell.read_file(f"{name}.readonly:/file") == b"released"
+
+
+def test_damaged_data_is_repaired_from_an_evicted_standby(cell):
+    name = create_pair(cell)
+    contents = random.randbytes(300_000)
+    cell.write_file(f"{name}:/file", contents)
+    evict_standby(cell, name)
+    cell.run("volume", "damage", name)
+    start_file_server(cell, "file-2")
+    cell.run("check", "run")
+    assert cell.read_file(f"{name}:/file") == contents
+    wait_for_standby(cell, name)
+
+
+def test_damaged_structure_is_repaired_from_an_evicted_standby(cell, tmp_path):
+    name = create_pair(cell)
+    files = put_checkpointed_tree(cell, name, tmp_path / "tree")
+    evict_standby(cell, name)
+    lose_metadata(cell)
+    start_file_server(cell, "file-2")
+    assert b"restored from the standby" in cell.run("check", "run").stdout
+    assert get_tree(cell, f"{name}:/tree", tmp_path / "tree") == files
+
+
+def test_standby_from_before_a_repair_becomes_a_removed_volume(cell, tmp_path):
+    name = create_pair(cell)
+    files = put_checkpointed_tree(cell, name, tmp_path / "tree")
+    evict_standby(cell, name)
+    lose_metadata(cell)
+    cell.run("check", "run", status=None)
+    start_file_server(cell, "file-2")
+    (removed,) = wait_until(lambda: cell.run_json("volume", "list", "--removed"))
+    cell.run("volume", "undelete", removed["name"])
+    assert get_tree(cell, f"{removed['name']}:/tree", tmp_path / "tree") == files
+
+
+def test_failover_keeps_the_snapshots_from_before_a_repair(cell, tmp_path):
+    def read_files(source):
+        directory = tmp_path / f"output-{random.getrandbits(64)}"
+        cell.run("file", "get", f"{source}:/", directory, status=None)
+        return read_tree(directory)
+
+    name = cell.create_volume("--server", "file-1")
+    contents = random.randbytes(3 << 20)
+    cell.write_file(f"{name}:/file", contents)
+    cell.run("volume", "snapshot", name)
+    cell.run("file", "rm", f"{name}:/file")
+    put_checkpointed_tree(cell, name, tmp_path / "tree")
+    lose_metadata(cell)
+    cell.run("check", "run", status=None)
+    snapshot_names = list_snapshot_names(cell, name)
+    assert "repair" in snapshot_names
+    files = read_files(name)
+    assert len(files) > 1000
+
+    cell.run("volume", "add-standby", name, "file-2")
+    cell.kill_node("file-1")
+    wait_until(lambda: show_volume(cell, name)["server"] == "file-2")
+    assert read_files(name) == files
+    assert list_snapshot_names(cell, name) == snapshot_names
+    assert cell.read_file(f"{name}.backup:/file") == contents
+    cell.start_node("file-1")
+    wait_for_standby(cell, name)
+    assert cell.run_json("check", "run")["damaged"] == []
