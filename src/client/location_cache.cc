@@ -120,6 +120,14 @@ const VolumeLocation& LocationCache::add_location(const pb::LookupVolume::Reply&
                           std::tuple(location.cell_incarnation, location.generation)) {
     return location;
   }
+  // The copy in use may yet be adopted with its incarnation.
+  if (entry.exported_incarnation() != 0 && location.generation != 0 &&
+      cell_incarnation > location.cell_incarnation && entry.store_id() == 0 &&
+      entry.name() == location.name) {
+    location.is_removed = false;
+    ids_by_name_[location.name] = location.id;
+    return location;
+  }
   if (database_id != 0 && (is_other_cell || cell_incarnation >= cell_incarnation_)) {
     cell_incarnation_ = cell_incarnation;
     database_id_ = database_id;
@@ -142,6 +150,8 @@ const VolumeLocation& LocationCache::add_location(const pb::LookupVolume::Reply&
               .lookup_time = Clock::now(),
               .database_id = database_id,
               .incarnation_offset = offset};
+  if (entry.skipped_incarnation() != 0)
+    location.skipped_incarnation = offset + entry.skipped_incarnation();
   if (entry.has_standby()) location.standby = find_endpoint(reply, entry.standby().server());
   for (const pb::ReplicaEntry& replica : entry.replicas()) {
     if (replica.is_temporary() && replica.release() == 0) continue;  // It has no data yet.

@@ -288,7 +288,9 @@ VolumeState& get_volume(ClientState& client, const View& view) {
   if (view.kind == pb::VIEW_KIND_RELEASE && view.number == 0) {
     volume->release_watch = std::make_unique<ReleaseWatch>();
   }
-  volume->view.incarnation = std::max(view.incarnation, choose_incarnation(client, *volume));
+  if (view.incarnation == volume->location->skipped_incarnation) volume->view.incarnation = 0;
+  volume->view.incarnation =
+      std::max(volume->view.incarnation, choose_incarnation(client, *volume));
   if (client.volumes.size() >= client.next_sweep_size) {
     client.next_sweep_size = SIZE_MAX;
     client.spawn_background(erase_unused_views(client));
@@ -305,7 +307,8 @@ Task<Result<std::shared_ptr<VolumeState>>> prepare_volume(ClientState& client, V
     volume = &get_volume(client, view);
   }
   follow_location(client, *volume);
-  if (view.incarnation > volume->view.incarnation) {
+  if (view.incarnation > volume->view.incarnation &&
+      view.incarnation != volume->location->skipped_incarnation) {
     adopt_incarnation(client, *volume, view.incarnation);
   }
   if (view.number == 0 && options.release_check != ReleaseCheck::kDeferred &&
@@ -335,9 +338,13 @@ void follow_location(ClientState& client, VolumeState& volume) {
   const VolumeLocation& location = *volume.location;
   const uint64_t incarnation = location.get_incarnation(volume.view.kind);
   if (location.cell_incarnation != volume.cell_incarnation ||
-      incarnation > volume.view.incarnation) {
+      incarnation > volume.view.incarnation ||
+      (location.skipped_incarnation != 0 &&
+       volume.view.incarnation == location.skipped_incarnation)) {
     select_cell(client);
     volume.cell_incarnation = location.cell_incarnation;
+    // The restored cell has adopted the copy that this view shows.
+    if (location.skipped_incarnation != 0 && volume.view.incarnation == incarnation) return;
     adopt_incarnation(client, volume, choose_incarnation(client, volume));
   }
 }

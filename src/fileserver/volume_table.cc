@@ -186,7 +186,7 @@ std::unexpected<Error> make_failover_error(VolumeId volume) {
 bool ResolvedView::is_still_served() const { return slot->copy_version == copy_version; }
 
 std::optional<TimePoint> ResolvedView::find_service_start() const {
-  return copy->lease_expiry ? std::nullopt : std::optional(slot->service_start.load());
+  return slot->service_start.load();
 }
 
 void ResolvedView::record_use() const {

@@ -59,7 +59,8 @@ struct ResolvedView {
   // Call last in every read. False if the read-write copy was handed off, replaced, taken offline
   // or given another owner, another name or its first release since the view was resolved.
   bool is_still_served() const;
-  // Since when clients have been able to renew their holds. Unknown for a volume with a standby.
+  // Since when clients have been able to renew their holds.
+  // A lapse of a standby's lease restarts them separately.
   std::optional<TimePoint> find_service_start() const;
   void record_use() const;  // check_writable does so too.
 };

@@ -7,6 +7,11 @@
 
 namespace cellfs::client {
 
+// The next incarnation of the volume must exceed it.
+inline uint64_t get_highest_incarnation(const pb::VolumeEntry& entry) {
+  return std::max(entry.incarnation(), entry.skipped_incarnation());
+}
+
 // An imported entry has a store only if the new cell created an empty root volume there.
 inline bool accepts_surviving_copy(const pb::VolumeEntry& entry, uint64_t incarnation,
                                    uint64_t store_id) {

@@ -6,7 +6,6 @@ import os
 import pytest
 
 from support.cell import wait_until
-from support.known_issues import mark_known_issue
 from support.volumes import (list_snapshot_names, lose_database, show_volume, wait_for_jobs,
                              wait_for_standby)
 
@@ -135,7 +134,6 @@ def test_interrupted_restore_of_a_cell_with_a_history_is_repeated(
     assert cell.run_json("backup", "run", "--repository", tmp_path)["volume_count"] == 6
 
 
-@mark_known_issue("the adoption of a surviving volume raises its incarnation")
 def test_open_file_outlasts_the_loss_of_the_database(start_cell, start_mount, tmp_path):
     cell = start_cell(location_servers=1)
     create_named_volumes(cell, "home")
@@ -148,6 +146,25 @@ def test_open_file_outlasts_the_loss_of_the_database(start_cell, start_mount, tm
         with contextlib.suppress(OSError):
             os.close(descriptor)
     assert cell.read_file("home:/file") == b"next"
+
+
+def test_mount_follows_a_restore_of_an_adopted_volume(start_cell, start_mount, tmp_path):
+    cell = start_cell(file_servers=2, location_servers=1)
+    create_named_volumes(cell, "home")
+    cell.run("volume", "add-standby", "home")
+    cell.run("backup", "run", "--repository", tmp_path)
+    path = start_mount(cell, "home").path / "file"
+    with path.open("r+b", buffering=0) as file:
+        lose_database(cell)
+        wait_until(lambda: len(cell.run_json("partition", "list")) == 2)
+        cell.run("backup", "restore-cell", "--repository", tmp_path)
+        standby_server = wait_for_standby(cell, "home")["standby"]["server"]
+        cell.kill_node(show_volume(cell, "home")["server"])  # The mount must read the new entry.
+        file.write(b"next")
+    assert show_volume(cell, "home")["server"] == standby_server
+    assert cell.read_file("home:/file") == b"next"
+    cell.run("backup", "restore", "home", "--repository", tmp_path)
+    assert path.read_bytes() == b"home"
 
 
 @pytest.mark.parametrize("event", ["restore", "database_loss"])

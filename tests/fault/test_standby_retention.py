@@ -1,5 +1,7 @@
 """A standby's copy is kept until another copy has everything that it holds."""
 
+import contextlib
+import os
 import random
 import subprocess
 import time
@@ -9,6 +11,7 @@ import pytest
 from support.cell import wait_until
 from support.faulty_disk import FaultyDisk
 from support.known_issues import mark_known_issue
+from support.mount import try_lock
 from support.volumes import (
     count_stored_copies, create_pair, get_tree, put_random_tree, replace_disk,
     replace_with_second_partition, retire_server, show_volume, wait_for_jobs, wait_for_standby,
@@ -248,3 +251,25 @@ def test_empty_volume_does_not_replace_a_surviving_standby(cell):
     assert b"promote" in cell.run("volume", "accept-loss", name, "--empty", status=1).stderr
     cell.run("volume", "promote", name, "file-1")
     assert cell.read_file(f"{name}:/file") == b"acknowledged"
+
+
+def test_lock_of_a_dead_mount_is_free_at_the_first_request_after_a_restart(cell, start_mount):
+    name = create_pair(cell)
+    dead, live, contender = (start_mount(cell, name) for _ in range(3))
+    descriptor = os.open(dead.path / "dead", os.O_RDONLY | os.O_CREAT)
+    try:
+        assert try_lock(descriptor)
+        dead.process.kill()
+        dead.process.wait()
+    finally:
+        with contextlib.suppress(OSError):
+            os.close(descriptor)
+    with (live.path / "live").open("wb") as live_file:
+        assert try_lock(live_file)
+        cell.run("server", "restart", "file-1")
+        cell.write_file(f"{name}:/file", b"waits until the volume serves")
+        wait_for_standby(cell, name)
+        time.sleep(22)  # Longer than a hold.
+        for file_name in ("dead", "live"):
+            with (contender.path / file_name).open("rb") as file:
+                assert try_lock(file) == (file_name == "dead")

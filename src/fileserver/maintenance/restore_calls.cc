@@ -6,6 +6,7 @@
 #include "fileserver/maintenance/restore_sink.h"
 #include "fileserver/standby/standby_control.h"
 #include "fileserver/volumes/labels.h"
+#include "location_client/surviving_copy.h"
 #include "volume/check.h"
 
 namespace cellfs::fileserver {
@@ -90,7 +91,7 @@ Result<> check_contents_are_lost(const LocalVolume& local) {
 
 uint64_t get_next_incarnation(const LocalVolume& local) {
   const uint64_t stored = local.read_write ? local.read_write.get_facts().get_incarnation() : 0;
-  return std::max(stored, local.entry->incarnation()) + 1;
+  return std::max(stored, client::get_highest_incarnation(*local.entry)) + 1;
 }
 
 // Releases do not pass to a new incarnation. The current one's snapshot does, so that the tool can

@@ -143,6 +143,8 @@ void Reconciler::apply_entry(VolumeId id, const pb::VolumeEntry* entry) {
   if (entry != nullptr) {
     if (entry->generation() < tracked.min_generation) return;
     tracked.min_generation = entry->generation();
+    if (local.read_write && local.read_write.partition->get_store_id() == entry->store_id())
+      tracked.verified_store_id = entry->store_id();
     if (link_.get_current_time() == TimePoint{})
       last_inherited_job_id_ = std::max(last_inherited_job_id_, entry->job().id());
     if (!local.entry || local.entry->job().id() != entry->job().id()) {
@@ -251,9 +253,23 @@ Task<Result<>> Reconciler::retain_displaced_copy(LocalVolume& local) {
   co_return {};
 }
 
+// False if clients may have cached later versions or releases: the disk may be rolled back, the
+// standby promoted, or a release committed without this copy's knowledge.
+bool Reconciler::can_keep_incarnation(const LocalVolume& local) const {
+  const StoredCopy& copy = local.read_write;
+  const bool is_verified =
+      copy.partition->is_proven_current() ||
+      tracked_.at(local.id).verified_store_id == copy.partition->get_store_id();
+  const bool has_lease =
+      local.standby_lease_expiry && Clock::now() < local.standby_lease_expiry->load();
+  return is_verified && (has_lease || !local.is_paired()) &&
+         list_labels(*copy.get_metadata(), kJobLabelPrefix).empty();
+}
+
 Task<Result<>> Reconciler::offer_copy(LocalVolume& local) {
-  const pb::VolumeResult result = co_await link_.report_copy(
-      make_copy_report(local.read_write.get_facts(), /*is_displaced=*/false));
+  pb::CopyReport report = make_copy_report(local.read_write.get_facts(), /*is_displaced=*/false);
+  report.set_keeps_incarnation(can_keep_incarnation(local));
+  const pb::VolumeResult result = co_await link_.report_copy(std::move(report));
   apply_entry(local.id, result.has_volume() ? &result.volume() : nullptr);
   co_return {};
 }

@@ -33,6 +33,7 @@ class Reconciler {
     uint64_t min_generation = 0;    // Of an entry that is not obsolete.
     uint64_t cell_incarnation = 0;  // In which the database last mentioned the volume.
     bool is_unlisted = false;
+    uint64_t verified_store_id = 0;  // Of the read-write copy, if an entry has named that store.
     std::optional<uint64_t> reported_release;
     StepRunner read_write;
     StepRunner replica{.is_replica = true};
@@ -47,6 +48,7 @@ class Reconciler {
   Task<bool> confirm_step(const LocalVolume& local, StepRunner& runner, Step step);
   Task<Result<>> execute_step(LocalVolume& local, Step step);
   Task<Result<>> retain_displaced_copy(LocalVolume& local);
+  bool can_keep_incarnation(const LocalVolume& local) const;
   Task<Result<>> offer_copy(LocalVolume& local);
   Step plan_step(const LocalVolume& local, bool is_replica) const;
   bool is_awaiting_partition(const LocalVolume& local) const;

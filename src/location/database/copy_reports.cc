@@ -50,6 +50,11 @@ const pb::VolumeEntry* adopt_copy(const Transaction& transaction, const pb::Copy
   }
   entry.set_incarnation(std::max(
       {entry.incarnation(), copy.incarnation() + 1, database.counters.cell_incarnation()}));
+  // Its open files then stay valid. But the new cell's empty root volume has used its incarnation.
+  if (report.keeps_incarnation() && entry.store_id() == 0) {
+    entry.set_skipped_incarnation(entry.incarnation());
+    entry.set_incarnation(copy.incarnation());
+  }
   if (entry.standby().server() == transaction.command.user_name())
     assign_standby(database, entry, entry.server());
   entry.set_server(transaction.command.user_name());

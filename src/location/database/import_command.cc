@@ -5,6 +5,7 @@
 #include "base/retention.h"
 #include "location/database/operations.h"
 #include "location/database/placement.h"
+#include "location_client/surviving_copy.h"
 
 namespace cellfs::location {
 namespace {
@@ -54,7 +55,14 @@ void import_principal(Database& database, const pb::Principal& principal) {
 const pb::VolumeEntry* find_initial_root(const Database& database) {
   const pb::VolumeEntry* root = database.volumes.find_by_name(kRootVolumeName);
   const uint64_t cell_incarnation = database.counters.cell_incarnation();
-  return root && (cell_incarnation <= 1 || root->incarnation() < cell_incarnation) ? root : nullptr;
+  return root && (cell_incarnation <= 1 ||
+                  client::get_highest_incarnation(*root) < cell_incarnation)
+             ? root
+             : nullptr;
+}
+
+bool is_imported(const pb::VolumeEntry& existing, const pb::VolumeEntry& exported) {
+  return client::get_highest_incarnation(existing) > client::get_highest_incarnation(exported);
 }
 
 // A volume that the new cell already has, such as its root, stays where it is, unless the lost
@@ -62,7 +70,7 @@ const pb::VolumeEntry* find_initial_root(const Database& database) {
 Result<> import_volume(const Transaction& transaction, pb::VolumeEntry entry, bool keeps_existing) {
   Database& database = transaction.database;
   const pb::VolumeEntry* existing = database.volumes.find_by_id(entry.id());
-  if (existing && existing->incarnation() > entry.incarnation()) return {};
+  if (existing && is_imported(*existing, entry)) return {};
   if (const auto* holder = database.volumes.find_by_name(entry.name());
       holder && holder != existing) {
     pb::VolumeEntry initial_root = *holder;  // check_import allows no other.
@@ -74,7 +82,9 @@ Result<> import_volume(const Transaction& transaction, pb::VolumeEntry entry, bo
   } else if (entry.exported_incarnation() == 0) {
     entry.set_exported_incarnation(entry.incarnation());
   }
-  entry.set_incarnation(std::max(entry.incarnation() + 1, database.counters.cell_incarnation()));
+  entry.set_incarnation(
+      std::max(client::get_highest_incarnation(entry) + 1, database.counters.cell_incarnation()));
+  entry.clear_skipped_incarnation();
   entry.set_store_id(existing ? existing->store_id() : 0);
   entry.clear_job();
   entry.clear_release();
@@ -131,8 +141,7 @@ Result<> check_import(const Transaction& transaction, const pb::DatabaseExport& 
   for (const pb::VolumeEntry& entry : part.volumes()) {
     const pb::VolumeEntry* existing = database.volumes.find_by_id(entry.id());
     // A surviving copy can have renamed the volume since an earlier import.
-    if (existing && database.counters.cell_incarnation() > 1 &&
-        existing->incarnation() > entry.incarnation()) {
+    if (existing && database.counters.cell_incarnation() > 1 && is_imported(*existing, entry)) {
       continue;
     }
     // The lost cell may have given its root volume's name to another volume.
@@ -142,7 +151,7 @@ Result<> check_import(const Transaction& transaction, const pb::DatabaseExport& 
         return make_conflict_error(entry);
       TRY(check_no_job(*initial_root));
     }
-    if (existing && existing->incarnation() <= entry.incarnation()) TRY(check_no_job(*existing));
+    if (existing && !is_imported(*existing, entry)) TRY(check_no_job(*existing));
   }
   for (const pb::Principal& principal : part.principals()) {
     const pb::Principal* existing = database.directory.find_by_id(principal.id());
