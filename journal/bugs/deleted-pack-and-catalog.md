@@ -1,6 +1,6 @@
 # A deleted newest pack went unnoticed if the catalog was lost too
 
-Found by a review of the project's own records. It remained from [deleted-newest-pack.md](deleted-newest-pack.md).
+Found by a review of the project's own records, and on a read-only disk by the independent test of the operator's tools. It remained from [deleted-newest-pack.md](deleted-newest-pack.md).
 
 **Symptom.** `backup verify` succeeded, and a restore returned the previous dump.
 
