@@ -1,4 +1,6 @@
 // Fairness and the bounds on a server's resources.
+#include <gtest/gtest-spi.h>
+
 #include <list>
 #include <map>
 #include <set>
@@ -344,6 +346,18 @@ TEST_F(OverloadTest, CallIsBusyWhileItsHandshakeIsQueued) {
   stalled_clients.clear();
   EXPECT_OK(call_method(*channel));
   EXPECT_EQ(get_metric("cellfs_rpc_accepted_connections_total"), sched::kHandshakeSlotCount + 1);
+}
+
+// An expected failure: the call waits for the handshake.
+TEST_F(OverloadTest, KnownIssueLeaseCallIsBusyWhileItsHandshakeIsQueued) {
+  start_server();
+  std::list<RawClient> stalled_clients;
+  for (size_t index = 0; index < sched::kHandshakeSlotCount; ++index)
+    ASSERT_EQ(write(stalled_clients.emplace_back(*server_).get_socket(), "\x16", 1), 1);
+  const auto channel = open_channel();
+  const Reply reply = wait_for_reply(start_call(*channel, kLeaseEcho));
+  const bool is_refused = !reply && reply.error().code == ErrorCode::kBusy;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
 }
 
 TEST_F(OverloadTest, SessionKeepsItsResponsiveConnection) {
