@@ -206,12 +206,14 @@ void Consensus::record_snapshot(pb::LogBase base) {
   });
 }
 
-void Consensus::vouch_for_disk() {
-  post([this] { node_.vouch_for_disk(); });
+void Consensus::vouch_for_disk(pb::Command command) {
+  command.set_time_ns(get_wall_time_ns());
+  post([this, bytes = command.SerializeAsString()] { node_.vouch_for_disk(bytes); });
 }
 
 void Consensus::tick() {
   const TimePoint now = Clock::now();
+  activity_.record_tick(now);
   node_.tick(now);
   if (now >= activity_time_) {
     activity_time_ = now + kActivityInterval;

@@ -50,7 +50,7 @@ class Consensus {
 
   // Reports that the snapshot at `base` is durable and applied.
   void record_snapshot(pb::LogBase base);
-  void vouch_for_disk();
+  void vouch_for_disk(pb::Command command);  // See raft::Node.
 
   ConsensusStatus get_status() const;
   // A year if this process has never heard from a sync site, which saturates pb::Freshness.

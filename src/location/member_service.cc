@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "base/repeated_field.h"
+#include "location/database/commands.h"
 
 namespace cellfs::location {
 namespace {
@@ -52,12 +53,21 @@ void MemberService::add_handlers(rpc::Server& server) {
 
 void MemberService::vouch_for_disk(const auth::Identity& administrator) {
   log_warning("{} vouches for this member's disk", administrator.name);
+  pb::Command command;
+  command.set_method_id(rpc::get_declaration<pb::SkipLostNumbers>().id());
+  command.mutable_request_id()->set_client_id(generate_random_id());
+  command.set_user(std::to_underlying(administrator.user));
+  command.set_user_name(administrator.name);
+  command.set_role_mask(administrator.role_mask);
+  command.set_rule_version(kRuleVersion);
+  command.set_new_database_id(generate_random_id());
   if (consensus_.get_status().disk_state != raft::DiskState::kCurrent &&
       !is_skip_pending_.exchange(true)) {
-    replica_.get_loop().post(
-        [this, administrator] { spawn_task(skip_lost_numbers(administrator)); });
+    replica_.get_loop().post([this, administrator, request_id = command.request_id()] {
+      spawn_task(skip_lost_numbers(administrator, request_id));
+    });
   }
-  consensus_.vouch_for_disk();
+  consensus_.vouch_for_disk(std::move(command));
 }
 
 // A member with an empty disk has no user directory.
@@ -79,9 +89,10 @@ Task<> MemberService::forward_vouch(rpc::Call call, std::string member) {
   call.send_reply(pb::VouchForDisk::Reply());
 }
 
-Task<> MemberService::skip_lost_numbers(auth::Identity administrator) {
+// Waits for the vouch's command, and submits it if the sync site did not need this member's vote.
+Task<> MemberService::skip_lost_numbers(auth::Identity administrator, pb::RequestId request_id) {
   pb::SkipLostNumbers::Request request;
-  request.mutable_request_id()->set_client_id(generate_random_id());
+  *request.mutable_request_id() = std::move(request_id);
   while (!co_await database_service_.write<pb::SkipLostNumbers>(administrator, request,
                                                                 Clock::now() + kAttemptTimeout)) {
     co_await replica_.get_loop().sleep_for(kRetryDelay);

@@ -24,7 +24,7 @@ class MemberService {
   Result<pb::ReadSnapshot::Reply> read_snapshot(uint64_t offset) const;
   void vouch_for_disk(const auth::Identity& administrator);
   Task<> forward_vouch(rpc::Call call, std::string member);
-  Task<> skip_lost_numbers(auth::Identity administrator);
+  Task<> skip_lost_numbers(auth::Identity administrator, pb::RequestId request_id);
 
   std::string name_;
   rpc::Credentials credentials_;

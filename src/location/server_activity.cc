@@ -32,7 +32,8 @@ std::vector<std::string> ServerActivity::list_polling(TimePoint now) const {
 bool ServerActivity::is_unresponsive(const std::string& server, TimePoint now) {
   const std::lock_guard lock(mutex_);
   const Times& times = times_by_server_.try_emplace(server, Times{.report = now}).first->second;
-  return now > std::max(times.poll, times.report) + kSilenceTimeout;
+  return pauses_.subtract_pauses(now, kSilenceTimeout) >
+         std::max(times.poll, times.report) + kSilenceTimeout;
 }
 
 }  // namespace cellfs::location

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "base/clock.h"
+#include "base/pause_history.h"
 
 namespace cellfs::location {
 
@@ -13,6 +13,8 @@ namespace cellfs::location {
 // an idle cell writes nothing. Thread-safe.
 class ServerActivity {
  public:
+  // This member's own pauses are not silence: see PauseHistory::record_tick.
+  void record_tick(TimePoint now) { pauses_.record_tick(now); }
   void record_poll(const std::string& server, TimePoint now);
   // Records a poll that another member reports.
   void record_report(const std::string& server, TimePoint now);
@@ -27,6 +29,7 @@ class ServerActivity {
     TimePoint report;
   };
 
+  PauseHistory pauses_;
   mutable std::mutex mutex_;
   std::map<std::string, Times> times_by_server_;
 };

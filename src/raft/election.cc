@@ -66,6 +66,7 @@ void Node::handle_vote_request(const Message& message, TimePoint now) {
   Message grant;
   grant.set_to(message.from());
   grant.mutable_vote_grant()->set_is_pre_vote(is_pre_vote);
+  grant.mutable_vote_grant()->set_vouch_command(hard_state_.vouch_command());
   send(std::move(grant));
 }
 

@@ -27,6 +27,10 @@ void Node::become_leader(TimePoint now) {
   leader_ = options_.name;
   failed_election_count_ = 0;
   replicator_.emplace(options_, log_, now);
+  vouch_commands_.insert(hard_state_.vouch_command());
+  for (const std::string& command : vouch_commands_) {
+    if (!command.empty()) std::ignore = propose(command);
+  }
   append_entry({});  // Entries of earlier terms commit only with one of this term.
 }
 

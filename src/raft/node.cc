@@ -37,6 +37,12 @@ void Node::tick(TimePoint now) {
   // A stored commit index lets a restarted member serve lookups without a majority.
   needs_write_ |= written_hard_state_.commit_index() != get_commit_index();
   advance_recovery(now);
+  // The leader has then committed a vouch command, or was elected without a vouch.
+  if (!recovery_ && !hard_state_.vouch_command().empty() &&
+      log_.get_position(get_commit_index()).term == get_term()) {
+    hard_state_.clear_vouch_command();
+    needs_write_ = true;
+  }
   if (role_ == Role::kLeader) {
     tick_leader(now);
   } else if (now >= election_time_) {
@@ -68,7 +74,9 @@ void Node::receive(Message message, TimePoint now) {
   } else if (message.has_vote_request()) {
     handle_vote_request(message, now);
   } else if (message.has_vote_grant()) {
-    count_vote(message.from(), message.vote_grant().is_pre_vote(), now);
+    const Message::VoteGrant& grant = message.vote_grant();
+    if (!grant.is_pre_vote()) vouch_commands_.insert(grant.vouch_command());
+    count_vote(message.from(), grant.is_pre_vote(), now);
   } else if (message.has_append()) {
     handle_append(std::move(message), now);
   } else if (message.has_append_reply() && replicator_) {
@@ -132,6 +140,7 @@ void Node::enter_term(uint64_t term) {
   hard_state_.clear_voted_for();
   needs_write_ = true;
   matching_index_ = leader_round_ = 0;
+  vouch_commands_.clear();
   become_follower();
 }
 
@@ -170,8 +179,11 @@ void Node::answer_recovery_request(const Message& request) {
   send(std::move(message));
 }
 
-void Node::vouch_for_disk() {
-  if (recovery_) recovery_->vouch();
+void Node::vouch_for_disk(std::string command) {
+  if (!recovery_) return;
+  recovery_->vouch();
+  hard_state_.set_vouch_command(std::move(command));
+  needs_write_ = true;
 }
 
 DiskState Node::get_disk_state() const {

@@ -59,7 +59,9 @@ class Node {
   // Both require that the snapshot is durable. At start, install the stored snapshot.
   void install_snapshot(const pb::LogBase& base, TimePoint now);
   void compact_log(uint64_t index);
-  void vouch_for_disk();
+  // The node's vote may then elect a leader that lacks committed entries. No later proposal
+  // commits before `command`, or that of another vouch. It may commit more than once.
+  void vouch_for_disk(std::string command = {});
 
   Role get_role() const { return role_; }
   uint64_t get_term() const { return hard_state_.term(); }
@@ -120,6 +122,7 @@ class Node {
   size_t failed_election_count_ = 0;
   std::set<std::string> pre_voters_;  // Empty unless it is asking for pre-votes.
   std::set<std::string> voters_;
+  std::set<std::string> vouch_commands_;  // Of the votes in this term.
 
   Output output_;
   bool needs_write_ = false;

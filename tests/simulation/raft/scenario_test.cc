@@ -261,6 +261,29 @@ TEST_F(Scenario, ThreeRebootedMembersWaitUntilAnOperatorVouches) {
   EXPECT_TRUE(group_.run_until([&] { return group_.get_committed_index() > position.index; }));
 }
 
+TEST_F(Scenario, VouchCommandSurvivesARestartAndPrecedesEveryProposal) {
+  for (const char* name : {"c", "d", "e"}) group_.crash(name);
+  restart("b", DiskState::kUnproven);
+  group_.run_for(1s);
+  get_node("b").vouch_for_disk("vouch");
+  start_all_timers();
+  group_.run_for(2s);
+  ASSERT_EQ(get_node("b").get_disk_state(), DiskState::kCurrent);
+  restart("b");
+  const uint64_t first_index = get_log("a").get_last_index() + 1;
+  group_.start("c");
+  start_leading("a");
+  EXPECT_GT(propose("a").index, first_index);
+  EXPECT_EQ(get_log("a").get_entry(first_index).command(), "vouch");
+
+  start_all_timers();
+  group_.run_for(1s);
+  const uint64_t next_index = get_log("c").get_last_index() + 1;
+  restart("a");
+  start_leading("c");
+  EXPECT_EQ(get_log("c").get_entry(next_index).command(), "");
+}
+
 TEST_F(Scenario, PowerCutThatEmptiesAMinorityNeedsNoOperator) {
   const Position position = propose("a");
   for (const char* name : {"a", "b"}) restart(name, DiskState::kStale);
