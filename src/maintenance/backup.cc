@@ -44,6 +44,7 @@ class DumpReceiver {
       }
       if (record.has_header()) {
         const pb::StreamHeader& header = record.header();
+        repair_id_ = header.repair_id();
         state_id_ =
             compute_state_id(header.volume_id(), header.volume_incarnation(), header.snapshot());
       }
@@ -61,6 +62,7 @@ class DumpReceiver {
     entry.set_has_damage(damaged_bytes_ > 0);
     entry.set_damaged_bytes(damaged_bytes_);
     entry.set_damage_checksum(damage_checksum_);
+    entry.set_repair_id(repair_id_);
     return writer_.finish(entry);
   }
 
@@ -68,6 +70,7 @@ class DumpReceiver {
   stream::Decoder decoder_;
   DumpWriter writer_;
   uint64_t state_id_ = 0;
+  uint64_t repair_id_ = 0;
   uint64_t inode_ = 0;  // Of the ranges that follow.
   uint64_t damaged_bytes_ = 0;
   uint64_t damage_checksum_ = 0;
@@ -214,7 +217,8 @@ class Backup : public VolumeVisitor {
                           std::ranges::count(snapshot->labels(), get_base_label()) > 0;
     plan.entry.set_time_ns(clone.time_ns);
     plan.entry.set_run_number(run_number_);
-    if (find_intact_chain(history, plan.entry.state_id())) {
+    if (const Result<Chain> chain = find_intact_chain(history, plan.entry.state_id())) {
+      plan.entry.set_repair_id(chain->back().repair_id());
       plan.has_data = false;
       plan.is_needed = history.back().state_id() != plan.entry.state_id() ||
                        history.back().is_unreadable() ||

@@ -19,10 +19,12 @@ uint64_t get_damage_size(const pb::DumpEntry* dump) {
   return std::max<uint64_t>(dump->damaged_bytes(), dump->has_damage());
 }
 
-// Damage can appear in one file as it ends in another, so the size alone does not tell.
+// Damage can appear in one file as it ends in another, so the size alone does not tell. After a
+// repair of the structure, a dump can lack files although it has no damaged range.
 bool may_have_new_damage(const pb::DumpEntry& dump, const pb::DumpEntry& previous) {
   return get_damage_size(&dump) > get_damage_size(&previous) ||
-         (dump.has_damage() && dump.damage_checksum() != previous.damage_checksum());
+         (dump.has_damage() && dump.damage_checksum() != previous.damage_checksum()) ||
+         (dump.repair_id() != 0 && dump.repair_id() != previous.repair_id());
 }
 
 Result<Chain> find_shortest_chain(const History& history, uint64_t state_id, bool allows_damage) {

@@ -38,6 +38,7 @@ DifferenceSource::DifferenceSource(const Volume& volume, SnapshotId base,
   header.set_base_snapshot_id(std::to_underlying(base));
   *header.mutable_snapshot() = differences_.get_target();
   *header.mutable_settings() = info.metadata->settings();
+  header.set_repair_id(info.metadata->repair_id());
   header.set_next_inode(info.usage.next_inode);
   // Usage is not stored for each snapshot. A dump directly follows the creation of its snapshot.
   const bool is_current =

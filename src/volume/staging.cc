@@ -129,6 +129,7 @@ Result<> set_staging_target(ChangeSet& changes, const pb::StreamHeader& header) 
   staging.mutable_snapshot()->clear_labels();
   *staging.mutable_settings() = header.settings();
   staging.set_next_inode(header.next_inode());
+  staging.set_repair_id(header.repair_id());
   return {};
 }
 
@@ -172,6 +173,7 @@ Result<SnapshotPin> publish_staging(ChangeSet& changes) {
                       metadata.volume().id());
   metadata.clear_staging();
   *metadata.mutable_settings() = staging.settings();
+  metadata.set_repair_id(staging.repair_id());
   VolumeUsage& usage = changes.get_usage();
   usage.next_inode = std::max(usage.next_inode, staging.next_inode());
   const bool is_new = staging.snapshot().id() != staging.base_snapshot_id();

@@ -11,7 +11,7 @@ import pytest
 
 from support.backup import BackedUpVolume
 from support.cell import BIN_DIRECTORY, run_cellfs, wait_until
-from support.volumes import lose_database, show_volume
+from support.volumes import list_snapshot_names, lose_database, show_volume
 
 KEEP_LAST_DUMP = ["--keep-daily", 1, "--keep-weekly", 0, "--keep-monthly", 0]
 INDEX_OFFSET = -25  # From the end of a pack, whose footer has 20 bytes.
@@ -289,9 +289,9 @@ def test_returned_pack_has_all_its_dumps(start_cell, tmp_path, prunes):
     active.run_backup("verify")
 
 
-def test_backup_after_a_structure_repair_is_complete(start_cell, tmp_path):
-    cell = start_cell(location_servers=1)
-    volume = BackedUpVolume(cell, tmp_path)
+def back_up_and_lose_metadata(volume):
+    """Repairs the volume afterwards. It must be on file-0."""
+    cell, tmp_path = volume.cell, volume.directory
     (tmp_path / "links").mkdir()
     for index in range(3000):
         (tmp_path / "links" / str(index)).symlink_to(os.urandom(100).hex())
@@ -309,9 +309,33 @@ def test_backup_after_a_structure_repair_is_complete(start_cell, tmp_path):
     cell.run("check", "run", "--timeout", 5, status=None)  # Reads the damaged block.
     cell.run("server", "restart", "file-0")
     assert volume.name in cell.run_json("check", "run", status=None)["repaired"]
+
+
+def test_backup_after_a_structure_repair_is_complete(start_cell, tmp_path):
+    volume = BackedUpVolume(start_cell(location_servers=1), tmp_path)
+    back_up_and_lose_metadata(volume)
     volume.write_file("small", b"after the repair")
     volume.back_up()
     assert extract_small_file(volume) == b"after the repair"
+
+
+def test_last_dump_before_lost_metadata_outlasts_a_move_and_pruning(start_cell, tmp_path):
+    cell = start_cell(file_servers=2, location_servers=1)
+    volume = BackedUpVolume(cell, tmp_path, "--server", "file-0")
+    back_up_and_lose_metadata(volume)
+    (expected,) = volume.run_backup("list", volume.name)
+    cell.run("volume", "snapshot", volume.name)  # Snapshots from before the loss prevent a move.
+    for snapshot_name in list_snapshot_names(cell, volume.name):
+        if snapshot_name.startswith("nightly"):
+            cell.run("volume", "delete-snapshot", volume.name, snapshot_name)
+    cell.run("volume", "move", volume.name, "file-1")
+    for index in range(4):
+        volume.write_file("small", b"version %d" % index)
+        volume.back_up()
+        volume.run_backup("prune", *KEEP_LAST_DUMP)
+    rows = volume.run_backup("list", volume.name)
+    assert rows[0] == expected
+    assert len(rows) == 3  # The dumps on both sides of the repair, and the last one.
 
 
 def test_run_that_began_first_can_take_the_newest_state(start_cell, tmp_path):

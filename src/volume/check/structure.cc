@@ -1,4 +1,5 @@
 // check_volume and repair_structure.
+#include "base/random.h"
 #include "volume/check.h"
 #include "volume/check/defects.h"
 #include "volume/check/inode_rebuild.h"
@@ -100,8 +101,10 @@ Result<> repair_first_kind(const Volume& volume, const TransactionHook& guard, c
   for (size_t first = 0; first < defects.size(); first += kDefectsPerCommit) {
     TRY(volume.mutate_and_wait([&](Transaction& transaction) -> Result<> {
       TRY(run_hook(guard, transaction));
-      if (actions.empty())
+      if (actions.empty()) {
         TRY(transaction.set_label(kRepairLabel, SnapshotId{survey.snapshot->id()}));
+        transaction.get_change_set().edit_metadata().set_repair_id(generate_random_id());
+      }
       for (size_t index = first; index < std::min(defects.size(), first + kDefectsPerCommit);
            ++index) {
         TRY(repair_defect(transaction, survey, defects[index]));
