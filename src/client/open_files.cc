@@ -185,6 +185,16 @@ void forward_cancellation_later(Timer& timer, const CallOptions& options, Cancel
   });
 }
 
+// Returns false if another session has taken the locks.
+Task<Result<bool>> renew_lock(Client& client, const OpenInode& file, uint64_t lock_token,
+                              const CallOptions& options) {
+  pb::RenewHolds::Request request;
+  (*request.mutable_lock_tokens())[std::to_underlying(file.inode)] = lock_token;
+  CO_TRY_ASSIGN(const auto reply,
+                co_await client.read<pb::RenewHolds>(file.view, request, options));
+  co_return reply.lost_lock_inodes_size() == 0;
+}
+
 // All attempts share one request ID. Under a new one, a repeated unlock would find that its first
 // execution has ended the token, and report the lock as lost.
 Task<Result<>> send_lock(Client& client, OpenInode& file, const pb::FileLock& lock,
@@ -206,6 +216,12 @@ Task<Result<>> send_lock(Client& client, OpenInode& file, const pb::FileLock& lo
     co_return std::unexpected(reply.error());
   }
   const bool is_unlock = lock.mode() == pb::LOCK_MODE_UNLOCKED;
+  // The hold begins before the commit, and nothing renews a new token until its reply arrives.
+  if (!is_unlock && file.lock_token == 0 && Clock::now() >= start_time + kInitialHoldDuration / 2) {
+    CO_TRY_ASSIGN(const bool is_held,
+                  co_await renew_lock(client, file, reply->lock_token(), call_options));
+    if (!is_held) co_return co_await send_lock(client, file, lock, options);
+  }
   // The locks may have been forgotten during a repeated unlock.
   if (!is_unlock || file.lock_token != 0) file.lock_token = reply->lock_token();
   if (!is_unlock) file.lock_expiry = start_time + kInitialHoldDuration;

@@ -24,6 +24,7 @@ Task<Result<client::Status>> send_changes(Request& request, NodePointer node,
   const auto state = node->open_state.lock();
   if (state && can_accompany_write(request.mount, *node, changes) &&
       state->write_back.writes.attach_changes(changes)) {
+    request.record_mutation();
     CO_TRY(co_await state->write_back.flush_writes(state->write_back.failure_count, options));
     co_return co_await request.client.get_status(node->view, node->inode, options);
   }

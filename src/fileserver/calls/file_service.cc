@@ -42,7 +42,8 @@ FileService::FileService(std::unique_ptr<ServiceState> service_state)
   state.timer_threads.push_back(
       start_periodic_thread("holds", kHoldCheckInterval, [&state](const std::stop_token&) {
         state.holds.remove_expired_holds(Clock::now());
-        state.snapshot_holds.remove_expired_holds(Clock::now());
+        state.snapshot_holds.remove_expired_holds(
+            state.pauses.subtract_pauses(Clock::now(), HoldTable::kHoldDuration));
         state.file_waiters.resume_all_waiters();
         for (const auto& [session, query] : state.open_files.advance_time(Clock::now())) {
           session->send_query(query);
@@ -116,6 +117,12 @@ void FileService::start_grace_period(VolumeId volume) {
   state_->snapshot_holds.start_grace_period(volume, Clock::now());
   search_orphans(volume);
 }
+
+bool FileService::is_in_grace_period(VolumeId volume) const {
+  return state_->open_files.is_in_grace_period(volume, Clock::now());
+}
+
+const PauseHistory& FileService::get_pauses() const { return state_->pauses; }
 
 void FileService::search_orphans(VolumeId volume) { state_->orphans.request_search(volume); }
 

@@ -8,6 +8,7 @@
 #include "base/clock.h"
 #include "base/file.h"
 #include "base/ids.h"
+#include "base/pause_history.h"
 #include "rpc/server/server.h"
 
 namespace cellfs::fileserver {
@@ -61,6 +62,8 @@ class FileService {
   void set_renewal_deadline(TimePoint deadline);
   // For a volume that an earlier process served. See OpenFileTable.
   void start_grace_period(VolumeId volume);
+  bool is_in_grace_period(VolumeId volume) const;
+  const PauseHistory& get_pauses() const;
   // Deletes the stored files without a name that no client renews. Call it after a restore.
   void search_orphans(VolumeId volume);
 

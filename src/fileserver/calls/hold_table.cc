@@ -33,7 +33,7 @@ bool HoldTable::is_lock_holder_alive(ObjectKey file, const SessionKey& session, 
     start = std::max(start, entry->second);
   LockHold& hold = lock_holds_.try_emplace({file, session}, start + kHoldDuration).first->second;
   if (service_start) hold.expiry = std::max(hold.expiry, *service_start + kHoldDuration);
-  hold.is_revoked |= hold.expiry <= now;
+  hold.is_revoked |= hold.expiry <= pauses_.subtract_pauses(now, kHoldDuration);
   return !hold.is_revoked;
 }
 
@@ -43,6 +43,7 @@ void HoldTable::hold_release(VolumeId volume, uint64_t release, TimePoint now) {
 }
 
 std::vector<uint64_t> HoldTable::list_held_releases(VolumeId volume, TimePoint now) const {
+  now = pauses_.subtract_pauses(now, kHoldDuration);
   const std::scoped_lock lock(mutex_);
   std::vector<uint64_t> releases;
   for (auto entry = release_expiries_.lower_bound({volume, 0});
@@ -59,6 +60,7 @@ void HoldTable::forget_volume(VolumeId volume, TimePoint now) {
 }
 
 void HoldTable::remove_expired_holds(TimePoint now) {
+  now = pauses_.subtract_pauses(now, kHoldDuration);
   const std::scoped_lock lock(mutex_);
   std::erase_if(release_expiries_, [&](const auto& entry) { return entry.second <= now; });
   std::erase_if(forget_times_,

@@ -8,14 +8,18 @@
 #include <optional>
 #include <vector>
 
+#include "base/pause_history.h"
 #include "fileserver/calls/callback_table.h"
 
 namespace cellfs::fileserver {
 
 class HoldTable {
  public:
-  // A client that is unreachable for at most this long keeps its locks and open files.
+  // A client that is unreachable for at most this long keeps its locks and open files. The server's
+  // own `pauses` do not count.
   static constexpr Duration kHoldDuration = 20s;
+
+  explicit HoldTable(const PauseHistory& pauses = PauseHistory::get_empty()) : pauses_(pauses) {}
 
   // Starts or restarts the session's hold on its locks on `file`.
   void hold_locks(ObjectKey file, const SessionKey& session, TimePoint now);
@@ -41,6 +45,7 @@ class HoldTable {
     bool is_revoked = false;
   };
 
+  const PauseHistory& pauses_;
   mutable std::mutex mutex_;
   std::map<std::pair<ObjectKey, SessionKey>, LockHold> lock_holds_;
   std::map<std::pair<VolumeId, uint64_t>, TimePoint> release_expiries_;

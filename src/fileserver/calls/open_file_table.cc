@@ -28,15 +28,15 @@ struct WriterQuery {
 struct Reporter {
   // A client with open files renews its lease, so one whose lease has lapsed is idle or
   // unreachable.
-  bool may_have_open_files(TimePoint now) const {
-    return session->get_lease_expiry() > now - kHoldDuration;
+  bool may_have_open_files(TimePoint hold_time) const {
+    return session->get_lease_expiry() > hold_time - kHoldDuration;
   }
 
   // An overflow ends a session's callbacks early, but its client may return with its open files.
-  bool is_gone(TimePoint now) const {
-    if (!session->is_ended() || may_have_open_files(now)) return false;
+  bool is_gone(TimePoint hold_time) const {
+    if (!session->is_ended() || may_have_open_files(hold_time)) return false;
     return !session->is_ended_by_overflow() ||
-           session->get_lease_expiry() <= now - SessionTable::kIdleTimeout;
+           session->get_lease_expiry() <= hold_time - SessionTable::kIdleTimeout;
   }
 
   std::shared_ptr<Session> session;
@@ -65,14 +65,15 @@ struct Removal {
 struct OpenFileTable::VolumeFiles {
   explicit VolumeFiles(uint64_t first_sequence) : last_sequence(first_sequence) {}
 
-  bool may_have_unknown_holder(InodeId inode, TimePoint now) const {
-    return now < grace_end && inode < first_new_inode;
+  bool may_have_unknown_holder(InodeId inode, TimePoint hold_time) const {
+    return hold_time < grace_end && inode < first_new_inode;
   }
 
-  bool may_be_open(InodeId inode, TimePoint now) const {
-    return may_have_unknown_holder(inode, now) ||
-           std::ranges::any_of(
-               reporters, [&](const auto& entry) { return entry.second.may_have_open_files(now); });
+  bool may_be_open(InodeId inode, TimePoint hold_time) const {
+    return may_have_unknown_holder(inode, hold_time) ||
+           std::ranges::any_of(reporters, [&](const auto& entry) {
+             return entry.second.may_have_open_files(hold_time);
+           });
   }
 
   void add_usage(const Orphan& orphan) {
@@ -127,27 +128,29 @@ struct OpenFileTable::VolumeFiles {
     answered_inodes.erase(inode);
   }
 
-  void collect_answers(TimePoint now) {
+  void collect_answers(TimePoint hold_time) {
     if (unanswered_removals.empty()) return;
     uint64_t answered_sequence = last_sequence;
     for (const auto& [key, reporter] : reporters) {
-      if (reporter.answered_sequence < answered_sequence && reporter.may_have_open_files(now)) {
+      if (reporter.answered_sequence < answered_sequence &&
+          reporter.may_have_open_files(hold_time)) {
         answered_sequence = reporter.answered_sequence;
       }
     }
     for (auto entry = unanswered_removals.begin(); entry != unanswered_removals.end();) {
       const auto [sequence, removal] = *entry++;
-      if (sequence > answered_sequence && now < removal.time + kHoldDuration) break;
-      if (may_have_unknown_holder(removal.inode, now)) continue;
+      if (sequence > answered_sequence && hold_time < removal.time + kHoldDuration) break;
+      if (may_have_unknown_holder(removal.inode, hold_time)) continue;
       answered_inodes.insert(removal.inode);
       unanswered_removals.erase(sequence);
     }
   }
 
-  void make_queries(VolumeId volume, TimePoint now, std::vector<Query>& queries) {
+  void make_queries(VolumeId volume, TimePoint now, TimePoint hold_time,
+                    std::vector<Query>& queries) {
     if (unanswered_removals.empty()) return;
     for (auto& [key, reporter] : reporters) {
-      if (now < reporter.next_query_time || !reporter.may_have_open_files(now)) continue;
+      if (now < reporter.next_query_time || !reporter.may_have_open_files(hold_time)) continue;
       pb::QueryOpenFiles::Request request;
       for (const auto& [sequence, removal] :
            std::ranges::subrange(unanswered_removals.upper_bound(reporter.answered_sequence),
@@ -174,17 +177,18 @@ struct OpenFileTable::VolumeFiles {
     }
   }
 
-  WriterSearch find_writers(Reporter& requester, uint64_t query_id, TimePoint now) {
+  WriterSearch find_writers(Reporter& requester, uint64_t query_id, TimePoint now,
+                            TimePoint hold_time) {
     WriterQuery& query = requester.writer_query;
     if (query.id != query_id) query = {.id = query_id};
     WriterSearch search;
     for (const auto& [key, reporter] : reporters) {
-      if (&reporter != &requester && reporter.may_have_open_files(now) &&
+      if (&reporter != &requester && reporter.may_have_open_files(hold_time) &&
           !query.answered_sessions.contains(key)) {
         search.due_sessions.push_back(reporter.session);
       }
     }
-    const bool awaits_clients = now + kHoldDuration < grace_end + kReturnDelay;
+    const bool awaits_clients = hold_time + kHoldDuration < grace_end + kReturnDelay;
     if (query.has_writer || (search.due_sessions.empty() && !awaits_clients))
       return {.has_writer = std::exchange(query, {}).has_writer};
     if (now < requester.next_writer_query_time) return {};
@@ -192,15 +196,15 @@ struct OpenFileTable::VolumeFiles {
     return search;
   }
 
-  void remove_expired_entries(TimePoint now) {
+  void remove_expired_entries(TimePoint now, TimePoint hold_time) {
     if (now < next_sweep_time) return;
     next_sweep_time = now + kQueryInterval;
-    std::erase_if(reporters, [&](const auto& entry) { return entry.second.is_gone(now); });
+    std::erase_if(reporters, [&](const auto& entry) { return entry.second.is_gone(hold_time); });
     for (const InodeId inode : answered_inodes) {
       edit_orphan(inode, [&](Orphan& orphan) {
         for (auto hold = orphan.hold_expiries.begin(); hold != orphan.hold_expiries.end();) {
-          if (hold->second <= now) orphan.absent_holders.insert(hold->first);
-          hold = hold->second <= now ? orphan.hold_expiries.erase(hold) : std::next(hold);
+          if (hold->second <= hold_time) orphan.absent_holders.insert(hold->first);
+          hold = hold->second <= hold_time ? orphan.hold_expiries.erase(hold) : std::next(hold);
         }
         std::erase_if(orphan.absent_holders,
                       [&](const SessionKey& key) { return !reporters.contains(key); });
@@ -228,10 +232,14 @@ struct alignas(64) OpenFileTable::Shard {
   std::atomic<size_t> deletion_count = 0;  // Spares most reads the mutex.
 };
 
-OpenFileTable::OpenFileTable(uint64_t first_sequence)
-    : first_sequence_(first_sequence), shards_(kShardCount) {}
+OpenFileTable::OpenFileTable(uint64_t first_sequence, const PauseHistory& pauses)
+    : first_sequence_(first_sequence), pauses_(pauses), shards_(kShardCount) {}
 
 OpenFileTable::~OpenFileTable() = default;
+
+TimePoint OpenFileTable::get_hold_time(TimePoint now) const {
+  return pauses_.subtract_pauses(now, kHoldDuration);
+}
 
 OpenFileTable::Shard& OpenFileTable::get_shard(VolumeId volume) {
   return shards_[std::to_underlying(volume) % kShardCount];
@@ -263,12 +271,14 @@ void OpenFileTable::record_creation(ObjectKey file) {
 }
 
 bool OpenFileTable::is_in_grace_period(VolumeId volume, TimePoint now) {
-  return access_volume(volume, [&](const VolumeFiles& files) { return now < files.grace_end; });
+  return access_volume(
+      volume, [&](const VolumeFiles& files) { return get_hold_time(now) < files.grace_end; });
 }
 
 bool OpenFileTable::may_be_open(ObjectKey file, TimePoint now) {
-  return access_volume(
-      file.volume, [&](const VolumeFiles& files) { return files.may_be_open(file.inode, now); });
+  return access_volume(file.volume, [&](const VolumeFiles& files) {
+    return files.may_be_open(file.inode, get_hold_time(now));
+  });
 }
 
 bool OpenFileTable::begin_deletion(ObjectKey file, TimePoint now) {
@@ -276,7 +286,7 @@ bool OpenFileTable::begin_deletion(ObjectKey file, TimePoint now) {
     // Counted first: a session that renews its lease after the check must take the mutex.
     std::atomic<size_t>& deletion_count = get_shard(file.volume).deletion_count;
     ++deletion_count;
-    if (files.may_be_open(file.inode, now)) {
+    if (files.may_be_open(file.inode, get_hold_time(now))) {
       --deletion_count;
       return false;
     }
@@ -349,8 +359,9 @@ void OpenFileTable::apply_report(VolumeId volume, const SessionKey& session,
 bool OpenFileTable::may_hold_orphan(ObjectKey file, const SessionKey& session, TimePoint now) {
   return access_volume(file.volume, [&](const VolumeFiles& files) {
     const auto orphan = files.orphans.find(file.inode);
-    if (orphan == files.orphans.end()) return now < files.grace_end;
-    return now < orphan->second.retention_end || orphan->second.hold_expiries.contains(session);
+    if (orphan == files.orphans.end()) return get_hold_time(now) < files.grace_end;
+    return get_hold_time(now) < orphan->second.retention_end ||
+           orphan->second.hold_expiries.contains(session);
   });
 }
 
@@ -359,19 +370,21 @@ OpenFileTable::WriterSearch OpenFileTable::find_writers(VolumeId volume,
                                                         uint64_t query_id, TimePoint now) {
   return access_volume(volume, [&](VolumeFiles& files) {
     const auto reporter = files.reporters.find(requester);
-    return reporter == files.reporters.end() ? WriterSearch{}
-                                             : files.find_writers(reporter->second, query_id, now);
+    return reporter == files.reporters.end()
+               ? WriterSearch{}
+               : files.find_writers(reporter->second, query_id, now, get_hold_time(now));
   });
 }
 
 std::vector<OpenFileTable::Query> OpenFileTable::advance_time(TimePoint now) {
+  const TimePoint hold_time = get_hold_time(now);
   std::vector<Query> queries;
   for (Shard& shard : shards_) {
     const std::scoped_lock lock(shard.mutex);
     for (auto& [volume, files] : shard.volumes) {
-      files.collect_answers(now);
-      files.make_queries(volume, now, queries);
-      files.remove_expired_entries(now);
+      files.collect_answers(hold_time);
+      files.make_queries(volume, now, hold_time, queries);
+      files.remove_expired_entries(now, hold_time);
     }
   }
   return queries;
@@ -385,7 +398,7 @@ std::map<VolumeId, std::vector<InodeId>> OpenFileTable::list_closed_orphans(Time
       for (const InodeId inode : files.answered_inodes) {
         const Orphan& orphan = files.orphans.at(inode);
         if (orphan.hold_expiries.empty() && orphan.absent_holders.empty() &&
-            now >= orphan.retention_end) {
+            get_hold_time(now) >= orphan.retention_end) {
           inodes_by_volume[volume].push_back(inode);
         }
       }

@@ -42,7 +42,8 @@ class OpenFileTable {
   };
 
   // Query sequences rise from `first_sequence`, which must be far from those of other processes.
-  explicit OpenFileTable(uint64_t first_sequence);
+  explicit OpenFileTable(uint64_t first_sequence,
+                         const PauseHistory& pauses = PauseHistory::get_empty());
   ~OpenFileTable();
 
   // Call it before the session learns of any file in the volume.
@@ -95,11 +96,14 @@ class OpenFileTable {
   struct VolumeFiles;
   struct Shard;
 
+  // The time to compare with the end of a hold or of a grace period.
+  TimePoint get_hold_time(TimePoint now) const;
   Shard& get_shard(VolumeId volume);
   // Calls function(VolumeFiles&) under the lock of the volume's shard.
   auto access_volume(VolumeId volume, auto function);
 
   const uint64_t first_sequence_;
+  const PauseHistory& pauses_;
   std::vector<Shard> shards_;
 };
 

@@ -3,6 +3,7 @@
 #include <boost/container_hash/hash.hpp>
 
 #include "base/cpu_affinity.h"
+#include "base/periodic_thread.h"
 #include "base/random.h"
 
 namespace cellfs::fileserver {
@@ -55,13 +56,16 @@ ServiceState::ServiceState(const FileServiceOptions& options, VolumeTable& volum
       horizon(std::move(lease_horizon)),
       lease_record_file(std::move(record_file)),
       sessions(lease_duration, generate_random_id() / 2 + 1, &lease_records),
-      open_files(generate_random_id() / 2),
+      open_files(generate_random_id() / 2, pauses),
       callbacks({.max_callback_count = options.max_callback_count,
                  .recovery_end =
                      horizon.recover(options.may_inherit_leases, lease_duration, Clock::now())}) {
   for (const InheritedLease& lease : lease_records.get_inherited_leases())
     callbacks.get_recovery_hold().add_lease(lease);
   callbacks.get_recovery_hold().expire_leases(Clock::now());
+  timer_threads.push_back(
+      start_periodic_thread("pauses", PauseHistory::kMaxTickInterval / 3,
+                            [this](const std::stop_token&) { pauses.record_tick(Clock::now()); }));
 }
 
 std::shared_ptr<Session> ServiceState::open_session(const rpc::Call& call) {

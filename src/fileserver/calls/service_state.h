@@ -56,7 +56,8 @@ struct ServiceState {
   std::atomic<TimePoint> renewal_deadline = TimePoint::max();
   PendingNames pending_names;  // Outlives the barriers in `sessions` and `callbacks`.
   SessionTable sessions;
-  HoldTable holds;
+  PauseHistory pauses;
+  HoldTable holds{pauses};
   SnapshotHolds snapshot_holds;
   OpenFileTable open_files;
   CallbackTable callbacks;

@@ -311,19 +311,28 @@ VolumeFacts Reconciler::collect_facts(const LocalVolume& local) const {
   }
   facts.has_displaced_copy = static_cast<bool>(local.find_displaced_copy());
   facts.is_unlisted = tracked_.at(local.id).is_unlisted;
+  // Clients cannot renew their holds while the read-write copy refuses calls.
+  const auto awaits_renewals = [&] {
+    return local.is_withheld ||
+           (local.standby_lease_expiry && now >= local.standby_lease_expiry->load()) ||
+           context_.files.is_in_grace_period(local.id);
+  };
   if (facts.read_write) {
     for (const auto& [label, snapshot] :
          list_labels(*facts.read_write->metadata, kHeldLabelPrefix)) {
-      if (context_.files.is_snapshot_in_use(local.id, snapshot))
+      if (context_.files.is_snapshot_in_use(local.id, snapshot) || awaits_renewals())
         facts.read_write->snapshots_in_use.insert(snapshot);
     }
   }
   if (local.supersession_times.empty()) return facts;
   const std::vector<uint64_t> held = context_.files.list_releases_in_use(local.id);
+  const TimePoint hold_time =
+      context_.files.get_pauses().subtract_pauses(now, kSupersededRetention);
   for (const auto& [key, time] : local.supersession_times) {
     const auto [is_replica, release] = key;
     std::optional<CopyFacts>& copy = is_replica ? facts.replica : facts.read_write;
-    if (copy && (now - time < kSupersededRetention || std::ranges::binary_search(held, release))) {
+    if (copy && (hold_time - time < kSupersededRetention ||
+                 std::ranges::binary_search(held, release) || (!is_replica && awaits_renewals()))) {
       copy->releases_in_use.insert(release);
     }
   }

@@ -32,7 +32,10 @@ Task<> StandbyLink::renew_lease() {
   const bool has_changed = !has_lease();
   if (reply) {
     if (has_changed) {
-      for (const MirroredPtr& mirrored : volumes_) context_.files.restart_lock_holds(mirrored->id);
+      for (const MirroredPtr& mirrored : volumes_) {
+        context_.files.restart_lock_holds(mirrored->id);
+        context_.files.start_grace_period(mirrored->id);
+      }
     }
     id_ = reply->link_id();
     stall_ms_by_store_ = {reply->stall_ms_by_store().begin(), reply->stall_ms_by_store().end()};
