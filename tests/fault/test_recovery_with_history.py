@@ -6,6 +6,7 @@ import os
 import pytest
 
 from support.cell import wait_until
+from support.known_issues import mark_known_issue
 from support.volumes import (list_snapshot_names, lose_database, show_volume, wait_for_jobs,
                              wait_for_standby)
 
@@ -146,6 +147,26 @@ def test_open_file_outlasts_the_loss_of_the_database(start_cell, start_mount, tm
         with contextlib.suppress(OSError):
             os.close(descriptor)
     assert cell.read_file("home:/file") == b"next"
+
+
+@mark_known_issue("a primary without a lease cannot prove that its standby was not promoted")
+def test_open_file_outlasts_a_restart_without_the_database(start_cell, start_mount, tmp_path):
+    cell = start_cell(file_servers=2, location_servers=1)
+    create_named_volumes(cell, "home")
+    cell.run("volume", "add-standby", "home")
+    cell.run("backup", "run", "--repository", tmp_path)
+    server = show_volume(cell, "home")["server"]
+    mount = start_mount(cell, "home", "--outage-timeout", "30s")
+    with (mount.path / "file").open("r+b", buffering=0) as file:
+        cell.kill_node("location-0")
+        cell.kill_node(server)
+        lose_database(cell)
+        cell.start_node(server)
+        wait_until(lambda: len(cell.run_json("partition", "list")) == 2)
+        cell.run("backup", "restore-cell", "--repository", tmp_path)
+        wait_for_jobs(cell)
+        file.write(b"next")
+        os.fsync(file.fileno())
 
 
 def test_mount_follows_a_restore_of_an_adopted_volume(start_cell, start_mount, tmp_path):

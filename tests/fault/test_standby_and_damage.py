@@ -6,6 +6,7 @@ import pytest
 
 from support.backup import read_tree
 from support.cell import wait_until
+from support.known_issues import mark_known_issue
 from support.volumes import (
     create_pair, damage_largest_table, get_tree, list_snapshot_names, put_random_tree,
     retire_server, show_volume, wait_for_standby,
@@ -106,6 +107,20 @@ def test_standby_from_before_a_repair_becomes_a_removed_volume(cell, tmp_path):
     (removed,) = wait_until(lambda: cell.run_json("volume", "list", "--removed"))
     cell.run("volume", "undelete", removed["name"])
     assert get_tree(cell, f"{removed['name']}:/tree", tmp_path / "tree") == files
+
+
+@mark_known_issue("a repair of structure takes no names from a standby that lacks a change",
+                  is_race=True)
+def test_damaged_structure_is_repaired_from_a_standby_that_is_behind(cell, tmp_path):
+    name = create_pair(cell)
+    files = put_checkpointed_tree(cell, name, tmp_path / "tree")
+    evict_standby(cell, name)
+    cell.write_file(f"{name}:/later", b"only on the primary")
+    lose_metadata(cell)
+    start_file_server(cell, "file-2")
+    cell.run("check", "run", status=None)
+    assert cell.read_file(f"{name}:/later") == b"only on the primary"
+    assert len(get_tree(cell, f"{name}:/tree", tmp_path / "tree")) == len(files)
 
 
 def test_failover_keeps_the_snapshots_from_before_a_repair(cell, tmp_path):
