@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 
 from support.cell import BIN_DIRECTORY, wait_until
+from support.known_issues import mark_known_issue
 from support.mount import run_program
 
 # Exits with the errno of its statement, which it runs after a line of input.
@@ -195,6 +196,22 @@ except TimeoutError:
     with interrupt(statement, signal.SIGHUP) as caller:
         caller.stdout.readline()
     assert (caller.returncode, (path / "log").read_bytes()) == (0, b"old-next")
+
+
+@mark_known_issue("an append behind queued writes is sent in the background", is_race=True)
+def test_synchronous_append_behind_a_queued_write_is_not_stored_after_its_error(interrupt_call):
+    interrupt, path = interrupt_call
+    statement = """
+os.write(buffered, b"first")
+try:
+    os.write(log, b"+")
+except TimeoutError:
+    print(flush=True)
+"""
+    setup = "buffered = os.open('log', os.O_WRONLY | os.O_APPEND)"
+    with interrupt(statement, signal.SIGHUP, setup) as caller:
+        caller.stdout.readline()
+    assert (path / "log").read_bytes() == b"old-first"
 
 
 @pytest.mark.parametrize("function", ["flock", "lockf"])
