@@ -106,7 +106,11 @@ Task<> KernelCache::invalidate_alias_attributes(NodePointer node) {
 // very client that waits for us, so the entry's expiry ends the wait too.
 Task<> KernelCache::invalidate_entry(NodePointer directory, std::string name) {
   const KernelTime now = KernelClock::now();
-  if (!directory->entries.may_be_cached(name, now)) co_return;
+  // Even an expired entry of a moved directory makes the lookup of its new name fail with ESTALE,
+  // while any rename holds the locks for moving that entry. A pinned directory is relocated.
+  const NodePointer child = mount_.nodes.find_subdirectory(*directory, name);
+  const bool is_unused_directory = child && child->link && child->link->pin_count == 0;
+  if (!is_unused_directory && !directory->entries.may_be_cached(name, now)) co_return;
   const Duration remaining_time =
       std::max(directory->entries.get_expiry(name) - now, kReplyDelayMargin);
   const Completion<> done;

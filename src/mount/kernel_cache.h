@@ -52,11 +52,11 @@ class KernelCache : public client::CacheObserver {
   void commit_release_switch(const client::ReleaseSwitch& change) override;
 
   PathWalkRestarts path_walk_restarts;
+  Task<> invalidate_entry(NodePointer directory, std::string name);
 
  private:
   Duration compute_timeout(TimePoint cache_expiry, TimePoint now) const;
   Task<> apply_remote_change(NodePointer node, pb::Invalidation invalidation);
-  Task<> invalidate_entry(NodePointer directory, std::string name);
   Task<> wait_until(KernelTime time);
   Task<> prepare_suspend();
   void surrender_if_idle();

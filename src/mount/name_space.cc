@@ -147,6 +147,13 @@ Task<Result<fuse_entry_param>> look_up_entry(Request& request, const std::string
     if (co_await is_renamed_by_caller(request, name))
       co_return working_directories.relocator.make_substitute_entry(*child,
                                                                     result.child->attributes);
+    // Without a callback on the old parent, no invalidation has removed the old entry.
+    if (const auto entry = child->subdirectory_entry; entry && entry->first != directory.id &&
+                                                      child->link->pin_count == 0 &&
+                                                      is_movable(*child)) {
+      if (const NodePointer parent = request.mount.nodes.find_node(entry->first))
+        co_await request.mount.kernel_cache.invalidate_entry(parent, entry->second);
+    }
     result.cache_expiry = result.child->cache_expiry = {};  // The task may have been suspended.
   }
   co_return make_entry(request.mount, directory, name, *result.child, result.cache_expiry);
@@ -242,6 +249,7 @@ fuse_entry_param make_entry(MountState& mount, Node& directory, const std::strin
     mount.working_directories.record_entry(directory, name, *node, child);
     if (may_have_other_parent(*node, directory)) entry.attr_timeout = 0;
   }
+  mount.nodes.record_entry(directory, name, node.get());
   // A release that changes only the file still makes its name lead to a new node.
   if (child.view.kind == pb::VIEW_KIND_RELEASE) {
     entry_expiry = std::min(entry_expiry, child.cache_expiry);
@@ -268,6 +276,8 @@ Task<Result<>> handle_lookup(Request& request, std::string name) {
       entry.attr_timeout = 0;
     co_await fill_real_owner(request, child, entry);
   }
+  request.mount.nodes.record_entry(*request.node, name,
+                                   request.mount.nodes.find_node(entry.ino).get());
   co_return request.send_reply(fuse_reply_entry, &entry);
 }
 

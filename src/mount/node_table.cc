@@ -78,7 +78,24 @@ void NodeTable::forget_lookups(NodeId id, uint64_t count) {
   if (node->lookup_count > 0) return;
   if (node->key.kind == NodeKind::kMountPoint) nodes_by_key_.erase(make_target_key(*node));
   nodes_by_key_.erase(node->key);
+  if (node->subdirectory_entry) subdirectories_.erase(*std::exchange(node->subdirectory_entry, {}));
   nodes_by_id_.erase(id);
+}
+
+void NodeTable::record_entry(const Node& directory, const std::string& name, Node* child) {
+  EntryKey key(directory.id, name);
+  if (const auto previous = subdirectories_.extract(key))
+    previous.mapped()->subdirectory_entry.reset();
+  if (child == nullptr || child->lookup_count == 0 || !S_ISDIR(child->attributes.st_mode)) return;
+  // The kernel allows a directory only one entry.
+  if (child->subdirectory_entry) subdirectories_.erase(*child->subdirectory_entry);
+  child->subdirectory_entry = key;
+  subdirectories_.emplace(std::move(key), child);
+}
+
+NodePointer NodeTable::find_subdirectory(const Node& directory, const std::string& name) const {
+  const auto entry = subdirectories_.find({directory.id, name});
+  return entry == subdirectories_.end() ? nullptr : entry->second->shared_from_this();
 }
 
 void NodeTable::set_mount_target(Node& mount_point, const client::View& view) {

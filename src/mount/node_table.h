@@ -50,6 +50,8 @@ uint64_t compute_inode_number(const NodeKey& key);
 
 struct OpenState;
 
+using EntryKey = std::pair<NodeId, std::string>;  // A directory, and a name in it.
+
 struct Node : std::enable_shared_from_this<Node> {
   NodeId get_scope() const { return key.kind == NodeKind::kMountPoint ? id : key.scope; }
   // False for a synthetic node and for an unresolved mount point.
@@ -77,7 +79,8 @@ struct Node : std::enable_shared_from_this<Node> {
   KernelTime attribute_expiry;
   KernelTime name_expiry;  // Of the entries that lead to this node.
   EntryExpiries entries;
-  std::unique_ptr<DirectoryLink> link;  // Of a directory that programs can enter.
+  std::optional<EntryKey> subdirectory_entry;  // See NodeTable::find_subdirectory.
+  std::unique_ptr<DirectoryLink> link;         // Of a directory that programs can enter.
   TimePoint contention_end;  // Until then, the node counts as changing on another client.
 
   std::weak_ptr<OpenState> open_state;
@@ -98,6 +101,11 @@ class NodeTable {
   NodePointer add_lookup(const NodeKey& key);
   void forget_lookups(NodeId id, uint64_t count);
 
+  // Records what the kernel's entry leads to. `child` is null if it has none, or a negative one.
+  void record_entry(const Node& directory, const std::string& name, Node* child);
+  // The directory that the kernel has under `name`, or null. The server may have another by now.
+  NodePointer find_subdirectory(const Node& directory, const std::string& name) const;
+
   // Makes `mount_point` stand for the root of `view`.
   void set_mount_target(Node& mount_point, const client::View& view);
 
@@ -109,6 +117,7 @@ class NodeTable {
   std::unordered_map<NodeId, NodePointer> nodes_by_id_;
   // A resolved mount point is here twice: as itself, and as the root of its target.
   std::map<NodeKey, NodePointer> nodes_by_key_;
+  std::map<EntryKey, Node*> subdirectories_;
   NodeId next_id_ = kRootNodeId;
 };
 

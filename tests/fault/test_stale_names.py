@@ -1,6 +1,7 @@
 """No name or attribute is answered from before a change that the client has seen."""
 
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -84,3 +85,33 @@ def test_parent_follows_a_remote_rename(mount_pair):
         assert os.stat("..", dir_fd=descriptor).st_ino == (first / "new").stat().st_ino
     finally:
         os.close(descriptor)
+
+
+@pytest.mark.parametrize("has_callbacks", [True, False])
+def test_moved_directory_is_readable_during_unrelated_renames(start_cell, start_mount,
+                                                              has_callbacks):
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    root, other_root = (start_mount(cell, volume).path for _ in range(2))
+    names = [str(index) for index in range(10)]
+    for name in ("left", "right", "new", "current"):
+        (root / name).mkdir()
+    for name in names:
+        (root / "left" / name).mkdir()
+        (root / "left" / name / "file").write_bytes(b"contents")
+    (root / "new/mail").touch()
+    if not has_callbacks:
+        cell.run("server", "restart", "file-0")
+    time.sleep(6)  # The kernel's entries expire.
+    for name in names:
+        (other_root / "left" / name).rename(other_root / "right" / name)
+
+    def read_files():
+        return [(root / "right" / name / "file").read_bytes() for name in names]
+
+    with ThreadPoolExecutor() as executor:
+        contents = executor.submit(read_files)
+        while not contents.done():
+            (root / "new/mail").rename(root / "current/mail")
+            (root / "current/mail").rename(root / "new/mail")
+    assert contents.result() == [b"contents"] * len(names)

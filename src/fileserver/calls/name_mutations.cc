@@ -208,7 +208,7 @@ Result<> check_removal_conditions(MutationContext& context, const Name& name,
 }
 
 Result<> check_expected_inode(const Name& name, uint64_t expected_inode) {
-  if (!name.child || name.child->inode() == expected_inode) return {};
+  if ((name.child ? name.child->inode() : 0) == expected_inode) return {};
   return make_error(ErrorCode::kConflict, "'{}' is not inode {}", name.text, expected_inode);
 }
 
