@@ -68,8 +68,11 @@ Task<Result<client::Status>> get_current_status(Request& request, bool needs_onl
   }
   CO_TRY_ASSIGN(client::Status status,
                 co_await revalidate_pages(request.mount, request.node, request.get_call_options()));
+  const bool is_size_unknown =
+      state && state->may_have_truncated_write(status.attributes.data_version());
+  if (is_size_unknown) CO_TRY(co_await state->write_back.drain_writes(request.get_call_options()));
   CO_TRY_ASSIGN(const bool has_waited, co_await await_resize(request));
-  if (!has_waited) co_return status;
+  if (!has_waited && !is_size_unknown) co_return status;
   co_return co_await revalidate_pages(request.mount, request.node, request.get_call_options());
 }
 
@@ -179,7 +182,8 @@ Task<Result<>> handle_setattr(Request& request, struct stat values, int fields, 
       co_return request.send_reply(fuse_reply_attr, &attributes, 0.0);
     }
     node.attributes.st_size =
-        resize ? file->kernel.get_truncation_size(changed.size(), file->get_queued_writes())
+        resize ? file->kernel.get_truncation_size(changed.size(), file->get_queued_writes(),
+                                                  changed.data_version())
                : file->get_size();
   }
   node.kernel_file.record_forced_size(node.attributes.st_size, request.get_caller().pid,

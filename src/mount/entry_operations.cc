@@ -213,7 +213,7 @@ Task<Result<>> handle_create(Request& request, std::string name, mode_t mode, fu
   if (reply.is_existing()) {
     entry.entry_timeout = 0;
     const Result<> result =
-        co_await open_existing_file(request, node, reply.child().attributes(), info);
+        co_await open_existing_file(request, node, reply.child().attributes(), entry, info);
     if (!result) request.mount.nodes.forget_lookups(node->id, 1);
     CO_TRY(result);
   } else {

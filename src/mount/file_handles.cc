@@ -51,7 +51,7 @@ Task<Result<>> create_handle(Request& request, NodePointer node, fuse_file_info&
                 co_await request.client.get_status(node->view, node->inode, options));
   handle.state->observe_status(status.attributes);
   CO_TRY(request.check_access(status, get_required_access(info.flags)));
-  if ((info.flags & O_TRUNC) != 0) {
+  if ((info.flags & O_TRUNC) != 0) {  // Only CREATE has this flag.
     pb::AttributeChanges changes;
     changes.set_size(0);
     CO_TRY(co_await change_attributes(request, node, std::move(changes)));
@@ -71,10 +71,7 @@ Task<Result<>> create_handle(Request& request, NodePointer node, fuse_file_info&
 
 // The last step before the reply.
 void finish_open(Request& request, const fuse_file_info& info) {
-  OpenState& file = *get_file_handle(request.mount, info.fh).state;
-  if ((info.flags & O_TRUNC) != 0)
-    file.kernel.record_forced_size(0, request.get_caller().pid, Clock::now());
-  request.mount.file_coherence.check_file(file);
+  request.mount.file_coherence.check_file(*get_file_handle(request.mount, info.fh).state);
 }
 
 // sendfile, mappings and RWF_APPEND use the kernel's size and pages without a request.
@@ -83,7 +80,6 @@ Task<Result<>> update_kernel_file(Request& request, OpenState& file, int flags) 
   if (file.kernel.needs_coverage(Clock::now())) {
     CO_TRY(co_await coherence.fetch_status(file, request.get_call_options()));
   }
-  if ((flags & O_TRUNC) != 0) co_return {};  // The kernel resets both.
   if (needs_mapping_lock(flags)) CO_TRY(co_await prepare_mapping(file, request.get_call_options()));
   co_return co_await coherence.update_file(file, request.get_call_options());
 }
@@ -109,12 +105,21 @@ Task<Result<>> open_file(Request& request, fuse_file_info& info) {
 
 // The reply to CREATE makes the kernel drop the pages and adopt the size.
 Task<Result<>> open_existing_file(Request& request, NodePointer node,
-                                  const pb::Attributes& attributes, fuse_file_info& info) {
+                                  const pb::Attributes& attributes, fuse_entry_param& entry,
+                                  fuse_file_info& info) {
   // The kernel has checked only the directory.
   CO_TRY(check_mode(request, attributes, get_required_access(info.flags)));
-  const uint64_t entry_size = node->attributes.st_size;
+  const bool truncates = (info.flags & O_TRUNC) != 0;
+  // CREATE does not exclude the file's writers. After ESTALE, the kernel sends OPEN and SETATTR.
+  if (truncates && node->kernel_file.is_open())
+    co_return make_error(ErrorCode::kStale, "{:?} is a new name of an open file", node->name);
   CO_TRY(co_await create_handle(request, node, info));
-  node->kernel_file.record_forced_size(entry_size, request.get_caller().pid, Clock::now());
+  if (truncates) {
+    entry.attr = node->attributes;
+    entry.attr_timeout = 0;
+  }
+  node->kernel_file.record_forced_size(entry.attr.st_size, request.get_caller().pid, Clock::now(),
+                                       /*holds_inode_lock=*/false);
   finish_open(request, info);
   co_return {};
 }

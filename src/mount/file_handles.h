@@ -12,7 +12,8 @@ bool needs_mapping_lock(int flags);
 // Each creates a handle and fills in `info`: the first for OPEN, the others for CREATE.
 Task<Result<>> open_file(Request& request, fuse_file_info& info);
 Task<Result<>> open_existing_file(Request& request, NodePointer node,
-                                  const pb::Attributes& attributes, fuse_file_info& info);
+                                  const pb::Attributes& attributes, fuse_entry_param& entry,
+                                  fuse_file_info& info);
 void open_new_file(MountState& mount, const NodePointer& node, const pb::CreateFile::Reply& reply,
                    fuse_file_info& info);
 

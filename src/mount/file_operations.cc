@@ -57,6 +57,28 @@ Task<Result<>> extend_file(Request& request, uint64_t size) {
   co_return {};
 }
 
+Task<Result<>> store_zeros(Request& request, int mode, uint64_t offset, uint64_t length) {
+  CO_TRY(co_await drain_writes(request.node, request.get_call_options()));
+  if ((mode & FALLOC_FL_PUNCH_HOLE) == 0) CO_TRY(co_await check_quota(request, offset, length));
+  co_return co_await punch_hole(request, offset, length);
+}
+
+// The kernel zeroes the range in its pages only after a successful reply. Until then write-backs
+// have the old bytes, as they do during a direct write.
+Task<Result<>> zero_range(Request& request, int mode, uint64_t offset, uint64_t length) {
+  const auto file = get_open_state(request.mount, request.node);
+  const ByteRange range{offset, offset + length};
+  const RequestScope write(file->kernel, KernelFile::RequestState::kDirectWrite, range);
+  OverwriteScope overwrite(*file, range);
+  Result<> result = co_await store_zeros(request, mode, offset, length);
+  overwrite.finish_overwrite(result.has_value());
+  CO_TRY(result);
+  std::ignore = co_await purge_dirty_pages(*file, request.get_call_options(), range);
+  if ((mode & FALLOC_FL_KEEP_SIZE) == 0) result = co_await extend_file(request, range.end);
+  result ? file->baselines.record_zeros(range) : file->handle_discarded_writes();
+  co_return result;
+}
+
 }  // namespace
 
 Task<Result<>> handle_open(Request& request, fuse_file_info info) {
@@ -108,18 +130,11 @@ Task<Result<>> handle_fallocate(Request& request, int mode, uint64_t offset, uin
     co_return make_error(ErrorCode::kUnsupported, "fallocate mode {} is unsupported", mode);
   }
   const ResizeScope resize(request.node->kernel_file, request.get_caller().pid);
+  if ((mode & kZeroingModes) != 0) co_return co_await zero_range(request, mode, offset, length);
   CO_TRY(co_await drain_writes(request.node, request.get_call_options()));
-  if ((mode & FALLOC_FL_PUNCH_HOLE) == 0) CO_TRY(co_await check_quota(request, offset, length));
-  if ((mode & kZeroingModes) != 0) CO_TRY(co_await punch_hole(request, offset, length));
-  Result<> result;
-  if ((mode & FALLOC_FL_KEEP_SIZE) == 0) result = co_await extend_file(request, offset + length);
-  if ((mode & kZeroingModes) != 0) {
-    // The kernel zeroes the range in its pages only after a success.
-    const auto file = get_open_state(request.mount, request.node);
-    result ? file->baselines.record_zeros({offset, offset + length})
-           : file->handle_discarded_writes();
-  }
-  co_return result;
+  CO_TRY(co_await check_quota(request, offset, length));
+  if ((mode & FALLOC_FL_KEEP_SIZE) != 0) co_return {};
+  co_return co_await extend_file(request, offset + length);
 }
 
 Task<Result<>> handle_lseek(Request& request, off_t offset, int whence) {

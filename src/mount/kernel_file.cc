@@ -63,7 +63,7 @@ void KernelFile::check_unapplied_replies(TimePoint now, const ProgressReader& re
   }
 }
 
-// A truncating OPEN sets the size without the inode's lock, so writes and probes can overtake it.
+// CREATE sets the size without the inode's lock, so writes and probes can overtake it.
 void KernelFile::keep_unapplied_sizes() {
   for (const auto& [thread, reply] : open_->unapplied_replies) {
     if (reply.effect == ReplyEffect::kSetsSize) open_->end_offsets.add_size(reply.size);
@@ -80,8 +80,9 @@ void KernelFile::record_offered_size(uint64_t size) {
   open_->size_revocation_time.reset();
 }
 
-void KernelFile::record_forced_size(uint64_t size, pid_t thread, TimePoint now) {
-  add_unapplied_reply(thread, {ReplyEffect::kSetsSize, size, max_size_}, now);
+void KernelFile::record_forced_size(uint64_t size, pid_t thread, TimePoint now,
+                                    bool holds_inode_lock) {
+  add_unapplied_reply(thread, {ReplyEffect::kSetsSize, size, max_size_, holds_inode_lock}, now);
   min_size_ = max_size_ = size;
   record_offered_size(size);
   if (open_) open_->end_offsets.replace_size(size);
@@ -237,9 +238,14 @@ uint64_t KernelFile::get_probe_size(QueuedWrites queued) const {
   return may_zero_bytes_before(get_size(queued)) ? open_->last_size : get_size(queued);
 }
 
-uint64_t KernelFile::get_truncation_size(uint64_t size, QueuedWrites queued) const {
+uint64_t KernelFile::get_truncation_size(uint64_t size, QueuedWrites queued,
+                                         uint64_t data_version) const {
   if (!has_readers() || may_be_revoked_ || open_->keeps_size) return get_size(queued);
-  return std::min(get_size(queued), std::max({size, max_size_, queued.end_offset}));
+  // No later change was confirmed without a purge. A larger size would keep the truncated bytes of
+  // dirty pages, whose write-backs the kernel withholds until the reply.
+  const bool has_old_pages = page_version_ != 0 && page_version_ <= data_version;
+  return std::min(get_size(queued),
+                  std::max({size, has_old_pages ? 0 : max_size_, queued.end_offset}));
 }
 
 void KernelFile::finish_probe_thread(uint64_t size_change_count) {
@@ -303,6 +309,10 @@ KernelFile::RequestId KernelFile::start_request(RequestState state, ByteRange ra
     page_end_ = std::max(page_end_, round_to_pages(range).end);
   }
   if (state == RequestState::kCachedWrite) ++open_->fill_count;
+  if (state == RequestState::kCachedWrite || state == RequestState::kDirectWrite) {
+    std::erase_if(open_->unapplied_replies,
+                  [](const auto& entry) { return entry.second.holds_inode_lock; });
+  }
   open_->requests.emplace(++open_->last_request_id, PendingRequest{state, range});
   return open_->last_request_id;
 }
@@ -335,7 +345,8 @@ bool KernelFile::prepare_short_read(uint64_t size, TimePoint now) {
     max_size_ = std::max(max_size_, std::exchange(reply.previous_max_size, 0));
   }
   const bool may_be_too_large = may_exceed_size(size);
-  if (may_be_too_large) open_->end_offsets.add_size(size);  // The reply can lower the size too.
+  // The reply can lower the size too. Data from before an extension is fetched again instead.
+  if (may_be_too_large && size >= open_->stored_size) open_->end_offsets.add_size(size);
   return may_be_too_large;
 }
 

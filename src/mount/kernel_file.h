@@ -78,8 +78,8 @@ class KernelFile {
   bool needs_size() const { return open_ && open_->size_user_count > 0; }
   // The kernel may adopt or ignore the size in a reply.
   void record_offered_size(uint64_t size);
-  // It always adopts the size in the reply to SETATTR or a truncating OPEN, once `thread` runs.
-  void record_forced_size(uint64_t size, pid_t thread, TimePoint now);
+  // It always adopts the size in the reply to SETATTR or CREATE, once `thread` runs.
+  void record_forced_size(uint64_t size, pid_t thread, TimePoint now, bool holds_inode_lock = true);
   // It always extends the file to the end of a write or fallocate.
   void record_extension(uint64_t end_offset, pid_t thread, TimePoint now);
   // lseek reads the size once `thread` runs, even if the kernel ignores the reply to its GETATTR.
@@ -164,8 +164,8 @@ class KernelFile {
     return open_->probe_thread_count > 0 && open_->last_size < offset;
   }
   // For the reply to a truncation to `size`. Another client's later extension is left to a probe,
-  // unless this mount may have confirmed it already.
-  uint64_t get_truncation_size(uint64_t size, QueuedWrites queued) const;
+  // unless this mount may have confirmed it already. `data_version` is the truncation's, if known.
+  uint64_t get_truncation_size(uint64_t size, QueuedWrites queued, uint64_t data_version = 0) const;
   // True if the kernel has ignored probes for so long that waiting READs must fail.
   bool record_probe_timeout(TimePoint now, int ignored_offer_count);
   // kRevokeSize. Call the first function alone if the watchdog may have performed it.
@@ -204,8 +204,9 @@ class KernelFile {
     ReplyEffect effect = ReplyEffect::kReadsSize;
     uint64_t size = 0;
     uint64_t previous_max_size = 0;
-    TimePoint deadline{};      // Of waits for the thread. A blocked one may wait for a READ.
-    TimePoint min_deadline{};  // Until then, only a sleeping thread has applied the reply.
+    bool holds_inode_lock = false;  // Then a later WRITE proves that the size was set.
+    TimePoint deadline{};           // Of waits for the thread. A blocked one may wait for a READ.
+    TimePoint min_deadline{};       // Until then, only a sleeping thread has applied the reply.
     TimePoint check_time{};
     ProgressCheck progress{};
     // Newer kernels purge after a direct write and before they extend the file. So READs up to this

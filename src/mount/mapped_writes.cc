@@ -19,20 +19,60 @@ std::vector<ByteRange> list_changed_ranges(OpenState& file, uint64_t offset,
   return ranges;
 }
 
+std::vector<MappedWrite> make_writes(OpenState& file, const std::vector<ByteRange>& ranges,
+                                     uint64_t offset, const std::string& data) {
+  file.page_versions.raise_min_version(file.kernel.get_page_version());
+  std::vector<MappedWrite> writes;
+  for (const ByteRange range : ranges) {
+    for (const auto& [part, version] : file.page_versions.split_by_version(range))
+      writes.push_back(
+          {part.start, data.substr(part.start - offset, part.end - part.start), version});
+  }
+  return writes;
+}
+
+void queue_writes(OpenState& file, std::vector<MappedWrite> writes) {
+  for (auto& [offset, data, version] : writes)
+    file.write_back.queue_write(offset, std::move(data), {.base_data_version = version});
+}
+
 }  // namespace
+
+OverwriteScope::OverwriteScope(OpenState& file, ByteRange range) : file_(file), range_(range) {
+  file_.pending_overwrites.push_back(this);
+}
+
+OverwriteScope::~OverwriteScope() { std::erase(file_.pending_overwrites, this); }
+
+void OverwriteScope::keep_omitted_bytes(uint64_t offset, const std::string& data) {
+  std::vector<ByteRange> ranges = {
+      {std::max(offset, range_.start),
+       std::min({offset + data.size(), range_.end, file_.get_size()})}};
+  if (ranges[0].start >= ranges[0].end) return;
+  file_.baselines.subtract_unchanged(ranges, offset, data);
+  for (MappedWrite& write : make_writes(file_, ranges, offset, data)) {
+    std::erase_if(omitted_writes_, [&](const MappedWrite& older) {
+      return older.offset >= write.offset &&
+             older.offset + older.data.size() <= write.offset + write.data.size();
+    });
+    omitted_writes_.push_back(std::move(write));
+  }
+}
+
+void OverwriteScope::finish_overwrite(bool has_succeeded) {
+  std::erase(file_.pending_overwrites, this);
+  if (has_succeeded || omitted_writes_.empty()) return;
+  queue_writes(file_, std::move(omitted_writes_));
+  file_.handle_discarded_writes();  // A page that was read meanwhile lacks these bytes.
+}
 
 Task<> write_mapped_pages(OpenState& file, uint64_t offset, std::string data,
                           client::Cancellation* cancellation) {
   const std::vector<ByteRange> ranges = list_changed_ranges(file, offset, data);
+  for (OverwriteScope* overwrite : file.pending_overwrites)
+    overwrite->keep_omitted_bytes(offset, data);
   file.baselines.record_write(offset, data);
-  file.page_versions.raise_min_version(file.kernel.get_page_version());
-  for (const ByteRange range : ranges) {
-    for (const auto& [part, version] : file.page_versions.split_by_version(range)) {
-      file.write_back.queue_write(part.start,
-                                  data.substr(part.start - offset, part.end - part.start),
-                                  {.base_data_version = version});
-    }
-  }
+  queue_writes(file, make_writes(file, ranges, offset, data));
   while (file.write_back.is_full() && file.kernel.is_covered(Clock::now()) &&
          !cancellation->is_cancelled() && !file.mount.shutdown.is_cancelled()) {
     co_await file.mount.loop.sleep_for(kQueuePollInterval);
@@ -74,9 +114,9 @@ Task<Result<>> prepare_unlocks(OpenState& file, std::span<const LockChange> chan
   co_return co_await collect_dirty_pages(file, options);
 }
 
-Task<Result<>> purge_dirty_pages(OpenState& file, client::CallOptions options) {
+Task<Result<>> purge_dirty_pages(OpenState& file, client::CallOptions options, ByteRange range) {
   if (!may_have_dirty_pages(file)) co_return {};
-  co_return co_await file.mount.file_coherence.purge_pages(file, {}, options);
+  co_return co_await file.mount.file_coherence.purge_pages(file, range, options);
 }
 
 Task<Result<>> collect_dirty_pages(OpenState& file, client::CallOptions options) {

@@ -34,6 +34,15 @@ OpenState::~OpenState() {
 void OpenState::handle_stored_write(const pb::FileStatus& written) {
   kernel.record_stored_write(written.previous_data_version(), written.attributes().data_version(),
                              written.attributes().size());
+  ++stored_write_count;
+  const bool is_next_version =
+      version_before_writes != 0 && written.previous_data_version() == version_before_writes;
+  if (is_next_version) version_before_writes = written.attributes().data_version();
+}
+
+bool OpenState::may_have_truncated_write(uint64_t data_version) const {
+  return write_back.writes.has_sent_write() && data_version > version_before_writes &&
+         get_size() > kernel.get_stored_size();
 }
 
 void OpenState::handle_discarded_writes() {
@@ -43,6 +52,8 @@ void OpenState::handle_discarded_writes() {
 
 void OpenState::observe_status(const pb::Attributes& attributes, TimePoint cache_expiry) {
   kernel.observe_status(attributes.data_version(), attributes.size(), cache_expiry);
+  if (!write_back.writes.has_sent_write())
+    version_before_writes = std::max(version_before_writes, attributes.data_version());
 }
 
 QueuedWrites OpenState::get_queued_writes() const {

@@ -15,6 +15,7 @@
 
 namespace cellfs::mount {
 
+class OverwriteScope;
 struct MountState;
 
 // What the handles of one file share. Handles and calls in flight own it.
@@ -27,6 +28,8 @@ struct OpenState : std::enable_shared_from_this<OpenState> {
   void handle_stored_write(const pb::FileStatus& written);
   // The pages may differ from the file: they have data that was not stored, or lack some that is.
   void handle_discarded_writes();
+  // Whether the size comes from a write that another client may have truncated since it was stored.
+  bool may_have_truncated_write(uint64_t data_version) const;
 
   // KernelFile's functions of the same names, for this file's write queue.
   void observe_status(const pb::Attributes& attributes, TimePoint cache_expiry = {});
@@ -45,7 +48,12 @@ struct OpenState : std::enable_shared_from_this<OpenState> {
   PageBaselines baselines;
   PageRefills refills;
   PageVersions page_versions;
+  std::vector<OverwriteScope*> pending_overwrites;
   TimePoint last_write_time;
+  // A data_version that has none of the queued writes. A newer one may have those that were sent,
+  // and other clients' later changes to the same bytes.
+  uint64_t version_before_writes = 0;
+  uint64_t stored_write_count = 0;
   InodeLockState inode_lock;
   // Of FileCoherence::protect_file's tasks: how many revoke the file, and when their leases end.
   int revocation_count = 0;

@@ -11,23 +11,47 @@ constexpr size_t kMaxSynchronousReadBytes = 64 * kKiB;
 // The kernel ignores sizes during a cached write, which may wait for the READ's page.
 constexpr Duration kExtensionTimeout = 200ms;
 
+bool changes_data(const WriteOverlay& overlay, std::string_view data) {
+  return data.size() < overlay.min_length ||
+         std::ranges::any_of(
+             overlay.patches,
+             [&](const WriteOverlay::Patch& patch) {
+               return !data.substr(patch.offset).starts_with(patch.data);
+             });
+}
+
 // The server's data, with the queued writes applied, as slices.
 Task<Result<client::ReadResult>> fetch_data(Request& request, OpenState& file, uint64_t offset,
                                             size_t length) {
   client::CallOptions options = client::apply_page_read_profile(request.get_call_options());
-  if (file.write_back.writes.has_appends()) CO_TRY(co_await file.write_back.drain_writes(options));
-  // Only the server knows which bytes of a mapped page it will skip.
-  while (file.write_back.writes.has_mapped_write(offset, length))
-    CO_TRY(co_await file.write_back.drain_writes(options));
-  const WriteOverlay overlay = file.write_back.writes.make_overlay(offset, length);
-  options.shares_cached_data = overlay.patches.empty() && overlay.min_length == 0;
-  CO_TRY_ASSIGN(client::ReadResult result,
-                co_await request.client.read_file(request.node->view, request.node->inode, offset,
-                                                  length, options));
-  overlay.apply_to(result.data);
-  if (result.slices.empty())
-    result.slices.push_back(client::make_shared_slice(std::move(result.data)));
-  co_return result;
+  while (true) {
+    if (file.write_back.writes.has_appends())
+      CO_TRY(co_await file.write_back.drain_writes(options));
+    // Only the server knows which bytes of a mapped page it will skip.
+    while (file.write_back.writes.has_mapped_write(offset, length))
+      CO_TRY(co_await file.write_back.drain_writes(options));
+    const WriteOverlay overlay = file.write_back.writes.make_overlay(offset, length);
+    const uint64_t version_before_writes = file.version_before_writes;
+    const uint64_t stored_write_count = file.stored_write_count;
+    options.shares_cached_data = overlay.patches.empty() && overlay.min_length == 0;
+    CO_TRY_ASSIGN(client::ReadResult result,
+                  co_await request.client.read_file(request.node->view, request.node->inode, offset,
+                                                    length, options));
+    // If the data may have a write and differs from it, only that write's reply shows which is
+    // newer.
+    const bool was_sent =
+        file.write_back.writes.has_sent_write() || file.stored_write_count != stored_write_count;
+    if (was_sent && result.status.attributes.data_version() > version_before_writes &&
+        changes_data(overlay, result.data)) {
+      CO_TRY(co_await file.write_back.drain_writes(options));
+      file.observe_status(result.status.attributes);
+      continue;
+    }
+    overlay.apply_to(result.data);
+    if (result.slices.empty())
+      result.slices.push_back(client::make_shared_slice(std::move(result.data)));
+    co_return result;
+  }
 }
 
 // Ends when the file is covered, and the kernel's size hides the padding of a short reply. False if

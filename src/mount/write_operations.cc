@@ -36,6 +36,7 @@ Task<Result<bool>> write_data(Request& request, FileHandle& handle, int flags, b
   ByteRange range{offset, offset + data.size()};
   const RequestScope write(
       file.kernel, is_direct ? RequestState::kDirectWrite : RequestState::kCachedWrite, range);
+  OverwriteScope overwrite(file, is_direct ? range : ByteRange{0, 0});
   if (!is_direct) file.baselines.record_write(offset, data);
   const uint64_t previous_size = file.get_size();
   const bool is_at_end =
@@ -50,6 +51,7 @@ Task<Result<bool>> write_data(Request& request, FileHandle& handle, int flags, b
   const Result<WriteClass> write_class =
       co_await queue_data(request, handle, {range, flags, is_direct, is_at_end}, std::move(data));
   if (queued) queued->set_result({});
+  overwrite.finish_overwrite(write_class.has_value());
   CO_TRY(write_class);
   const bool appends = write_class->is_append;
   if (appends) coherence.publish_expiry(file);

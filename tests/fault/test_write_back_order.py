@@ -52,6 +52,18 @@ def pause_process(process_id):
         os.kill(process_id, signal.SIGCONT)
 
 
+@contextlib.contextmanager
+def delay_first_reply(cell, exempt_path):
+    """A mount holds the first reply of an isolated file server while it confirms the location.
+
+    The mount of `exempt_path` has done so before the block.
+    """
+    with pause_process(cell.get_pid("location-0")):
+        time.sleep(ISOLATION_TIMEOUT_S + 1)
+        exempt_path.with_name("other").touch()
+        yield
+
+
 def start_write_back(descriptor):
     """Unlike msync, it takes no inode lock."""
     call_libc("sync_file_range", descriptor, ctypes.c_long(0), ctypes.c_long(0),
@@ -71,7 +83,6 @@ def truncate_by_open(path):
     os.close(os.open(path, os.O_WRONLY | os.O_TRUNC))
 
 
-@mark_known_issue("the kernel sends write-backs during OPEN", is_race=True)
 def test_write_back_does_not_undo_a_truncating_open(cell, volume, start_mount):
     cell.write_file(f"{volume}:/file", b"o" * PAGE_BYTES)
     path = start_mount(cell, volume).path / "file"
@@ -86,7 +97,6 @@ def test_write_back_does_not_undo_a_truncating_open(cell, volume, start_mount):
     assert cell.read_file(f"{volume}:/file") == b"new"
 
 
-@mark_known_issue("the kernel sets the size to 0 twice", is_race=True)
 def test_append_during_a_truncating_open_is_visible(cell, volume, start_mount):
     path, remote_path = (start_mount(cell, volume).path / "log" for _ in range(2))
     path.touch()
@@ -102,7 +112,6 @@ def test_append_during_a_truncating_open_is_visible(cell, volume, start_mount):
             assert read_with_sendfile(reader, 100, 0) == remote_path.read_bytes()
 
 
-@mark_known_issue("a probe restores the old size", is_race=True)
 def test_truncating_open_of_a_name_that_another_mount_has_just_created(cell, volume, start_mount):
     local, remote = (start_mount(cell, volume).path for _ in range(2))
     with ThreadPoolExecutor() as executor:
@@ -123,7 +132,6 @@ def test_truncating_open_of_a_name_that_another_mount_has_just_created(cell, vol
 
 
 @pytest.mark.parametrize("mode", [PUNCH_HOLE, ZERO_RANGE], ids=["punch_hole", "zero_range"])
-@mark_known_issue("the kernel zeroes its pages after the reply", is_race=True)
 def test_write_back_does_not_undo_fallocate(cell, volume, start_mount, mode):
     cell.write_file(f"{volume}:/file", b"oooooo")
     path = start_mount(cell, volume).path / "file"
@@ -142,16 +150,19 @@ def test_write_back_does_not_undo_fallocate(cell, volume, start_mount, mode):
     assert cell.read_file(f"{volume}:/file") == b"mo\0\0oo"
 
 
-def test_refused_fallocate_loses_no_store(cell, start_mount):
-    volume = cell.create_volume("--quota", "1M")
+@pytest.mark.parametrize("overwrite", [
+    lambda descriptor: zero_range(descriptor, ZERO_RANGE, 0, 1 << 30),
+    lambda descriptor: os.pwrite(descriptor, b"w" * (1 << 19), 0)], ids=["zero_range", "write"])
+def test_refused_overwrite_loses_no_store(cell, start_mount, overwrite):
+    volume = cell.create_volume("--quota", "256K")
     path, remote_path = (start_mount(cell, volume).path / "file" for _ in range(2))
     path.write_bytes(b"old")
     server_id = cell.get_pid("file-0")
     with (open_descriptor(path, os.O_RDWR) as mapper, mmap.mmap(mapper, 0) as mapping,
-          ThreadPoolExecutor() as executor):
+          open_descriptor(path, os.O_WRONLY) as writer, ThreadPoolExecutor() as executor):
         assert mapping[:] == b"old"
         with pause_process(server_id):
-            call = start_blocked_call(executor, zero_range, mapper, ZERO_RANGE, 0, 1 << 30)
+            call = start_blocked_call(executor, overwrite, writer)
             store = executor.submit(store_bytes, mapping, 0, b"new")
             wait([store], timeout=1)
             start_write_back(mapper)
@@ -164,7 +175,6 @@ def test_refused_fallocate_loses_no_store(cell, start_mount):
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
 @pytest.mark.parametrize("flags", [0, os.O_TRUNC], ids=["ftruncate", "open"])
-@mark_known_issue("the truncation's size remains a possible end", is_race=True)
 def test_untraceable_thread_overwrites_its_bytes_after_a_truncation(cell, volume, start_mount,
                                                                     flags):
     mount = start_mount(cell, volume)
@@ -187,18 +197,13 @@ def test_untraceable_thread_overwrites_its_bytes_after_a_truncation(cell, volume
 
 @pytest.mark.parametrize("expected, seeks_first", [(b"BBBB", False), (b"B", False), (b"B", True)],
                          ids=["overwrite", "truncation", "seek"])
-@mark_known_issue("a stored write is applied to newer data", is_race=True)
 def test_write_with_a_late_reply_hides_no_later_change(cell, volume, start_mount, expected,
                                                        seeks_first):
-    """A mount delays the first reply of an isolated file server, to confirm its location."""
     cell.write_file(f"{volume}:/file", b"oooo")
     path, remote_path = (start_mount(cell, volume).path / "file" for _ in range(2))
     assert remote_path.read_bytes() == b"oooo"
     with (open_descriptor(path, os.O_WRONLY) as writer,
-          open_descriptor(path, os.O_RDONLY) as reader,
-          pause_process(cell.get_pid("location-0"))):
-        time.sleep(ISOLATION_TIMEOUT_S + 1)
-        remote_path.with_name("other").touch()
+          open_descriptor(path, os.O_RDONLY) as reader, delay_first_reply(cell, remote_path)):
         os.pwrite(writer, b"AAAA", 0)
         wait_until(lambda: remote_path.read_bytes() == b"AAAA")
         remote_path.write_bytes(expected)
@@ -207,6 +212,32 @@ def test_write_with_a_late_reply_hides_no_later_change(cell, volume, start_mount
         assert read_with_sendfile(reader, 10, 0) == expected
         os.fsync(writer)
         assert os.pread(reader, 10, 0) == expected
+
+
+def test_write_back_does_not_undo_a_truncation_before_a_remote_extension(cell, volume, start_mount):
+    check_truncation_before_extension(cell, volume, start_mount, starts_write_back=False)
+
+
+@mark_known_issue("on Linux 6.1, a purge does not wait for a withheld write-back", is_race=True)
+def test_withheld_write_back_does_not_undo_a_truncation(cell, volume, start_mount):
+    check_truncation_before_extension(cell, volume, start_mount, starts_write_back=True)
+
+
+def check_truncation_before_extension(cell, volume, start_mount, starts_write_back):
+    cell.write_file(f"{volume}:/file", b"oooo")
+    path, remote_path = (start_mount(cell, volume).path / "file" for _ in range(2))
+    assert remote_path.read_bytes() == b"oooo"
+    with (open_descriptor(path, os.O_RDWR) as mapper, mmap.mmap(mapper, 0) as mapping,
+          ThreadPoolExecutor() as executor, delay_first_reply(cell, remote_path)):
+        mapping[:1] = b"m"
+        truncation = executor.submit(os.ftruncate, mapper, 2)
+        wait_until(lambda: remote_path.stat().st_size == 2)
+        if starts_write_back:
+            start_write_back(mapper)
+        os.truncate(remote_path, 4)
+        truncation.result()
+        mapping.flush()
+    assert cell.read_file(f"{volume}:/file") == b"mo\0\0"
 
 
 def check_store_after_remote_write(cell, volume, start_mount, dirty_pages, freezes_watchdog=False):

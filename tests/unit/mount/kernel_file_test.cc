@@ -14,12 +14,22 @@ TEST(KernelFileTest, ReadsFailOnlyIfTheKernelIgnoresProbesAndNotIfProbesAreSlow)
   EXPECT_TRUE(file.record_probe_timeout(now, 1000));
 }
 
-TEST(KernelFileTest, TruncatingOpenCanSetTheSizeAfterAnotherThreadsWrite) {
+TEST(KernelFileTest, CreateCanSetTheSizeAfterAnotherThreadsWrite) {
   KernelFile file;
   file.open();
-  file.record_forced_size(0, /*thread=*/1, TimePoint{1h});
+  file.record_forced_size(0, /*thread=*/1, TimePoint{1h}, /*holds_inode_lock=*/false);
+  const RequestScope write(file, KernelFile::RequestState::kDirectWrite, {0, 100});
   file.record_extension(100, /*thread=*/2, TimePoint{1h});
   EXPECT_TRUE(file.get_end_offsets().contains(0) && file.get_end_offsets().contains(100));
+}
+
+TEST(KernelFileTest, ShortReadFromBeforeAnExtensionAddsNoEndOffset) {
+  KernelFile file;
+  file.open();
+  file.record_extension(200, /*thread=*/1, TimePoint{1h});
+  file.observe_status(/*data_version=*/2, 200);
+  EXPECT_TRUE(file.prepare_short_read(100, TimePoint{1h}));
+  EXPECT_FALSE(file.get_end_offsets().contains(100));
 }
 
 // A probe is replacing the revoked size with 100, when another client extends the file to 116.
