@@ -7,7 +7,7 @@ which had the old directory open, then listed `archive` as empty. A rename onto 
 
 **Cause:** The server removes by name, but the kernel marks the inode that it had looked up as deleted. The request does not name that inode.
 
-**Open. Planned fix:** The node table records which directory the kernel has under each name, and the call requires that inode. After a conflict the mount answers
+**Fix:** The node table records which directory the kernel has under each name, and the call requires that inode. After a conflict the mount answers
 `ESTALE`, and the kernel looks the name up again. If the old directory no longer exists, the mark is right, and the mount repeats the call without
 the condition, because the kernel retries only once.
 

@@ -37,6 +37,38 @@ Task<Result<typename Method::Reply>> mutate_directory(Request& request,
   co_return reply;
 }
 
+// After a success, the kernel treats `victim` as deleted: the directory that it found under the
+// removed name, or null. So the call must fail if another client has moved that directory away.
+template <typename Method>
+Task<Result<typename Method::Reply>> remove_name(Request& request, const client::Status& directory,
+                                                 typename Method::Request message,
+                                                 NodePointer victim,
+                                                 std::optional<InodeId> authorized_inode) {
+  if (!victim || victim->key.inode == InodeId{} || victim->key.inode == authorized_inode)
+    co_return co_await mutate_directory<Method>(request, directory, std::move(message));
+  const uint64_t inode = std::to_underlying(victim->key.inode);
+  if (!authorized_inode) {
+    typename Method::Request conditional_message = message;
+    if constexpr (std::same_as<Method, pb::RenameFile>) {
+      conditional_message.set_expected_target_inode(inode);
+    } else {
+      conditional_message.set_expected_inode(inode);
+    }
+    const client::CallOptions options = request.get_call_options();
+    auto reply =
+        co_await request.client.mutate<Method>(directory.view, conditional_message, options);
+    if (reply || reply.error().code != ErrorCode::kConflict) co_return reply;
+    // The kernel retries only once, which is too few for a directory that clients use as a lock.
+    pb::GetAttributes::Request query;
+    query.set_inode(inode);
+    const auto status =
+        co_await request.client.read<pb::GetAttributes>(directory.view, query, options);
+    if (!status && status.error().code == ErrorCode::kStale)
+      co_return co_await mutate_directory<Method>(request, directory, std::move(message));
+  }
+  co_return make_error(ErrorCode::kStale, "directory {} has moved since its lookup", inode);
+}
+
 Task<> invalidate_name(MountState& mount, NodePointer directory, std::string name) {
   pb::Invalidation invalidation;
   invalidation.set_keeps_callback(true);
@@ -244,6 +276,8 @@ Task<Result<>> handle_link(Request& request, std::string name, NodeId source_id)
 }
 
 Task<Result<>> handle_unlink(Request& request, std::string name, bool is_directory) {
+  const NodePointer victim =
+      is_directory ? request.mount.nodes.find_subdirectory(*request.node, name) : nullptr;
   CO_TRY_ASSIGN(const client::Status directory, co_await prepare_directory(request, request.node));
   CO_TRY_ASSIGN(const NodePointer child,
                 co_await prepare_child(request, request.node, directory.view, name));
@@ -257,7 +291,9 @@ Task<Result<>> handle_unlink(Request& request, std::string name, bool is_directo
   CO_TRY_ASSIGN(const auto expected_inode, co_await check_sticky_bit(request, directory, name));
   if (expected_inode == InodeId{}) co_return make_error(ErrorCode::kNotFound, "no entry {}", name);
   message.set_expected_inode(std::to_underlying(expected_inode.value_or(InodeId{})));
-  CO_TRY(co_await mutate_directory<pb::RemoveFile>(request, directory, std::move(message)));
+  CO_TRY(co_await remove_name<pb::RemoveFile>(request, directory, std::move(message), victim,
+                                              expected_inode));
+  request.mount.nodes.record_entry(*request.node, name, nullptr);
   co_await invalidate_aliases(request.mount, request.node, name);
   co_return {};
 }
@@ -267,6 +303,9 @@ Task<Result<>> handle_rename(Request& request, std::string name, NodeId target_d
   const NodePointer source = request.node;
   const NodePointer target = request.mount.nodes.find_node(target_directory_id);
   CO_TRY_ASSIGN(const pb::RenameMode mode, to_rename_mode(flags));
+  NodeTable& nodes = request.mount.nodes;
+  const NodePointer kernel_source = nodes.find_subdirectory(*source, name);
+  const NodePointer kernel_target = nodes.find_subdirectory(*target, target_name);
   if (source->get_scope() != target->get_scope()) {
     if (mode != pb::RENAME_MODE_EXCHANGE && target->name == "files" &&
         source->view.volume != target->view.volume) {
@@ -307,7 +346,9 @@ Task<Result<>> handle_rename(Request& request, std::string name, NodeId target_d
   message.set_mode(mode);
   if (source_inode) message.set_expected_source_inode(std::to_underlying(*source_inode));
   if (target_inode) message.set_expected_target_inode(std::to_underlying(*target_inode));
-  CO_TRY(co_await mutate_directory<pb::RenameFile>(request, directory, std::move(message)));
+  const NodePointer victim = mode == pb::RENAME_MODE_REPLACE ? kernel_target : nullptr;
+  CO_TRY(co_await remove_name<pb::RenameFile>(request, directory, std::move(message), victim,
+                                              target_inode));
   co_await invalidate_aliases(request.mount, source, name);
   co_await invalidate_aliases(request.mount, target, target_name);
   if (source != target) {
@@ -316,6 +357,9 @@ Task<Result<>> handle_rename(Request& request, std::string name, NodeId target_d
   }
   co_await cover_moved_entry(request, source, target, source_expiry);
   co_await cover_moved_entry(request, target, source, target_expiry);
+  nodes.record_entry(*target, target_name, kernel_source.get());
+  nodes.record_entry(*source, name,
+                     mode == pb::RENAME_MODE_EXCHANGE ? kernel_target.get() : nullptr);
   child_scope.record_move(*target, target_name);
   if (mode == pb::RENAME_MODE_EXCHANGE) replaced_scope.record_move(*source, name);
   co_return {};

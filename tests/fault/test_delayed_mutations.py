@@ -12,7 +12,6 @@ from pathlib import Path
 import pytest
 
 from support.cell import wait_until
-from support.known_issues import mark_known_issue
 from support.mount import start_blocked_call
 
 # It uses ctypes, because os.fchmod repeats the call after EINTR.
@@ -51,7 +50,6 @@ def test_fchmod_that_accompanies_a_queued_write_gets_no_eintr(start_cell, start_
         (errno.EINTR, 0o600), (errno.ETIMEDOUT, 0o600), (errno.ETIMEDOUT, 0o666)}
 
 
-@mark_known_issue("the removal does not require the inode that the kernel looked up")
 @pytest.mark.parametrize("operation", ["rmdir", "rename", "rename_to_free_name"])
 def test_delayed_removal_spares_a_directory_that_has_moved(client_network, start_cell, start_mount,
                                                            operation):
@@ -73,7 +71,7 @@ def test_delayed_removal_spares_a_directory_that_has_moved(client_network, start
         removal.result()
         assert [entry.name for entry in entries] == ["job"]
         assert (root / "archive/job").read_bytes() == b"contents"
-    assert sorted(os.listdir(root)) == ["archive"] + ["spool"] * (operation != "rmdir")
+    assert sorted(os.listdir(root)) == ["archive", "empty" if operation == "rmdir" else "spool"]
 
 
 def test_contended_rmdir_gets_no_estale(cell, start_mount):
