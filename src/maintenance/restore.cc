@@ -192,6 +192,10 @@ Task<Result<RestoreReport>> run_restore_job(Tool& tool, pb::VolumeEntry entry, R
       co_await tool.get_location().wait_for_job(job.id(), tool.get_deadline(result ? 2min : 5s));
   if (!completion) co_return std::unexpected(result ? completion.error() : result.error());
   report.replaced_volume_name = completion->replaced_volume_name();
+  if (target.standby && !report.snapshot_problem.empty()) {
+    log_warning("volume {} lacks snapshots of its standby: {}", entry.name(),
+                report.snapshot_problem);
+  }
   CO_TRY(co_await finish_restore(tool, entry));
   co_return report;
 }

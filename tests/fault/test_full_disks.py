@@ -10,7 +10,10 @@ import pytest
 
 from support.cell import wait_until
 from support.faulty_disk import FAULTY_SERVER, HEALTHY_SERVER, FaultyDisk
-from support.volumes import count_stored_copies, list_snapshot_names, show_volume, wait_for_jobs
+from support.known_issues import mark_known_issue
+from support.volumes import (
+    count_stored_copies, list_snapshot_names, retire_server, show_volume, wait_for_jobs,
+)
 
 MIB = 1 << 20
 SMALL_SERVER = "file-0"
@@ -99,6 +102,19 @@ def test_restore_keeps_small_snapshots_of_a_large_volume(cell):
     cell.write_file(f"{volume}:/data", random.randbytes(50 * MIB))
     cell.run("volume", "restore", volume, "--input", "-", stdin=dump)
     assert list_snapshot_names(cell, volume) == ["earlier"]
+
+
+@mark_known_issue("recovered contents share no data with the standby's snapshots")
+def test_promotion_needs_space_for_only_one_copy_of_shared_data(cell):
+    volume = create_filled_volume(cell, LARGE_SERVER, 38)
+    cell.run("volume", "snapshot", volume)
+    cell.run("volume", "add-standby", volume, SMALL_SERVER)
+    cell.kill_node(SMALL_SERVER)
+    wait_until(lambda: not show_volume(cell, volume)["standby"]["is_in_sync"])
+    retire_server(cell, LARGE_SERVER)
+    cell.start_node(SMALL_SERVER)
+    wait_until(lambda: not cell.run_json("partition", "list", SMALL_SERVER)[0]["problem"])
+    cell.run("volume", "promote", volume)
 
 
 @pytest.mark.parametrize("transfer", ["fill", "move"])

@@ -75,3 +75,18 @@ def test_restarted_file_servers_return_the_entries_that_a_vouch_lost(cell):
     restart_file_servers(cell)
     vouch_for_remaining_members(cell)
     wait_until(lambda: list_volume_servers(cell) == expected_servers, timeout_s=15)
+
+
+@mark_known_issue("a returned entry keeps its earlier name if another entry has the new one")
+def test_running_file_servers_return_an_exchange_of_names_that_a_vouch_lost(cell):
+    def list_volume_ids():
+        return {row["name"]: row["id"] for row in cell.run_json("volume", "list")}
+
+    for names in [("moved", "temporary"), ("unpaired", "moved"), ("temporary", "unpaired")]:
+        cell.run("volume", "rename", *names)
+    for server in ("file-1", "file-2"):
+        cell.create_volume("--server", server)  # Waits until the server has the earlier entries.
+    expected_ids = list_volume_ids()
+    lose_current_members(cell)
+    vouch_for_remaining_members(cell)
+    wait_until(lambda: list_volume_ids() == expected_ids, timeout_s=15)

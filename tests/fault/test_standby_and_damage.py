@@ -6,6 +6,7 @@ import pytest
 
 from support.backup import read_tree
 from support.cell import wait_until
+from support.identity import create_user
 from support.known_issues import mark_known_issue
 from support.volumes import (
     create_pair, damage_largest_table, get_tree, list_snapshot_names, put_random_tree,
@@ -75,6 +76,54 @@ def test_recovery_from_a_standby_keeps_its_snapshots_and_release(cell, tmp_path,
     assert cell.read_file(f"{name}.readonly:/file") == b"released"
 
 
+def promote_standby_of_repaired_volume(cell, tmp_path):
+    name = cell.create_volume("--server", "file-1")
+    cell.write_file(f"{name}:/file", b"only in the snapshot")
+    cell.run("volume", "snapshot", name, "named")
+    cell.run("volume", "snapshot", name)
+    cell.run("file", "rm", f"{name}:/file")
+    put_checkpointed_tree(cell, name, tmp_path / "tree")
+    lose_metadata(cell)
+    cell.run("check", "run", status=None)
+    assert "repair" in list_snapshot_names(cell, name)
+    cell.write_file(f"{name}:/later", b"after the repair")
+    cell.run("volume", "add-standby", name, "file-2")
+    evict_standby(cell, name)
+    retire_server(cell, "file-1")
+    start_file_server(cell, "file-2")
+    cell.run("volume", "promote", name, "file-0")
+    return name
+
+
+def test_recovery_from_a_standby_keeps_the_snapshots_from_before_a_repair(cell, tmp_path):
+    name = promote_standby_of_repaired_volume(cell, tmp_path)
+    assert "named" in list_snapshot_names(cell, name)
+    assert cell.read_file(f"{name}.backup:/file") == b"only in the snapshot"
+    assert cell.read_file(f"{name}:/later") == b"after the repair"
+    wait_for_standby(cell, name)
+
+
+@mark_known_issue("a recovery omits the snapshot that a repair took")
+def test_recovery_from_a_standby_keeps_the_repair_snapshot(cell, tmp_path):
+    name = promote_standby_of_repaired_volume(cell, tmp_path)
+    assert "repair" in list_snapshot_names(cell, name)
+
+
+@mark_known_issue("a backup does not record which snapshots were deleted")
+def test_recovery_omits_a_snapshot_that_was_deleted_before_the_backup(cell, tmp_path):
+    name = create_pair(cell)
+    cell.run("volume", "snapshot", name, "deleted")
+    evict_standby(cell, name)
+    cell.run("volume", "delete-snapshot", name, "deleted")
+    cell.write_file(f"{name}:/later", b"only in the backup")
+    cell.run("backup", "run", "--repository", tmp_path, status=None)
+    retire_server(cell, "file-1")
+    start_file_server(cell, "file-2")
+    cell.run("backup", "restore-server", "file-1", "--to", "file-0", "--repository", tmp_path)
+    assert cell.read_file(f"{name}:/later") == b"only in the backup"
+    assert "deleted" not in list_snapshot_names(cell, name)
+
+
 def test_damaged_data_is_repaired_from_an_evicted_standby(cell):
     name = create_pair(cell)
     contents = random.randbytes(300_000)
@@ -121,6 +170,34 @@ def test_damaged_structure_is_repaired_from_a_standby_that_is_behind(cell, tmp_p
     cell.run("check", "run", status=None)
     assert cell.read_file(f"{name}:/later") == b"only on the primary"
     assert len(get_tree(cell, f"{name}:/tree", tmp_path / "tree")) == len(files)
+
+
+@mark_known_issue("the operator role may not read a standby", is_race=True)
+def test_operator_repairs_damaged_structure_from_an_evicted_standby(cell, tmp_path):
+    token_file = create_user(cell, "checker")
+    cell.run("group", "add", "system:operators", "checker")
+    name = create_pair(cell)
+    files = put_checkpointed_tree(cell, name, tmp_path / "tree")
+    evict_standby(cell, name)
+    lose_metadata(cell)
+    start_file_server(cell, "file-2")
+    cell.run("check", "run", token_file=token_file, status=None)
+    assert len(get_tree(cell, f"{name}:/tree", tmp_path / "tree")) == len(files)
+
+
+@mark_known_issue("a repair from a standby takes only that standby's snapshots", is_race=True)
+def test_repair_from_a_standby_keeps_the_newer_backup_snapshot(cell, tmp_path):
+    name = create_pair(cell)
+    cell.write_file(f"{name}:/file", b"older")
+    cell.run("volume", "snapshot", name)
+    cell.write_file(f"{name}:/file", b"newer")
+    put_checkpointed_tree(cell, name, tmp_path / "tree")
+    evict_standby(cell, name)
+    cell.run("volume", "snapshot", name)
+    lose_metadata(cell)
+    start_file_server(cell, "file-2")
+    cell.run("check", "run", status=None)
+    assert cell.read_file(f"{name}.backup:/file") == b"newer"
 
 
 def test_failover_keeps_the_snapshots_from_before_a_repair(cell, tmp_path):

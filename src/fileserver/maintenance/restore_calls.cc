@@ -8,6 +8,7 @@
 #include "fileserver/volumes/labels.h"
 #include "location_client/surviving_copy.h"
 #include "volume/check.h"
+#include "volume/mirrored_commit.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -29,6 +30,7 @@ struct Restore {
   bool is_copying_snapshots = false;
   Result<> snapshot_status;  // Of copying the replaced volume's snapshots.
   RestoreSink sink;
+  uint64_t first_comparable_epoch = 0;  // For `target`, once the stream is stored.
   uint64_t next_index = 0;
   Result<> status;  // The first failure.
   TaskSemaphore lock{1};
@@ -213,7 +215,9 @@ Task<Result<>> copy_user_snapshots(Context& context, Restore& restore, uint64_t 
     for (const std::string& label : snapshot.labels()) {
       if (restore.keeps_replaced && is_user_label(label)) labels[label] = id;
     }
-    if (id == origin.released) labels[kFormerReleaseLabel] = id;
+    // It precedes a loss of metadata and may lack inodes, so no release or backup may use it.
+    const bool is_salvaged = snapshot.id() < restore.standby.first_comparable_epoch();
+    if (id == origin.released && !is_salvaged) labels[kFormerReleaseLabel] = id;
     if (labels.empty()) continue;
     CO_TRY(origin.readability);  // No free space would make it readable.
     // The snapshots must leave room for the restored contents.
@@ -235,6 +239,7 @@ Task<Result<>> copy_user_snapshots(Context& context, Restore& restore, uint64_t 
         context.claims.make_guard(restore.grant, [&](volume::Transaction& transaction) {
           return apply_label_changes(transaction, labels);
         })));
+    if (is_salvaged) restore.first_comparable_epoch = snapshot.id() + 1;
   }
   co_return {};
 }
@@ -249,14 +254,16 @@ Task<Result<>> prepare_full_restore(Context& context, Restore& restore, uint64_t
   if (copied) co_return {};
   if (restore.keeps_replaced && is_recoverable(copied.error())) {
     const bool lacks_space = copied.error().code == ErrorCode::kNoSpace;
+    const char* const space_advice =
+        restore.requires_lost ? "Free space, or choose another server"
+                              : "Free space, delete snapshots, or choose another name or server";
     // The tool would repeat a call that returns a transient code, although this restore has ended.
-    co_return make_error(
-        lacks_space ? ErrorCode::kNoSpace : ErrorCode::kCancelled,
-        "cannot keep the snapshots of volume {}: {}. {}", local.get_name(), copied.error().message,
-        lacks_space ? "Free space, delete snapshots, or choose another name or server"
-                    : "Repeat the restore");
+    co_return make_error(lacks_space ? ErrorCode::kNoSpace : ErrorCode::kCancelled,
+                         "cannot keep the snapshots of volume {}: {}. {}", local.get_name(),
+                         copied.error().message, lacks_space ? space_advice : "Repeat the restore");
   }
   restore.snapshot_status = copied;
+  restore.first_comparable_epoch = 0;
   CO_TRY(co_await context.volumes.remove_copy(local, restore.target));
   CO_TRY_ASSIGN(restore.target, create_temporary_copy(context, local));
   co_return {};
@@ -315,7 +322,11 @@ Task<Result<>> publish_restore(Context& context, Restore& restore) {
   if (restore.requires_lost) CO_TRY(check_contents_are_lost(local));
   const ScopeGuard write_block = context.volumes.block_writes(local);
   if (!restore.is_full) co_return co_await publish_received(context, restore.target, {}, hook);
-  CO_TRY(co_await publish_received(context, restore.target, {}));
+  const auto set_comparable_epoch = [&](volume::Transaction& transaction) {
+    volume::raise_comparable_epoch(transaction, restore.first_comparable_epoch);
+    return Result<>{};
+  };
+  CO_TRY(co_await publish_received(context, restore.target, {}, set_comparable_epoch));
   co_return co_await context.volumes.activate_copy(local, restore.target, local.read_write, hook,
                                                    restore.keeps_replaced);
 }
