@@ -3,6 +3,7 @@
 
 #include "mount/attribute_changes.h"
 #include "mount/directory_users.h"
+#include "mount/link_counts.h"
 #include "mount/mount_point_probe.h"
 #include "mount/name_space.h"
 #include "mount/operations.h"
@@ -71,8 +72,9 @@ Task<Result<client::Status>> get_current_status(Request& request, bool needs_onl
   const bool is_size_unknown =
       state && state->may_have_truncated_write(status.attributes.data_version());
   if (is_size_unknown) CO_TRY(co_await state->write_back.drain_writes(request.get_call_options()));
+  const bool has_awaited_unlink = co_await await_link_decrement(request, request.node);
   CO_TRY_ASSIGN(const bool has_waited, co_await await_resize(request));
-  if (!has_waited && !is_size_unknown) co_return status;
+  if (!has_waited && !is_size_unknown && !has_awaited_unlink) co_return status;
   co_return co_await revalidate_pages(request.mount, request.node, request.get_call_options());
 }
 

@@ -73,6 +73,36 @@ std::vector<uint64_t> list_rename_arguments(const SystemCall& call) {
   }
 }
 
+// The same for all calls that can lock a directory exclusively.
+std::vector<uint64_t> list_path_arguments(const SystemCall& call) {
+  switch (call.number) {
+#ifdef SYS_open
+    case SYS_open:
+    case SYS_creat:
+    case SYS_mkdir:
+    case SYS_mknod:
+    case SYS_rmdir:
+    case SYS_unlink:
+      return {call.arguments[0]};
+    case SYS_link:
+      return {call.arguments[0], call.arguments[1]};
+    case SYS_symlink:
+#endif
+    case SYS_openat:
+    case SYS_openat2:
+    case SYS_mkdirat:
+    case SYS_mknodat:
+    case SYS_unlinkat:
+      return {call.arguments[1]};
+    case SYS_symlinkat:
+      return {call.arguments[2]};
+    case SYS_linkat:
+      return {call.arguments[1], call.arguments[3]};
+    default:
+      return list_rename_arguments(call);
+  }
+}
+
 // Empty if it cannot be read. It can wait for a page of this mount.
 Path read_path_argument(pid_t thread_id, uint64_t address) {
   const FileDescriptor memory(
@@ -114,6 +144,19 @@ Task<bool> is_renamed_by_caller(Request& request, std::string name) {
     is_renamed |= path.filename() == name;
   }
   co_return is_renamed;
+}
+
+Task<bool> has_only_absolute_paths(Request& request) {
+  const std::optional<SystemCall> call = co_await find_call(request);
+  if (!call) co_return false;
+  const std::vector<uint64_t> addresses = list_path_arguments(*call);
+  for (const uint64_t address : addresses) {
+    const auto read_path = [&] { return read_path_argument(request.get_caller().pid, address); };
+    const Path path =
+        co_await run_on_pool(request.mount.loop, request.mount.argument_threads, read_path);
+    if (!path.is_absolute() || std::ranges::count(path, Path("..")) > 0) co_return false;
+  }
+  co_return !addresses.empty();
 }
 
 }  // namespace cellfs::mount

@@ -17,5 +17,7 @@ enum class CallKind {
 Task<CallKind> find_call_kind(Request& request);
 // Whether the caller is certainly in a rename whose paths have `name` only as a last component.
 Task<bool> is_renamed_by_caller(Request& request, std::string name);
+// Whether the caller is certainly in a call whose paths are absolute and have no "..".
+Task<bool> has_only_absolute_paths(Request& request);
 
 }  // namespace cellfs::mount

@@ -23,6 +23,7 @@ struct DirectoryLink {
   bool has_moved = false;     // During a relocation: `parent` is known to be outdated.
   bool is_uncertain = false;  // The kernel may or may not have applied an entry in another parent.
   TimePoint next_check_time;
+  TimePoint next_substitution_time;  // See DirectoryRelocator::refuse_placeholder.
 
   int pin_count = 0;
   std::set<Node*> pinned_children;

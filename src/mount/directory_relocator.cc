@@ -13,6 +13,7 @@ constexpr char kPlaceholderName[] = "_";
 constexpr size_t kPlaceholderDepth = 32;
 constexpr Duration kMinRetryDelay = 1ms;
 constexpr Duration kMaxRetryDelay = 1s;
+constexpr Duration kRestartTimeout = 2s;  // For the kernel to repeat a path walk after ESTALE.
 // A concurrent rename can make a path seem inaccessible.
 constexpr int kMaxFailureCount = 3;
 
@@ -23,10 +24,9 @@ const std::string& get_first_placeholder_name() {
 }
 
 // kBusy if the kernel cannot move a directory now: it only tries the locks that it needs for that.
-Result<> open_path(const Path& root, const std::vector<std::string>& names,
+Result<> open_path(FileDescriptor directory, const std::vector<std::string>& names,
                    uint64_t expected_inode_number) {
   constexpr int kFlags = O_PATH | O_DIRECTORY | O_CLOEXEC;
-  FileDescriptor directory(open(root.c_str(), kFlags));
   for (const std::string& name : names) {
     const int child = openat(directory.get(), name.c_str(), kFlags | O_NOFOLLOW);
     if (child < 0) {
@@ -149,10 +149,13 @@ Task<Result<>> DirectoryRelocator::walk_path(std::vector<Component> path) {
   std::vector<std::string> names(path.size());
   std::ranges::transform(path, names.begin(), &Component::name);
   const client::SharedResult done;
-  threads_.post([this, root = mount_.root.get_path(), names = std::move(names),
-                 inode_number = compute_inode_number(path.back().key), done] {
-    mount_.loop.post(
-        [done, result = open_path(root, names, inode_number)] { done.set_result(result); });
+  threads_.post([this, root = mount_.root.get_path(), device = mount_.root.get_device(),
+                 thread_ids = mount_.working_directories.list_thread_ids(),
+                 names = std::move(names), inode_number = compute_inode_number(path.back().key),
+                 done] {
+    const Result<> result =
+        open_path(open_mount_root(root, device, thread_ids), names, inode_number);
+    mount_.loop.post([done, result] { done.set_result(result); });
   });
   // A shutdown waits too, because only the loop can answer the thread's requests.
   return done.wait(mount_.loop, {.deadline = Clock::now() + client::kNoTimeout});
@@ -164,10 +167,20 @@ bool DirectoryRelocator::is_placeholder(const Node& node) {
 
 fuse_entry_param DirectoryRelocator::make_substitute_entry(const Node& directory,
                                                            const pb::Attributes& attributes) {
-  const NodePointer node =
-      mount_.nodes.add_lookup({.kind = NodeKind::kPlaceholder, .version = ++substitute_count_});
+  const NodePointer node = mount_.nodes.add_lookup(
+      {.kind = NodeKind::kPlaceholder, .version = ++substitute_count_, .scope = directory.id});
   node->attributes = make_stat(attributes, compute_inode_number(directory.key), mount_.owners);
   return {.ino = node->id, .attr = node->attributes};
+}
+
+Result<> DirectoryRelocator::refuse_placeholder(const Node& placeholder) {
+  const bool is_substitute = placeholder.key.version != 0;
+  if (!is_substitute)
+    return make_error(ErrorCode::kAccessDenied, "the parent directory is unreachable");
+  if (const NodePointer directory = mount_.nodes.find_node(placeholder.key.scope))
+    directory->link->next_substitution_time = Clock::now() + kRestartTimeout;
+  return make_error(ErrorCode::kStale, "a path walk has entered the substitute of node {}",
+                    placeholder.key.scope);
 }
 
 std::optional<fuse_entry_param> DirectoryRelocator::look_up_placeholder(const Node& directory,

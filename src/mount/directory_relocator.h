@@ -31,6 +31,9 @@ class DirectoryRelocator {
   // A rename holds the locks that the kernel needs to move `directory`, so its lookup would fail
   // with ESTALE. It gets a new placeholder instead, whose entry is never cached.
   fuse_entry_param make_substitute_entry(const Node& directory, const pb::Attributes& attributes);
+  // The error for a path walk that continues in `placeholder`. A symlink can lead one through a
+  // substitute: kStale restarts it, and the directory gets no substitute meanwhile.
+  Result<> refuse_placeholder(const Node& placeholder);
 
  private:
   struct Component {

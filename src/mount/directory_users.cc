@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -52,6 +53,12 @@ bool is_hidden(pid_t thread_id) {
   return thread_id == 0 || (error && error != std::errc::no_such_file_or_directory);
 }
 
+bool is_on_device(const FileDescriptor& directory, dev_t device) {
+  struct statx status = {};
+  return statx(directory.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status) == 0 &&
+         makedev(status.stx_dev_major, status.stx_dev_minor) == device;
+}
+
 }  // namespace
 
 void update_directory_users(std::span<DirectoryUser> users) {
@@ -85,6 +92,22 @@ std::optional<std::set<std::string>> list_open_names(pid_t thread_id) {
     names.insert(target.begin(), target.end());
   }
   return names;
+}
+
+FileDescriptor open_mount_root(const Path& path, std::optional<dev_t> device,
+                               const std::set<pid_t>& thread_ids) {
+  constexpr int kFlags = O_PATH | O_DIRECTORY | O_CLOEXEC;
+  FileDescriptor root(open(path.c_str(), kFlags));
+  if (!device || is_on_device(root, *device)) return root;
+  for (const pid_t thread_id : thread_ids) {
+    const Path link = make_working_directory_path(thread_id);
+    const FileDescriptor directory(open(link.c_str(), kFlags));
+    if (!is_on_device(directory, *device)) continue;
+    const Path relative_root = Path("/").lexically_relative(read_target(link).value_or(""));
+    root = FileDescriptor(openat(directory.get(), relative_root.c_str(), kFlags));
+    if (is_on_device(root, *device)) return root;
+  }
+  return {};
 }
 
 bool is_own_thread(pid_t thread_id) { return tgkill(getpid(), thread_id, 0) == 0; }

@@ -9,6 +9,8 @@
 #include <span>
 #include <string>
 
+#include "base/file.h"
+
 namespace cellfs::mount {
 
 struct DirectoryUser {
@@ -24,6 +26,11 @@ void update_directory_users(std::span<DirectoryUser> users);
 // The path components of the thread's working directory and descriptors. It sends no request
 // to a file system. Empty if the thread cannot be inspected.
 std::optional<std::set<std::string>> list_open_names(pid_t thread_id);
+
+// Opens the root of the mount with `device` at `path`. After a lazy unmount, only ".." leads there,
+// from the working directory of one of `thread_ids`. The result is closed if neither works.
+FileDescriptor open_mount_root(const Path& path, std::optional<dev_t> device,
+                               const std::set<pid_t>& thread_ids);
 
 bool is_own_thread(pid_t thread_id);
 

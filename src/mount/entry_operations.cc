@@ -3,6 +3,7 @@
 
 #include "base/random.h"
 #include "mount/file_handles.h"
+#include "mount/link_counts.h"
 #include "mount/locks.h"
 #include "mount/name_space.h"
 #include "mount/operations.h"
@@ -284,6 +285,7 @@ Task<Result<>> handle_unlink(Request& request, std::string name, bool is_directo
   if (child && child->key.kind == NodeKind::kMountPoint) {
     co_return request.send_reply(fuse_reply_err, EBUSY);
   }
+  const UnlinkScope unlink_scope(request, child);
   pb::RemoveFile::Request message;
   message.set_directory(std::to_underlying(request.node->inode));
   message.set_name(name);
@@ -330,6 +332,7 @@ Task<Result<>> handle_rename(Request& request, std::string name, NodeId target_d
                 co_await check_sticky_bit(request, target_directory, target_name));
   const RenameScope child_scope(child, source);
   const RenameScope replaced_scope(replaced, target);
+  const UnlinkScope unlink_scope(request, mode == pb::RENAME_MODE_REPLACE ? replaced : nullptr);
 
   // Recorded before the call, because an invalidation of the new name can precede its reply.
   const KernelTime source_expiry = source->entries.get_expiry(name);

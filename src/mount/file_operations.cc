@@ -93,7 +93,7 @@ Task<Result<>> handle_flush(Request& request, fuse_file_info info) {
   if (handle.mode.is_writable && co_await handle.state->write_back.needs_flush_at_close(
                                      request.get_caller().pid, request.get_call_options())) {
     result = co_await handle_fsync(request, info.fh);
-    if (!result) co_await handle.state->write_back.abandon_writes();
+    if (!result) co_await handle.state->write_back.abandon_writes(info.fh);
   }
   const Result<> unlock_result =
       co_await release_owner_locks(*handle.state, info.lock_owner, request.get_call_options());
@@ -109,7 +109,7 @@ Task<Result<>> handle_fsync(Request& request, uint64_t handle_id) {
   if (handle.is_synchronous) request.record_mutation();
   const Result<> result =
       co_await file.write_back.flush_writes(handle.known_failure_count, options);
-  if (!result && handle.is_synchronous) co_await file.write_back.abandon_writes();
+  if (!result && handle.is_synchronous) co_await file.write_back.abandon_writes(handle_id);
   CO_TRY(result);
   if (has_writes) co_await request.mount.inode_locks.restore_size(file, options);
   // The server may have appended at another offset than the kernel assumed.

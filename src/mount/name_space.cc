@@ -5,6 +5,7 @@
 #include "client/mount_point_trust.h"
 #include "mount/caller_calls.h"
 #include "mount/directory_users.h"
+#include "mount/link_counts.h"
 #include "mount/operations.h"
 #include "mount/shared_access.h"
 
@@ -137,6 +138,8 @@ Task<Result<fuse_entry_param>> look_up_entry(Request& request, const std::string
 
   // The kernel adopts the size in the reply, so it must match the queued writes and the pages.
   const NodePointer child = find_child_node(request.mount, directory, *result.child);
+  if (child && child->unlinking_thread_id != 0 && co_await await_link_decrement(request, child))
+    result.cache_expiry = result.child->cache_expiry = {};
   if (child && !is_settled(*child, result.child->attributes)) {
     CO_TRY(co_await drain_writes(child, options));
     CO_TRY_ASSIGN(result.child, co_await revalidate_pages(request.mount, child, options));
@@ -144,7 +147,8 @@ Task<Result<fuse_entry_param>> look_up_entry(Request& request, const std::string
   }
   if (child && may_have_other_parent(*child, directory) &&
       !is_own_thread(request.get_caller().pid)) {
-    if (co_await is_renamed_by_caller(request, name))
+    if (Clock::now() >= child->link->next_substitution_time &&
+        co_await is_renamed_by_caller(request, name))
       co_return working_directories.relocator.make_substitute_entry(*child,
                                                                     result.child->attributes);
     // Without a callback on the old parent, no invalidation has removed the old entry.
@@ -209,6 +213,8 @@ Task<Result<std::map<std::string, uint64_t>>> list_snapshots(MountState& mount, 
 
 void store_attributes(const MountState& mount, Node& node, const pb::Attributes& attributes) {
   node.attributes = make_stat(attributes, compute_inode_number(node.key), mount.owners);
+  if (attributes.link_count() > 0 && attributes.link_count() < node.link_count_before_unlink)
+    ++node.attributes.st_nlink;
   if (const auto file = find_mutable_file(node)) {
     file->observe_status(attributes);
     node.attributes.st_size = file->get_size();
@@ -218,7 +224,8 @@ void store_attributes(const MountState& mount, Node& node, const pb::Attributes&
 double update_attributes(MountState& mount, Node& node, const client::Status& status) {
   store_attributes(mount, node, status.attributes);
   // Without valid attributes, each read asks GETATTR, which updates the pages and size.
-  const bool is_cacheable = is_settled(node, status.attributes);
+  const bool is_cacheable =
+      is_settled(node, status.attributes) && node.link_count_before_unlink == 0;
   node.kernel_file.record_offered_size(node.attributes.st_size);
   return mount.kernel_cache.grant_attributes(node,
                                              is_cacheable ? status.cache_expiry : TimePoint{});

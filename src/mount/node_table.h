@@ -75,6 +75,8 @@ struct Node : std::enable_shared_from_this<Node> {
 
   // The state of the kernel's caches.
   struct stat attributes = {};
+  uint32_t link_count_before_unlink = 0;  // See link_counts.h for these two.
+  pid_t unlinking_thread_id = 0;
   KernelFile kernel_file;
   KernelTime attribute_expiry;
   KernelTime name_expiry;  // Of the entries that lead to this node.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/calls.h"
+#include "mount/caller_calls.h"
 #include "mount/directory_users.h"
 #include "mount/request.h"
 
@@ -86,6 +87,14 @@ void WorkingDirectories::remove_handle(const NodePointer& directory) {
   remove_if_unused(directory);
 }
 
+std::set<pid_t> WorkingDirectories::list_thread_ids() const {
+  std::set<pid_t> thread_ids;
+  for (const auto& [directory, use] : uses_) {
+    if (use.thread_id) thread_ids.insert(*use.thread_id);
+  }
+  return thread_ids;
+}
+
 void WorkingDirectories::expire_links(Node& node, const pb::Invalidation& invalidation) {
   if (node.link && is_movable(node) &&
       (!invalidation.keeps_callback() || invalidation.names().empty())) {
@@ -103,14 +112,27 @@ Task<> WorkingDirectories::update_links(NodePointer node) {
   client::CallOptions options{.deadline = Clock::now() + kRelocationTimeout,
                               .cancellation = &mount_.shutdown};
   if (Clock::now() >= node->link->expiry) std::ignore = co_await check_link(node, options);
-  std::vector<client::SharedResult> relocations;
-  if (node->link->relocation) relocations.push_back(*node->link->relocation);
-  for (const Node* child : node->link->pinned_children) {
-    if (child->link->relocation) relocations.push_back(*child->link->relocation);
+  std::vector<NodePointer> moved_directories;
+  if (node->link->relocation) moved_directories.push_back(node);
+  for (Node* child : node->link->pinned_children) {
+    if (child->link->relocation) moved_directories.push_back(child->shared_from_this());
   }
-  for (const client::SharedResult& relocation : relocations)
-    std::ignore = co_await relocation.wait(mount_.loop, options);
+  for (const NodePointer& directory : moved_directories) {
+    if (const auto relocation = directory->link->relocation)
+      std::ignore = co_await relocation->wait(mount_.loop, options);
+    co_await renew_expired_links(directory, options);
+  }
   if (node->link->has_moved) stop_caching_ancestors(*node);
+}
+
+// The server may have withheld the callbacks on a new path, which must report the next move.
+Task<> WorkingDirectories::renew_expired_links(NodePointer directory, client::CallOptions options) {
+  for (NodePointer node = directory; node && node->key.scope == directory->key.scope &&
+                                     !node->link->relocation && Clock::now() < options.deadline;
+       node = node->link->parent) {
+    if (node->link->parent && is_movable(*node) && Clock::now() >= node->link->expiry)
+      std::ignore = co_await check_link(node, options);
+  }
 }
 
 // Returns the time from which each path walk through them reaches check_path_walk.
@@ -176,8 +198,7 @@ Task<Result<>> WorkingDirectories::check_path_walk(
     Request& request, std::string name, std::optional<client::CallOptions> probe_options) {
   Node& node = *request.node;
   const pid_t thread_id = request.get_caller().pid;
-  if (DirectoryRelocator::is_placeholder(node))
-    co_return make_error(ErrorCode::kAccessDenied, "the parent directory is unreachable");
+  if (DirectoryRelocator::is_placeholder(node)) co_return relocator.refuse_placeholder(node);
   // If the refused lookup revalidated an entry, the kernel repeats it within the same path walk.
   if (const auto refused = refused_lookups_.extract(thread_id);
       refused && refused.mapped() == std::pair(node.id, name)) {
@@ -204,6 +225,7 @@ Task<Result<>> WorkingDirectories::check_path_walk(
   KernelCache::mark_contended(node);  // A cached entry would bypass this check.
   if (const auto names = list_open_names(thread_id))
     std::erase_if(distances, [&](const auto& item) { return !has_name(*item.first, *names); });
+  if (distances.empty() || co_await has_only_absolute_paths(request)) co_return {};
   options.deadline = Clock::now() + kRelocationTimeout;
   for (const auto& [directory, distance] : distances) {
     if (const auto relocation = directory->link->relocation)

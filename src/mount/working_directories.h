@@ -25,6 +25,8 @@ class WorkingDirectories {
   void record_use(const NodePointer& directory, pid_t thread_id);
   void add_handle(const NodePointer& directory);
   void remove_handle(const NodePointer& directory);
+  // One thread for each working directory.
+  std::set<pid_t> list_thread_ids() const;
   bool needs_callbacks() const { return !list_watched_directories().empty(); }
 
   // Call it before the first suspension of an invalidation.
@@ -64,6 +66,7 @@ class WorkingDirectories {
   KernelTime stop_caching_ancestors(const Node& directory);
   std::vector<NodePointer> list_watched_directories() const;
   Task<Result<>> check_link(NodePointer directory, client::CallOptions options);
+  Task<> renew_expired_links(NodePointer directory, client::CallOptions options);
   Task<> renew_link(NodePointer directory);
 
   MountState& mount_;

@@ -187,10 +187,10 @@ rpc::Channel* WriteBack::find_channel() const {
 }
 
 // The attempts that the channel has sent or queued lack the condition. A disconnection ends both.
-Task<> WriteBack::abandon_writes() {
+Task<> WriteBack::abandon_writes(uint64_t handle_id) {
   const uint64_t version =
       expected_version_ != 0 ? expected_version_ : file_.kernel.get_stored_version();
-  if (!writes.make_writes_conditional(version)) co_return;
+  if (!writes.make_writes_conditional(version, handle_id)) co_return;
   expected_version_ = version;
   abandonment_handle_id_ = mount_.last_handle_id;
   rpc::Channel* channel = find_channel();
@@ -220,7 +220,10 @@ Task<Result<>> WriteBack::send_synchronous_append(size_t length, client::CallOpt
   co_return result;
 }
 
-bool WriteBack::has_handle_from_before_abandonment() const {
+bool WriteBack::has_affected_handle(WriteQueue::Call abandoned_call) const {
+  // Mapped pages and attached attribute changes can be those of any earlier handle.
+  if (abandoned_call.handle_id != 0 && !abandoned_call.request->has_attributes())
+    return mount_.file_handles.contains(abandoned_call.handle_id);
   return std::ranges::any_of(mount_.file_handles, [&](const auto& entry) {
     const auto& [id, handle] = entry;
     return id <= abandonment_handle_id_ && handle.state.get() == &file_ && handle.mode.is_writable;
@@ -264,8 +267,8 @@ Task<> WriteBack::run_call(std::shared_ptr<OpenState> /*owner*/, WriteQueue::Cal
       awaited != awaited_results_.end()) {
     awaited->second = result;
   } else if (!result && call.request->expected_data_version() != 0 &&
-             result.error().code == ErrorCode::kConflict && !has_handle_from_before_abandonment()) {
-    // The failure does not concern the programs that have opened the file since.
+             result.error().code == ErrorCode::kConflict && !has_affected_handle(call)) {
+    // The failure does not concern the other programs that have the file open.
     WriteRequests requests;
     requests.emplace(call.sequence, *call.request);
     co_await save_writes(std::move(requests), result.error());

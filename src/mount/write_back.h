@@ -59,9 +59,9 @@ class WriteBack {
   // `known_failure_count`.
   Task<Result<>> flush_writes(uint64_t known_failure_count, client::CallOptions options);
   Result<> check_failures(uint64_t known_failure_count) const;
-  // For a close or a synchronous write that stops waiting. Once this has ended, no queued write
-  // replaces a later change of another client. It goes to FailedWrites instead.
-  Task<> abandon_writes();
+  // For a close or a synchronous write that stops waiting. Once this has ended, no queued write of
+  // `handle_id` replaces a later change of another client. It goes to FailedWrites instead.
+  Task<> abandon_writes(uint64_t handle_id);
   // If the queue holds only an unsent append of `length` bytes, sends it within the limits of
   // `options`. After an error, it has either been stored or never will be.
   Task<Result<>> send_synchronous_append(size_t length, client::CallOptions options);
@@ -85,7 +85,7 @@ class WriteBack {
   Task<Result<>> send_write(pb::WriteFile::Request& request, client::CallOptions options);
   Task<Result<>> send_queued_write(pb::WriteFile::Request& request);
   rpc::Channel* find_channel() const;
-  bool has_handle_from_before_abandonment() const;
+  bool has_affected_handle(WriteQueue::Call abandoned_call) const;
   Task<> save_writes(WriteRequests requests, Error error);
   Task<> fail_writes(WriteQueue::Call call, Error error);
   Task<> run_call(std::shared_ptr<OpenState> owner, WriteQueue::Call call);

@@ -14,10 +14,12 @@ Result<> make_size_error() {
 }
 
 // The server chooses the offset of an append, because the kernel's size may be out of date.
-Task<Result<WriteClass>> queue_data(Request& request, FileHandle& handle, KernelWrite write,
+Task<Result<WriteClass>> queue_data(Request& request, uint64_t handle_id, KernelWrite write,
                                     std::string data) {
+  FileHandle& handle = get_file_handle(request.mount, handle_id);
   OpenState& file = *handle.state;
-  const WriteClass write_class = co_await classify_write(request, handle, write);
+  WriteClass write_class = co_await classify_write(request, handle, write);
+  write_class.mode.handle_id = handle_id;
   if (write_class.is_append) file.kernel.record_append();
   const Result<> result = co_await file.write_back.write_data(
       write_class.is_append ? std::nullopt : std::optional(write.range.start), std::move(data),
@@ -28,8 +30,9 @@ Task<Result<WriteClass>> queue_data(Request& request, FileHandle& handle, Kernel
 }
 
 // Returns whether the kernel is certain to send more of the same system call.
-Task<Result<bool>> write_data(Request& request, FileHandle& handle, int flags, bool is_direct,
+Task<Result<bool>> write_data(Request& request, uint64_t handle_id, int flags, bool is_direct,
                               uint64_t offset, std::string data) {
+  FileHandle& handle = get_file_handle(request.mount, handle_id);
   OpenState& file = *handle.state;
   FileCoherence& coherence = request.mount.file_coherence;
   const client::CallOptions options = request.get_call_options();
@@ -48,8 +51,8 @@ Task<Result<bool>> write_data(Request& request, FileHandle& handle, int flags, b
     if (const auto previous = std::exchange(handle.last_direct_append, queued.emplace()))
       std::ignore = co_await previous->wait(request.mount.loop, {});
   }
-  const Result<WriteClass> write_class =
-      co_await queue_data(request, handle, {range, flags, is_direct, is_at_end}, std::move(data));
+  const Result<WriteClass> write_class = co_await queue_data(
+      request, handle_id, {range, flags, is_direct, is_at_end}, std::move(data));
   if (queued) queued->set_result({});
   overwrite.finish_overwrite(write_class.has_value());
   CO_TRY(write_class);
@@ -131,8 +134,8 @@ Task<Result<>> handle_write(Request& request, fuse_file_info info, uint64_t offs
     // Only a WRITE that bypasses the page cache names a lock owner. O_DIRECT does not show that,
     // because the kernel can fall back to the cache.
     const bool is_direct = handle.is_direct || info.lock_owner != 0;
-    CO_TRY_ASSIGN(has_next_part, co_await write_data(request, handle, info.flags, is_direct, offset,
-                                                     std::move(data)));
+    CO_TRY_ASSIGN(has_next_part, co_await write_data(request, info.fh, info.flags, is_direct,
+                                                     offset, std::move(data)));
   }
   file.write_back.add_writer(request.get_caller().pid);
   request.record_mutation();
@@ -143,7 +146,7 @@ Task<Result<>> handle_write(Request& request, fuse_file_info info, uint64_t offs
     CO_TRY(co_await file.write_back.send_synchronous_append(length, options));
     const Result<> result =
         co_await file.write_back.flush_writes(handle.known_failure_count, options);
-    if (!result) co_await file.write_back.abandon_writes();
+    if (!result) co_await file.write_back.abandon_writes(info.fh);
     CO_TRY(result);
   }
   if (handle.is_direct && !has_next_part) {

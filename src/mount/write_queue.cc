@@ -49,7 +49,8 @@ void WriteQueue::split_last_write(size_t tail_byte_count) {
       {.sequence = ++last_sequence_,
        .request = make_write_request(offset, head.request.data().substr(head_byte_count),
                                      {.forbids_overwrite = head.request.forbids_overwrite()}),
-       .oldest_sequence = head.sequence});
+       .oldest_sequence = head.sequence,
+       .handle_id = head.handle_id});
   head.request.mutable_data()->resize(head_byte_count);
   if (head.sequence <= sealed_sequence_) seal_writes();
 }
@@ -60,6 +61,7 @@ void WriteQueue::add_write(std::optional<uint64_t> offset, std::string data, Wri
   const bool can_merge = last != nullptr &&
                          last->request.forbids_overwrite() == mode.forbids_overwrite &&
                          last->request.base_data_version() == mode.base_data_version &&
+                         (!offset || last->handle_id == mode.handle_id) &&
                          (last->request.is_append() ? !offset : offset == last->get_end_offset());
   const bool fits = can_merge && last->get_length() + data.size() <= kMaxIoBytes;
   const bool takes_earlier_parts =
@@ -71,6 +73,7 @@ void WriteQueue::add_write(std::optional<uint64_t> offset, std::string data, Wri
   } else {
     partial_byte_count_ = data.size();
     writes_.push_back({++last_sequence_, make_write_request(offset, std::move(data), mode)});
+    writes_.back().handle_id = mode.handle_id;
   }
   if (mode.next_part == WriteMode::NextPart::kNone) release_partial_write();
 }
@@ -81,10 +84,10 @@ bool WriteQueue::attach_changes(const pb::AttributeChanges& changes) {
   return last != nullptr;
 }
 
-bool WriteQueue::make_writes_conditional(uint64_t data_version) {
+bool WriteQueue::make_writes_conditional(uint64_t data_version, uint64_t handle_id) {
   for (Write& write : writes_) {
     if (!write.request.is_append() && write.request.base_data_version() == 0 &&
-        !write.is_conditional()) {
+        !write.is_conditional() && (write.handle_id == handle_id || write.handle_id == 0)) {
       write.request.set_expected_data_version(data_version);
     }
   }
@@ -110,7 +113,7 @@ std::optional<WriteQueue::Call> WriteQueue::take_next_call(uint64_t stored_size)
 
   next->is_sent = true;
   next->size_before_send = stored_size;
-  return Call{next->sequence, &next->request};
+  return Call{next->sequence, &next->request, next->handle_id};
 }
 
 void WriteQueue::finish_call(uint64_t sequence) {

@@ -20,6 +20,7 @@ struct WriteMode {
   // Whether the kernel sends more of the same system call. Unless this is kNone, the data waits for
   // the next write or release_partial_write. kUnlikely does not bypass the check of the quota.
   enum class NextPart { kNone, kUnlikely, kPossible, kCertain } next_part = NextPart::kNone;
+  uint64_t handle_id = 0;  // 0 for the write-back of a mapping.
 };
 
 // An empty `offset` appends.
@@ -53,6 +54,7 @@ class WriteQueue {
     uint64_t sequence = 0;
     // Without header and inode, which the sender may set. Valid until finish_call.
     pb::WriteFile::Request* request = nullptr;
+    uint64_t handle_id = 0;
   };
 
   // An empty `offset` appends.
@@ -64,8 +66,8 @@ class WriteQueue {
   // Applies `changes` with the last write. False if that was already sent.
   bool attach_changes(const pb::AttributeChanges& changes);
   // Gives expected_data_version to the writes that could replace another client's data, sent ones
-  // included. Returns whether there are any.
-  bool make_writes_conditional(uint64_t data_version);
+  // included, except those of other handles than `handle_id`. Returns whether there are any.
+  bool make_writes_conditional(uint64_t data_version, uint64_t handle_id);
   // Lets the last call go before it is full. Returns its sequence.
   uint64_t seal_writes();
 
@@ -107,6 +109,7 @@ class WriteQueue {
     bool is_sent = false;
     uint64_t size_before_send = 0;
     uint64_t oldest_sequence = sequence;  // Lower if it took over the end of the previous write.
+    uint64_t handle_id = 0;               // Only appends are merged across handles.
   };
 
   Write* find_extensible_write();

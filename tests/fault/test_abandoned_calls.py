@@ -291,6 +291,38 @@ def test_conflicting_write_of_a_killed_program_is_saved(kill_writer, is_reconnec
     assert [path.read_bytes() for path in saved_paths] == [b"bad" * 100_000]
 
 
+def test_killed_program_does_not_fail_the_writes_of_another(client_network, start_cell,
+                                                            start_mount):
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    cell.write_file(f"{volume}:/file", b"old---")
+    with client_network.enter_client_machine():
+        path = start_mount(cell, volume).path / "file"
+    remote_path = start_mount(cell, volume).path / "file"
+
+    def start_writer(statement):
+        writer = subprocess.Popen(
+            [sys.executable, "-c", QUEUING_WRITER, path,
+             f"{statement}; print(flush=True); input()"],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+        writer.stdout.readline()
+        return writer
+
+    with (start_writer("os.pwrite(file, b'own', 3)") as running_writer,
+          start_writer("os.pwrite(file, b'bad', 0)") as killed_writer):
+        with client_network.drop_packets():
+            for writer in (killed_writer, running_writer):
+                writer.stdin.write(b"\n")
+                writer.stdout.readline()
+            killed_writer.kill()
+            killed_writer.wait(timeout=60)
+            with open(remote_path, "r+b") as file:
+                file.write(b"new")
+        running_writer.communicate(b"\n")
+    assert running_writer.returncode == 0
+    assert remote_path.read_bytes() == path.read_bytes() == b"newown"
+
+
 def test_writes_of_a_killed_program_reach_an_unchanged_file(kill_writer):
     kill, mount, remote_path = kill_writer
     with kill("for index in range(40): os.pwrite(file, b'x', 4 + 2 * index)"):

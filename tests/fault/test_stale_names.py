@@ -75,6 +75,20 @@ def test_directory_can_be_renamed_right_after_a_remote_move(mount_pair):
     assert os.listdir(first / "new/child") == ["child"]
 
 
+def test_rename_follows_a_symlink_to_a_moved_directory_of_the_same_name(mount_pair):
+    local, remote = mount_pair
+    (remote / "old/project/project").mkdir(parents=True)
+    (remote / "new").mkdir()
+    (remote / "current").symlink_to("new/project")
+    for _ in range(8):  # The server soon withholds callbacks.
+        (remote / "old/project").stat()
+        (remote / "old/project").rename(remote / "new/project")
+        (local / "current/project").rename(local / "current/package")
+        (local / "current/package").rename(local / "current/project")
+        (local / "new/project").rename(local / "old/project")
+    assert os.listdir(remote / "old/project") == ["project"]
+
+
 def test_parent_follows_a_remote_rename(mount_pair):
     first, second = mount_pair
     (first / "old/child").mkdir(parents=True)

@@ -3,15 +3,19 @@
 import ast
 import contextlib
 import os
+import random
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 import pytest
 
 from support.identity import create_user
 from support.cell import wait_until
 from support.known_issues import mark_known_issue
+from support.mount import run_program
 
 LEASE_DURATION_S = 5
 EVALUATOR = """
@@ -97,6 +101,47 @@ def test_old_parent_is_unused_after_a_move_that_the_mount_missed(cell, start_mou
         wait_until(lambda: evaluate_expression("os.getcwd()") == str(local.path / "new/work"))
 
 
+def test_absolute_path_is_unaffected_by_a_move_of_the_working_directory(mount_pair, tmp_path):
+    local, remote = mount_pair
+    create_tree(remote)
+    (remote / "old/archive").mkdir()
+    stop_path = tmp_path / "stop"
+    # The calls keep the old parent locked, so that the kernel cannot move the directory.
+    expression = (f"any(os.mkdir('{local}/old/' + os.urandom(8).hex())"
+                  f" for _ in iter(Path('{stop_path}').exists, True))")
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(3) as executor:
+        evaluators = [stack.enter_context(start_evaluator(local / "old/work")) for _ in range(3)]
+        calls = [executor.submit(evaluator, expression) for evaluator in evaluators]
+        try:
+            for source, target in [("work", "archive/work"), ("archive/work", "work")]:
+                wait(calls, timeout=1)
+                os.rename(remote / "old" / source, remote / "old" / target)
+                wait(calls, timeout=4)
+        finally:
+            stop_path.touch()
+        assert [call.result() for call in calls] == [False] * len(calls)
+
+
+def test_getcwd_follows_random_moves_of_ancestors(mount_pair):
+    local, remote = mount_pair
+    generator = random.Random(1)
+    parents = dict.fromkeys("abcde", "")
+
+    def get_path(name):
+        return get_path(parents[name]) / name if name else Path()
+
+    for name in parents:
+        (remote / name).mkdir()
+    end_time = time.monotonic() + 15
+    with start_evaluator(local / "a") as evaluate_expression:
+        while time.monotonic() < end_time:
+            name, parent = generator.choice([*parents]), generator.choice(["", *parents])
+            if name not in get_path(parent).parts:
+                os.rename(remote / get_path(name), remote / get_path(parent) / name)
+                parents[name] = parent
+                assert evaluate_expression("os.getcwd()") == str(local / get_path("a"))
+
+
 def test_parent_follows_a_move_through_a_second_mount_point(cell, start_mount):
     parent, child = cell.create_volume(), cell.create_volume()
     for name in ("first", "second"):
@@ -146,6 +191,29 @@ def test_inaccessible_new_parent_gives_an_error(cell, start_mount):
         assert evaluate_expression(f"Path('{local}/old/notes').read_text()") == "old"
         (remote / "new").chmod(0o755)
         wait_until(lambda: evaluate_expression(READ_NOTES) == "new", 30)
+
+
+def test_parent_follows_a_move_after_a_lazy_unmount(mount_pair):
+    local, remote = mount_pair
+    create_tree(remote)
+    with start_evaluator(local / "old/work") as evaluate_expression:
+        assert evaluate_expression("os.chdir('.')") is None
+        run_program("fusermount3", "-uz", local)
+        os.rename(remote / "old/work", remote / "new/work")
+        assert evaluate_expression(READ_NOTES) == "new"
+
+
+@mark_known_issue("without a working directory, the daemon has no path into a detached mount")
+def test_parent_of_an_open_directory_follows_a_move_after_a_lazy_unmount(mount_pair):
+    local, remote = mount_pair
+    create_tree(remote)
+    descriptor = os.open(local / "old/work", os.O_RDONLY)
+    try:
+        run_program("fusermount3", "-uz", local)
+        os.rename(remote / "old/work", remote / "new/work")
+        assert os.stat("../notes", dir_fd=descriptor).st_ino == (remote / "new/notes").stat().st_ino
+    finally:
+        os.close(descriptor)
 
 
 def test_removed_directory_keeps_its_parent(mount_pair):

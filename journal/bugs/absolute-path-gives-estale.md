@@ -1,0 +1,8 @@
+# An absolute path gave `ESTALE` while the working directory moved
+
+- **Found by** the independent review of [the fix for `..`](parent-of-moved-directory.md), which caused it.
+- **Symptom:** creations in the old parent failed 7 times in 16 moves.
+- **Cause:** the mount assumed that `..` had led there. The calls waited for the relocation while they held the lock that it needs.
+- **Fix:** a call proceeds if `/proc` shows that its paths are absolute and have no `..`.
+- **Still open:** a caller that the mount may not trace can get the error.
+- **Test:** `test_working_directories.py`.
