@@ -103,7 +103,6 @@ def test_recovery_from_a_standby_keeps_the_snapshots_from_before_a_repair(cell, 
     wait_for_standby(cell, name)
 
 
-@mark_known_issue("a recovery omits the snapshot that a repair took")
 def test_recovery_from_a_standby_keeps_the_repair_snapshot(cell, tmp_path):
     name = promote_standby_of_repaired_volume(cell, tmp_path)
     assert "repair" in list_snapshot_names(cell, name)

@@ -214,6 +214,8 @@ Task<Result<>> copy_user_snapshots(Context& context, Restore& restore, uint64_t 
     LabelChanges labels;
     for (const std::string& label : snapshot.labels()) {
       if (restore.keeps_replaced && is_user_label(label)) labels[label] = id;
+      // No removed volume would keep a standby's record of the contents before a repair.
+      if (origin.source.is_standby() && label == "repair") labels[label] = id;
     }
     // It precedes a loss of metadata and may lack inodes, so no release or backup may use it.
     const bool is_salvaged = snapshot.id() < restore.standby.first_comparable_epoch();
