@@ -105,10 +105,11 @@ class Mount:
         self.path.mkdir(parents=True)
 
     def start(self):
+        """In pytest's process group, a stopped daemon gets SIGHUP if that group is orphaned."""
         with self.log_path.open("ab") as log_file:
             self.process = self.cell.start_command(
                 "mount", self.path, "--foreground", "--cache-directory", self.cache_directory,
-                *self.options, token_file=self.token_file, stderr=log_file,
+                *self.options, token_file=self.token_file, stderr=log_file, process_group=0,
             )
         wait_until(lambda: is_mounted(self.path) or self.process.poll() is not None)
         assert self.process.poll() is None, self.log_path.read_text()
@@ -139,8 +140,16 @@ class Mount:
         return sum(map(int, re.findall(rf"pid={self.process.pid},.*bytes_received:(\d+)", sockets)))
 
     def pause(self):
+        """waitid would hang if a thread of the daemon waits in state D for its own mount."""
+        def is_stopped():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A thread has exited.
+                states = {path.read_text().rpartition(") ")[2][0]
+                          for path in Path(f"/proc/{self.process.pid}/task").glob("*/stat")}
+                return states - {"D"} == {"T"}
+            return False
+
         self.process.send_signal(signal.SIGSTOP)
-        os.waitid(os.P_PID, self.process.pid, os.WSTOPPED)
+        wait_until(is_stopped, description="the daemon's stop")
 
     def resume(self):
         self.process.send_signal(signal.SIGCONT)

@@ -1,0 +1,13 @@
+# Tests that freeze a daemon hung or lost the daemon
+
+Found by repeating the tests of frozen mounts under load.
+
+**Symptom.** In 2 of 60 runs, `Mount.pause` never returned. Once, three tests got `ENOTCONN` from their frozen mounts, and a daemon exited abnormally.
+
+**Cause.** `waitid` reports a stop only when every thread has stopped. The `inode-locks` thread was in state D, waiting for its own daemon's reply to a lookup.
+Daemons also shared pytest's process group. If the shell that had started pytest in the background exited, the group was orphaned, and a stopped daemon died of
+`SIGHUP`. That gives the second symptom on demand; the logs of the original failure are lost.
+
+**Fix.** `pause` waits until every thread is in state T or D. Each daemon has its own process group.
+
+**Test.** Every test that calls `Mount.freeze`.
