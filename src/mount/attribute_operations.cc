@@ -104,6 +104,20 @@ Task<bool> prepare_forced_size(Request& request, OpenState& file) {
   co_return true;
 }
 
+// After a reply that changes the size, the kernel ignores probes while it waits for locked pages.
+// If that size includes a remote extension, a further truncation would block those pages' READs.
+// True if the size stays revoked instead.
+bool keep_revoked_size(const Request& request, OpenState& file, uint64_t truncation_size) {
+  KernelFile& kernel = file.kernel;
+  if (!kernel.is_size_revoked() || kernel.may_have_pages() || file.get_size() <= truncation_size)
+    return false;
+  // Withheld write-backs are clipped to this size.
+  kernel.record_forced_size(file.get_size(), request.get_caller().pid, Clock::now());
+  kernel.get_end_offsets().record_inode_lock();
+  kernel.finish_size_revocation(kernel.start_size_revocation());
+  return true;
+}
+
 // It keeps its last attributes, so that its directory can still be listed.
 bool is_forbidden_mount_point(const Node& node, const Error& error) {
   return node.key.kind == NodeKind::kMountPoint && node.id != kRootNodeId &&
@@ -178,7 +192,8 @@ Task<Result<>> handle_setattr(Request& request, struct stat values, int fields, 
   // an open file's size must be current.
   Node& node = *request.node;
   if (const auto file = find_mutable_file(node)) {
-    if (!co_await prepare_forced_size(request, *file)) {
+    if (!co_await prepare_forced_size(request, *file) ||
+        (resize && keep_revoked_size(request, *file, changed.size()))) {
       struct stat attributes = node.attributes;
       attributes.st_size = KernelFile::kRevokedSize;
       co_return request.send_reply(fuse_reply_attr, &attributes, 0.0);
