@@ -32,3 +32,8 @@ So the differences overstate the cost. The second run of 660f271 and the third o
 
 No operation failed in those runs. With setup and a loopback run, a round took 238 to 256 s before and 285 to 301 s after.
 The cause of the slower maintenance behind the packet limit was not traced.
+
+## Later fixes
+
+On a busy machine, two mounts that used `mkdir` and `rmdir` of one name as a lock acquired it 86 and 171 times in 3 s with commit fccf016, against 577 and 1,225
+with a371dc2. By reading, the cause is that a mount now also invalidates a directory's expired entry, and waits 100 ms if a local call holds the parent's lock.

@@ -155,6 +155,9 @@ Task<bool> has_only_absolute_paths(Request& request) {
     const Path path =
         co_await run_on_pool(request.mount.loop, request.mount.argument_threads, read_path);
     if (!path.is_absolute() || std::ranges::count(path, Path("..")) > 0) co_return false;
+    // Their links, such as /proc/self/cwd and /dev/fd/N, start a walk inside the mount.
+    if (path.native().starts_with("/proc/") || path.native().starts_with("/dev/fd/"))
+      co_return false;
   }
   co_return !addresses.empty();
 }

@@ -6,8 +6,8 @@
 
 namespace cellfs::mount {
 
-// Covers a request that removes a name of `node`, which may be null. Meanwhile, replies keep
-// counting that name.
+// Covers a request that removes a name of `node`, which may be null. Meanwhile, replies give
+// a file that had other names at least two.
 class UnlinkScope {
  public:
   UnlinkScope(const Request& request, const NodePointer& node);

@@ -213,8 +213,8 @@ Task<Result<std::map<std::string, uint64_t>>> list_snapshots(MountState& mount, 
 
 void store_attributes(const MountState& mount, Node& node, const pb::Attributes& attributes) {
   node.attributes = make_stat(attributes, compute_inode_number(node.key), mount.owners);
-  if (attributes.link_count() > 0 && attributes.link_count() < node.link_count_before_unlink)
-    ++node.attributes.st_nlink;
+  // The kernel's decrement must not reach 0. A higher count may have dropped by a remote removal.
+  if (attributes.link_count() == 1 && node.link_count_before_unlink > 1) ++node.attributes.st_nlink;
   if (const auto file = find_mutable_file(node)) {
     file->observe_status(attributes);
     node.attributes.st_size = file->get_size();

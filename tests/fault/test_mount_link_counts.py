@@ -36,6 +36,29 @@ def test_file_can_be_linked_after_an_unlink_that_overlaps_a_stat(start_cell, sta
     linker.result()
 
 
+def test_local_unlink_does_not_hide_a_remote_one(mount_pair):
+    local, remote = mount_pair
+    (local / "file").touch()
+    for name in ("local", "remote"):
+        (local / name).mkdir()
+    end_time = time.monotonic() + LOAD_DURATION_S
+
+    def link_and_unlink():
+        while time.monotonic() < end_time:
+            (local / "local/link").hardlink_to(local / "file")
+            (local / "local/link").unlink()
+
+    link_counts = set()
+    with ThreadPoolExecutor() as executor:
+        linker = executor.submit(link_and_unlink)
+        while not linker.done():
+            (remote / "remote/link").hardlink_to(remote / "file")
+            (remote / "remote/link").unlink()
+            link_counts.add((local / "file").stat().st_nlink)
+    linker.result()
+    assert max(link_counts) <= 2
+
+
 @pytest.mark.parametrize("statement", ["os.unlink('link')", "os.rename('other', 'link')"],
                          ids=["unlink", "rename"])
 def test_stat_before_a_preempted_removal_returns(mount_pair, statement):

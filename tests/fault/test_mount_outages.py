@@ -14,6 +14,7 @@ import pytest
 
 from support.cell import wait_until
 from support.identity import create_user, issue_token
+from support.known_issues import mark_known_issue
 from support.mount import expect_errno, read_with_sendfile, run_program, try_lock
 
 
@@ -98,6 +99,16 @@ def test_writes_wait_for_the_next_login(cell, volume, user_mount, event):
         assert is_paused
         file.write(b" after")
     assert cell.read_file(f"{volume}:/file") == b"old before during after"
+
+
+@mark_known_issue("a mount does not continue anonymously with an expired token")
+def test_public_file_is_readable_with_an_expired_token(cell, volume, user_mount):
+    cell.run("file", "mkdir", f"{volume}:/private")
+    cell.run("acl", "set", f"{volume}:/", "system:anyuser", "read")
+    issue_token(cell, "ada", "--lifetime", "2s").rename(user_mount.token_file)
+    wait_until(lambda: is_denied(os.listdir, user_mount.path / "private"))
+    assert not is_denied(os.stat, user_mount.path / "file")
+    assert (user_mount.path / "file").read_bytes() == b"old"
 
 
 def test_writes_wait_after_a_logout_with_a_copy_of_the_token(cell, volume, user_mount):

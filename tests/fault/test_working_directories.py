@@ -6,6 +6,7 @@ import os
 import random
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
@@ -101,13 +102,13 @@ def test_old_parent_is_unused_after_a_move_that_the_mount_missed(cell, start_mou
         wait_until(lambda: evaluate_expression("os.getcwd()") == str(local.path / "new/work"))
 
 
-def test_absolute_path_is_unaffected_by_a_move_of_the_working_directory(mount_pair, tmp_path):
+def check_creations_during_moves(mount_pair, tmp_path, parent_path):
     local, remote = mount_pair
     create_tree(remote)
     (remote / "old/archive").mkdir()
     stop_path = tmp_path / "stop"
     # The calls keep the old parent locked, so that the kernel cannot move the directory.
-    expression = (f"any(os.mkdir('{local}/old/' + os.urandom(8).hex())"
+    expression = (f"any(os.mkdir('{parent_path}/' + os.urandom(8).hex())"
                   f" for _ in iter(Path('{stop_path}').exists, True))")
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(3) as executor:
         evaluators = [stack.enter_context(start_evaluator(local / "old/work")) for _ in range(3)]
@@ -120,6 +121,41 @@ def test_absolute_path_is_unaffected_by_a_move_of_the_working_directory(mount_pa
         finally:
             stop_path.touch()
         assert [call.result() for call in calls] == [False] * len(calls)
+
+
+def test_absolute_path_is_unaffected_by_a_move_of_the_working_directory(mount_pair, tmp_path):
+    check_creations_during_moves(mount_pair, tmp_path, mount_pair[0] / "old")
+
+
+@mark_known_issue("a creation holds the lock that moving the directory needs", is_race=True)
+def test_creations_in_the_parent_succeed_during_a_move(mount_pair, tmp_path):
+    check_creations_during_moves(mount_pair, tmp_path, "..")
+
+
+def test_path_through_proc_does_not_reach_the_old_parent(mount_pair):
+    local, remote = mount_pair
+    create_tree(remote)
+    (remote / "old/archive").mkdir()
+    (remote / "old/work/up").symlink_to("..")
+    is_moved = threading.Event()
+    creation = "os.mkdir('/proc/self/cwd/up/{}-' + os.urandom(8).hex())"
+
+    def create_directories(evaluate_expression):
+        while not is_moved.is_set():
+            evaluate_expression(creation.format("before"))
+        return evaluate_expression(creation.format("after"))
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(3) as executor:
+        evaluators = [stack.enter_context(start_evaluator(local / "old/work")) for _ in range(3)]
+        calls = [executor.submit(create_directories, evaluator) for evaluator in evaluators]
+        try:
+            wait_until(lambda: any(remote.glob("old/before-*")), 60)
+            os.rename(remote / "old/work", remote / "old/archive/work")
+        finally:
+            is_moved.set()
+        # The previous test covers ESTALE.
+        assert {call.result() for call in calls} <= {None, "ESTALE"}
+    assert not any(remote.glob("old/after-*"))
 
 
 def test_getcwd_follows_random_moves_of_ancestors(mount_pair):
