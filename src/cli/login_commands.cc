@@ -61,6 +61,7 @@ class LogIn : public CellCommand {
     if (!keeps_alive_) co_return {};
     std::fflush(stdout);
     renews_ = kerberos_.keytab_file.empty();
+    has_logged_in_ = true;
     co_return co_await keep_token_valid(context);
   }
 
@@ -98,10 +99,11 @@ class LogIn : public CellCommand {
       CO_TRY(co_await location.read<pb::GetIdentity>({}, deadline));
     }
     CO_TRY_ASSIGN(const pb::TokenClaims claims, auth::decode_token(token));
-    if (const auto current = read_claims(token_path_);
-        current && current->name() == kept_user_ && claims.name() != kept_user_) {
+    const Result<pb::TokenClaims> current = read_claims(token_path_);
+    // A logout in the meantime takes precedence.
+    if (has_logged_in_) CO_TRY(current);
+    if (current && current->name() == kept_user_ && claims.name() != kept_user_)
       co_return make_replacement_error(*current);
-    }
     co_return client::write_token_file(token_path_, token);
   }
 
@@ -133,6 +135,7 @@ class LogIn : public CellCommand {
   bool waits_ = false;
   bool renews_ = false;
   bool keeps_alive_ = false;
+  bool has_logged_in_ = false;
 };
 
 class LogOut : public CellCommand {

@@ -5,7 +5,8 @@ import shutil
 import pytest
 
 from support.cell import wait_until
-from support.kerberos import add_principal, run_realm
+from support.kerberos import KDC_PORT, add_principal, run_realm
+from support.proxy import REPLIES, TcpProxy
 
 
 @pytest.fixture(scope="module")
@@ -65,6 +66,29 @@ def test_keep_alive_renews_the_token(cell, tmp_path):
         finally:
             process.kill()
     assert cell.run_json("whoami", token_file=token)["user"] == "alice"
+
+
+def test_keep_alive_with_a_keytab_does_not_undo_a_logout(cell, tmp_path, monkeypatch):
+    token, profile_path = tmp_path / "token", tmp_path / "krb5.conf"
+    host, _ = cell.get_address("location-0")
+    with TcpProxy((host, KDC_PORT)) as proxy:
+        profile_path.write_text(
+            (cell.directory / "krb5.conf").read_text()
+            .replace(f"{host}:{KDC_PORT}", proxy.address_text)
+            .replace("[libdefaults]", "[libdefaults]\nudp_preference_limit = 1"))
+        monkeypatch.setenv("KRB5_CONFIG", str(profile_path))
+        with cell.start_command("login", "--keep-alive", "--keytab", cell.directory / "bob",
+                                token_file=token) as process:
+            try:
+                wait_until(token.exists)
+                proxy.hold_traffic(REPLIES)
+                proxy.wait_for_held_traffic(REPLIES)
+                cell.run("logout", token_file=token)
+                proxy.release_traffic(REPLIES)
+                wait_until(lambda: token.exists() or process.poll() is not None)
+            finally:
+                process.kill()
+    assert not token.exists()
 
 
 def test_keytab_login_needs_an_enabled_user_of_exactly_that_name(cell, tmp_path):
