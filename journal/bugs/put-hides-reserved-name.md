@@ -6,7 +6,7 @@ Found by the independent test of the clients.
 
 **Cause.** Only the mount knew these names, so commands took them for missing parents.
 
-**Fix.** Commands refuse a path that would create one.
+**Fix.** Commands refuse a path that would create one. The first fix missed `mountpoint create`, as its independent test noticed.
 
 **Cost.** None.
 

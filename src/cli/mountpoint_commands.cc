@@ -20,6 +20,7 @@ class CreateMountPoint : public FileCommand {
   Task<Result<>> run_on_files(FileContext& context) override {
     CO_TRY(co_await context.client.locate_mount_point({}, "%" + volume_name_, context.options));
     CO_TRY_ASSIGN(const client::EntryAddress entry, co_await context.resolve_entry(path_));
+    CO_TRY(co_await check_unreserved(context.client, entry, context.options));
     auto request = make_create_request(entry, pb::FILE_TYPE_MOUNT_POINT, 0755);
     request.set_target((is_read_write_ ? "%" : "#") + volume_name_);
     CO_TRY(name_argument(co_await context.client.mutate<pb::CreateFile>(entry.directory.view,

@@ -44,6 +44,8 @@ def test_commands_refuse_to_replace_or_hide_a_directory(cell, volume, root, is_m
                     "put - {0}/OldFiles/notes", "mkdir {0}/OldFiles", "mv {0}/file {0}/@sys"):
         cell.run("file", *command.format(prefix).split(), status=1)
         check_unchanged(root)
+    cell.run("mountpoint", "create", f"{volume}:/OldFiles", volume, status=1)
+    check_unchanged(root)
 
 
 def test_rename_in_a_mount_does_not_replace_a_mount_point(cell, volume, root):
