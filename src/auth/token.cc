@@ -118,6 +118,13 @@ TokenVerifier TokenVerifier::apply_key_changes(const pb::TokenKeys& changes) con
   return verifier;
 }
 
+Error make_expiry_error(const pb::TokenClaims& claims) {
+  return {.code = ErrorCode::kUnauthenticated,
+          .message = fmt::format("the token of {} expired at {}", claims.name(),
+                                 format_wall_time(claims.expiry_time_ns())),
+          .detail = std::string(kExpiredDetail)};
+}
+
 Result<pb::TokenClaims> TokenVerifier::verify_signature(std::string_view token,
                                                         TokenKind kind) const {
   TRY_ASSIGN(ParsedToken parsed, parse_token(token));
@@ -136,8 +143,7 @@ Result<pb::TokenClaims> TokenVerifier::verify_signature(std::string_view token,
 Result<pb::TokenClaims> TokenVerifier::verify_token(std::string_view token, TokenKind kind) const {
   TRY_ASSIGN(pb::TokenClaims claims, verify_signature(token, kind));
   if (claims.expiry_time_ns() <= get_wall_time_ns()) {
-    return make_error(ErrorCode::kUnauthenticated, "the token of {} expired at {}", claims.name(),
-                      format_wall_time(claims.expiry_time_ns()));
+    return std::unexpected(make_expiry_error(claims));
   }
   return claims;
 }

@@ -11,6 +11,9 @@
 
 namespace cellfs::auth {
 
+// The detail of the error for a token whose only defect is its expiry.
+inline constexpr std::string_view kExpiredDetail = "expired";
+
 enum class TokenKind { kAccess, kInvitation };
 
 class TokenSigner {
@@ -62,6 +65,8 @@ Identity make_identity(const pb::TokenClaims& claims);
 
 // When the last renewal of the token expires.
 int64_t get_final_expiry_time_ns(const pb::TokenClaims& claims);
+
+Error make_expiry_error(const pb::TokenClaims& claims);
 
 // Reads the claims without verifying them, for display on a client.
 Result<pb::TokenClaims> decode_token(std::string_view token);

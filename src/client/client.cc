@@ -3,6 +3,7 @@
 #include "auth/directory.h"
 #include "auth/token.h"
 #include "base/checksum.h"
+#include "base/log.h"
 #include "base/random.h"
 #include "client/coherence.h"
 #include "client/open_files.h"
@@ -81,8 +82,8 @@ void ClientState::set_default_deadline(CallOptions& call_options) const {
 }
 
 bool ClientState::needs_login(const Error& error, LoginWait wait) const {
-  if (wait == LoginWait::kNever || (wait == LoginWait::kAfterExpiry && is_logged_out()))
-    return false;
+  if (wait == LoginWait::kNever) return false;
+  if (wait == LoginWait::kAfterExpiry && is_logged_out() && expired_token.empty()) return false;
   // A logout revokes the token before it removes the file, and may run on another machine.
   if (error.code == ErrorCode::kUnauthenticated && error.detail == auth::kLoggedOutDetail)
     return wait == LoginWait::kAfterExpiryOrLogout;
@@ -99,7 +100,31 @@ bool ClientState::reload_token() {
   const std::string token = boost::trim_copy(text.value_or(""));
   // A removed file is a logout. While the file is unreadable or half written, the old token stays.
   const bool is_logout = !text && text.error().code == ErrorCode::kNotFound;
-  if (token == credentials.token || !(is_logout || auth::decode_token(token))) return false;
+  const std::string& previous_token = expired_token.empty() ? credentials.token : expired_token;
+  if (token == previous_token || !(is_logout || auth::decode_token(token))) return false;
+  expired_token.clear();
+  present_token(token);
+  return true;
+}
+
+// Both clocks must agree, so that one wrong clock does not take a valid token out of use.
+bool ClientState::withdraw_expired_token(const Error& error) {
+  if (!options.reads_anonymously_after_expiry || error.detail != auth::kExpiredDetail) return false;
+  const auto claims = auth::decode_token(credentials.token);
+  if (!claims || get_wall_time_ns() < claims->expiry_time_ns()) return false;
+  log_warning("{}: only public files can be read until the next login", error.message);
+  expired_token = credentials.token;
+  present_token({});
+  return true;
+}
+
+Result<> ClientState::check_token_expiry() {
+  if (expired_token.empty() || reload_token()) return {};
+  TRY_ASSIGN(const pb::TokenClaims claims, auth::decode_token(expired_token));
+  return std::unexpected(auth::make_expiry_error(claims));
+}
+
+void ClientState::present_token(const std::string& token) {
   if (const int32_t new_user = get_token_user(token); std::exchange(user, new_user) != new_user) {
     user_change_time = Clock::now();
   }
@@ -111,12 +136,11 @@ bool ClientState::reload_token() {
   for (VolumeState* volume : list_volumes(*this)) {
     spawn_background(end_callbacks(*this, *volume));
   }
-  return true;
 }
 
 bool ClientState::has_new_token(const Error& error, TimePoint send_time) {
   return (error.code == ErrorCode::kUnauthenticated || error.code == ErrorCode::kAccessDenied) &&
-         (reload_token() || token_change_time >= send_time);
+         (reload_token() || token_change_time >= send_time || withdraw_expired_token(error));
 }
 
 void ClientState::poll_token_file(TimePoint now) {
@@ -153,6 +177,8 @@ std::vector<rpc::Channel*> Client::list_channels() const {
 bool Client::needs_login(const Error& error) const {
   return state_->needs_login(error, LoginWait::kAfterExpiryOrLogout);
 }
+
+bool Client::has_expired_token() { return !state_->check_token_expiry(); }
 
 size_t Client::get_view_count() const { return state_->volumes.size(); }
 

@@ -137,6 +137,12 @@ struct ClientState : std::enable_shared_from_this<ClientState> {
   void poll_token_file(TimePoint now);
   // Whether a token that is newer than the attempt at `send_time` might avoid its `error`.
   bool has_new_token(const Error& error, TimePoint send_time);
+  // Continues anonymously if `error` says that the token has expired, so that public files can
+  // still be read. Returns whether it did.
+  bool withdraw_expired_token(const Error& error);
+  // Fails from then until the token file changes.
+  Result<> check_token_expiry();
+  void present_token(const std::string& token);
 
   // Keeps this state alive until `task` ends. Its waits must use make_background_options.
   void spawn_background(Task<> task);
@@ -153,6 +159,7 @@ struct ClientState : std::enable_shared_from_this<ClientState> {
   TimePoint token_change_time;
   int32_t user;  // Of the token. 0 without one.
   TimePoint user_change_time;
+  std::string expired_token;  // Still in options.token_file, but no longer presented.
 
   std::vector<std::unique_ptr<ServerState>> servers;
   AttemptBudget hedge_budget;

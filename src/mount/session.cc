@@ -91,6 +91,7 @@ Result<> create_client(MountState& mount, const CellConfig& cell,
            .cache_bytes = options.memory_cache_bytes,
            .reply_poll_duration = options.busy_poll_duration > 0ns ? kReplyPollDuration : 0ns,
            .disk_cache = std::move(disk_cache),
+           .reads_anonymously_after_expiry = true,
            .token_file = options.token_file},
           mount.kernel_cache));
   return {};
@@ -116,9 +117,12 @@ Task<> run_maintenance(MountState& mount) {
 // A failed renewal is repeated, and an expired token is logged with the request that it fails.
 Task<> run_token_renewal(MountState& mount) {
   while (!mount.shutdown.is_cancelled()) {
-    std::ignore = co_await client::renew_token_file_if_due(
-        mount.client->get_locations().get_location_client(), mount.options.token_file,
-        Clock::now() + kTokenRenewalTimeout);
+    // The attempt would make location lookups present the expired token again.
+    if (!mount.client->has_expired_token()) {
+      std::ignore = co_await client::renew_token_file_if_due(
+          mount.client->get_locations().get_location_client(), mount.options.token_file,
+          Clock::now() + kTokenRenewalTimeout);
+    }
     const Duration interval = client::get_renewal_check_interval(mount.options.token_file);
     co_await client::sleep_until(mount.loop, Clock::now() + interval, &mount.shutdown);
   }

@@ -14,7 +14,6 @@ import pytest
 
 from support.cell import wait_until
 from support.identity import create_user, issue_token
-from support.known_issues import mark_known_issue
 from support.mount import expect_errno, read_with_sendfile, run_program, try_lock
 
 
@@ -101,7 +100,6 @@ def test_writes_wait_for_the_next_login(cell, volume, user_mount, event):
     assert cell.read_file(f"{volume}:/file") == b"old before during after"
 
 
-@mark_known_issue("a mount does not continue anonymously with an expired token")
 def test_public_file_is_readable_with_an_expired_token(cell, volume, user_mount):
     cell.run("file", "mkdir", f"{volume}:/private")
     cell.run("acl", "set", f"{volume}:/", "system:anyuser", "read")
@@ -109,6 +107,27 @@ def test_public_file_is_readable_with_an_expired_token(cell, volume, user_mount)
     wait_until(lambda: is_denied(os.listdir, user_mount.path / "private"))
     assert not is_denied(os.stat, user_mount.path / "file")
     assert (user_mount.path / "file").read_bytes() == b"old"
+    issue_token(cell, "ada").rename(user_mount.token_file)
+    wait_until(lambda: not is_denied(os.listdir, user_mount.path / "private"))
+
+
+def test_expired_token_changes_nothing_anonymously(cell, volume, user_mount):
+    next_token_file = issue_token(cell, "ada").rename(cell.directory / "next.token")
+    cell.run("file", "mkdir", f"{volume}:/private")
+    cell.run("acl", "set", f"{volume}:/", "system:anyuser", "write")
+    with open(user_mount.path / "file", "ab", 0) as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        issue_token(cell, "ada", "--lifetime", "2s").rename(user_mount.token_file)
+        wait_until(lambda: is_denied(os.listdir, user_mount.path / "private"))
+        assert is_denied(os.mkdir, user_mount.path / "new")
+        file.write(b" during")
+        with ThreadPoolExecutor() as executor:
+            sync = executor.submit(os.fsync, file.fileno())
+            is_paused = not wait([sync], timeout=1).done
+            next_token_file.rename(user_mount.token_file)
+            sync.result()
+        assert is_paused
+    assert cell.read_file(f"{volume}:/file") == b"old during"
 
 
 def test_writes_wait_after_a_logout_with_a_copy_of_the_token(cell, volume, user_mount):
