@@ -134,6 +134,7 @@ Task<> renew_lease(ClientState& client, ServerState& server) {
     options = client.make_background_options(kRenewalTimeout);
     if (!accept_epoch(client, server, reply.lease().callback_epoch())) continue;
     server.lease.record_renewal(request);
+    server.lease.skip_confirmed_invalidations(reply);
     apply_invalidations(client, server, reply.lease().callback_epoch(), reply.invalidations());
     server.lease.apply_grant(reply.lease(), send_time);
     // A server that has dropped invalidations renews nothing until it starts a new epoch.

@@ -62,4 +62,12 @@ void Lease::record_renewal(const pb::RenewLease::Request& request) {
   if (request.callback_epoch() == epoch_) confirmed_sequence_ = request.confirmed_sequence();
 }
 
+void Lease::skip_confirmed_invalidations(const pb::RenewLease::Reply& reply) {
+  // Without a lease, an empty list can also mean that the server has dropped invalidations.
+  if (reply.invalidations().empty() && reply.lease().lease_ms() == 0) return;
+  const uint64_t sequence = reply.invalidations().empty() ? reply.lease().invalidation_sequence()
+                                                          : reply.invalidations(0).sequence() - 1;
+  if (sequence > received_sequence_) received_sequence_ = confirmed_sequence_ = sequence;
+}
+
 }  // namespace cellfs::client

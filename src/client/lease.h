@@ -33,6 +33,9 @@ class Lease {
   pb::RenewLease::Request make_renewal() const;
   // The server has answered `request`.
   void record_renewal(const pb::RenewLease::Request& request);
+  // Skips the invalidations that `reply` shows to be confirmed. A client that returns to an earlier
+  // user also returns to that user's epoch, whose sequence does not restart.
+  void skip_confirmed_invalidations(const pb::RenewLease::Reply& reply);
 
   TimePoint get_expiry() const { return expiry_; }
   bool is_half_expired(TimePoint now) const { return now >= expiry_ - duration_ / 2; }

@@ -147,6 +147,26 @@ def test_writes_wait_after_a_logout_with_a_copy_of_the_token(cell, volume, user_
     assert cell.read_file(f"{volume}:/file") == b"old before during"
 
 
+@pytest.mark.parametrize("has_missed_change", [False, True])
+def test_reads_continue_after_a_logout_and_login(cell, volume, user_mount, has_missed_change):
+    def read_file():
+        return subprocess.check_output(["cat", user_mount.path / "file"], timeout=30)
+
+    cell.run("file", "mkdir", f"{volume}:/private")
+    cell.run("acl", "set", f"{volume}:/", "system:anyuser", "l")
+    read_file()
+    cell.run("acl", "set", f"{volume}:/private", "ada", "read")  # Invalidates the first session.
+    read_file()
+    saved_token_file = user_mount.token_file.rename(cell.directory / "saved.token")
+    wait_until(lambda: is_denied(os.listdir, user_mount.path / "private"))
+    assert "file" in os.listdir(user_mount.path)
+    if has_missed_change:
+        cell.write_file(f"{volume}:/file", b"new")
+    saved_token_file.rename(user_mount.token_file)
+    wait_until(lambda: not is_denied(os.listdir, user_mount.path / "private"))
+    assert read_file() == (b"new" if has_missed_change else b"old")
+
+
 def test_lock_outlasts_a_logout_in_a_volume_that_anybody_can_list(cell, volume, user_mount):
     cell.run("acl", "set", f"{volume}:/", "system:anyuser", "l")
     next_token_file = issue_token(cell, "ada").rename(cell.directory / "next.token")
