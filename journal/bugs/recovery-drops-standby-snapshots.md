@@ -8,6 +8,6 @@ Found by the independent test of the operator's tools.
 
 **Fix.** The tool names the standby, from which the server pulls them. A standby also keeps its snapshots' names while it catches up.
 
-**Cost.** The restored contents share no data with those snapshots. Without space for both, the recovery fails and needs another server.
+**Cost.** At first, [space for a second copy](restore-duplicates-snapshot-data.md).
 
 **Test.** `test_standby_and_damage.py::test_recovery_from_a_standby_keeps_its_snapshots_and_release`.

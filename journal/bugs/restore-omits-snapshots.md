@@ -11,4 +11,5 @@ Found by a review of the project's own records.
 **Cost.** On such a disk, the operator must free space, delete snapshots, use another name or pass `--discard-current`.
 
 **Test.** `test_full_disks.py`: `test_restore_keeps_small_snapshots_of_a_large_volume`, and `test_restore_is_refused_if_the_snapshots_would_take_its_space`, which replaces
-the test of [restore-fills-disk.md](restore-fills-disk.md). No test covers the transient failure.
+the test of [restore-fills-disk.md](restore-fills-disk.md). For the transient failure,
+`test_standby_and_damage.py::test_recovery_fails_if_the_standby_stops_before_it_has_sent_its_snapshots`.

@@ -10,7 +10,6 @@ import pytest
 
 from support.cell import wait_until
 from support.faulty_disk import FAULTY_SERVER, HEALTHY_SERVER, FaultyDisk
-from support.known_issues import mark_known_issue
 from support.volumes import (
     count_stored_copies, list_snapshot_names, retire_server, show_volume, wait_for_jobs,
 )
@@ -81,17 +80,44 @@ def test_move_that_cannot_fit_with_its_snapshots_is_refused(cell):
     cell.run("volume", "move", volume, SMALL_SERVER)
 
 
-def test_restore_is_refused_if_the_snapshots_would_take_its_space(cell, tmp_path):
-    resident = create_filled_volume(cell, SMALL_SERVER, 1)
+def test_restore_shares_its_data_with_the_snapshots(cell, tmp_path):
     volume = create_filled_volume(cell, SMALL_SERVER, 38)
     contents = cell.read_file(f"{volume}:/data")
     cell.run("backup", "run", "--repository", tmp_path / "repository")
     cell.run("file", "rm", f"{volume}:/data")
-    command = ("backup", "restore", volume, "--repository", tmp_path / "repository")
+    cell.run("backup", "restore", volume, "--repository", tmp_path / "repository")
+    assert cell.read_file(f"{volume}:/data") == contents
+    assert cell.read_file(f"{volume}.backup:/data") == contents
+
+
+def test_restore_is_refused_if_the_snapshots_would_take_its_space(cell, tmp_path):
+    resident = create_filled_volume(cell, SMALL_SERVER, 1)
+    volume = create_filled_volume(cell, SMALL_SERVER, 58)
+    cell.run("volume", "snapshot", volume)
+    contents = cell.read_file(f"{volume}:/data")
+    cell.run("file", "rm", f"{volume}:/data")
+    cell.write_file(f"{volume}:/small", b"restored")
+    cell.run("volume", "dump", volume, "--output", tmp_path / "dump")
+    cell.run("file", "rm", f"{volume}:/small")
+    command = ("volume", "restore", volume, "--input", tmp_path / "dump")
     check_refused_without_writing(cell, resident, *command)
     assert cell.read_file(f"{volume}.backup:/data") == contents
     wait_for_jobs(cell)
     cell.run(*command, "--discard-current")
+    assert cell.read_file(f"{volume}:/small") == b"restored"
+
+
+def test_restore_that_shares_too_little_leaves_space_for_other_volumes(cell):
+    resident = create_filled_volume(cell, SMALL_SERVER, 1)
+    volume = create_filled_volume(cell, SMALL_SERVER, 38)
+    cell.run("volume", "snapshot", volume)
+    contents = cell.read_file(f"{volume}:/data")
+    template = create_filled_volume(cell, LARGE_SERVER, 38)
+    dump = cell.run("volume", "dump", template, "--output", "-").stdout
+    result = cell.run("volume", "restore", volume, "--input", "-", stdin=dump, status=1)
+    assert b"besides the volume's snapshots" in result.stderr
+    assert get_written_bytes(cell) <= 98 * MIB
+    cell.write_file(f"{resident}:/other", random.randbytes(MIB))
     assert cell.read_file(f"{volume}:/data") == contents
 
 
@@ -104,7 +130,6 @@ def test_restore_keeps_small_snapshots_of_a_large_volume(cell):
     assert list_snapshot_names(cell, volume) == ["earlier"]
 
 
-@mark_known_issue("recovered contents share no data with the standby's snapshots")
 def test_promotion_needs_space_for_only_one_copy_of_shared_data(cell):
     volume = create_filled_volume(cell, LARGE_SERVER, 38)
     cell.run("volume", "snapshot", volume)

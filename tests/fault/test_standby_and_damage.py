@@ -10,7 +10,7 @@ from support.identity import create_user
 from support.known_issues import mark_known_issue
 from support.volumes import (
     create_pair, damage_largest_table, get_tree, list_snapshot_names, put_random_tree,
-    retire_server, show_volume, wait_for_standby,
+    retire_server, show_volume, wait_for_jobs, wait_for_standby,
 )
 
 
@@ -121,6 +121,30 @@ def test_recovery_omits_a_snapshot_that_was_deleted_before_the_backup(cell, tmp_
     cell.run("backup", "restore-server", "file-1", "--to", "file-0", "--repository", tmp_path)
     assert cell.read_file(f"{name}:/later") == b"only in the backup"
     assert "deleted" not in list_snapshot_names(cell, name)
+
+
+def test_recovery_fails_if_the_standby_stops_before_it_has_sent_its_snapshots(cell, tmp_path):
+    name = create_pair(cell)
+    cell.run("volume", "snapshot", name, "named")
+    evict_standby(cell, name)
+    cell.write_file(f"{name}:/later", b"only in the backup")
+    cell.run("backup", "run", "--repository", tmp_path, status=None)
+    retire_server(cell, "file-1")
+    start_file_server(cell, "file-2")
+    command = ("backup", "restore-server", "file-1", "--to", "file-0", "--repository", tmp_path)
+    cell.pause_node("file-0")
+    with cell.start_command(*command) as recovery:
+        try:
+            wait_until(lambda: show_volume(cell, name)["server"] == "file-0")
+            cell.kill_node("file-2")
+        finally:
+            cell.resume_node("file-0")
+    assert recovery.returncode != 0
+    start_file_server(cell, "file-2")
+    wait_for_jobs(cell)
+    cell.run(*command)
+    assert cell.read_file(f"{name}:/later") == b"only in the backup"
+    assert "named" in list_snapshot_names(cell, name)
 
 
 def test_damaged_data_is_repaired_from_an_evicted_standby(cell):

@@ -1,7 +1,9 @@
 """Restores, dumps and exports."""
 
 import contextlib
+import errno
 import os
+import random
 import shutil
 import subprocess
 import tarfile
@@ -49,6 +51,53 @@ def test_restore_in_place_keeps_the_replaced_contents_and_snapshots(volume, tmp_
     assert volume.read_volume(replaced_name) == volume.files
     assert list_snapshot_names(cell, replaced_name) == ["draft"]
     assert cell.run_json(*restore, "--discard-current")["replaced_volume"] == ""
+
+
+def list_data_ranges(path):
+    """Returns the size, and the offset and contents of each range that is no hole."""
+    ranges = []
+    with path.open("rb", buffering=0) as file:
+        descriptor, end = file.fileno(), 0
+        try:
+            while True:
+                begin = os.lseek(descriptor, end, os.SEEK_DATA)
+                end = os.lseek(descriptor, begin, os.SEEK_HOLE)
+                ranges.append((begin, os.pread(descriptor, end - begin, begin)))
+        except OSError as error:
+            assert error.errno == errno.ENXIO
+    return path.stat().st_size, ranges
+
+
+def test_restore_in_place_keeps_data_and_holes_that_differ_from_the_snapshot(cell, start_mount):
+    name = cell.create_volume()
+    root = start_mount(cell, name).path
+    generator = random.Random(1)
+    file_names = [str(index) for index in range(20)]
+
+    def read_files(directory):
+        return [list_data_ranges(directory / file_name) for file_name in file_names]
+
+    def edit_files():
+        for file_name in file_names * 4:
+            descriptor = os.open(root / file_name, os.O_WRONLY | os.O_CREAT)
+            offset, length = generator.randrange(1 << 20), generator.randrange(400_000)
+            if generator.randrange(4) == 0:
+                os.truncate(descriptor, offset)
+            else:
+                data = generator.choice([generator.randbytes, bytes])(length)
+                os.pwrite(descriptor, data, offset)
+            os.close(descriptor)
+        return read_files(root)
+
+    dumped_files = edit_files()
+    dump = cell.run("volume", "dump", name, "--output", "-").stdout
+    snapshot_files = edit_files()
+    cell.run("volume", "snapshot", name, "later")
+    cell.run("volume", "restore", name, "--input", "-", stdin=dump)
+    root = start_mount(cell, name).path
+    assert read_files(root) == dumped_files
+    assert read_files(root / "OldFiles/later") == snapshot_files
+    assert cell.run_json("check", "run", "--volume", name)["damaged"] == []
 
 
 def test_restore_in_place_keeps_old_files(start_cell, start_mount, tmp_path):

@@ -208,7 +208,6 @@ SnapshotOrigin find_snapshot_origin(const Context& context, const Restore& resto
 
 Task<Result<>> copy_user_snapshots(Context& context, Restore& restore, uint64_t restored_bytes) {
   SnapshotOrigin origin = find_snapshot_origin(context, restore);
-  std::shared_ptr<store::SpaceReservation> reservation;
   for (const pb::Snapshot& snapshot : origin.snapshots) {
     const SnapshotId id{snapshot.id()};
     LabelChanges labels;
@@ -222,11 +221,9 @@ Task<Result<>> copy_user_snapshots(Context& context, Restore& restore, uint64_t 
     if (id == origin.released && !is_salvaged) labels[kFormerReleaseLabel] = id;
     if (labels.empty()) continue;
     CO_TRY(origin.readability);  // No free space would make it readable.
-    // The snapshots must leave room for the restored contents.
-    if (!reservation) {
-      CO_TRY_ASSIGN(reservation,
-                    restore.target.partition->get_storage().reserve_space(restored_bytes));
-    }
+    // Refuses early if the restored contents would not fit by themselves.
+    if (restore.target.get_metadata()->snapshots().empty())
+      CO_TRY(restore.target.partition->get_storage().reserve_space(restored_bytes));
     origin.source.set_snapshot_id(snapshot.id());
     const auto pulled =
         co_await pull_difference(context, restore.target, origin.source, WorkKind::kTransfer);
@@ -288,7 +285,8 @@ Task<Result<>> store_chunk(Context& context, Restore& restore, std::string chunk
   }
   const volume::TransactionHook guard = context.claims.make_guard(restore.grant);
   co_return co_await context.workers.run_work(*restore.target.partition, WorkKind::kTransfer, [&] {
-    return restore.sink.open(restore.target.volume, *header, guard);
+    const auto space = restore.target.partition->get_storage().get_space_usage();
+    return restore.sink.open(restore.target.volume, *header, guard, space.available_bytes);
   });
 }
 

@@ -1,6 +1,7 @@
 #include "fileserver/maintenance/restore_sink.h"
 
 #include "base/snapshot_labels.h"
+#include "volume/size_estimate.h"
 
 namespace cellfs::fileserver {
 
@@ -11,7 +12,7 @@ Result<std::optional<pb::StreamHeader>> RestoreSink::read_header(std::string_vie
 }
 
 Result<> RestoreSink::open(const volume::VolumePtr& volume, pb::StreamHeader header,
-                           volume::TransactionHook guard) {
+                           volume::TransactionHook guard, uint64_t available_bytes) {
   const auto metadata = volume->get_info().metadata;
   const pb::Snapshot* base =
       header.base_snapshot_id() == 0 ? volume::find_snapshot(*metadata, kReceivedLabel) : nullptr;
@@ -21,6 +22,12 @@ Result<> RestoreSink::open(const volume::VolumePtr& volume, pb::StreamHeader hea
     snapshot.set_volume_version(*version_);
     snapshot.set_id(std::max(snapshot.id(), base->id() + 1));
     header.set_base_snapshot_id(base->id());
+    // It fits only if it shares data with `base`, which the header does not tell. The attempt may
+    // take half of the spare space, so that other volumes stay writable.
+    if (const uint64_t total_bytes = header.volume_bytes(); total_bytes > available_bytes) {
+      const uint64_t base_bytes = volume::estimate_stored_bytes(volume->get_info().usage);
+      max_staged_bytes_ = (available_bytes + total_bytes - std::min(total_bytes, base_bytes)) / 2;
+    }
   } else if (header.base_snapshot_id() != 0 && header.snapshot().id() > header.base_snapshot_id()) {
     // The eviction of a standby raises the epoch, which the stream's author cannot know.
     header.mutable_snapshot()->set_id(std::max(header.snapshot().id(), metadata->epoch()));
@@ -28,7 +35,13 @@ Result<> RestoreSink::open(const volume::VolumePtr& volume, pb::StreamHeader hea
   pb::StreamRecord record;
   *record.mutable_header() = std::move(header);
   TRY(receiver_.emplace(volume, std::move(guard)).add_record(std::move(record)));
-  if (base != nullptr) TRY(remove_all_inodes(*volume, SnapshotId{base->id()}));
+  if (base != nullptr) {
+    const SnapshotId id{base->id()};
+    TRY_ASSIGN(const auto inodes, volume->list_changed_inodes({}, id, {}, SIZE_MAX));
+    rebaser_.emplace(volume->get_reader(volume::ReadMode::kBlocking, id),
+                     std::set(inodes.begin(), inodes.end()),
+                     std::bind_front(&RestoreSink::stage_record, this));
+  }
   return add_bytes({});
 }
 
@@ -39,23 +52,23 @@ Result<> RestoreSink::add_bytes(std::string_view bytes) {
       attributes.set_version(*version_);
       attributes.set_data_version(*version_);
     }
-    return receiver_->add_record(std::move(record));
+    return rebaser_ ? rebaser_->add_record(record) : stage_record(record);
   });
 }
 
 Result<> RestoreSink::seal() {
   TRY(decoder_.check_complete());
+  if (rebaser_) TRY(rebaser_->finish_stream());
   return receiver_->seal();
 }
 
-Result<> RestoreSink::remove_all_inodes(const volume::Volume& volume, SnapshotId snapshot) {
-  TRY_ASSIGN(const auto inodes, volume.list_changed_inodes({}, snapshot, {}, SIZE_MAX));
-  for (const InodeId inode : inodes) {
-    pb::StreamRecord record;
-    record.set_removed_inode(std::to_underlying(inode));
-    TRY(receiver_->add_record(std::move(record)));
-  }
-  return {};
+Result<> RestoreSink::stage_record(pb::StreamRecord& record) {
+  if (receiver_->get_received_bytes() <= max_staged_bytes_)
+    return receiver_->add_record(std::move(record));
+  return make_error(ErrorCode::kNoSpace,
+                    "the disk is too full: over {} bytes are required besides the volume's "
+                    "snapshots. Free space, delete snapshots, or choose another server",
+                    max_staged_bytes_);
 }
 
 }  // namespace cellfs::fileserver

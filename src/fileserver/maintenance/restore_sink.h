@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fileserver/maintenance/stream_rebaser.h"
 #include "stream/stream.h"
 #include "volume/receiver.h"
 
@@ -13,20 +14,22 @@ class RestoreSink {
   // Returns the header once `bytes` complete it. Does not block.
   Result<std::optional<pb::StreamHeader>> read_header(std::string_view bytes);
 
-  // The rest block.
+  // The rest block. `available_bytes` is the free space of the volume's partition.
   Result<> open(const volume::VolumePtr& volume, pb::StreamHeader header,
-                volume::TransactionHook guard);
+                volume::TransactionHook guard, uint64_t available_bytes);
   bool is_open() const { return receiver_.has_value(); }
   Result<> add_bytes(std::string_view bytes);
   // Fails if the stream is truncated.
   Result<> seal();
 
  private:
-  Result<> remove_all_inodes(const volume::Volume& volume, SnapshotId snapshot);
+  Result<> stage_record(pb::StreamRecord& record);
 
   stream::Decoder decoder_;
   std::optional<volume::Receiver> receiver_;
+  std::optional<StreamRebaser> rebaser_;
   std::optional<uint64_t> version_;  // Replaces the version of each inode.
+  uint64_t max_staged_bytes_ = UINT64_MAX;
 };
 
 }  // namespace cellfs::fileserver
