@@ -9,7 +9,7 @@ Found by the independent test of overload.
 **Fix.** Detached threads do that I/O. A caller waits at most 100 ms for its log record, once in each stall. An audited call continues when
 its entry is written, if its deadline has not passed. `cellfs status` reports a blocked log.
 
-**Cost.** Two thread switches for each record. Records beyond 1 MiB of backlog are dropped, and a crash loses the backlog. Linux still
-cannot end a process whose thread is blocked in the disk.
+**Cost.** Two thread switches for each record. Records beyond 1 MiB of backlog are dropped, and a crash loses the backlog. Linux
+cannot end a process whose thread is blocked in the disk: see `crash-on-stuck-log-disk.md`.
 
 **Test.** `test_blocked_logs.py`, which also restarts a server on a frozen log disk.

@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "base/detached_worker.h"
+#include "base/io_process.h"
 #include "base/limits.h"
 
 namespace cellfs {
@@ -21,28 +22,36 @@ std::atomic<DetachedWorker*> log_worker = nullptr;
 std::atomic<size_t> backlog_bytes = 0;
 
 // Avoids stdio, whose lock a blocked write would hold.
-void write_standard_error(std::string_view text) {
+Result<> write_standard_error(std::string_view text) {
   while (!text.empty()) {
     const ssize_t size = TEMP_FAILURE_RETRY(write(STDERR_FILENO, text.data(), text.size()));
-    if (size <= 0) return;
+    if (size <= 0) break;
     text.remove_prefix(size);
   }
+  return {};
+}
+
+IoProcess& get_log_process() {
+  static auto& process = *new IoProcess(write_standard_error);
+  return process;
 }
 
 }  // namespace
+
+void start_log_process() { get_log_process().start("cellfs-log"); }
 
 void start_log_thread() { log_worker = new DetachedWorker("log"); }
 
 bool write_log_record(std::string record) {
   DetachedWorker* const worker = log_worker;
   if (worker == nullptr) {
-    write_standard_error(record);
+    std::ignore = write_standard_error(record);
     return true;
   }
   if (backlog_bytes >= kMaxBacklogBytes) return false;
   backlog_bytes += record.size();
   worker->post([record = std::move(record)] {
-    write_standard_error(record);
+    std::ignore = get_log_process().execute(record);
     backlog_bytes -= record.size();
   });
   worker->wait_for_work(kMaxWriteDelay);

@@ -7,6 +7,9 @@
 
 namespace cellfs {
 
+// Lets the log thread write through an IoProcess. Call it before the first thread starts.
+void start_log_process();
+
 // From now on, a standard error that blocks delays a thread by at most 100 ms, and records beyond
 // 1 MiB of backlog are dropped. Call it once, after the last fork whose child logs.
 void start_log_thread();

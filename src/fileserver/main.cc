@@ -4,6 +4,7 @@
 #include "base/daemon.h"
 #include "base/log_output.h"
 #include "fileserver/file_server.h"
+#include "rpc/server/audit_file.h"
 
 #ifdef __LLVM_INSTR_PROFILE_GENERATE
 #include <profile/instr_prof_interface.h>
@@ -29,6 +30,8 @@ int main(int argc, char** argv) {
   parser.add_flag("--initialize", initializes, "Format the empty data directories, and exit");
   CLI11_PARSE(parser, argc, argv);
   cellfs::prepare_daemon();
+  cellfs::start_log_process();
+  cellfs::rpc::start_audit_process();
   cellfs::start_log_thread();
   const int status = cellfs::report_exit(cellfs::fileserver::run_server(config_path, initializes));
 #ifdef __LLVM_INSTR_PROFILE_GENERATE

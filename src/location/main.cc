@@ -93,6 +93,8 @@ int main(int argc, char** argv) {
   parser.add_flag("--initialize", initializes, "Create a new cell's database and exit");
   CLI11_PARSE(parser, argc, argv);
   cellfs::prepare_daemon();
+  cellfs::start_log_process();
+  cellfs::rpc::start_audit_process();
   cellfs::start_log_thread();
   return cellfs::report_exit(cellfs::location::run(config_path, initializes));
 }

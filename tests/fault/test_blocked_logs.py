@@ -14,7 +14,6 @@ import pytest
 
 from support.cell import wait_until
 from support.deployment import initialize_cell, run_nodes
-from support.known_issues import mark_known_issue
 
 NODES = ("location-0", "file-0")
 
@@ -149,7 +148,6 @@ def test_server_restarts_while_its_log_disk_is_frozen(logging_cell):
         logging_cell.run("file", "mkdir", "root.cell:/directory", "--timeout", 60)
 
 
-@mark_known_issue("Linux cannot end a process while a thread of it waits for a frozen disk")
 def test_server_restarts_while_its_log_write_is_blocked(logging_cell):
     logging_cell.run("user", "create", "alice")
     with freeze_log_disk(logging_cell):
@@ -157,3 +155,18 @@ def test_server_restarts_while_its_log_write_is_blocked(logging_cell):
             "user", "cap", "alice", "--calls", 1, "--timeout", 2, status=None).stderr)
         os.kill(logging_cell.get_pid("file-0"), signal.SIGKILL)
         logging_cell.run("file", "mkdir", "root.cell:/directory", "--timeout", 8)
+
+
+def test_server_writes_its_logs_after_its_writers_are_killed(tmp_path):
+    cell = initialize_cell(tmp_path, NODES)
+    with run_nodes(cell, "--new-cell"):
+        cell.run("user", "create", "alice")
+        pid = cell.get_pid("file-0")
+        writer_pids = subprocess.check_output(["pgrep", "--parent", str(pid)]).split()
+        assert len(writer_pids) == 2
+        for writer_pid in writer_pids:
+            os.kill(int(writer_pid), signal.SIGKILL)
+        cell.run("user", "cap", "alice", "--calls", 1000)
+        assert "alice" in get_log_path(cell, "file-0", "-audit.jsonl").read_text()
+        wait_until(lambda: "set the cap of alice" in get_log_path(cell, "file-0").read_text())
+        assert cell.get_pid("file-0") == pid

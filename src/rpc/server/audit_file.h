@@ -14,6 +14,9 @@ struct AuditEntry {
   std::string request;
 };
 
+// Lets an IoProcess write this process's entries. Call it before the first thread starts.
+void start_audit_process();
+
 // Creates the node's file, directs this process's entries to it, and returns its path. Call it
 // before any server starts.
 Result<Path> open_audit_file(const Config& config);
