@@ -8,6 +8,11 @@ Found by the independent test of the scheduler.
 
 **Fix.** The timeout also restarts while the server both refuses and completes calls of this client.
 
-**Cost.** None measured. A bandwidth cap at which one call's bytes take longer than the timeout still fails the command.
+That left bandwidth caps. A call's bytes pass at once and delay the next call, so nothing completed for longer than the timeout, and the client could not tell
+that from an overload. The server now announces the end of that delay, and the timeout runs from there. It also no longer charges lease replies to the cap,
+since they could keep a user over a very low one forever.
 
-**Test.** `test_command_reports.py::test_capped_upload_does_not_time_out_while_other_files_complete`.
+**Cost.** One small frame for each connection when the delay changes. Older clients ignore it. A command that has had no call executed has made no
+progress, and still times out.
+
+**Tests.** `test_command_reports.py::test_capped_upload_does_not_time_out_while_other_files_complete`, `test_user_caps.py`.

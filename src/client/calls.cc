@@ -105,11 +105,12 @@ TimePoint get_deadline(const ClientState& client, const VolumeState& volume,
     const bool is_replica = volume.view.kind == pb::VIEW_KIND_RELEASE &&
                             std::ranges::count(volume.location->replicas, server->endpoint) > 0;
     if (!is_replica && server->endpoint != volume.location->server) continue;
-    // A refused call makes progress while the client's other calls complete.
+    // A refused call makes progress while the client's other calls complete. A cap lets a
+    // call's bytes pass at once, and then delays the next call by the time that they would take.
     const TimePoint activity_time = std::max(
-        server->channel.get_progress_time(),
-        options.extends_deadline_while_busy ? server->busy_time
-                                            : std::min(server->busy_time, server->success_time));
+        {server->channel.get_progress_time(), server->channel.get_capped_time(),
+         options.extends_deadline_while_busy ? server->busy_time
+                                             : std::min(server->busy_time, server->success_time)});
     deadline = std::max(deadline, activity_time + options.stall_timeout);
   }
   return deadline;

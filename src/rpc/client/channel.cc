@@ -84,6 +84,8 @@ TimePoint Channel::get_progress_time() const {
              : state_->progress_time;
 }
 
+TimePoint Channel::get_capped_time() const { return std::min(state_->cap_end_time, Clock::now()); }
+
 TimePoint Channel::get_activity_time() const {
   return state_->is_established ? state_->connection->get_activity_time() : TimePoint();
 }

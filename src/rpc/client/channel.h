@@ -90,6 +90,8 @@ class Channel {
   std::string get_channel_binding() const;
   // When bytes of a large call or reply last moved.
   TimePoint get_progress_time() const;
+  // When the user's cap last delayed calls, after others on the same connection had executed.
+  TimePoint get_capped_time() const;
   // When the server last showed that it is alive. It is pinged while calls wait.
   TimePoint get_activity_time() const;
   // Closes the connection and fails the pending calls. The next call connects again.

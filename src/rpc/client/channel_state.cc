@@ -207,6 +207,7 @@ void Channel::State::handle_message(const FrameHeader& header, std::string_view 
       return;
     case FrameType::kBusy: {
       const pb::Busy busy = parse_payload<pb::Busy>(payload).value_or(pb::Busy());
+      if (busy.has_cap_delay_ms()) cap_end_time = Clock::now() + busy.cap_delay_ms() * 1ms;
       for (const uint32_t call_id : busy.call_ids()) {
         complete_call(call_id, std::unexpected(
                                    Error{.code = ErrorCode::kBusy,
@@ -282,6 +283,7 @@ void Channel::State::close_connection(const Error& error) {
   const auto self = shared_from_this();
   // Repeated handshakes with a refused token would otherwise extend stall timeouts forever.
   if (is_established) progress_time = std::max(progress_time, connection->get_progress_time());
+  cap_end_time = std::min(cap_end_time, Clock::now());
   std::exchange(connection, nullptr)->close();
   assembler_ = {};
   auto unanswered_calls = std::exchange(sent_calls_, {});

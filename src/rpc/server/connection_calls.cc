@@ -115,6 +115,7 @@ void ConnectionCalls::execute_call(const ServerContext::Method& method, const Fr
   Shard& shard = connection_.get_shard();
   Account& account = *connection_.get_account();
   if (method.call_class == pb::CALL_CLASS_LEASE) ++lease_call_count_;
+  has_executed_call_ |= header.needs_credit != 0;
   if (connection_.is_over_share()) account.heavy_end_time = now + kHeavyDuration;
   const int64_t memory_size = estimate_memory_size(header);
   shard.add_memory_usage(account, memory_size);
@@ -151,7 +152,9 @@ void ConnectionCalls::finish_call(const Call::State& call, Buffer frame) {
       shard.get_metrics().user_waits.record_duration(now - call.arrival_time);
   }
   if (call.added_cost > 0s) connection_.charge_cost(call.added_cost);
-  if (account.cap) account.cap->consume_bytes(frame.get_size(), now);
+  // Lease renewals alone would keep a user over a low cap forever.
+  if (account.cap && !is_priority_class(call.call_class))
+    account.cap->consume_bytes(frame.get_size(), now);
   if (call.header.needs_credit != 0)
     ledger_.record_reply(parse_frame_header(frame.get_view()).get_credit_bytes());
   if (call.is_replicated && shard.get_context().credits.get_load(now) >= sched::kYieldingLoad)
@@ -179,6 +182,14 @@ void ConnectionCalls::send_refusals() {
   refusals_->set_retry_delay_ms(sched::kBusyRetryDelay.count());
   connection_.send_frame(FrameType::kBusy, std::exchange(refusals_, nullptr).get());
   throttle_token();
+}
+
+void ConnectionCalls::send_cap_delay(TimePoint now) {
+  const TimePoint end_time = connection_.get_account()->cap_end_time;
+  if (!has_executed_call_ || std::exchange(sent_cap_end_time_, end_time) == end_time) return;
+  pb::Busy notice;
+  notice.set_cap_delay_ms(std::clamp<int64_t>((end_time - now) / 1ms, 0, UINT32_MAX));
+  connection_.send_frame(FrameType::kBusy, &notice);
 }
 
 void ConnectionCalls::throttle_token() {

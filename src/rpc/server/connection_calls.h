@@ -37,6 +37,8 @@ class ConnectionCalls {
   Result<> handle_frame(const Transport::Frame& frame, bool should_shed, TimePoint now);
   // Sends the refusals of the current turn, in one frame.
   void send_refusals();
+  // Tells a client whose work has begun how long its user's cap delays the rest, if that is news.
+  void send_cap_delay(TimePoint now);
 
   // `frame` is the answer.
   void finish_call(const Call::State& call, Buffer frame);
@@ -72,9 +74,11 @@ class ConnectionCalls {
   uint32_t last_call_id_ = 0;
   uint32_t lease_call_count_ = 0;  // Since begin_input.
   bool is_in_handler_ = false;
+  bool has_executed_call_ = false;  // One that needed credit.
   TimePoint clock_origin_ = Clock::now();
   TimePoint arrival_time_;
   TimePoint next_throttle_time_;
+  TimePoint sent_cap_end_time_;
   VolumeId answered_volume_{};          // Of the call that the running handler has answered.
   std::unique_ptr<pb::Busy> refusals_;  // Of the current turn.
   MessageAssembler assembler_;
