@@ -25,8 +25,11 @@ Task<Result<client::Status>> send_changes(Request& request, NodePointer node,
   if (state && can_accompany_write(request.mount, *node, changes) &&
       state->write_back.writes.attach_changes(changes)) {
     request.record_mutation();
+    const uint64_t conflict_count = state->write_back.abandoned_conflict_count;
     CO_TRY(co_await state->write_back.flush_writes(state->write_back.failure_count, options));
-    co_return co_await request.client.get_status(node->view, node->inode, options);
+    // Otherwise the changes may have been refused with another program's write.
+    if (state->write_back.abandoned_conflict_count == conflict_count)
+      co_return co_await request.client.get_status(node->view, node->inode, options);
   }
   CO_TRY(co_await drain_writes(node, options));
   pb::SetAttributes::Request message;

@@ -107,8 +107,7 @@ Task<Result<>> handle_fsync(Request& request, uint64_t handle_id) {
   const client::CallOptions options = request.get_call_options();
   const bool has_writes = !file.write_back.writes.is_empty();
   if (handle.is_synchronous) request.record_mutation();
-  const Result<> result =
-      co_await file.write_back.flush_writes(handle.known_failure_count, options);
+  const Result<> result = co_await file.write_back.flush_handle(handle, options);
   if (!result && handle.is_synchronous) co_await file.write_back.abandon_writes(handle_id);
   CO_TRY(result);
   if (has_writes) co_await request.mount.inode_locks.restore_size(file, options);

@@ -187,7 +187,7 @@ Task<Result<>> release_lock(Request& request, LockChange unlock) {
                                request.get_call_options()));
   const Result<> result = state.write_back.check_failures(handle.known_failure_count);
   if (!handle.mode.is_writable) handle.known_failure_count = state.write_back.failure_count;
-  co_return result;
+  co_return result ? handle.abandonment_result : result;
 }
 
 // The unlock takes effect even if its request is interrupted, so the request must not get EINTR.

@@ -78,6 +78,7 @@ struct FileHandle {
   bool is_synchronous = false;  // The last write had O_DSYNC, so FSYNC may be part of a write.
   bool uses_mapping_lock = false;
   uint64_t known_failure_count = 0;  // Failures before the open are not this handle's.
+  Result<> abandonment_result;       // The conflict, if any, after WriteBack::abandon_writes.
   std::optional<client::SharedResult> last_direct_append;  // Ends once that WRITE is queued.
   UnfinishedWrite unfinished_write;
   bool omits_flush = false;

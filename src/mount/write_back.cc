@@ -220,14 +220,21 @@ Task<Result<>> WriteBack::send_synchronous_append(size_t length, client::CallOpt
   co_return result;
 }
 
-bool WriteBack::has_affected_handle(WriteQueue::Call abandoned_call) const {
-  // Mapped pages and attached attribute changes can be those of any earlier handle.
-  if (abandoned_call.handle_id != 0 && !abandoned_call.request->has_attributes())
-    return mount_.file_handles.contains(abandoned_call.handle_id);
-  return std::ranges::any_of(mount_.file_handles, [&](const auto& entry) {
-    const auto& [id, handle] = entry;
-    return id <= abandonment_handle_id_ && handle.state.get() == &file_ && handle.mode.is_writable;
-  });
+// Its program has had an error or was killed, so the conflict concerns only those that share its
+// handle. The write-back of a mapping can be that of any earlier handle that allows one.
+Task<> WriteBack::fail_abandoned_writes(WriteQueue::Call call, Error error) {
+  ++abandoned_conflict_count;
+  for (auto& [id, handle] : mount_.file_handles) {
+    const bool is_affected = call.handle_id != 0
+                                 ? id == call.handle_id
+                                 : handle.uses_mapping_lock && id <= abandonment_handle_id_;
+    if (is_affected && handle.state.get() == &file_)
+      handle.abandonment_result = std::unexpected(error);
+  }
+  WriteRequests requests;
+  if (call.handle_id != 0) requests = writes.take_unsent_writes(call.handle_id);
+  requests.emplace(call.sequence, *call.request);
+  return save_writes(std::move(requests), std::move(error));
 }
 
 // Later writes fail too, so that the file has no gap.
@@ -267,11 +274,8 @@ Task<> WriteBack::run_call(std::shared_ptr<OpenState> /*owner*/, WriteQueue::Cal
       awaited != awaited_results_.end()) {
     awaited->second = result;
   } else if (!result && call.request->expected_data_version() != 0 &&
-             result.error().code == ErrorCode::kConflict && !has_affected_handle(call)) {
-    // The failure does not concern the other programs that have the file open.
-    WriteRequests requests;
-    requests.emplace(call.sequence, *call.request);
-    co_await save_writes(std::move(requests), result.error());
+             result.error().code == ErrorCode::kConflict) {
+    co_await fail_abandoned_writes(call, result.error());
   } else if (!result) {
     co_await fail_writes(call, result.error());
   }
@@ -329,6 +333,11 @@ Task<Result<>> WriteBack::await_sent_append(client::CallOptions options) {
   while (!writes.is_finished_through(sequence))
     CO_TRY(co_await progress_.wait(mount_.loop, options));
   co_return {};
+}
+
+Task<Result<>> WriteBack::flush_handle(const FileHandle& handle, client::CallOptions options) {
+  CO_TRY(co_await flush_writes(handle.known_failure_count, options));
+  co_return handle.abandonment_result;
 }
 
 Task<Result<>> WriteBack::flush_writes(uint64_t known_failure_count, client::CallOptions options) {

@@ -12,6 +12,7 @@
 
 namespace cellfs::mount {
 
+struct FileHandle;
 struct MountState;
 struct OpenState;
 
@@ -58,6 +59,8 @@ class WriteBack {
   // Like drain_writes, and waits for their acknowledgement. Fails if failure_count exceeds
   // `known_failure_count`.
   Task<Result<>> flush_writes(uint64_t known_failure_count, client::CallOptions options);
+  // The same for the failures that concern `handle`.
+  Task<Result<>> flush_handle(const FileHandle& handle, client::CallOptions options);
   Result<> check_failures(uint64_t known_failure_count) const;
   // For a close or a synchronous write that stops waiting. Once this has ended, no queued write of
   // `handle_id` replaces a later change of another client. It goes to FailedWrites instead.
@@ -75,6 +78,7 @@ class WriteBack {
 
   WriteQueue writes;
   uint64_t failure_count = 0;
+  uint64_t abandoned_conflict_count = 0;  // These are not in failure_count.
 
  private:
   Task<Result<>> refresh_quota(client::CallOptions options);
@@ -85,8 +89,8 @@ class WriteBack {
   Task<Result<>> send_write(pb::WriteFile::Request& request, client::CallOptions options);
   Task<Result<>> send_queued_write(pb::WriteFile::Request& request);
   rpc::Channel* find_channel() const;
-  bool has_affected_handle(WriteQueue::Call abandoned_call) const;
   Task<> save_writes(WriteRequests requests, Error error);
+  Task<> fail_abandoned_writes(WriteQueue::Call call, Error error);
   Task<> fail_writes(WriteQueue::Call call, Error error);
   Task<> run_call(std::shared_ptr<OpenState> owner, WriteQueue::Call call);
   void finish_call(WriteQueue::Call call, bool is_stored);

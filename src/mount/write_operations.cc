@@ -98,6 +98,8 @@ Result<> check_handle(const FileHandle& handle, bool is_mapped_write) {
       (is_mapped_write && file.locks.is_mapping_lock_lost)) {
     return make_error(ErrorCode::kLockLost, "the server has freed the locks on the file");
   }
+  // The kernel names any writable handle in the write-back of a mapping.
+  if (!is_mapped_write) TRY(handle.abandonment_result);
   return file.write_back.check_failures(handle.known_failure_count);
 }
 
@@ -144,8 +146,7 @@ Task<Result<>> handle_write(Request& request, fuse_file_info info, uint64_t offs
   if (handle.is_direct && !has_next_part && (info.flags & O_DSYNC) != 0) {
     const client::CallOptions options = request.get_call_options();
     CO_TRY(co_await file.write_back.send_synchronous_append(length, options));
-    const Result<> result =
-        co_await file.write_back.flush_writes(handle.known_failure_count, options);
+    const Result<> result = co_await file.write_back.flush_handle(handle, options);
     if (!result) co_await file.write_back.abandon_writes(info.fh);
     CO_TRY(result);
   }

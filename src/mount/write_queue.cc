@@ -122,13 +122,16 @@ void WriteQueue::finish_call(uint64_t sequence) {
   writes_.erase(write);
 }
 
-WriteRequests WriteQueue::take_unsent_writes() {
+WriteRequests WriteQueue::take_unsent_writes(std::optional<uint64_t> handle_id) {
   WriteRequests requests;
-  release_partial_write();
-  while (!writes_.empty() && !writes_.back().is_sent) {
-    byte_count_ -= writes_.back().get_length();
-    requests.emplace(writes_.back().sequence, std::move(writes_.back().request));
-    writes_.pop_back();
+  for (auto next = writes_.begin(); next != writes_.end();) {
+    const auto write = next++;
+    if (write->is_sent) continue;
+    if (handle_id && (write->handle_id != handle_id || write->request.is_append())) continue;
+    if (next == writes_.end()) release_partial_write();
+    byte_count_ -= write->get_length();
+    requests.emplace(write->sequence, std::move(write->request));
+    writes_.erase(write);
   }
   return requests;
 }

@@ -74,8 +74,8 @@ class WriteQueue {
   // `stored_size` is the newest known size of the server's file.
   std::optional<Call> take_next_call(uint64_t stored_size = 0);
   void finish_call(uint64_t sequence);
-  // Removes the writes that were not sent.
-  WriteRequests take_unsent_writes();
+  // Removes the writes that were not sent: all, or those at an offset through `handle_id`.
+  WriteRequests take_unsent_writes(std::optional<uint64_t> handle_id = {});
 
   bool is_empty() const { return writes_.empty(); }
   bool has_sent_write() const { return !writes_.empty() && writes_.front().is_sent; }

@@ -5,17 +5,19 @@ import errno
 import fcntl
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
 import termios
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from support.cell import BIN_DIRECTORY, wait_until
 from support.known_issues import mark_known_issue
-from support.mount import run_program
+from support.mount import expect_errno, run_program, start_blocked_call
 
 # Exits with the errno of its statement, which it runs after a line of input.
 CALLER_WITH_HANDLER = """
@@ -321,6 +323,79 @@ def test_killed_program_does_not_fail_the_writes_of_another(client_network, star
         running_writer.communicate(b"\n")
     assert running_writer.returncode == 0
     assert remote_path.read_bytes() == path.read_bytes() == b"newown"
+
+
+@pytest.fixture
+def abandon_write(client_network, start_cell, start_mount):
+    """Returns a context manager, a mount's path of a file, and another mount's.
+
+    In the block, the first mount is cut off, and has queued b"bad" through the descriptor. The
+    block's end kills a process that shares the descriptor, and writes b"new" on the other mount.
+    """
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    cell.write_file(f"{volume}:/file", b"old---")
+    with client_network.enter_client_machine():
+        path = start_mount(cell, volume).path / "file"
+    remote_path = start_mount(cell, volume).path / "file"
+
+    @contextlib.contextmanager
+    def abandon(descriptor):
+        script = QUEUING_WRITER.replace("os.open(sys.argv[1], os.O_WRONLY)", str(descriptor))
+        statement = "os.pwrite(file, b'bad', 0); os.pwrite(file, b'!', 9); print(); input()"
+        with subprocess.Popen([sys.executable, "-uc", script, path, statement], bufsize=0,
+                              stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                              pass_fds=[descriptor]) as writer:
+            writer.stdout.readline()
+            with client_network.drop_packets():
+                writer.stdin.write(b"\n")
+                writer.stdout.readline()
+                yield
+                writer.kill()
+                writer.wait(timeout=60)
+                with open(remote_path, "r+b") as file:
+                    file.write(b"new")
+
+    return abandon, path, remote_path
+
+
+@pytest.mark.parametrize("flags, offsets, expected", [
+    (os.O_WRONLY, [5], b"new--+"), (os.O_WRONLY, [1, 1], b"n+w---"),
+    (os.O_WRONLY | os.O_APPEND, [0], b"new---+")], ids=["sent", "unsent", "append"])
+def test_conflict_of_a_killed_program_fails_only_its_descriptor(abandon_write, flags, offsets,
+                                                                expected):
+    abandon, path, remote_path = abandon_write
+    shared = os.open(path, os.O_WRONLY)
+    with open(os.open(path, flags), "wb") as other:
+        try:
+            with abandon(shared):
+                for offset in offsets:
+                    os.pwrite(other.fileno(), b"+", offset)
+            os.fsync(other)
+            with expect_errno(errno.EIO):
+                os.fsync(shared)
+            with expect_errno(errno.EIO):
+                os.pwrite(shared, b"late", 0)
+        finally:
+            with contextlib.suppress(OSError):
+                os.close(shared)
+    assert remote_path.read_bytes() == path.read_bytes() == expected
+
+
+@pytest.mark.skipif(tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 18),
+                    reason="the killed program's close would wait for chmod's inode lock")
+def test_conflict_of_a_killed_program_keeps_the_chmod_of_another(abandon_write):
+    abandon, path, remote_path = abandon_write
+    shared = os.open(path, os.O_WRONLY)
+    try:
+        with ThreadPoolExecutor() as executor:
+            with abandon(shared):
+                change = start_blocked_call(executor, os.fchmod, shared, 0o640)
+            change.result()
+    finally:
+        with contextlib.suppress(OSError):
+            os.close(shared)
+    assert (remote_path.stat().st_mode & 0o777, remote_path.read_bytes()) == (0o640, b"new---")
 
 
 def test_writes_of_a_killed_program_reach_an_unchanged_file(kill_writer):
