@@ -192,8 +192,10 @@ Task<Result<>> handle_setattr(Request& request, struct stat values, int fields, 
   // an open file's size must be current.
   Node& node = *request.node;
   if (const auto file = find_mutable_file(node)) {
-    if (!co_await prepare_forced_size(request, *file) ||
-        (resize && keep_revoked_size(request, *file, changed.size()))) {
+    const bool is_size_known = co_await prepare_forced_size(request, *file);
+    if (resize && (!is_size_known || file->get_size() > changed.size()))
+      file->page_versions.record_truncation(changed.size(), changed.data_version());
+    if (!is_size_known || (resize && keep_revoked_size(request, *file, changed.size()))) {
       struct stat attributes = node.attributes;
       attributes.st_size = KernelFile::kRevokedSize;
       co_return request.send_reply(fuse_reply_attr, &attributes, 0.0);

@@ -273,7 +273,11 @@ Task<Result<>> update_mapping_lock(OpenState& state) {
 }
 
 void add_mapping_handle(OpenState& state) {
-  ++state.locks.mapping_handle_count;
+  // Until now no READ was recorded, and no page could be dirty. The open purges stale pages.
+  if (state.locks.mapping_handle_count++ == 0) {
+    state.page_versions.raise_min_version(
+        std::max(state.kernel.get_stored_version(), state.kernel.get_page_version()));
+  }
   client::Client::set_lock_loss_handler(state.file, [weak_state = state.weak_from_this()] {
     const auto owner = weak_state.lock();
     return owner && owner->locks.handle_loss();

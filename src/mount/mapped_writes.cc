@@ -21,7 +21,6 @@ std::vector<ByteRange> list_changed_ranges(OpenState& file, uint64_t offset,
 
 std::vector<MappedWrite> make_writes(OpenState& file, const std::vector<ByteRange>& ranges,
                                      uint64_t offset, const std::string& data) {
-  file.page_versions.raise_min_version(file.kernel.get_page_version());
   std::vector<MappedWrite> writes;
   for (const ByteRange range : ranges) {
     for (const auto& [part, version] : file.page_versions.split_by_version(range))

@@ -1,10 +1,13 @@
 // The data_version at which the kernel got each page of a file, for pb::WriteFile's
 // base_data_version. A version that is too low would make the server skip a program's stores, so
 // the results are upper bounds. No I/O.
+//
+// A purge does not raise them: Linux 6.1 can withhold a write-back of the dropped page. It fills a
+// page again only after that write-back, so a write-back always has the version of the last fill.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
+#include <map>
 #include <utility>
 #include <vector>
 
@@ -14,38 +17,28 @@ namespace cellfs::mount {
 
 class PageVersions {
  public:
-  // No page is older than `data_version`.
-  void raise_min_version(uint64_t data_version) {
-    if (data_version <= min_version_) return;
-    min_version_ = data_version;
-    std::erase_if(newer_reads_, [&](const auto& read) { return read.second <= data_version; });
-  }
+  // To bound the memory, a page takes the version of a purge after at least this many later fills.
+  static constexpr int kRetainedFillCount = 4096;
 
-  void record_read(ByteRange pages, uint64_t data_version) {
-    if (data_version > min_version_) newer_reads_.emplace_back(pages, data_version);
-  }
+  // No page and no write-back is older than `data_version`.
+  void raise_min_version(uint64_t data_version);
+  // For the whole pages in `range`. No page in the kernel's cache is older than `cache_version`.
+  void record_fill(ByteRange range, uint64_t data_version, uint64_t cache_version);
+  // This mount has truncated the file, and the kernel will not clip write-backs to `size`.
+  void record_truncation(uint64_t size, uint64_t data_version);
 
-  // Splits `range` into parts that have one version each. 0: unknown.
-  std::vector<std::pair<ByteRange, uint64_t>> split_by_version(ByteRange range) const {
-    std::vector<std::pair<ByteRange, uint64_t>> parts;
-    for (uint64_t start = range.start; start < range.end; start = parts.back().first.end) {
-      const ByteRange part{start, std::min(round_to_pages({start, start + 1}).end, range.end)};
-      uint64_t version = min_version_;
-      for (const auto& [pages, read_version] : newer_reads_) {
-        if (pages.overlaps(part)) version = std::max(version, read_version);
-      }
-      if (!parts.empty() && parts.back().second == version) {
-        parts.back().first.end = part.end;
-      } else {
-        parts.emplace_back(part, version);
-      }
-    }
-    return parts;
-  }
+  // Splits `range` into parts that have one version each, and omits truncated bytes. 0: unknown.
+  std::vector<std::pair<ByteRange, uint64_t>> split_by_version(ByteRange range) const;
 
  private:
+  uint64_t get_version(uint64_t offset) const;
+
+  std::map<uint64_t, uint64_t> versions_ = {{0, 0}};  // By offset. Each applies until the next.
   uint64_t min_version_ = 0;
-  std::vector<std::pair<ByteRange, uint64_t>> newer_reads_;
+  uint64_t next_min_version_ = 0;
+  int fill_count_ = 0;  // Since next_min_version_ was set.
+  uint64_t truncation_size_ = 0;
+  uint64_t truncation_version_ = 0;
 };
 
 }  // namespace cellfs::mount

@@ -116,10 +116,8 @@ Task<Result<std::vector<client::SharedSlice>>> fetch_pages(Request& request, Ope
       continue;
     coherence.publish_expiry(file);
     record_baselines(file, pages, result.slices);
-    if (file.locks.mapping_handle_count > 0) {
-      file.page_versions.raise_min_version(kernel.get_page_version());
-      file.page_versions.record_read(pages, attributes.data_version());
-    }
+    if (file.locks.mapping_handle_count > 0)
+      file.page_versions.record_fill(pages, attributes.data_version(), kernel.get_page_version());
     co_return std::move(result.slices);
   }
   co_return make_error(ErrorCode::kStale, "the file changed during each attempt to read ahead");

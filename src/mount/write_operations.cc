@@ -40,7 +40,11 @@ Task<Result<bool>> write_data(Request& request, uint64_t handle_id, int flags, b
   const RequestScope write(
       file.kernel, is_direct ? RequestState::kDirectWrite : RequestState::kCachedWrite, range);
   OverwriteScope overwrite(file, is_direct ? range : ByteRange{0, 0});
-  if (!is_direct) file.baselines.record_write(offset, data);
+  if (!is_direct) {
+    file.baselines.record_write(offset, data);
+    file.page_versions.record_fill(range, file.kernel.get_stored_version(),
+                                   file.kernel.get_page_version());
+  }
   const uint64_t previous_size = file.get_size();
   const bool is_at_end =
       file.kernel.get_end_offsets().start_write(range) || offset >= KernelFile::kRevokedSize;

@@ -218,12 +218,21 @@ def test_write_back_does_not_undo_a_truncation_before_a_remote_extension(cell, v
     check_truncation_before_extension(cell, volume, start_mount, starts_write_back=False)
 
 
-@mark_known_issue("on Linux 6.1, a purge does not wait for a withheld write-back", is_race=True)
 def test_withheld_write_back_does_not_undo_a_truncation(cell, volume, start_mount):
     check_truncation_before_extension(cell, volume, start_mount, starts_write_back=True)
 
 
-def check_truncation_before_extension(cell, volume, start_mount, starts_write_back):
+def test_withheld_write_back_does_not_undo_a_remote_write(cell, volume, start_mount):
+    def write_remotely(remote_path):
+        with open_descriptor(remote_path, os.O_WRONLY) as writer:
+            os.pwrite(writer, b"R-R", 1)
+
+    check_truncation_before_extension(cell, volume, start_mount, True, write_remotely, b"mR-R")
+
+
+def check_truncation_before_extension(cell, volume, start_mount, starts_write_back,
+                                      extend_file=lambda path: os.truncate(path, 4),
+                                      expected=b"mo\0\0"):
     cell.write_file(f"{volume}:/file", b"oooo")
     path, remote_path = (start_mount(cell, volume).path / "file" for _ in range(2))
     assert remote_path.read_bytes() == b"oooo"
@@ -234,10 +243,13 @@ def check_truncation_before_extension(cell, volume, start_mount, starts_write_ba
         wait_until(lambda: remote_path.stat().st_size == 2)
         if starts_write_back:
             start_write_back(mapper)
-        os.truncate(remote_path, 4)
+        extend_file(remote_path)
         truncation.result()
         mapping.flush()
-    assert cell.read_file(f"{volume}:/file") == b"mo\0\0"
+        assert remote_path.read_bytes() == mapping[:] == expected
+        mapping[2:] = b"++"
+        mapping.flush()
+    assert cell.read_file(f"{volume}:/file") == expected[:2] + b"++"
 
 
 def check_store_after_remote_write(cell, volume, start_mount, dirty_pages, freezes_watchdog=False):
