@@ -159,6 +159,10 @@ bool is_read_interrupted(pid_t thread_id) {
   return call && std::ranges::count(kReadingCalls, call->number) > 0;
 }
 
+bool is_dumping_core(pid_t process_id) {
+  return find_field(read_thread_file(process_id, "status"), "\nCoreDumping:", 10) == 1;
+}
+
 bool has_mode_override(pid_t thread_id) { return has_capability(thread_id, CAP_DAC_OVERRIDE); }
 
 bool has_read_override(pid_t thread_id) { return has_capability(thread_id, CAP_DAC_READ_SEARCH); }

@@ -19,6 +19,9 @@ bool has_fatal_signal(pid_t thread_id);
 // Whether the thread waits in a read call, with such a signal that it does not block.
 bool is_read_interrupted(pid_t thread_id);
 
+// Such a process runs no code, but does not exit before its threads' uninterruptible waits end.
+bool is_dumping_core(pid_t process_id);
+
 // The root of a user namespace, as in a rootless container, has this capability on its own files.
 bool has_mode_override(pid_t thread_id);
 bool has_read_override(pid_t thread_id);

@@ -18,6 +18,7 @@
 #include "mount/file_revoker.h"
 #include "mount/mount_table.h"
 #include "mount/size_probes.h"
+#include "mount/thread_state.h"
 
 namespace cellfs::mount {
 namespace {
@@ -120,14 +121,16 @@ void revoke_all_files(FileRevoker& revoker, int device) {
 [[noreturn]] void watch_daemon(const Path& directory, const PageExpiries& page_expiries,
                                pid_t daemon_pid, int daemon_handle, int device) {
   FileRevoker revoker(directory, page_expiries, device);
-  while (getppid() == daemon_pid && !wait_for_daemon_exit(kScanInterval)) {
+  while (getppid() == daemon_pid && !is_dumping_core(daemon_pid) &&
+         !wait_for_daemon_exit(kScanInterval)) {
     revoker.revoke_files(page_expiries.list_entries_before(Clock::now() + kPurgeLeadTime));
   }
   revoke_all_files(revoker, device);
   close(device);  // Ends the connection, unless a notification of either process is blocked.
   pollfd exit_event{.fd = daemon_handle, .events = POLLIN};
   const bool has_exited = poll(&exit_event, 1, to_milliseconds(kExitGracePeriod)) != 0;
-  if ((!has_exited || revoker.has_pending_notifications()) && !is_daemon_running(daemon_pid) &&
+  if ((!has_exited || revoker.has_pending_notifications()) &&
+      (is_dumping_core(daemon_pid) || !is_daemon_running(daemon_pid)) &&
       find_mount_daemon(directory) == daemon_pid) {
     std::ignore = force_unmount(directory);
   }

@@ -5,14 +5,17 @@ import errno
 import fcntl
 import mmap
 import os
+import resource
 import signal
 import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 import pytest
 
+from support.cell import wait_until
 from support.known_issues import mark_known_issue
 from support.mount import expect_errno, read_with_sendfile, run_program
 
@@ -24,6 +27,14 @@ mapping[:1] = b"m"
 print(flush=True)
 sys.stdin.readline()
 print(mapping[:3])
+"""
+# Reads or overwrites the file until a call fails.
+LOOP_SCRIPT = """
+import os, sys
+is_writer = sys.argv[2] == "write"
+descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_SYNC if is_writer else os.O_RDONLY)
+while True:
+    os.pwrite(descriptor, bytes(1 << 20), 0) if is_writer else os.pread(descriptor, 1 << 20, 0)
 """
 
 
@@ -64,6 +75,39 @@ def test_ended_mount_serves_no_pages(cell, volume, start_mount, method):
         finally:
             with contextlib.suppress(OSError):
                 os.close(descriptor)
+
+
+def test_crash_during_a_blocked_invalidation_ends_waiting_reads(cell, volume, start_mount):
+    def start_loop(loop_mount, mode):
+        return subprocess.Popen([sys.executable, "-c", LOOP_SCRIPT, loop_mount.path / "file", mode])
+
+    def has_blocked_invalidation():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A thread has exited.
+            return any("folio_wait" in path.read_text()
+                       for path in Path(f"/proc/{mount.process.pid}/task").glob("*/wchan"))
+
+    def pause_in_blocked_invalidation():
+        mount.resume()
+        time.sleep(0.01)
+        mount.pause()
+        return has_blocked_invalidation()
+
+    mount, remote = start_mount(cell, volume), start_mount(cell, volume)
+    resource.prlimit(mount.process.pid, resource.RLIMIT_CORE, (0, 0))
+    writer, readers = start_loop(remote, "write"), [start_loop(mount, "read") for _ in range(6)]
+    try:
+        wait_until(pause_in_blocked_invalidation)
+        mount.process.send_signal(signal.SIGABRT)
+        mount.resume()
+        assert mount.process.wait(timeout=60) == -signal.SIGABRT
+        assert all(reader.wait(timeout=60) == 1 for reader in readers)
+    finally:
+        mount.stop()
+        for process in (writer, *readers):
+            process.kill()
+            process.wait()
+    mount.start()
+    assert (mount.path / "file").read_bytes() == bytes(1 << 20)
 
 
 def test_forced_unmount_with_a_short_timeout_keeps_dirty_pages(cell, volume, start_mount):
