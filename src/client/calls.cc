@@ -367,7 +367,7 @@ Task<Result<Attempt>> call_primary(ClientState& client, VolumeState& volume, con
     const TimePoint send_time = Clock::now();
     result = schedule.check_progress(send_time);
     // An anonymous mutation would have another owner, and none of the user's locks.
-    if (result && call.is_mutation) result = client.check_token_expiry();
+    if (result && call.is_mutation) result = client.check_login();
     if (result && unanswered) result = check_duplicate_detection(client, *unanswered, send_time);
     ServerState& server = get_primary_server(client, volume);
     failover_watch.set_server(server);

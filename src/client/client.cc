@@ -118,8 +118,14 @@ bool ClientState::withdraw_expired_token(const Error& error) {
   return true;
 }
 
-Result<> ClientState::check_token_expiry() {
-  if (expired_token.empty() || reload_token()) return {};
+Result<> ClientState::check_login() {
+  if (is_logged_out()) reload_token();
+  if (!is_logged_out()) return {};
+  if (expired_token.empty()) {
+    return std::unexpected(Error{.code = ErrorCode::kUnauthenticated,
+                                 .message = "the user has logged out",
+                                 .detail = std::string(auth::kLoggedOutDetail)});
+  }
   TRY_ASSIGN(const pb::TokenClaims claims, auth::decode_token(expired_token));
   return std::unexpected(auth::make_expiry_error(claims));
 }
@@ -178,7 +184,9 @@ bool Client::needs_login(const Error& error) const {
   return state_->needs_login(error, LoginWait::kAfterExpiryOrLogout);
 }
 
-bool Client::has_expired_token() { return !state_->check_token_expiry(); }
+bool Client::has_expired_token() {
+  return !state_->check_login() && !state_->expired_token.empty();
+}
 
 size_t Client::get_view_count() const { return state_->volumes.size(); }
 

@@ -140,8 +140,8 @@ struct ClientState : std::enable_shared_from_this<ClientState> {
   // Continues anonymously if `error` says that the token has expired, so that public files can
   // still be read. Returns whether it did.
   bool withdraw_expired_token(const Error& error);
-  // Fails from then until the token file changes.
-  Result<> check_token_expiry();
+  // Fails from then, or from a logout, until the next login.
+  Result<> check_login();
   void present_token(const std::string& token);
 
   // Keeps this state alive until `task` ends. Its waits must use make_background_options.

@@ -6,6 +6,7 @@ import fcntl
 import mmap
 import os
 import shutil
+import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -179,6 +180,39 @@ def test_lock_outlasts_a_logout_in_a_volume_that_anybody_can_list(cell, volume, 
         wait_until(lambda: os.access(path, os.W_OK))
         file.write(b" after")
     assert cell.read_file(f"{volume}:/file") == b"old after"
+
+
+def test_lock_call_after_a_logout_does_not_end_another_lock(cell, volume, user_mount):
+    cell.run("file", "mkdir", f"{volume}:/private")
+    cell.run("acl", "set", f"{volume}:/", "system:anyuser", "read")
+    path = user_mount.path / "file"
+    with open(path, "ab", 0) as file:
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        saved_token_file = user_mount.token_file.rename(cell.directory / "saved.token")
+        wait_until(lambda: is_denied(os.listdir, user_mount.path / "private"))
+        assert subprocess.call(["flock", "--shared", path, "true"], timeout=60) != 0
+        saved_token_file.rename(user_mount.token_file)
+        wait_until(lambda: os.access(path, os.W_OK))
+        file.write(b" after")
+    assert cell.read_file(f"{volume}:/file") == b"old after"
+
+
+def test_write_that_waits_for_a_login_outlasts_a_server_crash(cell, volume, user_mount):
+    with ThreadPoolExecutor() as executor, open(user_mount.path / "file", "ab", 0) as file:
+        file.write(b" before")
+        os.fsync(file.fileno())
+        saved_token_file = user_mount.token_file.rename(cell.directory / "saved.token")
+        wait_until(lambda: is_denied(os.listdir, user_mount.path))
+        file.write(b" during")
+        server_pid = cell.get_pid("file-1")
+        os.kill(server_pid, signal.SIGSTOP)
+        sync = executor.submit(os.fsync, file.fileno())
+        is_paused = not wait([sync], timeout=2).done
+        os.kill(server_pid, signal.SIGKILL)  # Its supervisor restarts it.
+        saved_token_file.rename(user_mount.token_file)
+        sync.result()
+        assert is_paused
+    assert cell.read_file(f"{volume}:/file") == b"old before during"
 
 
 def test_reads_of_an_open_file_wait_for_a_new_token(cell, user_mount):
