@@ -14,6 +14,7 @@ WORKLOAD_DIRECTORY = Path(__file__).with_name("workloads")
 SHARD_HOSTS = CLIENTS[:2]
 RELEASE_EVENT = '[[events]]\nat_s = {}\naction = "release"\nvolume_group = "software"\n'
 START_PATTERN = re.compile(r"starts at Unix time ([\d.]+)")
+MAX_UNVERIFIED_FRACTION = 0.05
 # Any other error is a wrong answer. The round compares EIO and ENOSPC with its faults.
 ACCEPTED_FAILURES = {"backlog_full", "busy", "outcome_unknown", "unanswered", "ETIMEDOUT", "EIO",
                      "ENOSPC"}
@@ -72,6 +73,9 @@ class Load:
         result = json.loads((self.directory / f"{SHARD_HOSTS[0]}.json").read_text())
         findings = Findings(violations=result["violation_examples"])
         findings.operation_counts["file"] = result["verification"]["checked_result_count"]
+        unverified_count = result["verification"].get("unverified_result_count", 0)
+        if unverified_count > MAX_UNVERIFIED_FRACTION * findings.operation_counts["file"]:
+            findings.violations.append(f"invalid_round: {unverified_count} results are unverified")
         findings.disk_errors = [
             DiskError(error["kind"], error["message"], self.start_time + error["begin_s"],
                       self.start_time + error["end_s"]) for error in result["disk_errors"]]

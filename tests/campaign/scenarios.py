@@ -55,11 +55,6 @@ def check_failover(result, findings):
         findings.check_limit("replicated_read_ms", result["groups"][name]["read"]["max_ms"], 10_000)
 
 
-def report_failed_operations(result, findings):
-    findings.maxima["failed_operations_without_server_faults"] = sum(
-        count for group in result["groups"].values() for count in group["failures"].values())
-
-
 def check_no_timeout(result, findings):
     findings.violations += [
         f"spurious_error: {count} operations of {name} ended with {reason} without a fault"
@@ -124,7 +119,7 @@ SCENARIOS = {
         FaultSequence(faults.SERVER_FAULTS, SERVERS, (0.1, 3)),
     ], actors=(RepairActor, RestoreActor, RepositoryActor)),
     "racing_tools": Scenario([], actors=(ClaimActor, MountActor, TreeActor, StrictToolActor),
-                             load_options=(), check_load_result=report_failed_operations),
+                             load_options=(), check_load_result=check_no_timeout),
     "broken_minority": Scenario([
         FaultSequence([*OUTAGES, faults.stall_disk], [target], WHOLE_ROUND_S, (1, 1))
         for target in (SYNC_SITE, FOLLOWERS[0], LOST_SERVER)
