@@ -1,5 +1,6 @@
 """A running login session regains /cell once its user has a daemon again."""
 
+import fcntl
 import os
 import re
 import subprocess
@@ -51,3 +52,26 @@ def test_session_regains_its_mount_after_a_crash(start_cell, tmp_path, trigger):
                 session.stdin.write(b"\n")
                 assert session.stdout.readline() == b"data\n"
         wait_until(lambda: run_timer(machine, user) is None)
+
+
+def test_login_gets_its_mount_after_the_previous_daemon_releases_the_cache(start_cell, tmp_path):
+    cell = start_cell(location_servers=1)
+    user = "cellfscrash"
+    create_user(cell, user)
+    cell.write_file("root.cell:/file", b"data\n")
+    with run_lab_machine(cell, tmp_path) as machine:
+        (machine.root / "etc/pam.d/login").write_text("@include common-session\n")
+        machine.run("useradd", "--no-create-home", "--no-log-init", user)
+        subprocess.run(machine.make_login_command(user, "cat /cell/file"), check=True)
+        wait_until(lambda: run_timer(machine, user) is None)
+        [lock_path] = machine.root.glob(f"var/cache/cellfs-users/{user}/*/lock")
+        script = "echo ready; read line; cat /cell/file"
+        with open(lock_path, "r+") as lock_file:
+            fcntl.lockf(lock_file, fcntl.LOCK_EX)  # As a daemon that still sends writes does.
+            with subprocess.Popen(machine.make_login_command(user, script), stdin=subprocess.PIPE,
+                                  stdout=subprocess.PIPE, bufsize=0) as session:
+                assert session.stdout.readline() == b"ready\n"
+                assert find_daemon(machine, user) is None
+                fcntl.lockf(lock_file, fcntl.LOCK_UN)
+                wait_until(lambda: find_daemon(machine, user))
+                assert session.communicate(b"\n")[0] == b"data\n"
