@@ -54,10 +54,15 @@ Task<Result<>> send_address(Request& request, size_t max_bytes) {
     CO_TRY_ASSIGN(const client::Status status, co_await request.get_status());
     view = status.view;
   }
-  const std::string address =
-      fmt::format("{} {} {} {} {} {}", std::to_underlying(view.volume),
-                  std::to_underlying(view.kind), view.number, std::to_underlying(node.inode),
-                  view.incarnation, request.client.get_locations().get_database_id());
+  // Volume IDs and inode numbers repeat in a reinstalled cell.
+  const client::VolumeLocation* location =
+      request.client.get_locations().find_location(view.volume);
+  if (location == nullptr ||
+      (view.incarnation != 0 && view.incarnation < location->incarnation_offset))
+    co_return make_error(ErrorCode::kStale, "the directory belongs to a previous cell");
+  const std::string address = fmt::format(
+      "{} {} {} {} {} {}", std::to_underlying(view.volume), std::to_underlying(view.kind),
+      view.number, std::to_underlying(node.inode), view.incarnation, location->database_id);
   co_return send_value(request, address, max_bytes);
 }
 

@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 
-from support.cell import wait_until
+from support.cell import BIN_DIRECTORY, wait_until
 from support.deployment import initialize_cell, run_nodes
 from support.mount import Mount, expect_errno
 
@@ -60,6 +60,7 @@ def test_cell_root_follows_a_reinstallation_and_open_files_do_not(start_mount, t
             cell.run("volume", "create", volume)
             cell.run("mountpoint", "create", f"root.cell:/{volume}", volume)
             cell.write_file(f"{volume}:/file", contents)
+        cell.write_file("data:/directory/file", contents)
         for _ in range(release_count):
             cell.run("volume", "release", "software")
 
@@ -71,14 +72,19 @@ def test_cell_root_follows_a_reinstallation_and_open_files_do_not(start_mount, t
         writer = subprocess.Popen(["sh", "-c", "exec 3>>data/file; echo; exec cat >&3"], cwd=root,
                                   stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         writer.stdout.readline()
+        remover = subprocess.Popen(
+            ["sh", "-c", 'read line; exec "$0" file rm file', BIN_DIRECTORY / "cellfs"],
+            cwd=root / "data/directory", env=cell.get_environment(), stdin=subprocess.PIPE)
     shutil.rmtree(tmp_path / "nodes")
-    with run_nodes(initialize_cell(tmp_path, NODES, host), "--new-cell") as cell, writer:
+    with run_nodes(initialize_cell(tmp_path, NODES, host), "--new-cell") as cell, writer, remover:
         populate_cell(cell, b"final", release_count=1)
         writer.communicate(b" late")
         assert writer.returncode != 0
         # The new servers cannot recall a lease of the previous ones.
         wait_until(lambda: [(root / name).read_bytes() for name in names] == [b"final"] * 3)
         assert cell.read_file(root / "data/file") == b"final"
+        remover.communicate(b"\n")
+        assert remover.returncode == 1 and cell.read_file("data:/directory/file") == b"final"
 
 
 def test_commands_refuse_a_path_in_a_mount_of_another_cell(start_cell, start_mount):
