@@ -97,6 +97,8 @@ void Request::finish(const Result<>& result) {
   if (cancellation_.is_cancelled() && (error_number == EINTR || error_number == ETIMEDOUT)) {
     error_number = cancellation_.mutation_count == 0 ? EINTR : ETIMEDOUT;
   }
+  // Without a signal, the kernel would pass a lock's EINTR to the program as ERESTARTSYS.
+  if (error_number == EINTR && mount.shutdown.is_cancelled()) error_number = ENOTCONN;
   if (!result && needs_log_record(result.error(), error_number)) {
     log_warning("a request of process {} failed: {}", caller_.pid, result.error().message);
   }

@@ -17,7 +17,7 @@ import pytest
 
 from support.cell import wait_until
 from support.known_issues import mark_known_issue
-from support.mount import expect_errno, read_with_sendfile, run_program
+from support.mount import expect_errno, read_with_sendfile, run_program, start_blocked_call
 
 # Dirties a page, and prints its first bytes after one line of input.
 MAPPER_SCRIPT = """
@@ -51,6 +51,20 @@ def end_mount(mount, method):
     else:
         getattr(mount.process, method)()
     mount.process.wait(timeout=60)
+
+
+@pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])
+def test_ended_mount_fails_a_wait_for_a_lock(cell, volume, start_mount, lock):
+    local, remote = (start_mount(cell, volume) for _ in range(2))
+    waiter = os.open(local.path / "file", os.O_WRONLY)
+    with ThreadPoolExecutor() as executor, open(remote.path / "file", "ab") as holder:
+        lock(holder, fcntl.LOCK_EX)
+        call = start_blocked_call(executor, lock, waiter, fcntl.LOCK_EX)
+        end_mount(local, "terminate")
+        with expect_errno(errno.ENOTCONN):
+            call.result()
+    with contextlib.suppress(OSError):
+        os.close(waiter)
 
 
 @pytest.mark.parametrize("method", ["terminate", "unmount", "kill"])
