@@ -12,3 +12,13 @@
 - **Cost:** such a `close` takes up to 2 s longer. A remote change of other bytes, or an earlier one that the mount had not seen, is a conflict too.
   Other queued appends are still stored late, since they replace nothing.
 - **Test:** `test_abandoned_calls.py`.
+
+## Synchronous appends that were not alone
+
+- **Symptom:** one that waited behind queued writes, or filled a call, was still stored after its error.
+- **Cause:** it was queued first, and its caller sent it only if the background had not.
+- **Fix:** it waits for an empty queue, and is then queued and sent in one step. A signal during the first wait gives `EINTR`.
+- **Cost:** it no longer shares a call with earlier writes. Not measured.
+- **Still open:** if the last of two parts fails, the kernel reports the first as written, so that must be stored, and the record must stay whole. An append through the page cache
+  has succeeded before its FSYNC arrives.
+- **Test:** `test_abandoned_calls.py::test_*synchronous_append*`.

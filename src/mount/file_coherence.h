@@ -40,7 +40,8 @@ class FileCoherence {
   // Brings the pages and size up to the newest known version.
   Task<Result<>> update_file(OpenState& file, client::CallOptions options,
                              Caller caller = Caller::kRequest);
-  // Writes back the dirty pages in `range`, and drops all pages there.
+  // Writes back the dirty pages in `range`, and drops all pages there. With `is_revocation`,
+  // it waits for no READ: those fetch their data again.
   Task<Result<>> purge_pages(OpenState& file, ByteRange range, client::CallOptions options,
                              bool is_revocation = false);
 

@@ -76,6 +76,10 @@ Task<Result<>> WriteBack::write_data(std::optional<uint64_t> offset, std::string
     while (is_full()) CO_TRY(co_await await_progress(options));
     CO_TRY(co_await refresh_quota(options));
   }
+  if (!offset && mode.is_synchronous) {
+    writes.release_partial_write();  // Of an earlier system call.
+    co_return co_await send_synchronous_append(std::move(data), mode, options);
+  }
   // Another client could append between two parts that are sent separately.
   const bool is_split_append = !offset && (is_later_part || mode.next_part >= NextPart::kPossible);
   if (!is_split_append && !can_queue(data.size())) {
@@ -95,11 +99,7 @@ bool WriteBack::is_full() const {
 void WriteBack::queue_write(std::optional<uint64_t> offset, std::string data, WriteMode mode) {
   const size_t call_count = writes.get_call_count();
   writes.add_write(offset, std::move(data), mode);
-  if (writes.has_partial_write()) {
-    const bool is_probably_complete =
-        mode.next_part == NextPart::kUnlikely || (offset && mode.next_part == NextPart::kPossible);
-    await_next_part({}, is_probably_complete ? kPossiblePartTimeout : kNextPartTimeout);
-  }
+  expect_next_part(mode.next_part, !offset);
   if (writes.get_call_count() > call_count) {
     write_back_timer_.start_at(Clock::now() + kWriteBackDelay, [this] {
       writes.seal_writes();
@@ -108,6 +108,13 @@ void WriteBack::queue_write(std::optional<uint64_t> offset, std::string data, Wr
   }
   update_budget();
   start_calls();
+}
+
+void WriteBack::expect_next_part(NextPart next_part, bool is_append) {
+  if (!writes.has_partial_write()) return;
+  const bool is_probably_complete =
+      next_part == NextPart::kUnlikely || (!is_append && next_part == NextPart::kPossible);
+  await_next_part({}, is_probably_complete ? kPossiblePartTimeout : kNextPartTimeout);
 }
 
 void WriteBack::await_next_part(ProgressCheck writer, Duration delay) {
@@ -200,12 +207,17 @@ Task<> WriteBack::abandon_writes(uint64_t handle_id) {
   if (!co_await drain_writes({.deadline = Clock::now() + timeout})) channel->disconnect();
 }
 
-Task<Result<>> WriteBack::send_synchronous_append(size_t length, client::CallOptions options) {
-  if (writes.get_byte_count() != length || !writes.has_appends()) co_return {};
+// The append is never left in the queue, so its caller's timeout and cancellation apply to it.
+Task<Result<>> WriteBack::send_synchronous_append(std::string data, WriteMode mode,
+                                                  client::CallOptions options) {
+  while (!writes.is_empty()) CO_TRY(co_await drain_writes(options));
+  const size_t length = data.size();
+  writes.add_write(std::nullopt, std::move(data), mode);
+  update_budget();
   writes.seal_writes();
   const std::optional<WriteQueue::Call> call =
       writes.take_next_call(file_.kernel.get_stored_size());
-  if (!call) co_return {};
+  CHECK(call.has_value());
   ++mount_.write_budget.volumes[file_.node->view.volume].call_count;
   options.login_wait = client::LoginWait::kAfterExpiryOrLogout;
   // A large call may not reach the server within the execution window of a fenced one.

@@ -39,11 +39,14 @@ class WriteBack {
   explicit WriteBack(OpenState& file);
 
   // Queues a write, or an append if `offset` is empty. It waits only for memory, or for the server
-  // when the quota is nearly used up. After an error, the write never takes effect.
+  // when the quota is nearly used up or an append is synchronous. After an error, the write has
+  // taken effect or never will.
   Task<Result<>> write_data(std::optional<uint64_t> offset, std::string data, WriteMode mode,
                             client::CallOptions options);
   // Waits for nothing, and may exceed the queue's limits and the quota.
   void queue_write(std::optional<uint64_t> offset, std::string data, WriteMode mode = {});
+  // Starts the time that a queued part waits for the next one.
+  void expect_next_part(WriteMode::NextPart next_part, bool is_append);
   // A WRITE has arrived that may be the next part.
   void hold_partial_write();
   // A request other than WRITE shows that the thread's write has no further part.
@@ -65,9 +68,6 @@ class WriteBack {
   // For a close or a synchronous write that stops waiting. Once this has ended, no queued write of
   // `handle_id` replaces a later change of another client. It goes to FailedWrites instead.
   Task<> abandon_writes(uint64_t handle_id);
-  // If the queue holds only an unsent append of `length` bytes, sends it within the limits of
-  // `options`. After an error, it has either been stored or never will be.
-  Task<Result<>> send_synchronous_append(size_t length, client::CallOptions options);
 
   // The thread has written to the file. 0 stands for an unknown one.
   void add_writer(pid_t thread_id);
@@ -85,6 +85,8 @@ class WriteBack {
   bool can_queue(size_t byte_count) const;
   Task<Result<>> write_through(std::optional<uint64_t> offset, std::string data, WriteMode mode,
                                client::CallOptions options);
+  Task<Result<>> send_synchronous_append(std::string data, WriteMode mode,
+                                         client::CallOptions options);
   void await_next_part(ProgressCheck writer, Duration delay);
   Task<Result<>> send_write(pb::WriteFile::Request& request, client::CallOptions options);
   Task<Result<>> send_queued_write(pb::WriteFile::Request& request);

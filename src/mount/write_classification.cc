@@ -95,11 +95,13 @@ Task<WriteClass> classify_write(Request& request, FileHandle& handle, KernelWrit
       result.mode.next_part = NextPart::kCertain;
       unfinished.next_offset = range.end;
       handle.unfinished_write = std::move(unfinished);
-    } else if (may_be_first_part && !call && result.is_append &&
-               (write.flags & (O_DSYNC | O_DIRECT)) == 0) {
+    } else if (may_be_first_part && !call && result.is_append && (write.flags & O_DSYNC) == 0) {
       result.mode.next_part = NextPart::kUnlikely;
       handle.unfinished_write = {
           .thread = thread, .next_offset = range.end, .offer_count = offer_count};
+    } else {
+      result.mode.is_synchronous =
+          handle.is_direct && !is_later_part && (write.flags & O_DSYNC) != 0;
     }
   } else if (may_be_first_part && !(call && call->byte_count)) {
     result.mode.next_part = NextPart::kPossible;

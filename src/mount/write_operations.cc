@@ -13,6 +13,17 @@ Result<> make_size_error() {
   return make_error(ErrorCode::kTooLarge, "a file has at most {} bytes", kMaxFileBytes);
 }
 
+// Once a part is held, READs wait for it, and so do the probes that wait for their pages. So the
+// pending ones end first. Otherwise a steady appender would also starve the READs.
+Task<> await_page_users(Request& request, OpenState& file, ByteRange range) {
+  if (file.write_back.writes.has_partial_write()) co_return;
+  if (file.kernel.accept_direct_write(range)) {
+    std::ignore = co_await request.mount.file_coherence.purge_pages(file, {range.start},
+                                                                    request.get_call_options());
+  }
+  co_await prepare_extension(file, range.end);
+}
+
 // The server chooses the offset of an append, because the kernel's size may be out of date.
 Task<Result<WriteClass>> queue_data(Request& request, uint64_t handle_id, KernelWrite write,
                                     std::string data) {
@@ -21,6 +32,8 @@ Task<Result<WriteClass>> queue_data(Request& request, uint64_t handle_id, Kernel
   WriteClass write_class = co_await classify_write(request, handle, write);
   write_class.mode.handle_id = handle_id;
   if (write_class.is_append) file.kernel.record_append();
+  if (write_class.mode.next_part == WriteMode::NextPart::kUnlikely)
+    co_await await_page_users(request, file, write.range);
   const Result<> result = co_await file.write_back.write_data(
       write_class.is_append ? std::nullopt : std::optional(write.range.start), std::move(data),
       write_class.mode, request.get_call_options());
@@ -64,10 +77,14 @@ Task<Result<bool>> write_data(Request& request, uint64_t handle_id, int flags, b
   if (appends) coherence.publish_expiry(file);
   if (is_direct) {
     if (appends) range = {std::min(offset, previous_size), KernelFile::kRevokedSize};
+    // A READ may wait for the queued part, and so for the next one.
+    const bool omits_reads = write_class->mode.next_part != WriteMode::NextPart::kNone;
+    if (omits_reads) file.write_back.hold_partial_write();
     if (file.kernel.accept_direct_write(range) &&
-        !co_await coherence.purge_pages(file, range, options)) {
+        !co_await coherence.purge_pages(file, range, options, omits_reads)) {
       file.kernel.record_page_mismatch();  // The caller was interrupted, but its data is queued.
     }
+    if (omits_reads) file.write_back.expect_next_part(write_class->mode.next_part, appends);
   } else {
     if (appends) file.kernel.record_page_mismatch();
     if (file.refills.may_have_missed_write(range, request.get_caller().pid))
@@ -149,7 +166,6 @@ Task<Result<>> handle_write(Request& request, fuse_file_info info, uint64_t offs
   // The kernel follows only a cached synchronous write with FSYNC.
   if (handle.is_direct && !has_next_part && (info.flags & O_DSYNC) != 0) {
     const client::CallOptions options = request.get_call_options();
-    CO_TRY(co_await file.write_back.send_synchronous_append(length, options));
     const Result<> result = co_await file.write_back.flush_handle(handle, options);
     if (!result) co_await file.write_back.abandon_writes(info.fh);
     CO_TRY(result);
@@ -158,7 +174,10 @@ Task<Result<>> handle_write(Request& request, fuse_file_info info, uint64_t offs
     co_await prepare_extension(file, offset + length);
     co_await request.mount.inode_locks.restore_size(file, request.get_call_options());
   }
-  if (info.writepage == 0)
+  // The kernel extends the file only after the last part, which must still find a running probe.
+  const bool defers_extension =
+      handle.is_direct && has_next_part && file.kernel.may_zero_bytes_before(offset + length);
+  if (info.writepage == 0 && !defers_extension)
     file.kernel.record_extension(offset + length, request.get_caller().pid, Clock::now());
   co_return request.send_reply(fuse_reply_write, length);
 }

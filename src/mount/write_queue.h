@@ -20,7 +20,8 @@ struct WriteMode {
   // Whether the kernel sends more of the same system call. Unless this is kNone, the data waits for
   // the next write or release_partial_write. kUnlikely does not bypass the check of the quota.
   enum class NextPart { kNone, kUnlikely, kPossible, kCertain } next_part = NextPart::kNone;
-  uint64_t handle_id = 0;  // 0 for the write-back of a mapping.
+  uint64_t handle_id = 0;       // 0 for the write-back of a mapping.
+  bool is_synchronous = false;  // With O_DSYNC, and not one of several parts that must stay whole.
 };
 
 // An empty `offset` appends.

@@ -200,20 +200,40 @@ except TimeoutError:
     assert (caller.returncode, (path / "log").read_bytes()) == (0, b"old-next")
 
 
-@mark_known_issue("an append behind queued writes is sent in the background", is_race=True)
 def test_synchronous_append_behind_a_queued_write_is_not_stored_after_its_error(interrupt_call):
     interrupt, path = interrupt_call
-    statement = """
-os.write(buffered, b"first")
-try:
-    os.write(log, b"+")
-except TimeoutError:
-    print(flush=True)
-"""
-    setup = "buffered = os.open('log', os.O_WRONLY | os.O_APPEND)"
+    # os.write would repeat the call after EINTR.
+    statement = "os.write(buffered, b'first'); print(libc.write(log, b'+', 1), flush=True)"
+    setup = ("import ctypes; libc = ctypes.CDLL(None);"
+             "buffered = os.open('log', os.O_WRONLY | os.O_APPEND)")
     with interrupt(statement, signal.SIGHUP, setup) as caller:
-        caller.stdout.readline()
-    assert (path / "log").read_bytes() == b"old-first"
+        assert int(caller.stdout.readline()) == -1
+    assert (caller.returncode, (path / "log").read_bytes()) == (0, b"old-first")
+
+
+def check_large_synchronous_append(interrupt_call, buffer_bytes, buffer_count):
+    interrupt, path = interrupt_call
+    setup = f"""
+import ctypes, mmap
+data = mmap.mmap(-1, {buffer_bytes})
+buffer = [ctypes.addressof(ctypes.c_char.from_buffer(data)), len(data)]
+buffers = (ctypes.c_size_t * {2 * buffer_count})(*buffer * {buffer_count})
+"""
+    statement = (f"print(ctypes.CDLL(None).writev(log, buffers, {buffer_count}), flush=True);"
+                 "os.write(log, b'next')")
+    with interrupt(statement, signal.SIGHUP, setup) as caller:
+        byte_count = max(int(caller.stdout.readline()), 0)
+    assert (path / "log").stat().st_size == len(b"old-next") + byte_count
+
+
+@pytest.mark.parametrize("byte_count", [1 << 20, 3 << 20])
+def test_large_synchronous_append_is_not_stored_after_its_error(interrupt_call, byte_count):
+    check_large_synchronous_append(interrupt_call, byte_count, 1)
+
+
+@mark_known_issue("the parts stay whole, and the kernel reports the first as written")
+def test_synchronous_append_of_two_parts_is_not_stored_after_its_error(interrupt_call):
+    check_large_synchronous_append(interrupt_call, 1, 300)
 
 
 @pytest.mark.parametrize("function", ["flock", "lockf"])

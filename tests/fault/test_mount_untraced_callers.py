@@ -9,7 +9,7 @@ import pytest
 
 from support.cell import wait_until
 from support.known_issues import mark_known_issue
-from support.mount import CHANGE_COUNT, try_lock
+from support.mount import CHANGE_COUNT, follow_file, try_lock
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
 
@@ -47,8 +47,15 @@ def check_racing_appends(paths, flags):
     assert sorted(record[:LINE_BYTES] for record in records) == lines
 
 
-def test_racing_vectored_appends_stay_whole(paths):
-    check_racing_appends(paths, 0)
+@pytest.mark.parametrize("flags", [0, os.O_DIRECT], ids=["buffered", "direct"])
+def test_racing_vectored_appends_stay_whole(paths, flags):
+    check_racing_appends(paths, flags)
+
+
+@mark_known_issue("a part's reply waits for a size probe, and that for the read", is_race=True)
+def test_vectored_appends_beside_a_reader_stay_whole(paths):
+    with follow_file(paths[0]):
+        check_racing_appends(paths, 0)
 
 
 @mark_known_issue("each part may be the last, so it is stored before its reply", is_race=True)

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.cell import wait_until
-from support.mount import CHANGE_COUNT, run_program
+from support.mount import CHANGE_COUNT, follow_file, run_program
 
 # The kernel puts at most 256 buffers into one request.
 BUFFER_COUNT = 600
@@ -44,6 +44,28 @@ def test_racing_vectored_appends_stay_whole(mount_pair, open_flags, added_flags)
                for start in range(0, len(contents), record_bytes)]
     assert len(records) == len(lines)
     assert len(set(records) - {line * BUFFER_COUNT for line in lines}) == 0
+
+
+def test_vectored_appends_beside_a_reader_stay_whole(mount_pair):
+    path, remote_path = (root / "file" for root in mount_pair)
+    record_count = CHANGE_COUNT // 3
+
+    def append_records():
+        with path.open("ab") as file:
+            for _ in range(record_count):
+                assert os.writev(file.fileno(), [b"l"] * BUFFER_COUNT) == BUFFER_COUNT
+                os.fsync(file)
+
+    path.touch()
+    with follow_file(path), ThreadPoolExecutor() as executor, remote_path.open("ab", 0) as remote:
+        writer = executor.submit(append_records)
+        while not writer.done():
+            remote.write(b"r")
+            os.fsync(remote)
+        writer.result()
+    contents = path.read_bytes()
+    assert contents.count(b"l") == record_count * BUFFER_COUNT
+    assert [len(run) for run in contents.split(b"r") if len(run) % BUFFER_COUNT != 0] == []
 
 
 @pytest.mark.parametrize("flags, buffer_count", [(os.O_RDWR, 1), (os.O_WRONLY, BUFFER_COUNT)],

@@ -10,6 +10,7 @@ import signal
 import subprocess
 import tempfile
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -68,6 +69,27 @@ def start_blocked_call(executor, function, *arguments):
     wait_until(lambda: future.done() or any(
         path.read_text() == "request_wait_answer" for path in wait_channel_paths))
     return future
+
+
+@contextlib.contextmanager
+def follow_file(path):
+    """Reads the end of a file without zeros repeatedly during the block."""
+    is_stopped = threading.Event()
+
+    def read_until_stopped(descriptor):
+        offset = 0
+        while not is_stopped.is_set():
+            data = read_with_sendfile(descriptor, 16384, offset)
+            assert b"\0" not in data
+            offset += max(len(data) - 1, 0)
+
+    with path.open("rb") as file, ThreadPoolExecutor() as executor:
+        reader = executor.submit(read_until_stopped, file.fileno())
+        try:
+            yield
+        finally:
+            is_stopped.set()
+        reader.result()
 
 
 def is_mounted(path):
