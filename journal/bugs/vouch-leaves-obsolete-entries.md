@@ -10,6 +10,6 @@ Found by the independent test of the operator's tools.
 
 **Rejected.** Treating the vouch as an import would make every volume wait for its adoption, and needs a tool to choose between a primary and its promoted standby.
 
-**Cost.** One report of each entry for each vouch. A server that restarted before the vouch has nothing to report.
+**Cost.** One report of each entry for each vouch. Servers that had restarted needed [a second fix](vouch-after-restart.md).
 
-**Test.** `test_lost_location_changes.py`, whose second test shows what remains.
+**Test.** `test_lost_location_changes.py`.

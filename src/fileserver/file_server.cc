@@ -44,7 +44,8 @@ class VolumeManager {
                  workers_,
                  peers_,
                  files},
-        link_(context_, config, credentials),
+        entry_cache_(loop_, config.node.name, partitions.list_state_paths(kEntryCacheFile)),
+        link_(context_, config, credentials, entry_cache_),
         reconciler_(context_, link_),
         standbys_(context_, link_, reconciler_, credentials) {
     peers_.set_address(config.node.name, config.node.address);
@@ -93,6 +94,7 @@ class VolumeManager {
     co_await partitions_.start(context_, std::move(registration));
     // A new server had no partition until now, and a reboot empties the runtime directory.
     directory_.move_state_file(partitions_.get_state_directory() / kPrincipalsFile);
+    entry_cache_.start(partitions_.get_state_directory() / kEntryCacheFile);
     reconciler_.start();
     started_.notify();
   }
@@ -143,6 +145,7 @@ class VolumeManager {
   Workers workers_;
   Peers peers_;
   Context context_;
+  EntryCache entry_cache_;
   LocationLink link_;
   LoadReporter load_reporter_{context_, link_};
   Reconciler reconciler_;

@@ -47,9 +47,9 @@ Result<> check_new_directory(const Path& directory) {
   bool is_empty = true;
   for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
        entry.increment(error)) {
-    // The server goes on saving the principals when the disk of its state directory is replaced.
+    // The server goes on saving its state when the disk of its state directory is replaced.
     const Path name = entry->path().filename();
-    is_empty &= name == "lost+found" || name == kPrincipalsFile;
+    is_empty &= name == "lost+found" || name == kPrincipalsFile || name == kEntryCacheFile;
   }
   if (directory.is_absolute() && !error && is_empty) return {};
   return make_error(ErrorCode::kInvalidArgument,

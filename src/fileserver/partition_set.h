@@ -12,7 +12,8 @@
 
 namespace cellfs::fileserver {
 
-inline constexpr char kPrincipalsFile[] = "principals";  // In the state directory.
+inline constexpr char kPrincipalsFile[] = "principals";        // In the state directory.
+inline constexpr char kEntryCacheFile[] = "location-entries";  // Likewise.
 
 // False for a new disk, and for the mount point of a disk that is not mounted. Blocks.
 bool holds_store(const Path& directory);

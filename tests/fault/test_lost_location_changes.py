@@ -5,14 +5,17 @@ import shutil
 import pytest
 
 from support.cell import wait_until
-from support.known_issues import mark_known_issue
-from support.volumes import wait_for_standby
+from support.volumes import show_volume, wait_for_jobs, wait_for_standby
 
 VOLUME_NAMES = ["moved", "exchanged", "unpaired", "created"]
 
 
 def list_volume_servers(cell):
     return {row["name"]: row["server"] for row in cell.run_json("volume", "list")}
+
+
+def list_volume_ids(cell):
+    return {row["name"]: row["id"] for row in cell.run_json("volume", "list")}
 
 
 def restart_file_servers(cell):
@@ -68,25 +71,86 @@ def test_running_file_servers_return_the_entries_that_a_vouch_lost(cell):
     assert cell.run_json("volume", "list", "--removed") == []
 
 
-@mark_known_issue("file servers keep their location entries only in memory")
-def test_restarted_file_servers_return_the_entries_that_a_vouch_lost(cell):
+@pytest.mark.parametrize("are_down_during_vouch", [False, True])
+def test_restarted_file_servers_return_the_entries_that_a_vouch_lost(cell, are_down_during_vouch):
     expected_servers = list_volume_servers(cell)
     lose_current_members(cell)
     restart_file_servers(cell)
+    stopped_nodes = ["file-1", "file-2"] if are_down_during_vouch else []
+    for node in stopped_nodes:
+        cell.kill_node(node)
     vouch_for_remaining_members(cell)
+    for node in stopped_nodes:
+        cell.start_node(node)
     wait_until(lambda: list_volume_servers(cell) == expected_servers, timeout_s=15)
+    for name in VOLUME_NAMES:
+        assert cell.read_file(f"{name}:/file") == b"before the vouch"
+    wait_for_standby(cell, "exchanged")
+    assert cell.run_json("volume", "list", "--removed") == []
 
 
-@mark_known_issue("a returned entry keeps its earlier name if another entry has the new one")
-def test_running_file_servers_return_an_exchange_of_names_that_a_vouch_lost(cell):
-    def list_volume_ids():
-        return {row["name"]: row["id"] for row in cell.run_json("volume", "list")}
+@pytest.mark.parametrize("outdated_node, current_node",
+                         [("file-1", "file-2"), ("file-2", "file-1")], ids=["failover", "eviction"])
+def test_outdated_copy_does_not_serve_after_a_vouch(start_cell, outdated_node, current_node):
+    cell = start_cell(file_servers=3, location_servers=3)
+    cell.run("volume", "create", "home", "--server", "file-1")
+    cell.run("volume", "add-standby", "home", "file-2")
+    cell.write_file("home:/file", b"old")
+    cell.kill_node("location-0")
+    cell.wait_for_sync_site()
+    wait_for_standby(cell, "home")
+    cell.kill_node(outdated_node)
+    cell.write_file("home:/file", b"new")
+    lose_current_members(cell)
+    cell.kill_node(current_node)
+    vouch_for_remaining_members(cell)
+    cell.start_node(outdated_node)
+    assert cell.run("file", "get", "home:/file", "-", "--timeout", 5, status=None).stdout == b""
+    cell.start_node(current_node)
+    assert cell.read_file("home:/file") == b"new"
+    wait_for_standby(cell, "home")
 
-    for names in [("moved", "temporary"), ("unpaired", "moved"), ("temporary", "unpaired")]:
+
+def test_standby_takes_over_after_a_vouch(cell):
+    lose_current_members(cell)
+    cell.kill_node("file-1")
+    vouch_for_remaining_members(cell)
+    cell.start_node("file-1")
+    wait_until(lambda: list_volume_servers(cell)["exchanged"] == "file-2")
+    cell.write_file("exchanged:/file", b"after the vouch")
+    wait_for_standby(cell, "exchanged")
+    cell.kill_node("file-2")
+    assert cell.read_file("exchanged:/file") == b"after the vouch"
+
+
+def test_job_ends_although_a_vouch_lost_its_start(cell):
+    cell.run("volume", "add-replica", "created", "file-0")
+    cell.pause_node("file-0")
+    with cell.start_command("volume", "release", "created") as release:
+        wait_until(lambda: cell.run_json("job", "list"))
+        cell.create_volume("--server", "file-2")  # Waits until the server has the earlier entries.
+        lose_current_members(cell)
+        release.kill()
+    cell.resume_node("file-0")
+    vouch_for_remaining_members(cell)
+    wait_until(lambda: "created" in list_volume_ids(cell))
+    wait_for_jobs(cell)
+    assert show_volume(cell, "created")["release"] == 1
+
+
+@pytest.mark.parametrize("renames", [
+    [("moved", "temporary"), ("unpaired", "moved"), ("temporary", "unpaired")],
+    [("moved", "former"), ("unpaired", "moved"), ("created", "unpaired")],
+    [("moved", "temporary"), ("unpaired", "moved"), ("exchanged", "unpaired"),
+     ("temporary", "exchanged")]], ids=["exchange", "chain", "cycle"])
+def test_running_file_servers_return_the_renames_that_a_vouch_lost(cell, renames):
+    for names in renames:
         cell.run("volume", "rename", *names)
     for server in ("file-1", "file-2"):
         cell.create_volume("--server", server)  # Waits until the server has the earlier entries.
-    expected_ids = list_volume_ids()
+    expected_ids = list_volume_ids(cell)
     lose_current_members(cell)
     vouch_for_remaining_members(cell)
-    wait_until(lambda: list_volume_ids() == expected_ids, timeout_s=15)
+    wait_until(lambda: list_volume_ids(cell) == expected_ids, timeout_s=15)
+    for name in set(VOLUME_NAMES) & set(expected_ids):
+        assert cell.read_file(f"{name}:/file") == b"before the vouch"

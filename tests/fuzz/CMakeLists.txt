@@ -1,8 +1,8 @@
 # The parsers are compiled again with coverage feedback, and take precedence over the libraries'.
 set(parser_sources
-    auth/acl.cc auth/token.cc base/cell_config.cc base/units.cc cli/account_file.cc
-    client/disk_cache.cc store/checkpoint_file.cc
-    location/storage/record_format.cc maintenance/afs/converter.cc maintenance/afs/directory.cc
+    auth/acl.cc auth/token.cc base/cell_config.cc base/record_format.cc base/units.cc
+    cli/account_file.cc client/disk_cache.cc store/checkpoint_file.cc
+    maintenance/afs/converter.cc maintenance/afs/directory.cc
     maintenance/afs/dump_reader.cc maintenance/afs/protection.cc maintenance/pack.cc
     rpc/tls/record_cipher.cc rpc/server/server_connection.cc rpc/server/connection_calls.cc
     rpc/transport.cc store/frame.cc stream/stream.cc)

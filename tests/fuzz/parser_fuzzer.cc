@@ -8,11 +8,11 @@
 #include "auth/acl.h"
 #include "auth/token.h"
 #include "base/checksum.h"
+#include "base/record_format.h"
 #include "base/units.h"
 #include "cli/account_file.h"
 #include "client/cached_contents.h"
 #include "client/disk_cache.h"
-#include "location/storage/record_format.h"
 #include "maintenance/afs/converter.h"
 #include "maintenance/afs/protection.h"
 #include "maintenance/pack.h"
@@ -109,11 +109,11 @@ void fuzz_pack(const std::string& input) {
 
 void fuzz_location_log(const std::string& input) {
   std::string_view data = input;
-  (void)location::take_file_header(data, "log");
+  (void)take_file_header(data, "log");
   pb::StreamRecord message;
-  while (location::take_record(data, message)) {
+  while (take_record(data, message)) {
   }
-  (void)location::contains_record(data);
+  (void)contains_record(data);
 }
 
 void fuzz_segment(const std::string& input) {

@@ -33,14 +33,14 @@ std::string summarize_stores(const pb::ServerEntry& server) {
 // Both have the same stores. Small changes of space are ignored, so that an idle cell writes
 // nothing when a partition shares its file system with log files.
 bool has_usage_changed(const pb::ServerEntry& current, const pb::ServerEntry& registered) {
-  return !std::equal(current.stores().begin(), current.stores().end(), registered.stores().begin(),
-                     [](const pb::StoreEntry& left, const pb::StoreEntry& right) {
-                       const auto [low, high] =
-                           std::minmax({left.used_bytes(), right.used_bytes()});
-                       return left.durable_position() == right.durable_position() &&
-                              left.capacity_bytes() == right.capacity_bytes() &&
-                              high - low <= left.capacity_bytes() / kSpaceResolutionDivisor;
-                     });
+  return !std::equal(
+      current.stores().begin(), current.stores().end(), registered.stores().begin(),
+      [](const pb::StoreEntry& left, const pb::StoreEntry& right) {
+        const auto [low, high] = std::minmax({left.used_bytes(), right.used_bytes()});
+        return left.durable_position() == right.durable_position() &&
+               left.capacity_bytes() == right.capacity_bytes() &&
+               high - low <= left.capacity_bytes() / kSpaceResolutionDivisor;
+      });
 }
 
 uint64_t find_last_volume_id(LocalVolumes& volumes) {
@@ -65,8 +65,10 @@ void finish_oldest(auto& pending, pb::VolumeResult result) {
 
 }  // namespace
 
-LocationLink::LocationLink(Context& context, const Config& config, rpc::Credentials credentials)
+LocationLink::LocationLink(Context& context, const Config& config, rpc::Credentials credentials,
+                           EntryCache& cache)
     : context_(context),
+      cache_(cache),
       node_(config.node),
       token_key_id_(auth::get_token_key_id(credentials.token).value_or(0)),
       client_(context.loop, std::move(credentials), config.cell.location_servers) {}
@@ -154,6 +156,7 @@ Task<Result<>> LocationLink::fetch_entries(Duration max_wait) {
   if (reply.freshness().database_id() != 0) database_id_ = reply.freshness().database_id();
   // A restored cell also serves the clients of the database that it replaces.
   context_.table.require_database_id(position.first > 1 ? 0 : database_id_);
+  cache_.observe_position(reply.freshness());
   if (std::exchange(position_, position) != position) {
     for (const pb::ServerEntry& server : reply.servers()) observe_server(server);
     observer_.on_entries(reply);
@@ -210,6 +213,7 @@ Task<> LocationLink::register_server() {
     if (is_due) {
       request.set_last_volume_id(find_last_volume_id(context_.volumes));
       request.set_database_id(database_id_);
+      *request.mutable_last_position() = cache_.get_position();
       const auto reply =
           co_await client_.write<pb::RegisterServer>(request, Clock::now() + kCallTimeout);
       if (reply) {

@@ -6,6 +6,7 @@
 #include <deque>
 #include <optional>
 
+#include "fileserver/reconciler/entry_cache.h"
 #include "fileserver/volumes/context.h"
 #include "location_client/location_client.h"
 #include "proto/standby.pb.h"
@@ -21,7 +22,8 @@ class LocationLink {
     std::function<void()> on_current;
   };
 
-  LocationLink(Context& context, const Config& config, rpc::Credentials credentials);
+  LocationLink(Context& context, const Config& config, rpc::Credentials credentials,
+               EntryCache& cache);
 
   void start(Observer observer);
   // Waits for a majority, or for a member that has been part of one since it started, and returns
@@ -44,6 +46,7 @@ class LocationLink {
   ReplyTask<pb::ProposeStandbyChanges> propose_standby_changes(
       pb::ProposeStandbyChanges::Request request);
 
+  EntryCache& get_cache() const { return cache_; }
   TimePoint get_contact_time() const { return contact_time_; }
   std::vector<Endpoint> get_members() const { return client_.get_members(); }
 
@@ -67,6 +70,7 @@ class LocationLink {
   void observe_server(const pb::ServerEntry& server);
 
   Context& context_;
+  EntryCache& cache_;
   NodeConfig node_;
   uint64_t token_key_id_;
   client::LocationClient client_;

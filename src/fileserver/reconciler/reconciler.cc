@@ -89,6 +89,7 @@ void Reconciler::apply_entries(const pb::FollowVolumes::Reply& reply) {
   if (cell_incarnation_ != reply.freshness().cell_incarnation()) {
     cell_incarnation_ = reply.freshness().cell_incarnation();
     for (auto& [id, tracked] : tracked_) tracked.min_generation = 0;
+    apply_cached_entries();
   }
   if (reply.vouch_generation() > std::exchange(vouch_generation_, reply.vouch_generation()))
     report_cached_entries();
@@ -101,12 +102,21 @@ void Reconciler::apply_entries(const pb::FollowVolumes::Reply& reply) {
   }
 }
 
+// Continues from the entries of the previous process, which the database may have lost.
+void Reconciler::apply_cached_entries() {
+  for (const auto& [id, record] : auto(link_.get_cache().get_records()))
+    apply_entry(id, record.entry.get());
+}
+
 // The database keeps those that are newer than its own, and the poll then returns them.
 void Reconciler::report_cached_entries() {
   for (const auto& [id, tracked] : tracked_) {
     if (!tracked.local->entry || tracked.cell_incarnation != cell_incarnation_) continue;
     pb::CopyReport report;
-    *report.mutable_volume() = *tracked.local->entry;
+    pb::VolumeEntry& entry = *report.mutable_volume() = *tracked.local->entry;
+    // Its return after an earlier vouch has not made it newer.
+    if (entry.lost_generation() != 0) entry.set_generation(entry.lost_generation());
+    if (entry.generation() >= vouch_generation_) continue;
     report.set_is_cached_entry(true);
     spawn_task(link_.report_copy(std::move(report)), [](const pb::VolumeResult&) {});
   }
@@ -127,7 +137,10 @@ void Reconciler::track_unlisted_volumes() {
 void Reconciler::apply_drop(VolumeId id, uint64_t generation) {
   if (tracked_.contains(id) && generation < tracked_.at(id).min_generation) return;
   apply_entry(id, nullptr);
-  if (tracked_.contains(id)) tracked_.at(id).min_generation = generation + 1;
+  if (!tracked_.contains(id)) return;
+  uint64_t& min_generation = tracked_.at(id).min_generation;
+  min_generation = std::max(min_generation, generation + 1);
+  link_.get_cache().store_record(id, {min_generation, nullptr});
 }
 
 // The reply to a report can overtake the poll, so an entry can be obsolete.
@@ -140,6 +153,8 @@ void Reconciler::apply_entry(VolumeId id, const pb::VolumeEntry* entry) {
   tracked.local = &local;
   tracked.cell_incarnation = cell_incarnation_;
   tracked.is_unlisted = false;
+  tracked.min_generation =
+      std::max(tracked.min_generation, link_.get_cache().get_min_generation(id));
   if (entry != nullptr) {
     if (entry->generation() < tracked.min_generation) return;
     tracked.min_generation = entry->generation();
@@ -157,6 +172,7 @@ void Reconciler::apply_entry(VolumeId id, const pb::VolumeEntry* entry) {
   local.entry = entry != nullptr && names_server(*entry, context_.self.name)
                     ? std::make_shared<pb::VolumeEntry>(*entry)
                     : nullptr;
+  if (entry != nullptr) link_.get_cache().store_record(id, {entry->generation(), local.entry});
   tracked.reported_release.reset();
   if (local.entry && local.entry->job().is_cancel_requested()) {
     // A tool that waits for its input would renew the claim for ever.
@@ -190,6 +206,11 @@ Task<> Reconciler::run_steps(TrackedVolume& tracked, StepRunner& runner) {
   runner.is_running = true;
   Duration retry_delay = kMinRetryDelay;
   for (Step step; (step = plan_step(local, runner.is_replica)) != Step::kNone;) {
+    // A vouch can lose the entry from which the stored copy results.
+    if (!runner.is_replica && link_.get_cache().is_saving(local.id)) {
+      co_await link_.get_cache().wait_for_write();
+      continue;
+    }
     if (requires_current_entry(step) && !co_await confirm_step(local, runner, step)) continue;
     const auto planned_entry = local.entry;
     report_release(tracked);
@@ -235,11 +256,16 @@ Task<Result<>> Reconciler::execute_step(LocalVolume& local, Step step) {
   if (!completion) co_return {};
 
   // The step has returned, and so has released its claims.
+  const uint64_t reported_generation = local.entry ? local.entry->generation() : 0;
   const pb::VolumeResult result = co_await link_.report_completion(*completion);
   if (!result.has_error()) apply_entry(local.id, result.has_volume() ? &result.volume() : nullptr);
   // Otherwise the job has ended, or is one of a lost database. Only the poll can tell a volume that
-  // has left this server from one that the imported database has yet to adopt.
-  while (local.entry && local.entry->job().id() == completion->job_id())
+  // has left this server from one that the imported database has yet to adopt. An entry that
+  // has returned after a vouch needs the report again.
+  const auto has_returned = [&] {
+    return local.entry->lost_generation() != 0 && local.entry->generation() > reported_generation;
+  };
+  while (local.entry && local.entry->job().id() == completion->job_id() && !has_returned())
     co_await tracked_.at(local.id).read_write.changed.wait_for(context_.loop, kMaxRetryDelay);
   co_return {};
 }

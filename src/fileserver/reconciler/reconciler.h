@@ -19,6 +19,7 @@ class Reconciler {
   void replan_volume(VolumeId id) { schedule_volume(tracked_.at(id)); }
   // `entry` is null if the volume was removed or has left this server.
   void apply_entry(VolumeId id, const pb::VolumeEntry* entry);
+  uint64_t get_vouch_generation() const { return vouch_generation_; }
 
  private:
   // Runs one copy's steps in turn. A slow read-only copy does not delay the read-write volume.
@@ -42,6 +43,7 @@ class Reconciler {
   void apply_entries(const pb::FollowVolumes::Reply& reply);
   void apply_drop(VolumeId id, uint64_t generation);
   void track_unlisted_volumes();
+  void apply_cached_entries();
   void report_cached_entries();
   void schedule_volume(TrackedVolume& tracked);
   Task<> run_steps(TrackedVolume& tracked, StepRunner& runner);

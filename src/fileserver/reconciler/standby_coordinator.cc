@@ -137,6 +137,12 @@ Task<> StandbyCoordinator::run_steps(Pair& pair) {
     if (step == PairStep::kNone && facts.attachment == Attachment::kInSync)
       advance_base_if_due(pair);
     if (step == PairStep::kNone || step == PairStep::kFill) break;
+    // These let the copy serve alone, and a vouch can lose the entry that allows it.
+    if ((step == PairStep::kActivate || step == PairStep::kUnpair) &&
+        location_.get_cache().is_saving(local.id)) {
+      co_await location_.get_cache().wait_for_write();
+      continue;
+    }
     if (std::exchange(previous, step) == step) {
       const bool is_urgent = step == PairStep::kConfirmMajority || step == PairStep::kTakeOver ||
                              step == PairStep::kProposeEviction;
@@ -185,8 +191,12 @@ std::optional<PairFacts::Copy> StandbyCoordinator::describe_copy(const Pair& pai
     // By retiring the other store or removing the standby, an operator accepts this copy as it is.
     const uint64_t other_store_id =
         entry->server() == context_.self.name ? entry->standby().store_id() : entry->store_id();
+    // A vouch can have lost the end of an earlier term, after which the other copy served alone.
+    const bool may_be_superseded = result.paired_term < reconciler_.get_vouch_generation() &&
+                                   !(pair.mirrored && pair.link->has_lease());
     if (!entry->has_standby() || context_.peers.is_retired(other_store_id) ||
-        copy.partition->is_proven_current_since(facts.state.paired_start_position())) {
+        (!may_be_superseded &&
+         copy.partition->is_proven_current_since(facts.state.paired_start_position()))) {
       result.currency = Currency::kCurrent;
     }
     // The reconciler is about to take a superseded copy offline, or to discard a failed restore.
@@ -198,7 +208,7 @@ std::optional<PairFacts::Copy> StandbyCoordinator::describe_copy(const Pair& pai
   return result;
 }
 
-Attachment StandbyCoordinator::describe_attachment(const Pair& pair) {
+Attachment StandbyCoordinator::describe_attachment(const Pair& pair) const {
   if (!pair.mirrored) return Attachment::kNone;
   const MirroredVolume& mirrored = *pair.mirrored;
   const LocalVolume& local = *pair.local;
@@ -208,6 +218,8 @@ Attachment StandbyCoordinator::describe_attachment(const Pair& pair) {
     return Attachment::kFailed;
   }
   if (!local.standby_lease_expiry) return Attachment::kAsynchronous;
+  // Only in a term that follows the last vouch can either copy continue without the other.
+  if (mirrored.term < reconciler_.get_vouch_generation()) return Attachment::kFailed;
   return mirrored.get_mirror().is_in_sync() ? Attachment::kInSync : Attachment::kCatchingUp;
 }
 

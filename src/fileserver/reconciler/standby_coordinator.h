@@ -63,7 +63,7 @@ class StandbyCoordinator final : public StandbyControl {
   Task<> run_steps(Pair& pair);
   PairFacts collect_facts(Pair& pair);
   std::optional<PairFacts::Copy> describe_copy(const Pair& pair, const StoredCopy& copy) const;
-  static Attachment describe_attachment(const Pair& pair);
+  Attachment describe_attachment(const Pair& pair) const;
   bool is_primary_silent(const Pair& pair, TimePoint now);
   Task<Result<>> run_step(Pair& pair, PairStep step, PairFacts facts);
 

@@ -9,13 +9,14 @@
 namespace cellfs::location {
 
 // See Command.rule_version.
-inline constexpr uint32_t kRuleVersion = 1;
+inline constexpr uint32_t kRuleVersion = 2;
 
 struct Transaction {
   Database& database;
   const pb::Command& command;
 
   bool has_legacy_rules() const { return command.rule_version() == 0; }
+  bool keeps_pending_names() const { return command.rule_version() >= 2; }
   bool has_role(pb::Role role) const { return (command.role_mask() >> role & 1U) != 0; }
   // Whether the caller is the user `id` or in the group `id`.
   bool is_caller(int32_t id) const {

@@ -82,6 +82,46 @@ bool is_lost_entry(const Database& database, const pb::VolumeEntry& cached) {
          (stored->lost_generation() != 0 ? stored->lost_generation() : stored->generation());
 }
 
+// Keeps lost_generation, so that a later lost state of the volume can still replace the entry.
+void rename_returned_entry(Database& database, pb::VolumeEntry entry, const std::string& name) {
+  entry.set_name(name);
+  if (name == entry.pending_name()) entry.clear_pending_name();
+  entry.set_generation(database.allocate_generation());
+  database.volumes.put(std::move(entry));
+}
+
+// Gives `name`, if it is free, to the entry that awaits it, which in turn frees its own.
+void assign_pending_names(Database& database, std::string name) {
+  while (!database.volumes.find_by_name(name)) {
+    const pb::VolumeEntry* entry = database.volumes.find_by_pending_name(name);
+    if (!entry) return;
+    const std::string pending_name = std::exchange(name, entry->name());
+    rename_returned_entry(database, *entry, pending_name);
+  }
+}
+
+// Gives the returned `entry` its name, or an interim one. False if both are taken.
+bool choose_name(const Transaction& transaction, pb::VolumeEntry& entry) {
+  Database& database = transaction.database;
+  const VolumeTable& volumes = database.volumes;
+  if (entry.purge_time_ns() != 0) return true;
+  if (!entry.pending_name().empty())
+    entry.set_name(std::exchange(*entry.mutable_pending_name(), {}));
+  const pb::VolumeEntry* stored = volumes.find_by_id(entry.id());
+  const pb::VolumeEntry* holder = volumes.find_by_name(entry.name());
+  if (!holder || holder == stored) return true;
+  if (const std::string name = make_recovered_name(holder->id());
+      !holder->pending_name().empty() && !volumes.find_by_name(name)) {
+    rename_returned_entry(database, *holder, name);
+    return true;
+  }
+  // Renaming an obsolete holder would give it a new generation, and its server would apply it.
+  if (transaction.keeps_pending_names()) entry.set_pending_name(entry.name());
+  const bool has_name = stored && stored->purge_time_ns() == 0;
+  entry.set_name(has_name ? stored->name() : make_recovered_name(entry.id()));
+  return has_name || !volumes.find_by_name(entry.name());
+}
+
 // The stored copies follow the lost entry, so the obsolete one would take them offline.
 const pb::VolumeEntry* restore_lost_entry(const Transaction& transaction, pb::VolumeEntry entry) {
   Database& database = transaction.database;
@@ -96,17 +136,15 @@ const pb::VolumeEntry* restore_lost_entry(const Transaction& transaction, pb::Vo
       (jobs.contains(entry.job().id()) && jobs.at(entry.job().id()) != stored)) {
     return stored;
   }
-  if (const auto* holder = database.volumes.find_by_name(entry.name());
-      holder && holder != stored && entry.purge_time_ns() == 0) {
-    const bool has_name = stored && stored->purge_time_ns() == 0;
-    entry.set_name(has_name ? stored->name() : make_recovered_name(entry.id()));
-    if (!has_name && database.volumes.find_by_name(entry.name())) return stored;
-  }
+  if (!choose_name(transaction, entry)) return stored;
+  const std::string previous_name = stored ? stored->name() : "";
   if (stored) database.job_progress.erase(stored->job().id());
   database.counters.set_last_volume_id(std::max(database.counters.last_volume_id(), entry.id()));
   entry.set_lost_generation(entry.generation());
   entry.set_generation(database.allocate_generation());
-  return &database.volumes.put(std::move(entry));
+  const pb::VolumeEntry& restored = database.volumes.put(std::move(entry));
+  assign_pending_names(database, previous_name);
+  return &restored;
 }
 
 }  // namespace

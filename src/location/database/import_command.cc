@@ -85,6 +85,7 @@ Result<> import_volume(const Transaction& transaction, pb::VolumeEntry entry, bo
   entry.set_incarnation(
       std::max(client::get_highest_incarnation(entry) + 1, database.counters.cell_incarnation()));
   entry.clear_skipped_incarnation();
+  entry.clear_pending_name();
   entry.set_store_id(existing ? existing->store_id() : 0);
   entry.clear_job();
   entry.clear_release();

@@ -99,6 +99,13 @@ Result<> check_server_is_stopped(const Transaction& transaction, const std::stri
   return make_error(ErrorCode::kConflict, "{} is running: stop it first", server);
 }
 
+// Every member can have been rolled back, or one that is the only member.
+bool has_lost_changes(const pb::DatabaseCounters& counters, const pb::Freshness& seen) {
+  return seen.database_id() == counters.database_id() &&
+         seen.cell_incarnation() == counters.cell_incarnation() &&
+         seen.applied_index() > counters.generation();
+}
+
 }  // namespace
 
 void merge_store(pb::ServerEntry& server, const pb::StoreEntry& reported) {
@@ -140,6 +147,10 @@ Reply<pb::RegisterServer> execute(const Transaction& transaction,
   pb::DatabaseCounters& counters = transaction.database.counters;
   for (pb::StoreEntry& store : *server.mutable_stores()) {
     if (find_element(counters.retired_store_ids(), store.store_id())) store.set_is_retired(true);
+  }
+  if (has_lost_changes(counters, request.last_position())) {
+    counters.set_generation(request.last_position().applied_index() + 1);
+    TRY(execute(transaction, pb::SkipLostNumbers::Request()));
   }
   erase_elements(*counters.mutable_removed_servers(),
                  [&](const std::string& name) { return name == reported.name(); });

@@ -150,6 +150,7 @@ Reply<pb::UpdateVolume> execute(const Transaction& transaction,
   if (request.has_name()) {
     TRY(check_name_is_free(transaction.database, request.name()));
     entry.set_name(request.name());
+    entry.clear_pending_name();
   }
   if (request.has_settings()) *entry.mutable_settings() = request.settings();
   for (const std::string& server : request.removed_replica_servers()) {
@@ -201,6 +202,7 @@ Reply<pb::UndeleteVolume> execute(const Transaction& transaction,
   pb::VolumeEntry entry = *removed;
   if (!request.name().empty()) entry.set_name(request.name());
   TRY(check_name_is_free(transaction.database, entry.name()));
+  entry.clear_pending_name();
   entry.clear_purge_time_ns();
   entry.clear_purge_elapsed_ns();
   return make_volume_reply<pb::UndeleteVolume>(

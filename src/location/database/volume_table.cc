@@ -47,6 +47,7 @@ size_t VolumeTable::get_name_shard(std::string_view name) {
 void VolumeTable::add_to_indexes(const pb::VolumeEntry& entry) {
   if (entry.purge_time_ns() == 0) {
     entries_by_name_[get_name_shard(entry.name())][entry.name()] = &entry;
+    if (!entry.pending_name().empty()) pending_names_.emplace(entry.pending_name(), entry.id());
   } else if (!entry.has_job()) {
     retained_entries_[{entry.purge_elapsed_ns(), entry.id()}] = &entry;
   }
@@ -64,6 +65,7 @@ void VolumeTable::retire_entry(const pb::VolumeEntry& entry, uint64_t generation
   if (scan_ && scan_->needs_entry(entry)) scan_->replaced_entries.push_back(entry);
   if (entry.purge_time_ns() == 0)
     entries_by_name_[get_name_shard(entry.name())].erase(entry.name());
+  pending_names_.erase({entry.pending_name(), entry.id()});
   retained_entries_.erase({entry.purge_elapsed_ns(), entry.id()});
   entries_by_job_id_.erase(entry.job().id());
   for (const std::string_view server : list_named_servers(entry)) {
@@ -81,6 +83,12 @@ const pb::VolumeEntry* VolumeTable::find_by_name(std::string_view name) const {
   const NameIndex& entries = entries_by_name_[get_name_shard(name)];
   const auto position = entries.find(name);
   return position == entries.end() ? nullptr : position->second;
+}
+
+const pb::VolumeEntry* VolumeTable::find_by_pending_name(const std::string& name) const {
+  const auto position = pending_names_.lower_bound({name, 0});
+  if (position == pending_names_.end() || position->first != name) return nullptr;
+  return find_by_id(position->second);
 }
 
 bool VolumeTable::has_ever_held(uint64_t id) const {

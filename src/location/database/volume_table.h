@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -39,6 +40,7 @@ class VolumeTable {
 
   const pb::VolumeEntry* find_by_id(uint64_t id) const;  // Also a removed one.
   const pb::VolumeEntry* find_by_name(std::string_view name) const;
+  const pb::VolumeEntry* find_by_pending_name(const std::string& name) const;
   bool has_ever_held(uint64_t id) const;
   const ServerFeed& get_feed(std::string_view server) const;
 
@@ -80,6 +82,7 @@ class VolumeTable {
   std::map<uint64_t, pb::VolumeEntry> entries_;
   // Sharded, because readers wait while a table grows.
   std::vector<NameIndex> entries_by_name_{kNameShardCount};
+  std::set<std::pair<std::string, uint64_t>> pending_names_;  // With the volume's ID.
   std::map<uint64_t, const pb::VolumeEntry*> entries_by_job_id_;
   std::map<std::pair<uint64_t, uint64_t>, const pb::VolumeEntry*> retained_entries_;
   std::map<std::string, ServerFeed, std::less<>> feeds_;

@@ -5,7 +5,7 @@
 
 #include "base/checksum.h"
 #include "base/log.h"
-#include "location/storage/record_format.h"
+#include "base/record_format.h"
 #include "location/storage/snapshot.h"
 
 namespace cellfs::location {

@@ -1,7 +1,7 @@
 #include "location/storage/snapshot.h"
 
 #include "base/checksum.h"
-#include "location/storage/record_format.h"
+#include "base/record_format.h"
 
 namespace cellfs::location {
 namespace {

@@ -1,4 +1,4 @@
-// The framing of the log and snapshot files (docs/internals/formats/location.md).
+// The framing of the files that hold location data (docs/internals/formats/location.md).
 #pragma once
 
 #include <google/protobuf/message_lite.h>
@@ -7,7 +7,7 @@
 
 #include "base/result.h"
 
-namespace cellfs::location {
+namespace cellfs {
 
 // The first line of a file of `kind`.
 std::string make_file_header(std::string_view kind);
@@ -20,4 +20,4 @@ void append_record(std::string& data, const google::protobuf::MessageLite& messa
 // Whether an intact record starts anywhere in `data`.
 bool contains_record(std::string_view data);
 
-}  // namespace cellfs::location
+}  // namespace cellfs

@@ -1,4 +1,4 @@
-#include "location/storage/record_format.h"
+#include "base/record_format.h"
 
 #include <boost/endian/arithmetic.hpp>
 #include <cstring>
@@ -7,7 +7,7 @@
 #include "base/bytes.h"
 #include "base/checksum.h"
 
-namespace cellfs::location {
+namespace cellfs {
 namespace {
 
 constexpr int kFormatVersion = 1;
@@ -70,4 +70,4 @@ bool contains_record(std::string_view data) {
   return !data.empty();
 }
 
-}  // namespace cellfs::location
+}  // namespace cellfs
