@@ -139,13 +139,18 @@ Result<> ServedPartition::write_state() {
   return write_file_atomically(directory_ / kStateFile, format_checksum(body) + body);
 }
 
-pb::StoreEntry ServedPartition::make_store_entry() const {
-  const volume::SpaceUsage space = storage_->get_space_usage();
+pb::StoreEntry ServedPartition::make_position_entry() const {
   pb::StoreEntry entry;
   entry.set_store_id(store_id_);
   entry.set_incarnation(incarnation_);
-  entry.set_path(directory_);
   entry.set_durable_position(acknowledged_->position);
+  return entry;
+}
+
+pb::StoreEntry ServedPartition::make_store_entry() const {
+  const volume::SpaceUsage space = storage_->get_space_usage();
+  pb::StoreEntry entry = make_position_entry();
+  entry.set_path(directory_);
   entry.set_capacity_bytes(space.capacity_bytes);
   entry.set_used_bytes(space.capacity_bytes - (check_usable() ? space.available_bytes : 0));
   return entry;

@@ -25,6 +25,7 @@ class ServedPartition {
   size_t get_index() const { return index_; }  // Below kMaxPartitionCount.
   uint64_t get_store_id() const { return store_id_; }
   const Path& get_directory() const { return directory_; }
+  pb::StoreEntry make_position_entry() const;  // Without the path and the space.
   pb::StoreEntry make_store_entry() const;
 
   // Call one of these before acknowledging the commit at `position`.

@@ -15,12 +15,13 @@ constexpr Duration kActivityInterval = 1s;
 constexpr Duration kConfirmationTimeout = 400ms;
 constexpr Duration kCommitTimeout = 10s;
 constexpr Duration kMaxElectionDuration = 3s;  // After that, the cause is a missing majority.
+constexpr Duration kEvidenceWait = 3s;         // Running file servers reconnect in that time.
 constexpr size_t kMaxPendingRequestCount = 2048;
 constexpr size_t kRetainedLogBytes = kMiB;  // Lets a follower that is just behind avoid a snapshot.
 constexpr int kMaxMemberCount = 15;
 
 raft::Options make_raft_options(const Config& config) {
-  raft::Options options{.name = config.node.name};
+  raft::Options options{.name = config.node.name, .evidence_wait = kEvidenceWait};
   for (const Endpoint& seed : config.cell.location_servers)
     options.seed_members.push_back(seed.name);
   return options;
@@ -209,6 +210,10 @@ void Consensus::record_snapshot(pb::LogBase base) {
 void Consensus::vouch_for_disk(pb::Command command) {
   command.set_time_ns(get_wall_time_ns());
   post([this, bytes = command.SerializeAsString()] { node_.vouch_for_disk(bytes); });
+}
+
+void Consensus::set_known_commit(raft::Position position) {
+  post([this, position] { node_.set_known_commit(position); });
 }
 
 void Consensus::tick() {

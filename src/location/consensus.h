@@ -50,7 +50,8 @@ class Consensus {
 
   // Reports that the snapshot at `base` is durable and applied.
   void record_snapshot(pb::LogBase base);
-  void vouch_for_disk(pb::Command command);  // See raft::Node.
+  void vouch_for_disk(pb::Command command);        // See raft::Node.
+  void set_known_commit(raft::Position position);  // Likewise.
 
   ConsensusStatus get_status() const;
   // A year if this process has never heard from a sync site, which saturates pb::Freshness.

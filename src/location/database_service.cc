@@ -68,6 +68,15 @@ void DatabaseService::add_handlers(rpc::Server& server) {
     });
     call.send_reply(pb::ReportLoad::Reply());
   });
+  server.add_handler<pb::ReportPositions>([this](rpc::Call call, const auto& report) {
+    positions_.record_report(call.get_identity().name, report);
+    if (consensus_.get_status().disk_state != raft::DiskState::kCurrent) {
+      consensus_.set_known_commit(replica_.read_database([&](const Database& database) {
+        return positions_.find_known_commit(database.counters);
+      }));
+    }
+    call.send_reply(pb::ReportPositions::Reply());
+  });
 }
 
 template <typename Method>
@@ -127,6 +136,7 @@ Reply<Method> DatabaseService::answer_now(const auth::Identity& caller,
       for (pb::ServerEntry& server : *reply.mutable_servers()) {
         server.set_is_unresponsive(server.kind() == pb::SERVER_KIND_FILE &&
                                    activity_.is_unresponsive(server.name(), Clock::now()));
+        positions_.raise_store_positions(server);
       }
     }
     return reply;

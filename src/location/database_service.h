@@ -5,6 +5,7 @@
 #include "location/load/load_table.h"
 #include "location/read_budget.h"
 #include "location/replica.h"
+#include "location/reported_positions.h"
 #include "rpc/server/server.h"
 
 namespace cellfs::location {
@@ -76,6 +77,7 @@ class DatabaseService {
   Replica& replica_;
   ServerActivity& activity_;
   LoadTable loads_;
+  ReportedPositions positions_;
   ReadBudget read_budget_;
   std::map<PrincipalId, size_t> waiting_bytes_by_user_;
 };

@@ -50,6 +50,8 @@ void Replica::fill_freshness(pb::Freshness& freshness) const {
   freshness.set_cell_incarnation(database_.counters.cell_incarnation());
   freshness.set_database_id(database_.counters.database_id());
   if (freshness.applied_index() == 0) freshness.set_applied_index(database_.counters.generation());
+  freshness.set_log_term(database_.applied.position().term());
+  freshness.set_log_index(database_.applied.position().index());
   freshness.set_leader_contact_age_ms(
       std::clamp<int64_t>(to_milliseconds(consensus_.get_leader_contact_age()), 0, UINT32_MAX));
   freshness.set_member_set_checksum(member_set_checksum_);

@@ -186,6 +186,10 @@ void Node::vouch_for_disk(std::string command) {
   needs_write_ = true;
 }
 
+void Node::set_known_commit(Position position) {
+  if (recovery_) recovery_->set_known_commit(position);
+}
+
 DiskState Node::get_disk_state() const {
   if (!recovery_) return DiskState::kCurrent;
   return hard_state_.is_stale() ? DiskState::kStale : DiskState::kUnproven;

@@ -62,6 +62,9 @@ class Node {
   // The node's vote may then elect a leader that lacks committed entries. No later proposal
   // commits before `command`, or that of another vouch. It may commit more than once.
   void vouch_for_disk(std::string command = {});
+  // A client has seen the entry at `position` committed. A recovering node does not trust unproven
+  // disks that all lack it.
+  void set_known_commit(Position position);
 
   Role get_role() const { return role_; }
   uint64_t get_term() const { return hard_state_.term(); }

@@ -9,7 +9,8 @@ Recovery::Recovery(const Options& options, const Log& log, bool is_stale, uint64
       is_stale_(is_stale),
       nonce_(nonce),
       contacts_(options.seed_members.begin(), options.seed_members.end()),
-      step_start_time_(now) {
+      step_start_time_(now),
+      evidence_deadline_(now + options.evidence_wait) {
   for (const pb::RaftMember& member : log.get_configuration().members()) add_contact(member.name());
 }
 
@@ -70,6 +71,7 @@ bool Recovery::has_enough_replies(const Configuration& configuration, TimePoint 
   size_t stale_count = 0;
   size_t usable_count = 0;
   size_t proven_count = 0;
+  Position best = log_.get_last();
   for (const pb::RaftMember& member : configuration.members()) {
     if (!member.is_voter()) continue;
     ++voter_count;
@@ -82,15 +84,17 @@ bool Recovery::has_enough_replies(const Configuration& configuration, TimePoint 
       ++stale_count;
     } else {
       ++usable_count;
+      best = std::max(best, decode_position(reply->second.body.last()));
       proven_count += reply->second.body.is_recovering() ? 0 : 1;
     }
   }
   const size_t majority_count = voter_count / 2 + 1;
   if (silent_count == 0) return voter_count > 0 && stale_count < majority_count;
   // After a power cut no disk is proven. A short wait for every member then also covers several
-  // disks that were rolled back together.
+  // disks that were rolled back together. So does a commit that none of these logs has.
   return proven_count >= majority_count ||
-         (usable_count >= majority_count && now >= step_start_time_ + options_.election_timeout);
+         (usable_count >= majority_count && best >= known_commit_ &&
+          now >= std::max(evidence_deadline_, step_start_time_ + options_.election_timeout));
 }
 
 }  // namespace cellfs::raft

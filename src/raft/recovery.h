@@ -32,6 +32,7 @@ class Recovery {
   void add_contact(const std::string& name) { contacts_.insert(name); }
   // Proceeds with whichever members reply, on an operator's word that nothing is lost.
   void vouch() { is_vouched_ = true; }
+  void set_known_commit(Position position) { known_commit_ = position; }
   // Completes the steps that the replies so far allow. `term` is the highest that the node has
   // seen.
   void advance(uint64_t term, TimePoint now);
@@ -57,6 +58,8 @@ class Recovery {
   std::map<std::string, Reply> replies_;
   TimePoint request_time_;
   TimePoint step_start_time_;
+  TimePoint evidence_deadline_;
+  Position known_commit_;
   std::optional<uint64_t> fence_term_;
   std::optional<Position> floor_;
 };

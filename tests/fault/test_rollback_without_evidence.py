@@ -1,7 +1,11 @@
 """Machines that are rolled back as a whole, such as restored virtual machines."""
 
 import shutil
+import time
 
+import pytest
+
+from support.cell import wait_until
 from support.known_issues import mark_known_issue
 from support.volumes import replace_disk
 
@@ -11,14 +15,37 @@ def remove_position_files(cell, node):
         path.unlink()
 
 
-@mark_known_issue("a file server registers its position only every 5 s", is_race=True)
+def copy_disk(cell, node, directory):
+    cell.pause_node(node)
+    shutil.copytree(cell.get_data_directory(node), directory)
+    cell.resume_node(node)
+
+
+@pytest.mark.parametrize("has_majority", [True, False])
+def test_location_member_exposes_the_rollback_of_a_file_server(start_cell, tmp_path, has_majority):
+    cell = start_cell(location_servers=3)
+    name = cell.create_volume()
+    cell.write_file(f"{name}:/file", b"old")
+    copy_disk(cell, "file-0", tmp_path / "disk")
+    if not has_majority:
+        cell.kill_node("location-1")
+        cell.kill_node("location-2")
+    cell.write_file(f"{name}:/file", b"new")
+    time.sleep(1)  # Far less than the interval between registrations.
+    replace_disk(cell, "file-0", tmp_path / "disk")
+    remove_position_files(cell, "file-0")
+    cell.start_node("file-0")
+    result = cell.run("file", "get", f"{name}:/file", "-", "--timeout", 5, status=None)
+    assert result.stdout == b""
+    assert b"offline" in result.stderr
+
+
+@mark_known_issue("a file server reports its position only every 20 ms", is_race=True)
 def test_file_server_never_serves_contents_from_before_its_last_write(start_cell, tmp_path):
     cell = start_cell(location_servers=1)
     name = cell.create_volume()
     cell.write_file(f"{name}:/file", b"old")
-    cell.pause_node("file-0")
-    shutil.copytree(cell.get_data_directory("file-0"), tmp_path / "disk")
-    cell.resume_node("file-0")
+    copy_disk(cell, "file-0", tmp_path / "disk")
     cell.write_file(f"{name}:/file", b"new")
     replace_disk(cell, "file-0", tmp_path / "disk")
     remove_position_files(cell, "file-0")
@@ -27,14 +54,13 @@ def test_file_server_never_serves_contents_from_before_its_last_write(start_cell
                     status=None).stdout != b"old"
 
 
-@mark_known_issue("two rolled-back location members cannot be told from a power cut", is_race=True)
-def test_two_rolled_back_location_members_lose_no_change(start_cell, tmp_path):
+@pytest.mark.parametrize("restarts_file_server", [False, True])
+def test_two_rolled_back_location_members_lose_no_change(start_cell, tmp_path,
+                                                         restarts_file_server):
     cell = start_cell(location_servers=5)
     rolled_back_nodes, outdated_nodes = ["location-0", "location-1"], ["location-2", "location-3"]
     for node in rolled_back_nodes:
-        cell.pause_node(node)
-        shutil.copytree(cell.get_data_directory(node), tmp_path / node)
-        cell.resume_node(node)
+        copy_disk(cell, node, tmp_path / node)
     for node in outdated_nodes:
         cell.kill_node(node)
     cell.wait_for_sync_site()
@@ -43,9 +69,46 @@ def test_two_rolled_back_location_members_lose_no_change(start_cell, tmp_path):
     for node in rolled_back_nodes:
         replace_disk(cell, node, tmp_path / node)
         remove_position_files(cell, node)
+    if restarts_file_server:
+        cell.kill_node("file-0")
+        cell.run("cluster", "start", cell.directory, "file-0", "--timeout", 1, status=None)
     for node in rolled_back_nodes + outdated_nodes:
         cell.start_node(node)
     cell.run("volume", "create", "later", "--timeout", 10, status=None)
     cell.start_node("location-4")
     cell.wait_for_sync_site()
     assert name in {volume["name"] for volume in cell.run_json("volume", "list")}
+
+
+def test_four_of_five_location_members_recover_from_a_power_cut(start_cell):
+    cell = start_cell(location_servers=5)
+    name = cell.create_volume()
+    cell.kill_node("location-4")
+    cell.wait_for_sync_site()
+    nodes = [f"location-{index}" for index in range(4)]
+    for node in nodes:
+        cell.kill_node(node)
+        remove_position_files(cell, node)
+    for node in nodes:
+        cell.start_node(node)
+    cell.wait_for_sync_site()
+    assert {name, cell.create_volume()} <= {row["name"] for row in cell.run_json("volume", "list")}
+
+
+@pytest.mark.parametrize("restarts_file_server", [False, True])
+def test_file_server_returns_the_volumes_of_a_rolled_back_database(start_cell, tmp_path,
+                                                                   restarts_file_server):
+    cell = start_cell(location_servers=1)
+    copy_disk(cell, "location-0", tmp_path / "disk")
+    name = cell.create_volume()
+    cell.write_file(f"{name}:/file", b"contents")
+    replace_disk(cell, "location-0", tmp_path / "disk")
+    remove_position_files(cell, "location-0")
+    if restarts_file_server:
+        cell.kill_node("file-0")
+    cell.start_node("location-0")
+    if restarts_file_server:
+        cell.start_node("file-0")
+    wait_until(lambda: name in {row["name"] for row in cell.run_json("volume", "list")}, 30)
+    assert cell.read_file(f"{name}:/file") == b"contents"
+    cell.write_file(f"{cell.create_volume()}:/file", b"later")

@@ -44,7 +44,7 @@ TABLE = [
     (SERVERS, "ProposeStandbyChanges PrepareStandby FillStandby RenewStandbyLease ShipCommits"),
     (SERVERS, "GetPairPosition CheckStandby"),
     (OPERATORS, "SetStandby SetStandbyDefault"),
-    (SERVERS, "ReportLoad"),
+    (SERVERS, "ReportLoad ReportPositions"),
     (OPERATORS, "ChangeTemporaryReplicas"),
     (MEMBERS, "DeliverRaftMessages ForwardCommand ReadSnapshot ForwardVouch"),
     (ADMINISTRATORS, "IssueTokens InviteServer RevokeServer UpdateTokenKeys DamageVolume"),

@@ -18,6 +18,10 @@ static_assert(2 * kPollDuration < kIsolationTimeout);
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kRegistrationCheckInterval = 100ms;
 constexpr Duration kRegistrationInterval = 5s;
+constexpr Duration kPositionCheckInterval = 20ms;
+constexpr Duration kPositionInterval =
+    250ms;  // Of unchanged ones, for a member that has restarted.
+constexpr Duration kPositionTimeout = 1s;
 constexpr Duration kIdleWait = 1h;
 constexpr uint64_t kSpaceResolutionDivisor = 1000;
 
@@ -33,14 +37,14 @@ std::string summarize_stores(const pb::ServerEntry& server) {
 // Both have the same stores. Small changes of space are ignored, so that an idle cell writes
 // nothing when a partition shares its file system with log files.
 bool has_usage_changed(const pb::ServerEntry& current, const pb::ServerEntry& registered) {
-  return !std::equal(
-      current.stores().begin(), current.stores().end(), registered.stores().begin(),
-      [](const pb::StoreEntry& left, const pb::StoreEntry& right) {
-        const auto [low, high] = std::minmax({left.used_bytes(), right.used_bytes()});
-        return left.durable_position() == right.durable_position() &&
-               left.capacity_bytes() == right.capacity_bytes() &&
-               high - low <= left.capacity_bytes() / kSpaceResolutionDivisor;
-      });
+  return !std::equal(current.stores().begin(), current.stores().end(), registered.stores().begin(),
+                     [](const pb::StoreEntry& left, const pb::StoreEntry& right) {
+                       const auto [low, high] =
+                           std::minmax({left.used_bytes(), right.used_bytes()});
+                       return left.durable_position() == right.durable_position() &&
+                              left.capacity_bytes() == right.capacity_bytes() &&
+                              high - low <= left.capacity_bytes() / kSpaceResolutionDivisor;
+                     });
 }
 
 uint64_t find_last_volume_id(LocalVolumes& volumes) {
@@ -96,6 +100,26 @@ Task<std::optional<pb::ServerEntry>> LocationLink::fetch_registration() {
     }
     if (is_fetch_cancelled_) co_return std::nullopt;
     co_await context_.loop.sleep_for(kRetryInterval);
+  }
+}
+
+Task<> LocationLink::report_positions() {
+  std::string previous_report;
+  for (TimePoint next_time{};; co_await context_.loop.sleep_for(kPositionCheckInterval)) {
+    pb::ReportPositions::Request report;
+    *report.mutable_last_position() = cache_.get_position();
+    for (const ServedPartition* partition : context_.volumes.get_partitions())
+      *report.add_stores() = partition->make_position_entry();
+    const TimePoint now = Clock::now();
+    const std::string serialized = report.SerializeAsString();
+    if (std::exchange(previous_report, serialized) == serialized && now < next_time) continue;
+    next_time = now + kPositionInterval;
+    for (const Endpoint& member : get_members()) {
+      // The next report replaces a lost one.
+      context_.peers.get_channel(member).start_call(rpc::get_declaration<pb::ReportPositions>(),
+                                                    report, now + kPositionTimeout,
+                                                    [](const Result<std::string_view>&) {});
+    }
   }
 }
 

@@ -32,6 +32,9 @@ class LocationLink {
   Task<std::optional<pb::ServerEntry>> fetch_registration();
   void cancel_registration_fetch() { is_fetch_cancelled_ = true; }
 
+  // Keeps every member informed with pb::ReportPositions. Needs no `start`, and never returns.
+  Task<> report_positions();
+
   // The entries received include every change that was committed before this time.
   TimePoint get_current_time() const { return current_time_; }
   // Advances get_current_time, once a majority answers.

@@ -37,10 +37,13 @@ class Peers {
   Result<rpc::Channel*> get_channel(const std::string& server,
                                     PeerTraffic traffic = PeerTraffic::kJobs) {
     TRY_ASSIGN(const std::string address, get_address(server));
-    const Endpoint endpoint{server, address};
-    return &channels_
-                .try_emplace({server, address, traffic}, loop_, credentials_, endpoint, SessionId{})
-                .first->second;
+    return &get_channel(Endpoint{server, address}, traffic);
+  }
+  rpc::Channel& get_channel(const Endpoint& endpoint, PeerTraffic traffic = PeerTraffic::kJobs) {
+    return channels_
+        .try_emplace({endpoint.name, endpoint.address, traffic}, loop_, credentials_, endpoint,
+                     SessionId{})
+        .first->second;
   }
 
  private:

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <string>
+
+#include "proto/location_peer.pb.h"
+#include "raft/log.h"
+
+namespace cellfs::location {
+
+// What the file servers have told this member with pb::ReportPositions. It is not replicated.
+// Thread-safe.
+class ReportedPositions {
+ public:
+  void record_report(const std::string& server, const pb::ReportPositions::Request& report);
+  // Raises the positions of the server's stores to the reported ones.
+  void raise_store_positions(pb::ServerEntry& server) const;
+  // The last log entry that a file server has seen applied since the last vouch.
+  raft::Position find_known_commit(const pb::DatabaseCounters& counters) const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::map<std::string, pb::Freshness> database_positions_;  // By server.
+  std::map<uint64_t, std::pair<uint64_t, uint64_t>>
+      store_positions_;  // With the incarnation first.
+};
+
+}  // namespace cellfs::location
