@@ -24,7 +24,7 @@ constexpr Duration kProbeLookupInterval = 1min;
 // A read that waits this long looks for new copies, since busy replies do not list them.
 constexpr Duration kWaitingLookupInterval = 4s;
 // An open file's release may remain only in the read-write volume. During the handoff of a move,
-// every server that the client knows denies having it.
+// every server that the client knows denies having it. The timeout runs from the last sign of that.
 constexpr Duration kHandoffTimeout = 3s;
 constexpr Duration kHandoffPollInterval = 100ms;
 
@@ -112,6 +112,18 @@ class ReplicaCall : public Waiter {
     server.health.record_progress(server.channel.get_progress_time());
     server.health.record_activity(server.channel.get_activity_time());
     server.health.set_link_latency(client_.link_latency.get_latency());
+  }
+
+  // The read-write volume's server could not look for the release in that volume.
+  bool is_awaiting_handoff(const ServerState& server, const Error& error) const {
+    return call_.is_for_open_file && server.endpoint == volume_.location->server &&
+           (error.code == ErrorCode::kStale || error.code == ErrorCode::kReleaseMissing) &&
+           error.retry_delay > 0ms;
+  }
+
+  void start_handoff_polls(TimePoint now) {
+    handoff_poll_time_ = std::min(handoff_poll_time_, now + kHandoffPollInterval);
+    handoff_deadline_ = now + kHandoffTimeout;
   }
 
   void poll_read_write_server(TimePoint now) {
@@ -223,6 +235,12 @@ class ReplicaCall : public Waiter {
 
   void handle_error(size_t index, Error error, TimePoint now) {
     ServerState& server = *copies_[index].server;
+    if (is_awaiting_handoff(server, error)) {
+      servers_without_release_.erase(&server);
+      start_handoff_polls(now);
+      read_.delay_copy(index, now + kHandoffPollInterval);
+      return;
+    }
     if (error.code == ErrorCode::kStale || error.code == ErrorCode::kReleaseMissing ||
         error.code == ErrorCode::kNoSuchVolume || error.code == ErrorCode::kMoved) {
       servers_without_release_.insert(&server);
@@ -252,8 +270,7 @@ class ReplicaCall : public Waiter {
       } else if (!call_.is_for_open_file) {
         copy_error_deadline_ = std::min(copy_error_deadline_, now + kSuspectDelay);
       } else if (!has_stale_copy_) {
-        handoff_poll_time_ = now + kHandoffPollInterval;
-        handoff_deadline_ = now + kHandoffTimeout;
+        start_handoff_polls(now);
       }
       has_stale_copy_ |= error.code == ErrorCode::kStale;
       has_damaged_copy_ |= error.code != ErrorCode::kStale;

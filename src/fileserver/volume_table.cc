@@ -31,6 +31,8 @@ struct RouteSlot {
 
 namespace {
 
+constexpr auto kHandoffRetryDelay = 1ms;
+
 // A thread's own copy of a route, so that its reference count is not contended.
 struct CachedRoute {
   const RouteSlot* slot = nullptr;
@@ -127,7 +129,14 @@ Result<ResolvedView> resolve_in_route(const CachedRoute& cached, const pb::Volum
   if (view.kind() != pb::VIEW_KIND_RELEASE) return resolve_in_copy(cached, route.read_write, view);
 
   auto from_replica = resolve_release(cached, route.replica, view, accepts_newer_release);
-  if (from_replica || !route.read_write) return from_replica;
+  if (from_replica) return from_replica;
+  if (!route.read_write) {
+    // The delay tells the reader of an open file that the read-write copy may retain the release.
+    const ErrorCode code = route.read_write.error().code;
+    if (code == ErrorCode::kMoved || code == ErrorCode::kClaimed || code == ErrorCode::kUnavailable)
+      from_replica.error().retry_delay = kHandoffRetryDelay;
+    return from_replica;
+  }
   // The source's snapshot is the copy of last resort.
   auto from_source = resolve_release(cached, route.read_write, view, accepts_newer_release);
   return from_source || !route.replica ? from_source : from_replica;

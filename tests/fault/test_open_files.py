@@ -6,16 +6,17 @@ import os
 import random
 import shutil
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 
 import pytest
 
 from support.cell import wait_until
 from support.identity import create_user
 from support.mount import expect_errno
-from support.volumes import show_volume, wait_for_replicas
+from support.volumes import hold_move, show_volume, wait_for_replicas
 
 HOLD_DURATION_S = 20
 
@@ -45,9 +46,9 @@ def test_every_copy_retains_the_release_of_an_open_file(start_cell, start_mount)
             assert files[server].read() == contents[server]
 
 
-@pytest.mark.parametrize("copy_server", ["file-0", "file-2", "file-3"])
-def test_open_file_follows_the_move_of_its_only_release(start_cell, start_mount, copy_server):
-    cell = start_cell(file_servers=4, location_servers=1)
+@contextmanager
+def open_superseded_release(cell, start_mount, copy_server):
+    """Yields the volume's name and a file of a release that only the read-write volume has."""
     name = cell.create_volume("--server", "file-0")
     cell.write_file(f"{name}:/file", b"")
     os.truncate(start_mount(cell, name).path / "file", 1 << 36)
@@ -60,12 +61,35 @@ def test_open_file_follows_the_move_of_its_only_release(start_cell, start_mount,
         cell.run("volume", "add-replica", name, copy_server)
         wait_for_replicas(cell, name)
         cell.run("volume", "remove-replica", name, "file-1")
+        yield name, file
+
+
+@pytest.mark.parametrize("copy_server", ["file-0", "file-2", "file-3"])
+def test_open_file_follows_the_move_of_its_only_release(start_cell, start_mount, copy_server):
+    cell = start_cell(file_servers=4, location_servers=1)
+    with open_superseded_release(cell, start_mount, copy_server) as (name, file):
         with cell.start_command("volume", "move", name, "file-2") as move:
             status = None
             while status is None:
                 status = move.poll()
                 assert os.pread(file.fileno(), 1, random.randrange(1 << 36)) == b"\0"
         assert status == 0
+
+
+@pytest.mark.parametrize("copy_server", ["file-0", "file-3"])
+def test_open_file_outlasts_a_long_handoff_of_its_only_release(start_cell, start_mount,
+                                                               copy_server):
+    cell = start_cell(file_servers=4, location_servers=1)
+    with open_superseded_release(cell, start_mount, copy_server) as (name, file):
+        with hold_move(cell, name, "file-2"):
+            cell.create_volume("--server", "file-0")  # Waits until the source has the job.
+            cell.pause_node("location-0")
+            resumption = threading.Timer(8, cell.resume_node, ["location-0"])
+            resumption.start()
+            cell.resume_node("file-2")
+            while resumption.is_alive():
+                assert os.pread(file.fileno(), 1, random.randrange(1 << 36)) == b"\0"
+        assert show_volume(cell, name)["server"] == "file-2"
 
 
 def test_killed_upload_leaves_no_name_and_frees_its_quota(cell):
