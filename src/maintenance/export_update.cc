@@ -76,8 +76,9 @@ std::vector<std::string> apply_surviving_copies(pb::DatabaseExport& database,
     const auto is_its_standby = [&](const ServerCopy* other) {
       return other->copy.is_standby() && other->copy.paired_term() == copy.paired_term();
     };
-    if (copy.paired_term() != 0 && std::ranges::none_of(survivors, is_its_standby))
-      uncertain_names.push_back(entry.name());
+    const bool has_standby = std::ranges::any_of(survivors, is_its_standby);
+    entry.set_unpromoted_term(has_standby ? copy.paired_term() : 0);
+    if (copy.paired_term() != 0 && !has_standby) uncertain_names.push_back(entry.name());
   }
 
   std::multimap<NamePriority, pb::VolumeEntry*> entries_by_priority;

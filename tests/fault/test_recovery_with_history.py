@@ -149,7 +149,6 @@ def test_open_file_outlasts_the_loss_of_the_database(start_cell, start_mount, tm
     assert cell.read_file("home:/file") == b"next"
 
 
-@mark_known_issue("a primary without a lease cannot prove that its standby was not promoted")
 def test_open_file_outlasts_a_restart_without_the_database(start_cell, start_mount, tmp_path):
     cell = start_cell(file_servers=2, location_servers=1)
     create_named_volumes(cell, "home")
@@ -167,6 +166,40 @@ def test_open_file_outlasts_a_restart_without_the_database(start_cell, start_mou
         wait_for_jobs(cell)
         file.write(b"next")
         os.fsync(file.fileno())
+
+
+def write_after_database_loss_during_job(start_cell, start_mount, tmp_path, *job):
+    cell = start_cell(file_servers=2, location_servers=1)
+    cell.run("volume", "create", "home", "--server", "file-0")
+    cell.write_file("home:/file", b"home")
+    cell.run("volume", "add-replica", "home", "file-1")
+    cell.run("backup", "run", "--repository", tmp_path)
+    mount = start_mount(cell, "home", "--outage-timeout", "30s")
+    with (mount.path / "file").open("r+b", buffering=0) as file:
+        cell.pause_node("file-1")
+        with cell.start_command("volume", *job) as command:
+            wait_until(lambda: cell.run_json("job", "list"))
+            command.kill()
+        cell.create_volume("--server", "file-0")  # Waits until the server has the job.
+        cell.kill_node("location-0")
+        cell.resume_node("file-1")
+        lose_database(cell)
+        wait_until(lambda: len(cell.run_json("partition", "list")) == 2)
+        cell.run("backup", "restore-cell", "--repository", tmp_path)
+        wait_for_jobs(cell)
+        file.write(b"next")
+        os.fsync(file.fileno())
+
+
+def test_open_file_outlasts_the_loss_of_the_database_in_a_move(start_cell, start_mount, tmp_path):
+    write_after_database_loss_during_job(start_cell, start_mount, tmp_path,
+                                         "move", "home", "file-1")
+
+
+@mark_known_issue("the lost database may have committed the release", is_race=True)
+def test_open_file_outlasts_the_loss_of_the_database_in_a_release(start_cell, start_mount,
+                                                                  tmp_path):
+    write_after_database_loss_during_job(start_cell, start_mount, tmp_path, "release", "home")
 
 
 def test_mount_follows_a_restore_of_an_adopted_volume(start_cell, start_mount, tmp_path):

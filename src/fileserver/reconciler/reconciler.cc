@@ -160,6 +160,7 @@ void Reconciler::apply_entry(VolumeId id, const pb::VolumeEntry* entry) {
     tracked.min_generation = entry->generation();
     if (local.read_write && local.read_write.partition->get_store_id() == entry->store_id())
       tracked.verified_store_id = entry->store_id();
+    if (entry->job().kind() == pb::JOB_KIND_MOVE) tracked.move_job_id = entry->job().id();
     if (link_.get_current_time() == TimePoint{})
       last_inherited_job_id_ = std::max(last_inherited_job_id_, entry->job().id());
     if (!local.entry || local.entry->job().id() != entry->job().id()) {
@@ -283,13 +284,18 @@ Task<Result<>> Reconciler::retain_displaced_copy(LocalVolume& local) {
 // standby promoted, or a release committed without this copy's knowledge.
 bool Reconciler::can_keep_incarnation(const LocalVolume& local) const {
   const StoredCopy& copy = local.read_write;
-  const bool is_verified =
-      copy.partition->is_proven_current() ||
-      tracked_.at(local.id).verified_store_id == copy.partition->get_store_id();
-  const bool has_lease =
-      local.standby_lease_expiry && Clock::now() < local.standby_lease_expiry->load();
-  return is_verified && (has_lease || !local.is_paired()) &&
-         list_labels(*copy.get_metadata(), kJobLabelPrefix).empty();
+  const TrackedVolume& tracked = tracked_.at(local.id);
+  const pb::CopyState state = copy.get_state();
+  const bool is_verified = copy.partition->is_proven_current() ||
+                           tracked.verified_store_id == copy.partition->get_store_id() ||
+                           (tracked.move_job_id != 0 && tracked.move_job_id == state.job_id());
+  const bool is_only_primary =
+      state.paired_term() == 0 ||
+      (local.entry && local.entry->unpromoted_term() == state.paired_term()) ||
+      (local.standby_lease_expiry && Clock::now() < local.standby_lease_expiry->load());
+  LabelChanges job_labels = list_labels(*copy.get_metadata(), kJobLabelPrefix);
+  job_labels.erase(make_job_label(tracked.move_job_id));
+  return is_verified && is_only_primary && job_labels.empty();
 }
 
 Task<Result<>> Reconciler::offer_copy(LocalVolume& local) {

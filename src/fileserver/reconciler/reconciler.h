@@ -35,6 +35,7 @@ class Reconciler {
     uint64_t cell_incarnation = 0;  // In which the database last mentioned the volume.
     bool is_unlisted = false;
     uint64_t verified_store_id = 0;  // Of the read-write copy, if an entry has named that store.
+    uint64_t move_job_id = 0;        // The last one that an entry has named.
     std::optional<uint64_t> reported_release;
     StepRunner read_write;
     StepRunner replica{.is_replica = true};

@@ -152,6 +152,7 @@ pb::Job& attach_job(const Transaction& transaction, pb::VolumeEntry& entry, pb::
   job.set_start_time_ns(transaction.command.time_ns());
   entry.clear_exported_incarnation();
   entry.clear_superseded_store_ids();
+  entry.clear_unpromoted_term();
   return job;
 }
 
