@@ -15,6 +15,6 @@ Found by the independent test of the operator's tools. The second and third caus
 **Rejected.** Storing the entry in each copy's state: the source of a move has no copy left, and each change of an entry would be a mirrored commit.
 
 **Cost.** One more sync before a job or a failover, for which they wait at most 0.5 s. After a vouch each standby catches up once. If one server of a pair is lost
-together with the majority, the other serves only after `partition retire`. A change of an obsolete entry, made while the volume's server is down, still wins over the lost one.
+together with the majority, the other serves only after `partition retire`. An operator's change of an obsolete entry, made while the volume's server is down, still wins over the lost one.
 
 **Test.** `test_lost_location_changes.py`.

@@ -1,4 +1,4 @@
-// The rule by which an imported database takes over a read-write copy of the lost one.
+// The rules by which a database takes over the copies and entries that have survived a loss.
 #pragma once
 
 #include <algorithm>
@@ -10,6 +10,11 @@ namespace cellfs::client {
 // The next incarnation of the volume must exceed it.
 inline uint64_t get_highest_incarnation(const pb::VolumeEntry& entry) {
   return std::max(entry.incarnation(), entry.skipped_incarnation());
+}
+
+// Orders the states of an entry around a vouch.
+inline uint64_t get_original_generation(const pb::VolumeEntry& entry) {
+  return entry.lost_generation() != 0 ? entry.lost_generation() : entry.generation();
 }
 
 // An imported entry has a store only if the new cell created an empty root volume there.

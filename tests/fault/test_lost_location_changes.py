@@ -5,7 +5,8 @@ import shutil
 import pytest
 
 from support.cell import wait_until
-from support.volumes import show_volume, wait_for_jobs, wait_for_standby
+from support.volumes import (replace_disk, save_disk, show_volume, wait_for_jobs, wait_for_replicas,
+                             wait_for_standby)
 
 VOLUME_NAMES = ["moved", "exchanged", "unpaired", "created"]
 
@@ -22,6 +23,17 @@ def restart_file_servers(cell):
     for node in ("file-1", "file-2"):
         cell.kill_node(node)
         cell.run("cluster", "start", cell.directory, node, "--timeout", 1, status=None)
+
+
+def stop_current_member(cell):
+    """Stops location-0 once it has applied all earlier changes."""
+    def get_applied_index(node):
+        return next(metric["value"] for metric in cell.run_json("server", "status", node)["metrics"]
+                    if metric["name"] == "cellfs_location_applied_index")
+
+    applied_index = get_applied_index(cell.wait_for_sync_site())
+    wait_until(lambda: get_applied_index("location-0") >= applied_index)
+    cell.kill_node("location-0")
 
 
 @pytest.fixture(name="cell")
@@ -89,26 +101,54 @@ def test_restarted_file_servers_return_the_entries_that_a_vouch_lost(cell, are_d
     assert cell.run_json("volume", "list", "--removed") == []
 
 
+@pytest.mark.parametrize("fault", ["kill", "pause"])
 @pytest.mark.parametrize("outdated_node, current_node",
                          [("file-1", "file-2"), ("file-2", "file-1")], ids=["failover", "eviction"])
-def test_outdated_copy_does_not_serve_after_a_vouch(start_cell, outdated_node, current_node):
+def test_outdated_copy_does_not_serve_after_a_vouch(start_cell, outdated_node, current_node,
+                                                    fault):
     cell = start_cell(file_servers=3, location_servers=3)
     cell.run("volume", "create", "home", "--server", "file-1")
     cell.run("volume", "add-standby", "home", "file-2")
     cell.write_file("home:/file", b"old")
-    cell.kill_node("location-0")
-    cell.wait_for_sync_site()
     wait_for_standby(cell, "home")
-    cell.kill_node(outdated_node)
+    stop_current_member(cell)
+    cell.wait_for_sync_site()
+    (cell.pause_node if fault == "pause" else cell.kill_node)(outdated_node)
     cell.write_file("home:/file", b"new")
     lose_current_members(cell)
     cell.kill_node(current_node)
+    if fault == "pause":
+        cell.resume_node(outdated_node)
     vouch_for_remaining_members(cell)
-    cell.start_node(outdated_node)
+    if fault == "kill":
+        cell.start_node(outdated_node)
     assert cell.run("file", "get", "home:/file", "-", "--timeout", 5, status=None).stdout == b""
     cell.start_node(current_node)
     assert cell.read_file("home:/file") == b"new"
     wait_for_standby(cell, "home")
+
+
+def test_report_of_a_read_only_copy_does_not_displace_a_lost_move(start_cell, tmp_path):
+    cell = start_cell(file_servers=4, location_servers=3)
+    cell.run("volume", "create", "software", "--server", "file-1")
+    cell.run("volume", "add-replica", "software", "file-3")
+    save_disk(cell, "file-3", tmp_path / "disk")
+    cell.run("volume", "release", "software")
+    wait_for_replicas(cell, "software")
+    stop_current_member(cell)
+    replace_disk(cell, "file-3", tmp_path / "disk")
+    cell.wait_for_sync_site()
+    cell.run("volume", "move", "software", "file-2")
+    cell.write_file("software:/file", b"contents")
+    lose_current_members(cell)
+    cell.kill_node("file-1")
+    cell.kill_node("file-2")
+    vouch_for_remaining_members(cell)
+    cell.start_node("file-3")
+    wait_until(lambda: show_volume(cell, "software")["replicas"][0]["release"] == 0)
+    cell.start_node("file-2")
+    wait_until(lambda: list_volume_servers(cell)["software"] == "file-2", timeout_s=15)
+    assert cell.read_file("software:/file") == b"contents"
 
 
 def test_standby_takes_over_after_a_vouch(cell):

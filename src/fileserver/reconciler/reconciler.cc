@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "fileserver/volumes/last_use.h"
+#include "location_client/surviving_copy.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -115,7 +116,7 @@ void Reconciler::report_cached_entries() {
     pb::CopyReport report;
     pb::VolumeEntry& entry = *report.mutable_volume() = *tracked.local->entry;
     // Its return after an earlier vouch has not made it newer.
-    if (entry.lost_generation() != 0) entry.set_generation(entry.lost_generation());
+    entry.set_generation(client::get_original_generation(entry));
     if (entry.generation() >= vouch_generation_) continue;
     report.set_is_cached_entry(true);
     spawn_task(link_.report_copy(std::move(report)), [](const pb::VolumeResult&) {});
@@ -157,6 +158,11 @@ void Reconciler::apply_entry(VolumeId id, const pb::VolumeEntry* entry) {
       std::max(tracked.min_generation, link_.get_cache().get_min_generation(id));
   if (entry != nullptr) {
     if (entry->generation() < tracked.min_generation) return;
+    // This server's report of a later lost state is under way.
+    if (local.entry && entry->lost_generation() != 0 &&
+        entry->lost_generation() < client::get_original_generation(*local.entry)) {
+      return;
+    }
     tracked.min_generation = entry->generation();
     if (local.read_write && local.read_write.partition->get_store_id() == entry->store_id())
       tracked.verified_store_id = entry->store_id();

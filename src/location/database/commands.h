@@ -16,7 +16,7 @@ struct Transaction {
   const pb::Command& command;
 
   bool has_legacy_rules() const { return command.rule_version() == 0; }
-  bool keeps_pending_names() const { return command.rule_version() >= 2; }
+  bool awaits_lost_entries() const { return command.rule_version() >= 2; }
   bool has_role(pb::Role role) const { return (command.role_mask() >> role & 1U) != 0; }
   // Whether the caller is the user `id` or in the group `id`.
   bool is_caller(int32_t id) const {

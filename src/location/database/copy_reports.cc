@@ -78,8 +78,7 @@ bool is_lost_entry(const Database& database, const pb::VolumeEntry& cached) {
   if (cached.generation() >= database.counters.vouch_generation()) return false;
   const pb::VolumeEntry* stored = database.volumes.find_by_id(cached.id());
   if (!stored) return !database.volumes.has_ever_held(cached.id());
-  return cached.generation() >
-         (stored->lost_generation() != 0 ? stored->lost_generation() : stored->generation());
+  return cached.generation() > client::get_original_generation(*stored);
 }
 
 // Keeps lost_generation, so that a later lost state of the volume can still replace the entry.
@@ -116,7 +115,7 @@ bool choose_name(const Transaction& transaction, pb::VolumeEntry& entry) {
     return true;
   }
   // Renaming an obsolete holder would give it a new generation, and its server would apply it.
-  if (transaction.keeps_pending_names()) entry.set_pending_name(entry.name());
+  if (transaction.awaits_lost_entries()) entry.set_pending_name(entry.name());
   const bool has_name = stored && stored->purge_time_ns() == 0;
   entry.set_name(has_name ? stored->name() : make_recovered_name(entry.id()));
   return has_name || !volumes.find_by_name(entry.name());

@@ -140,7 +140,7 @@ void record_replica(const Transaction& transaction, const pb::ReplicaReport& rep
       *entry.mutable_replicas(), transaction.command.user_name(), &pb::ReplicaEntry::server);
   if (!replica || replica->release() == report.release()) return;
   replica->set_release(report.release());
-  store_volume(transaction.database, std::move(entry));
+  store_automatic_change(transaction, std::move(entry));
 }
 
 void record_progress(const Transaction& transaction, pb::JobProgress progress) {

@@ -3,6 +3,7 @@
 #include "base/clock.h"
 #include "base/repeated_field.h"
 #include "location/database/placement.h"
+#include "location_client/surviving_copy.h"
 
 namespace cellfs::location {
 namespace {
@@ -70,6 +71,16 @@ const pb::VolumeEntry& store_volume(Database& database, pb::VolumeEntry entry) {
   entry.set_generation(database.allocate_generation());
   entry.clear_lost_generation();
   return database.volumes.put(std::move(entry));
+}
+
+void store_automatic_change(const Transaction& transaction, pb::VolumeEntry entry) {
+  Database& database = transaction.database;
+  const uint64_t generation = client::get_original_generation(entry);
+  const bool may_be_obsolete =
+      transaction.awaits_lost_entries() && generation < database.counters.vouch_generation();
+  entry.set_lost_generation(may_be_obsolete ? generation : 0);
+  entry.set_generation(database.allocate_generation());
+  database.volumes.put(std::move(entry));
 }
 
 void add_configured_replica(pb::VolumeEntry& entry, const std::string& server) {

@@ -17,6 +17,8 @@ Result<pb::VolumeEntry> copy_volume(const Database& database, uint64_t id);
 // kStale if `expected_name` is neither empty nor the entry's.
 Result<> check_expected_name(const pb::VolumeEntry& entry, const std::string& expected_name);
 const pb::VolumeEntry& store_volume(Database& database, pb::VolumeEntry entry);
+// Stores a change that nobody has requested. An entry that a vouch has lost still replaces it.
+void store_automatic_change(const Transaction& transaction, pb::VolumeEntry entry);
 // Does nothing if `server` has a configured copy. A temporary one becomes configured.
 void add_configured_replica(pb::VolumeEntry& entry, const std::string& server);
 Result<> add_automatic_replicas(const Transaction& transaction, pb::VolumeEntry& entry,

@@ -125,7 +125,11 @@ Reply<pb::ProposeStandbyChanges> execute(const Transaction& transaction,
   pb::ProposeStandbyChanges::Reply reply;
   for (const pb::StandbyProposal& proposal : request.proposals()) {
     const pb::VolumeEntry* entry = volumes.find_by_id(proposal.volume_id());
-    if (entry && accepts_proposal(*entry, transaction.command.user_name(), proposal)) {
+    const bool precedes_vouch =
+        proposal.has_vouch_generation() &&
+        proposal.vouch_generation() < transaction.database.counters.vouch_generation();
+    if (entry && !precedes_vouch &&
+        accepts_proposal(*entry, transaction.command.user_name(), proposal)) {
       execute_proposal(transaction, *entry, proposal);
       entry = volumes.find_by_id(proposal.volume_id());
     }

@@ -22,7 +22,7 @@ Reply<pb::ChangeTemporaryReplicas> execute(const Transaction& transaction,
     replica.set_fill_server(added.fill_server());
     replica.set_is_temporary(true);
   }
-  store_volume(transaction.database, std::move(entry));
+  store_automatic_change(transaction, std::move(entry));
   return {};
 }
 
