@@ -156,6 +156,12 @@ Task<Result<pb::DatabaseExport>> export_database(LocationClient& location, TimeP
   database.set_cell_incarnation(directory.freshness().cell_incarnation());
   database.mutable_principals()->Swap(directory.mutable_principals());
   *database.mutable_token_keys() = directory.token_keys();
+  CO_TRY_ASSIGN(const auto listing,
+                co_await location.list_servers(Consistency::kAnyMember, deadline));
+  database.set_adds_standbys(listing.adds_standbys());
+  for (const pb::ServerEntry& server : listing.servers()) {
+    if (server.is_draining()) database.add_draining_servers(server.name());
+  }
   co_return database;
 }
 
@@ -166,6 +172,8 @@ Task<Result<>> import_database(LocationClient& location, pb::DatabaseExport data
   pb::DatabaseExport& part = *request.mutable_part();
   part.set_cell_incarnation(std::max<uint64_t>(1, database.cell_incarnation()));
   *part.mutable_token_keys() = database.token_keys();
+  part.set_adds_standbys(database.adds_standbys());
+  *part.mutable_draining_servers() = database.draining_servers();
   const size_t record_count = std::max(database.volumes_size(), database.principals_size());
   for (size_t offset = 0; offset <= record_count; offset += kLocationBatchSize) {
     move_batch(*database.mutable_volumes(), offset, part.mutable_volumes());

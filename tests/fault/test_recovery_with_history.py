@@ -202,6 +202,27 @@ def test_open_file_outlasts_the_loss_of_the_database_in_a_release(start_cell, st
     write_after_database_loss_during_job(start_cell, start_mount, tmp_path, "release", "home")
 
 
+def test_retention_and_placement_settings_outlast_the_database(start_cell, tmp_path):
+    cell = start_cell(file_servers=3, location_servers=1)
+    cell.run("volume", "default-standby", "on")
+    cell.run("server", "drain", "file-2")
+    cell.run("volume", "create", "leaver")
+    wait_for_standby(cell, "leaver")
+    cell.run("volume", "remove", "leaver", "--retain", "90d")
+    [expected] = cell.run_json("volume", "list", "--removed")
+    cell.run("backup", "run", "--repository", tmp_path)
+    lose_database(cell)
+    wait_until(lambda: len(cell.run_json("partition", "list")) == 3)
+    cell.run("backup", "restore-cell", "--repository", tmp_path)
+    wait_until(lambda: cell.run_json("volume", "list", "--removed"))
+    wait_for_jobs(cell)
+    [actual] = cell.run_json("volume", "list", "--removed")
+    assert actual["retained_until"] == expected["retained_until"]
+    for _ in range(3):
+        volume = wait_for_standby(cell, cell.create_volume())
+        assert {volume["server"], volume["standby"]["server"]} == {"file-0", "file-1"}
+
+
 def test_mount_follows_a_restore_of_an_adopted_volume(start_cell, start_mount, tmp_path):
     cell = start_cell(file_servers=2, location_servers=1)
     create_named_volumes(cell, "home")

@@ -19,7 +19,10 @@ bool is_release_retained(const pb::VolumeEntry& entry, const CopyFacts& copy, ui
 }
 
 bool needs_update(const pb::VolumeEntry& entry, const CopyFacts& copy) {
-  return copy.metadata->volume().name() != entry.name() ||
+  // A job need not wait for this, and a purge frees space that the commit may need.
+  const bool lacks_purge_time = !entry.has_job() && !copy.metadata->volume().is_replica() &&
+                                copy.state.purge_time_ns() != entry.purge_time_ns();
+  return copy.metadata->volume().name() != entry.name() || lacks_purge_time ||
          copy.state.is_removed() != (entry.purge_time_ns() != 0) ||
          !plan_label_changes(entry, copy).empty();
 }

@@ -39,6 +39,7 @@ Task<Result<>> update_copy(Context& context, LocalVolume& local, const pb::Volum
         transaction.edit_descriptor().set_name(entry.name());
         edit_state(transaction, [&](pb::CopyState& state) {
           state.set_is_removed(is_removed);
+          state.set_purge_time_ns(entry.purge_time_ns());
           if (is_replica) state.set_is_rolled_back(false);  // It has the current release.
         });
         if (!is_replica && !has_settings_of(entry, facts))

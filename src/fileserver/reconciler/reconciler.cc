@@ -52,6 +52,7 @@ pb::CopyReport make_copy_report(const CopyFacts& copy, bool is_displaced) {
   volume.set_name(metadata.volume().name());
   volume.set_incarnation(copy.get_incarnation());
   volume.set_store_id(copy.store_id);
+  volume.set_purge_time_ns(copy.state.purge_time_ns());
   *volume.mutable_settings() = metadata.settings();
   volume.set_release(get_current_release(metadata));
   volume.set_release_snapshot_id(

@@ -67,7 +67,10 @@ const pb::VolumeEntry* adopt_copy(const Transaction& transaction, const pb::Copy
     entry.set_release_incarnation(copy.release_incarnation() != 0 ? copy.release_incarnation()
                                                                   : copy.incarnation());
   }
-  if (report.is_removed()) schedule_purge(database, entry, kRemovedVolumeRetention);
+  if (report.is_removed()) {
+    const Duration retention(copy.purge_time_ns() - database.counters.last_time_ns());
+    schedule_purge(database, entry, std::max<Duration>(retention, kRemovedVolumeRetention));
+  }
   attach_job(transaction, entry, pb::JOB_KIND_RESTORE).set_adopts_copy(true);
   database.counters.set_last_volume_id(std::max(database.counters.last_volume_id(), copy.id()));
   return &store_volume(database, std::move(entry));

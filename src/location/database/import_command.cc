@@ -38,6 +38,15 @@ void start_incarnation(const Transaction& transaction, const pb::DatabaseExport&
   advance_counters(transaction);
   database.token_keys = part.token_keys();
   refuse_tokens_of_lost_users(transaction);
+  if (part.adds_standbys()) counters.set_adds_standbys(true);
+  for (const std::string& name : part.draining_servers()) {
+    if (!find_file_server(database, name)) continue;
+    pb::ServerEntry& server = database.servers.at(name);
+    server.set_is_draining(true);
+    // A smaller cell may have no other server for the imported volumes.
+    if (!choose_server(transaction, {})) server.clear_is_draining();
+    counters.set_servers_generation(database.allocate_generation());
+  }
 }
 
 void import_principal(Database& database, const pb::Principal& principal) {

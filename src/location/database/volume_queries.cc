@@ -83,6 +83,7 @@ Reply<pb::ListServers> answer(const Query& query, const pb::ListServers::Request
     server.set_volume_count(query.database.volumes.get_feed(server.name()).get_volume_count());
     if (!query.caller.has_role(pb::ROLE_USER)) server.clear_stores();
   }
+  reply.set_adds_standbys(query.database.counters.adds_standbys());
   *reply.mutable_removed_servers() = query.database.counters.removed_servers();
   if (query.caller.has_role(pb::ROLE_SERVER))
     *reply.mutable_retired_store_ids() = query.database.counters.retired_store_ids();
