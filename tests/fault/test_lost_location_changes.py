@@ -94,7 +94,9 @@ def test_restarted_file_servers_return_the_entries_that_a_vouch_lost(cell, are_d
     vouch_for_remaining_members(cell)
     for node in stopped_nodes:
         cell.start_node(node)
-    wait_until(lambda: list_volume_servers(cell) == expected_servers, timeout_s=15)
+    # Either copy of a pair may continue when both of its servers have restarted.
+    outcomes = [expected_servers | {"exchanged": server} for server in ("file-1", "file-2")]
+    wait_until(lambda: list_volume_servers(cell) in outcomes, timeout_s=15)
     for name in VOLUME_NAMES:
         assert cell.read_file(f"{name}:/file") == b"before the vouch"
     wait_for_standby(cell, "exchanged")

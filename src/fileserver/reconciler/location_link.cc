@@ -192,7 +192,8 @@ Task<Result<>> LocationLink::fetch_entries(Duration max_wait) {
 
 Result<> LocationLink::check_database(const pb::Freshness& freshness) const {
   const uint64_t id = freshness.database_id();
-  if (id == 0 || database_id_ == 0 || id == database_id_ ||
+  // A member that lags can lack the ID, but a majority only if the database is new.
+  if ((id == 0 && !freshness.is_linearizable()) || database_id_ == 0 || id == database_id_ ||
       freshness.cell_incarnation() > position_.first) {
     return {};
   }

@@ -295,7 +295,7 @@ bool Reconciler::can_keep_incarnation(const LocalVolume& local) const {
   const pb::CopyState state = copy.get_state();
   const bool is_verified = copy.partition->is_proven_current() ||
                            tracked.verified_store_id == copy.partition->get_store_id() ||
-                           (tracked.move_job_id != 0 && tracked.move_job_id == state.job_id());
+                           (local.received_job_id != 0 && local.received_job_id == state.job_id());
   const bool is_only_primary =
       state.paired_term() == 0 ||
       (local.entry && local.entry->unpromoted_term() == state.paired_term()) ||

@@ -57,6 +57,7 @@ struct LocalVolume {
   uint64_t failed_move_job_id = 0;        // Its target may still be pulling.
   uint64_t transfer_count = 0;            // Rises whenever another server starts to stage data.
   uint64_t last_release_job_id = 0;       // That staged data here.
+  uint64_t received_job_id = 0;           // The last move whose copy this process has published.
   uint64_t repair_count = 0;              // Rises when a repair starts or ends.
   uint64_t uncertain_handoff_job_id = 0;  // Whose handoff commit had a failed write or sync.
   uint64_t failed_job_id = 0;             // Reported as failed, so it must have no further effect.
