@@ -13,4 +13,9 @@ inline constexpr std::string_view kUserLabelPrefix = "user/";
 inline constexpr char kNightlyLabelPrefix[] = "user/nightly-";
 inline constexpr std::string_view kReleaseLabelPrefix = "release/";
 
+// Whether users see the snapshot, as NAME.backup or in OldFiles.
+inline bool is_user_label(std::string_view label) {
+  return label == kBackupLabel || label.starts_with(kUserLabelPrefix);
+}
+
 }  // namespace cellfs

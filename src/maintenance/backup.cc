@@ -7,6 +7,7 @@
 #include "base/snapshot_labels.h"
 #include "maintenance/database_backup.h"
 #include "maintenance/prune.h"
+#include "maintenance/snapshot_names.h"
 #include "maintenance/space_reserve.h"
 
 namespace cellfs::maintenance {
@@ -75,6 +76,10 @@ class DumpReceiver {
   uint64_t damaged_bytes_ = 0;
   uint64_t damage_checksum_ = 0;
 };
+
+std::string make_nightly_label(int64_t time_ns) {
+  return kNightlyLabelPrefix + get_due_night(0min, time_ns);
+}
 
 // A manual run does not know [nightly], so it applies the default count only where nothing shows
 // that a backup host retains more.
@@ -152,7 +157,7 @@ class Backup : public VolumeVisitor {
     pb::CloneVolumes::Request request;
     for (const pb::LocalVolume& volume : volumes) request.add_volume_ids(volume.id());
     request.add_labels(kBackupLabel);
-    request.add_labels(kNightlyLabelPrefix + get_due_night(0min, time_ns));
+    request.add_labels(make_nightly_label(time_ns));
     request.add_labels(make_pending_label(repository_.get_id()));
     request.set_pruned_label_prefix(kNightlyLabelPrefix);
     request.set_retained_label_count(snapshot_count_ ? *snapshot_count_
@@ -217,12 +222,17 @@ class Backup : public VolumeVisitor {
                           std::ranges::count(snapshot->labels(), get_base_label()) > 0;
     plan.entry.set_time_ns(clone.time_ns);
     plan.entry.set_run_number(run_number_);
+    pb::Snapshot labelled_clone = clone.result.snapshot();
+    labelled_clone.add_labels(kBackupLabel);
+    labelled_clone.add_labels(make_nightly_label(clone.time_ns));
+    record_snapshot_names(volume, labelled_clone, plan.entry);
     if (const Result<Chain> chain = find_intact_chain(history, plan.entry.state_id())) {
       plan.entry.set_repair_id(chain->back().repair_id());
       plan.has_data = false;
       plan.is_needed = history.back().state_id() != plan.entry.state_id() ||
                        history.back().is_unreadable() ||
-                       history.back().volume_name() != volume.name();
+                       history.back().volume_name() != volume.name() ||
+                       lacks_snapshot_name(plan.entry, history.back());
       return plan;
     }
     for (const pb::DumpEntry& dump : history | std::views::reverse) {

@@ -4,6 +4,7 @@
 
 #include "base/repeated_field.h"
 #include "maintenance/partitions.h"
+#include "maintenance/snapshot_names.h"
 #include "maintenance/stored_copies.h"
 
 namespace cellfs::maintenance {
@@ -277,14 +278,23 @@ class ServerRecovery {
     CO_TRY_ASSIGN(const auto standby, co_await find_standby_copy(tool_, entry));
     auto chain = co_await tool_.run_on_worker(
         [&] { return repository_.find_chain_by_id(entry.id(), options_.time_ns); });
-    const RestoreTarget target{.server = options_.target_server,
-                               .expected_entry = entry,
-                               .requires_lost = true,
-                               .standby = standby};
+    RestoreTarget target{.server = options_.target_server,
+                         .expected_entry = entry,
+                         .requires_lost = true,
+                         .standby = standby};
     const bool prefers_standby = co_await tool_.run_on_worker([&] {
       return standby && (!chain || is_newer_than_chain(standby->copy, repository_, *chain));
     });
     if (!prefers_standby) CO_TRY(chain);
+    if (!prefers_standby && standby) {
+      CO_TRY_ASSIGN(const History history, co_await tool_.run_on_worker([&] {
+        return repository_.get_catalog().list_volume_dumps(entry.id());
+      }));
+      // The chain ends earlier if the volume has not changed since.
+      const pb::DumpEntry* dump = find_dump_as_of(history, options_.time_ns);
+      if (dump != nullptr && dump->state_id() == chain->back().state_id())
+        update_snapshot_names(target, *dump);
+    }
     auto restore = prefers_standby ? restore_from_standby(tool_, target)
                                    : restore_chain(tool_, repository_, *chain, target);
     CO_TRY_ASSIGN(const RestoreReport report, co_await std::move(restore));

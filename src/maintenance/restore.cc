@@ -170,6 +170,8 @@ Task<Result<RestoreReport>> run_restore_job(Tool& tool, pb::VolumeEntry entry, R
   request.set_holder(tool.get_holder_name());
   request.set_discards_replaced(target.discards_current);
   request.set_requires_lost(target.requires_lost);
+  request.mutable_content_labels()->Assign(target.content_labels.begin(),
+                                           target.content_labels.end());
   if (target.standby) {
     request.set_standby_server(target.standby->server);
     *request.mutable_standby() = target.standby->copy;

@@ -18,7 +18,8 @@ struct RestoreTarget {
   std::optional<pb::VolumeEntry> expected_entry = {};
   std::optional<uint64_t> expected_version = {};  // kStale if the volume was written since.
   bool requires_lost = false;  // kExists if the volume's server has its current contents.
-  std::optional<ServerCopy> standby = {};  // The volume gets its snapshots.
+  std::optional<ServerCopy> standby = {};        // The volume gets its snapshots.
+  std::vector<std::string> content_labels = {};  // For a snapshot of the restored contents.
 };
 
 struct RestoreReport {

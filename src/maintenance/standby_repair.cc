@@ -3,8 +3,8 @@
 #include <set>
 
 #include "base/repeated_field.h"
-#include "base/snapshot_labels.h"
 #include "maintenance/restore.h"
+#include "maintenance/snapshot_names.h"
 
 namespace cellfs::maintenance {
 namespace {
@@ -22,16 +22,12 @@ Task<Result<std::optional<ServerCopy>>> find_copy(Tool& tool, std::string server
   co_return ServerCopy{server, *copy};
 }
 
-// The nightly run adds a snapshot just before its check, so those do not count.
-std::set<std::string> list_snapshot_names(const pb::StoredCopyInfo& copy) {
-  std::set<std::string> names;
-  for (const pb::Snapshot& snapshot : copy.snapshots()) {
-    for (const std::string& label : snapshot.labels()) {
-      if (label.starts_with(kUserLabelPrefix) && !label.starts_with(kNightlyLabelPrefix))
-        names.insert(label);
-    }
-  }
-  return names;
+// A restore keeps a snapshot that the standby has, or whose contents are the current ones.
+bool has_all_snapshots(const pb::StoredCopyInfo& primary, const pb::StoredCopyInfo& standby) {
+  const std::set<SnapshotName> names = list_snapshot_names(standby.snapshots());
+  return std::ranges::all_of(list_snapshot_names(primary.snapshots()), [&](const auto& name) {
+    return name.second == primary.volume_version() || names.contains(name);
+  });
 }
 
 bool has_same_state(const pb::VolumeEntry& entry, const pb::StoredCopyInfo& primary,
@@ -41,7 +37,7 @@ bool has_same_state(const pb::VolumeEntry& entry, const pb::StoredCopyInfo& prim
   if (entry.promoted_term() != 0 || primary.job_id() != standby.job_id()) return false;
   return primary.incarnation() == standby.incarnation() &&
          primary.volume_version() == standby.volume_version() &&
-         list_snapshot_names(primary) == list_snapshot_names(standby);
+         has_all_snapshots(primary, standby);
 }
 
 Result<> check_range_is_intact(const pb::StreamRecord& record) {
@@ -78,8 +74,9 @@ Task<Result<std::optional<std::string>>> restore_from_current_standby(Tool& tool
         standby->server, request,
         std::bind_front(forward_intact_chunk, std::ref(decoder), std::move(sink)));
   };
-  const RestoreTarget target{.expected_version = primary->copy.volume_version(),
-                             .standby = standby};
+  const uint64_t version = primary->copy.volume_version();
+  RestoreTarget target{.expected_version = version, .standby = standby};
+  update_snapshot_names(target, primary->copy.snapshots(), UINT64_MAX, version);
   CO_TRY_ASSIGN(const auto started, co_await start_restore_job(tool, entry, {}));
   CO_TRY(co_await run_restore_job(tool, started, target, fetch_chunks));
   co_return standby->server;

@@ -30,6 +30,11 @@ def start_file_server(cell, node):
     wait_until(lambda: not cell.run_json("partition", "list", node)[0]["problem"])
 
 
+def list_user_snapshots(cell, name):
+    return sorted(row["name"] for row in cell.run_json("volume", "list-snapshots", name)
+                  if row["kind"] in ("named", "backup"))
+
+
 def put_checkpointed_tree(cell, name, directory):
     def get_replay_bytes():
         return sum(metric.get("value", 0)
@@ -108,7 +113,37 @@ def test_recovery_from_a_standby_keeps_the_repair_snapshot(cell, tmp_path):
     assert "repair" in list_snapshot_names(cell, name)
 
 
-@mark_known_issue("a backup does not record which snapshots were deleted")
+def test_recovery_takes_the_snapshot_names_of_the_last_backup(cell, tmp_path):
+    name = create_pair(cell)
+    cell.write_file(f"{name}:/file", b"older")
+    for snapshot_name in ([], ["kept"], ["deleted"]):
+        cell.run("volume", "snapshot", name, *snapshot_name)
+    evict_standby(cell, name)
+    cell.write_file(f"{name}:/file", b"newer")
+    cell.run("volume", "snapshot", name, "later")
+    cell.run("backup", "run", "--repository", tmp_path, status=None)
+    cell.run("volume", "delete-snapshot", name, "deleted")
+    cell.run("backup", "run", "--repository", tmp_path, status=None)  # It finds no changed file.
+    expected_names = list_user_snapshots(cell, name)
+    retire_server(cell, "file-1")
+    start_file_server(cell, "file-2")
+    cell.run("backup", "restore-server", "file-1", "--to", "file-0", "--repository", tmp_path)
+    assert list_user_snapshots(cell, name) == expected_names
+    assert cell.read_file(f"{name}.backup:/file") == b"newer"
+
+
+def test_recovery_keeps_a_snapshot_that_was_created_after_the_backup(cell, tmp_path):
+    name = create_pair(cell)
+    cell.write_file(f"{name}:/file", b"contents")
+    cell.run("backup", "run", "--repository", tmp_path)
+    cell.run("volume", "snapshot", name, "later")
+    evict_standby(cell, name)
+    retire_server(cell, "file-1")
+    start_file_server(cell, "file-2")
+    cell.run("backup", "restore-server", "file-1", "--to", "file-0", "--repository", tmp_path)
+    assert "later" in list_snapshot_names(cell, name)
+
+
 def test_recovery_omits_a_snapshot_that_was_deleted_before_the_backup(cell, tmp_path):
     name = create_pair(cell)
     cell.run("volume", "snapshot", name, "deleted")
@@ -208,7 +243,6 @@ def test_operator_repairs_damaged_structure_from_an_evicted_standby(cell, tmp_pa
     assert len(get_tree(cell, f"{name}:/tree", tmp_path / "tree")) == len(files)
 
 
-@mark_known_issue("a repair from a standby takes only that standby's snapshots", is_race=True)
 def test_repair_from_a_standby_keeps_the_newer_backup_snapshot(cell, tmp_path):
     name = create_pair(cell)
     cell.write_file(f"{name}:/file", b"older")
@@ -221,6 +255,23 @@ def test_repair_from_a_standby_keeps_the_newer_backup_snapshot(cell, tmp_path):
     start_file_server(cell, "file-2")
     cell.run("check", "run", status=None)
     assert cell.read_file(f"{name}.backup:/file") == b"newer"
+
+
+def test_repair_from_a_standby_follows_later_changes_of_snapshots(cell, tmp_path):
+    name = create_pair(cell)
+    for snapshot_name in ("kept", "deleted"):
+        cell.run("volume", "snapshot", name, snapshot_name)
+    files = put_checkpointed_tree(cell, name, tmp_path / "tree")
+    evict_standby(cell, name)
+    cell.run("volume", "delete-snapshot", name, "deleted")
+    cell.run("volume", "snapshot", name, "later")
+    cell.run("backup", "run", "--repository", tmp_path / "repository", status=None)
+    expected_names = list_user_snapshots(cell, name)
+    lose_metadata(cell)
+    start_file_server(cell, "file-2")
+    assert b"restored from the standby" in cell.run("check", "run").stdout
+    assert list_user_snapshots(cell, name) == expected_names
+    assert get_tree(cell, f"{name}.backup:/tree", tmp_path / "tree") == files
 
 
 def test_failover_keeps_the_snapshots_from_before_a_repair(cell, tmp_path):

@@ -27,6 +27,7 @@ struct Restore {
   bool requires_lost = false;
   std::string standby_server;  // Not empty: the snapshots come from `standby` on that server.
   pb::StoredCopyInfo standby;
+  google::protobuf::RepeatedPtrField<std::string> content_labels;
   bool is_copying_snapshots = false;
   Result<> snapshot_status;  // Of copying the replaced volume's snapshots.
   RestoreSink sink;
@@ -137,6 +138,7 @@ ReplyTask<pb::BeginRestore> begin_restore(std::shared_ptr<Restores> restores, Co
   restore->requires_lost = request.requires_lost();
   restore->standby_server = request.standby_server();
   restore->standby = request.standby();
+  restore->content_labels = request.content_labels();
   if (restore->requires_lost) CO_TRY(check_contents_are_lost(*restore->local));
   pb::AcquireClaim::Request claim;
   claim.set_volume_id(request.volume_id());
@@ -322,11 +324,15 @@ Task<Result<>> publish_restore(Context& context, Restore& restore) {
   if (restore.requires_lost) CO_TRY(check_contents_are_lost(local));
   const ScopeGuard write_block = context.volumes.block_writes(local);
   if (!restore.is_full) co_return co_await publish_received(context, restore.target, {}, hook);
-  const auto set_comparable_epoch = [&](volume::Transaction& transaction) {
+  const SnapshotId contents{restore.target.get_metadata()->staging().snapshot().id()};
+  const auto complete_history = [&](volume::Transaction& transaction) -> Result<> {
     volume::raise_comparable_epoch(transaction, restore.first_comparable_epoch);
-    return Result<>{};
+    for (const std::string& label : restore.content_labels) {
+      if (is_user_label(label)) TRY(transaction.set_label(label, contents));
+    }
+    return {};
   };
-  CO_TRY(co_await publish_received(context, restore.target, {}, set_comparable_epoch));
+  CO_TRY(co_await publish_received(context, restore.target, {}, complete_history));
   co_return co_await context.volumes.activate_copy(local, restore.target, local.read_write, hook,
                                                    restore.keeps_replaced);
 }

@@ -27,10 +27,6 @@ std::pair<uint64_t, uint64_t> find_former_number(const pb::VolumeMetadata& metad
 
 std::string make_job_label(uint64_t job_id) { return fmt::format("{}{}", kJobLabelPrefix, job_id); }
 
-bool is_user_label(std::string_view label) {
-  return label == kBackupLabel || label.starts_with(kUserLabelPrefix);
-}
-
 bool is_reserved_label(std::string_view label) {
   return !moves_with_volume(label) || label.starts_with(kReleaseLabelPrefix) ||
          label == kStandbyLabel || label.starts_with(kFormerReleaseLabel) ||

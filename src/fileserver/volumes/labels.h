@@ -28,8 +28,6 @@ std::string make_former_number_label(uint64_t incarnation, uint64_t release);
 // The incarnation and number of the release that has kFormerReleaseLabel. Zeros if unknown.
 std::pair<uint64_t, uint64_t> find_former_number(const pb::VolumeMetadata& metadata);
 std::string make_job_label(uint64_t job_id);
-// Whether users see the snapshot, as NAME.backup or in OldFiles.
-bool is_user_label(std::string_view label);
 bool is_reserved_label(std::string_view label);
 bool moves_with_volume(std::string_view label);
 
