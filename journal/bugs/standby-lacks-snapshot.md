@@ -14,4 +14,4 @@ that no stream can carry.
 **Cost.** A failover loses the latter snapshots.
 
 **Test.** `test_standby_retention.py::test_former_primary_gets_back_a_snapshot_whose_deletion_was_not_mirrored`;
-`test_movable_volumes.py::test_volume_gets_a_standby_and_moves_after_the_repair_of_lost_metadata`.
+`test_movable_volumes.py::test_snapshots_from_before_a_repair_of_lost_metadata_follow_their_volume`.

@@ -2,8 +2,12 @@
 
 import random
 
+import pytest
+
 from support.cell import wait_until
-from support.volumes import damage_largest_table, list_snapshot_names, put_random_tree
+from support.volumes import (
+    damage_largest_table, get_tree, list_snapshot_names, put_random_tree, show_volume,
+)
 
 
 def test_volume_moves_after_a_restore_has_turned_a_file_into_a_directory(cell):
@@ -19,11 +23,19 @@ def test_volume_moves_after_a_restore_has_turned_a_file_into_a_directory(cell):
     assert "before" in list_snapshot_names(cell, name)
 
 
-def test_volume_gets_a_standby_and_moves_after_the_repair_of_lost_metadata(start_cell, tmp_path):
+@pytest.mark.parametrize("transfer", ["move", "switchover", "drain", "restore"])
+def test_snapshots_from_before_a_repair_of_lost_metadata_follow_their_volume(start_cell, tmp_path,
+                                                                             transfer):
     cell = start_cell(file_servers=2, location_servers=1)
     name = cell.create_volume("--server", "file-0")
+    cell.write_file(f"{name}:/file", b"released")
+    cell.run("volume", "release", name)
     cell.run("volume", "snapshot", name, "before")
+    cell.write_file(f"{name}:/file", b"only in the snapshot")
+    cell.run("volume", "snapshot", name)
+    cell.write_file(f"{name}:/file", b"current")
     put_random_tree(cell, tmp_path / "tree", f"{name}:/tree", 2000, max_bytes=10)
+    cell.run("volume", "snapshot", name, "damaged")
     tables = cell.get_data_directory("file-0") / "tables"
     wait_until(lambda: any(path.stat().st_size > 50_000 for path in tables.glob("mirror/*.copy")))
     cell.run("server", "stop", "file-0")
@@ -32,9 +44,22 @@ def test_volume_gets_a_standby_and_moves_after_the_repair_of_lost_metadata(start
         cell.run("server", command, "file-0")
         cell.run("check", "run", status=None)
     assert "repair" in list_snapshot_names(cell, name)
-    cell.run("volume", "add-standby", name, "--timeout", 60)
-    assert b"delete-snapshot" in cell.run("volume", "move", name, "file-1", status=1).stderr
-    cell.run("volume", "remove-standby", name)
-    assert b"delete-snapshot" in cell.run("volume", "move", name, "file-1", status=1).stderr
-    cell.run("volume", "delete-snapshot", name, "before")
-    cell.run("volume", "move", name, "file-1")
+    files = get_tree(cell, f"{name}:/tree", tmp_path / "tree")
+
+    if transfer == "switchover":
+        cell.run("volume", "add-standby", name, "--timeout", 60)
+    if transfer == "restore":
+        dump = cell.run("volume", "dump", name, "--output", "-").stdout
+        cell.run("volume", "restore", name, "--input", "-", stdin=dump)
+    elif transfer == "drain":
+        cell.run("server", "drain", "file-0")
+    else:
+        cell.run("volume", "move", name, "file-1")
+    assert {"before", "damaged"} <= set(list_snapshot_names(cell, name))
+    assert cell.read_file(f"{name}.backup:/file") == b"only in the snapshot"
+    assert cell.read_file(f"{name}:/file") == b"current"
+    assert get_tree(cell, f"{name}:/tree", tmp_path / "tree") == files
+    if transfer != "restore":
+        assert show_volume(cell, name)["server"] == "file-1"
+        assert cell.read_file(f"{name}.readonly:/file") == b"released"
+    assert cell.run_json("check", "run")["damaged"] == []

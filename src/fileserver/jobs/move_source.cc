@@ -69,11 +69,6 @@ class MoveSender {
 
   // Returns when the standby's term has ended. A promotion also ends the job.
   Task<Result<>> attempt_switchover() {
-    const auto metadata = copy_.get_metadata();
-    for (const pb::Snapshot& snapshot : metadata->snapshots()) {
-      if (snapshot.id() < metadata->first_comparable_epoch())
-        CO_TRY(check_is_dispensable(snapshot));
-    }
     CO_TRY(co_await prepare_departure());
     // This commit waits for the standby, and so gets one evicted that has just failed.
     CO_TRY(co_await run_until_cancelled(
@@ -103,12 +98,10 @@ class MoveSender {
     request.set_store_id(entry_.job().target_store_id());
     std::vector<volume::SnapshotPin> unsent_snapshots;
     const auto metadata = copy_.get_metadata();
+    request.set_first_comparable_epoch(metadata->first_comparable_epoch());
     for (const pb::Snapshot& snapshot : metadata->snapshots()) {
       if (std::ranges::none_of(snapshot.labels(), moves_with_volume)) continue;
-      if (snapshot.id() < metadata->first_comparable_epoch()) {
-        CO_TRY(check_is_dispensable(snapshot));
-        continue;
-      }
+      if (snapshot.id() < metadata->first_comparable_epoch() && is_dispensable(snapshot)) continue;
       *request.add_snapshots() = snapshot;
       if (SnapshotId{snapshot.id()} <= sent_snapshot_ || snapshot.id() >= newest->id()) continue;
       const auto pin = copy_.volume->pin_snapshot(SnapshotId{snapshot.id()});
@@ -151,16 +144,11 @@ class MoveSender {
     return context_.standbys->impose_demand(local_.id, entry_.job().id(), demand, TimePoint::max());
   }
 
-  // A snapshot from before a loss of metadata cannot be sent.
-  Result<> check_is_dispensable(const pb::Snapshot& snapshot) const {
-    for (const std::string& label : snapshot.labels()) {
-      const bool is_release = label == make_release_label(entry_.release());
-      if (!is_release && !is_user_label(label)) continue;
-      return make_error(ErrorCode::kIo,
-                        "snapshot '{}' precedes a loss of metadata: run `cellfs {}`", label,
-                        is_release ? "volume release" : "volume delete-snapshot");
-    }
-    return {};
+  // Sending a snapshot from before a loss of metadata compares all of the volume's nodes.
+  bool is_dispensable(const pb::Snapshot& snapshot) const {
+    return std::ranges::none_of(snapshot.labels(), [this](const std::string& label) {
+      return is_user_label(label) || label == make_release_label(entry_.release());
+    });
   }
 
   Task<Result<>> prepare_departure() {
@@ -201,6 +189,7 @@ class MoveSender {
                                TimePoint deadline) {
     CO_TRY_ASSIGN(rpc::Channel* const target, get_target());
     *request.mutable_source() = make_source(context_, copy_, SnapshotId{pin->id()});
+    request.mutable_source()->set_allows_salvage(true);
     const uint64_t sent_bytes = local_.sent_bytes;
     const TimePoint start_time = Clock::now();
     const auto reply =

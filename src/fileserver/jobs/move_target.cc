@@ -5,6 +5,7 @@
 #include "fileserver/jobs/move_protocol.h"
 #include "fileserver/jobs/pull.h"
 #include "fileserver/standby/standby_control.h"
+#include "volume/mirrored_commit.h"
 #include "volume/size_estimate.h"
 
 namespace cellfs::fileserver {
@@ -64,7 +65,10 @@ Task<Result<>> receive_snapshot(Context& context, LocalVolume& local,
                 co_await pull_difference(context, copy, source, kind, local.incoming_reservation));
   CO_TRY(co_await publish_received(
       context, copy, make_round_label(request.job_id(), source.snapshot_id()),
-      [&](volume::Transaction& transaction) { return drop_earlier_rounds(transaction, request); }));
+      [&](volume::Transaction& transaction) {
+        volume::raise_comparable_epoch(transaction, request.first_comparable_epoch());
+        return drop_earlier_rounds(transaction, request);
+      }));
   // The data that this round has replaced must be free before the next round adds more.
   if (received == SnapshotId{} || kind == WorkKind::kUrgent ||
       round_bytes < std::max(kMinCollectedRoundBytes, request.required_bytes() / 16)) {

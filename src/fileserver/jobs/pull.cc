@@ -119,7 +119,8 @@ Task<Result<uint64_t>> pull_difference(Context& context, StoredCopy copy, pb::Sn
   open.set_incarnation(source.incarnation());
   open.set_snapshot_id(source.snapshot_id());
   open.set_is_standby(source.is_standby());
-  open.set_fills_standby(source.is_standby() || copy.get_state().phase() == pb::COPY_PHASE_STANDBY);
+  open.set_fills_standby(source.allows_salvage() ||
+                         copy.get_state().phase() == pb::COPY_PHASE_STANDBY);
   open.set_base_snapshot_id(
       std::to_underlying(get_labelled_snapshot(*copy.get_metadata(), kReceivedLabel)));
   if (!reservation) {

@@ -182,6 +182,7 @@ struct SnapshotOrigin {
   google::protobuf::RepeatedPtrField<pb::Snapshot> snapshots;
   SnapshotId released{};
   Result<> readability;
+  uint64_t first_comparable_epoch = 0;
 };
 
 SnapshotOrigin find_snapshot_origin(const Context& context, const Restore& restore) {
@@ -190,7 +191,8 @@ SnapshotOrigin find_snapshot_origin(const Context& context, const Restore& resto
     if (!local.read_write.is_usable()) return {};
     return {make_source(context, local.read_write, {}),
             local.read_write.get_metadata()->snapshots(), find_released_snapshot(local),
-            check_movable(local.read_write.get_facts())};
+            check_movable(local.read_write.get_facts()),
+            local.read_write.get_metadata()->first_comparable_epoch()};
   }
   SnapshotOrigin origin;
   origin.source.set_volume_id(std::to_underlying(local.id));
@@ -198,6 +200,7 @@ SnapshotOrigin find_snapshot_origin(const Context& context, const Restore& resto
   origin.source.set_server(restore.standby_server);
   origin.source.set_is_standby(true);
   origin.snapshots = restore.standby.snapshots();
+  origin.first_comparable_epoch = restore.standby.first_comparable_epoch();
   for (const pb::Snapshot& snapshot : origin.snapshots) {
     if (local.entry && snapshot.id() == local.entry->release_snapshot_id() &&
         (local.entry->release_incarnation() == restore.standby.incarnation() ||
@@ -210,6 +213,7 @@ SnapshotOrigin find_snapshot_origin(const Context& context, const Restore& resto
 
 Task<Result<>> copy_user_snapshots(Context& context, Restore& restore, uint64_t restored_bytes) {
   SnapshotOrigin origin = find_snapshot_origin(context, restore);
+  origin.source.set_allows_salvage(true);
   for (const pb::Snapshot& snapshot : origin.snapshots) {
     const SnapshotId id{snapshot.id()};
     LabelChanges labels;
@@ -219,7 +223,7 @@ Task<Result<>> copy_user_snapshots(Context& context, Restore& restore, uint64_t 
       if (origin.source.is_standby() && label == "repair") labels[label] = id;
     }
     // It precedes a loss of metadata and may lack inodes, so no release or backup may use it.
-    const bool is_salvaged = snapshot.id() < restore.standby.first_comparable_epoch();
+    const bool is_salvaged = snapshot.id() < origin.first_comparable_epoch;
     if (id == origin.released && !is_salvaged) labels[kFormerReleaseLabel] = id;
     if (labels.empty()) continue;
     CO_TRY(origin.readability);  // No free space would make it readable.
