@@ -10,6 +10,6 @@ and the standby that had their names was replaced.
 **Fix.** Data comes from any current or former standby, since its checksum decides. Damaged structure is restored from a standby with the same version and named snapshots.
 Any other standby from before the loss becomes a removed volume when it is replaced.
 
-**Cost.** That restore gives open files `ESTALE`. A standby that is behind or down during the repair is only kept for 7 days.
+**Cost.** That restore gives open files `ESTALE`. A standby that was behind or down [helped only later](repair-ignores-older-standby.md).
 
 **Test.** The three tests of `test_standby_and_damage.py` that repair a volume with an evicted standby.

@@ -100,11 +100,16 @@ class Repair {
   }
 
   Task<Result<>> repair_structure() {
-    const auto source = co_await restore_from_current_standby(tool_, VolumeId{volume_.id()});
-    if (!source)
-      log_warning("cannot restore {} from its standby: {}", volume_.name(), source.error().message);
-    if (source && *source) {
-      report_.actions.push_back(fmt::format("restored from the standby on {}", **source));
+    if (get_damage().structure_problems().empty()) co_return co_await apply_repair({});
+    CO_TRY_ASSIGN(source_, co_await find_repair_source(tool_, VolumeId{volume_.id()}));
+    if (!source_) co_return co_await apply_repair({});
+    const Result<bool> is_restored = co_await restore_from_current_standby(tool_, *source_);
+    if (!is_restored)
+      log_warning("cannot restore {} from its standby: {}", volume_.name(),
+                  is_restored.error().message);
+    if (is_restored.value_or(false)) {
+      report_.actions.push_back(
+          fmt::format("restored from the standby on {}", source_->standby.server));
       CO_TRY(co_await refresh_damage(0));
       if (get_damage().structure_problems().empty()) co_return {};
     }
@@ -283,6 +288,11 @@ class Repair {
     do {
       auto request = make_claimed_request<pb::RepairVolume>(claim);
       request.set_rebuilds_structure(replacements.empty());
+      if (replacements.empty() && source_) {
+        request.set_standby_server(source_->standby.server);
+        *request.mutable_standby() = source_->standby.copy;
+        request.set_is_standby_prefix(source_->primary.has_value());
+      }
       for (size_t byte_count = 0;
            !replacements.empty() &&
            byte_count + replacements.back().data().size() <= kMaxRequestBytes;
@@ -304,6 +314,7 @@ class Repair {
   std::string server_;
   pb::LocalVolume volume_;
   RepairReport report_;
+  std::optional<RepairSource> source_;
 };
 
 }  // namespace

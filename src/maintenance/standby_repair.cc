@@ -11,15 +11,15 @@ namespace {
 
 constexpr Duration kProbeTimeout = 10s;
 
-Task<Result<std::optional<ServerCopy>>> find_copy(Tool& tool, std::string server, VolumeId id,
-                                                  bool is_standby) {
+Task<Result<std::optional<pb::StoredCopyInfo>>> find_primary_copy(Tool& tool,
+                                                                  const pb::VolumeEntry& entry) {
   pb::ListStoredCopies::Request request;
-  request.set_volume_id(std::to_underlying(id));
+  request.set_volume_id(entry.id());
   CO_TRY_ASSIGN(const auto reply,
-                co_await tool.call<pb::ListStoredCopies>(server, request, kProbeTimeout));
-  const auto* copy = find_element(reply.copies(), is_standby, &pb::StoredCopyInfo::is_standby);
+                co_await tool.call<pb::ListStoredCopies>(entry.server(), request, kProbeTimeout));
+  const auto* copy = find_element(reply.copies(), false, &pb::StoredCopyInfo::is_standby);
   if (copy == nullptr) co_return std::nullopt;
-  co_return ServerCopy{server, *copy};
+  co_return *copy;
 }
 
 // A restore keeps a snapshot that the standby has, or whose contents are the current ones.
@@ -30,14 +30,12 @@ bool has_all_snapshots(const pb::StoredCopyInfo& primary, const pb::StoredCopyIn
   });
 }
 
-bool has_same_state(const pb::VolumeEntry& entry, const pb::StoredCopyInfo& primary,
-                    const pb::StoredCopyInfo& standby) {
-  // After a failover, the former primary can have other commits under the same versions. A move
-  // clears promoted_term, but changes the job ID.
-  if (entry.promoted_term() != 0 || primary.job_id() != standby.job_id()) return false;
-  return primary.incarnation() == standby.incarnation() &&
-         primary.volume_version() == standby.volume_version() &&
-         has_all_snapshots(primary, standby);
+// After a failover, the former primary can have other commits under the same versions. A move
+// clears promoted_term, but changes the job ID.
+bool is_prefix(const pb::VolumeEntry& entry, const pb::StoredCopyInfo& primary,
+               const pb::StoredCopyInfo& standby) {
+  return entry.promoted_term() == 0 && primary.job_id() == standby.job_id() &&
+         primary.incarnation() == standby.incarnation();
 }
 
 Result<> check_range_is_intact(const pb::StreamRecord& record) {
@@ -52,34 +50,54 @@ Task<Result<>> forward_intact_chunk(stream::Decoder& decoder, ChunkSink sink, st
 
 }  // namespace
 
-Task<Result<std::optional<std::string>>> restore_from_current_standby(Tool& tool, VolumeId id) {
-  CO_TRY_ASSIGN(const auto lookup,
-                co_await tool.get_location().lookup_volume(id, client::Consistency::kLinearizable,
-                                                           tool.get_deadline(kProbeTimeout)));
-  const pb::VolumeEntry& entry = lookup.volume();
-  if (!entry.has_standby() || entry.standby().is_in_sync()) co_return std::nullopt;
-  CO_TRY_ASSIGN(const auto primary,
-                co_await find_copy(tool, entry.server(), id, /*is_standby=*/false));
-  CO_TRY_ASSIGN(const auto standby,
-                co_await find_copy(tool, entry.standby().server(), id, /*is_standby=*/true));
-  if (!primary || !standby || !has_same_state(entry, primary->copy, standby->copy))
+Task<Result<std::optional<RepairSource>>> find_repair_source(Tool& tool, VolumeId id) {
+  using enum client::Consistency;
+  client::LocationClient& location = tool.get_location();
+  auto lookup =
+      co_await location.lookup_volume(id, kLinearizable, tool.get_deadline(kProbeTimeout));
+  const bool is_current = lookup.has_value();
+  if (!is_current) lookup = co_await location.lookup_volume(id, kAnyMember, tool.get_deadline());
+  CO_TRY(lookup);
+  const pb::VolumeEntry& entry = lookup->volume();
+  if (entry.standby().is_in_sync() || (!entry.has_standby() && !entry.has_former_standby()))
     co_return std::nullopt;
+  const auto standby = co_await find_standby_copy(tool, entry);
+  if (!standby && entry.has_standby()) {
+    co_return make_error(ErrorCode::kOffline,
+                         "the repair needs the volume's standby, which does not answer: start its "
+                         "server with all partitions, or run `cellfs volume remove-standby {}`",
+                         entry.name());
+  }
+  // At version 0, it is still receiving its first stream.
+  if (!standby || !*standby || (*standby)->copy.volume_version() == 0) co_return std::nullopt;
+  RepairSource source{entry, **standby, {}};
+  CO_TRY_ASSIGN(const auto primary, co_await find_primary_copy(tool, entry));
+  if (is_current && primary && is_prefix(entry, *primary, source.standby.copy))
+    source.primary = primary;
+  co_return source;
+}
 
+Task<Result<bool>> restore_from_current_standby(Tool& tool, const RepairSource& source) {
+  const auto& [entry, standby, primary] = source;
+  if (!primary || primary->volume_version() != standby.copy.volume_version() ||
+      !has_all_snapshots(*primary, standby.copy)) {
+    co_return false;
+  }
   pb::OpenDump::Request request;
   request.set_volume_id(entry.id());
   request.set_is_standby(true);
   stream::Decoder decoder;
   const auto fetch_chunks = [&](ChunkSink sink) {
     return tool.fetch_dump(
-        standby->server, request,
+        source.standby.server, request,
         std::bind_front(forward_intact_chunk, std::ref(decoder), std::move(sink)));
   };
-  const uint64_t version = primary->copy.volume_version();
+  const uint64_t version = primary->volume_version();
   RestoreTarget target{.expected_version = version, .standby = standby};
-  update_snapshot_names(target, primary->copy.snapshots(), UINT64_MAX, version);
+  update_snapshot_names(target, primary->snapshots(), UINT64_MAX, version);
   CO_TRY_ASSIGN(const auto started, co_await start_restore_job(tool, entry, {}));
   CO_TRY(co_await run_restore_job(tool, started, target, fetch_chunks));
-  co_return standby->server;
+  co_return true;
 }
 
 }  // namespace cellfs::maintenance

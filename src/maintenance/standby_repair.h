@@ -1,14 +1,25 @@
-// Replaces a volume with damaged structure by an evicted standby that lacks none of its changes.
+// The use of an evicted standby for a volume with damaged structure.
 #pragma once
 
 #include <optional>
 
+#include "maintenance/stored_copies.h"
 #include "maintenance/tool.h"
 
 namespace cellfs::maintenance {
 
-// Returns the standby's server, or nothing if there is no such standby. The damaged contents become
-// a removed volume. Requires Tool::load_servers.
-Task<Result<std::optional<std::string>>> restore_from_current_standby(Tool& tool, VolumeId id);
+struct RepairSource {
+  pb::VolumeEntry entry;
+  ServerCopy standby;
+  std::optional<pb::StoredCopyInfo> primary;  // Only if it has every commit of `standby`.
+};
+
+// Nothing if the volume has no evicted standby. Fails while one may exist but does not answer,
+// because a repair without it would lose names. Requires Tool::load_servers.
+Task<Result<std::optional<RepairSource>>> find_repair_source(Tool& tool, VolumeId id);
+
+// Returns false if the standby lacks a change or a snapshot. Otherwise it replaces the volume,
+// whose damaged contents become a removed volume.
+Task<Result<bool>> restore_from_current_standby(Tool& tool, const RepairSource& source);
 
 }  // namespace cellfs::maintenance

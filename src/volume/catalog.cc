@@ -24,13 +24,16 @@ Result<> parse_catalog_value(CatalogTable table, std::string_view value, StoredV
   return {};
 }
 
-bool has_lost_keys(const pb::SalvageReport& salvage, StorageId id) {
-  std::string prefix;
-  store::append_ordered(prefix, id);
-  const store::KeyRange range = store::make_prefix_range(prefix);
+bool has_lost_keys(const pb::SalvageReport& salvage, const store::KeyRange& range) {
   return std::ranges::any_of(salvage.lost_ranges(), [&](const pb::SalvageReport::Range& lost) {
     return range.overlaps({lost.begin(), lost.end()});
   });
+}
+
+bool has_lost_keys(const pb::SalvageReport& salvage, StorageId id) {
+  std::string prefix;
+  store::append_ordered(prefix, id);
+  return has_lost_keys(salvage, store::make_prefix_range(prefix));
 }
 
 }  // namespace
@@ -58,9 +61,15 @@ Result<> Catalog::mark_salvaged_volumes(const pb::SalvageReport& salvage) {
     const bool needs_repair =
         has_lost_keys(salvage, id) || (!usage && has_lost_keys(salvage, kCatalogPrefix));
     if (metadata && !needs_repair) continue;
-    commits.submit(*volume, [needs_repair](Transaction& transaction) -> Result<> {
+    const bool has_lost_changes =
+        has_lost_keys(salvage, make_volume_range(id, VolumeTable::kChanges));
+    commits.submit(*volume, [=](Transaction& transaction) -> Result<> {
       pb::VolumeMetadata& rewritten = transaction.get_change_set().edit_metadata();
-      if (needs_repair) rewritten.set_has_lost_metadata(true);
+      if (!needs_repair) return {};
+      rewritten.set_has_intact_change_keys(
+          !has_lost_changes &&
+          (!rewritten.has_lost_metadata() || rewritten.has_intact_change_keys()));
+      rewritten.set_has_lost_metadata(true);
       return {};
     });
   }

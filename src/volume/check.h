@@ -1,6 +1,8 @@
 // Verification and repair of one volume. Every call blocks. `guard` runs in every commit.
 #pragma once
 
+#include <map>
+
 #include "proto/maintenance.pb.h"
 #include "volume/volume.h"
 
@@ -12,11 +14,18 @@ namespace cellfs::volume {
 Result<pb::CheckResult> check_volume(const Volume& volume, bool scrubs_data,
                                      SnapshotPin snapshot = {});
 
+// What an earlier step of the same repair has done.
+struct RepairProgress {
+  std::vector<std::string> actions;
+  std::map<InodeId, std::string> names;  // Former ones, for the inodes that go to /lost+found.
+};
+
 // Rebuilds a damaged structure and returns the actions taken: none for a healthy volume. It first
 // takes a snapshot labelled "repair". Unreachable inodes go to /lost+found. The caller keeps other
 // mutations out.
 Result<std::vector<std::string>> repair_structure(const Volume& volume,
-                                                  const TransactionHook& guard = {});
+                                                  const TransactionHook& guard = {},
+                                                  RepairProgress progress = {});
 
 // Substitutes damaged data where `replacements` restore the stored checksum, in snapshots too.
 // Returns the number of replacements that were used.

@@ -7,7 +7,6 @@ import pytest
 from support.backup import read_tree
 from support.cell import wait_until
 from support.identity import create_user
-from support.known_issues import mark_known_issue
 from support.volumes import (
     create_pair, damage_largest_table, get_tree, list_snapshot_names, put_random_tree,
     retire_server, show_volume, wait_for_jobs, wait_for_standby,
@@ -35,16 +34,20 @@ def list_user_snapshots(cell, name):
                   if row["kind"] in ("named", "backup"))
 
 
-def put_checkpointed_tree(cell, name, directory):
+def wait_for_checkpoint(cell):
     def get_replay_bytes():
         return sum(metric.get("value", 0)
                    for metric in cell.run_json("server", "status", "file-1")["metrics"]
                    if metric["name"].startswith("cellfs_partition_replay_bytes"))
 
-    files = put_random_tree(cell, directory, f"{name}:/tree", 2000, max_bytes=10)
     tables = cell.get_data_directory("file-1") / "tables"
     wait_until(lambda: any(path.stat().st_size > 50_000 for path in tables.glob("mirror/*.copy")))
     wait_until(lambda: get_replay_bytes() == 0)
+
+
+def put_checkpointed_tree(cell, name, directory):
+    files = put_random_tree(cell, directory, f"{name}:/tree", 2000, max_bytes=10)
+    wait_for_checkpoint(cell)
     return files
 
 
@@ -208,16 +211,15 @@ def test_standby_from_before_a_repair_becomes_a_removed_volume(cell, tmp_path):
     name = create_pair(cell)
     files = put_checkpointed_tree(cell, name, tmp_path / "tree")
     evict_standby(cell, name)
+    cell.write_file(f"{name}:/later", b"only on the primary")
     lose_metadata(cell)
-    cell.run("check", "run", status=None)
     start_file_server(cell, "file-2")
+    cell.run("check", "run", status=None)
     (removed,) = wait_until(lambda: cell.run_json("volume", "list", "--removed"))
     cell.run("volume", "undelete", removed["name"])
     assert get_tree(cell, f"{removed['name']}:/tree", tmp_path / "tree") == files
 
 
-@mark_known_issue("a repair of structure takes no names from a standby that lacks a change",
-                  is_race=True)
 def test_damaged_structure_is_repaired_from_a_standby_that_is_behind(cell, tmp_path):
     name = create_pair(cell)
     files = put_checkpointed_tree(cell, name, tmp_path / "tree")
@@ -230,7 +232,42 @@ def test_damaged_structure_is_repaired_from_a_standby_that_is_behind(cell, tmp_p
     assert len(get_tree(cell, f"{name}:/tree", tmp_path / "tree")) == len(files)
 
 
-@mark_known_issue("the operator role may not read a standby", is_race=True)
+@pytest.mark.parametrize("remedy", ["start", "remove-standby"])
+def test_repair_of_lost_metadata_waits_for_a_standby_that_is_down(cell, tmp_path, remedy):
+    name = create_pair(cell)
+    files = put_checkpointed_tree(cell, name, tmp_path / "tree")
+    evict_standby(cell, name)
+    lose_metadata(cell)
+    result = cell.run("check", "run", "--volume", name, status=None)
+    assert result.returncode != 0 and b"remove-standby" in result.stdout + result.stderr
+    if remedy == "start":
+        start_file_server(cell, "file-2")
+    else:
+        cell.run("volume", "remove-standby", name)
+    cell.run("check", "run", "--volume", name, status=None)
+    repaired_files = get_tree(cell, f"{name}:/tree", tmp_path / "tree")
+    assert repaired_files == files if remedy == "start" else len(repaired_files) > 1000
+
+
+def test_repair_gives_no_name_the_older_contents_of_the_standby(cell, tmp_path, start_mount):
+    name = create_pair(cell)
+    older_files = put_random_tree(cell, tmp_path / "tree", f"{name}:/tree", 2000, max_bytes=10)
+    evict_standby(cell, name)
+    mount = start_mount(cell, name)
+    for file_name in older_files:
+        with (mount.path / "tree" / file_name).open("r+b") as file:
+            file.write(b"newer contents")
+    wait_for_checkpoint(cell)
+    lose_metadata(cell)
+    start_file_server(cell, "file-2")
+    cell.run("check", "run", status=None)
+    cell.run("file", "get", f"{name}:/", tmp_path / "repaired")
+    files = read_tree(tmp_path / "repaired/tree")
+    assert set(files.values()) == {b"newer contents"}
+    found_names = {path.split("-")[2] for path in read_tree(tmp_path / "repaired/lost+found")}
+    assert files.keys() | found_names == older_files.keys()
+
+
 def test_operator_repairs_damaged_structure_from_an_evicted_standby(cell, tmp_path):
     token_file = create_user(cell, "checker")
     cell.run("group", "add", "system:operators", "checker")

@@ -216,8 +216,9 @@ LabelChanges plan_label_changes(const pb::VolumeEntry& entry, const CopyFacts& c
   for (const auto& [label, snapshot] : list_labels(metadata, kJobLabelPrefix)) {
     if (label != make_job_label(entry.job().id())) changes[label] = {};
   }
-  if (!entry.has_standby() && volume::find_snapshot(metadata, kStandbyLabel))
-    changes[kStandbyLabel] = {};
+  for (const char* label : {kStandbyLabel, kEvictionLabel}) {
+    if (!entry.has_standby() && volume::find_snapshot(metadata, label)) changes[label] = {};
+  }
   if (entry.release_incarnation() == copy.get_incarnation() &&
       volume::find_snapshot(metadata, kFormerReleaseLabel)) {
     changes[kFormerReleaseLabel] = {};

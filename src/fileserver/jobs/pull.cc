@@ -4,7 +4,6 @@
 #include "base/random.h"
 #include "base/repeated_field.h"
 #include "fileserver/volumes/labels.h"
-#include "proto/maintenance.pb.h"
 #include "volume/receiver.h"
 #include "volume/size_estimate.h"
 
@@ -38,52 +37,32 @@ ReplyTask<Method> call_source(rpc::Channel& channel, const pb::OpenDump::Request
 
 // A damaged range arrives without its checksum, so the receiver could never repair it. With
 // `accepts_lost_data`, a range that the source cannot repair either is staged.
-Result<> stage_intact_records(stream::Decoder& decoder, volume::Receiver& receiver,
-                              std::string_view bytes, bool accepts_lost_data) {
-  return decoder.visit_chunk(bytes, [&](pb::StreamRecord& record) -> Result<> {
-    if (!record.range().has_damaged_length() || (accepts_lost_data && record.range().is_lost()))
-      return receiver.add_record(std::move(record));
-    return make_error(
-        ErrorCode::kIo,
-        "the source has unreadable data: run `cellfs check run`; if that cannot repair it, run "
-        "`cellfs volume accept-loss`");
-  });
+Result<> stage_intact_record(volume::Receiver& receiver, pb::StreamRecord& record,
+                             bool accepts_lost_data) {
+  if (!record.range().has_damaged_length() || (accepts_lost_data && record.range().is_lost()))
+    return receiver.add_record(std::move(record));
+  return make_error(
+      ErrorCode::kIo,
+      "the source has unreadable data: run `cellfs check run`; if that cannot repair it, run "
+      "`cellfs volume accept-loss`");
 }
 
 Task<Result<uint64_t>> receive_dump(Context& context, rpc::Channel& channel,
                                     pb::OpenDump::Request open, StoredCopy copy, WorkKind kind,
                                     std::shared_ptr<store::SpaceReservation> reservation) {
-  stream::Decoder decoder;
   volume::Receiver receiver(copy.volume, {}, std::move(reservation));
   if (copy.get_state().phase() == pb::COPY_PHASE_STANDBY && open.base_snapshot_id() != 0) {
     CO_TRY(co_await context.workers.run_work(*copy.partition, kind, [&] {
       return receiver.stage_reversal(SnapshotId{open.base_snapshot_id()});
     }));
   }
-  CO_TRY_ASSIGN(auto opened, co_await call_source<pb::OpenDump>(channel, open, open));
   const bool accepts_lost_data = !copy.get_metadata()->volume().is_replica();
-  pb::ReadDump::Request read;
-  read.set_dump_id(opened.dump_id());
-  stream::Chunk chunk{std::move(*opened.mutable_chunk()), opened.is_complete()};
-  while (!chunk.is_last) {
-    // The next chunk travels while this one is stored.
-    read.set_chunk_index(read.chunk_index() + 1);
-    const Completion<Result<pb::ReadDump::Reply>> fetched;
-    spawn_task(call_source<pb::ReadDump>(channel, open, read),
-               [fetched](auto reply) { fetched.set_value(std::move(reply)); });
-    const Result<> stored = co_await context.workers.run_work(*copy.partition, kind, [&] {
-      return stage_intact_records(decoder, receiver, chunk.bytes, accepts_lost_data);
-    });
-    CO_TRY_ASSIGN(auto reply, co_await fetched);
-    CO_TRY(stored);
-    chunk = {std::move(*reply.mutable_chunk()), reply.is_complete()};
-  }
-  co_return co_await context.workers.run_work(*copy.partition, kind, [&]() -> Result<uint64_t> {
-    TRY(stage_intact_records(decoder, receiver, chunk.bytes, accepts_lost_data));
-    TRY(decoder.check_complete());
-    TRY(receiver.seal());
-    return receiver.get_received_bytes();
-  });
+  const DumpConsumer consumer{[&](pb::StreamRecord& record) {
+                                return stage_intact_record(receiver, record, accepts_lost_data);
+                              },
+                              [&] { return receiver.seal(); }};
+  CO_TRY(co_await pull_dump(context, channel, std::move(open), *copy.partition, kind, consumer));
+  co_return receiver.get_received_bytes();
 }
 
 }  // namespace
@@ -105,6 +84,33 @@ pb::SnapshotSource make_source(const Context& context, const StoredCopy& copy,
   source.set_server(context.self.name);
   source.set_address(context.self.address);
   return source;
+}
+
+Task<Result<>> pull_dump(Context& context, rpc::Channel& channel, pb::OpenDump::Request open,
+                         const ServedPartition& partition, WorkKind kind,
+                         const DumpConsumer& consumer) {
+  stream::Decoder decoder;
+  CO_TRY_ASSIGN(auto opened, co_await call_source<pb::OpenDump>(channel, open, open));
+  pb::ReadDump::Request read;
+  read.set_dump_id(opened.dump_id());
+  stream::Chunk chunk{std::move(*opened.mutable_chunk()), opened.is_complete()};
+  while (!chunk.is_last) {
+    // The next chunk travels while this one is stored.
+    read.set_chunk_index(read.chunk_index() + 1);
+    const Completion<Result<pb::ReadDump::Reply>> fetched;
+    spawn_task(call_source<pb::ReadDump>(channel, open, read),
+               [fetched](auto reply) { fetched.set_value(std::move(reply)); });
+    const Result<> stored = co_await context.workers.run_work(
+        partition, kind, [&] { return decoder.visit_chunk(chunk.bytes, consumer.add_record); });
+    CO_TRY_ASSIGN(auto reply, co_await fetched);
+    CO_TRY(stored);
+    chunk = {std::move(*reply.mutable_chunk()), reply.is_complete()};
+  }
+  co_return co_await context.workers.run_work(partition, kind, [&]() -> Result<> {
+    TRY(decoder.visit_chunk(chunk.bytes, consumer.add_record));
+    TRY(decoder.check_complete());
+    return consumer.finish_stream();
+  });
 }
 
 Task<Result<uint64_t>> pull_difference(Context& context, StoredCopy copy, pb::SnapshotSource source,
@@ -183,6 +189,10 @@ bool is_transient(const Error& error) {
   return std::ranges::count(
              std::array{kBusy, kUnavailable, kTimeout, kOutcomeUnknown, kClaimed, kFenced},
              error.code) > 0;
+}
+
+bool is_recoverable(const Error& error) {
+  return error.code == ErrorCode::kNoSpace || is_transient(error);
 }
 
 bool needs_full_stream(const Error& error) {

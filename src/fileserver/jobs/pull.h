@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fileserver/volumes/context.h"
+#include "proto/maintenance.pb.h"
 #include "proto/transfer.pb.h"
 
 namespace cellfs::fileserver {
@@ -14,6 +15,16 @@ WorkKind choose_transfer_kind(const LocalVolume& local, const std::string& recei
 
 // The caller's own read-write volume as a source.
 pb::SnapshotSource make_source(const Context& context, const StoredCopy& copy, SnapshotId snapshot);
+
+struct DumpConsumer {
+  stream::RecordVisitor add_record;
+  std::function<Result<>()> finish_stream;
+};
+
+// Runs `consumer` on a worker thread of `partition`. `open` needs a renewal_id.
+Task<Result<>> pull_dump(Context& context, rpc::Channel& channel, pb::OpenDump::Request open,
+                         const ServedPartition& partition, WorkKind kind,
+                         const DumpConsumer& consumer);
 
 // Stages and seals in `copy` the difference from the snapshot that it received last, if any.
 // Returns the size of the stream. Without a `reservation`, it first reserves the space that the
@@ -31,6 +42,8 @@ ReplyTask<pb::MeasureDifference> handle_measure_difference(Context& context, rpc
 
 // Whether the same call can succeed later.
 bool is_transient(const Error& error);
+// The same, or after space is freed.
+bool is_recoverable(const Error& error);
 // Whether a difference failed in a way that a full stream would not.
 bool needs_full_stream(const Error& error);
 

@@ -1,10 +1,12 @@
 #include "base/log.h"
+#include "base/random.h"
 #include "fileserver/jobs/cancellation.h"
 #include "fileserver/jobs/pull.h"
 #include "fileserver/maintenance/handlers.h"
 #include "fileserver/maintenance/reply_limits.h"
 #include "fileserver/standby/standby_control.h"
 #include "volume/check.h"
+#include "volume/check/copy_repair.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -123,9 +125,44 @@ ReplyTask<pb::CheckVolumes> check_volumes(Context& context, rpc::Call& call,
   co_return reply;
 }
 
+// Fails if a later attempt can get more, since the rest of the repair discards what is missing.
+Task<Result<volume::RepairProgress>> take_metadata_from_standby(
+    Context& context, StoredCopy copy, volume::TransactionHook guard,
+    const pb::RepairVolume::Request& request) {
+  if (request.standby_server().empty() || !copy.get_metadata()->has_lost_metadata() ||
+      request.standby().incarnation() != copy.get_facts().get_incarnation()) {
+    co_return volume::RepairProgress();
+  }
+  volume::CopyRepair repair(*copy.volume, std::move(guard));
+  CO_TRY(co_await context.workers.run_work(*copy.partition, WorkKind::kUrgent, [&] {
+    return repair.find_losses(request.standby(), request.is_standby_prefix());
+  }));
+  pb::OpenDump::Request open;
+  open.set_volume_id(request.volume_id());
+  open.set_incarnation(request.standby().incarnation());
+  open.set_is_standby(true);
+  open.set_renewal_id(generate_random_id());
+  CO_TRY_ASSIGN(rpc::Channel* const channel, context.peers.get_channel(request.standby_server()));
+  const DumpConsumer consumer{std::bind_front(&volume::CopyRepair::add_record, &repair),
+                              [&] { return repair.finish_stream(); }};
+  const Result<> pulled =
+      co_await pull_dump(context, *channel, open, *copy.partition, WorkKind::kUrgent, consumer);
+  if (!pulled && is_recoverable(pulled.error()))
+    co_return add_context(pulled.error(), "cannot take the lost metadata from the standby");
+  CO_TRY_ASSIGN(volume::RepairProgress progress,
+                co_await context.workers.run_work(*copy.partition, WorkKind::kUrgent,
+                                                  [&] { return repair.restore_names(); }));
+  if (!pulled) {
+    log_warning("cannot read the standby of volume {}: {}", copy.get_metadata()->volume().name(),
+                pulled.error().message);
+  }
+  co_return progress;
+}
+
 // The volume is marked for the duration, so that a crash never leaves it serving half repaired.
 Task<Result<std::vector<std::string>>> rebuild_structure(Context& context, LocalVolume& local,
-                                                         StoredCopy copy, ClaimGrant grant) {
+                                                         StoredCopy copy, ClaimGrant grant,
+                                                         const pb::RepairVolume::Request& request) {
   const auto set_mark = [&](bool needs_repair) {
     ++local.repair_count;
     return context.volumes.commit_state(
@@ -134,8 +171,11 @@ Task<Result<std::vector<std::string>>> rebuild_structure(Context& context, Local
   };
   const ScopeGuard write_block = context.volumes.block_writes(local);
   CO_TRY(co_await set_mark(true));
+  const volume::TransactionHook guard = context.claims.make_guard(grant);
+  CO_TRY_ASSIGN(volume::RepairProgress progress,
+                co_await take_metadata_from_standby(context, copy, guard, request));
   auto actions = co_await context.workers.run_work(*copy.partition, WorkKind::kUrgent, [&] {
-    return volume::repair_structure(*copy.volume, context.claims.make_guard(grant));
+    return volume::repair_structure(*copy.volume, guard, std::move(progress));
   });
   if (actions) CO_TRY(co_await set_mark(false));
   co_return actions;
@@ -151,7 +191,8 @@ ReplyTask<pb::RepairVolume> repair_volume(Context& context, rpc::Call& call,
   pb::RepairVolume::Reply reply;
   // Damaged structure makes a paired copy fail over, and the intact one takes its place.
   if (request.rebuilds_structure() && !local->is_paired()) {
-    CO_TRY_ASSIGN(const auto actions, co_await rebuild_structure(context, *local, copy, grant));
+    CO_TRY_ASSIGN(const auto actions,
+                  co_await rebuild_structure(context, *local, copy, grant, request));
     reply.mutable_actions()->Add(actions.begin(), actions.end());
     if (const int count = truncate_list(*reply.mutable_actions(), kMaxListBytes); count > 0)
       reply.add_actions(fmt::format("repaired {} further problems", count));

@@ -171,11 +171,6 @@ Result<StoredCopy> create_temporary_copy(Context& context, const LocalVolume& lo
   return context.volumes.create_copy(descriptor, {}, store_id);
 }
 
-// Whether a later restore can copy the snapshot that this one could not.
-bool is_recoverable(const Error& error) {
-  return error.code == ErrorCode::kNoSpace || is_transient(error);
-}
-
 // The copy whose snapshots the restored volume gets.
 struct SnapshotOrigin {
   pb::SnapshotSource source;  // Without a snapshot_id.

@@ -23,6 +23,20 @@ constexpr Duration kConfirmationPollInterval = 2ms;
 // For this long, reads wait so that the standby need not hold acknowledgements for a whole lease.
 constexpr Duration kMaxCallbackWait = 500ms;
 
+// An eviction must neither fail nor wait, so this does nothing where a snapshot could.
+Result<> take_eviction_snapshot(volume::Transaction& transaction) {
+  const pb::VolumeMetadata& metadata = transaction.get_metadata();
+  const auto& snapshots = metadata.snapshots();
+  if (metadata.has_lost_metadata() || metadata.has_staging() ||
+      !metadata.erasing_inodes().empty() || snapshots.empty() ||
+      snapshots.size() >= volume::kMaxSnapshotCount ||
+      snapshots.rbegin()->volume_version() == transaction.get_usage().version) {
+    return {};
+  }
+  TRY_ASSIGN(const volume::SnapshotPin pin, transaction.create_snapshot());
+  return transaction.set_label(kEvictionLabel, SnapshotId{pin->id()});
+}
+
 }  // namespace
 
 Task<Result<>> StandbyCoordinator::run_step(Pair& pair, PairStep step, PairFacts facts) {
@@ -257,10 +271,11 @@ Task<Result<>> StandbyCoordinator::unpair_copy(Pair& pair) {
   detach_mirror(pair, /*is_acknowledgeable=*/true);
   Result<> result;
   if (local.is_paired()) {
+    const bool is_outage = local.entry && local.entry->has_standby() && !local.entry->has_job();
     result =
-        co_await context_.volumes.commit(local.read_write, [](volume::Transaction& transaction) {
+        co_await context_.volumes.commit(local.read_write, [=](volume::Transaction& transaction) {
           mark_unpaired(transaction);
-          return Result<>{};
+          return is_outage ? take_eviction_snapshot(transaction) : Result<>();
         });
     eviction_count_ += result.has_value();
   }

@@ -127,6 +127,7 @@ class StandbyFiller {
       base_ = pin;
     }
     CO_TRY(co_await context_.volumes.commit(copy_, [&](volume::Transaction& transaction) {
+      transaction.remove_label(kEvictionLabel);
       return transaction.set_label(kStandbyLabel, SnapshotId{newest->id()});
     }));
     co_return sent_bytes;

@@ -29,8 +29,8 @@ std::string make_job_label(uint64_t job_id) { return fmt::format("{}{}", kJobLab
 
 bool is_reserved_label(std::string_view label) {
   return !moves_with_volume(label) || label.starts_with(kReleaseLabelPrefix) ||
-         label == kStandbyLabel || label.starts_with(kFormerReleaseLabel) ||
-         label.starts_with(kHeldLabelPrefix);
+         label == kStandbyLabel || label == kEvictionLabel ||
+         label.starts_with(kFormerReleaseLabel) || label.starts_with(kHeldLabelPrefix);
 }
 
 bool moves_with_volume(std::string_view label) {

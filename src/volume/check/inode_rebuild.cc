@@ -3,6 +3,7 @@
 #include <set>
 
 #include "auth/acl.h"
+#include "base/random.h"
 #include "store/cursor.h"
 #include "volume/entry_tree.h"
 #include "volume/file_data.h"
@@ -11,6 +12,7 @@
 namespace cellfs::volume {
 namespace {
 
+constexpr std::string_view kRepairLabel = "repair";
 // Marking a page as lost takes a node, so this bounds the work for a sparse file.
 constexpr size_t kMaxLostPageCount = 1 << 18;
 
@@ -113,6 +115,31 @@ Result<> rebuild_inode(ChangeSet& changes, InodeId inode) {
   if (!is_directory(*root)) return rebuild_file(changes, *attributes, std::move(nodes));
   for (const Entry& entry : nodes.names) TRY(put_entry(changes, inode, entry));
   return {};
+}
+
+Result<> erase_all_nodes(ChangeSet& changes, InodeId inode) {
+  TRY_ASSIGN(const ReadableNodes nodes, load_readable_nodes(changes.get_state(), inode));
+  for (const NodeKey key : nodes.tree_nodes) TRY(changes.erase_node(key));
+  for (const auto& [page, node] : nodes.pages)
+    TRY(changes.erase_node(NodeKey::for_page(inode, page)));
+  return {};
+}
+
+Result<> erase_incomplete_inode(const Volume& volume, const TransactionHook& guard) {
+  const InodeId inode{volume.get_info().metadata->incomplete_inode()};
+  if (inode == InodeId{}) return {};
+  return volume.mutate_and_wait([&](Transaction& transaction) -> Result<> {
+    TRY(run_hook(guard, transaction));
+    ChangeSet& changes = transaction.get_change_set();
+    changes.raise_version();
+    changes.edit_metadata().clear_incomplete_inode();
+    return erase_all_nodes(changes, inode);
+  });
+}
+
+Result<> begin_repair(Transaction& transaction, const SnapshotPin& snapshot) {
+  transaction.get_change_set().edit_metadata().set_repair_id(generate_random_id());
+  return transaction.set_label(kRepairLabel, SnapshotId{snapshot->id()});
 }
 
 }  // namespace cellfs::volume

@@ -1,5 +1,4 @@
 // check_volume and repair_structure.
-#include "base/random.h"
 #include "volume/check.h"
 #include "volume/check/defects.h"
 #include "volume/check/inode_rebuild.h"
@@ -9,7 +8,7 @@
 namespace cellfs::volume {
 namespace {
 
-constexpr std::string_view kRepairLabel = "repair";
+constexpr size_t kMaxFormerNameBytes = 200;  // Leaves room for the inode number.
 constexpr size_t kDefectsPerCommit = 256;
 constexpr int kMaxRepairPassCount = 32;
 
@@ -24,7 +23,8 @@ Result<std::pair<std::string, InodePtr>> find_usable_name(Transaction& transacti
 }
 
 // Link counts are left to a later pass.
-Result<> move_to_lost_and_found(Transaction& transaction, InodeId inode) {
+Result<> move_to_lost_and_found(Transaction& transaction, InodeId inode,
+                                const RepairProgress& progress) {
   ChangeSet& changes = transaction.get_change_set();
   // Another user's directory of that name would disclose the files.
   const auto is_owners_directory = [&](const Inode& existing) {
@@ -41,17 +41,20 @@ Result<> move_to_lost_and_found(Transaction& transaction, InodeId inode) {
     TRY(put_entry(changes, kRootInode, {found.first, directory, pb::FILE_TYPE_DIRECTORY}));
   }
 
-  TRY_ASSIGN(
-      const auto free_name,
-      find_usable_name(transaction, directory, fmt::format("inode-{}", std::to_underlying(inode)),
-                       [](const Inode&) { return false; }));
+  std::string name = fmt::format("inode-{}", std::to_underlying(inode));
+  if (const auto former = progress.names.find(inode);
+      former != progress.names.end() && !former->second.empty())
+    name += "-" + former->second.substr(0, kMaxFormerNameBytes);
+  TRY_ASSIGN(const auto free_name,
+             find_usable_name(transaction, directory, name, [](const Inode&) { return false; }));
   TRY_ASSIGN(pb::Node* const node, touch_inode(changes, inode));
   node->mutable_attributes()->set_parent(std::to_underlying(directory));
   TRY(touch_contents(changes, directory));
   return put_entry(changes, directory, {free_name.first, inode, node->attributes().type()});
 }
 
-Result<> repair_defect(Transaction& transaction, const Survey& survey, const Defect& defect) {
+Result<> repair_defect(Transaction& transaction, const Survey& survey, const Defect& defect,
+                       const RepairProgress& progress) {
   ChangeSet& changes = transaction.get_change_set();
   const VolumeUsage usage = compute_usage(survey);
   changes.get_usage().next_inode = std::max(changes.get_usage().next_inode, usage.next_inode);
@@ -70,7 +73,7 @@ Result<> repair_defect(Transaction& transaction, const Survey& survey, const Def
       TRY(touch_contents(changes, defect.inode));
       return put_entry(changes, defect.inode, defect.entry);
     case DefectKind::kUnreachableInode:
-      return move_to_lost_and_found(transaction, defect.inode);
+      return move_to_lost_and_found(transaction, defect.inode, progress);
     case DefectKind::kWrongParent: {
       TRY_ASSIGN(pb::Node* const node, touch_inode(changes, defect.inode));
       node->mutable_attributes()->set_parent(defect.correct_value);
@@ -95,26 +98,23 @@ Result<> repair_defect(Transaction& transaction, const Survey& survey, const Def
 
 // Repairs the defects of the first kind, since those of later kinds may be their consequences.
 Result<> repair_first_kind(const Volume& volume, const TransactionHook& guard, const Survey& survey,
-                           std::vector<Defect> defects, std::vector<std::string>& actions) {
+                           std::vector<Defect> defects, RepairProgress& progress) {
   std::erase_if(
       defects, [kind = defects.front().kind](const Defect& defect) { return defect.kind != kind; });
   for (size_t first = 0; first < defects.size(); first += kDefectsPerCommit) {
     TRY(volume.mutate_and_wait([&](Transaction& transaction) -> Result<> {
       TRY(run_hook(guard, transaction));
-      if (actions.empty()) {
-        TRY(transaction.set_label(kRepairLabel, SnapshotId{survey.snapshot->id()}));
-        transaction.get_change_set().edit_metadata().set_repair_id(generate_random_id());
-      }
+      if (progress.actions.empty()) TRY(begin_repair(transaction, survey.snapshot));
       for (size_t index = first; index < std::min(defects.size(), first + kDefectsPerCommit);
            ++index) {
-        TRY(repair_defect(transaction, survey, defects[index]));
+        TRY(repair_defect(transaction, survey, defects[index], progress));
       }
       return {};
     }));
   }
   const PathIndex paths(survey);
   for (const Defect& defect : defects)
-    actions.push_back("repaired: " + describe_defect(defect, paths));
+    progress.actions.push_back("repaired: " + describe_defect(defect, paths));
   return {};
 }
 
@@ -136,15 +136,16 @@ Result<pb::CheckResult> check_volume(const Volume& volume, bool scrubs_data, Sna
 }
 
 Result<std::vector<std::string>> repair_structure(const Volume& volume,
-                                                  const TransactionHook& guard) {
-  std::vector<std::string> actions;
+                                                  const TransactionHook& guard,
+                                                  RepairProgress progress) {
+  TRY(erase_incomplete_inode(volume, guard));
   for (int pass = 0; pass < kMaxRepairPassCount; ++pass) {
     TRY_ASSIGN(const Survey survey, survey_volume(volume, /*scrubs_data=*/false));
     std::vector<Defect> defects = find_defects(survey);
-    if (defects.empty()) return actions;
+    if (defects.empty()) return std::move(progress.actions);
     if (!survey.recorded_usage)
       return make_error(ErrorCode::kClaimed, "the volume is receiving a change stream");
-    TRY(repair_first_kind(volume, guard, survey, std::move(defects), actions));
+    TRY(repair_first_kind(volume, guard, survey, std::move(defects), progress));
   }
   return make_error(ErrorCode::kCorrupt,
                     "the structure is still damaged after {} passes; restore the volume",
