@@ -54,18 +54,16 @@ class PromoteVolume : public ToolCommand {
     return request;
   }
 
-  // The incarnation and version of the release on `server`.
-  static Task<Result<std::pair<uint64_t, uint64_t>>> fetch_position(Tool& tool,
-                                                                    const pb::VolumeEntry& entry,
-                                                                    std::string server) {
+  static Task<Result<pb::StreamHeader>> fetch_release_header(Tool& tool,
+                                                             const pb::VolumeEntry& entry,
+                                                             std::string server) {
     CO_TRY_ASSIGN(const auto opened,
                   co_await tool.call<pb::OpenDump>(
                       server, make_dump_request(entry, /*is_standby=*/false), kProbeTimeout));
     stream::Decoder decoder;
     decoder.add_bytes(opened.chunk());
     const auto record = decoder.read_record().value_or(std::nullopt).value_or(pb::StreamRecord());
-    co_return std::pair(record.header().volume_incarnation(),
-                        record.header().snapshot().volume_version());
+    co_return record.header();
   }
 
   Task<Result<>> find_newest_copy(Tool& tool, const pb::VolumeEntry& entry) {
@@ -91,8 +89,9 @@ class PromoteVolume : public ToolCommand {
     if (!standby) co_return {};
     standby_ = standby;
     if (release_ != 0) {
-      CO_TRY_ASSIGN(const auto released, co_await fetch_position(tool, entry, sources_.front()));
-      if (maintenance::get_copy_order(*standby) < released) co_return {};
+      CO_TRY_ASSIGN(const auto released,
+                    co_await fetch_release_header(tool, entry, sources_.front()));
+      if (std::is_lt(maintenance::compare_with_stream(standby->copy, released))) co_return {};
     }
     sources_ = {standby->server};
     release_ = 0;
@@ -165,7 +164,7 @@ class AcceptLoss : public ToolCommand {
                                      const pb::LocalVolume& volume) const {
     if (!allows_empty_ || (!entry.has_standby() && !entry.has_former_standby())) co_return {};
     CO_TRY_ASSIGN(const auto standby, co_await maintenance::find_standby_copy(tool, entry));
-    if (!standby || maintenance::get_copy_order(*standby) <=
+    if (!standby || std::pair(standby->copy.incarnation(), standby->copy.volume_version()) <=
                         std::pair(volume.incarnation(), volume.volume_version())) {
       co_return {};
     }

@@ -113,9 +113,7 @@ bool is_newer_than_chain(const pb::StoredCopyInfo& copy, const Repository& repos
   const auto source = repository.open_chain(chain);
   if (!source) return true;
   const auto record = (*source)->read_record().value_or(std::nullopt).value_or(pb::StreamRecord());
-  return std::pair(copy.incarnation(), copy.volume_version()) >
-         std::pair(record.header().volume_incarnation(),
-                   record.header().snapshot().volume_version());
+  return std::is_gt(compare_with_stream(copy, record.header()));
 }
 
 Task<Result<RestoreReport>> restore_from_standby(Tool& tool, RestoreTarget target) {

@@ -48,7 +48,22 @@ Task<Result<std::optional<ServerCopy>>> find_server_standby_copy(Tool& tool,
                                     name));
 }
 
+bool is_newer(const pb::StoredCopyInfo& copy, const pb::StoredCopyInfo& other) {
+  if (copy.incarnation() != other.incarnation()) return copy.incarnation() > other.incarnation();
+  if (copy.epoch() != other.epoch() && copy.epoch() != 0 && other.epoch() != 0)
+    return copy.epoch() > other.epoch();
+  return copy.volume_version() > other.volume_version();
+}
+
 }  // namespace
+
+std::weak_ordering compare_with_stream(const pb::StoredCopyInfo& copy,
+                                       const pb::StreamHeader& header) {
+  if (copy.incarnation() != header.volume_incarnation())
+    return copy.incarnation() <=> header.volume_incarnation();
+  if (copy.epoch() != 0 && copy.epoch() <= header.snapshot().id()) return std::weak_ordering::less;
+  return copy.volume_version() <=> header.snapshot().volume_version();
+}
 
 Task<CopyListing> list_stored_copies(Tool& tool) {
   CopyListing listing;
@@ -67,7 +82,7 @@ Task<Result<std::optional<ServerCopy>>> find_standby_copy(Tool& tool,
   for (const pb::StandbyEntry* standby : {&entry.standby(), &entry.former_standby()}) {
     CO_TRY_ASSIGN(auto candidate, co_await find_server_standby_copy(tool, entry, standby->server(),
                                                                     standby->store_id()));
-    if (candidate && (!newest || get_copy_order(*candidate) > get_copy_order(*newest)))
+    if (candidate && (!newest || is_newer(candidate->copy, newest->copy)))
       newest = std::move(candidate);
   }
   if (newest) co_return newest;

@@ -1,9 +1,11 @@
 // The read-write and standby copies that file servers store, whatever the location database says.
 #pragma once
 
+#include <compare>
 #include <optional>
 
 #include "maintenance/tool.h"
+#include "proto/stream.pb.h"
 
 namespace cellfs::maintenance {
 
@@ -12,9 +14,11 @@ struct ServerCopy {
   pb::StoredCopyInfo copy;
 };
 
-inline std::pair<uint64_t, uint64_t> get_copy_order(const ServerCopy& stored) {
-  return {stored.copy.incarnation(), stored.copy.volume_version()};
-}
+// Orders `copy` and the snapshot of a stream. A former primary's unacknowledged commits have
+// versions that its successor uses again, but a failover raises the epoch above all of its
+// snapshots.
+std::weak_ordering compare_with_stream(const pb::StoredCopyInfo& copy,
+                                       const pb::StreamHeader& header);
 
 struct CopyListing {
   std::vector<ServerCopy> copies;

@@ -1,6 +1,7 @@
 """Recovery continues from the newest copy of a volume that has a standby."""
 
 import subprocess
+import time
 
 import pytest
 
@@ -112,3 +113,50 @@ def test_snapshot_follows_a_failover(start_cell, tmp_path):
     cell.kill_node("file-1")
     cell.run("volume", "snapshot", name)
     assert cell.read_file(f"{name}.backup:/file") == b"after the backup"
+
+
+def fail_over_with_unmirrored_commits(cell, name):
+    """Leaves file-1 down, with commits that file-2 lacks."""
+    uploads = [cell.start_command("file", "put", "-", f"{name}:/upload{index}",
+                                  stdin=subprocess.PIPE) for index in range(8)]
+    try:
+        for upload in uploads:
+            upload.stdin.write(bytes(3 << 20))
+            upload.stdin.flush()
+        wait_until(lambda: show_volume(cell, name)["file_count"] > len(uploads))
+        wait_for_standby(cell, name)
+        cell.pause_node("location-0")  # Prevents the eviction.
+        cell.pause_node("file-2")
+        for upload in uploads:
+            upload.stdin.close()
+        time.sleep(0.5)
+    finally:
+        for upload in uploads:
+            upload.kill()
+            upload.wait()
+    for node in ("file-1", "file-2"):
+        cell.kill_node(node)
+    cell.resume_node("location-0")
+    cell.start_node("file-2")
+    wait_until(lambda: show_volume(cell, name)["server"] == "file-2")
+
+
+@pytest.mark.parametrize("command", ["promote", "restore-server"])
+def test_unacknowledged_commits_make_no_standby_newer(start_cell, tmp_path, command):
+    cell = start_cell(file_servers=3, location_servers=1)
+    name = create_paired_volume(cell, tmp_path)
+    cell.run("volume", "add-replica", name, "file-0")
+    fail_over_with_unmirrored_commits(cell, name)
+    cell.run("file", "mkdir", f"{name}:/acknowledged")
+    if command == "promote":
+        cell.run("volume", "release", name)
+    else:
+        cell.run("backup", "run", "--repository", tmp_path, "--volume", name)
+    retire_server(cell, "file-2")
+    cell.start_node("file-1")
+    wait_until(lambda: not cell.run_json("partition", "list", "file-1")[0]["problem"])
+    if command == "promote":
+        cell.run("volume", "promote", name)
+    else:
+        cell.run("backup", "restore-server", "file-2", "--to", "file-0", "--repository", tmp_path)
+    cell.run("file", "ls", f"{name}:/acknowledged")

@@ -65,6 +65,7 @@ void describe_stored_copy(const CopyFacts& copy, bool includes_snapshots,
   *info.mutable_settings() = copy.metadata->settings();
   info.set_job_id(copy.state.job_id());
   info.set_first_comparable_epoch(copy.metadata->first_comparable_epoch());
+  info.set_epoch(copy.metadata->epoch());
   if (includes_snapshots) *info.mutable_snapshots() = copy.metadata->snapshots();
 }
 
