@@ -54,3 +54,24 @@ def test_fallocate_counts_only_the_data_within_its_range(cell, start_mount):
         os.posix_fallocate(file.fileno(), 0, 950 * KIB)
         with expect_errno(errno.EDQUOT):
             os.posix_fallocate(file.fileno(), 900 * KIB, 900 * KIB)
+
+
+def test_erasure_of_a_large_file_continues_after_a_restore(start_cell, start_mount):
+    cell = start_cell(location_servers=1)
+    name, target = cell.create_volume(), cell.create_volume()
+    path = start_mount(cell, name).path / "image"
+
+    def dump_during_erasure():
+        with path.open("wb", buffering=0) as file:
+            for page in range(20_000):
+                os.pwrite(file.fileno(), b"data", page * 256 * KIB)
+        path.unlink()
+        while show_volume(cell, name)["used_bytes"] > 0:
+            dump = cell.run("volume", "dump", name, "--output", "-").stdout
+            if b"cellfs.deleted" in dump:
+                return dump
+        return None
+
+    dump = wait_until(dump_during_erasure, timeout_s=200)
+    cell.run("volume", "restore", target, "--input", "-", stdin=dump)
+    wait_for_empty_volume(cell, target)

@@ -148,8 +148,8 @@ Result<> OrphanCollector::find_stored_orphans(VolumeId volume) {
     TRY(view.copy->volume->mutate_and_wait([&](volume::Transaction& transaction) -> Result<> {
       for (const InodeId inode : batch) {
         const auto file = transaction.get_inode(inode);
-        if (file ? (*file)->attributes().link_count() > 0 : file.error().code == ErrorCode::kStale)
-          continue;
+        // kStale can be a deleted file whose erasure only another copy had scheduled.
+        if (file && (*file)->attributes().link_count() > 0) continue;
         open_files_.adopt_orphan({volume, inode},
                                  file ? (*file)->attributes().allocated_bytes() : 0, Clock::now());
       }
