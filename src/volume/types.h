@@ -23,6 +23,8 @@ inline constexpr size_t kMaxExtendedAttributeBytes = 128 * kKiB;  // Names and v
 inline constexpr int kMaxExtendedAttributeCount = 1024;
 // The file server's own extended attributes, which users neither see nor pay for.
 inline constexpr std::string_view kReservedAttributePrefix = "cellfs.";
+// A LinkDirectories. See fileserver/calls/hard_links.h.
+inline constexpr std::string_view kLinksAttribute = "cellfs.links";
 // Leaves room for those of backups, releases and jobs beside the named ones.
 inline constexpr int kMaxSnapshotCount = 2048;
 

@@ -8,15 +8,15 @@
 namespace cellfs::fileserver {
 namespace {
 
-constexpr std::string_view kAttributeName = "cellfs.links";
 constexpr int kMaxSharingDirectoryCount = 32;  // Bounds the cost of an access check.
 constexpr int kMaxAddedNameCount = 32;
 
 Result<pb::LinkDirectories> read_link_directories(const volume::Inode& inode) {
   pb::LinkDirectories directories;
   for (const pb::ExtendedAttribute& attribute : inode.extended_attributes()) {
-    if (attribute.name() == kAttributeName && !directories.ParseFromString(attribute.value())) {
-      return make_error(ErrorCode::kCorrupt, "malformed {} on inode {}", kAttributeName,
+    if (attribute.name() == volume::kLinksAttribute &&
+        !directories.ParseFromString(attribute.value())) {
+      return make_error(ErrorCode::kCorrupt, "malformed {} on inode {}", volume::kLinksAttribute,
                         inode.attributes().inode());
     }
   }
@@ -118,11 +118,12 @@ Result<> record_link_change(volume::Transaction& transaction, InodeId file,
   }
   erase_elements(sharing, [&](uint64_t directory) { return !link_counts.contains(directory); });
   if (needs_attribute()) {
-    return transaction.set_extended_attribute(file, kAttributeName,
+    return transaction.set_extended_attribute(file, volume::kLinksAttribute,
                                               directories.SerializeAsString());
   }
-  return has_attribute ? transaction.set_extended_attribute(file, kAttributeName, std::nullopt)
-                       : Result<>();
+  return has_attribute
+             ? transaction.set_extended_attribute(file, volume::kLinksAttribute, std::nullopt)
+             : Result<>();
 }
 
 }  // namespace cellfs::fileserver

@@ -10,7 +10,11 @@ namespace {
 class TreeChecker {
  public:
   TreeChecker(const Survey& survey, std::vector<Defect>& defects)
-      : survey_(survey), inodes_(survey.inodes), defects_(defects), name_counts_(inodes_.size()) {}
+      : survey_(survey),
+        inodes_(survey.inodes),
+        defects_(defects),
+        name_counts_(inodes_.size()),
+        has_parent_name_(inodes_.size()) {}
 
   void check_tree() {
     if (inodes_.contains(kRootInode)) {
@@ -21,17 +25,21 @@ class TreeChecker {
     }
     if (std::ranges::count(name_counts_, 0U) > 0) walk_unreachable_subtrees();
     for (const auto& [id, inode] : inodes_) {
-      if (inode.type != pb::FILE_TYPE_DIRECTORY) check_link_count(id, get_name_count(id));
+      if (inode.type == pb::FILE_TYPE_DIRECTORY) continue;
+      check_link_count(id, get_name_count(id));
+      // Release 0.1.0 could leave an intact file so, and its volume must stay online.
+      if (survey_.has_lost_metadata && get_name_count(id) > 0 && !has_parent_name_[get_index(id)])
+        defects_.push_back({.kind = DefectKind::kLostParentName, .inode = id});
     }
   }
 
  private:
-  uint32_t& get_name_count(InodeId inode) {
-    return name_counts_[inodes_.index_of(inodes_.find(inode))];
-  }
+  size_t get_index(InodeId inode) const { return inodes_.index_of(inodes_.find(inode)); }
+  uint32_t& get_name_count(InodeId inode) { return name_counts_[get_index(inode)]; }
 
   void walk_subtree(InodeId root) {
     ++get_name_count(root);
+    has_parent_name_[get_index(root)] = true;  // It gets one in /lost+found.
     if (inodes_.at(root).type != pb::FILE_TYPE_DIRECTORY) return;
     std::vector<InodeId> directories{root};
     while (!directories.empty()) {
@@ -52,6 +60,7 @@ class TreeChecker {
       return defects_.push_back({DefectKind::kDanglingEntry, directory, entry});
     }
     ++get_name_count(entry.inode);
+    if (child->second.parent == directory) has_parent_name_[inodes_.index_of(child)] = true;
     if (entry.type != child->second.type) {
       defects_.push_back(
           {DefectKind::kWrongEntryType, directory, {entry.name, entry.inode, child->second.type}});
@@ -96,7 +105,22 @@ class TreeChecker {
   const SurveyedInodes& inodes_;
   std::vector<Defect>& defects_;
   std::vector<uint32_t> name_counts_;  // By index in inodes_. 0: not reached.
+  std::vector<bool> has_parent_name_;  // By the same index.
 };
+
+void count_names_by_directory(const Survey& survey, std::vector<Defect>& defects) {
+  std::map<InodeId, Defect*> defects_by_file;
+  for (Defect& defect : defects) {
+    if (defect.kind == DefectKind::kWrongLinkCount) defects_by_file[defect.inode] = &defect;
+  }
+  if (defects_by_file.empty()) return;
+  for (const auto& [directory, inode] : survey.inodes) {
+    survey.visit_entries(directory, [&](const Entry& entry) {
+      const auto found = defects_by_file.find(entry.inode);
+      if (found != defects_by_file.end()) ++found->second->name_counts[directory];
+    });
+  }
+}
 
 }  // namespace
 
@@ -117,6 +141,7 @@ std::vector<Defect> find_defects(const Survey& survey) {
     if (inode.is_malformed) defects.push_back({.kind = DefectKind::kMalformedInode, .inode = id});
   }
   TreeChecker(survey, defects).check_tree();
+  count_names_by_directory(survey, defects);
   if (survey.recorded_usage && *survey.recorded_usage != compute_usage(survey))
     defects.push_back({.kind = DefectKind::kWrongUsage});
   if (survey.recorded_usage && survey.recorded_usage->version < survey.max_version) {
@@ -144,6 +169,9 @@ std::string describe_defect(const Defect& defect, const PathIndex& paths) {
       return fmt::format("{}: entry '{}' has the wrong type", path, defect.entry.name);
     case DefectKind::kUnreachableInode:
       return fmt::format("{} is unreachable, and belongs in /lost+found", path);
+    case DefectKind::kLostParentName:
+      return fmt::format("{}: the name whose ACL applies is lost, and belongs in /lost+found",
+                         path);
     case DefectKind::kWrongParent:
       return fmt::format("{}: the parent should be inode {}", path, defect.correct_value);
     case DefectKind::kWrongLinkCount:

@@ -13,6 +13,7 @@ enum class DefectKind {
   kDanglingEntry,  // It names a missing inode, or a directory that already has a name.
   kWrongEntryType,
   kUnreachableInode,
+  kLostParentName,  // A file has names, but none in the directory whose ACL governs it.
   kWrongParent,
   kWrongLinkCount,
   kWrongUsage,
@@ -21,9 +22,10 @@ enum class DefectKind {
 
 struct Defect {
   DefectKind kind{};
-  InodeId inode = kRootInode;  // For an entry, its directory.
-  Entry entry;                 // With the correct type.
-  uint64_t correct_value = 0;  // The parent or the link count.
+  InodeId inode = kRootInode;                    // For an entry, its directory.
+  Entry entry;                                   // With the correct type.
+  uint64_t correct_value = 0;                    // The parent or the link count.
+  std::map<InodeId, uint32_t> name_counts = {};  // By directory, with a file's wrong link count.
 };
 
 std::vector<Defect> find_defects(const Survey& survey);  // Ascending by kind.

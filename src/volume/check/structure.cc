@@ -1,4 +1,6 @@
 // check_volume and repair_structure.
+#include "base/repeated_field.h"
+#include "proto/file_records.pb.h"
 #include "volume/check.h"
 #include "volume/check/defects.h"
 #include "volume/check/inode_rebuild.h"
@@ -53,6 +55,23 @@ Result<> move_to_lost_and_found(Transaction& transaction, InodeId inode,
   return put_entry(changes, directory, {free_name.first, inode, node->attributes().type()});
 }
 
+// Otherwise a lost directory could become the file's parent when another name is removed.
+void correct_link_directories(pb::Node& file, std::map<InodeId, uint32_t> name_counts) {
+  name_counts.erase(InodeId{file.attributes().parent()});
+  for (pb::ExtendedAttribute& attribute : *file.mutable_extended_attributes()) {
+    pb::LinkDirectories directories;
+    if (attribute.name() != kLinksAttribute || !directories.ParseFromString(attribute.value()))
+      continue;
+    directories.clear_link_counts();
+    directories.clear_added_names();
+    for (const auto& [directory, count] : name_counts)
+      (*directories.mutable_link_counts())[std::to_underlying(directory)] = count;
+    erase_elements(*directories.mutable_sharing_directories(),
+                   [&](uint64_t directory) { return !name_counts.contains(InodeId{directory}); });
+    attribute.set_value(directories.SerializeAsString());
+  }
+}
+
 Result<> repair_defect(Transaction& transaction, const Survey& survey, const Defect& defect,
                        const RepairProgress& progress) {
   ChangeSet& changes = transaction.get_change_set();
@@ -73,6 +92,7 @@ Result<> repair_defect(Transaction& transaction, const Survey& survey, const Def
       TRY(touch_contents(changes, defect.inode));
       return put_entry(changes, defect.inode, defect.entry);
     case DefectKind::kUnreachableInode:
+    case DefectKind::kLostParentName:
       return move_to_lost_and_found(transaction, defect.inode, progress);
     case DefectKind::kWrongParent: {
       TRY_ASSIGN(pb::Node* const node, touch_inode(changes, defect.inode));
@@ -82,6 +102,7 @@ Result<> repair_defect(Transaction& transaction, const Survey& survey, const Def
     case DefectKind::kWrongLinkCount: {
       TRY_ASSIGN(pb::Node* const node, touch_inode(changes, defect.inode));
       set_link_count(changes, *node, defect.correct_value);
+      correct_link_directories(*node, defect.name_counts);
       return set_is_orphan(changes, defect.inode, false);
     }
     case DefectKind::kWrongUsage:

@@ -1,3 +1,4 @@
+#include "proto/file_records.pb.h"
 #include "support/file_damage.h"
 #include "unit/volume/volume_fixture.h"
 #include "volume/change_set.h"
@@ -95,6 +96,33 @@ TEST_F(RepairTest, BreaksADetachedCycle) {
   });
   expect_repair_of("unreachable");
   EXPECT_EQ(resolve_path("lost+found/inode-2/inner"), inner);
+}
+
+TEST_F(RepairTest, FileWithSeveralNamesRefersToNoLostDirectory) {
+  const InodeId lost = create_directory("lost");
+  const InodeId intact = create_directory("intact");
+  mutate([&](Transaction& transaction) -> Result<> {
+    pb::LinkDirectories directories;
+    for (const InodeId directory : {lost, intact}) {
+      TRY(transaction.link_inode(file_, directory, "link"));
+      (*directories.mutable_link_counts())[std::to_underlying(directory)] = 1;
+    }
+    return transaction.set_extended_attribute(file_, kLinksAttribute,
+                                              directories.SerializeAsString());
+  });
+  for (const InodeId directory : {subdirectory_, lost}) erase_node(NodeKey::for_inode(directory));
+  corrupt([](ChangeSet& changes) -> Result<> {
+    changes.edit_metadata().set_has_lost_metadata(true);
+    return {};
+  });
+  expect_repair_of("whose ACL applies");
+  EXPECT_EQ(resolve_path("intact/link"), file_);
+  const InodePtr file = get_value(get_reader().get_inode(file_));
+  EXPECT_EQ(InodeId{file->attributes().parent()}, resolve_path("lost+found"));
+  pb::LinkDirectories directories;
+  ASSERT_TRUE(directories.ParseFromString(file->extended_attributes(0).value()));
+  EXPECT_THAT(directories.link_counts(),
+              ::testing::ElementsAre(::testing::Pair(std::to_underlying(intact), 1)));
 }
 
 TEST_F(RepairTest, LostPageNeverReadsAsAHole) {
