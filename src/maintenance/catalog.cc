@@ -48,6 +48,13 @@ Catalog::~Catalog() {
   sqlite3_close(database_);
 }
 
+Result<> Catalog::check_integrity() {
+  TRY_ASSIGN(
+      const auto counts,
+      select_ids("SELECT COUNT(*) FROM pragma_integrity_check WHERE integrity_check != 'ok'"));
+  return counts.front() == 0 ? Result<>() : make_sqlite_error(SQLITE_CORRUPT);
+}
+
 Result<> Catalog::add_pack(const pb::PackIndex& index) {
   return run_transaction("BEGIN IMMEDIATE", [&] { return insert_dumps(index); });
 }

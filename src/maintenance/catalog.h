@@ -24,6 +24,9 @@ class Catalog {
   explicit Catalog(Path path) : path_(std::move(path)) {}
   ~Catalog();
 
+  // Reads the whole file. A damaged index would otherwise omit rows without an error.
+  [[nodiscard]] Result<> check_integrity();
+
   // Adding a pack again changes nothing.
   [[nodiscard]] Result<> add_pack(const pb::PackIndex& index);
   [[nodiscard]] Result<> remove_pack(uint64_t pack_id);

@@ -150,6 +150,8 @@ Result<std::unique_ptr<Repository>> Repository::open(const Path& directory, bool
   const bool is_stored =
       is_writable(directory) && reserve.get_available_bytes() >= kMinCatalogBytes;
   Result<> loaded = repository->load_catalog(is_stored);
+  // A backup that misses a row only chooses an older base.
+  if (loaded && !may_create) loaded = repository->catalog_->check_integrity();
   if (!loaded && loaded.error().code == ErrorCode::kCorrupt) {
     repository->catalog_.reset();
     for (const std::string suffix : {"", "-wal", "-shm"})

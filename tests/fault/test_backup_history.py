@@ -1,10 +1,12 @@
 """A repository returns the right dump despite wrong clocks, reused names and damage."""
 
+import contextlib
 import datetime
 import os
 import random
 import shutil
 import signal
+import sqlite3
 import subprocess
 
 import pytest
@@ -378,3 +380,19 @@ def test_dump_before_new_damage_is_kept_although_older_damage_ends(cell, tmp_pat
     back_up(3)
     cell.run("backup", "prune", *options, *KEEP_LAST_DUMP)
     assert len(cell.run_json("backup", "list", name, *options)) == 4
+
+
+def test_damaged_index_of_the_catalog_hides_no_dump(volume):
+    for index in range(3):
+        volume.write_file("small", f"version {index}".encode())
+        volume.back_up()
+    path = volume.repository / "catalog.sqlite"
+    with contextlib.closing(sqlite3.connect(path)) as catalog:
+        ((offset,),) = catalog.execute("SELECT (rootpage - 1) * page_size FROM sqlite_master, "
+                                       "pragma_page_size WHERE name = 'dumps_by_volume'")
+        ((time_ns,),) = catalog.execute("SELECT MAX(time_ns) FROM dumps")
+    contents = bytearray(path.read_bytes())
+    # In the index's record, the volume ID precedes the time.
+    contents[contents.index(time_ns.to_bytes(8, "big"), offset) - 1] += 1
+    path.write_bytes(contents)
+    assert extract_small_file(volume) == b"version 2"
