@@ -19,10 +19,10 @@ Result<pb::StoreCheckpoint> read_copy(const Path& path) {
       !checkpoint.ParseFromArray(input.data(), input.size())) {
     return make_error(ErrorCode::kCorrupt, "{} is damaged", path.string());
   }
-  if (checkpoint.format_version() != kFormatVersion) {
+  if (checkpoint.format_version() == 0 || checkpoint.format_version() > kFormatVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
-                      "{} has format version {}; this release reads version {}", path.string(),
-                      checkpoint.format_version(), kFormatVersion);
+                      "{} has format version {}; this release reads versions up to {}",
+                      path.string(), checkpoint.format_version(), kFormatVersion);
   }
   return checkpoint;
 }

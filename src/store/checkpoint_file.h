@@ -9,7 +9,8 @@
 namespace cellfs::store {
 
 // Covers everything in a partition's directory.
-inline constexpr uint32_t kFormatVersion = 1;
+// Version 1 is a subset, whose programs would misread hidden pages and standbys.
+inline constexpr uint32_t kFormatVersion = 2;
 
 // Returns nothing if neither copy exists.
 Result<std::optional<pb::StoreCheckpoint>> read_checkpoint_file(const Path& directory);

@@ -24,7 +24,6 @@ Result<> Store::load_checkpoint() {
   if (checkpoint) {
     checkpoint_ = *checkpoint;
   } else if (segments_.list_segments().empty()) {
-    checkpoint_.set_format_version(kFormatVersion);
     checkpoint_.set_store_id(generate_random_id());
     checkpoint_.set_frame_salt(generate_random_id());
     checkpoint_.set_incarnation(1);
@@ -81,8 +80,10 @@ Result<bool> Store::recover() {
   durable_position_ = replay.position;
   first_replayed_segment_ = checkpoint_.log_segment();
   checkpoint_position_ = checkpoint_.position();
-  const bool is_new = checkpoint_.log_segment() == 0;
-  if (is_new || replay.has_rejected_frame) TRY(write_checkpoint());
+  // Before the first commit of a new or upgraded partition.
+  const bool has_new_format = checkpoint_.format_version() < kFormatVersion;
+  checkpoint_.set_format_version(kFormatVersion);
+  if (has_new_format || replay.has_rejected_frame) TRY(write_checkpoint());
   TRY(disk_space_.refresh());
   return true;
 }

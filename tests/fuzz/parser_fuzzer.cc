@@ -134,7 +134,7 @@ void fuzz_checkpoint(const std::string& input) {
        {input, std::string(as_bytes(compute_checksum(input))) + input}) {
     overwrite_file(path, contents);
     if (const auto checkpoint = store::read_checkpoint_file(directory.get_path()))
-      CHECK(checkpoint->value().format_version() == store::kFormatVersion);
+      CHECK(checkpoint->value().format_version() <= store::kFormatVersion);
   }
 }
 

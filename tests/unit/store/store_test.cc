@@ -212,6 +212,15 @@ TEST_F(StoreTest, RefusesASecondOpener) {
   EXPECT_EQ(get_error_code(Store::open(options_)), ErrorCode::kLocked);
 }
 
+TEST_F(StoreTest, RaisesAnEarlierFormatVersionBeforeItsFirstCommit) {
+  store_.reset();
+  pb::StoreCheckpoint checkpoint = get_value(read_checkpoint_file(options_.directory)).value();
+  checkpoint.set_format_version(1);
+  ASSERT_OK(write_checkpoint_file(options_.directory, checkpoint));
+  store_ = get_value(Store::open(options_));
+  EXPECT_GT(get_value(read_checkpoint_file(options_.directory)).value().format_version(), 1);
+}
+
 TEST_F(StoreTest, RefusesAnUnknownFormatVersion) {
   store_.reset();
   pb::StoreCheckpoint checkpoint;
