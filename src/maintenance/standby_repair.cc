@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/log.h"
 #include "base/repeated_field.h"
 #include "maintenance/restore.h"
 #include "maintenance/snapshot_names.h"
@@ -95,8 +96,12 @@ Task<Result<bool>> restore_from_current_standby(Tool& tool, const RepairSource& 
   const uint64_t version = primary->volume_version();
   RestoreTarget target{.expected_version = version, .standby = standby};
   update_snapshot_names(target, primary->snapshots(), UINT64_MAX, version);
-  CO_TRY_ASSIGN(const auto started, co_await start_restore_job(tool, entry, {}));
+  CO_TRY_ASSIGN(auto started, co_await start_restore_job(tool, entry, {}));
+  // The repair has succeeded even if the release cannot be renewed, so that is a separate step.
+  started.clear_release();
   CO_TRY(co_await run_restore_job(tool, started, target, fetch_chunks));
+  if (const Result<> finished = co_await finish_restore(tool, entry); !finished)
+    log_warning("{}", finished.error().message);
   co_return true;
 }
 

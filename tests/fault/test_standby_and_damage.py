@@ -339,3 +339,19 @@ def test_failover_keeps_the_snapshots_from_before_a_repair(cell, tmp_path):
     cell.start_node("file-1")
     wait_for_standby(cell, name)
     assert cell.run_json("check", "run")["damaged"] == []
+
+
+def test_repair_reports_its_restore_although_it_cannot_release(cell, tmp_path):
+    token_file = create_user(cell, "checker")
+    cell.run("group", "add", "system:backup", "checker")
+    name = create_pair(cell)
+    files = put_checkpointed_tree(cell, name, tmp_path / "tree")
+    cell.run("volume", "release", name)
+    evict_standby(cell, name)
+    lose_metadata(cell)
+    start_file_server(cell, "file-2")
+    result = cell.run("check", "run", token_file=token_file)
+    assert b"cannot restore" not in result.stderr
+    assert f"cellfs volume release {name}".encode() in result.stderr
+    assert b"restored from the standby" in result.stdout
+    assert get_tree(cell, f"{name}:/tree", tmp_path / "tree") == files
