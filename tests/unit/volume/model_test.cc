@@ -195,18 +195,30 @@ class ModelTest : public VolumeFixture, public ::testing::WithParamInterface<int
     }
   }
 
+  // Such a version can outlast its blobs' owner, since a collection takes several commits.
+  static bool awaits_collection(const pb::VolumeMetadata& metadata, const pb::Node& node,
+                                Epoch death_epoch) {
+    return !metadata.deleted_snapshot_ids().empty() && death_epoch != kLiveEpoch &&
+           std::ranges::none_of(metadata.snapshots(), [&](const pb::Snapshot& snapshot) {
+             return node.birth_epoch() <= snapshot.id() && snapshot.id() < death_epoch;
+           });
+  }
+
   // Each referenced blob has exactly one owner, and the store counts exactly those blobs.
   void verify_live_bytes() {
     const std::lock_guard lock(volume_->get_state().get_context().history_mutex);
     std::map<store::BlobPointer, int> owner_counts;
+    std::shared_ptr<const pb::VolumeMetadata> metadata;
     const auto count_owners = [&](const store::KeyValue& entry) -> Result<> {
       TRY_ASSIGN(const NodePtr node, parse_node(entry.value));
-      for (const auto& blob : get_blobs(get_extents(node.get()))) owner_counts.try_emplace(blob);
       for (const auto& blob : get_owned_blobs(node.get())) ++owner_counts[blob];
+      if (awaits_collection(*metadata, *node, parse_node_key(entry.key).death_epoch)) return {};
+      for (const auto& blob : get_blobs(get_extents(node.get()))) owner_counts.try_emplace(blob);
       return {};
     };
     for (const VolumePtr& volume : partition_->list_volumes()) {
       const VolumeState& state = volume->get_state();
+      metadata = volume->get_info().metadata;
       ASSERT_OK(store::for_each_key(state.get_store().get_index(),
                                     make_volume_range(state.get_id(), VolumeTable::kNodes),
                                     count_owners));
