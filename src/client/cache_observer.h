@@ -1,6 +1,7 @@
 // How a cache above the client, such as the kernel's, stays coherent.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -25,6 +26,12 @@ class CacheObserver {
   // It is always for one read-write volume. Inode 0 covers all its inodes: after a server
   // restart, a move, a restore, a change of rights or a mutation with an unknown outcome.
   virtual Task<> invalidate(pb::Invalidation invalidation) = 0;
+  // The same, but the task may call `confirm` once only ".." is outdated. The server then delays
+  // only the moves of directories until the task ends.
+  virtual Task<> invalidate_with_deferral(pb::Invalidation invalidation,
+                                          std::function<void()> /*confirm*/) {
+    return invalidate(std::move(invalidation));
+  }
 
   // While this task runs, the client serves the old release, with a past cache_expiry for the
   // changed inodes and their entries. The task ends when no earlier result for them is cached.

@@ -91,7 +91,15 @@ Task<> apply_invalidation(ClientState& client, ServerState& server, uint64_t epo
     co_await end_callbacks(client, *volume);
   } else if (volume != nullptr) {
     volume->cache.invalidate_inode(inode, Clock::now());
-    co_await notify_observer(client, std::move(invalidation));
+    if (CacheObserver* observer = client.options.observer;
+        observer != nullptr && invalidation.allows_deferral()) {
+      co_await observer->invalidate_with_deferral(std::move(invalidation), [&] {
+        server.lease.defer_invalidation(epoch, sequence);
+        if (server.lease.needs_synchronization()) start_renewal(client, server);
+      });
+    } else {
+      co_await notify_observer(client, std::move(invalidation));
+    }
   }
   server.lease.finish_invalidation(epoch, sequence);
   if (server.lease.needs_synchronization()) start_renewal(client, server);

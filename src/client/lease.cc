@@ -11,8 +11,9 @@ Lease::EpochOrder Lease::observe_epoch(uint64_t epoch) {
   if (epoch < epoch_ && !is_new_connection) return EpochOrder::kObsolete;
   const bool is_first = std::exchange(epoch_, epoch) == 0;
   expiry_ = {};
-  issued_sequence_ = received_sequence_ = confirmed_sequence_ = 0;
+  issued_sequence_ = received_sequence_ = confirmed_sequence_ = reported_completed_sequence_ = 0;
   unfinished_sequences_.clear();
+  deferred_sequences_.clear();
   return is_first ? EpochOrder::kCurrent : EpochOrder::kChanged;
 }
 
@@ -39,27 +40,44 @@ bool Lease::start_invalidation(uint64_t sequence) {
   return true;
 }
 
+void Lease::defer_invalidation(uint64_t epoch, uint64_t sequence) {
+  if (epoch == epoch_) deferred_sequences_.insert(unfinished_sequences_.extract(sequence));
+}
+
 void Lease::finish_invalidation(uint64_t epoch, uint64_t sequence) {
-  if (epoch == epoch_) unfinished_sequences_.erase(sequence);
+  if (epoch != epoch_) return;
+  unfinished_sequences_.erase(sequence);
+  deferred_sequences_.erase(sequence);
 }
 
 uint64_t Lease::get_applied_sequence() const {
   return unfinished_sequences_.empty() ? received_sequence_ : *unfinished_sequences_.begin() - 1;
 }
 
+uint64_t Lease::get_completed_sequence() const {
+  if (deferred_sequences_.empty()) return get_applied_sequence();
+  return std::min(get_applied_sequence(), *deferred_sequences_.begin() - 1);
+}
+
 bool Lease::needs_synchronization() const {
-  return issued_sequence_ > received_sequence_ || get_applied_sequence() > confirmed_sequence_;
+  return issued_sequence_ > received_sequence_ || get_applied_sequence() > confirmed_sequence_ ||
+         get_completed_sequence() > reported_completed_sequence_;
 }
 
 pb::RenewLease::Request Lease::make_renewal() const {
   pb::RenewLease::Request request;
   request.set_callback_epoch(epoch_);
   request.set_confirmed_sequence(get_applied_sequence());
+  if (get_completed_sequence() < get_applied_sequence())
+    request.set_completed_sequence(get_completed_sequence());
   return request;
 }
 
 void Lease::record_renewal(const pb::RenewLease::Request& request) {
-  if (request.callback_epoch() == epoch_) confirmed_sequence_ = request.confirmed_sequence();
+  if (request.callback_epoch() != epoch_) return;
+  confirmed_sequence_ = request.confirmed_sequence();
+  reported_completed_sequence_ =
+      request.has_completed_sequence() ? request.completed_sequence() : confirmed_sequence_;
 }
 
 void Lease::skip_confirmed_invalidations(const pb::RenewLease::Reply& reply) {

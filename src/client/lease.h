@@ -26,6 +26,8 @@ class Lease {
 
   // True if `sequence` is the next one. The caller then applies it and calls finish_invalidation.
   bool start_invalidation(uint64_t sequence);
+  // Confirms it, but reports it as incomplete until finish_invalidation.
+  void defer_invalidation(uint64_t epoch, uint64_t sequence);
   void finish_invalidation(uint64_t epoch, uint64_t sequence);
 
   // Whether RenewLease has invalidations to confirm or to collect.
@@ -42,6 +44,7 @@ class Lease {
 
  private:
   uint64_t get_applied_sequence() const;
+  uint64_t get_completed_sequence() const;
 
   uint64_t epoch_ = 0;
   bool is_new_connection_ = true;
@@ -52,7 +55,9 @@ class Lease {
   uint64_t issued_sequence_ = 0;
   uint64_t received_sequence_ = 0;
   uint64_t confirmed_sequence_ = 0;
+  uint64_t reported_completed_sequence_ = 0;
   std::set<uint64_t> unfinished_sequences_;
+  std::set<uint64_t> deferred_sequences_;
 };
 
 }  // namespace cellfs::client

@@ -20,7 +20,11 @@ struct DirectoryLink {
   uint64_t version = 0;      // Of the inode, when `name` was last confirmed.
   bool is_renaming = false;  // By a request of this mount.
   std::optional<client::SharedResult> relocation;  // See directory_relocator.h.
-  bool has_moved = false;     // During a relocation: `parent` is known to be outdated.
+  // Ends with the relocation, or once that waits for the lock of `parent`.
+  client::SharedResult lookup_attempts;
+  TimePoint first_lookup_time;  // Of the relocation.
+  TimePoint grace_end;          // See WorkingDirectories::GracePeriod.
+  bool has_moved = false;       // During a relocation: `parent` is known to be outdated.
   bool is_uncertain = false;  // The kernel may or may not have applied an entry in another parent.
   TimePoint next_check_time;
   TimePoint next_substitution_time;  // See DirectoryRelocator::refuse_placeholder.

@@ -13,6 +13,8 @@ constexpr char kPlaceholderName[] = "_";
 constexpr size_t kPlaceholderDepth = 32;
 constexpr Duration kMinRetryDelay = 1ms;
 constexpr Duration kMaxRetryDelay = 1s;
+// After it, a lookup that finds the old parent locked gives way to a rename.
+constexpr Duration kLookupRetryDuration = 20ms;
 constexpr Duration kRestartTimeout = 2s;  // For the kernel to repeat a path walk after ESTALE.
 // A concurrent rename can make a path seem inaccessible.
 constexpr int kMaxFailureCount = 3;
@@ -23,11 +25,15 @@ const std::string& get_first_placeholder_name() {
   return name;
 }
 
+// With a node ID, it is the source name of the daemon's rename.
+std::string get_source_name_prefix() { return get_first_placeholder_name() + "-"; }
+
 // kBusy if the kernel cannot move a directory now: it only tries the locks that it needs for that.
-Result<> open_path(FileDescriptor directory, const std::vector<std::string>& names,
-                   uint64_t expected_inode_number) {
+Result<FileDescriptor> open_path(const FileDescriptor& root,
+                                 std::span<const DirectoryRelocator::Component> path) {
   constexpr int kFlags = O_PATH | O_DIRECTORY | O_CLOEXEC;
-  for (const std::string& name : names) {
+  FileDescriptor directory(fcntl(root.get(), F_DUPFD_CLOEXEC, 0));
+  for (const auto& [name, key] : path) {
     const int child = openat(directory.get(), name.c_str(), kFlags | O_NOFOLLOW);
     if (child < 0) {
       return make_error(errno == ESTALE ? ErrorCode::kBusy : ErrorCode::kNotFound,
@@ -37,7 +43,7 @@ Result<> open_path(FileDescriptor directory, const std::vector<std::string>& nam
   }
   struct statx status = {};
   statx(directory.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status);
-  if (status.stx_ino == expected_inode_number) return {};
+  if (path.empty() || status.stx_ino == compute_inode_number(path.back().key)) return directory;
   return make_error(ErrorCode::kNotFound, "the path leads to inode {}", status.stx_ino);
 }
 
@@ -57,7 +63,16 @@ Task<Result<std::string>> find_name(client::Client& client, client::Status child
   co_return make_error(ErrorCode::kBusy, "inode {} has moved again", child.attributes.inode());
 }
 
+void finish_lookup_attempts(const DirectoryLink& link) {
+  const client::SharedResult attempts = link.lookup_attempts;  // A waiter may replace the member.
+  if (!attempts.has_result()) attempts.set_result({});
+}
+
 }  // namespace
+
+std::string get_source_name(const Node& directory) {
+  return get_source_name_prefix() + std::to_string(directory.id);
+}
 
 client::View get_link_view(const Node& directory) {
   const NodeKey& key = directory.key;
@@ -70,6 +85,8 @@ void DirectoryRelocator::start_relocation(Node& directory, bool has_moved) {
   directory.link->version = 0;
   if (directory.link->relocation || mount_.shutdown.is_cancelled()) return;
   directory.link->relocation.emplace();
+  directory.link->lookup_attempts = {};
+  directory.link->first_lookup_time = TimePoint::max();
   mount_.spawn(run_relocation(directory.shared_from_this()));
 }
 
@@ -92,12 +109,14 @@ Task<> DirectoryRelocator::run_relocation(NodePointer directory) {
   }
   link.has_moved = false;
   if (!is_movable(*directory)) set_link_expiry(*directory, TimePoint::max());
-  std::exchange(link.relocation, std::nullopt)->set_result({});
+  const client::SharedResult relocation = *std::exchange(link.relocation, std::nullopt);
+  finish_lookup_attempts(link);
+  relocation.set_result({});
 }
 
 Task<Result<>> DirectoryRelocator::move_to_current_path(NodePointer directory) {
   CO_TRY_ASSIGN(const std::vector<Component> path, co_await find_current_path(directory));
-  CO_TRY(co_await walk_path(path));
+  CO_TRY(co_await move_to_path(directory, path));
   NodePointer parent = mount_.nodes.find_node(kRootNodeId);
   for (const Component& component : path) {
     NodePointer child = mount_.nodes.find_node(component.key);
@@ -111,10 +130,11 @@ Task<Result<>> DirectoryRelocator::move_to_current_path(NodePointer directory) {
 
 Task<Result<>> DirectoryRelocator::move_below_placeholders(NodePointer directory) {
   if (!directory->link->has_moved) co_return {};
-  std::vector<Component> path(kPlaceholderDepth, {.name = kPlaceholderName});
+  std::vector<Component> path(kPlaceholderDepth,
+                              {kPlaceholderName, {.kind = NodeKind::kPlaceholder}});
   path.front().name = get_first_placeholder_name();
   path.push_back({std::to_string(directory->id), directory->key});
-  CO_TRY(co_await walk_path(path));
+  CO_TRY(co_await move_to_path(directory, path));
   set_link(*directory, nullptr, path.back().name);
   co_return {};
 }
@@ -137,24 +157,67 @@ Task<Result<std::vector<DirectoryRelocator::Component>>> DirectoryRelocator::fin
     path.push_back({std::move(name), key});
     inode = InodeId{status.attributes.parent()};
   }
-  for (NodePointer node = mount_.nodes.find_node(directory->key.scope);
-       node && node->id != kRootNodeId; node = node->link->parent) {
-    path.push_back({node->link->name, node->key});
-  }
+  std::vector<Component> full_path = get_kernel_path(mount_.nodes.find_node(directory->key.scope));
+  full_path.insert(full_path.end(), path.rbegin(), path.rend());
+  co_return full_path;
+}
+
+std::vector<DirectoryRelocator::Component> DirectoryRelocator::get_kernel_path(
+    NodePointer directory) const {
+  std::vector<Component> path;
+  for (; directory && directory->id != kRootNodeId; directory = directory->link->parent)
+    path.push_back({directory->link->name, directory->key});
   std::ranges::reverse(path);
-  co_return path;
+  return path;
+}
+
+Task<Result<>> DirectoryRelocator::move_to_path(NodePointer directory,
+                                                std::vector<Component> path) {
+  DirectoryLink& link = *directory->link;
+  link.first_lookup_time = std::min(link.first_lookup_time, Clock::now());
+  Result<> result = co_await walk_path(path);
+  if (!result && result.error().code == ErrorCode::kBusy && link.parent &&
+      Clock::now() >= link.first_lookup_time + kLookupRetryDuration) {
+    finish_lookup_attempts(link);
+    if (co_await rename_to_path(directory, path)) result = co_await walk_path(path);
+  }
+  if (result && link.parent && link.lookup_attempts.has_result() && Clock::now() >= link.grace_end)
+    mount_.spawn(mount_.working_directories.refuse_queued_calls(link.parent, directory));
+  co_return result;
 }
 
 Task<Result<>> DirectoryRelocator::walk_path(std::vector<Component> path) {
-  std::vector<std::string> names(path.size());
-  std::ranges::transform(path, names.begin(), &Component::name);
+  return run_in_mount([path = std::move(path)](const FileDescriptor& root) -> Result<> {
+    TRY(open_path(root, path));
+    return {};
+  });
+}
+
+Task<Result<>> DirectoryRelocator::rename_to_path(NodePointer directory,
+                                                  std::vector<Component> path) {
+  const std::vector<Component> source_path = get_kernel_path(directory->link->parent);
+  const std::string source_name = get_source_name(*directory);
+  directory->name = path.back().name;
+  const auto rename_directory = [&](const FileDescriptor& root) -> Result<> {
+    TRY_ASSIGN(const FileDescriptor source, open_path(root, source_path));
+    TRY_ASSIGN(const FileDescriptor target,
+               open_path(root, std::span(path).first(path.size() - 1)));
+    const bool is_renamed =
+        renameat(source.get(), source_name.c_str(), target.get(), path.back().name.c_str()) == 0;
+    mount_.loop.post([this, thread_id = gettid()] { renaming_thread_ids_.erase(thread_id); });
+    if (is_renamed) return {};
+    return make_error(ErrorCode::kBusy, "cannot rename a directory to '{}'", path.back().name);
+  };
+  co_return co_await run_in_mount(rename_directory);
+}
+
+Task<Result<>> DirectoryRelocator::run_in_mount(
+    std::function<Result<>(const FileDescriptor&)> work) {
   const client::SharedResult done;
   threads_.post([this, root = mount_.root.get_path(), device = mount_.root.get_device(),
-                 thread_ids = mount_.working_directories.list_thread_ids(),
-                 names = std::move(names), inode_number = compute_inode_number(path.back().key),
+                 thread_ids = mount_.working_directories.list_thread_ids(), work = std::move(work),
                  done] {
-    const Result<> result =
-        open_path(open_mount_root(root, device, thread_ids), names, inode_number);
+    const Result<> result = work(open_mount_root(root, device, thread_ids));
     mount_.loop.post([done, result] { done.set_result(result); });
   });
   // A shutdown waits too, because only the loop can answer the thread's requests.
@@ -186,19 +249,28 @@ Result<> DirectoryRelocator::refuse_placeholder(const Node& placeholder) {
 std::optional<fuse_entry_param> DirectoryRelocator::look_up_placeholder(const Node& directory,
                                                                         const std::string& name,
                                                                         pid_t thread_id) {
-  const bool is_first = directory.id == kRootNodeId && name == get_first_placeholder_name();
-  if ((!is_first && !is_placeholder(directory)) || !is_own_thread(thread_id)) return std::nullopt;
-  NodePointer node;
-  if (is_first || name == kPlaceholderName) {
-    node = mount_.nodes.add_lookup({.kind = NodeKind::kPlaceholder, .scope = directory.id});
-    node->attributes.st_mode = S_IFDIR | S_IXUSR | S_IXGRP | S_IXOTH;
-    node->attributes.st_nlink = 1;
-  } else {
-    node = mount_.nodes.find_node(std::strtoull(name.c_str(), nullptr, 10));
-    if (!node) return fuse_entry_param{};
-    mount_.nodes.add_lookup(node->key);
+  const bool is_synthetic = name.starts_with(get_first_placeholder_name()) ||
+                            is_placeholder(directory) || is_own_rename(thread_id);
+  if (!is_synthetic || !is_own_thread(thread_id)) return std::nullopt;
+  if (const std::string prefix = get_source_name_prefix(); name.starts_with(prefix)) {
+    renaming_thread_ids_.insert(thread_id);
+    return look_up_node(name.substr(prefix.size()));
   }
+  if (is_own_rename(thread_id)) return fuse_entry_param{};  // The target must not exist.
+  if (is_placeholder(directory) && name != kPlaceholderName) return look_up_node(name);
+  const NodePointer node =
+      mount_.nodes.add_lookup({.kind = NodeKind::kPlaceholder, .scope = directory.id});
+  node->attributes.st_ino = compute_inode_number(node->key);
+  node->attributes.st_mode = S_IFDIR | S_IXUSR | S_IXGRP | S_IXOTH;
+  node->attributes.st_nlink = 1;
   return fuse_entry_param{.ino = node->id, .attr = node->attributes};
+}
+
+fuse_entry_param DirectoryRelocator::look_up_node(const std::string& id) {
+  const NodePointer node = mount_.nodes.find_node(std::strtoull(id.c_str(), nullptr, 10));
+  if (!node) return {};
+  mount_.nodes.add_lookup(node->key);
+  return {.ino = node->id, .attr = node->attributes};
 }
 
 }  // namespace cellfs::mount

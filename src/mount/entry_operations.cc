@@ -157,13 +157,18 @@ Result<pb::RenameMode> to_rename_mode(unsigned flags) {
 class RenameScope {
  public:
   // If the node has another parent, the kernel moves its substitute instead.
-  RenameScope(const NodePointer& node, const NodePointer& parent)
-      : directory_(node && node->link && node->link->parent == parent ? node : nullptr) {
-    if (directory_) directory_->link->is_renaming = true;
+  RenameScope(MountState& mount, const NodePointer& node, const NodePointer& parent)
+      : mount_(mount),
+        directory_(node && node->link && node->link->parent == parent ? node : nullptr) {
+    if (!directory_) return;
+    directory_->link->is_renaming = true;
+    ++mount_.working_directories.directory_rename_count;
   }
   RenameScope(const RenameScope&) = delete;
   ~RenameScope() {
-    if (directory_) directory_->link->is_renaming = false;
+    if (!directory_) return;
+    directory_->link->is_renaming = false;
+    --mount_.working_directories.directory_rename_count;
   }
 
   void record_move(Node& parent, const std::string& name) const {
@@ -171,6 +176,7 @@ class RenameScope {
   }
 
  private:
+  MountState& mount_;
   const NodePointer directory_;
 };
 
@@ -302,6 +308,8 @@ Task<Result<>> handle_unlink(Request& request, std::string name, bool is_directo
 
 Task<Result<>> handle_rename(Request& request, std::string name, NodeId target_directory_id,
                              std::string target_name, unsigned flags) {
+  if (request.mount.working_directories.relocator.is_own_rename(request.get_caller().pid))
+    co_return {};
   const NodePointer source = request.node;
   const NodePointer target = request.mount.nodes.find_node(target_directory_id);
   CO_TRY_ASSIGN(const pb::RenameMode mode, to_rename_mode(flags));
@@ -330,8 +338,8 @@ Task<Result<>> handle_rename(Request& request, std::string name, NodeId target_d
   CO_TRY_ASSIGN(const auto source_inode, co_await check_sticky_bit(request, directory, name));
   CO_TRY_ASSIGN(const auto target_inode,
                 co_await check_sticky_bit(request, target_directory, target_name));
-  const RenameScope child_scope(child, source);
-  const RenameScope replaced_scope(replaced, target);
+  const RenameScope child_scope(request.mount, child, source);
+  const RenameScope replaced_scope(request.mount, replaced, target);
   const UnlinkScope unlink_scope(request, mode == pb::RENAME_MODE_REPLACE ? replaced : nullptr);
 
   // Recorded before the call, because an invalidation of the new name can precede its reply.

@@ -127,6 +127,14 @@ Task<> KernelCache::invalidate_entry(NodePointer directory, std::string name) {
   co_await done;
 }
 
+// The notification takes the lock even if the directory has no such name.
+Task<> KernelCache::pass_through_lock(NodePointer directory) {
+  const auto notify = [this, id = directory->id] {
+    return fuse_lowlevel_notify_inval_entry(session_, id, "/", 1);
+  };
+  co_await run_on_pool(mount_.loop, entry_threads_, notify);
+}
+
 Task<> KernelCache::invalidate_node(NodePointer node, pb::Invalidation invalidation) {
   if (const auto file = find_mutable_file(*node)) {
     file->kernel.end_callback();
@@ -148,7 +156,7 @@ Task<> KernelCache::invalidate_node(NodePointer node, pb::Invalidation invalidat
 
 Task<> KernelCache::apply_remote_change(NodePointer node, pb::Invalidation invalidation) {
   co_await invalidate_node(node, std::move(invalidation));
-  co_await mount_.working_directories.update_links(node);
+  co_await mount_.working_directories.check_expired_link(node);
 }
 
 Task<> KernelCache::invalidate_all() {
@@ -184,20 +192,34 @@ Task<> KernelCache::prepare_suspend() {
 }
 
 Task<> KernelCache::invalidate(pb::Invalidation invalidation) {
-  std::vector<Task<>> tasks;
-  if (fuse_session_exited(session_) != 0) return wait_for_all({});
+  return invalidate_with_deferral(std::move(invalidation), nullptr);
+}
+
+// `confirm` is null if the server allows no deferral.
+Task<> KernelCache::invalidate_with_deferral(pb::Invalidation invalidation,
+                                             std::function<void()> confirm) {
+  if (fuse_session_exited(session_) != 0) co_return;
   if (invalidation.inode() == 0) {
     mount_.update_owners();  // The token may have changed.
   } else {
     surrender_if_idle();
   }
-  for (const NodePointer& node :
-       mount_.nodes.list_nodes(VolumeId{invalidation.volume_id()}, pb::VIEW_KIND_READ_WRITE,
-                               InodeId{invalidation.inode()})) {
+  const std::vector<NodePointer> nodes = mount_.nodes.list_nodes(
+      VolumeId{invalidation.volume_id()}, pb::VIEW_KIND_READ_WRITE, InodeId{invalidation.inode()});
+  const WorkingDirectories::GracePeriod grace_period(
+      nodes, invalidation, mount_.client->get_lease_expiry(VolumeId{invalidation.volume_id()}));
+  std::vector<Task<>> tasks;
+  for (const NodePointer& node : nodes) {
     if (invalidation.inode() != 0) mark_contended(*node);
     tasks.push_back(apply_remote_change(node, invalidation));
   }
-  return wait_for_all(std::move(tasks));
+  co_await wait_for_all(std::exchange(tasks, {}));
+  for (const NodePointer& node : nodes) {
+    if (WorkingDirectories::has_relocations(*node))
+      tasks.push_back(mount_.working_directories.await_relocations(node, confirm != nullptr));
+  }
+  if (confirm && !tasks.empty()) confirm();
+  co_await wait_for_all(std::move(tasks));
 }
 
 Task<> KernelCache::prepare_release_switch(const client::ReleaseSwitch& change) {

@@ -48,11 +48,15 @@ class KernelCache : public client::CacheObserver {
   bool is_suspend_pending() const { return is_suspend_pending_; }
 
   Task<> invalidate(pb::Invalidation invalidation) override;
+  Task<> invalidate_with_deferral(pb::Invalidation invalidation,
+                                  std::function<void()> confirm) override;
   Task<> prepare_release_switch(const client::ReleaseSwitch& change) override;
   void commit_release_switch(const client::ReleaseSwitch& change) override;
 
   PathWalkRestarts path_walk_restarts;
   Task<> invalidate_entry(NodePointer directory, std::string name);
+  // Ends once the calls that now hold or await the directory's lock have released it.
+  Task<> pass_through_lock(NodePointer directory);
 
  private:
   Duration compute_timeout(TimePoint cache_expiry, TimePoint now) const;

@@ -14,6 +14,9 @@ constexpr Duration kCheckInterval = 1s;
 constexpr Duration kRefusedCheckInterval = 10s;
 // A relocation needs kernel locks, whose holder may wait for the waiter. This outlasts an entry.
 constexpr Duration kRelocationTimeout = 1200ms;
+// The daemon's rename certainly needs a lock that the waiter may hold.
+constexpr Duration kRenameTimeout = 20ms;
+constexpr Duration kMaxWakeupDelay = 1s;
 // One scan can miss a process that is still in chdir, or that forks and exits.
 constexpr int kMaxMissCount = 2;
 
@@ -37,11 +40,58 @@ std::vector<Node*> list_named_children(const Node& node, const pb::Invalidation&
   return children;
 }
 
+std::vector<Node*> list_invalidated_links(Node& node, const pb::Invalidation& invalidation) {
+  std::vector<Node*> directories = list_named_children(node, invalidation);
+  if (node.link && is_movable(node) &&
+      (!invalidation.keeps_callback() || invalidation.names().empty())) {
+    directories.push_back(&node);
+  }
+  return directories;
+}
+
+std::vector<NodePointer> list_relocated_directories(Node& node) {
+  std::vector<NodePointer> directories;
+  if (!node.link || node.link->pin_count == 0) return directories;
+  if (node.link->relocation) directories.push_back(node.shared_from_this());
+  for (Node* child : node.link->pinned_children) {
+    if (child->link->relocation) directories.push_back(child->shared_from_this());
+  }
+  return directories;
+}
+
+client::CallOptions make_relocation_options(MountState& mount) {
+  return {.deadline = Clock::now() + kRelocationTimeout, .cancellation = &mount.shutdown};
+}
+
 bool has_name(const Node& directory, const std::set<std::string>& names) {
-  return names.contains(directory.link->name) || names.contains(directory.name);
+  return names.contains(directory.link->name) || names.contains(directory.name) ||
+         names.contains(get_source_name(directory));
 }
 
 }  // namespace
+
+WorkingDirectories::GracePeriod::GracePeriod(const std::vector<NodePointer>& nodes,
+                                             const pb::Invalidation& invalidation,
+                                             TimePoint lease_expiry) {
+  for (const NodePointer& node : nodes) {
+    for (Node* directory : list_invalidated_links(*node, invalidation)) {
+      DirectoryLink& link = *directory->link;
+      // An invalidation of the whole volume can follow moves that were not reported.
+      if (invalidation.inode() == 0) {
+        link.grace_end = {};
+      } else if (Clock::now() < link.expiry) {
+        // A mount point also stands for the root of a volume with another lease.
+        const bool is_own_volume = directory->key.volume == VolumeId{invalidation.volume_id()};
+        link.grace_end = is_own_volume ? lease_expiry : link.expiry;
+      }
+      directories_.push_back(directory->shared_from_this());
+    }
+  }
+}
+
+WorkingDirectories::GracePeriod::~GracePeriod() {
+  for (const NodePointer& directory : directories_) directory->link->grace_end = {};
+}
 
 void WorkingDirectories::record_entry(Node& parent, const std::string& name, Node& child,
                                       const client::Status& status) {
@@ -96,33 +146,44 @@ std::set<pid_t> WorkingDirectories::list_thread_ids() const {
 }
 
 void WorkingDirectories::expire_links(Node& node, const pb::Invalidation& invalidation) {
-  if (node.link && is_movable(node) &&
-      (!invalidation.keeps_callback() || invalidation.names().empty())) {
-    set_link_expiry(node, {});
-  }
-  for (Node* child : list_named_children(node, invalidation)) set_link_expiry(*child, {});
+  for (Node* directory : list_invalidated_links(node, invalidation))
+    set_link_expiry(*directory, {});
 }
 
 void WorkingDirectories::relocate_children(const Node& node, const pb::Invalidation& invalidation) {
   for (Node* child : list_named_children(node, invalidation)) relocator.start_relocation(*child);
 }
 
-Task<> WorkingDirectories::update_links(NodePointer node) {
-  if (!node->link || node->link->pin_count == 0) co_return;
-  client::CallOptions options{.deadline = Clock::now() + kRelocationTimeout,
-                              .cancellation = &mount_.shutdown};
-  if (Clock::now() >= node->link->expiry) std::ignore = co_await check_link(node, options);
-  std::vector<NodePointer> moved_directories;
-  if (node->link->relocation) moved_directories.push_back(node);
-  for (Node* child : node->link->pinned_children) {
-    if (child->link->relocation) moved_directories.push_back(child->shared_from_this());
-  }
-  for (const NodePointer& directory : moved_directories) {
-    if (const auto relocation = directory->link->relocation)
-      std::ignore = co_await relocation->wait(mount_.loop, options);
-    co_await renew_expired_links(directory, options);
+Task<> WorkingDirectories::check_expired_link(NodePointer node) {
+  if (node->link && node->link->pin_count > 0 && Clock::now() >= node->link->expiry)
+    std::ignore = co_await check_link(node, make_relocation_options(mount_));
+}
+
+bool WorkingDirectories::has_relocations(Node& node) {
+  return !list_relocated_directories(node).empty();
+}
+
+Task<> WorkingDirectories::await_relocations(NodePointer node, bool is_deferred) {
+  const client::CallOptions options = make_relocation_options(mount_);
+  for (const NodePointer& directory : list_relocated_directories(*node)) {
+    co_await await_relocation(directory, options, is_deferred);
+    if (!directory->link->relocation)
+      co_await renew_expired_links(directory, make_relocation_options(mount_));
   }
   if (node->link->has_moved) stop_caching_ancestors(*node);
+}
+
+// After a deferral only other moves wait, so the wait can last for the whole grace period, unless
+// one of those holds this mount's rename lock.
+Task<> WorkingDirectories::await_relocation(NodePointer directory, client::CallOptions options,
+                                            bool is_deferred) {
+  const std::optional<client::SharedResult> relocation = directory->link->relocation;
+  if (!relocation) co_return;
+  while (!co_await relocation->wait(mount_.loop, options) && is_deferred &&
+         !is_cancelled(options) && directory_rename_count == 0 &&
+         Clock::now() < directory->link->grace_end) {
+    options.deadline = std::min(directory->link->grace_end, Clock::now() + kRelocationTimeout);
+  }
 }
 
 // The server may have withheld the callbacks on a new path, which must report the next move.
@@ -204,10 +265,16 @@ Task<Result<>> WorkingDirectories::check_path_walk(
       refused && refused.mapped() == std::pair(node.id, name)) {
     co_return make_error(ErrorCode::kStale, "the lookup of '{}' was just refused", name);
   }
+  if (!name.empty() && may_have_queued_call(node, thread_id) &&
+      !co_await has_only_absolute_paths(request)) {
+    co_return refuse_request(node, name, thread_id);
+  }
   if (!node.link || node.link->pinned_children.empty()) co_return {};
   std::vector<std::pair<NodePointer, std::optional<size_t>>> distances;
-  for (const NodePointer& directory : list_expired_descendants(node, Clock::now()))
-    distances.emplace_back(directory, find_distance(*directory, node));
+  for (const NodePointer& directory : list_expired_descendants(node, Clock::now())) {
+    if (Clock::now() >= directory->link->grace_end)
+      distances.emplace_back(directory, find_distance(*directory, node));
+  }
   if (distances.empty() || is_own_thread(thread_id)) co_return {};
 
   client::CallOptions options = probe_options.value_or(request.get_call_options());
@@ -228,13 +295,45 @@ Task<Result<>> WorkingDirectories::check_path_walk(
   if (distances.empty() || co_await has_only_absolute_paths(request)) co_return {};
   options.deadline = Clock::now() + kRelocationTimeout;
   for (const auto& [directory, distance] : distances) {
-    if (const auto relocation = directory->link->relocation)
-      std::ignore = co_await relocation->wait(mount_.loop, options);
+    const std::optional<client::SharedResult> relocation = directory->link->relocation;
+    if (!relocation) continue;
+    std::ignore = co_await directory->link->lookup_attempts.wait(mount_.loop, options);
+    client::CallOptions rename_options = options;
+    rename_options.deadline = Clock::now() + kRenameTimeout;
+    std::ignore = co_await relocation->wait(mount_.loop, rename_options);
   }
   if (std::ranges::all_of(distances, is_current)) co_return {};
+  co_return refuse_request(node, name, thread_id);
+}
+
+Result<> WorkingDirectories::refuse_request(const Node& node, const std::string& name,
+                                            pid_t thread_id) {
   if (!name.empty()) refused_lookups_[thread_id] = {node.id, name};
-  co_return make_error(ErrorCode::kStale, "another client has moved a directory of thread {}",
-                       thread_id);
+  return make_error(ErrorCode::kStale, "another client has moved a directory of thread {}",
+                    thread_id);
+}
+
+bool WorkingDirectories::may_have_queued_call(const Node& node, pid_t thread_id) {
+  bool is_suspect = false;
+  for (RecentMove& move : recent_moves_) {
+    if (move.old_parent.get() != &node || !move.checked_thread_ids.insert(thread_id).second ||
+        is_own_thread(thread_id)) {
+      continue;
+    }
+    const auto names = list_open_names(thread_id);
+    is_suspect |= !names || has_name(*move.directory, *names);
+  }
+  return is_suspect;
+}
+
+// One pass through the lock is too few, because it can overtake a waiter that has been woken.
+Task<> WorkingDirectories::refuse_queued_calls(NodePointer old_parent, NodePointer directory) {
+  const auto move =
+      recent_moves_.insert(recent_moves_.end(), {old_parent, std::move(directory), {}});
+  co_await mount_.kernel_cache.pass_through_lock(old_parent);
+  co_await client::sleep_until(mount_.loop, Clock::now() + kMaxWakeupDelay, &mount_.shutdown);
+  co_await mount_.kernel_cache.pass_through_lock(old_parent);
+  recent_moves_.erase(move);
 }
 
 Task<bool> WorkingDirectories::update_parent(Request& request, InodeId current_parent) {
@@ -247,7 +346,7 @@ Task<bool> WorkingDirectories::update_parent(Request& request, InodeId current_p
   }
   record_use(directory, request.get_caller().pid);
   relocator.start_relocation(*directory, /*has_moved=*/true);
-  co_await update_links(directory);
+  co_await await_relocations(directory);
   co_return true;
 }
 

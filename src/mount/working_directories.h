@@ -6,6 +6,7 @@
 // See journal/bugs/parent-of-moved-directory.md.
 #pragma once
 
+#include <list>
 #include <map>
 
 #include "mount/directory_relocator.h"
@@ -16,6 +17,19 @@ class Request;
 
 class WorkingDirectories {
  public:
+  // While an invalidation is being applied, the move that caused it is not acknowledged. So ".."
+  // may still lead to the old parent, and check_path_walk delays no request that holds its lock.
+  class GracePeriod {
+   public:
+    GracePeriod(const std::vector<NodePointer>& nodes, const pb::Invalidation& invalidation,
+                TimePoint lease_expiry);
+    GracePeriod(const GracePeriod&) = delete;
+    ~GracePeriod();
+
+   private:
+    std::vector<NodePointer> directories_;
+  };
+
   explicit WorkingDirectories(MountState& mount) : relocator(mount), mount_(mount) {}
 
   // For each entry of a directory that the kernel gets.
@@ -33,8 +47,11 @@ class WorkingDirectories {
   static void expire_links(Node& node, const pb::Invalidation& invalidation);
   // Call it once the kernel has dropped the invalidation's names.
   void relocate_children(const Node& node, const pb::Invalidation& invalidation);
-  // Waits a limited time until the links of `node` and its children are current.
-  Task<> update_links(NodePointer node);
+  // Renews the link of a pinned `node`, or starts its relocation. It waits a limited time.
+  Task<> check_expired_link(NodePointer node);
+  // Both concern `node` and its children. The wait is limited.
+  static bool has_relocations(Node& node);
+  Task<> await_relocations(NodePointer node, bool is_deferred = false);
 
   // After this mount has moved `directory`, but still holds the locks that a relocation needs: ends
   // when the kernel caches nothing in its old ancestors below other mount points.
@@ -48,10 +65,16 @@ class WorkingDirectories {
   // True if it had to wait for a relocation.
   Task<bool> update_parent(Request& request, InodeId current_parent);
 
+  // After the relocation of an acknowledged move: the calls that await the lock of `old_parent`
+  // have followed the outdated "..". While the task runs, each thread's first lookup there is
+  // checked.
+  Task<> refuse_queued_calls(NodePointer old_parent, NodePointer directory);
+
   // Ends at shutdown.
   Task<> run_checks();
 
   DirectoryRelocator relocator;
+  int directory_rename_count = 0;  // This mount's, in progress.
 
  private:
   struct Use {
@@ -60,6 +83,14 @@ class WorkingDirectories {
     int miss_count = 0;              // Consecutive scans that found none.
   };
 
+  struct RecentMove {
+    NodePointer old_parent;
+    NodePointer directory;
+    std::set<pid_t> checked_thread_ids;
+  };
+
+  bool may_have_queued_call(const Node& node, pid_t thread_id);
+  Result<> refuse_request(const Node& node, const std::string& name, pid_t thread_id);
   Use& add_use(const NodePointer& directory);
   void remove_if_unused(const NodePointer& directory);
   Task<> scan_processes();
@@ -67,10 +98,12 @@ class WorkingDirectories {
   std::vector<NodePointer> list_watched_directories() const;
   Task<Result<>> check_link(NodePointer directory, client::CallOptions options);
   Task<> renew_expired_links(NodePointer directory, client::CallOptions options);
+  Task<> await_relocation(NodePointer directory, client::CallOptions options, bool is_deferred);
   Task<> renew_link(NodePointer directory);
 
   MountState& mount_;
   std::map<NodePointer, Use> uses_;
+  std::list<RecentMove> recent_moves_;
   std::map<pid_t, std::pair<NodeId, std::string>> refused_lookups_;
   ElasticThreadPool threads_{"scan-cwd"};
 };

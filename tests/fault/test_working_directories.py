@@ -127,9 +127,50 @@ def test_absolute_path_is_unaffected_by_a_move_of_the_working_directory(mount_pa
     check_creations_during_moves(mount_pair, tmp_path, mount_pair[0] / "old")
 
 
-@mark_known_issue("a creation holds the lock that moving the directory needs", is_race=True)
 def test_creations_in_the_parent_succeed_during_a_move(mount_pair, tmp_path):
     check_creations_during_moves(mount_pair, tmp_path, "..")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
+def test_untraced_creations_succeed_during_a_move(start_cell, start_mount, tmp_path):
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    local, remote = start_mount(cell, volume), start_mount(cell, volume)
+    local.restart_as_nobody()
+    check_creations_during_moves((local.path, remote.path), tmp_path, local.path / "old")
+
+
+@pytest.mark.parametrize("is_move_missed", [False, True])
+def test_continuous_creations_reach_the_new_parent(cell, start_mount, is_move_missed):
+    volume = cell.create_volume()
+    local, remote = start_mount(cell, volume), start_mount(cell, volume).path
+    create_tree(remote)
+    marker = local.path.parent / "moved"
+    # Each name says whether the move had returned before the call began.
+    creation = f"os.mkdir('../%s-%s' % (os.path.exists('{marker}'), os.urandom(8).hex()))"
+    is_stopped = threading.Event()
+
+    def create_directories(evaluate_expression):
+        results = set()
+        while not is_stopped.is_set():
+            results.add(evaluate_expression(creation))
+        return results
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(8) as executor:
+        evaluators = [stack.enter_context(start_evaluator(local.path / "old/work"))
+                      for _ in range(8)]
+        calls = [executor.submit(create_directories, evaluator) for evaluator in evaluators]
+        try:
+            wait_until(lambda: any(remote.glob("old/False-*")), 60)
+            with local.freeze() if is_move_missed else contextlib.nullcontext():
+                os.rename(remote / "old/work", remote / "new/work")
+                marker.touch()
+            wait_until(lambda: any(remote.glob("new/True-*")), 30)
+        finally:
+            is_stopped.set()
+        results = set().union(*(call.result() for call in calls))
+    assert results <= ({None, "ESTALE"} if is_move_missed else {None})
+    assert not any(remote.glob("old/True-*"))
 
 
 def test_path_through_proc_does_not_reach_the_old_parent(mount_pair):

@@ -23,6 +23,7 @@ pb::Invalidation make_invalidation(ObjectKey key, pb::Invalidation details) {
     details.set_kind(pb::VIEW_KIND_RELEASE);
   } else {
     details.set_inode(std::to_underlying(key.inode));
+    details.set_allows_deferral(key.inode != kWholeVolume);
   }
   return details;
 }

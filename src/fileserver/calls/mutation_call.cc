@@ -80,8 +80,13 @@ class MutationCall : public std::enable_shared_from_this<MutationCall> {
   void fill_reply_header(const volume::Commit& commit);
   void add_orphans();
   void break_callbacks();
+  std::vector<const pb::Attributes*> list_named_inodes() const;
+  bool has_changed(uint64_t inode) const;
+  bool may_move_directory() const;
   void add_pending_names();
   void handle_acknowledgement(bool waited_for_expiry);
+  void finish_move(bool waited_for_expiry);
+  void send_acknowledgement();
 
   ServiceState& state_;
   rpc::Call call_;
@@ -97,6 +102,9 @@ class MutationCall : public std::enable_shared_from_this<MutationCall> {
   MutationEffects effects_;
   std::vector<ObjectKey> pending_keys_;
   PendingNames::Waiters name_waiters_;
+  PendingNames::Waiters move_waiters_;
+  bool is_move_ = false;
+  bool waited_for_expiry_ = false;
   bool has_replied_ = false;
 };
 
@@ -334,10 +342,14 @@ void MutationCall::add_orphans() {
 }
 
 void MutationCall::break_callbacks() {
-  const auto barrier =
-      std::make_shared<Barrier>([self = shared_from_this()](bool waited_for_expiry) {
-        self->handle_acknowledgement(waited_for_expiry);
-      });
+  // A mount needs the old parent's lock to follow a move. The mutation that holds that lock can
+  // wait for the move's confirmation, so only other moves wait for its completion.
+  is_move_ = may_move_directory();
+  const auto move_barrier = is_move_ ? std::make_shared<Barrier>(std::bind_front(
+                                           &MutationCall::finish_move, shared_from_this()))
+                                     : nullptr;
+  const auto barrier = std::make_shared<Barrier>(
+      std::bind_front(&MutationCall::handle_acknowledgement, shared_from_this()), move_barrier);
   const Session* writer =
       session_ && !session_->has_abandoned(header_.sequence()) ? session_.get() : nullptr;
   const TimePoint now = Clock::now();
@@ -351,23 +363,51 @@ void MutationCall::break_callbacks() {
     is_outstanding |= result.is_outstanding;
     is_outstanding |= state_.pending_names.await_names(make_key(InodeId{change.inode()}), barrier);
   }
+  if (is_move_)
+    is_outstanding |= state_.pending_moves.await_names(make_key(kRootInode), move_barrier);
   if (!is_outstanding) return;
   add_pending_names();
+  if (is_move_) move_waiters_ = state_.pending_moves.add_mutation({make_key(kRootInode)});
   has_replied_ = header_.reply_when_durable();
   has_replied_ ? call_.send_reply(get_reply()) : call_.mark_parked();
 }
 
-void MutationCall::add_pending_names() {
+// Those that the mutation has given a name.
+std::vector<const pb::Attributes*> MutationCall::list_named_inodes() const {
   const auto& changes = effects_.changes;
+  std::vector<const pb::Attributes*> inodes;
   if (std::ranges::all_of(changes, [](const auto& change) { return change.names().empty(); }))
-    return;
+    return inodes;
   for (const pb::FileStatus* status : effects_.statuses) {
     const pb::Attributes& attributes = status->attributes();
     const auto change = std::ranges::find(changes, attributes.inode(), &pb::Invalidation::inode);
-    const bool existed = change != changes.end();
-    if (attributes.link_count() == 0 || (existed && !change->names().empty())) continue;
-    const bool has_contents = existed && attributes.type() == pb::FILE_TYPE_DIRECTORY;
-    pending_keys_.push_back(make_key(has_contents ? kWholeVolume : InodeId{attributes.inode()}));
+    if (attributes.link_count() > 0 && (change == changes.end() || change->names().empty()))
+      inodes.push_back(&attributes);
+  }
+  return inodes;
+}
+
+// False for an inode that the mutation has created.
+bool MutationCall::has_changed(uint64_t inode) const {
+  return std::ranges::count(effects_.changes, inode, &pb::Invalidation::inode) > 0;
+}
+
+bool MutationCall::may_move_directory() const {
+  if (effects_.statuses.empty()) {  // A retry has only the stored changes.
+    return std::ranges::any_of(effects_.changes,
+                               [](const auto& change) { return !change.names().empty(); });
+  }
+  return std::ranges::any_of(list_named_inodes(), [this](const pb::Attributes* attributes) {
+    return has_changed(attributes->inode()) && (attributes->type() == pb::FILE_TYPE_DIRECTORY ||
+                                                attributes->type() == pb::FILE_TYPE_MOUNT_POINT);
+  });
+}
+
+void MutationCall::add_pending_names() {
+  for (const pb::Attributes* attributes : list_named_inodes()) {
+    const bool has_contents =
+        has_changed(attributes->inode()) && attributes->type() == pb::FILE_TYPE_DIRECTORY;
+    pending_keys_.push_back(make_key(has_contents ? kWholeVolume : InodeId{attributes->inode()}));
   }
   if (!pending_keys_.empty()) name_waiters_ = state_.pending_names.add_mutation(pending_keys_);
 }
@@ -386,9 +426,23 @@ void MutationCall::handle_acknowledgement(bool waited_for_expiry) {
       state_.open_files.schedule_query(make_key(InodeId{change.inode()}), Clock::now());
     }
   }
+  waited_for_expiry_ = waited_for_expiry;
+  if (!is_move_) send_acknowledgement();
+}
+
+void MutationCall::finish_move(bool waited_for_expiry) {
+  if (move_waiters_) {
+    state_.pending_moves.remove_mutation({make_key(kRootInode)}, move_waiters_);
+    if (!move_waiters_->empty()) loop_.post([waiters = std::move(move_waiters_)] {});
+  }
+  waited_for_expiry_ |= waited_for_expiry;
+  send_acknowledgement();
+}
+
+void MutationCall::send_acknowledgement() {
   if (has_replied_) return;
   get_reply_header().set_is_acknowledged(true);
-  get_reply_header().set_waited_for_lease_expiry(waited_for_expiry);
+  get_reply_header().set_waited_for_lease_expiry(waited_for_expiry_);
   call_.send_reply(get_reply());
 }
 

@@ -55,6 +55,8 @@ struct ServiceState {
   // Check it before a session is sampled. See FileService::set_renewal_deadline.
   std::atomic<TimePoint> renewal_deadline = TimePoint::max();
   PendingNames pending_names;  // Outlives the barriers in `sessions` and `callbacks`.
+  PendingNames
+      pending_moves;  // Likewise. Each move of a directory is pending on its volume's root.
   SessionTable sessions;
   PauseHistory pauses;
   HoldTable holds{pauses};

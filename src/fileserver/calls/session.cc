@@ -69,8 +69,14 @@ pb::RenewLease::Reply Session::renew_lease(const pb::RenewLease::Request& reques
     unconfirmed_.erase(unconfirmed_.begin(),
                        unconfirmed_.begin() + (sequence - confirmed_sequence_));
     confirmed_sequence_ = sequence;
-    released =
-        extract_if(waiters_, [&](const Waiter& waiter) { return waiter.sequence <= sequence; });
+  }
+  if (request.callback_epoch() == epoch_ && sequence == confirmed_sequence_) {
+    const uint64_t completed_sequence = request.has_completed_sequence()
+                                            ? std::min(request.completed_sequence(), sequence)
+                                            : sequence;
+    released = extract_if(waiters_, [&](const Waiter& waiter) {
+      return waiter.sequence <= (waiter.awaits_completion ? completed_sequence : sequence);
+    });
   }
   pb::RenewLease::Reply reply;
   bool is_overdue = false;
@@ -161,6 +167,8 @@ bool Session::hold_barrier(uint64_t sequence, const std::shared_ptr<Barrier>& ba
   const TimePoint deadline = get_deadline(sequence);
   if (now >= deadline) return false;
   waiters_.push_back({sequence, deadline, barrier});
+  if (const auto& completion_barrier = barrier->get_completion_barrier())
+    waiters_.push_back({sequence, deadline, completion_barrier, /*awaits_completion=*/true});
   return true;
 }
 

@@ -32,13 +32,18 @@ class Barrier {
  public:
   using Callback = std::move_only_function<void(bool waited_for_expiry)>;
 
-  explicit Barrier(Callback on_release) : on_release_(std::move(on_release)) {}
+  // `completion_barrier` may be null. It is released later, once no session defers the
+  // invalidation.
+  explicit Barrier(Callback on_release, std::shared_ptr<Barrier> completion_barrier = nullptr)
+      : on_release_(std::move(on_release)), completion_barrier_(std::move(completion_barrier)) {}
   ~Barrier() { on_release_(waited_for_expiry_); }
 
   void mark_expired() { waited_for_expiry_ = true; }
+  const std::shared_ptr<Barrier>& get_completion_barrier() const { return completion_barrier_; }
 
  private:
   Callback on_release_;
+  const std::shared_ptr<Barrier> completion_barrier_;
   std::atomic<bool> waited_for_expiry_ = false;
 };
 
@@ -139,6 +144,7 @@ class Session {
     uint64_t sequence;
     TimePoint deadline;
     std::shared_ptr<Barrier> barrier;
+    bool awaits_completion = false;
   };
 
   struct VolumeCallback {

@@ -39,6 +39,25 @@ TEST(LeaseTest, ConfirmsAndRenewsOnlyAfterEveryEarlierInvalidationIsApplied) {
   EXPECT_FALSE(lease.needs_synchronization());
 }
 
+TEST(LeaseTest, ReportsADeferredInvalidationAsConfirmedAndLaterAsCompleted) {
+  Lease lease;
+  lease.observe_epoch(7);
+  for (const uint64_t sequence : {1, 2, 3}) ASSERT_TRUE(lease.start_invalidation(sequence));
+  lease.finish_invalidation(7, 1);
+  lease.defer_invalidation(7, 2);
+  lease.finish_invalidation(7, 3);
+  EXPECT_EQ(lease.make_renewal().confirmed_sequence(), 3U);
+  EXPECT_EQ(lease.make_renewal().completed_sequence(), 1U);
+  lease.record_renewal(lease.make_renewal());
+  EXPECT_FALSE(lease.needs_synchronization());
+
+  lease.finish_invalidation(7, 2);
+  EXPECT_TRUE(lease.needs_synchronization());
+  EXPECT_FALSE(lease.make_renewal().has_completed_sequence());
+  lease.record_renewal(lease.make_renewal());
+  EXPECT_FALSE(lease.needs_synchronization());
+}
+
 TEST(LeaseTest, IgnoresDuplicatesAndCollectsGaps) {
   Lease lease;
   ASSERT_TRUE(lease.start_invalidation(1));

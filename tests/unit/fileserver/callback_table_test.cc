@@ -62,6 +62,26 @@ TEST_F(CallbackTableTest, LaterMutationsWaitForAnEarlierInvalidation) {
   EXPECT_EQ(acknowledged_count_, 2);
 }
 
+TEST_F(CallbackTableTest, DeferredInvalidationHoldsOnlyTheCompletionBarrier) {
+  for (const bool is_lease_expiring : {false, true}) {
+    ASSERT_TRUE(cache_object(reader_));
+    acknowledged_count_ = 0;
+    const auto count_release = [this](bool) { ++acknowledged_count_; };
+    table_.break_callbacks(
+        kObject, {}, nullptr,
+        std::make_shared<Barrier>(count_release, std::make_shared<Barrier>(count_release)), now_);
+    const pb::LeaseState lease = reader_->renew_lease({}, now_).lease();
+    pb::RenewLease::Request request;
+    request.set_callback_epoch(lease.callback_epoch());
+    request.set_confirmed_sequence(lease.invalidation_sequence());
+    request.set_completed_sequence(lease.invalidation_sequence() - 1);
+    reader_->renew_lease(request, now_);
+    EXPECT_EQ(acknowledged_count_, 1);
+    is_lease_expiring ? advance_time(kLease) : void(confirm_invalidations(*reader_));
+    EXPECT_EQ(acknowledged_count_, 2);
+  }
+}
+
 TEST_F(CallbackTableTest, ManyReadersCollectAReleaseInvalidationWithoutNotification) {
   constexpr ObjectKey kRelease{kVolume, kCurrentRelease};
   constexpr size_t kLimit = CallbackTable::kMaxNotifiedReaderCount;
