@@ -91,19 +91,24 @@ Task<Result<bool>> ask_file_server(ClientState& client, const std::string& name,
 }
 
 // Ends the wait for a file server when the name passes to another volume, as it does when the
-// server is dead and its volume was replaced. Also forwards the caller's cancellation.
+// server is dead and its volume was replaced, or when a reinstalled cell has no release of it. Also
+// forwards the caller's cancellation.
 class NameWatch {
  public:
-  NameWatch(ClientState& client, std::string name, VolumeId volume, const CallOptions& options)
+  NameWatch(ClientState& client, std::string name, const View& view, const CallOptions& options)
       : client_(client),
-        location_(client.locations->find_location(volume)),
+        location_(client.locations->find_location(view.volume)),
+        is_release_(view.kind == pb::VIEW_KIND_RELEASE),
         name_(std::move(name)),
         options_(options),
         timer_(client.loop) {
     schedule_check();
   }
 
-  bool is_name_reassigned() const { return client_.locations->find_location(name_) != location_; }
+  bool is_view_obsolete() const {
+    return client_.locations->find_location(name_) != location_ ||
+           (is_release_ && location_->release == 0);
+  }
 
   CallOptions make_call_options() {
     CallOptions options = options_;
@@ -114,12 +119,13 @@ class NameWatch {
  private:
   void schedule_check() {
     timer_.start_at(Clock::now() + kConfirmationCheckInterval, [this] {
-      is_cancelled(options_) || is_name_reassigned() ? cancellation_.cancel() : schedule_check();
+      is_cancelled(options_) || is_view_obsolete() ? cancellation_.cancel() : schedule_check();
     });
   }
 
   ClientState& client_;
   const VolumeLocation* location_;
+  const bool is_release_;
   const std::string name_;
   const CallOptions options_;
   Cancellation cancellation_;
@@ -141,14 +147,14 @@ Task<Result<bool>> ask_location_database(ClientState& client, const std::string&
 // Returns false if the caller must locate the name again.
 Task<Result<bool>> confirm_name(ClientState& client, const std::string& name, View view,
                                 CallOptions options) {
-  NameWatch watch(client, name, view.volume, options);
+  NameWatch watch(client, name, view, options);
   Result<bool> is_confirmed =
       co_await ask_file_server(client, name, view, watch.make_call_options());
-  if (watch.is_name_reassigned()) co_return false;
+  if (watch.is_view_obsolete()) co_return false;
   if (!is_confirmed || *is_confirmed) co_return is_confirmed;
 
   is_confirmed = co_await ask_location_database(client, name, view.volume, options.deadline);
-  if (watch.is_name_reassigned()) co_return false;
+  if (watch.is_view_obsolete()) co_return false;
   if (!is_confirmed && is_confirmed.error().code == ErrorCode::kNoSuchVolume)
     co_return is_confirmed;
   if (view.kind == pb::VIEW_KIND_RELEASE) {  // Stays in use until the next check.

@@ -5,6 +5,7 @@ import os
 import random
 import shutil
 import subprocess
+import time
 
 import pytest
 
@@ -49,6 +50,24 @@ def test_running_mount_serves_nothing_of_a_previous_installation(start_mount, tm
             cell.write_file("data:/file", contents)
             mount = mount or start_mount(cell, "data")
             assert (mount.path / "file").read_bytes() == contents
+
+
+def test_first_read_succeeds_if_only_the_previous_installation_had_a_release(start_mount, tmp_path):
+    host = f"127.{random.randint(100, 254)}.{random.randint(1, 254)}.1"
+    mount = None
+    for contents in (b"pilot", b"final"):
+        shutil.rmtree(tmp_path / "nodes", ignore_errors=True)
+        with run_nodes(initialize_cell(tmp_path, NODES, host), "--new-cell") as cell:
+            cell.run("volume", "create", "data")
+            cell.run("mountpoint", "create", "root.cell:/data", "data")
+            cell.write_file("data:/file", contents)
+            if mount:
+                time.sleep(7)  # The previous server's lease ends.
+            else:
+                cell.run("volume", "release", "data")
+                mount = start_mount(cell)
+            path = mount.path / "data/file"
+            assert subprocess.check_output(["cat", path], timeout=30) == contents
 
 
 def test_cell_root_follows_a_reinstallation_and_open_files_do_not(start_mount, tmp_path):
