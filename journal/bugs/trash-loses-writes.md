@@ -9,7 +9,7 @@ Found by an independent review of the mount.
 **Fix.** The server removes a file only at the copied `data_version`. The move is refused while a file is open for writing on this mount or read-write
 on another, and no open for writing succeeds during the removal.
 
-**Cost.** One more call for each file and pass. If a later file of a tree has changed, the move fails with the removed files only in the trash. A
+**Cost.** One more call for each file and pass. If a later file of a tree has changed, [it stays](trash-removes-part-of-tree.md). A
 write-only descriptor on another machine is still not detected, because opening a file is no call.
 
 **Test.** `test_mount_trash.py::test_file_that_is_open_for_writing_stays` and `test_write_during_the_move_is_kept`.

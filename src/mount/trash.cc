@@ -6,6 +6,7 @@
 #include "auth/acl.h"
 #include "base/log.h"
 #include "base/random.h"
+#include "client/calls.h"
 #include "mount/shared_access.h"
 #include "tree_copy/tree_builder.h"
 
@@ -165,20 +166,30 @@ Task<Result<>> remove_original(Request& request, client::View view, const TreeEn
                                   request.get_call_options(), condition);
 }
 
+// The first removal commits the move. After an error, the caller would delete the trash's record of
+// the only copy. So an original that cannot be removed later stays, as if it were created
+// afterwards.
 Task<Result<>> remove_originals(Request& request, client::View view,
                                 const std::vector<TreeEntry>& entries,
                                 client::TreeBuilder& builder) {
+  std::optional<Error> first_error;
   for (const TreeEntry& entry : std::views::reverse(entries)) {
     const Result<> result = co_await remove_original(request, view, entry);
     if (result) continue;
-    if (&entry != &entries.back() || result.error().code == ErrorCode::kOutcomeUnknown) {
-      log_warning("{:?} is copied to the trash, but was removed only in part: {}",
-                  entries.front().name, result.error().message);
-    } else {
+    const Error& error = result.error();
+    if (&entry == &entries.back() && error.code != ErrorCode::kOutcomeUnknown) {
       co_await builder.remove_entries();
+      co_return error.code == ErrorCode::kConflict ? make_refusal(error.message) : result;
     }
-    if (result.error().code == ErrorCode::kConflict) co_return make_refusal(result.error().message);
-    co_return result;
+    if (!first_error) first_error = error;
+    if (is_cancelled(request.get_call_options()) ||
+        client::classify_error(error) != client::ErrorKind::kFinal) {
+      break;
+    }
+  }
+  if (first_error) {
+    log_warning("{:?} is in the trash, but some of its originals may remain: {}",
+                entries.front().name, first_error->message);
   }
   co_return {};
 }

@@ -83,8 +83,11 @@ def test_write_during_the_move_is_kept(cell, start_mount, home):
             is_late = True
     if is_late:
         pytest.skip("the move was faster than the write")
-    trash = home / ".local/share/Trash/files/many"
-    assert (trash / names[0] if move.result() else remote / names[0]).read_bytes() == b"later"
+    trash = home / ".local/share/Trash"
+    assert move.result() and (trash / "info/many.trashinfo").exists()
+    assert sorted(os.listdir(trash / "files/many")) == names
+    for path in (remote, directory):
+        assert {file.name: file.read_bytes() for file in path.iterdir()} == {names[0]: b"later"}
 
 
 def test_file_that_another_machine_appends_to_stays(cell, start_mount, home):
