@@ -104,12 +104,13 @@ Task<> KernelCache::invalidate_alias_attributes(NodePointer node) {
 
 // The notification needs the directory's lock. A local mutation may hold it while it waits for the
 // very client that waits for us, so the entry's expiry ends the wait too.
-Task<> KernelCache::invalidate_entry(NodePointer directory, std::string name) {
+Task<> KernelCache::invalidate_entry(NodePointer directory, std::string name, bool may_have_moved) {
   const KernelTime now = KernelClock::now();
   // Even an expired entry of a moved directory makes the lookup of its new name fail with ESTALE,
   // while any rename holds the locks for moving that entry. A pinned directory is relocated.
   const NodePointer child = mount_.nodes.find_subdirectory(*directory, name);
-  const bool is_unused_directory = child && child->link && child->link->pin_count == 0;
+  const bool is_unused_directory =
+      may_have_moved && child && child->link && child->link->pin_count == 0;
   if (!is_unused_directory && !directory->entries.may_be_cached(name, now)) co_return;
   const Duration remaining_time =
       std::max(directory->entries.get_expiry(name) - now, kReplyDelayMargin);
@@ -149,7 +150,7 @@ Task<> KernelCache::invalidate_node(NodePointer node, pb::Invalidation invalidat
   if (!invalidation.keeps_callback())
     tasks.push_back(wait_until(node->entries.get_latest_expiry()));
   for (const std::string& name : invalidation.names())
-    tasks.push_back(invalidate_entry(node, name));
+    tasks.push_back(invalidate_entry(node, name, !invalidation.moves_no_directory()));
   co_await wait_for_all(std::move(tasks));
   mount_.working_directories.relocate_children(*node, invalidation);
 }

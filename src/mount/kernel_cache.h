@@ -54,7 +54,7 @@ class KernelCache : public client::CacheObserver {
   void commit_release_switch(const client::ReleaseSwitch& change) override;
 
   PathWalkRestarts path_walk_restarts;
-  Task<> invalidate_entry(NodePointer directory, std::string name);
+  Task<> invalidate_entry(NodePointer directory, std::string name, bool may_have_moved = true);
   // Ends once the calls that now hold or await the directory's lock have released it.
   Task<> pass_through_lock(NodePointer directory);
 

@@ -1,5 +1,6 @@
 """No name or attribute is answered from before a change that the client has seen."""
 
+import contextlib
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -129,3 +130,21 @@ def test_moved_directory_is_readable_during_unrelated_renames(start_cell, start_
             (root / "new/mail").rename(root / "current/mail")
             (root / "current/mail").rename(root / "new/mail")
     assert contents.result() == [b"contents"] * len(names)
+
+
+@pytest.mark.time_limit
+def test_removal_does_not_wait_for_a_locked_parent_on_another_mount(mount_pair):
+    def measure_removals(root):
+        durations_s = []
+        for _ in range(300):
+            with contextlib.suppress(FileExistsError):
+                os.mkdir(root / "lock")
+            start_time = time.monotonic()
+            with contextlib.suppress(FileNotFoundError):
+                os.rmdir(root / "lock")
+            durations_s.append(time.monotonic() - start_time)
+        return durations_s
+
+    with ThreadPoolExecutor() as executor:
+        durations_s = sum(executor.map(measure_removals, mount_pair), [])
+    assert sum(duration_s >= 0.1 for duration_s in durations_s) < len(durations_s) / 50

@@ -355,6 +355,7 @@ void MutationCall::break_callbacks() {
   const TimePoint now = Clock::now();
   state_.writers.record_mutation(get_volume(), call_.get_identity().user, now);
   bool is_outstanding = false;
+  for (pb::Invalidation& change : effects_.changes) change.set_moves_no_directory(!is_move_);
   for (pb::Invalidation& change : effects_.changes) {
     const auto result =
         state_.callbacks.break_callbacks(make_key(InodeId{change.inode()}), change, writer, barrier,
