@@ -129,7 +129,7 @@ Task<Result<>> handle_opendir(Request& request, fuse_file_info info) {
     CO_TRY_ASSIGN(handle.listing, co_await fetch_listing(request));
     handle.is_fixed = true;
   }
-  request.mount.working_directories.add_handle(request.node);
+  request.mount.working_directories.add_handle(request.node, request.get_caller().pid);
   info.fh = ++request.mount.last_handle_id;
   request.mount.directory_handles.emplace(info.fh, std::move(handle));
   co_return request.send_reply(fuse_reply_open, &info);
@@ -143,6 +143,7 @@ Task<Result<>> handle_readdirplus(Request& request, uint64_t handle_id, uint64_t
   }
   if (offset == 0) request.mount.last_lookup_directory.reset();
   if (offset > kDotEntryCount) co_await prefetch_statuses(request, handle, offset - kDotEntryCount);
+  request.mount.unreported_uses.record_lookup(request.get_caller().pid);
   const std::string buffer = format_entries(request, handle.listing, offset, max_bytes);
   co_return request.send_reply(fuse_reply_buf, buffer.data(), buffer.size());
 }

@@ -155,8 +155,15 @@ Task<> KernelCache::invalidate_node(NodePointer node, pb::Invalidation invalidat
   mount_.working_directories.relocate_children(*node, invalidation);
 }
 
-Task<> KernelCache::apply_remote_change(NodePointer node, pb::Invalidation invalidation) {
+Task<> KernelCache::apply_remote_change(NodePointer node, pb::Invalidation invalidation,
+                                        std::vector<NodePointer> sources) {
+  const std::optional<EntryKey> entry =
+      std::ranges::count(sources, node) > 0 ? node->subdirectory_entry : std::nullopt;
   co_await invalidate_node(node, std::move(invalidation));
+  if (const NodePointer parent = entry ? mount_.nodes.find_node(entry->first) : nullptr)
+    co_await invalidate_entry(parent, entry->second);
+  for (const NodePointer& source : sources)
+    mount_.working_directories.relocate_if_referenced(source);
   co_await mount_.working_directories.check_expired_link(node);
 }
 
@@ -207,12 +214,14 @@ Task<> KernelCache::invalidate_with_deferral(pb::Invalidation invalidation,
   }
   const std::vector<NodePointer> nodes = mount_.nodes.list_nodes(
       VolumeId{invalidation.volume_id()}, pb::VIEW_KIND_READ_WRITE, InodeId{invalidation.inode()});
-  const WorkingDirectories::GracePeriod grace_period(
+  WorkingDirectories::GracePeriod grace_period(
       nodes, invalidation, mount_.client->get_lease_expiry(VolumeId{invalidation.volume_id()}));
   std::vector<Task<>> tasks;
   for (const NodePointer& node : nodes) {
     if (invalidation.inode() != 0) mark_contended(*node);
-    tasks.push_back(apply_remote_change(node, invalidation));
+    auto sources = mount_.working_directories.list_unpinned_sources(*node, invalidation);
+    for (const NodePointer& source : sources) grace_period.add_directory(source);
+    tasks.push_back(apply_remote_change(node, invalidation, std::move(sources)));
   }
   co_await wait_for_all(std::exchange(tasks, {}));
   for (const NodePointer& node : nodes) {

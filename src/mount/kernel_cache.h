@@ -60,7 +60,9 @@ class KernelCache : public client::CacheObserver {
 
  private:
   Duration compute_timeout(TimePoint cache_expiry, TimePoint now) const;
-  Task<> apply_remote_change(NodePointer node, pb::Invalidation invalidation);
+  // See WorkingDirectories::list_unpinned_sources for `sources`.
+  Task<> apply_remote_change(NodePointer node, pb::Invalidation invalidation,
+                             std::vector<NodePointer> sources);
   Task<> wait_until(KernelTime time);
   Task<> prepare_suspend();
   void surrender_if_idle();

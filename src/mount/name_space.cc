@@ -273,6 +273,7 @@ NodePointer find_child_node(const MountState& mount, const Node& directory,
 
 Task<Result<>> handle_lookup(Request& request, std::string name) {
   request.mount.last_lookup_directory = request.node;
+  request.mount.unreported_uses.record_lookup(request.get_caller().pid);
   const auto look_up =
       request.node->key.kind == NodeKind::kSnapshotList ? look_up_snapshot : look_up_entry;
   PathWalkRestarts& restarts = request.mount.kernel_cache.path_walk_restarts;

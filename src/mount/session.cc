@@ -223,6 +223,7 @@ void serve_requests(MountState& mount, fuse_session* session) {
   mount.spawn(run_maintenance(mount));
   mount.spawn(run_token_renewal(mount));
   mount.spawn(mount.working_directories.run_checks());
+  mount.spawn(mount.unreported_uses.run_scans());
   mount.spawn(run_node_eviction(mount, device));
   loop.run();
 

@@ -18,6 +18,7 @@
 #include "mount/page_expiries.h"
 #include "mount/request_fences.h"
 #include "mount/size_probes.h"
+#include "mount/unreported_uses.h"
 #include "mount/working_directories.h"
 
 namespace cellfs::mount {
@@ -76,6 +77,7 @@ struct MountState {
   SizeProbes size_probes{*this};
   InodeLocks inode_locks{*this};
   WorkingDirectories working_directories{*this};
+  UnreportedUses unreported_uses{*this};
   ThreadPool argument_threads{"read-argument", 1};
   ThreadPool reply_threads{"reply", 2};
 

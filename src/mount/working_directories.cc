@@ -72,7 +72,8 @@ bool has_name(const Node& directory, const std::set<std::string>& names) {
 
 WorkingDirectories::GracePeriod::GracePeriod(const std::vector<NodePointer>& nodes,
                                              const pb::Invalidation& invalidation,
-                                             TimePoint lease_expiry) {
+                                             TimePoint lease_expiry)
+    : lease_expiry_(lease_expiry) {
   for (const NodePointer& node : nodes) {
     for (Node* directory : list_invalidated_links(*node, invalidation)) {
       DirectoryLink& link = *directory->link;
@@ -87,6 +88,11 @@ WorkingDirectories::GracePeriod::GracePeriod(const std::vector<NodePointer>& nod
       directories_.push_back(directory->shared_from_this());
     }
   }
+}
+
+void WorkingDirectories::GracePeriod::add_directory(const NodePointer& directory) {
+  directory->link->grace_end = lease_expiry_;
+  directories_.push_back(directory);
 }
 
 WorkingDirectories::GracePeriod::~GracePeriod() {
@@ -127,8 +133,11 @@ void WorkingDirectories::record_use(const NodePointer& directory, pid_t thread_i
   use.miss_count = 0;
 }
 
-void WorkingDirectories::add_handle(const NodePointer& directory) {
-  if (directory->link) ++add_use(directory).handle_count;
+void WorkingDirectories::add_handle(const NodePointer& directory, pid_t thread_id) {
+  if (!directory->link) return;
+  Use& use = add_use(directory);
+  ++use.handle_count;
+  if (thread_id != 0) use.opener_id = thread_id;
 }
 
 void WorkingDirectories::remove_handle(const NodePointer& directory) {
@@ -141,6 +150,7 @@ std::set<pid_t> WorkingDirectories::list_thread_ids() const {
   std::set<pid_t> thread_ids;
   for (const auto& [directory, use] : uses_) {
     if (use.thread_id) thread_ids.insert(*use.thread_id);
+    if (use.opener_id != 0) thread_ids.insert(use.opener_id);
   }
   return thread_ids;
 }
@@ -152,6 +162,37 @@ void WorkingDirectories::expire_links(Node& node, const pb::Invalidation& invali
 
 void WorkingDirectories::relocate_children(const Node& node, const pb::Invalidation& invalidation) {
   for (Node* child : list_named_children(node, invalidation)) relocator.start_relocation(*child);
+}
+
+std::vector<NodePointer> WorkingDirectories::list_unpinned_sources(
+    Node& node, const pb::Invalidation& invalidation) const {
+  std::vector<NodePointer> directories;
+  if (invalidation.moves_no_directory()) return directories;
+  for (const std::string& name : invalidation.names())
+    directories.push_back(mount_.nodes.find_subdirectory(node, name));
+  // The old parent may have no callback. Only a server that allows deferral identifies a move.
+  if (invalidation.allows_deferral() && invalidation.names().empty() && node.subdirectory_entry &&
+      node.key.volume == VolumeId{invalidation.volume_id()}) {
+    directories.push_back(node.shared_from_this());
+  }
+  std::erase_if(directories, [](const NodePointer& directory) {
+    return !directory || !directory->link || directory->link->pin_count > 0 ||
+           !is_movable(*directory);
+  });
+  return directories;
+}
+
+void WorkingDirectories::relocate_if_referenced(const NodePointer& directory) {
+  if (!mount_.kernel_cache.try_invalidate_attributes(*directory)) return;
+  add_handle(directory, 0);
+  relocator.start_relocation(*directory);
+  mount_.spawn(unpin_after_relocation(directory));
+}
+
+Task<> WorkingDirectories::unpin_after_relocation(NodePointer directory) {
+  if (const auto relocation = directory->link->relocation)
+    std::ignore = co_await relocation->wait(mount_.loop, {});
+  remove_handle(directory);
 }
 
 Task<> WorkingDirectories::check_expired_link(NodePointer node) {

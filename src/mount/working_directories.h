@@ -26,7 +26,11 @@ class WorkingDirectories {
     GracePeriod(const GracePeriod&) = delete;
     ~GracePeriod();
 
+    // For a directory that is about to be pinned, and whose requests were not checked so far.
+    void add_directory(const NodePointer& directory);
+
    private:
+    const TimePoint lease_expiry_;
     std::vector<NodePointer> directories_;
   };
 
@@ -37,9 +41,10 @@ class WorkingDirectories {
                     const client::Status& status);
   // For a request that may be a chdir. The directory is watched until /proc shows no process in it.
   void record_use(const NodePointer& directory, pid_t thread_id);
-  void add_handle(const NodePointer& directory);
+  // `thread_id` has the descriptor, or is 0.
+  void add_handle(const NodePointer& directory, pid_t thread_id);
   void remove_handle(const NodePointer& directory);
-  // One thread for each working directory.
+  // One thread for each working or open directory.
   std::set<pid_t> list_thread_ids() const;
   bool needs_callbacks() const { return !list_watched_directories().empty(); }
 
@@ -47,6 +52,12 @@ class WorkingDirectories {
   static void expire_links(Node& node, const pb::Invalidation& invalidation);
   // Call it once the kernel has dropped the invalidation's names.
   void relocate_children(const Node& node, const pb::Invalidation& invalidation);
+  // The unpinned directories whose entry the invalidation may have moved.
+  std::vector<NodePointer> list_unpinned_sources(Node& node,
+                                                 const pb::Invalidation& invalidation) const;
+  // Call it once the entry of such a directory is invalidated. If the kernel keeps the directory,
+  // something refers to it without having sent a request.
+  void relocate_if_referenced(const NodePointer& directory);
   // Renews the link of a pinned `node`, or starts its relocation. It waits a limited time.
   Task<> check_expired_link(NodePointer node);
   // Both concern `node` and its children. The wait is limited.
@@ -80,6 +91,7 @@ class WorkingDirectories {
   struct Use {
     int handle_count = 0;
     std::optional<pid_t> thread_id;  // One that may work in the directory.
+    pid_t opener_id = 0;             // The thread that got the newest handle.
     int miss_count = 0;              // Consecutive scans that found none.
   };
 
@@ -99,6 +111,7 @@ class WorkingDirectories {
   Task<Result<>> check_link(NodePointer directory, client::CallOptions options);
   Task<> renew_expired_links(NodePointer directory, client::CallOptions options);
   Task<> await_relocation(NodePointer directory, client::CallOptions options, bool is_deferred);
+  Task<> unpin_after_relocation(NodePointer directory);
   Task<> renew_link(NodePointer directory);
 
   MountState& mount_;

@@ -231,13 +231,18 @@ def test_parent_follows_a_move_through_a_second_mount_point(cell, start_mount):
         assert evaluate_expression(READ_NOTES) in ("new", "ESTALE")
 
 
-def test_parent_follows_a_moved_mount_point(cell, start_mount):
+@pytest.mark.parametrize("options, idle_time_s", [
+    ([], 0), (["--shared"], 0), (["--shared"], LEASE_DURATION_S + 2)])
+def test_parent_follows_a_moved_mount_point(cell, start_mount, options, idle_time_s):
+    if options and os.geteuid() != 0:
+        pytest.skip("requires root")
     parent, child = cell.create_volume(), cell.create_volume()
-    local, remote = (start_mount(cell, parent).path for _ in range(2))
+    local, remote = start_mount(cell, parent, *options).path, start_mount(cell, parent).path
     create_tree(remote)
     cell.run("mountpoint", "create", f"{parent}:/old/child", child)
     with start_evaluator(local / "old/child") as evaluate_expression:
         assert evaluate_expression(READ_NOTES) == "old"
+        time.sleep(idle_time_s)
         os.rename(remote / "old/child", remote / "new/child")
         assert evaluate_expression(READ_NOTES) == "new"
 
@@ -280,7 +285,6 @@ def test_parent_follows_a_move_after_a_lazy_unmount(mount_pair):
         assert evaluate_expression(READ_NOTES) == "new"
 
 
-@mark_known_issue("without a working directory, the daemon has no path into a detached mount")
 def test_parent_of_an_open_directory_follows_a_move_after_a_lazy_unmount(mount_pair):
     local, remote = mount_pair
     create_tree(remote)
@@ -293,6 +297,20 @@ def test_parent_of_an_open_directory_follows_a_move_after_a_lazy_unmount(mount_p
         os.close(descriptor)
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
+@mark_known_issue("the daemon has no path into a detached mount whose users it may not trace")
+def test_untraced_parent_follows_a_move_after_a_lazy_unmount(start_cell, start_mount):
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    local, remote = start_mount(cell, volume), start_mount(cell, volume).path
+    local.restart_as_nobody()
+    create_tree(remote)
+    with start_evaluator(local.path / "old/work") as evaluate_expression:
+        run_program("umount", "--lazy", local.path)
+        os.rename(remote / "old/work", remote / "new/work")
+        assert evaluate_expression(READ_NOTES) == "new"
+
+
 def test_removed_directory_keeps_its_parent(mount_pair):
     local, remote = mount_pair
     create_tree(remote)
@@ -302,13 +320,33 @@ def test_removed_directory_keeps_its_parent(mount_pair):
         assert evaluate_expression(READ_NOTES) == "old"
 
 
-@mark_known_issue("the kernel reports neither an O_PATH descriptor nor '..'")
-def test_parent_of_a_path_descriptor_follows_a_remote_move(mount_pair):
-    local, remote = mount_pair
+def check_path_descriptor(local, remote, idle_time_s, name="", parent_path=".."):
     create_tree(remote)
-    descriptor = os.open(local / "old/work", os.O_PATH)
+    descriptor = os.open(local / "old/work" / name, os.O_PATH)
     try:
-        os.rename(remote / "old/work", remote / "new/work")
-        assert os.stat("..", dir_fd=descriptor).st_ino == (remote / "new").stat().st_ino
+        time.sleep(idle_time_s)
+        for source, target in [("old", "new"), ("new", "old")] * 2:
+            os.rename(remote / source / "work", remote / target / "work")
+            assert os.stat(parent_path, dir_fd=descriptor).st_ino == (remote / target).stat().st_ino
     finally:
         os.close(descriptor)
+
+
+@pytest.mark.parametrize("idle_time_s", [0, LEASE_DURATION_S + 2])
+@pytest.mark.parametrize("name, parent_path", [("", ".."), ("inner", "../..")])
+def test_parent_of_a_path_descriptor_follows_a_remote_move(mount_pair, name, parent_path,
+                                                           idle_time_s):
+    check_path_descriptor(*mount_pair, idle_time_s, name, parent_path)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
+@pytest.mark.parametrize("idle_time_s", [0, pytest.param(LEASE_DURATION_S + 2, marks=[
+    pytest.mark.xfail(reason="the idle mount gets no invalidation", strict=False),
+    pytest.mark.timeout(180, func_only=True)])])
+def test_parent_of_an_untraced_path_descriptor_follows_a_remote_move(start_cell, start_mount,
+                                                                     idle_time_s):
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    local, remote = start_mount(cell, volume), start_mount(cell, volume)
+    local.restart_as_nobody()
+    check_path_descriptor(local.path, remote.path, idle_time_s)

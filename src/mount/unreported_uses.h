@@ -1,0 +1,36 @@
+// Finds the uses of directories that the kernel does not report: descriptors with O_PATH, and on a
+// shared mount working directories. It pins them in WorkingDirectories, so that the mount keeps the
+// callbacks that report their moves.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "mount/elastic_thread_pool.h"
+#include "mount/node_table.h"
+
+namespace cellfs::mount {
+
+struct MountState;
+
+class UnreportedUses {
+ public:
+  explicit UnreportedUses(MountState& mount) : mount_(mount) {}
+
+  // Only the processes that have recently looked a name up, or that hold a directory, are scanned.
+  void record_lookup(pid_t thread_id);
+  // Ends at shutdown.
+  Task<> run_scans();
+
+ private:
+  Task<> scan_processes();
+  // `holders` has a process for each inode number.
+  void update_pins(const std::map<uint64_t, pid_t>& holders);
+
+  MountState& mount_;
+  std::map<pid_t, int> remaining_scan_counts_;
+  std::map<uint64_t, std::vector<NodePointer>> pinned_directories_;  // By inode number.
+  ElasticThreadPool threads_{"scan-o-path"};
+};
+
+}  // namespace cellfs::mount
