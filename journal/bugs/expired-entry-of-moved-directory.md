@@ -12,6 +12,9 @@ lookup of the new name.
 
 **Cost:** One notification for each such directory. If its parent's lock is held, the wait is up to 100 ms.
 
-**Limit:** From the code, not reproduced: the kernel keeps the entry of a directory that is in use, so its lookup can still fail until the relocation.
+**Second find:** The independent record of requests showed the same for a directory that is open, or has an open file: the kernel keeps that entry. The daemon now
+[relocates it](parent-of-moved-directory.md) before the move returns, with a `rename` that waits for the lock.
 
-**Test:** `tests/fault/test_stale_names.py::test_moved_directory_is_readable_during_unrelated_renames`.
+**Limit:** From the code, not reproduced: if the mount had no callback, lookups can fail until the relocation that the first one starts.
+
+**Test:** `tests/fault/test_stale_names.py::test_moved_directory_is_readable_during_unrelated_renames`, and `test_moved_directory_in_use_is_readable_during_unrelated_renames`.

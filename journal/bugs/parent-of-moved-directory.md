@@ -20,8 +20,14 @@ or gave the old path. No fault was needed.
 **Rejected.** Checking only at requests: `getcwd` and cached entries send none, and creations would fail in plain use. A first version did not follow
 moves at an invalidation of the whole volume, and a move into a private directory gave `ESTALE`.
 
-**Still open.** No request announces an `O_PATH` descriptor, so on a mount that is not shared its `..` stays old until an `fstat` or a lookup of the new
-path. A shared mount does not follow a moved mount point, and its `getcwd` stays old until the directory is used. After a missed callback, a `..` that
+**Second fix.** No request announces an `O_PATH` descriptor, or a working directory of a shared mount. Two mechanisms find them.
+
+- The kernel forgets an unused directory when its entry is invalidated. If it still has the inode after a move's invalidation, the daemon relocates it. This needs no tracing, but a lease.
+- So that the lease does not lapse, the daemon reads `/proc/PID/fd` of each process for 3 s after its last lookup, and for as long as it holds such a directory. That takes at most 5% of one thread.
+  Scanning every process was rejected: each mount of a machine would pay for all descriptors.
+
+**Still open.** If the scan misses the process, because it is untraced or has inherited the descriptor, and the mount has no callback, `..` stays old until a lookup of the new
+path. Only keeping callbacks on every directory that the kernel caches would close that, and no mount would be idle again. After a missed callback, a `..` that
 leaves the volume is not checked, because requests must not wait for another volume's server.
 
 **Cost.** A mount with a process below a read-write volume's root is not idle: it renews its lease, and a writer waits for it if it is cut off. Each

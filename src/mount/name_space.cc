@@ -157,6 +157,7 @@ Task<Result<fuse_entry_param>> look_up_entry(Request& request, const std::string
                                                       is_movable(*child)) {
       if (const NodePointer parent = request.mount.nodes.find_node(entry->first))
         co_await request.mount.kernel_cache.invalidate_entry(parent, entry->second);
+      working_directories.relocate_if_referenced(child);
     }
     result.cache_expiry = result.child->cache_expiry = {};  // The task may have been suspended.
   }

@@ -148,3 +148,29 @@ def test_removal_does_not_wait_for_a_locked_parent_on_another_mount(mount_pair):
     with ThreadPoolExecutor() as executor:
         durations_s = sum(executor.map(measure_removals, mount_pair), [])
     assert sum(duration_s >= 0.1 for duration_s in durations_s) < len(durations_s) / 50
+
+
+@pytest.mark.parametrize("open_name", ["", "log"], ids=["directory", "file"])
+def test_moved_directory_in_use_is_readable_during_unrelated_renames(mount_pair, open_name):
+    local, remote = mount_pair
+    for name in ("queue", "done", "new", "current"):
+        (remote / name).mkdir()
+    (remote / "new/mail").touch()
+
+    def move_and_read_jobs():
+        for name in map(str, range(10)):
+            (remote / "queue" / name).mkdir()
+            (remote / "queue" / name / "log").write_bytes(b"contents")
+            descriptor = os.open(local / "queue" / name / open_name, os.O_RDONLY)
+            try:
+                (remote / "queue" / name).rename(remote / "done" / name)
+                assert (local / "done" / name / "log").read_bytes() == b"contents"
+            finally:
+                os.close(descriptor)
+
+    with ThreadPoolExecutor() as executor:
+        reads = executor.submit(move_and_read_jobs)
+        while not reads.done():
+            (local / "new/mail").rename(local / "current/mail")
+            (local / "current/mail").rename(local / "new/mail")
+    reads.result()
