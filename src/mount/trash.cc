@@ -149,10 +149,19 @@ Task<Result<>> copy_tree(Request& request, const client::EntryAddress& source,
   co_return co_await check_remote_writers(request, source.directory.view, entries);
 }
 
-// Fails with kConflict if the copy is out of date.
-Task<Result<>> remove_original(Request& request, client::View view, const TreeEntry& entry) {
+// Fails with kConflict if the copy is out of date, or `entry` has left the tree at `top`.
+Task<Result<>> remove_original(Request& request, client::View view, const TreeEntry& top,
+                               const TreeEntry& entry) {
   const pb::Attributes& attributes = entry.get_attributes();
   client::RemovalCondition condition{.inode = InodeId{attributes.inode()}};
+  if (&entry != &top) {
+    condition.ancestor = InodeId{top.get_attributes().inode()};
+    CO_TRY_ASSIGN(const client::LookupResult current,
+                  co_await request.client.lookup_name(view, InodeId{top.directory}, top.name,
+                                                      request.get_call_options()));
+    if (!current.child || current.child->get_inode() != condition.ancestor)
+      co_return make_error(ErrorCode::kConflict, "'{}' was moved after it was copied", top.name);
+  }
   if (attributes.type() == pb::FILE_TYPE_REGULAR) {
     condition.data_version = attributes.data_version();
     for (const NodePointer& node :
@@ -174,7 +183,7 @@ Task<Result<>> remove_originals(Request& request, client::View view,
                                 client::TreeBuilder& builder) {
   std::optional<Error> first_error;
   for (const TreeEntry& entry : std::views::reverse(entries)) {
-    const Result<> result = co_await remove_original(request, view, entry);
+    const Result<> result = co_await remove_original(request, view, entries.front(), entry);
     if (result) continue;
     const Error& error = result.error();
     if (&entry == &entries.back() && error.code != ErrorCode::kOutcomeUnknown) {

@@ -90,6 +90,28 @@ def test_write_during_the_move_is_kept(cell, start_mount, home):
         assert {file.name: file.read_bytes() for file in path.iterdir()} == {names[0]: b"later"}
 
 
+@pytest.mark.parametrize("moved_name, files_name", [("many/data", "kept"), ("many", "kept/data")])
+def test_directory_that_leaves_the_tree_keeps_its_files(cell, start_mount, home, moved_name,
+                                                        files_name):
+    (home / "project/many/data").mkdir(parents=True)
+    for index in range(300):
+        (home / f"project/many/data/{index:03}").touch()
+    remote = start_mount(cell, cell.run_json("mountpoint", "show", home / "project")["volume"]).path
+    with ThreadPoolExecutor() as executor:
+        move = executor.submit(move_to_trash, home, "many")
+        while (remote / "many/data/299").exists():
+            assert not move.done() or move.result()
+        try:
+            (remote / moved_name).rename(remote / "kept")
+            kept_names = sorted(os.listdir(remote / files_name))
+        except FileNotFoundError:
+            pytest.skip("the move was faster than the rename")
+    assert move.result()
+    # The server does not check the top directory's name, so one removal may have been in flight.
+    expected_names = [kept_names, kept_names[:-1]] if moved_name == "many" else [kept_names]
+    assert sorted(os.listdir(remote / files_name)) in expected_names
+
+
 def test_file_that_another_machine_appends_to_stays(cell, start_mount, home):
     remote = start_mount(cell, cell.run_json("mountpoint", "show", home / "project")["volume"]).path
     with open(remote / "file", "ab"):
