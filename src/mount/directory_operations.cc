@@ -119,8 +119,9 @@ Task<Result<>> handle_opendir(Request& request, fuse_file_info info) {
   CO_TRY(finish_path_walk(request));
   DirectoryHandle handle;
   if (request.node->has_inode()) {
-    CO_TRY_ASSIGN(const client::Status status, co_await request.get_status());
-    CO_TRY(request.check_access(status, R_OK));
+    const Result<client::Status> status = co_await request.get_status();
+    if (!status && !co_await is_removed_directory(request, status.error())) CO_TRY(status);
+    if (status) CO_TRY(request.check_access(*status, R_OK));
     CO_TRY(co_await check_hidden_mode(request, R_OK));
   }
   // A listing stays on the release that it was opened on. Other directories are often opened only
@@ -139,7 +140,10 @@ Task<Result<>> handle_readdirplus(Request& request, uint64_t handle_id, uint64_t
                                   size_t max_bytes) {
   DirectoryHandle& handle = request.mount.directory_handles.at(handle_id);
   if (!handle.listing.entries || (offset == 0 && !handle.is_fixed)) {
-    CO_TRY_ASSIGN(handle.listing, co_await fetch_listing(request));
+    Result<client::Listing> listing = co_await fetch_listing(request);
+    if (!listing && co_await is_removed_directory(request, listing.error()))
+      co_return make_error(ErrorCode::kNotFound, "the directory was removed");
+    CO_TRY_ASSIGN(handle.listing, std::move(listing));
   }
   if (offset == 0) request.mount.last_lookup_directory.reset();
   if (offset > kDotEntryCount) co_await prefetch_statuses(request, handle, offset - kDotEntryCount);

@@ -132,8 +132,10 @@ Task<Result<fuse_entry_param>> look_up_entry(Request& request, const std::string
   CO_TRY(co_await resolve_mount_point(request.mount, request.node, options));
   CO_TRY(co_await working_directories.check_path_walk(request, name));
   CO_TRY(co_await check_hidden_mode(request, X_OK));
-  CO_TRY_ASSIGN(client::LookupResult result, co_await request.client.lookup_name(
-                                                 directory.view, directory.inode, name, options));
+  auto lookup = co_await request.client.lookup_name(directory.view, directory.inode, name, options);
+  if (!lookup && co_await is_removed_directory(request, lookup.error()))
+    co_return fuse_entry_param{};
+  CO_TRY_ASSIGN(client::LookupResult result, std::move(lookup));
   if (!result.child) co_return co_await look_up_missing_name(request, name, result);
 
   // The kernel adopts the size in the reply, so it must match the queued writes and the pages.
@@ -186,6 +188,15 @@ Task<Result<>> resolve_mount_point(MountState& mount, NodePointer node,
   }
   mount.spawn(mount.kernel_cache.invalidate_node(node, std::move(invalidation)));
   co_return {};
+}
+
+Task<bool> is_removed_directory(Request& request, Error error) {
+  const Node& node = *request.node;
+  if (error.code != ErrorCode::kStale || !node.is_read_write() || node.inode == kRootInode)
+    co_return false;
+  // After a restore, the root is stale too.
+  co_return (co_await request.client.get_status(node.view, kRootInode, request.get_call_options()))
+      .has_value();
 }
 
 Task<Result<>> locate_root(MountState& mount, client::CallOptions options) {

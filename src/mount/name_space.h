@@ -15,6 +15,10 @@ Task<Result<>> resolve_mount_point(MountState& mount, NodePointer node,
 // Resolves the root from the location database alone, so that mounting needs no file server.
 Task<Result<>> locate_root(MountState& mount, client::CallOptions options);
 
+// Whether `error` of a call on the request's directory means that another client has removed it.
+// The kernel retries ESTALE only once, which is too few for a directory that clients use as a lock.
+Task<bool> is_removed_directory(Request& request, Error error);
+
 // The snapshots in OldFiles, by name.
 Task<Result<std::map<std::string, uint64_t>>> list_snapshots(MountState& mount, VolumeId volume,
                                                              client::CallOptions options);

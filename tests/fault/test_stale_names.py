@@ -174,3 +174,16 @@ def test_moved_directory_in_use_is_readable_during_unrelated_renames(mount_pair,
             (local / "new/mail").rename(local / "current/mail")
             (local / "current/mail").rename(local / "new/mail")
     reads.result()
+
+
+def test_directory_that_another_machine_removed_is_empty(mount_pair):
+    local, remote = mount_pair
+    (remote / "lock").mkdir()
+    descriptor = os.open(local / "lock", os.O_RDONLY)
+    try:
+        (remote / "lock").rmdir()
+        assert os.listdir(descriptor) == os.listdir(f"/proc/self/fd/{descriptor}") == []
+        with pytest.raises(FileNotFoundError):
+            os.stat("owner", dir_fd=descriptor)
+    finally:
+        os.close(descriptor)
