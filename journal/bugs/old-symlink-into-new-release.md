@@ -12,10 +12,12 @@ instead of `EROFS`.
 thread's next OPEN, OPENDIR or GETATTR gets one `ESTALE`, and the kernel repeats the walk. LOOKUP cannot carry that error, because a revalidation
 discards it. `/proc/TID/syscall` exempts `fstat` and the four creating calls.
 
-**Still open.** A walk that uses only cached entries, and then stalls for over 100 ms beyond their expiry outside this mount, sends nothing that the daemon
-could record. `access`, `readlink` and `getxattr` are not restarted. A caller that the mount may not trace can get `ESTALE` from `mkdir`, or from `fstat` of a new `O_PATH`
+**Second fix.** ACCESS, READLINK and the requests for extended attributes are restarted too. The lookup of a symlink by such a thread drops its cached target, so that `readlink` sends a request.
+The entry of a symlink in a release is never cached, because a walk through cached entries sends nothing that the daemon could record.
+
+**Still open.** A walk that stalls for over 1 s after the switch is not restarted if another thread has cached the rest of its path again, unless it opens the result. A caller that the mount may not trace can get `ESTALE` from `mkdir`, or from `fstat` of a new `O_PATH`
 descriptor, for 1 s after a switch.
 
-**Cost.** The release's attributes are not cached for 1 s after such a switch. Not measured.
+**Cost.** The release's attributes and entries are not cached for 1 s after such a switch, and each use of a symlink in a release is one LOOKUP. Not measured.
 
 **Test.** `test_release_visibility.py`, where a frozen second mount holds the walk.

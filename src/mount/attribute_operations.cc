@@ -142,7 +142,7 @@ bool is_root_check_for_daemon(const Request& request) {
 Task<Result<>> handle_getattr(Request& request, std::optional<uint64_t> handle_id) {
   // fstat names no handle.
   if (!request.node->open_state.expired()) request.wait_if_token_expires();
-  if (!handle_id) CO_TRY(co_await finish_path_walk_of_stat(request));
+  if (!handle_id) CO_TRY(co_await finish_path_walk_of_query(request));
   Node& node = *request.node;
   if (!node.has_inode() && node.id != kRootNodeId && co_await needs_real_mode(request))
     CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
@@ -212,6 +212,7 @@ Task<Result<>> handle_setattr(Request& request, struct stat values, int fields, 
 }
 
 Task<Result<>> handle_access(Request& request, int access) {
+  CO_TRY(co_await finish_path_walk_of_query(request));
   if (access == X_OK)
     request.mount.working_directories.record_use(request.node, request.get_caller().pid);
   if (co_await is_detached_mount_point(request)) {
@@ -228,6 +229,7 @@ Task<Result<>> handle_access(Request& request, int access) {
 }
 
 Task<Result<>> handle_readlink(Request& request) {
+  CO_TRY(co_await finish_path_walk_of_query(request));
   co_return request.send_reply(fuse_reply_readlink, request.node->target.c_str());
 }
 

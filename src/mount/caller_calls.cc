@@ -24,6 +24,9 @@ CallKind classify_call(const SystemCall& call) {
     case SYS_stat:
     case SYS_lstat:
       return CallKind::kPathStat;
+    case SYS_access:
+    case SYS_readlink:
+      return CallKind::kPathQuery;
     case SYS_mkdir:
     case SYS_mknod:
     case SYS_symlink:
@@ -42,6 +45,15 @@ CallKind classify_call(const SystemCall& call) {
       return classify_stat(call.arguments[3]);
     case SYS_statx:
       return classify_stat(call.arguments[2]);
+    case SYS_faccessat:
+    case SYS_faccessat2:
+    case SYS_chdir:
+    case SYS_readlinkat:
+    case SYS_getxattr:
+    case SYS_lgetxattr:
+    case SYS_listxattr:
+    case SYS_llistxattr:
+      return CallKind::kPathQuery;
     case SYS_mkdirat:
     case SYS_mknodat:
     case SYS_symlinkat:

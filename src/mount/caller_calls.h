@@ -9,6 +9,7 @@ enum class CallKind {
   kUnknown,  // The mount may not trace the caller.
   kPathStat,
   kDescriptorStat,
+  kPathQuery,        // Another call that only reads by path, and retries after ESTALE.
   kCreation,         // Of a name, without opening it.
   kAttributeChange,  // By path.
   kOther,

@@ -128,6 +128,13 @@ Task<> KernelCache::invalidate_entry(NodePointer directory, std::string name, bo
   co_await done;
 }
 
+Task<> KernelCache::purge_target(NodePointer symlink) {
+  const auto notify = [this, id = symlink->id] {
+    return fuse_lowlevel_notify_inval_inode(session_, id, 0, 0);
+  };
+  co_await run_on_pool(mount_.loop, symlink_thread_, notify);
+}
+
 // The notification takes the lock even if the directory has no such name.
 Task<> KernelCache::pass_through_lock(NodePointer directory) {
   const auto notify = [this, id = directory->id] {

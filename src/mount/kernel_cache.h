@@ -55,6 +55,8 @@ class KernelCache : public client::CacheObserver {
 
   PathWalkRestarts path_walk_restarts;
   Task<> invalidate_entry(NodePointer directory, std::string name, bool may_have_moved = true);
+  // Drops the cached target of a symlink.
+  Task<> purge_target(NodePointer symlink);
   // Ends once the calls that now hold or await the directory's lock have released it.
   Task<> pass_through_lock(NodePointer directory);
 
@@ -73,6 +75,7 @@ class KernelCache : public client::CacheObserver {
   size_t idle_invalidation_count_ = 0;
   bool is_suspend_pending_ = false;
   ThreadPool entry_threads_;
+  ThreadPool symlink_thread_{"notify-symlink", 1};  // A lookup awaits it while it holds a lock.
 };
 
 }  // namespace cellfs::mount

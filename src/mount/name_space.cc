@@ -20,6 +20,12 @@ client::View get_parent_view(const Node& mount_point) {
 double grant_entry(MountState& mount, Node& directory, const client::View& view,
                    const std::string& name, Node* child, TimePoint expiry) {
   if (directory.id == kRootNodeId && mount.checks_each_path_walk) expiry = {};
+  // A path walk that only uses cached entries could not be restarted after a switch of releases.
+  if ((view.kind == pb::VIEW_KIND_RELEASE && child != nullptr &&
+       S_ISLNK(child->attributes.st_mode)) ||
+      mount.kernel_cache.path_walk_restarts.has_recent_switch(directory, Clock::now())) {
+    expiry = {};
+  }
   if (child != nullptr && has_placeholder_owner(mount, *child)) expiry = {};
   if (directory.key.kind == NodeKind::kMountPoint) {
     // Another path walk may have passed the placeholder mode, and must reach check_hidden_mode.
@@ -292,8 +298,12 @@ Task<Result<>> handle_lookup(Request& request, std::string name) {
   const uint64_t switch_count = restarts.get_switch_count();
   CO_TRY_ASSIGN(fuse_entry_param entry, co_await look_up(request, name));
   if (const NodePointer child = request.mount.nodes.find_node(entry.ino)) {
-    if (restarts.record_lookup(*child, request.get_caller().pid, switch_count, Clock::now()))
+    if (restarts.record_lookup(*child, request.get_caller().pid, switch_count, Clock::now())) {
       entry.attr_timeout = 0;
+      // So that readlink sends a request.
+      if (S_ISLNK(child->attributes.st_mode))
+        co_await request.mount.kernel_cache.purge_target(child);
+    }
     co_await fill_real_owner(request, child, entry);
   }
   request.mount.nodes.record_entry(*request.node, name,
@@ -309,15 +319,15 @@ Result<> finish_path_walk(Request& request) {
   return make_error(ErrorCode::kStale, "the path walk may have begun in the previous release");
 }
 
-Task<Result<>> finish_path_walk_of_stat(Request& request) {
+Task<Result<>> finish_path_walk_of_query(Request& request) {
   const PathWalkRestarts& restarts = request.mount.kernel_cache.path_walk_restarts;
   if (!restarts.may_end_walk(*request.node, request.get_caller().pid)) co_return {};
   // fstat does not retry. It follows a lookup directly only for a descriptor with O_PATH.
   const CallKind kind = co_await find_call_kind(request);
-  const bool is_path_stat = kind == CallKind::kUnknown
-                                ? restarts.has_recent_switch(*request.node, Clock::now())
-                                : kind == CallKind::kPathStat;
-  co_return is_path_stat ? finish_path_walk(request) : Result<>();
+  const bool is_by_path = kind == CallKind::kUnknown
+                              ? restarts.has_recent_switch(*request.node, Clock::now())
+                              : kind == CallKind::kPathStat || kind == CallKind::kPathQuery;
+  co_return is_by_path ? finish_path_walk(request) : Result<>();
 }
 
 }  // namespace cellfs::mount

@@ -37,7 +37,7 @@ NodePointer find_child_node(const MountState& mount, const Node& directory,
 
 // For OPEN and OPENDIR: kStale if the caller's path walk must be repeated. See PathWalkRestarts.
 Result<> finish_path_walk(Request& request);
-// The same for GETATTR.
-Task<Result<>> finish_path_walk_of_stat(Request& request);
+// The same for requests that also serve calls on a descriptor, such as GETATTR.
+Task<Result<>> finish_path_walk_of_query(Request& request);
 
 }  // namespace cellfs::mount

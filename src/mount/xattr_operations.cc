@@ -25,6 +25,7 @@ Result<> send_value(Request& request, const std::string& value, size_t max_bytes
 
 // ls, cp and rsync ask for every file, and nearly all have none.
 Task<Result<pb::GetExtendedAttributes::Reply>> fetch_attributes(Request& request) {
+  CO_TRY(co_await finish_path_walk_of_query(request));
   Node& node = *request.node;
   const auto status = request.client.find_status(node.view, node.inode);
   if (!node.has_inode() ||

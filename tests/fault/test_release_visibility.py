@@ -81,19 +81,25 @@ def test_path_that_exists_in_every_release_is_found(cell, start_mount):
 
 
 @pytest.mark.timeout(180, func_only=True)
-@pytest.mark.parametrize("get_size, is_walk_cached", [
-    pytest.param(lambda path: len(path.read_bytes()), False, id="open"),
-    pytest.param(os.path.getsize, False, id="stat"),
-    pytest.param(os.path.getsize, True, id="cached", marks=pytest.mark.xfail(
-        reason="the daemon gets no request from the thread before the switch", strict=False))])
-def test_path_walk_does_not_follow_an_old_symlink_into_a_new_release(cell, start_mount, get_size,
-                                                                     is_walk_cached):
+@pytest.mark.parametrize("get_size, is_walk_cached, stall_duration_s", [
+    pytest.param(lambda path: len(path.read_bytes()), False, 0, id="open"),
+    pytest.param(os.path.getsize, False, 0, id="stat"),
+    pytest.param(os.path.getsize, True, 0, id="cached"),
+    pytest.param(lambda path: int(os.getxattr(path, "user.size")), False, 0, id="getxattr"),
+    pytest.param(lambda path: 2 * os.access(path, os.X_OK), False, 0, id="access"),
+    pytest.param(os.path.getsize, False, 1.5, id="stalled", marks=pytest.mark.xfail(
+        reason="another thread has cached the rest of the path again", strict=False))])
+def test_path_walk_does_not_follow_an_old_symlink_into_a_new_release(
+        cell, start_mount, get_size, is_walk_cached, stall_duration_s):
     volume = cell.create_volume()
     source, detour = start_mount(cell, volume).path, start_mount(cell, cell.create_volume())
 
     def release_program(used_name, unused_name, size):
         cell.write_file(f"{volume}:/{used_name}", bytes(size))
         cell.write_file(f"{volume}:/{unused_name}", b"")
+        for name, mode in ((used_name, 0o755), (unused_name, 0o644)):
+            (source / name).chmod(mode)
+            os.setxattr(source / name, "user.size", b"%d" % (source / name).stat().st_size)
         os.symlink(detour.path / used_name, source / "next")
         os.rename(source / "next", source / "current")
         cell.run("volume", "release", volume)
@@ -112,7 +118,35 @@ def test_path_walk_does_not_follow_an_old_symlink_into_a_new_release(cell, start
             size = start_blocked_call(executor, get_size, root / "current")
             release_program("second", "first", 2)
             wait_until(lambda: (root / "second").stat().st_size == 2)
+            if stall_duration_s:
+                time.sleep(stall_duration_s)
+                (root / "first").stat()
         assert size.result() == 2
+
+
+def test_readlink_does_not_follow_an_old_symlink_into_a_new_release(cell, start_mount):
+    volume = cell.create_volume()
+    source, detour = start_mount(cell, volume).path, start_mount(cell, cell.create_volume())
+
+    def release_links(used_name, unused_name):
+        for name, target in (("current", detour.path / used_name), (f"{used_name}/link", "used"),
+                             (f"{unused_name}/link", "unused")):
+            os.symlink(target, source / "next")
+            os.rename(source / "next", source / name)
+        cell.run("volume", "release", volume)
+
+    for name in ("first", "second"):
+        (source / name).mkdir()
+    release_links("first", "second")
+    root = start_mount(cell, f"{volume}.readonly").path
+    for name in ("first", "second"):
+        os.symlink(root / name, detour.path / name)
+    with ThreadPoolExecutor(1) as executor:
+        with detour.freeze():
+            target = start_blocked_call(executor, os.readlink, root / "current/link")
+            release_links("second", "first")
+            wait_until(lambda: os.readlink(root / "first/link") == "unused")
+        assert target.result() == "used"
 
 
 def test_mkdir_right_after_a_switch_gives_erofs(cell, start_mount):
