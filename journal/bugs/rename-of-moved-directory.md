@@ -9,6 +9,7 @@ Found by a stress test of [the fix for `..`](parent-of-moved-directory.md): 1,09
 **Fix.** If `/proc` shows that the caller is renaming that very name, its lookup gets a new placeholder node with an entry that is not cached. The kernel renames
 the placeholder, and the next lookup moves the real directory.
 
-**Still open.** A caller that the mount may not trace still gets `ESTALE`, unless it calls `stat` first, as `mv` does.
+**Still open.** A caller that the mount may not trace can get `ESTALE` if no callback has reported the move, unless it calls `stat` first, as `mv` does. A reported move removes or relocates the old entry
+before it returns. The test does not reproduce the error after a server restart either.
 
 **Test.** `test_stale_names.py`.

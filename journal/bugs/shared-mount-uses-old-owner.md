@@ -12,7 +12,7 @@ repeats the owner and sticky checks with current attributes. `RemoveFile` and `R
 makes the kernel retry.
 
 **Still open.** The first `chmod` is still refused if the mount may not trace its caller. A new owner can be refused for up to 1 s after a remote `chown`, unless
-it calls `stat` first.
+it calls `stat` first: `setattr_prepare` refuses the call before any request. Delaying each remote change until the entry expires would cost its writer 1 s, and was not tried.
 
 **Cost.** One more LOOKUP for each use of an unentered mount point on a shared mount. Not measured.
 

@@ -187,3 +187,20 @@ def test_directory_that_another_machine_removed_is_empty(mount_pair):
             os.stat("owner", dir_fd=descriptor)
     finally:
         os.close(descriptor)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
+@pytest.mark.parametrize("has_callbacks", [True, False])
+def test_untraced_caller_renames_a_directory_after_a_remote_move(start_cell, start_mount,
+                                                                 has_callbacks):
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    local, remote = start_mount(cell, volume), start_mount(cell, volume).path
+    local.restart_as_nobody()
+    (local.path / "old/child").mkdir(parents=True)
+    (local.path / "new").mkdir()
+    if not has_callbacks:
+        cell.run("server", "restart", "file-0")
+    (remote / "old/child").rename(remote / "new/child")
+    (local.path / "new/child").rename(local.path / "old/child")
+    assert os.listdir(remote / "old") == ["child"]

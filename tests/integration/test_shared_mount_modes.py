@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from support.known_issues import mark_known_issue
 from support.mount import run_program
 
 OWNER, STRANGER, GROUP = 60001, 60002, 60003
@@ -184,6 +185,19 @@ def test_former_owner_is_refused_after_a_remote_chown(cell, start_mount, express
         assert get_error(expression) == "EPERM"
         os.chown(local / "file", STRANGER, STRANGER)
         assert not get_error(expression)
+
+
+@mark_known_issue("Linux compares the caller with its cached owner, and sends no request",
+                  is_race=True)
+def test_new_owner_can_change_the_mode_right_after_a_remote_chown(cell, start_mount):
+    volume = cell.create_volume()
+    local, remote = (start_mount(cell, volume, "--shared").path / "inner" for _ in range(2))
+    remote.mkdir()
+    (remote / "file").touch()
+    with start_evaluator(local) as get_error:
+        assert not get_error("os.stat('file')")
+        os.chown(remote / "file", STRANGER, STRANGER)
+        assert not get_error("os.chmod('file', 0o600)")
 
 
 @pytest.mark.parametrize("expression", REMOVALS)
