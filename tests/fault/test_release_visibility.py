@@ -168,6 +168,15 @@ def test_mount_switches_at_once_to_the_first_release_after_a_restore(cell, start
         for name in ("stat_only", "opened"):
             volume.write_file(name, bytes(generation))
 
+    def read_generation(path):
+        with open(os.open(path, os.O_RDONLY), "rb", buffering=0) as file:
+            try:
+                return len(file.read())
+            except OSError as error:
+                # The switch invalidates the open files from before the restore, and no others.
+                assert error.errno == errno.ESTALE
+                return 1
+
     write_generation(1)
     cell.run("volume", "release", volume.name)
     wait_for_replicas(cell, volume.name)
@@ -179,8 +188,7 @@ def test_mount_switches_at_once_to_the_first_release_after_a_restore(cell, start
     with cell.start_command("volume", "release", volume.name) as release:
         while generations.count(2) < 200:
             assert release.poll() in (None, 0)
-            generations += [(root / "stat_only").stat().st_size,
-                            len((root / "opened").read_bytes())]
+            generations += [(root / "stat_only").stat().st_size, read_generation(root / "opened")]
     assert generations == sorted(generations)
 
 
