@@ -6,7 +6,8 @@ Found by the independent test of the clients.
 
 **Cause.** The previous daemon still sent writes, and so held the cache's lock. The hook tried once, and marked only a successful start for the timer.
 
-**Fix.** The hook repeats the start for a minute, in the background unless it serves a job, and the timer repeats it after that.
+**Fix.** The hook repeats the start for a minute, in the background unless it serves a job, and the timer repeats it after that. The independent test of that fix found a mount
+that appeared after the logout, so the hook now stops when its login ends.
 
 **Cost.** A job on a machine whose mount cannot start at all begins a minute later.
 
