@@ -389,7 +389,9 @@ Task<Result<Attempt>> call_primary(ClientState& client, VolumeState& volume, con
                                     ? &options.cancellation->mutation_count
                                     : nullptr;
     if (mutation_count != nullptr) ++*mutation_count;
+    client.sent_mutation_count += call.is_mutation ? 1 : 0;
     result = co_await call_server(client, server, call, options, execution_deadline);
+    client.sent_mutation_count -= call.is_mutation ? 1 : 0;
     if (result && is_limited) server.success_time = Clock::now();
     if (result) co_return Attempt{&server, send_time, unanswered.has_value()};
     if (result.error().code == ErrorCode::kOutcomeUnknown) {

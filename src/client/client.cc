@@ -112,15 +112,17 @@ bool ClientState::withdraw_expired_token(const Error& error) {
   if (!options.reads_anonymously_after_expiry || error.detail != auth::kExpiredDetail) return false;
   const auto claims = auth::decode_token(credentials.token);
   if (!claims || get_wall_time_ns() < claims->expiry_time_ns()) return false;
-  log_warning("{}: only public files can be read until the next login", error.message);
   expired_token = credentials.token;
+  // A change of user ends the connections, so their outcomes would be unknown. No more are sent.
+  if (sent_mutation_count > 0) return false;
+  log_warning("{}: only public files can be read until the next login", error.message);
   present_token({});
   return true;
 }
 
 Result<> ClientState::check_login() {
-  if (is_logged_out()) reload_token();
-  if (!is_logged_out()) return {};
+  const auto has_login = [&] { return !is_logged_out() && expired_token.empty(); };
+  if (has_login() || (reload_token() && has_login())) return {};
   if (expired_token.empty()) {
     return std::unexpected(Error{.code = ErrorCode::kUnauthenticated,
                                  .message = "the user has logged out",

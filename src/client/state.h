@@ -159,7 +159,8 @@ struct ClientState : std::enable_shared_from_this<ClientState> {
   TimePoint token_change_time;
   int32_t user;  // Of the token. 0 without one.
   TimePoint user_change_time;
-  std::string expired_token;  // Still in options.token_file, but no longer presented.
+  std::string expired_token;       // Still in options.token_file, but refused by a server.
+  size_t sent_mutation_count = 0;  // Those that await their reply.
 
   std::vector<std::unique_ptr<ServerState>> servers;
   AttemptBudget hedge_budget;

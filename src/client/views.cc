@@ -252,8 +252,10 @@ Task<Result<const VolumeLocation*>> locate_volume(ClientState& client, LocationC
                                                   CallOptions options) {
   Backoff backoff;
   while (true) {
+    const TimePoint start_time = Clock::now();
     auto location = co_await client.locations->get_location(key, options);
     if (location) co_return location;
+    if (client.has_new_token(location.error(), start_time)) continue;
     const ErrorKind kind = classify_error(location.error());
     const bool is_retried = kind == ErrorKind::kBusy || (kind == ErrorKind::kUnreachable &&
                                                          client.options.waits_for_offline_volumes);

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import fcntl
+import itertools
 import mmap
 import os
 import shutil
@@ -110,6 +111,29 @@ def test_public_file_is_readable_with_an_expired_token(cell, volume, user_mount)
     assert (user_mount.path / "file").read_bytes() == b"old"
     issue_token(cell, "ada").rename(user_mount.token_file)
     wait_until(lambda: not is_denied(os.listdir, user_mount.path / "private"))
+
+
+def test_public_file_is_readable_if_a_lookup_meets_the_expiry_first(cell, volume, start_mount):
+    cell.run("acl", "set", f"{volume}:/", "system:anyuser", "read")
+    token_file = create_user(cell, "ada", "--lifetime", "2s")
+    wait_until(lambda: b"expired" in cell.run("whoami", token_file=token_file, status=None).stderr)
+    mount = start_mount(cell, volume, "--no-wait", token_file=token_file)
+    assert (mount.path / "file").read_bytes() == b"old"
+
+
+def test_mutation_in_flight_at_the_expiry_gets_its_reply(cell, volume, user_mount, start_mount):
+    for name in ("held", "private"):
+        cell.run("file", "mkdir", f"{volume}:/{name}")
+    frozen = start_mount(cell, volume)
+    issue_token(cell, "ada", "--lifetime", "3s").rename(user_mount.token_file)
+    os.listdir(frozen.path / "held")
+    names = (user_mount.path / f"private/{index}" for index in itertools.count())
+    with frozen.freeze(), ThreadPoolExecutor() as executor:
+        # The server holds the reply until the frozen mount's lease ends.
+        is_refused = executor.submit(is_denied, os.mkdir, user_mount.path / "held/new")
+        wait_until(lambda: is_denied(os.mkdir, next(names)))
+        status = 1 if is_refused.result() else 0
+    cell.run("file", "stat", f"{volume}:/held/new", status=status)
 
 
 def test_expired_token_changes_nothing_anonymously(cell, volume, user_mount):
