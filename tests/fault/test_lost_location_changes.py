@@ -153,6 +153,35 @@ def test_report_of_a_read_only_copy_does_not_displace_a_lost_move(start_cell, tm
     assert cell.read_file("software:/file") == b"contents"
 
 
+def test_returned_entry_with_an_ended_job_does_not_displace_a_later_move(start_cell):
+    cell = start_cell(file_servers=4, location_servers=3)
+    cell.run("volume", "create", "home", "--server", "file-1")
+    for server in ("file-0", "file-3"):
+        cell.run("volume", "add-replica", "home", server)
+    stop_current_member(cell)
+    cell.wait_for_sync_site()
+    cell.pause_node("file-1")
+    with cell.start_command("volume", "release", "home"):
+        wait_until(lambda: cell.run_json("job", "list"))
+        cell.create_volume("--server", "file-3")  # Waits until the server has stored the job.
+        cell.kill_node("file-3")
+        cell.resume_node("file-1")
+    cell.kill_node("file-0")
+    cell.run("volume", "move", "home", "file-2")
+    cell.write_file("home:/file", b"contents")
+    for server in ("file-1", "file-2"):
+        cell.create_volume("--server", server)  # Waits until the server has the earlier entries.
+    lose_current_members(cell)
+    cell.kill_node("file-2")
+    vouch_for_remaining_members(cell)
+    cell.start_node("file-3")
+    wait_until(lambda: len(list_volume_servers(cell)) >= 4)  # file-1 and file-3 have reported.
+    cell.create_volume("--server", "file-1")
+    cell.start_node("file-2")
+    wait_until(lambda: list_volume_servers(cell)["home"] == "file-2", timeout_s=15)
+    assert cell.read_file("home:/file") == b"contents"
+
+
 def test_standby_takes_over_after_a_vouch(cell):
     lose_current_members(cell)
     cell.kill_node("file-1")

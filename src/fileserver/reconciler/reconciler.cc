@@ -164,6 +164,12 @@ void Reconciler::apply_entry(VolumeId id, const pb::VolumeEntry* entry) {
         entry->lost_generation() < client::get_original_generation(*local.entry)) {
       return;
     }
+    // The volume left this server after that state, whose job must not run again.
+    if (!local.entry && entry->lost_generation() != 0 &&
+        entry->lost_generation() < tracked.min_generation &&
+        tracked.min_generation < vouch_generation_) {
+      return;
+    }
     tracked.min_generation = entry->generation();
     if (local.read_write && local.read_write.partition->get_store_id() == entry->store_id())
       tracked.verified_store_id = entry->store_id();
