@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from support.cell import wait_until
+from support.known_issues import mark_known_issue
 from support.volumes import (replace_disk, save_disk, show_volume, wait_for_jobs, wait_for_replicas,
                              wait_for_standby)
 
@@ -225,3 +226,34 @@ def test_running_file_servers_return_the_renames_that_a_vouch_lost(cell, renames
     wait_until(lambda: list_volume_ids(cell) == expected_ids, timeout_s=15)
     for name in set(VOLUME_NAMES) & set(expected_ids):
         assert cell.read_file(f"{name}:/file") == b"before the vouch"
+
+
+@mark_known_issue("file servers do not report the volumes that were purged", is_race=True)
+def test_purged_volume_does_not_return_after_a_vouch(cell):
+    cell.run("volume", "remove", "unpaired")
+    cell.run("volume", "purge", "unpaired")
+    lose_current_members(cell)
+    vouch_for_remaining_members(cell)
+    cell.create_volume("--server", "file-1")
+    wait_until(lambda: "unpaired" not in list_volume_ids(cell), timeout_s=10)
+
+
+@mark_known_issue("an entry that names an unregistered server is refused, and not reported again",
+                  is_race=True)
+def test_entry_that_names_a_new_server_returns_after_a_vouch(start_cell):
+    cell = start_cell(file_servers=4, location_servers=3)
+    cell.run("volume", "create", "home", "--server", "file-1")
+    cell.kill_node("file-3")
+    wait_until(lambda: cell.run("server", "remove", "file-3", status=None).returncode == 0)
+    stop_current_member(cell)
+    cell.wait_for_sync_site()
+    cell.start_node("file-3")
+    wait_until(lambda: len(cell.run_json("partition", "list")) == 4)
+    cell.run("volume", "add-replica", "home", "file-3")
+    cell.kill_node("file-3")
+    cell.run("volume", "move", "home", "file-2")
+    lose_current_members(cell)
+    vouch_for_remaining_members(cell)
+    cell.create_volume("--server", "file-2")
+    cell.start_node("file-3")
+    wait_until(lambda: list_volume_servers(cell)["home"] == "file-2", timeout_s=10)

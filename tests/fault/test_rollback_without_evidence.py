@@ -112,3 +112,15 @@ def test_file_server_returns_the_volumes_of_a_rolled_back_database(start_cell, t
     wait_until(lambda: name in {row["name"] for row in cell.run_json("volume", "list")}, 30)
     assert cell.read_file(f"{name}:/file") == b"contents"
     cell.write_file(f"{cell.create_volume()}:/file", b"later")
+
+
+@mark_known_issue("file servers return no users")
+def test_user_outlasts_the_rollback_of_the_database(start_cell, tmp_path):
+    cell = start_cell(location_servers=1)
+    copy_disk(cell, "location-0", tmp_path / "disk")
+    cell.run("user", "create", "carol")
+    replace_disk(cell, "location-0", tmp_path / "disk")
+    remove_position_files(cell, "location-0")
+    cell.start_node("location-0")
+    cell.wait_for_sync_site()
+    cell.run("user", "show", "carol")
