@@ -12,3 +12,6 @@ ignored probes meanwhile. The other mount truncated again, so the READ was short
 **Still open.** A truncation to a nonzero size that another mount then lowers can deadlock in the same way. A short reply would show zeros, so the READ fails.
 
 **Test.** `test_truncation_races.py`. `test_reads_succeed_while_two_mounts_open_with_truncation` failed in 5 of 14 runs without the fix, and in 0 of 42 with it.
+
+**Why the rest stays open.** In Linux 6.1 and 6.12, `fuse_do_setattr` keeps `FUSE_I_SIZE_UNSTABLE` set while it waits for the page, and that disables every way to lower the size.
+The READ can only get zeros or an error. Keeping the size revoked avoids the wait, but [fails appends](truncation-beside-appenders.md).

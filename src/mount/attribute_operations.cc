@@ -109,6 +109,8 @@ Task<bool> prepare_forced_size(Request& request, OpenState& file) {
 // True if the size stays revoked instead.
 bool keep_revoked_size(const Request& request, OpenState& file, uint64_t truncation_size) {
   KernelFile& kernel = file.kernel;
+  // An append that waits for the inode's lock would read the revoked size, and fail.
+  if (kernel.may_append()) return false;
   if (!kernel.is_size_revoked() || kernel.may_have_pages() || file.get_size() <= truncation_size)
     return false;
   // Withheld write-backs are clipped to this size.

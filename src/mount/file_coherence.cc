@@ -152,7 +152,7 @@ Task<Result<>> FileCoherence::update_file(OpenState& file, client::CallOptions o
     CO_TRY(check_options(options));
     if (file.node->lookup_count == 0) break;  // The kernel has forgotten the file.
     if (step == Step::kPurgePages) {
-      CO_TRY(co_await purge_pages(file, {}, options));
+      CO_TRY(co_await run_purge(is_read ? read_threads_ : threads_, file, {}, options, false));
     } else if (step == Step::kRenewCallback) {
       if (caller == Caller::kInvalidation)
         co_return make_error(ErrorCode::kStale, "no callback covers the file");
@@ -176,6 +176,11 @@ Task<Result<>> FileCoherence::update_file(OpenState& file, client::CallOptions o
                              file.node->id);
       }
     } else {
+      // After a remote truncation, each reply to a steady appender could undo a probe.
+      if (step == Step::kWait && caller == Caller::kInvalidation &&
+          Clock::now() > start_time + KernelFile::kReplyDelay) {
+        mount_.inode_locks.block_appends(file);
+      }
       CO_TRY(co_await wait_before_retry(mount_.loop, start_time, options));
     }
   }
@@ -184,6 +189,12 @@ Task<Result<>> FileCoherence::update_file(OpenState& file, client::CallOptions o
 
 Task<Result<>> FileCoherence::purge_pages(OpenState& file, ByteRange range,
                                           client::CallOptions options, bool is_revocation) {
+  return run_purge(threads_, file, range, options, is_revocation);
+}
+
+Task<Result<>> FileCoherence::run_purge(ElasticThreadPool& threads, OpenState& file,
+                                        ByteRange range, client::CallOptions options,
+                                        bool is_revocation) {
   const KernelFile::Purge purge = file.kernel.start_purge();
   // Set by the first attempt whose notifications have all returned.
   const client::SharedResult done;
@@ -201,7 +212,7 @@ Task<Result<>> FileCoherence::purge_pages(OpenState& file, ByteRange range,
     if (std::exchange(sent_ranges, ranges) != ranges) {
       const auto remaining_count = std::make_shared<std::atomic<size_t>>(ranges.size());
       for (const ByteRange part : ranges) {
-        threads_.post([this, node = file.node->id, part, remaining_count, finish_attempt] {
+        threads.post([this, node = file.node->id, part, remaining_count, finish_attempt] {
           send_purge(fuse_session_fd(session_), node, part);
           if (--*remaining_count == 0) mount_.loop.post(finish_attempt);
         });

@@ -58,6 +58,8 @@ class FileCoherence {
   void observe_watchdog();
 
  private:
+  Task<Result<>> run_purge(ElasticThreadPool& threads, OpenState& file, ByteRange range,
+                           client::CallOptions options, bool is_revocation);
   Task<bool> try_update(OpenState& file, TimePoint coverage_end);
   Task<bool> try_revocation(OpenState& file, TimePoint coverage_end);
 
@@ -67,6 +69,8 @@ class FileCoherence {
   TimePoint check_time_ = TimePoint::max();
   uint64_t watchdog_revocation_count_ = 0;
   ElasticThreadPool threads_{"notify-pages"};
+  // For the purges of READs, because all of `threads_` may wait for a READ's page.
+  ElasticThreadPool read_threads_{"notify-for-read"};
 };
 
 }  // namespace cellfs::mount

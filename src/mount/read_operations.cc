@@ -56,11 +56,12 @@ Task<Result<client::ReadResult>> fetch_data(Request& request, OpenState& file, u
 
 // Ends when the file is covered, and the kernel's size hides the padding of a short reply. False if
 // the data must be fetched again, because the kernel may already have a newer, larger size.
+// `has_failed_extension` lasts for the READ: a truncation that waits for its page fails each one.
 Task<Result<bool>> prepare_reply(Request& request, OpenState& file, uint64_t stored_size,
-                                 bool is_short) {
+                                 bool is_short, bool& has_failed_extension) {
   FileCoherence& coherence = request.mount.file_coherence;
   const client::CallOptions options = request.get_call_options();
-  bool has_tried_extension = false;
+  bool has_tried_extension = has_failed_extension;
   while (true) {
     if (file.kernel.needs_coverage(Clock::now()))
       CO_TRY(co_await coherence.fetch_status(file, options));
@@ -70,8 +71,8 @@ Task<Result<bool>> prepare_reply(Request& request, OpenState& file, uint64_t sto
         !std::exchange(has_tried_extension, true)) {
       client::CallOptions bounded_options = options;
       bounded_options.deadline = Clock::now() + kExtensionTimeout;
-      std::ignore =
-          co_await coherence.update_file(file, bounded_options, FileCoherence::Caller::kRead);
+      has_failed_extension =
+          !co_await coherence.update_file(file, bounded_options, FileCoherence::Caller::kRead);
       continue;
     }
     const uint64_t size = std::max(stored_size, file.get_queued_writes().end_offset);
@@ -101,6 +102,7 @@ Task<Result<std::vector<client::SharedSlice>>> fetch_pages(Request& request, Ope
   if (file.locks.mapping_handle_count > 0)
     file.refills.record_read(pages, request.get_caller().pid);
   const RequestScope read(kernel, KernelFile::RequestState::kParkedRead, pages);
+  bool has_failed_extension = false;
   for (int count = 0; count < kMaxReadAheadAttemptCount || length <= kMaxSynchronousReadBytes;
        ++count) {
     if (kernel.needs_coverage(Clock::now())) CO_TRY(co_await coherence.fetch_status(file, options));
@@ -110,8 +112,8 @@ Task<Result<std::vector<client::SharedSlice>>> fetch_pages(Request& request, Ope
     const pb::Attributes& attributes = result.status.attributes;
     file.observe_status(attributes);
     const bool is_short = client::count_bytes(result.slices) < length;
-    CO_TRY_ASSIGN(const bool is_usable,
-                  co_await prepare_reply(request, file, attributes.size(), is_short));
+    CO_TRY_ASSIGN(const bool is_usable, co_await prepare_reply(request, file, attributes.size(),
+                                                               is_short, has_failed_extension));
     if (!is_usable || !kernel.admit_read(read.id, attributes.data_version(), Clock::now()))
       continue;
     coherence.publish_expiry(file);

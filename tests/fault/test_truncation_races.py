@@ -2,12 +2,14 @@
 
 import os
 import random
+import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
+from support.cell import wait_until
 from support.known_issues import mark_known_issue
-from support.mount import start_blocked_call
+from support.mount import LIBC, get_kernel_size, start_blocked_call
 
 LOAD_DURATION_S = 10
 
@@ -49,6 +51,75 @@ def test_no_call_fails_or_waits_for_a_lease(start_cell, start_mount):
     with ThreadPoolExecutor() as executor:
         list(executor.map(repeat_operation, [
             lambda: os.truncate(local_path, 50), local_path.read_bytes, append_record]))
+
+
+def test_append_behind_a_truncation_is_not_interrupted(start_cell, start_mount):
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    cell.write_file(f"{volume}:/log", b"old")
+    local, remote, frozen = (start_mount(cell, volume) for _ in range(3))
+    path, remote_path = local.path / "log", remote.path / "log"
+    with (path.open("rb") as reader, path.open("ab") as appender,
+          remote_path.open("ab", 0) as remote_appender, ThreadPoolExecutor(2) as executor):
+        os.stat(frozen.path / "log")
+        with frozen.freeze():
+            truncation = executor.submit(os.truncate, path, 0)
+            wait_until(lambda: remote_path.stat().st_size == 0)
+            thread_id = executor.submit(threading.get_native_id).result()
+            # os.write would repeat the call after EINTR.
+            append = executor.submit(LIBC.write, appender.fileno(), b"local", 5)
+            wait_until(lambda: append.done() or "\nState:\tD" in Path(
+                f"/proc/{thread_id}/status").read_text())
+            remote_appender.write(b"remote,")
+            wait_until(lambda: get_kernel_size(reader.fileno()) > 1 << 40 or truncation.done())
+        truncation.result()
+        assert append.result() == 5
+        assert appender.tell() <= len(b"remote,local")
+    assert len(remote_path.read_bytes()) == len(b"remote,local")
+
+
+def check_truncations_beside_appends(start_cell, start_mount, appender_count):
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    cell.write_file(f"{volume}:/log", b"")
+    paths = [start_mount(cell, volume).path / "log" for _ in range(2)]
+    end_time = time.monotonic() + LOAD_DURATION_S
+
+    def append_records(path):
+        with path.open("ab", 0) as file:
+            while time.monotonic() < end_time:
+                file.write(b"x" * random.choice([80, 5000, 70000]))
+                time.sleep(random.random() * 0.01)
+
+    def read_start(path):
+        with path.open("rb") as file:
+            while time.monotonic() < end_time:
+                os.pread(file.fileno(), 200_000, 0)
+                time.sleep(random.random() * 0.005)
+
+    def truncate_file():
+        while (start_time := time.monotonic()) < end_time:
+            os.truncate(paths[1], 0)
+            assert time.monotonic() - start_time < 4
+            time.sleep(random.random() * 0.2)
+
+    executor = ThreadPoolExecutor(5)
+    calls = [executor.submit(function, path)
+             for function in (append_records, read_start) for path in paths[:appender_count]]
+    calls.append(executor.submit(truncate_file))
+    executor.shutdown(wait=False)  # Only the unmount would end a call that hangs.
+    wait(calls, timeout=120)
+    for call in calls:
+        call.result(timeout=0)
+
+
+def test_truncation_does_not_wait_for_a_remote_appender(start_cell, start_mount):
+    check_truncations_beside_appends(start_cell, start_mount, 1)
+
+
+@mark_known_issue("the truncation and the size's update wait for each READ in turn", is_race=True)
+def test_truncation_does_not_wait_for_appenders_on_two_mounts(start_cell, start_mount):
+    check_truncations_beside_appends(start_cell, start_mount, 2)
 
 
 def check_reads_beside_rewrites(start_cell, start_mount, rewrite_file):
