@@ -4,6 +4,8 @@
 #include <archive_entry.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "base/clock.h"
 #include "base/file_types.h"
 #include "base/limits.h"
@@ -86,6 +88,13 @@ class ArchiveWriter {
     return node ? write_header(*node, 0) : Result<>();
   }
 
+  // GNU tar applies a directory's mode before its files arrive. Other programs apply the first or
+  // the last header of a path, so the added header precedes a further one with the stored mode.
+  Result<> make_writable(const DumpNode& directory) {
+    if (!writes_tar_ || (directory.inode.attributes().mode() & S_IRWXU) == S_IRWXU) return {};
+    return write_header(directory, 0, /*added_mode_bits=*/S_IRWXU);
+  }
+
   bool has_node() const { return node_ != nullptr; }
   const std::vector<std::string>& get_metadata_problems() const { return metadata_problems_; }
 
@@ -119,7 +128,7 @@ class ArchiveWriter {
   }
 
   // Every path but the first is a hard link.
-  Result<> write_header(const DumpNode& node, size_t path_index) {
+  Result<> write_header(const DumpNode& node, size_t path_index, mode_t added_mode_bits = 0) {
     const std::unique_ptr<archive_entry, void (*)(archive_entry*)> owner(archive_entry_new(),
                                                                          archive_entry_free);
     archive_entry* entry = owner.get();
@@ -132,7 +141,7 @@ class ArchiveWriter {
         attributes.type() == pb::FILE_TYPE_DIRECTORY ? 0 : S_ISUID | S_ISGID;
     if ((attributes.mode() & omitted_bits) != 0)
       log_warning("omitting the set-ID bits of {}", node.paths[path_index]);
-    archive_entry_set_mode(entry, get_archive_type(attributes.type()) |
+    archive_entry_set_mode(entry, get_archive_type(attributes.type()) | added_mode_bits |
                                       (attributes.mode() & ALLPERMS & ~omitted_bits));
     for (const pb::ExtendedAttribute& attribute : node.inode.extended_attributes()) {
       if (!attribute.name().starts_with("user.")) continue;
@@ -185,15 +194,31 @@ class ArchiveWriter {
   std::vector<std::string> metadata_problems_;
 };
 
+// GNU tar sets a directory's mode and time at the next member outside it, but files are in inode
+// order. So an archive ends with its directories again, depth-first. They include the symlinks,
+// some of which GNU tar creates last: it defers only the directories that it has not left yet.
+Result<> write_trailing_nodes(ArchiveWriter& writer, std::vector<const DumpNode*> nodes) {
+  const auto get_sort_key = [](unsigned char byte) { return byte == '/' ? 0 : byte; };
+  std::ranges::sort(nodes, [&](const DumpNode* left, const DumpNode* right) {
+    return std::ranges::lexicographical_compare(left->paths.front(), right->paths.front(), {},
+                                                get_sort_key, get_sort_key);
+  });
+  for (const DumpNode* node : nodes) TRY(writer.start_node(node));
+  return {};
+}
+
 // Returns the paths that were left out because their data is damaged.
 Result<std::vector<std::string>> write_tree(ArchiveWriter& writer, DumpTree& tree,
                                             uint64_t top_inode, stream::RecordSource& source,
                                             const ExtractOptions& options) {
   const Path tar_path =
       "." / ("/" / Path(options.volume_path) / "").lexically_normal().relative_path();
+  std::vector<const DumpNode*> trailing_nodes;
   for (const DumpNode* directory : assign_paths(
            tree, top_inode, options.writes_tar ? tar_path.parent_path() : options.output_path)) {
     TRY(writer.start_node(directory));
+    TRY(writer.make_writable(*directory));
+    if (options.writes_tar) trailing_nodes.push_back(directory);
   }
   std::vector<std::string> damaged_paths;
   TRY(stream::visit_records(source, [&](pb::StreamRecord& record) -> Result<> {
@@ -207,8 +232,13 @@ Result<std::vector<std::string>> write_tree(ArchiveWriter& writer, DumpTree& tre
     const bool is_written = !node.paths.empty() && !node.is_damaged &&
                             type != pb::FILE_TYPE_DIRECTORY && type != pb::FILE_TYPE_SOCKET &&
                             !is_device(type);
-    return writer.start_node(is_written ? &node : nullptr);
+    // A further name could lie in a directory that precedes the symlink.
+    const bool is_trailing =
+        is_written && options.writes_tar && type == pb::FILE_TYPE_SYMLINK && node.paths.size() == 1;
+    if (is_trailing) trailing_nodes.push_back(&node);
+    return writer.start_node(is_written && !is_trailing ? &node : nullptr);
   }));
+  TRY(write_trailing_nodes(writer, std::move(trailing_nodes)));
   TRY(writer.close());
   return damaged_paths;
 }

@@ -35,6 +35,34 @@ def test_sparse_files_keep_their_names_and_contents(volume, start_mount, tmp_pat
     assert read_tree(tmp_path / "output") == read_tree(root)
 
 
+@pytest.mark.parametrize("user_id", [0, 65534])
+@pytest.mark.parametrize("program", ["tar", "bsdtar"])
+def test_directories_keep_their_files_modes_and_times(volume, start_mount, tmp_path, program,
+                                                      user_id):
+    root = start_mount(volume.cell, volume.name).path
+    modes = {"a": 0o555, "a-b": 0o750, "a/x": 0o555, "a/y": 0o700, "b": 0o755, "b/z": 0o500}
+    for name in modes:
+        (root / name).mkdir()
+        (root / name / "file").write_text(name)
+        (root / name / "link").symlink_to("../small")
+    for name, mode in modes.items():
+        os.utime(root / name, (10**9, 10**9))
+        (root / name).chmod(mode)
+    volume.back_up()
+    archive = volume.cell.run("backup", "export", volume.name, "--repository", volume.repository,
+                              "--output", "-").stdout
+    output_directory = tmp_path / "output"
+    output_directory.mkdir()
+    os.chown(output_directory, user_id, user_id)
+    subprocess.run([program, "-xf", "-"], input=archive, cwd=output_directory, user=user_id,
+                   group=user_id, umask=0o022, check=True)
+    for name, mode in modes.items():
+        directory = output_directory / name
+        assert (directory / "file").read_text() == name
+        assert os.readlink(directory / "link") == "../small"
+        assert (directory.stat().st_mode & 0o777, directory.stat().st_mtime) == (mode, 10**9), name
+
+
 def test_extraction_keeps_or_names_set_id_bits(volume, start_mount, tmp_path):
     root = start_mount(volume.cell, volume.name).path
     (root / "shared").mkdir()
