@@ -158,16 +158,14 @@ Task<Reply<pb::LogOut>> CredentialService::serve(rpc::Call& call, pb::LogOut::Re
     co_return make_error(ErrorCode::kNotPermitted, "the token is not from a login");
   CO_TRY(co_await replica_.synchronize(call.get_deadline()));
   const pb::Principal* user = replica_.get_database().directory.find_by_id(claims.user());
-  const int64_t expiry_time_ns = auth::get_final_expiry_time_ns(claims);
-  if (!user || user->name() != claims.name() || auth::is_token_revoked(*user, claims) ||
-      expiry_time_ns <= get_wall_time_ns()) {
+  // An expired token is revoked too, because the wall clock may be ahead.
+  if (!user || user->name() != claims.name() || auth::is_token_revoked(*user, claims))
     co_return pb::LogOut::Reply{};
-  }
   pb::UpdatePrincipal::Request update;
   *update.mutable_request_id() = request.request_id();
   update.set_name(claims.name());
   update.mutable_revoked_token()->set_token_id(claims.token_id());
-  update.mutable_revoked_token()->set_expiry_time_ns(expiry_time_ns);
+  update.mutable_revoked_token()->set_expiry_time_ns(auth::get_final_expiry_time_ns(claims));
   CO_TRY(co_await database_service_.write<pb::UpdatePrincipal>(auth::make_identity(claims), update,
                                                                call.get_deadline()));
   co_return pb::LogOut::Reply{};

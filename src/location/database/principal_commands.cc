@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "base/names.h"
 #include "base/repeated_field.h"
 #include "location/database/operations.h"
@@ -7,7 +9,23 @@ namespace {
 
 constexpr int kMaxPersonalGroupCount = 100;
 constexpr int kMaxDirectGroupCount = 5000;
-constexpr int kMaxRevokedTokenCount = 1000;
+constexpr int kMaxRevokedTokenCount = 1000;  // Unexpired ones.
+constexpr int kRetainedExpiredTokenCount = 32;
+
+// Retains the latest expired tokens too, because they are valid again if the wall clock is ahead.
+// Returns the number of unexpired tokens.
+ptrdiff_t prune_revoked_tokens(pb::Principal& principal, int64_t time_ns) {
+  auto& tokens = *principal.mutable_revoked_tokens();
+  std::sort(tokens.pointer_begin(), tokens.pointer_end(),
+            [](const pb::RevokedToken* left, const pb::RevokedToken* right) {
+              return std::pair(left->expiry_time_ns(), left->token_id()) >
+                     std::pair(right->expiry_time_ns(), right->token_id());
+            });
+  const ptrdiff_t unexpired_count = std::ranges::count_if(
+      tokens, [&](const pb::RevokedToken& token) { return token.expiry_time_ns() >= time_ns; });
+  while (tokens.size() > unexpired_count + kRetainedExpiredTokenCount) tokens.RemoveLast();
+  return unexpired_count;
+}
 
 bool is_system_principal(const pb::Principal& principal) {
   return principal.name().starts_with("system:") ||
@@ -228,16 +246,13 @@ Reply<pb::UpdatePrincipal> execute(const Transaction& transaction,
   if (request.has_is_disabled()) principal.set_is_disabled(request.is_disabled());
   principal.set_is_removed(request.is_removed());
   if (request.has_revoked_token()) *principal.add_revoked_tokens() = request.revoked_token();
-  erase_elements(*principal.mutable_revoked_tokens(), [&](const pb::RevokedToken& token) {
-    return token.expiry_time_ns() < transaction.command.time_ns();
-  });
   if (request.revokes_all_tokens()) {
     principal.set_token_epoch(principal.token_epoch() + 1);
     principal.clear_revoked_tokens();
   }
   if (request.revokes_all_tokens() || request.is_disabled() || request.is_removed())
     principal.set_revocation_time_ns(transaction.command.time_ns());
-  if (principal.revoked_tokens_size() > kMaxRevokedTokenCount) {
+  if (prune_revoked_tokens(principal, transaction.command.time_ns()) > kMaxRevokedTokenCount) {
     return make_error(ErrorCode::kTooLarge,
                       "{} has {} revoked tokens: revoke all with `cellfs user revoke`",
                       principal.name(), kMaxRevokedTokenCount);
