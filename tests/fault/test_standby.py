@@ -304,6 +304,21 @@ def test_standby_takes_over_during_a_restore_and_fencing_numbers_rise(cell, tmp_
         assert third_claim["fencing_number"] > second_claim["fencing_number"]
 
 
+def test_move_waits_for_the_activation_of_a_promoted_standby(cell, tmp_path):
+    disk = FaultyDisk(cell, tmp_path)
+    name = cell.create_volume("--server", "file-2")
+    cell.write_file(f"{name}:/file", b"contents")
+    cell.run("volume", "add-standby", name, "file-1")
+    cell.kill_node("file-2")
+    disk.write_settings(sync_delay_us=1_000_000)  # Prolongs the activation.
+    wait_until(lambda: any((row["name"], row["server"]) == (name, "file-1")
+                           for row in cell.run_json("volume", "list")))
+    cell.run("volume", "move", name, "file-0")
+    disk.write_settings()
+    assert show_volume(cell, name)["server"] == "file-0"
+    assert cell.read_file(f"{name}:/file") == b"contents"
+
+
 def test_move_to_the_standby_exchanges_the_roles_without_copying(cell, tmp_path, start_mount):
     volume = BackedUpVolume(cell, tmp_path, "--server", "file-1")
     cell.run("volume", "add-standby", volume.name, "file-2")

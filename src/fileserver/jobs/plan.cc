@@ -82,6 +82,14 @@ Step plan_prerequisite_step(const pb::VolumeEntry& entry, const CopyFacts& copy,
                                                                     : Step::kNone;
 }
 
+// The standby is promoted, and its activation has yet to make it the read-write copy.
+bool awaits_activation(const pb::VolumeEntry& entry, const VolumeFacts& facts) {
+  const std::optional<CopyFacts>& copy = facts.standby;
+  if (!copy || !copy->partition_health || copy->store_id != entry.store_id()) return false;
+  return copy->state.phase() == pb::COPY_PHASE_ACTIVE ||
+         (entry.promoted_term() != 0 && copy->state.paired_term() == entry.promoted_term());
+}
+
 Step plan_job_step(const pb::Job& job, const VolumeFacts& facts) {
   const std::optional<CopyFacts>& copy = facts.read_write;
   const bool is_done = copy && is_published_by(copy->state, job.id());
@@ -162,6 +170,9 @@ Step plan_volume_step(const std::string& server, const pb::VolumeEntry* entry,
     const Step step = plan_prerequisite_step(*entry, *facts.read_write, facts.is_claimed);
     if (step != Step::kNone) return step;
   }
+  const bool needs_copy = job.kind() == pb::JOB_KIND_MOVE || job.kind() == pb::JOB_KIND_RELEASE;
+  if (needs_copy && !job.is_cancel_requested() && awaits_activation(*entry, facts))
+    return Step::kNone;
   return plan_job_step(job, facts);
 }
 

@@ -77,7 +77,7 @@ VolumeFacts LocalVolume::get_facts() const {
     return copy ? std::optional(copy.get_facts()) : std::nullopt;
   };
   VolumeFacts facts{describe_copy(read_write), describe_copy(incoming), describe_copy(replica),
-                    describe_copy(staged_replica)};
+                    describe_copy(staged_replica), describe_copy(standby)};
   facts.is_mirrored = standby_lease_expiry != nullptr;
   return facts;
 }

@@ -27,6 +27,7 @@ struct VolumeFacts {
   std::optional<CopyFacts> incoming;
   std::optional<CopyFacts> replica;
   std::optional<CopyFacts> staged_replica;
+  std::optional<CopyFacts> standby;
   bool is_claimed = false;
   bool is_restore_abandoned = false;
   bool has_uncertain_commit = false;  // Only a restart shows whether the job's work is stored.
