@@ -119,13 +119,6 @@ bool is_newer_than_chain(const pb::StoredCopyInfo& copy, const Repository& repos
 Task<Result<RestoreReport>> restore_from_standby(Tool& tool, RestoreTarget target) {
   const std::string& server = target.standby->server;
   const pb::VolumeEntry& entry = *target.expected_entry;
-  if (entry.standby().is_in_sync()) {
-    co_return make_error(
-        ErrorCode::kConflict,
-        "its standby on {} is in sync, and takes over; if it does not, run `cellfs "
-        "partition retire` for the lost partition",
-        server);
-  }
   pb::OpenDump::Request request;
   request.set_volume_id(entry.id());
   request.set_is_standby(true);
@@ -272,14 +265,32 @@ class ServerRecovery {
     co_return true;
   }
 
+  // Only the copies of a pair end its term, so a restore may do that only if neither is left.
+  Task<Result<>> check_pair_is_lost(const pb::VolumeEntry& entry, bool has_standby_copy) {
+    bool has_copy = has_standby_copy;
+    if (!has_copy && !can_relocate(entry)) {
+      CO_TRY_ASSIGN(auto volumes,
+                    co_await list_read_write_volumes(tool_, entry.server(), {entry.id()}));
+      has_copy = volumes[entry.id()].incarnation() != 0;
+    }
+    if (!has_copy) co_return {};
+    co_return make_error(ErrorCode::kConflict,
+                         "its standby on {} is in sync, and takes over; if it does not, run "
+                         "`cellfs partition retire` for the lost partition",
+                         entry.standby().server());
+  }
+
   Task<Result<>> restore_entry(const pb::VolumeEntry& entry) {
     CO_TRY_ASSIGN(const auto standby, co_await find_standby_copy(tool_, entry));
+    const bool is_in_sync = entry.standby().is_in_sync();
+    if (is_in_sync) CO_TRY(co_await check_pair_is_lost(entry, standby.has_value()));
     auto chain = co_await tool_.run_on_worker(
         [&] { return repository_.find_chain_by_id(entry.id(), options_.time_ns); });
     RestoreTarget target{.server = options_.target_server,
                          .expected_entry = entry,
                          .requires_lost = true,
-                         .standby = standby};
+                         .standby = standby,
+                         .lost_standby_term = is_in_sync ? entry.standby_term() : 0};
     const bool prefers_standby = co_await tool_.run_on_worker([&] {
       return standby && (!chain || is_newer_than_chain(standby->copy, repository_, *chain));
     });

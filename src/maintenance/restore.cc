@@ -59,8 +59,10 @@ Task<Result<pb::VolumeEntry>> create_empty_volume(Tool& tool, std::string name, 
 
 Task<Result<pb::VolumeEntry>> start_target_job(Tool& tool, const RestoreTarget& target,
                                                pb::VolumeSettings settings) {
-  if (target.expected_entry)
-    co_return co_await start_restore_job(tool, *target.expected_entry, target.server);
+  if (target.expected_entry) {
+    co_return co_await start_restore_job(tool, *target.expected_entry, target.server,
+                                         target.lost_standby_term);
+  }
   const auto existing = co_await tool.get_location().lookup_volume(
       target.name, client::Consistency::kLinearizable, tool.get_deadline());
   if (!existing) {
@@ -150,12 +152,13 @@ Task<Result<>> finish_restore(Tool& tool, const pb::VolumeEntry& entry) {
 }
 
 Task<Result<pb::VolumeEntry>> start_restore_job(Tool& tool, pb::VolumeEntry entry,
-                                                std::string server) {
+                                                std::string server, uint64_t lost_standby_term) {
   pb::StartJob::Request request;
   request.set_volume_id(entry.id());
   request.set_kind(pb::JOB_KIND_RESTORE);
   request.set_target_server(std::move(server));
   request.set_expected_incarnation(entry.incarnation());
+  request.set_lost_standby_term(lost_standby_term);
   CO_TRY_ASSIGN(const auto reply,
                 co_await tool.get_location().write<pb::StartJob>(request, tool.get_deadline()));
   co_return reply.volume();

@@ -20,6 +20,7 @@ struct RestoreTarget {
   bool requires_lost = false;  // kExists if the volume's server has its current contents.
   std::optional<ServerCopy> standby = {};        // The volume gets its snapshots.
   std::vector<std::string> content_labels = {};  // For a snapshot of the restored contents.
+  uint64_t lost_standby_term = 0;                // As in StartJob. Requires `expected_entry`.
 };
 
 struct RestoreReport {
@@ -50,7 +51,7 @@ using ChunkProducer = std::function<Task<Result<>>(ChunkSink)>;
 // Starts a restore job on `server` (empty: the volume's own). kStale if the volume was restored
 // since `entry` was read.
 Task<Result<pb::VolumeEntry>> start_restore_job(Tool& tool, pb::VolumeEntry entry,
-                                                std::string server);
+                                                std::string server, uint64_t lost_standby_term = 0);
 // Supplies the contents for the restore job of `entry`, and waits for the job's end.
 Task<Result<RestoreReport>> run_restore_job(Tool& tool, pb::VolumeEntry entry, RestoreTarget target,
                                             ChunkProducer produce_chunks);

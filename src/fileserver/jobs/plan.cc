@@ -143,6 +143,9 @@ Step plan_volume_step(const std::string& server, const pb::VolumeEntry* entry,
   if (facts.has_displaced_copy) return Step::kRetainCopy;
   if (awaits_standby_step(server, entry, facts)) {
     const std::optional<CopyFacts>& copy = facts.read_write;
+    // A restore has stored nothing yet, and the term may last until an operator retires a store.
+    if (is_owner && !copy && job.kind() == pb::JOB_KIND_RESTORE && job.is_cancel_requested())
+      return Step::kFailJob;
     const bool can_offer = copy && has_all_acknowledged_changes(*copy) &&
                            (facts.is_unlisted || (entry != nullptr && is_survivor(*entry, *copy)));
     return can_offer ? Step::kOfferCopy : Step::kNone;

@@ -178,7 +178,9 @@ PairFacts StandbyCoordinator::collect_facts(Pair& pair) {
           pair.link->get_stall_duration(pair.mirrored->standby_store.store_id()) == 0s,
       .demand = *pair.demands.rbegin(),
       .is_primary_silent = is_silent,
-      .reaches_majority = location_.get_current_time() >= pair.silence_time};
+      .reaches_majority = location_.get_current_time() >= pair.silence_time,
+      .may_evict_itself = local.standby.is_usable() && local.entry &&
+                          context_.peers.is_retired(local.entry->store_id())};
 }
 
 std::optional<PairFacts::Copy> StandbyCoordinator::describe_copy(const Pair& pair,

@@ -55,10 +55,9 @@ PairStep plan_primary_step(const pb::VolumeEntry& entry, const PairFacts& facts)
 PairStep plan_standby_step(const pb::VolumeEntry& entry, const PairFacts& facts) {
   const PairFacts::Copy& copy = *facts.standby;
   if (!entry.standby().is_in_sync()) return PairStep::kNone;
-  if (copy.paired_term != entry.standby_term() || !copy.is_intact || !facts.is_primary_silent ||
-      copy.currency == Currency::kBehind) {
-    return PairStep::kNone;
-  }
+  if (copy.paired_term != entry.standby_term() || !copy.is_intact)
+    return facts.may_evict_itself ? PairStep::kProposeEviction : PairStep::kNone;
+  if (!facts.is_primary_silent || copy.currency == Currency::kBehind) return PairStep::kNone;
   if (copy.currency == Currency::kUnknown) return PairStep::kComparePositions;
   return facts.reaches_majority ? PairStep::kTakeOver : PairStep::kConfirmMajority;
 }

@@ -86,6 +86,7 @@ struct PairFacts {
 
   bool is_primary_silent = false;  // The lease that this server granted has expired.
   bool reaches_majority = false;   // Since then.
+  bool may_evict_itself = false;   // The primary's store is retired, and the standby's is usable.
 };
 
 enum class PairStep {
@@ -94,7 +95,6 @@ enum class PairStep {
   kFill,  // Ends with an asynchronous attachment.
   kPair,
   kProposeInSync,
-  kProposeEviction,
   kProposeDropFormer,
   kUnpair,  // Serves alone again.
   kResign,  // Stops serving, and proposes the promotion.
@@ -102,6 +102,7 @@ enum class PairStep {
   kMarkRolledBack,
   // Both.
   kComparePositions,
+  kProposeEviction,
   // The standby.
   kConfirmMajority,  // Revoking the lease without one would prolong a short outage.
   kTakeOver,         // Revokes the lease, and proposes the promotion.

@@ -79,6 +79,8 @@ Result<> prepare_move(const Transaction& transaction, const pb::StartJob::Reques
 Result<> prepare_restore(const Transaction& transaction, const pb::StartJob::Request& request,
                          pb::VolumeEntry& entry) {
   Database& database = transaction.database;
+  if (request.lost_standby_term() != 0 && request.lost_standby_term() == entry.standby_term())
+    end_standby_term(entry, database.allocate_generation());
   TRY(check_standby_is_redundant(transaction, entry));
   if (has_lost_store(database, entry)) entry.clear_store_id();
   if (!request.target_server().empty() && request.target_server() != entry.server()) {

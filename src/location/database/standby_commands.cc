@@ -129,7 +129,8 @@ Reply<pb::ProposeStandbyChanges> execute(const Transaction& transaction,
         proposal.has_vouch_generation() &&
         proposal.vouch_generation() < transaction.database.counters.vouch_generation();
     if (entry && !precedes_vouch &&
-        accepts_proposal(*entry, transaction.command.user_name(), proposal)) {
+        accepts_proposal(*entry, transaction.command.user_name(), proposal,
+                         has_lost_store(transaction.database, *entry))) {
       execute_proposal(transaction, *entry, proposal);
       entry = volumes.find_by_id(proposal.volume_id());
     }

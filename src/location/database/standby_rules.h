@@ -17,7 +17,7 @@ inline void end_standby_term(pb::VolumeEntry& entry, uint64_t new_term) {
 
 // Eviction and promotion expect the same state, so at most one of them succeeds.
 inline bool accepts_proposal(const pb::VolumeEntry& entry, const std::string& caller,
-                             const pb::StandbyProposal& proposal) {
+                             const pb::StandbyProposal& proposal, bool is_primary_lost = false) {
   const bool is_in_sync = entry.standby().is_in_sync();
   if (entry.has_standby() == (proposal.change() == pb::STANDBY_CHANGE_DROP_FORMER) ||
       entry.standby_term() != proposal.expected_term() ||
@@ -26,6 +26,9 @@ inline bool accepts_proposal(const pb::VolumeEntry& entry, const std::string& ca
   }
   if (proposal.change() == pb::STANDBY_CHANGE_PROMOTE)
     return is_in_sync && (caller == entry.server() || caller == entry.standby().server());
+  // A primary that can return would serve alone, without a comparison with its standby.
+  if (is_primary_lost && caller == entry.standby().server())
+    return proposal.change() == pb::STANDBY_CHANGE_EVICT;
   return caller == entry.server() && (!is_in_sync || proposal.change() == pb::STANDBY_CHANGE_EVICT);
 }
 
