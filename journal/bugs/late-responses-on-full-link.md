@@ -9,8 +9,8 @@ Found by the independent test of overload, and by simulations of P5. **Open.**
 | 387 to 553 ms at 10 Mbit/s | Windows drain at 3 MB/s until a slow round has ended | The drain waits 200 ms until the link has proved faster | 159 to 197 ms, and 339 at 5 Mbit/s |
 | Light users' p99 is up to 180 ms beside 2,000 readers with jitter | One short round grows the window before the last growth shows | Growth follows the decaying maximum of the delay | 36 to 65 ms over 40 seeds, for 6% of the readers' rate |
 
-**Why it is not applied.** In three of four runs of `retry_storm` on a busy machine, about 200,000 results were unverified, against none of five runs without the
-patch. That points to more mutations with an unknown outcome. The cause is not traced. The other tests of time limits passed.
+**Why it is not applied.** It has had no run of `retry_storm` on a quiet machine. On a busy one, that test fails with and without the patch: busy replies take over 200 ms,
+and some runs leave about 200,000 results unverified (four of seven with it, one of nine without). The other tests of time limits passed.
 
 **Failed attempts.**
 
