@@ -162,3 +162,8 @@ The tree actor accepts that `ESTALE`, but not when `close` reported it. It now a
 Four reruns of the seed did not reach the case, so the new branch has not run.
 | The campaign's `TreeActor` | After an accepted `ESTALE` of an expired orphan, `close` may repeat that error | Accepted: `close` must report a write that was not stored. The conditions for the first `ESTALE` are unchanged, and any other error still fails |
 | The kernel file simulation's probes | Follow the daemon's new step | The same checks. Its kernel model does not zero the last page, so it [cannot find that bug](inode-lock.md#zeros-in-place-of-a-remote-append) |
+
+## Unverified results
+
+A round now fails if over 5% of its results are checked for staleness only, and `racing_tools` fails on any timeout. The first check then failed `retry_storm` in one of nine runs
+on a busy machine, with 173,830 such results, so it omits the scenarios with an overload. Their count is reported, and their contents may go partly unchecked.

@@ -74,7 +74,11 @@ class Load:
         findings = Findings(violations=result["violation_examples"])
         findings.operation_counts["file"] = result["verification"]["checked_result_count"]
         unverified_count = result["verification"].get("unverified_result_count", 0)
-        if unverified_count > MAX_UNVERIFIED_FRACTION * findings.operation_counts["file"]:
+        findings.maxima["unverified_results"] = unverified_count
+        # An overload leaves too many mutations without a reply for the checker to order them.
+        is_overloaded = not {"overload", "retry_storm"}.isdisjoint(self.scenario.workloads)
+        max_count = MAX_UNVERIFIED_FRACTION * findings.operation_counts["file"]
+        if unverified_count > max_count and not is_overloaded:
             findings.violations.append(f"invalid_round: {unverified_count} results are unverified")
         findings.disk_errors = [
             DiskError(error["kind"], error["message"], self.start_time + error["begin_s"],
