@@ -9,7 +9,7 @@ Found by the independent test of the mount.
 **Fix.** When a server reports the expiry and the local clock agrees, the mount reads anonymously until the token file changes. It sends no mutation
 meanwhile, because an anonymous one would have another owner and none of the user's locks. Calls that waited for a login still do.
 
-The independent test of that fix found two faults. The change of user ended the connections, so mutations in flight gave `ETIMEDOUT`; it now waits for their replies.
+The independent test of that fix found two faults. The change of user ended the connections, so mutations in flight gave `ETIMEDOUT`; it now waits for their replies, and so do public reads, which a second test found refused meanwhile.
 A location lookup that met the expiry first did not withdraw the token, and now does. It also noted that a file with a lock, even the implicit one of a read-write descriptor,
 cannot be read until the login, because that lock cannot be verified. The manual says so.
 

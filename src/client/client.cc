@@ -82,6 +82,10 @@ void ClientState::set_default_deadline(CallOptions& call_options) const {
 }
 
 bool ClientState::needs_login(const Error& error, LoginWait wait) const {
+  // Any call waits for withdraw_expired_token, after which it may succeed.
+  const bool awaits_withdrawal =
+      !expired_token.empty() && !is_logged_out() && sent_mutation_count > 0;
+  if (awaits_withdrawal && error.detail == auth::kExpiredDetail) return true;
   if (wait == LoginWait::kNever) return false;
   if (wait == LoginWait::kAfterExpiry && is_logged_out() && expired_token.empty()) return false;
   // A logout revokes the token before it removes the file, and may run on another machine.

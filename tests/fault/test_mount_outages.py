@@ -124,6 +124,7 @@ def test_public_file_is_readable_if_a_lookup_meets_the_expiry_first(cell, volume
 def test_mutation_in_flight_at_the_expiry_gets_its_reply(cell, volume, user_mount, start_mount):
     for name in ("held", "private"):
         cell.run("file", "mkdir", f"{volume}:/{name}")
+    cell.run("acl", "set", f"{volume}:/", "system:anyuser", "read")
     frozen = start_mount(cell, volume)
     issue_token(cell, "ada", "--lifetime", "3s").rename(user_mount.token_file)
     os.listdir(frozen.path / "held")
@@ -132,6 +133,7 @@ def test_mutation_in_flight_at_the_expiry_gets_its_reply(cell, volume, user_moun
         # The server holds the reply until the frozen mount's lease ends.
         is_refused = executor.submit(is_denied, os.mkdir, user_mount.path / "held/new")
         wait_until(lambda: is_denied(os.mkdir, next(names)))
+        assert (user_mount.path / "file").read_bytes() == b"old"
         status = 1 if is_refused.result() else 0
     cell.run("file", "stat", f"{volume}:/held/new", status=status)
 
