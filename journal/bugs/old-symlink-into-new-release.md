@@ -18,6 +18,6 @@ The entry of a symlink in a release is never cached, because a walk through cach
 **Still open.** A walk that stalls for over 1 s after the switch is not restarted if another thread has cached the rest of its path again, unless it opens the result. A caller that the mount may not trace can get `ESTALE` from `mkdir`, or from `fstat` of a new `O_PATH`
 descriptor, for 1 s after a switch.
 
-**Cost.** The release's attributes and entries are not cached for 1 s after such a switch, and each use of a symlink in a release is one LOOKUP. Not measured.
+**Cost.** The release's attributes and entries are not cached for 1 s after such a switch, and each use of a symlink in a release is one LOOKUP. On a loaded machine, `stat` through one took 33 to 85 µs instead of 8 to 36.
 
 **Test.** `test_release_visibility.py`, where a frozen second mount holds the walk.

@@ -22,7 +22,7 @@ void PathWalkRestarts::record_switch(const client::ReleaseSwitch& change, const 
   recent = {.end_time = now + kMaxPathWalkDuration, .changed_inodes = change.changed_inodes};
   for (const NodePointer& node : nodes.list_nodes(change.new_view.volume, pb::VIEW_KIND_RELEASE)) {
     if (!may_have_changed(recent.changed_inodes, node->key.inode)) continue;
-    recent.kernel_entries.emplace(node->parent_inode_number, node->name);
+    recent.kernel_entries[{node->parent_inode_number, node->name}] = true;
     recent.changes_paths |=
         node->key.kind == NodeKind::kInode && !S_ISREG(node->attributes.st_mode);
   }
@@ -49,6 +49,8 @@ bool PathWalkRestarts::record_lookup(const Node& child, pid_t thread_id, uint64_
   if (!spans_switch && child.key.view_kind != pb::VIEW_KIND_RELEASE) return false;
   Walk& walk = get_walk(thread_id, now);
   walk.last_node = child.id;
+  walk.symlink_switch_count =
+      S_ISLNK(child.attributes.st_mode) ? std::optional(switch_count) : std::nullopt;
   if (walk.state != WalkState::kStarted) return true;
   if (spans_switch) walk.state = WalkState::kSpansSwitch;
   walk.end_time = now + kMaxStallDuration;
@@ -68,7 +70,8 @@ bool PathWalkRestarts::may_end_walk(const Node& node, pid_t thread_id) const {
 }
 
 void PathWalkRestarts::record_restart(pid_t thread_id, TimePoint now) {
-  get_walk(thread_id, now) = {WalkState::kRestarted, now + kMaxStallDuration};
+  Walk& walk = get_walk(thread_id, now);
+  walk = {WalkState::kRestarted, now + kMaxStallDuration, 0, walk.symlink_switch_count};
   for (auto& [volume, recent] : switches_) {
     if (now < recent.end_time) recent.restarted_threads.insert(thread_id);
   }
@@ -82,9 +85,12 @@ bool PathWalkRestarts::has_recent_switch(const Node& node, TimePoint now) const 
 
 bool PathWalkRestarts::should_restart(const Node& directory, const std::string& name,
                                       pid_t thread_id, TimePoint now) {
-  if (const auto walk = walks_.find(thread_id);
-      walk != walks_.end() && walk->second.state == WalkState::kRestarted) {
-    walks_.erase(walk);  // A missing name ends the repeated walk.
+  bool follows_old_symlink = false;
+  if (const auto walk = walks_.find(thread_id); walk != walks_.end()) {
+    follows_old_symlink =
+        walk->second.symlink_switch_count.value_or(switch_count_) != switch_count_;
+    // A missing name ends the repeated walk.
+    if (walk->second.state == WalkState::kRestarted) walks_.erase(walk);
   }
   if (directory.view.kind != pb::VIEW_KIND_RELEASE) return false;
   const auto entry = switches_.find(directory.view.volume);
@@ -92,7 +98,13 @@ bool PathWalkRestarts::should_restart(const Node& directory, const std::string& 
   RecentSwitch& recent = entry->second;
   if (!may_have_changed(recent.changed_inodes, directory.inode)) return false;
   // If the kernel has an entry, the first lookup only discards that, and the walk sends a second.
-  if (recent.kernel_entries.erase({compute_inode_number(directory.key), name}) > 0) return false;
+  // Several threads can send that first one, and the kernel ignores its error.
+  if (const auto known = recent.kernel_entries.find({compute_inode_number(directory.key), name});
+      known != recent.kernel_entries.end()) {
+    const bool is_first_lookup = std::exchange(known->second, false);
+    if (follows_old_symlink) return true;
+    if (is_first_lookup) return false;
+  }
   return recent.restarted_threads.insert(thread_id).second;
 }
 

@@ -40,13 +40,17 @@ class PathWalkRestarts {
     WalkState state = WalkState::kStarted;
     TimePoint end_time;
     NodeId last_node = 0;
+    // If last_node is a symlink, the switch count when its lookup began. It outlasts an ESTALE,
+    // because a walk that is really repeated looks the symlink up again.
+    std::optional<uint64_t> symlink_switch_count;
   };
 
   struct RecentSwitch {
     TimePoint end_time;
     std::optional<std::vector<InodeId>> changed_inodes;
     // Of the changed nodes: the parent's inode number, and the name.
-    std::set<std::pair<uint64_t, std::string>> kernel_entries;
+    // True until the first lookup of that name.
+    std::map<std::pair<uint64_t, std::string>, bool> kernel_entries;
     std::set<pid_t> restarted_threads;
     bool changes_paths = false;
   };
