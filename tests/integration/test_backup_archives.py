@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from support.backup import BackedUpVolume, read_tree
+from support.known_issues import mark_known_issue
 
 
 @pytest.fixture
@@ -35,6 +36,18 @@ def test_sparse_files_keep_their_names_and_contents(volume, start_mount, tmp_pat
     assert read_tree(tmp_path / "output") == read_tree(root)
 
 
+def extract_export(volume, tmp_path, program, user_id):
+    volume.back_up()
+    archive = volume.cell.run("backup", "export", volume.name, "--repository", volume.repository,
+                              "--output", "-").stdout
+    output_directory = tmp_path / "output"
+    output_directory.mkdir()
+    os.chown(output_directory, user_id, user_id)
+    subprocess.run([program, "-xf", "-"], input=archive, cwd=output_directory, user=user_id,
+                   group=user_id, umask=0o022, check=True)
+    return output_directory
+
+
 @pytest.mark.parametrize("user_id", [0, 65534])
 @pytest.mark.parametrize("program", ["tar", "bsdtar"])
 def test_directories_keep_their_files_modes_and_times(volume, start_mount, tmp_path, program,
@@ -48,19 +61,24 @@ def test_directories_keep_their_files_modes_and_times(volume, start_mount, tmp_p
     for name, mode in modes.items():
         os.utime(root / name, (10**9, 10**9))
         (root / name).chmod(mode)
-    volume.back_up()
-    archive = volume.cell.run("backup", "export", volume.name, "--repository", volume.repository,
-                              "--output", "-").stdout
-    output_directory = tmp_path / "output"
-    output_directory.mkdir()
-    os.chown(output_directory, user_id, user_id)
-    subprocess.run([program, "-xf", "-"], input=archive, cwd=output_directory, user=user_id,
-                   group=user_id, umask=0o022, check=True)
+    output_directory = extract_export(volume, tmp_path, program, user_id)
     for name, mode in modes.items():
         directory = output_directory / name
         assert (directory / "file").read_text() == name
         assert os.readlink(directory / "link") == "../small"
         assert (directory.stat().st_mode & 0o777, directory.stat().st_mtime) == (mode, 10**9), name
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
+@mark_known_issue("GNU tar creates a hard-linked symlink after it has applied the directory's mode")
+def test_read_only_directory_keeps_a_hard_linked_symlink(volume, start_mount, tmp_path):
+    directory = start_mount(volume.cell, volume.name).path / "directory"
+    directory.mkdir()
+    (directory / "first").symlink_to("../small")
+    os.link(directory / "first", directory / "second", follow_symlinks=False)
+    directory.chmod(0o555)
+    output_directory = extract_export(volume, tmp_path, "tar", 65534)
+    assert os.readlink(output_directory / "directory/second") == "../small"
 
 
 def test_extraction_keeps_or_names_set_id_bits(volume, start_mount, tmp_path):
