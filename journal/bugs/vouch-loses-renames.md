@@ -10,6 +10,6 @@ Found by the independent test of the fixes of servers and tools.
 
 **Rejected.** Renaming the obsolete entry would give it a new generation, and its server would apply it.
 
-**Cost.** Rule version 2. If the obsolete entry's volume was purged, no server returns it, and an operator has to remove it and rename the other.
+**Cost.** Rule version 2.
 
 **Test.** `test_lost_location_changes.py::test_running_file_servers_return_the_renames_that_a_vouch_lost`.

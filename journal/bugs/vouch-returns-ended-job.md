@@ -6,7 +6,8 @@ Found by the independent test of [the stored entries](vouch-after-restart.md), w
 
 **Cause.** The returned entry has a new generation, so the former server accepted it. The job's completion then made the database refuse the later entry.
 
-**Fix.** A server ignores a returned entry from before the volume left it.
+**Fix.** A server ignores a returned entry from before the volume left it. The first version compared with the latest drop, but another returned entry can cause
+another drop. The stored drop from before the vouch now stays. A server also discards no copy while its reports are pending, because an obsolete drop can precede the return of its own entry.
 
 **Cost.** None.
 

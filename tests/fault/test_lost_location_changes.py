@@ -5,7 +5,6 @@ import shutil
 import pytest
 
 from support.cell import wait_until
-from support.known_issues import mark_known_issue
 from support.volumes import (replace_disk, save_disk, show_volume, wait_for_jobs, wait_for_replicas,
                              wait_for_standby)
 
@@ -154,13 +153,23 @@ def test_report_of_a_read_only_copy_does_not_displace_a_lost_move(start_cell, tm
     assert cell.read_file("software:/file") == b"contents"
 
 
-def test_returned_entry_with_an_ended_job_does_not_displace_a_later_move(start_cell):
-    cell = start_cell(file_servers=4, location_servers=3)
+@pytest.mark.parametrize("has_earlier_drop", [False, True])
+def test_returned_entry_with_an_ended_job_does_not_displace_a_later_move(start_cell,
+                                                                         has_earlier_drop):
+    """With has_earlier_drop, file-4 first returns an entry that does not name file-1."""
+    cell = start_cell(file_servers=5 if has_earlier_drop else 4, location_servers=3)
     cell.run("volume", "create", "home", "--server", "file-1")
     for server in ("file-0", "file-3"):
         cell.run("volume", "add-replica", "home", server)
     stop_current_member(cell)
     cell.wait_for_sync_site()
+    if has_earlier_drop:
+        cell.run("volume", "move", "home", "file-2")
+        cell.run("volume", "add-replica", "home", "file-4")
+        cell.create_volume("--server", "file-4")  # Waits until the server has stored the entry.
+        cell.kill_node("file-4")
+        cell.run("volume", "remove-replica", "home", "file-4")
+        cell.run("volume", "move", "home", "file-1")
     cell.pause_node("file-1")
     with cell.start_command("volume", "release", "home"):
         wait_until(lambda: cell.run_json("job", "list"))
@@ -175,8 +184,13 @@ def test_returned_entry_with_an_ended_job_does_not_displace_a_later_move(start_c
     lose_current_members(cell)
     cell.kill_node("file-2")
     vouch_for_remaining_members(cell)
+    if has_earlier_drop:
+        cell.start_node("file-4")
+        wait_until(lambda: list_volume_servers(cell)["home"] == "file-2")
+        cell.create_volume("--server", "file-1")  # Waits until the server has the drop.
     cell.start_node("file-3")
-    wait_until(lambda: len(list_volume_servers(cell)) >= 4)  # file-1 and file-3 have reported.
+    expected_count = 6 if has_earlier_drop else 4
+    wait_until(lambda: len(list_volume_servers(cell)) >= expected_count)  # All have reported.
     cell.create_volume("--server", "file-1")
     cell.start_node("file-2")
     wait_until(lambda: list_volume_servers(cell)["home"] == "file-2", timeout_s=15)
@@ -228,19 +242,28 @@ def test_running_file_servers_return_the_renames_that_a_vouch_lost(cell, renames
         assert cell.read_file(f"{name}:/file") == b"before the vouch"
 
 
-@mark_known_issue("file servers do not report the volumes that were purged", is_race=True)
-def test_purged_volume_does_not_return_after_a_vouch(cell):
+@pytest.mark.parametrize("restarts_server", [False, True])
+def test_purged_volume_does_not_return_after_a_vouch(cell, restarts_server):
     cell.run("volume", "remove", "unpaired")
     cell.run("volume", "purge", "unpaired")
+    cell.run("volume", "create", "unpaired", "--server", "file-2")
+    cell.write_file("unpaired:/file", b"second volume")
+    cell.create_volume("--server", "file-1")  # Waits until the server has stored the purge.
+    expected_ids = list_volume_ids(cell)
     lose_current_members(cell)
+    if restarts_server:
+        cell.kill_node("file-1")
     vouch_for_remaining_members(cell)
-    cell.create_volume("--server", "file-1")
-    wait_until(lambda: "unpaired" not in list_volume_ids(cell), timeout_s=10)
+    if restarts_server:
+        wait_until(lambda: f"recovered.{expected_ids['unpaired']}" in list_volume_ids(cell))
+        cell.start_node("file-1")
+    wait_until(lambda: list_volume_ids(cell) == expected_ids, timeout_s=10)
+    assert cell.read_file("unpaired:/file") == b"second volume"
+    assert cell.run_json("volume", "list", "--removed") == []
 
 
-@mark_known_issue("an entry that names an unregistered server is refused, and not reported again",
-                  is_race=True)
-def test_entry_that_names_a_new_server_returns_after_a_vouch(start_cell):
+def start_cell_with_lost_registration(start_cell):
+    """location-0 is down. It knows the volume `home` on file-1, but not the server file-3."""
     cell = start_cell(file_servers=4, location_servers=3)
     cell.run("volume", "create", "home", "--server", "file-1")
     cell.kill_node("file-3")
@@ -249,11 +272,66 @@ def test_entry_that_names_a_new_server_returns_after_a_vouch(start_cell):
     cell.wait_for_sync_site()
     cell.start_node("file-3")
     wait_until(lambda: len(cell.run_json("partition", "list")) == 4)
+    return cell
+
+
+def test_entry_that_names_a_new_server_returns_after_a_vouch(start_cell):
+    cell = start_cell_with_lost_registration(start_cell)
     cell.run("volume", "add-replica", "home", "file-3")
     cell.kill_node("file-3")
     cell.run("volume", "move", "home", "file-2")
+    cell.write_file("home:/file", b"contents")
     lose_current_members(cell)
     vouch_for_remaining_members(cell)
-    cell.create_volume("--server", "file-2")
+    wait_until(lambda: list_volume_servers(cell)["home"] == "file-2", timeout_s=10)
+    assert cell.read_file("home:/file") == b"contents"
+    cell.start_node("file-3")
+    wait_until(lambda: show_volume(cell, "home")["replicas"], timeout_s=10)
+    assert list_volume_servers(cell)["home"] == "file-2"
+    assert cell.read_file("home:/file") == b"contents"
+
+
+def test_entry_that_names_a_new_standby_returns_when_that_registers(start_cell):
+    cell = start_cell_with_lost_registration(start_cell)
+    cell.run("volume", "add-standby", "home", "file-3")
+    cell.kill_node("file-3")
+    cell.run("volume", "move", "home", "file-2")
+    cell.write_file("home:/file", b"contents")
+    lose_current_members(cell)
+    vouch_for_remaining_members(cell)
+    cell.create_volume("--server", "file-2")  # Waits until the server has reported.
     cell.start_node("file-3")
     wait_until(lambda: list_volume_servers(cell)["home"] == "file-2", timeout_s=10)
+    assert cell.read_file("home:/file") == b"contents"
+    wait_for_standby(cell, "home")
+
+
+def test_restarted_server_keeps_a_volume_whose_return_a_vouch_lost(start_cell):
+    cell = start_cell(file_servers=3, location_servers=3)
+    cell.run("volume", "create", "home", "--server", "file-1")
+    cell.run("volume", "move", "home", "file-2")
+    stop_current_member(cell)
+    cell.wait_for_sync_site()
+    cell.run("volume", "move", "home", "file-1")
+    cell.write_file("home:/file", b"contents")
+    cell.create_volume("--server", "file-1")  # Waits until the server has the earlier entries.
+    lose_current_members(cell)
+    cell.kill_node("file-1")
+    vouch_for_remaining_members(cell)
+    cell.start_node("file-1")
+    wait_until(lambda: list_volume_servers(cell)["home"] == "file-1", timeout_s=15)
+    assert cell.read_file("home:/file") == b"contents"
+    assert cell.run_json("volume", "list", "--removed") == []
+
+
+def test_restarted_primary_returns_the_exchange_that_a_vouch_lost(cell):
+    """The standby's server stays down until the check, so no failover can change the result."""
+    expected_servers = list_volume_servers(cell)
+    lose_current_members(cell)
+    cell.kill_node("file-1")
+    cell.kill_node("file-2")
+    vouch_for_remaining_members(cell)
+    cell.start_node("file-2")
+    wait_until(lambda: list_volume_servers(cell) == expected_servers, timeout_s=15)
+    cell.start_node("file-1")
+    assert cell.read_file("exchanged:/file") == b"before the vouch"

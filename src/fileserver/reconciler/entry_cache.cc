@@ -51,7 +51,8 @@ EntryCache::EntryCache(EventLoop& loop, std::string server_name, std::vector<Pat
   for (const pb::CachedEntries::Volume& volume : newest.volumes()) {
     records_[VolumeId{volume.id()}] = {
         volume.min_generation(),
-        volume.has_entry() ? std::make_shared<pb::VolumeEntry>(volume.entry()) : nullptr};
+        volume.has_entry() ? std::make_shared<pb::VolumeEntry>(volume.entry()) : nullptr,
+        volume.is_purged()};
   }
 }
 
@@ -73,9 +74,9 @@ void EntryCache::observe_position(const pb::Freshness& position) {
   }
 }
 
-uint64_t EntryCache::get_min_generation(VolumeId id) const {
+EntryCache::Record EntryCache::get_record(VolumeId id) const {
   const auto found = records_.find(id);
-  return found == records_.end() ? 0 : found->second.min_generation;
+  return found == records_.end() ? Record() : found->second;
 }
 
 void EntryCache::store_record(VolumeId id, Record record) {
@@ -83,8 +84,7 @@ void EntryCache::store_record(VolumeId id, Record record) {
   const auto get_rank = [](const Record& item) {
     return std::pair(item.min_generation, item.entry != nullptr);
   };
-  const auto found = records_.find(id);
-  if (get_rank(record) <= get_rank(found == records_.end() ? Record() : found->second)) return;
+  if (get_rank(record) <= get_rank(get_record(id))) return;
   records_[id] = std::move(record);
   changed_ids_.insert(id);
   loop_.defer([this] { changed_.notify(); });
@@ -147,6 +147,7 @@ Result<> EntryCache::write_records(const pb::Freshness& position,
     pb::CachedEntries::Volume& volume = *batch.add_volumes();
     volume.set_id(std::to_underlying(id));
     volume.set_min_generation(record.min_generation);
+    volume.set_is_purged(record.is_purged);
     if (record.entry) *volume.mutable_entry() = *record.entry;
   }
   std::string data = replaces_file ? make_file_header(kFileKind) : "";

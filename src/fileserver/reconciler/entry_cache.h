@@ -18,6 +18,7 @@ class EntryCache {
   struct Record {
     uint64_t min_generation = 0;                   // Of an entry that is not obsolete.
     std::shared_ptr<const pb::VolumeEntry> entry;  // Null if no entry names this server.
+    bool is_purged = false;                        // By this server.
   };
 
   // Loads the newest of `paths`.
@@ -31,7 +32,7 @@ class EntryCache {
   void observe_position(const pb::Freshness& position);
 
   const std::map<VolumeId, Record>& get_records() const { return records_; }
-  uint64_t get_min_generation(VolumeId id) const;
+  Record get_record(VolumeId id) const;  // Empty for an unknown volume.
   // Ignores a record that is not newer than the volume's last one.
   void store_record(VolumeId id, Record record);
 

@@ -93,8 +93,7 @@ void Reconciler::apply_entries(const pb::FollowVolumes::Reply& reply) {
     for (auto& [id, tracked] : tracked_) tracked.min_generation = 0;
     apply_cached_entries();
   }
-  if (reply.vouch_generation() > std::exchange(vouch_generation_, reply.vouch_generation()))
-    report_cached_entries();
+  if (reply.vouch_generation() != 0 || vouch_generation_ != 0) report_cached_entries(reply);
   for (const uint64_t id : reply.dropped_volume_ids())
     apply_drop(VolumeId{id}, reply.freshness().applied_index());
   for (const pb::VolumeEntry& entry : reply.volumes()) apply_entry(VolumeId{entry.id()}, &entry);
@@ -111,17 +110,51 @@ void Reconciler::apply_cached_entries() {
 }
 
 // The database keeps those that are newer than its own, and the poll then returns them.
-void Reconciler::report_cached_entries() {
-  for (const auto& [id, tracked] : tracked_) {
-    if (!tracked.local->entry || tracked.cell_incarnation != cell_incarnation_) continue;
-    pb::CopyReport report;
-    pb::VolumeEntry& entry = *report.mutable_volume() = *tracked.local->entry;
-    // Its return after an earlier vouch has not made it newer.
-    entry.set_generation(client::get_original_generation(entry));
-    if (entry.generation() >= vouch_generation_) continue;
-    report.set_is_cached_entry(true);
-    spawn_task(link_.report_copy(std::move(report)), [](const pb::VolumeResult&) {});
+// It takes an entry whole only once all of its servers are registered, so each registration repeats
+// the reports that name that server.
+void Reconciler::report_cached_entries(const pb::FollowVolumes::Reply& reply) {
+  const bool is_new_vouch =
+      reply.vouch_generation() > std::exchange(vouch_generation_, reply.vouch_generation());
+  if (is_new_vouch) registered_servers_.clear();
+  std::vector<std::string> new_servers;
+  for (const pb::ServerEntry& server : reply.servers()) {
+    if (registered_servers_.insert(server.name()).second) new_servers.push_back(server.name());
   }
+  if (!is_new_vouch && new_servers.empty()) return;
+  for (const auto& [id, tracked] : tracked_) {
+    const auto& entry = tracked.local->entry;
+    if (!entry || tracked.cell_incarnation != cell_incarnation_) continue;
+    const auto is_named = [&](const std::string& server) { return names_server(*entry, server); };
+    if (is_new_vouch || std::ranges::any_of(new_servers, is_named))
+      report_cached_entry(*entry, /*is_purged=*/false);
+  }
+  if (!is_new_vouch) return;
+  for (const auto& [id, record] : link_.get_cache().get_records()) {
+    if (!record.is_purged) continue;
+    pb::VolumeEntry entry;
+    entry.set_id(std::to_underlying(id));
+    entry.set_generation(record.min_generation);
+    report_cached_entry(std::move(entry), /*is_purged=*/true);
+  }
+}
+
+void Reconciler::report_cached_entry(pb::VolumeEntry entry, bool is_purged) {
+  // Its return after an earlier vouch has not made it newer.
+  entry.set_generation(client::get_original_generation(entry));
+  if (entry.generation() >= vouch_generation_) return;
+  pb::CopyReport report;
+  *report.mutable_volume() = std::move(entry);
+  report.set_is_cached_entry(true);
+  report.set_is_purged(is_purged);
+  ++pending_report_count_;
+  spawn_task(link_.report_copy(std::move(report)),
+             [this](const pb::VolumeResult&) { --pending_report_count_; });
+}
+
+// 0 unless the volume left this server before the last vouch, and has not returned.
+uint64_t Reconciler::get_drop_generation_before_vouch(VolumeId id) const {
+  const EntryCache::Record record = link_.get_cache().get_record(id);
+  return !record.entry && record.min_generation < vouch_generation_ ? record.min_generation : 0;
 }
 
 // They were created or moved here after the export, or were removed volumes, which it omits.
@@ -142,7 +175,9 @@ void Reconciler::apply_drop(VolumeId id, uint64_t generation) {
   if (!tracked_.contains(id)) return;
   uint64_t& min_generation = tracked_.at(id).min_generation;
   min_generation = std::max(min_generation, generation + 1);
-  link_.get_cache().store_record(id, {min_generation, nullptr});
+  // The database can repeat an earlier drop after a vouch. That must not replace the lost one.
+  if (get_drop_generation_before_vouch(id) == 0 && !link_.get_cache().get_record(id).is_purged)
+    link_.get_cache().store_record(id, {min_generation, nullptr});
 }
 
 // The reply to a report can overtake the poll, so an entry can be obsolete.
@@ -155,8 +190,8 @@ void Reconciler::apply_entry(VolumeId id, const pb::VolumeEntry* entry) {
   tracked.local = &local;
   tracked.cell_incarnation = cell_incarnation_;
   tracked.is_unlisted = false;
-  tracked.min_generation =
-      std::max(tracked.min_generation, link_.get_cache().get_min_generation(id));
+  const EntryCache::Record cached = link_.get_cache().get_record(id);
+  tracked.min_generation = std::max(tracked.min_generation, cached.min_generation);
   if (entry != nullptr) {
     if (entry->generation() < tracked.min_generation) return;
     // This server's report of a later lost state is under way.
@@ -165,9 +200,8 @@ void Reconciler::apply_entry(VolumeId id, const pb::VolumeEntry* entry) {
       return;
     }
     // The volume left this server after that state, whose job must not run again.
-    if (!local.entry && entry->lost_generation() != 0 &&
-        entry->lost_generation() < tracked.min_generation &&
-        tracked.min_generation < vouch_generation_) {
+    if (entry->lost_generation() != 0 &&
+        entry->lost_generation() < get_drop_generation_before_vouch(id)) {
       return;
     }
     tracked.min_generation = entry->generation();
@@ -182,6 +216,11 @@ void Reconciler::apply_entry(VolumeId id, const pb::VolumeEntry* entry) {
     }
   } else if (local.entry) {
     tracked.min_generation = local.entry->generation() + 1;
+    // The cache has no entry of an earlier cell incarnation.
+    if (cached.entry && cached.entry->job().kind() == pb::JOB_KIND_REMOVE &&
+        cached.entry->server() == context_.self.name && !local.read_write) {
+      link_.get_cache().store_record(id, {tracked.min_generation, nullptr, /*is_purged=*/true});
+    }
   }
   local.entry = entry != nullptr && names_server(*entry, context_.self.name)
                     ? std::make_shared<pb::VolumeEntry>(*entry)
@@ -247,6 +286,11 @@ Task<> Reconciler::run_steps(TrackedVolume& tracked, StepRunner& runner) {
 
 // Waits for entries that are newer than the local state. False if the plan changes meanwhile.
 Task<bool> Reconciler::confirm_step(const LocalVolume& local, StepRunner& runner, Step step) {
+  // Until the database has the cached entries, it can repeat a drop that one of them has undone.
+  if (pending_report_count_ > 0) {
+    co_await runner.changed.wait_for(context_.loop, 100ms);
+    co_return false;
+  }
   const TimePoint start_time = Clock::now();
   const uint64_t transfer_count = local.transfer_count;
   link_.request_current_entries();

@@ -45,7 +45,9 @@ class Reconciler {
   void apply_drop(VolumeId id, uint64_t generation);
   void track_unlisted_volumes();
   void apply_cached_entries();
-  void report_cached_entries();
+  void report_cached_entries(const pb::FollowVolumes::Reply& reply);
+  void report_cached_entry(pb::VolumeEntry entry, bool is_purged);
+  uint64_t get_drop_generation_before_vouch(VolumeId id) const;
   void schedule_volume(TrackedVolume& tracked);
   Task<> run_steps(TrackedVolume& tracked, StepRunner& runner);
   Task<bool> confirm_step(const LocalVolume& local, StepRunner& runner, Step step);
@@ -65,8 +67,10 @@ class Reconciler {
   Observer observer_;
   uint64_t cell_incarnation_ = 0;
   uint64_t vouch_generation_ = 0;
-  uint64_t imported_incarnation_ = 0;   // The last one whose unlisted volumes were tracked.
-  uint64_t last_inherited_job_id_ = 0;  // Of the jobs that an earlier process may have seen.
+  size_t pending_report_count_ = 0;           // Of cached entries.
+  std::set<std::string> registered_servers_;  // That a poll has listed since the last vouch.
+  uint64_t imported_incarnation_ = 0;         // The last one whose unlisted volumes were tracked.
+  uint64_t last_inherited_job_id_ = 0;        // Of the jobs that an earlier process may have seen.
   // A local volume that the database has never mentioned is not here, so nothing changes it,
   // unless the database was imported.
   std::map<VolumeId, TrackedVolume> tracked_;

@@ -1,5 +1,6 @@
 // Entries for the read-write copies that file servers hold and the database does not know.
 #include "base/names.h"
+#include "base/repeated_field.h"
 #include "base/retention.h"
 #include "location/database/operations.h"
 #include "location_client/surviving_copy.h"
@@ -128,10 +129,17 @@ bool choose_name(const Transaction& transaction, pb::VolumeEntry& entry) {
 const pb::VolumeEntry* restore_lost_entry(const Transaction& transaction, pb::VolumeEntry entry) {
   Database& database = transaction.database;
   const pb::VolumeEntry* stored = database.volumes.find_by_id(entry.id());
-  const auto servers = list_named_servers(entry);
   const auto is_registered = [&](std::string_view server) {
     return find_file_server(database, std::string(server)).has_value();
   };
+  // The server of a read-only copy may never register again. Without that copy the entry counts as
+  // an earlier state, so that the whole entry can still replace it.
+  const bool is_partial =
+      transaction.awaits_lost_entries() &&
+      erase_elements(*entry.mutable_replicas(), [&](const pb::ReplicaEntry& replica) {
+        return !is_registered(replica.server());
+      });
+  const auto servers = list_named_servers(entry);
   const auto& jobs = database.volumes.get_entries_by_job_id();
   if (!is_lost_entry(database, entry) || !std::ranges::all_of(servers, is_registered) ||
       std::ranges::count(servers, transaction.command.user_name()) == 0 ||
@@ -142,16 +150,35 @@ const pb::VolumeEntry* restore_lost_entry(const Transaction& transaction, pb::Vo
   const std::string previous_name = stored ? stored->name() : "";
   if (stored) database.job_progress.erase(stored->job().id());
   database.counters.set_last_volume_id(std::max(database.counters.last_volume_id(), entry.id()));
-  entry.set_lost_generation(entry.generation());
+  entry.set_lost_generation(entry.generation() - (is_partial ? 1 : 0));
   entry.set_generation(database.allocate_generation());
   const pb::VolumeEntry& restored = database.volumes.put(std::move(entry));
   assign_pending_names(database, previous_name);
   return &restored;
 }
 
+const pb::VolumeEntry* restore_lost_purge(const Transaction& transaction,
+                                          const pb::VolumeEntry& purged) {
+  Database& database = transaction.database;
+  const pb::VolumeEntry* stored = database.volumes.find_by_id(purged.id());
+  if (!is_lost_entry(database, purged)) return stored;
+  const uint64_t generation = database.allocate_generation();
+  if (!stored) {
+    // Makes is_lost_entry refuse an earlier entry that another server returns.
+    database.volumes.put_dropped(transaction.command.user_name(), purged.id(), generation);
+    return nullptr;
+  }
+  const std::string name = stored->name();
+  database.job_progress.erase(stored->job().id());
+  database.volumes.erase(purged.id(), generation);
+  assign_pending_names(database, name);
+  return nullptr;
+}
+
 }  // namespace
 
 const pb::VolumeEntry* register_copy(const Transaction& transaction, const pb::CopyReport& report) {
+  if (report.is_purged()) return restore_lost_purge(transaction, report.volume());
   if (report.is_cached_entry()) return restore_lost_entry(transaction, report.volume());
   return report.is_displaced() ? retain_copy(transaction, report) : adopt_copy(transaction, report);
 }
