@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <deque>
+#include <set>
 
 #include "base/clock.h"
 #include "base/file_types.h"
@@ -58,6 +60,19 @@ void add_sparse_map(archive_entry* entry, const DumpNode& node) {
   if (node.data_ranges.empty() && size > 0) archive_entry_sparse_add_entry(entry, 0, 0);
 }
 
+bool has_all_owner_permissions(const DumpNode& directory) {
+  return (directory.inode.attributes().mode() & S_IRWXU) == S_IRWXU;
+}
+
+// GNU tar creates such a symlink last, and its further names only in directories that are writable.
+bool needs_separate_symlinks(const DumpNode& symlink, const std::set<Path>& read_only_directories) {
+  const Path target = symlink.inode.attributes().target();
+  return (target.is_absolute() || std::ranges::count(target, Path("..")) > 0) &&
+         std::ranges::any_of(symlink.paths, [&](const std::string& path) {
+           return read_only_directories.contains(Path(path).parent_path());
+         });
+}
+
 // libarchive writes an archive and a directory tree through one interface.
 class ArchiveWriter {
  public:
@@ -91,7 +106,7 @@ class ArchiveWriter {
   // GNU tar applies a directory's mode before its files arrive. Other programs apply the first or
   // the last header of a path, so the added header precedes a further one with the stored mode.
   Result<> make_writable(const DumpNode& directory) {
-    if (!writes_tar_ || (directory.inode.attributes().mode() & S_IRWXU) == S_IRWXU) return {};
+    if (!writes_tar_ || has_all_owner_permissions(directory)) return {};
     return write_header(directory, 0, /*added_mode_bits=*/S_IRWXU);
   }
 
@@ -214,11 +229,15 @@ Result<std::vector<std::string>> write_tree(ArchiveWriter& writer, DumpTree& tre
   const Path tar_path =
       "." / ("/" / Path(options.volume_path) / "").lexically_normal().relative_path();
   std::vector<const DumpNode*> trailing_nodes;
+  std::deque<DumpNode> separate_symlinks;
+  std::set<Path> read_only_directories;
   for (const DumpNode* directory : assign_paths(
            tree, top_inode, options.writes_tar ? tar_path.parent_path() : options.output_path)) {
     TRY(writer.start_node(directory));
     TRY(writer.make_writable(*directory));
     if (options.writes_tar) trailing_nodes.push_back(directory);
+    if (!has_all_owner_permissions(*directory))
+      read_only_directories.emplace(directory->paths.front());
   }
   std::vector<std::string> damaged_paths;
   TRY(stream::visit_records(source, [&](pb::StreamRecord& record) -> Result<> {
@@ -234,9 +253,16 @@ Result<std::vector<std::string>> write_tree(ArchiveWriter& writer, DumpTree& tre
                             !is_device(type);
     // A further name could lie in a directory that precedes the symlink.
     const bool is_trailing =
-        is_written && options.writes_tar && type == pb::FILE_TYPE_SYMLINK && node.paths.size() == 1;
-    if (is_trailing) trailing_nodes.push_back(&node);
-    return writer.start_node(is_written && !is_trailing ? &node : nullptr);
+        is_written && options.writes_tar && type == pb::FILE_TYPE_SYMLINK &&
+        (node.paths.size() == 1 || needs_separate_symlinks(node, read_only_directories));
+    if (!is_trailing) return writer.start_node(is_written ? &node : nullptr);
+    for (const std::string& path : node.paths) {
+      DumpNode& symlink = separate_symlinks.emplace_back();
+      symlink.inode = node.inode;
+      symlink.paths = {path};
+      trailing_nodes.push_back(&symlink);
+    }
+    return writer.start_node(nullptr);
   }));
   TRY(write_trailing_nodes(writer, std::move(trailing_nodes)));
   TRY(writer.close());

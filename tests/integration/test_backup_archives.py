@@ -7,7 +7,6 @@ import subprocess
 import pytest
 
 from support.backup import BackedUpVolume, read_tree
-from support.known_issues import mark_known_issue
 
 
 @pytest.fixture
@@ -70,7 +69,6 @@ def test_directories_keep_their_files_modes_and_times(volume, start_mount, tmp_p
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
-@mark_known_issue("GNU tar creates a hard-linked symlink after it has applied the directory's mode")
 def test_read_only_directory_keeps_a_hard_linked_symlink(volume, start_mount, tmp_path):
     directory = start_mount(volume.cell, volume.name).path / "directory"
     directory.mkdir()
