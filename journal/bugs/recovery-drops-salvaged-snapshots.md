@@ -10,6 +10,6 @@ Found by the independent test of the fixes of servers and tools.
 
 **Failed attempt.** Recording the epoch with each snapshot made the restore fail: it lists the inodes of the last one.
 
-**Cost.** A release from before the repair is still not taken from the standby.
+**Cost.** A release from before the repair [was taken only later](restore-after-repair-releases-drafts.md).
 
 **Test.** `test_standby_and_damage.py::test_recovery_from_a_standby_keeps_the_snapshots_from_before_a_repair` and `test_recovery_from_a_standby_keeps_the_repair_snapshot`. No test covers the warning.

@@ -89,6 +89,7 @@ def promote_standby_of_repaired_volume(cell, tmp_path):
     cell.write_file(f"{name}:/file", b"only in the snapshot")
     cell.run("volume", "snapshot", name, "named")
     cell.run("volume", "snapshot", name)
+    cell.run("volume", "release", name)
     cell.run("file", "rm", f"{name}:/file")
     put_checkpointed_tree(cell, name, tmp_path / "tree")
     lose_metadata(cell)
@@ -107,6 +108,7 @@ def test_recovery_from_a_standby_keeps_the_snapshots_from_before_a_repair(cell, 
     name = promote_standby_of_repaired_volume(cell, tmp_path)
     assert "named" in list_snapshot_names(cell, name)
     assert cell.read_file(f"{name}.backup:/file") == b"only in the snapshot"
+    assert cell.read_file(f"{name}.readonly:/file") == b"only in the snapshot"
     assert cell.read_file(f"{name}:/later") == b"after the repair"
     wait_for_standby(cell, name)
 

@@ -61,5 +61,5 @@ def test_snapshots_from_before_a_repair_of_lost_metadata_follow_their_volume(sta
     assert get_tree(cell, f"{name}:/tree", tmp_path / "tree") == files
     if transfer != "restore":
         assert show_volume(cell, name)["server"] == "file-1"
-        assert cell.read_file(f"{name}.readonly:/file") == b"released"
+    assert cell.read_file(f"{name}.readonly:/file") == b"released"
     assert cell.run_json("check", "run")["damaged"] == []

@@ -217,9 +217,7 @@ Task<Result<>> copy_user_snapshots(Context& context, Restore& restore, uint64_t 
       // No removed volume would keep a standby's record of the contents before a repair.
       if (origin.source.is_standby() && label == "repair") labels[label] = id;
     }
-    // It precedes a loss of metadata and may lack inodes, so no release or backup may use it.
-    const bool is_salvaged = snapshot.id() < origin.first_comparable_epoch;
-    if (id == origin.released && !is_salvaged) labels[kFormerReleaseLabel] = id;
+    if (id == origin.released) labels[kFormerReleaseLabel] = id;
     if (labels.empty()) continue;
     CO_TRY(origin.readability);  // No free space would make it readable.
     // Refuses early if the restored contents would not fit by themselves.
@@ -239,7 +237,9 @@ Task<Result<>> copy_user_snapshots(Context& context, Restore& restore, uint64_t 
         context.claims.make_guard(restore.grant, [&](volume::Transaction& transaction) {
           return apply_label_changes(transaction, labels);
         })));
-    if (is_salvaged) restore.first_comparable_epoch = snapshot.id() + 1;
+    // It precedes a loss of metadata and may lack inodes, so no difference may build on it.
+    if (snapshot.id() < origin.first_comparable_epoch)
+      restore.first_comparable_epoch = snapshot.id() + 1;
   }
   co_return {};
 }
