@@ -22,7 +22,7 @@ A large file takes several commits. The volume records it meanwhile, and the nex
 **Rejected.** Merging after a repair without the standby: users change the tree meanwhile, and the repair discards the change keys' proof.
 
 **Cost.** While its standby is down, a volume with lost metadata stays offline until an operator removes that standby. The repair reads the standby's whole stream. The eviction's snapshot keeps its data
-until the catch-up. Snapshots keep their gaps. A changed file below a lost directory with a higher inode number is only in the removed volume.
+until the catch-up, [unless the partition needs the space](eviction-snapshot-keeps-deleted-data.md). Snapshots keep their gaps. A changed file below a lost directory with a higher inode number is only in the removed volume.
 
 **Test.** `copy_repair_test.cc`; in `test_standby_and_damage.py`: `test_damaged_structure_is_repaired_from_a_standby_that_is_behind`, `test_operator_repairs_damaged_structure_from_an_evicted_standby`,
 `test_repair_of_lost_metadata_waits_for_a_standby_that_is_down` and `test_repair_gives_no_name_the_older_contents_of_the_standby`.

@@ -12,6 +12,7 @@ from support.cell import wait_until
 from support.faulty_disk import FAULTY_SERVER, HEALTHY_SERVER, FaultyDisk
 from support.volumes import (
     count_stored_copies, list_snapshot_names, retire_server, show_volume, wait_for_jobs,
+    wait_for_standby,
 )
 
 MIB = 1 << 20
@@ -68,6 +69,36 @@ def test_rewrites_never_fill_a_nearly_full_disk(cell):
         contents = random.randbytes(3 * MIB)
         cell.write_file(f"{volume}:/report", contents)
     assert cell.read_file(f"{volume}:/report") == contents
+
+
+def create_volume_with_evicted_standby(cell, primary_server, standby_server):
+    """Its 60 MiB file is newer than the base of the catch-up. SMALL_SERVER cannot hold it twice."""
+    volume = cell.create_volume("--server", primary_server)
+    cell.run("volume", "add-standby", volume, standby_server)
+    cell.write_file(f"{volume}:/data", random.randbytes(60 * MIB))
+    wait_for_standby(cell, volume)
+    cell.kill_node(standby_server)
+    wait_until(lambda: not show_volume(cell, volume)["standby"]["is_in_sync"])
+    cell.write_file(f"{volume}:/later", b"after the eviction")
+    return volume
+
+
+def test_catch_up_omits_data_that_was_deleted_during_the_outage(cell):
+    volume = create_volume_with_evicted_standby(cell, LARGE_SERVER, SMALL_SERVER)
+    cell.run("file", "rm", f"{volume}:/data")
+    cell.start_node(SMALL_SERVER)
+    wait_for_standby(cell, volume)
+    cell.run("volume", "move", volume, SMALL_SERVER)
+    assert cell.read_file(f"{volume}:/later") == b"after the eviction"
+
+
+def test_deletion_frees_space_while_the_standby_is_down(cell):
+    volume = create_volume_with_evicted_standby(cell, SMALL_SERVER, LARGE_SERVER)
+    cell.run("file", "rm", f"{volume}:/data")
+    wait_until(lambda: cell.run_json("partition", "list", SMALL_SERVER)[0]["used_bytes"] < 50 * MIB)
+    create_filled_volume(cell, SMALL_SERVER, 60)
+    cell.start_node(LARGE_SERVER)
+    wait_for_standby(cell, volume)
 
 
 def test_move_that_cannot_fit_with_its_snapshots_is_refused(cell):

@@ -233,6 +233,7 @@ LabelChanges plan_label_changes(const pb::VolumeEntry& entry, const CopyFacts& c
   for (const char* label : {kStandbyLabel, kEvictionLabel}) {
     if (!entry.has_standby() && volume::find_snapshot(metadata, label)) changes[label] = {};
   }
+  if (copy.needs_eviction_snapshot_space) changes[kEvictionLabel] = {};
   if (entry.release_incarnation() == copy.get_incarnation() &&
       volume::find_snapshot(metadata, kFormerReleaseLabel)) {
     changes[kFormerReleaseLabel] = {};

@@ -272,6 +272,7 @@ Task<Result<>> StandbyCoordinator::unpair_copy(Pair& pair) {
   Result<> result;
   if (local.is_paired()) {
     const bool is_outage = local.entry && local.entry->has_standby() && !local.entry->has_job();
+    local.eviction_used_bytes = local.read_write.volume->get_info().usage.used_bytes;
     result =
         co_await context_.volumes.commit(local.read_write, [=](volume::Transaction& transaction) {
           mark_unpaired(transaction);

@@ -40,7 +40,9 @@ class StandbyFiller {
     CO_TRY(co_await prepare_copy(needs_full_copy));
     const auto throttle = std::make_shared<WriterThrottle>();
     uint64_t round_bytes = volume::estimate_stored_bytes(copy_.volume->get_info().usage);
-    if (round_bytes >= kMinRepeatedRoundBytes) {
+    // A round removes kEvictionLabel. No mirrored commit may label a snapshot that was not sent.
+    if (round_bytes >= kMinRepeatedRoundBytes ||
+        get_labelled_snapshot(*copy_.get_metadata(), kEvictionLabel) != SnapshotId{}) {
       CO_TRY_ASSIGN(round_bytes, co_await send_round({}));
     }
     if (round_bytes >= kMinRepeatedRoundBytes) {
@@ -85,6 +87,13 @@ class StandbyFiller {
     return pins;
   }
 
+  // The standby does not need that snapshot, whose data may have been deleted since.
+  bool has_only_eviction_label(const volume::SnapshotPin& pin) const {
+    const auto metadata = copy_.get_metadata();
+    const pb::Snapshot* snapshot = volume::find_snapshot(*metadata, kEvictionLabel);
+    return snapshot != nullptr && snapshot->id() == pin->id() && snapshot->labels().size() == 1;
+  }
+
   Task<Result<>> prepare_copy(bool needs_full_copy) {
     const auto pins = pin_snapshots(0, needs_full_copy ? 0 : UINT64_MAX);
     pb::PrepareStandby::Request request;
@@ -95,7 +104,8 @@ class StandbyFiller {
     request.set_first_comparable_epoch(metadata->first_comparable_epoch());
     for (const volume::SnapshotPin& pin : pins) {
       const pb::Snapshot* labelled = volume::find_snapshot(*metadata, SnapshotId{pin->id()});
-      *request.add_snapshots() = labelled != nullptr ? *labelled : *pin;
+      *request.add_snapshots() =
+          labelled != nullptr && !has_only_eviction_label(pin) ? *labelled : *pin;
     }
     CO_TRY_ASSIGN(const auto reply,
                   co_await call_standby<pb::PrepareStandby>(request, kTransferTimeout));
@@ -118,6 +128,7 @@ class StandbyFiller {
         }));
     uint64_t sent_bytes = 0;
     for (const volume::SnapshotPin& pin : pin_snapshots(base_ ? base_->id() : 0, newest->id())) {
+      if (pin->id() != newest->id() && has_only_eviction_label(pin)) continue;
       pb::FillStandby::Request request;
       *request.mutable_source() = make_source(context_, copy_, SnapshotId{pin->id()});
       request.set_required_bytes(volume::estimate_stored_bytes(copy_.volume->get_info().usage));

@@ -29,12 +29,12 @@ std::string make_job_label(uint64_t job_id) { return fmt::format("{}{}", kJobLab
 
 bool is_reserved_label(std::string_view label) {
   return !moves_with_volume(label) || label.starts_with(kReleaseLabelPrefix) ||
-         label == kStandbyLabel || label == kEvictionLabel ||
-         label.starts_with(kFormerReleaseLabel) || label.starts_with(kHeldLabelPrefix);
+         label == kStandbyLabel || label.starts_with(kFormerReleaseLabel) ||
+         label.starts_with(kHeldLabelPrefix);
 }
 
 bool moves_with_volume(std::string_view label) {
-  return label != kReceivedLabel && !label.starts_with(kJobLabelPrefix);
+  return label != kReceivedLabel && label != kEvictionLabel && !label.starts_with(kJobLabelPrefix);
 }
 
 LabelChanges list_labels(const pb::VolumeMetadata& metadata, std::string_view prefix) {

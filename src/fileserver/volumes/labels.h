@@ -13,8 +13,8 @@ namespace cellfs::fileserver {
 inline constexpr std::string_view kJobLabelPrefix = "job/";
 // On a snapshot that the standby has too, from which it catches up after an outage.
 inline constexpr char kStandbyLabel[] = "standby";
-// On the contents at the standby's eviction, until it has caught up. It lets a repair prove which
-// of that standby's files are current.
+// On the contents at the standby's eviction, until it has caught up or disk space is low. It lets a
+// repair prove which of that standby's files are current.
 inline constexpr char kEvictionLabel[] = "standby-eviction";
 // On the previous incarnation's last release, until the next release.
 inline constexpr char kFormerReleaseLabel[] = "former-release";

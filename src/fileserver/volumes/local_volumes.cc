@@ -29,6 +29,14 @@ auto get_recency(const CopyFacts& copy) {
                     copy.metadata->epoch(), copy.version, copy.state.creation_time_ns());
 }
 
+// No user can delete that snapshot, so it must not retain space that other writes may need.
+bool needs_eviction_snapshot_space(const LocalVolume& local) {
+  const volume::SpaceUsage space = local.read_write.partition->get_storage().get_space_usage();
+  const uint64_t used_bytes = local.read_write.volume->get_info().usage.used_bytes;
+  return space.available_bytes < std::min<uint64_t>(space.capacity_bytes / 20, 1024 * kMiB) ||
+         local.eviction_used_bytes > used_bytes + space.available_bytes / 10;
+}
+
 // The source is the copy of last resort also for the release of an earlier incarnation.
 std::optional<ServedCopy> make_former_release_copy(const pb::VolumeEntry* entry,
                                                    const ServedCopy& source) {
@@ -79,6 +87,10 @@ VolumeFacts LocalVolume::get_facts() const {
   VolumeFacts facts{describe_copy(read_write), describe_copy(incoming), describe_copy(replica),
                     describe_copy(staged_replica), describe_copy(standby)};
   facts.is_mirrored = standby_lease_expiry != nullptr;
+  if (facts.read_write && volume::find_snapshot(*facts.read_write->metadata, kEvictionLabel) &&
+      check_movable(*facts.read_write)) {
+    facts.read_write->needs_eviction_snapshot_space = needs_eviction_snapshot_space(*this);
+  }
   return facts;
 }
 

@@ -56,6 +56,7 @@ struct LocalVolume {
   uint64_t awaited_read_count = 0;        // Of dumps and measurements that wait for the disk.
   uint64_t failed_move_job_id = 0;        // Its target may still be pulling.
   uint64_t transfer_count = 0;            // Rises whenever another server starts to stage data.
+  uint64_t eviction_used_bytes = 0;       // At the standby's last eviction by this process.
   uint64_t last_release_job_id = 0;       // That staged data here.
   uint64_t received_job_id = 0;           // The last move whose copy this process has published.
   uint64_t repair_count = 0;              // Rises when a repair starts or ends.

@@ -18,6 +18,7 @@ struct CopyFacts {
   std::set<uint64_t> releases_in_use;          // With those that were superseded recently.
   bool is_retired = false;                     // Its partition.
   std::set<SnapshotId> snapshots_in_use = {};  // Of those with kHeldLabelPrefix.
+  bool needs_eviction_snapshot_space = false;
 
   uint64_t get_incarnation() const { return metadata->volume().incarnation(); }
 };
