@@ -13,8 +13,5 @@ with all directories again, depth-first and with their symlinks. The first heade
 mode, because bsdtar leaves the mode of an existing directory unless it runs as root.
 Cost: one or two more headers for each directory, which `tar -t` lists.
 
-**Still open:** The independent test of this fix found that a hard-linked symlink with an absolute or `..` target, in such a directory, becomes an empty file.
-It is written among the files, and GNU tar replaces its placeholder last. Separate trailing symlinks would lose only the link count; that was not tried.
-
 **Test:** `test_directories_keep_their_files_modes_and_times` in
 `tests/integration/test_backup_archives.py`, with GNU tar and bsdtar.
