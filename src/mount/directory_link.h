@@ -22,9 +22,10 @@ struct DirectoryLink {
   std::optional<client::SharedResult> relocation;  // See directory_relocator.h.
   // Ends with the relocation, or once that waits for the lock of `parent`.
   client::SharedResult lookup_attempts;
-  TimePoint first_lookup_time;  // Of the relocation.
-  TimePoint grace_end;          // See WorkingDirectories::GracePeriod.
-  bool has_moved = false;       // During a relocation: `parent` is known to be outdated.
+  TimePoint first_lookup_time;         // Of the relocation.
+  TimePoint grace_end;                 // See WorkingDirectories::GracePeriod.
+  bool has_moved = false;              // During a relocation: `parent` is known to be outdated.
+  bool is_relocation_failing = false;  // The last attempt failed, and not because of a lock.
   bool is_uncertain = false;  // The kernel may or may not have applied an entry in another parent.
   TimePoint next_check_time;
   TimePoint next_substitution_time;  // See DirectoryRelocator::refuse_placeholder.

@@ -104,10 +104,11 @@ Task<> DirectoryRelocator::run_relocation(NodePointer directory) {
     if (!result && result.error().code == ErrorCode::kStale) break;
     if (!result && result.error().code != ErrorCode::kBusy && ++failure_count >= kMaxFailureCount)
       result = co_await move_below_placeholders(directory);
+    link.is_relocation_failing = !result && result.error().code != ErrorCode::kBusy;
     if (result && link.version != 0) break;
     if (result) delay = kMinRetryDelay;
   }
-  link.has_moved = false;
+  link.has_moved = link.is_relocation_failing = false;
   if (!is_movable(*directory)) set_link_expiry(*directory, TimePoint::max());
   const client::SharedResult relocation = *std::exchange(link.relocation, std::nullopt);
   finish_lookup_attempts(link);

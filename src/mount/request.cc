@@ -34,6 +34,7 @@ Request::Request(fuse_req_t request, NodeId node_id)
   if (node) {
     ++node->request_count;
     node->kernel_file.record_request(caller_.pid);
+    if (node->link) mount.working_directories.request_start_times.emplace(this, Clock::now());
   }
   mount.request_cancellations.insert(&cancellation_);
   // libfuse holds the request's mutex during the callback, so the reply must come later.
@@ -47,6 +48,7 @@ Request::Request(fuse_req_t request, NodeId node_id)
 
 Request::~Request() {
   if (node) --node->request_count;
+  mount.working_directories.request_start_times.erase(this);
   mount.request_cancellations.erase(&cancellation_);
 }
 

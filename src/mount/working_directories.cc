@@ -17,6 +17,7 @@ constexpr Duration kRelocationTimeout = 1200ms;
 // The daemon's rename certainly needs a lock that the waiter may hold.
 constexpr Duration kRenameTimeout = 20ms;
 constexpr Duration kMaxWakeupDelay = 1s;
+constexpr Duration kStalledRequestAge = 1s;
 // One scan can miss a process that is still in chdir, or that forks and exits.
 constexpr int kMaxMissCount = 2;
 
@@ -214,14 +215,23 @@ Task<> WorkingDirectories::await_relocations(NodePointer node, bool is_deferred)
   if (node->link->has_moved) stop_caching_ancestors(*node);
 }
 
-// After a deferral only other moves wait, so the wait can last for the whole grace period, unless
-// one of those holds this mount's rename lock.
+// The holder of the kernel's rename lock may be waiting for this move, or for an unreachable
+// server. It sends lookups before its RENAME, so any old request in another directory may be the
+// holder's.
+bool WorkingDirectories::is_relocation_stalled(const DirectoryLink& link) const {
+  if (link.is_relocation_failing || directory_rename_count > 0) return true;
+  return std::ranges::any_of(request_start_times, [&](const auto& item) {
+    return item.first->node != link.parent && Clock::now() >= item.second + kStalledRequestAge;
+  });
+}
+
+// After a deferral only other moves wait, so the wait can last for the whole grace period.
 Task<> WorkingDirectories::await_relocation(NodePointer directory, client::CallOptions options,
                                             bool is_deferred) {
   const std::optional<client::SharedResult> relocation = directory->link->relocation;
   if (!relocation) co_return;
   while (!co_await relocation->wait(mount_.loop, options) && is_deferred &&
-         !is_cancelled(options) && directory_rename_count == 0 &&
+         !is_cancelled(options) && !is_relocation_stalled(*directory->link) &&
          Clock::now() < directory->link->grace_end) {
     options.deadline = std::min(directory->link->grace_end, Clock::now() + kRelocationTimeout);
   }

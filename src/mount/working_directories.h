@@ -85,7 +85,8 @@ class WorkingDirectories {
   Task<> run_checks();
 
   DirectoryRelocator relocator;
-  int directory_rename_count = 0;  // This mount's, in progress.
+  int directory_rename_count = 0;                           // This mount's, in progress.
+  std::map<const Request*, TimePoint> request_start_times;  // Of those pending on directories.
 
  private:
   struct Use {
@@ -110,6 +111,7 @@ class WorkingDirectories {
   std::vector<NodePointer> list_watched_directories() const;
   Task<Result<>> check_link(NodePointer directory, client::CallOptions options);
   Task<> renew_expired_links(NodePointer directory, client::CallOptions options);
+  bool is_relocation_stalled(const DirectoryLink& link) const;
   Task<> await_relocation(NodePointer directory, client::CallOptions options, bool is_deferred);
   Task<> unpin_after_relocation(NodePointer directory);
   Task<> renew_link(NodePointer directory);

@@ -16,7 +16,7 @@ import pytest
 from support.identity import create_user
 from support.cell import wait_until
 from support.known_issues import mark_known_issue
-from support.mount import run_program
+from support.mount import run_program, start_blocked_call
 
 LEASE_DURATION_S = 5
 EVALUATOR = """
@@ -171,6 +171,46 @@ def test_continuous_creations_reach_the_new_parent(cell, start_mount, is_move_mi
         results = set().union(*(call.result() for call in calls))
     assert results <= ({None, "ESTALE"} if is_move_missed else {None})
     assert not any(remote.glob("old/True-*"))
+
+
+def mount_volumes_on_separate_servers(start_cell, start_mount, extra_volume_count):
+    """Returns the cell and two mounts of a volume, where file-N is a volume on that server."""
+    cell = start_cell(file_servers=1 + extra_volume_count, location_servers=1)
+    cell.run("volume", "create", "home", "--server", "file-0")
+    servers = [f"file-{index + 1}" for index in range(extra_volume_count)]
+    for server in servers:
+        cell.run("volume", "create", server, "--server", server)
+        cell.run("mountpoint", "create", f"home:/{server}", server)
+    local, remote = start_mount(cell, "home").path, start_mount(cell, "home").path
+    for root in [remote, *(local / server for server in servers)]:
+        create_tree(root)
+    return cell, local, remote
+
+
+def prepare_file_rename(stack, root):
+    """Returns a function whose rename below `root` sends no request before it takes the lock."""
+    source, target = (os.open(root / name, os.O_PATH) for name in ("old", "new"))
+    for descriptor in (source, target):
+        stack.callback(os.close, descriptor)
+    return lambda: os.rename("notes", "file", src_dir_fd=source, dst_dir_fd=target)
+
+
+@pytest.mark.time_limit
+def test_move_does_not_wait_for_a_stalled_rename_in_another_volume(start_cell, start_mount):
+    cell, local, remote = mount_volumes_on_separate_servers(start_cell, start_mount, 1)
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(1) as executor:
+        evaluate_expression = stack.enter_context(start_evaluator(local / "old/work"))
+        rename_file = prepare_file_rename(stack, local / "file-1")
+        cell.pause_node("file-1")
+        try:
+            start_blocked_call(executor, rename_file)
+            start_time = time.monotonic()
+            os.rename(remote / "old/work", remote / "new/work")
+            duration_s = time.monotonic() - start_time
+        finally:
+            cell.resume_node("file-1")
+        wait_until(lambda: evaluate_expression(READ_NOTES) == "new", 30)
+    assert duration_s < LEASE_DURATION_S / 2
 
 
 def test_path_through_proc_does_not_reach_the_old_parent(mount_pair):
