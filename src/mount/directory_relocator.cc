@@ -176,15 +176,33 @@ Task<Result<>> DirectoryRelocator::move_to_path(NodePointer directory,
                                                 std::vector<Component> path) {
   DirectoryLink& link = *directory->link;
   link.first_lookup_time = std::min(link.first_lookup_time, Clock::now());
+  const NodePointer old_parent = link.parent;
   Result<> result = co_await walk_path(path);
   if (!result && result.error().code == ErrorCode::kBusy && link.parent &&
       Clock::now() >= link.first_lookup_time + kLookupRetryDuration) {
     finish_lookup_attempts(link);
     if (co_await rename_to_path(directory, path)) result = co_await walk_path(path);
   }
-  if (result && link.parent && link.lookup_attempts.has_result() && Clock::now() >= link.grace_end)
-    mount_.spawn(mount_.working_directories.refuse_queued_calls(link.parent, directory));
+  if (result && link.parent == old_parent) check_queued_calls(directory);
   co_return result;
+}
+
+// Call it when the kernel has moved `directory`, before its link gets the new parent.
+void DirectoryRelocator::check_queued_calls(const NodePointer& directory) {
+  const DirectoryLink& link = *directory->link;
+  if (link.parent && link.lookup_attempts.has_result() && Clock::now() >= link.grace_end)
+    mount_.spawn(mount_.working_directories.refuse_queued_calls(link.parent, directory));
+}
+
+void DirectoryRelocator::record_own_rename(const std::string& source_name, Node& parent,
+                                           const std::string& name) {
+  const NodePointer directory = mount_.nodes.find_node(
+      std::strtoull(source_name.substr(source_name.rfind('-') + 1).c_str(), nullptr, 10));
+  if (!directory || !directory->link || !parent.link || directory->link->parent.get() == &parent)
+    return;
+  check_queued_calls(directory);
+  set_link(*directory, &parent, name);
+  directory->link->has_moved = false;  // check_link decides that for the new parent.
 }
 
 Task<Result<>> DirectoryRelocator::walk_path(std::vector<Component> path) {

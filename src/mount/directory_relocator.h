@@ -41,6 +41,8 @@ class DirectoryRelocator {
   std::optional<fuse_entry_param> look_up_placeholder(const Node& directory,
                                                       const std::string& name, pid_t thread_id);
   bool is_own_rename(pid_t thread_id) const { return renaming_thread_ids_.contains(thread_id); }
+  // Call it before the reply. `parent` may be outdated, because the rename has waited for locks.
+  void record_own_rename(const std::string& source_name, Node& parent, const std::string& name);
   // A rename holds the locks that the kernel needs to move `directory`, so its lookup would fail
   // with ESTALE. It gets a new placeholder instead, whose entry is never cached.
   fuse_entry_param make_substitute_entry(const Node& directory, const pb::Attributes& attributes);
@@ -55,6 +57,7 @@ class DirectoryRelocator {
   Task<Result<std::vector<Component>>> find_current_path(NodePointer directory);
   std::vector<Component> get_kernel_path(NodePointer directory) const;
   Task<Result<>> move_to_path(NodePointer directory, std::vector<Component> path);
+  void check_queued_calls(const NodePointer& directory);
   Task<Result<>> walk_path(std::vector<Component> path);
   Task<Result<>> rename_to_path(NodePointer directory, std::vector<Component> path);
   // Runs `work` on a thread, with a descriptor of the mount's root.

@@ -308,10 +308,13 @@ Task<Result<>> handle_unlink(Request& request, std::string name, bool is_directo
 
 Task<Result<>> handle_rename(Request& request, std::string name, NodeId target_directory_id,
                              std::string target_name, unsigned flags) {
-  if (request.mount.working_directories.relocator.is_own_rename(request.get_caller().pid))
-    co_return {};
   const NodePointer source = request.node;
   const NodePointer target = request.mount.nodes.find_node(target_directory_id);
+  if (DirectoryRelocator& relocator = request.mount.working_directories.relocator;
+      relocator.is_own_rename(request.get_caller().pid)) {
+    relocator.record_own_rename(name, *target, target_name);
+    co_return {};
+  }
   CO_TRY_ASSIGN(const pb::RenameMode mode, to_rename_mode(flags));
   NodeTable& nodes = request.mount.nodes;
   const NodePointer kernel_source = nodes.find_subdirectory(*source, name);

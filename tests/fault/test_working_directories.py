@@ -213,6 +213,50 @@ def test_move_does_not_wait_for_a_stalled_rename_in_another_volume(start_cell, s
     assert duration_s < LEASE_DURATION_S / 2
 
 
+def test_outdated_relocation_does_not_expose_the_old_parent(start_cell, start_mount):
+    cell, local, remote = mount_volumes_on_separate_servers(start_cell, start_mount, 2)
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(3) as executor:
+        evaluate_expression = stack.enter_context(start_evaluator(local / "old/work"))
+        servers = ["file-1", "file-2"]
+        renames = [prepare_file_rename(stack, local / server) for server in servers]
+        try:
+            for server in servers:
+                cell.pause_node(server)
+            first_rename = start_blocked_call(executor, renames[0])
+            # The relocation to "new" queues for the rename lock between the two renames of files.
+            os.rename(remote / "old/work", remote / "new/work")
+            second_rename = executor.submit(start_blocked_call, executor, renames[1])
+            os.rename(remote / "new/work", remote / "old/work")
+            cell.resume_node("file-1")
+            first_rename.result()
+            second_rename.result()
+            result = evaluate_expression("os.mkdir('../result')")
+        finally:
+            for server in servers:
+                cell.resume_node(server)
+        wait_until(lambda: evaluate_expression(READ_NOTES) == "old", 30)
+    assert result in (None, "ESTALE")
+    assert sorted(os.listdir(remote / "new")) == ["notes"]
+
+
+@mark_known_issue("each mount's rename holds the lock that the other move needs", is_race=True)
+def test_parents_follow_crossing_moves(mount_pair):
+    def move_and_create(index):
+        local, remote = (mount_pair[side] / f"tree-{index}" for side in (index, 1 - index))
+        create_tree(remote)
+        with start_evaluator(local / "old/work") as evaluate_expression:
+            barrier.wait(60)
+            results = set()
+            for source, target in [("old", "new"), ("new", "old")] * 3:
+                os.rename(remote / source / "work", remote / target / "work")
+                results.add(evaluate_expression("os.mkdir('../' + os.urandom(8).hex())"))
+            return results
+
+    barrier = threading.Barrier(2)
+    with ThreadPoolExecutor(2) as executor:
+        assert list(executor.map(move_and_create, range(2))) == [{None}, {None}]
+
+
 def test_path_through_proc_does_not_reach_the_old_parent(mount_pair):
     local, remote = mount_pair
     create_tree(remote)
