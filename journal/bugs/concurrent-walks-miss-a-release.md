@@ -8,8 +8,9 @@ Found by the independent test of the fixes of path walks.
 revalidate at once, and the kernel ignored their one error.
 
 **Fix.** A thread whose last result is a symlink from before the switch gets `ESTALE` twice for such a name. A repeated walk looks the symlink up again, which ends that.
-The tester's load failed in 4 of 4 runs before, and in 0 of 4 after.
+That load failed in 4 of 4 runs before, and in 0 of 4 after.
 
-**Cost.** By reading, a thread whose previous call ended at a symlink without a further request, and which then looks the removed name up directly within 1 s of the switch, gets `ESTALE` instead of `ENOENT`.
+**Still open.** The independent test of this fix showed its cost: a thread whose `readlink` the kernel answered from its cache, and which then looks the removed name up directly,
+gets `ESTALE` instead of `ENOENT`. That is now limited to 1 s after the symlink's lookup, instead of 30 s. The fix stays, because the call fails either way.
 
 **Test.** `path_walk_restarts_test.cc`.

@@ -49,6 +49,7 @@ bool PathWalkRestarts::record_lookup(const Node& child, pid_t thread_id, uint64_
   if (!spans_switch && child.key.view_kind != pb::VIEW_KIND_RELEASE) return false;
   Walk& walk = get_walk(thread_id, now);
   walk.last_node = child.id;
+  walk.lookup_time = now;
   walk.symlink_switch_count =
       S_ISLNK(child.attributes.st_mode) ? std::optional(switch_count) : std::nullopt;
   if (walk.state != WalkState::kStarted) return true;
@@ -71,7 +72,8 @@ bool PathWalkRestarts::may_end_walk(const Node& node, pid_t thread_id) const {
 
 void PathWalkRestarts::record_restart(pid_t thread_id, TimePoint now) {
   Walk& walk = get_walk(thread_id, now);
-  walk = {WalkState::kRestarted, now + kMaxStallDuration, 0, walk.symlink_switch_count};
+  walk = {WalkState::kRestarted, now + kMaxStallDuration, 0, walk.symlink_switch_count,
+          walk.lookup_time};
   for (auto& [volume, recent] : switches_) {
     if (now < recent.end_time) recent.restarted_threads.insert(thread_id);
   }
@@ -88,7 +90,8 @@ bool PathWalkRestarts::should_restart(const Node& directory, const std::string& 
   bool follows_old_symlink = false;
   if (const auto walk = walks_.find(thread_id); walk != walks_.end()) {
     follows_old_symlink =
-        walk->second.symlink_switch_count.value_or(switch_count_) != switch_count_;
+        walk->second.symlink_switch_count.value_or(switch_count_) != switch_count_ &&
+        now < walk->second.lookup_time + kMaxPathWalkDuration;
     // A missing name ends the repeated walk.
     if (walk->second.state == WalkState::kRestarted) walks_.erase(walk);
   }

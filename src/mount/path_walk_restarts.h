@@ -43,6 +43,7 @@ class PathWalkRestarts {
     // If last_node is a symlink, the switch count when its lookup began. It outlasts an ESTALE,
     // because a walk that is really repeated looks the symlink up again.
     std::optional<uint64_t> symlink_switch_count;
+    TimePoint lookup_time;  // Of last_node. A call can end at a symlink without a further request.
   };
 
   struct RecentSwitch {

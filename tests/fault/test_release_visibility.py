@@ -10,6 +10,7 @@ import pytest
 
 from support.backup import BackedUpVolume
 from support.cell import wait_until
+from support.known_issues import mark_known_issue
 from support.mount import expect_errno, start_blocked_call
 from support.volumes import wait_for_replicas
 
@@ -78,6 +79,23 @@ def test_path_that_exists_in_every_release_is_found(cell, start_mount):
             while len((root / "current/program").read_bytes()) != version:
                 assert release.poll() in (None, 0)
         assert not (root / f"v{version - 1}").exists()
+
+
+@mark_known_issue("the lookup looks like the rest of a walk through the symlink", is_race=True)
+def test_removed_target_is_missing_directly_after_a_readlink(cell, start_mount):
+    volume = cell.create_volume()
+    source = start_mount(cell, volume).path
+    (source / "v1").mkdir()
+    os.symlink("v1", source / "current")
+    cell.run("volume", "release", volume)
+    root = start_mount(cell, f"{volume}.readonly").path
+    (source / "v1").rmdir()
+    os.stat(root / "v1")
+    with cell.start_command("volume", "release", volume), ThreadPoolExecutor() as executor:
+        while not executor.submit(lambda: not os.path.exists(root / "v1")).result():
+            os.readlink(root / "current")
+        with expect_errno(errno.ENOENT):
+            os.stat(root / "v1")
 
 
 @pytest.mark.timeout(180, func_only=True)

@@ -22,8 +22,8 @@ class PathWalkRestartsTest : public ::testing::Test {
     return node;
   }
 
-  void look_up_symlink(pid_t thread_id) {
-    restarts_.record_lookup(*symlink_, thread_id, restarts_.get_switch_count(), kNow);
+  void look_up_symlink(pid_t thread_id, TimePoint time = kNow) {
+    restarts_.record_lookup(*symlink_, thread_id, restarts_.get_switch_count(), time);
   }
 
   void switch_release() { restarts_.record_switch({root_->view, root_->view, {}}, nodes_, kNow); }
@@ -54,6 +54,14 @@ TEST_F(PathWalkRestartsTest, RepeatedWalkOfADanglingSymlinkFindsTheNameMissing) 
   switch_release();
   ASSERT_TRUE(is_lookup_stale(10));
   look_up_symlink(10);
+  EXPECT_FALSE(is_lookup_stale(10));
+}
+
+TEST_F(PathWalkRestartsTest, EarlierCallOnTheSymlinkCausesNoSecondRestart) {
+  look_up_symlink(10, kNow - 2s);
+  switch_release();
+  ASSERT_FALSE(is_lookup_stale(11));
+  ASSERT_TRUE(is_lookup_stale(10));
   EXPECT_FALSE(is_lookup_stale(10));
 }
 
