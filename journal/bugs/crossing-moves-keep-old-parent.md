@@ -10,3 +10,6 @@
 - **Still open:** the `ESTALE`, also for absolute paths, and the delay. The kernel keeps the lock until the reply to `RENAME`, which must follow the other machine's relocation.
   By reading, a program's lookup can also move the directory without updating its link, and a second move would then leave that parent unchecked. That was not reproduced.
 - **Test:** `test_outdated_relocation_does_not_expose_the_old_parent`; `test_parents_follow_crossing_moves` is expected to fail.
+
+**Comparison.** Under crossing moves, about 90% of creations through `..` now give `ESTALE` and a rename takes 2.4 s, against 24% and 0.2 to 0.9 s with 8f9444e.
+That release put 7 of 416 creations in the old parent, and this one none of 186, so the change stays.

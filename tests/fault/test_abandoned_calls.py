@@ -236,6 +236,41 @@ def test_synchronous_append_of_two_parts_is_not_stored_after_its_error(interrupt
     check_large_synchronous_append(interrupt_call, 1, 300)
 
 
+@mark_known_issue("a request of over 1 KiB has no execution window", is_race=True)
+def test_synchronous_append_in_a_stopped_server_is_not_stored_after_its_error(start_cell,
+                                                                              start_mount):
+    record_bytes = 70_000
+    script = f"""
+import os, signal, sys
+signal.signal(signal.SIGHUP, lambda *_: None)
+log, byte_count = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND | os.O_SYNC), 0
+try:
+    while True:
+        byte_count += os.write(log, bytes({record_bytes}))
+except TimeoutError:
+    print(byte_count)
+"""
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    cell.write_file(f"{volume}:/log", b"")
+    path = start_mount(cell, volume).path / "log"
+
+    def interrupt_unread_append():
+        with pause_file_server(cell):
+            if count_unread_bytes(cell) >= record_bytes:
+                writer.send_signal(signal.SIGHUP)
+                return writer.communicate(timeout=60)[0]
+
+    with subprocess.Popen([sys.executable, "-c", script, path], stdout=subprocess.PIPE) as writer:
+        try:
+            wait_until(lambda: cell.run_json("file", "stat", f"{volume}:/log")["size"])
+            byte_count = int(wait_until(interrupt_unread_append))
+        finally:
+            writer.kill()
+    cell.write_file(f"{volume}:/barrier", b"")
+    assert len(cell.read_file(f"{volume}:/log")) == byte_count
+
+
 @pytest.mark.parametrize("function", ["flock", "lockf"])
 def test_unlock_that_takes_effect_does_not_return_eintr(interrupt_call, function):
     interrupt, _ = interrupt_call

@@ -122,6 +122,34 @@ def test_truncation_does_not_wait_for_appenders_on_two_mounts(start_cell, start_
     check_truncations_beside_appends(start_cell, start_mount, 2)
 
 
+@mark_known_issue("a read can copy the padding of a page that a truncation has cut", is_race=True)
+def test_log_has_no_zeros_while_another_mount_truncates_it(start_cell, start_mount):
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    cell.write_file(f"{volume}:/log", b"")
+    local, remote = (start_mount(cell, volume).path / "log" for _ in range(2))
+    end_time = time.monotonic() + 2 * LOAD_DURATION_S
+
+    def repeat_call(path, flags, max_pause_s, function):
+        with open(os.open(path, flags), "rb", 0) as file:
+            while time.monotonic() < end_time:
+                function(file.fileno())
+                time.sleep(random.random() * max_pause_s)
+
+    def append_record(descriptor):
+        os.write(descriptor, b"x" * random.choice([16, 320, 9600]))
+
+    def check_contents(descriptor):
+        assert os.pread(descriptor, 1 << 20, 0).count(0) == 0
+
+    loads = [(remote, os.O_WRONLY, 0.3, lambda descriptor: os.ftruncate(descriptor, 0))]
+    for path in (local, local, remote):
+        loads += [(path, os.O_WRONLY | os.O_APPEND | os.O_SYNC, 0.004, append_record),
+                  (path, os.O_RDONLY, 0.002, check_contents)]
+    with ThreadPoolExecutor(len(loads)) as executor:
+        list(executor.map(lambda load: repeat_call(*load), loads))
+
+
 def check_reads_beside_rewrites(start_cell, start_mount, rewrite_file):
     cell = start_cell(location_servers=1)
     volume = cell.create_volume()
