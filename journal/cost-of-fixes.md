@@ -37,3 +37,7 @@ The cause of the slower maintenance behind the packet limit was not traced.
 
 On a busy machine, two mounts that used `mkdir` and `rmdir` of one name as a lock acquired it 86 and 171 times in 3 s with commit fccf016, against 577 and 1,225
 with a371dc2. By reading, the cause is that a mount now also invalidates a directory's expired entry, and waits 100 ms if a local call holds the parent's lock.
+Commit 50b41d4 removed that wait: about 600 rounds in 4 s instead of 140.
+
+The fixes after 8f9444e were not benchmarked. Their testers saw these costs on a busy machine: with 60 file servers, reports of positions take 11 to 15% of a core on each location server,
+and remote appends beside frequent truncations fell from about 5,100 to 450 in 20 s (one run, with twice as many truncations).
