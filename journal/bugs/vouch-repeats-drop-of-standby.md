@@ -1,12 +1,18 @@
-# Open: a vouch discards a standby on a server that held the volume before
+# A vouch deleted both copies of a pair on servers that held the volume before
 
 Found by the independent test of the fixes of `location vouch`.
 
 **Symptom.** A volume leaves two servers, and returns to them as a pair while one location member is down. Both restart, and an operator vouches for that member.
-The standby's copy is deleted, although the returned entry says that it is in sync, and the primary waits for it. 8f9444e deleted both copies.
+One or both copies were deleted, in one run for all of 20 volumes. 8f9444e also lost both.
 
-**Cause, by reading.** The outdated database repeats the earlier drop before it has the saved entries. The reconciler's steps wait for those reports, but the standby's discard does not.
+**Cause.** The outdated database repeats the earlier drop before it has the saved entries. The reconciler's steps waited for those reports, but a pair's steps did not.
 
-**No fix was tried.** Ignoring drops while reports are pending could miss a real one.
+**Fix.** A pair without an entry runs no step until the reports are answered and a later poll is current.
 
-**Test.** `test_lost_location_changes.py::test_pair_on_its_former_servers_serves_after_a_vouch`, expected to fail.
+**Rejected.** Ignoring drops while reports are pending could miss a real one.
+
+**Still open, by reading.** The repeated drop replaces the saved entry on disk, so a crash before its report commits loses that entry. No test shows it.
+
+**Cost.** None in a cell without a vouch.
+
+**Test.** `test_lost_location_changes.py::test_pairs_on_their_former_servers_serve_after_a_vouch` failed in 2 of 4 runs without the fix, and in 0 of 20 with it.

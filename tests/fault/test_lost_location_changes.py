@@ -1,11 +1,11 @@
 """Volumes outlast a vouch for a location member that lacks their latest changes."""
 
+import itertools
 import shutil
 
 import pytest
 
 from support.cell import wait_until
-from support.known_issues import mark_known_issue
 from support.volumes import (replace_disk, save_disk, show_volume, wait_for_jobs, wait_for_replicas,
                              wait_for_standby)
 
@@ -338,23 +338,25 @@ def test_restarted_primary_returns_the_exchange_that_a_vouch_lost(cell):
     assert cell.read_file("exchanged:/file") == b"before the vouch"
 
 
-@mark_known_issue("the database repeats an earlier drop, which discards the standby", is_race=True)
-def test_pair_on_its_former_servers_serves_after_a_vouch(start_cell):
+def test_pairs_on_their_former_servers_serve_after_a_vouch(start_cell):
     cell = start_cell(file_servers=3, location_servers=3)
-    cell.run("volume", "create", "home", "--server", "file-1")
-    for server in ("file-2", "file-0"):
-        cell.run("volume", "move", "home", server)
+    names = [f"home-{index}" for index in range(20)]
+    cell.run("volume", "create", *names, "--server", "file-1")
+    for name, server in itertools.product(names, ("file-2", "file-0")):
+        cell.run("volume", "move", name, server)
     stop_current_member(cell)
     cell.wait_for_sync_site()
-    cell.run("volume", "move", "home", "file-1")
-    cell.run("volume", "add-standby", "home", "file-2")
-    cell.write_file("home:/file", b"new")
+    for name in names:
+        cell.run("volume", "move", name, "file-1")
+        cell.run("volume", "add-standby", name, "file-2")
+        cell.write_file(f"{name}:/file", b"new")
     lose_current_members(cell)
     for node in ("file-1", "file-2"):
         cell.kill_node(node)
     vouch_for_remaining_members(cell)
-    for start in [cell.start_command("cluster", "start", cell.directory, node)
-                  for node in ("file-1", "file-2")]:
-        start.wait()
-    wait_until(lambda: cell.run("file", "get", "home:/file", "-", "--timeout", 3,
-                                status=None).stdout == b"new", timeout_s=20)
+    starts = [cell.start_command("cluster", "start", cell.directory, node)
+              for node in ("file-1", "file-2")]
+    assert [start.wait() for start in starts] == [0, 0]
+    for name in names:
+        wait_until(lambda: cell.run("file", "get", f"{name}:/file", "-", "--timeout", 3,
+                                    status=None).stdout == b"new")

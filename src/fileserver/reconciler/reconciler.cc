@@ -147,8 +147,14 @@ void Reconciler::report_cached_entry(pb::VolumeEntry entry, bool is_purged) {
   report.set_is_cached_entry(true);
   report.set_is_purged(is_purged);
   ++pending_report_count_;
-  spawn_task(link_.report_copy(std::move(report)),
-             [this](const pb::VolumeResult&) { --pending_report_count_; });
+  spawn_task(link_.report_copy(std::move(report)), [this](const pb::VolumeResult&) {
+    last_report_time_ = Clock::now();
+    if (--pending_report_count_ == 0) link_.request_current_entries();
+  });
+}
+
+bool Reconciler::awaits_reported_entries() const {
+  return pending_report_count_ > 0 || link_.get_current_time() < last_report_time_;
 }
 
 // 0 unless the volume left this server before the last vouch, and has not returned.

@@ -20,6 +20,9 @@ class Reconciler {
   // `entry` is null if the volume was removed or has left this server.
   void apply_entry(VolumeId id, const pb::VolumeEntry* entry);
   uint64_t get_vouch_generation() const { return vouch_generation_; }
+  // Until the entries reported after a vouch have returned, a drop may be one that they have
+  // undone.
+  bool awaits_reported_entries() const;
 
  private:
   // Runs one copy's steps in turn. A slow read-only copy does not delay the read-write volume.
@@ -68,6 +71,7 @@ class Reconciler {
   uint64_t cell_incarnation_ = 0;
   uint64_t vouch_generation_ = 0;
   size_t pending_report_count_ = 0;           // Of cached entries.
+  TimePoint last_report_time_;                // When the database last answered one.
   std::set<std::string> registered_servers_;  // That a poll has listed since the last vouch.
   uint64_t imported_incarnation_ = 0;         // The last one whose unlisted volumes were tracked.
   uint64_t last_inherited_job_id_ = 0;        // Of the jobs that an earlier process may have seen.

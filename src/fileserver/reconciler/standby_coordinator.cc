@@ -137,6 +137,10 @@ Task<> StandbyCoordinator::run_steps(Pair& pair) {
     if (step == PairStep::kNone && facts.attachment == Attachment::kInSync)
       advance_base_if_due(pair);
     if (step == PairStep::kNone || step == PairStep::kFill) break;
+    if (!local.entry && reconciler_.awaits_reported_entries()) {
+      co_await pair.changed.wait_for(context_.loop, kMinRetryDelay);
+      continue;
+    }
     // These let the copy serve alone, and a vouch can lose the entry that allows it.
     if ((step == PairStep::kActivate || step == PairStep::kUnpair) &&
         location_.get_cache().is_saving(local.id)) {
