@@ -324,6 +324,13 @@ void VolumeTable::expire_waiters(TimePoint now) {
   for (Waiter& waiter : expired) waiter.on_done(make_claimed_error(waiter.volume));
 }
 
+std::optional<TimePoint> VolumeTable::find_service_start(VolumeId volume) const {
+  const std::shared_lock lock(state_->mutex);
+  const auto found = state_->slots.find(volume);
+  if (found == state_->slots.end() || !found->second.route.read_write) return std::nullopt;
+  return found->second.service_start.load();
+}
+
 uint64_t VolumeTable::get_refused_call_count(VolumeId volume) const {
   const std::shared_lock lock(state_->mutex);
   const auto found = state_->slots.find(volume);

@@ -111,6 +111,8 @@ class VolumeTable {
   // Unless `id` is 0, resolve_view refuses a view with another nonzero database_id.
   void require_database_id(uint64_t id) { required_database_id_ = id; }
   void expire_waiters(TimePoint now);
+  // As in ResolvedView. Empty unless the read-write volume is served.
+  std::optional<TimePoint> find_service_start(VolumeId volume) const;
   uint64_t get_refused_call_count(VolumeId volume) const;
   // The wall time of the first call of this function after the last record_use, or 0.
   int64_t collect_use_time_ns(VolumeId volume);

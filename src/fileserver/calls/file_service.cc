@@ -1,9 +1,12 @@
 #include "fileserver/calls/file_service.h"
 
+#include <ranges>
+
 #include "base/mapped_value.h"
 #include "base/metrics.h"
 #include "base/periodic_thread.h"
 #include "fileserver/calls/handlers.h"
+#include "fileserver/calls/lock_record.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -140,6 +143,36 @@ bool FileService::is_snapshot_in_use(VolumeId volume, SnapshotId snapshot) const
 
 void FileService::restart_lock_holds(VolumeId volume) {
   state_->holds.forget_volume(volume, Clock::now());
+}
+
+std::vector<pb::UnrenewedHolder> FileService::list_unrenewed_holders(
+    VolumeId volume, const pb::VolumeRecords& records, TimePoint service_start) const {
+  constexpr size_t kMaxHolderCount = 10'000;  // Bounds the request. The rest get a full hold.
+  std::set<SessionKey> sessions;
+  for (const pb::VolumeRecords::Record& record : records.records()) {
+    if (record.table() != std::to_underlying(volume::RecordTable::kLocks)) continue;
+    const pb::LockRecord locks = parse_lock_record(record.value()).value_or(pb::LockRecord());
+    for (const pb::LockHolder& holder : locks.holders()) sessions.insert(get_session_key(holder));
+  }
+  const UnrenewedDurations durations = state_->holds.measure_unrenewed_durations(
+      volume, std::move(sessions), Clock::now(), service_start);
+  std::vector<pb::UnrenewedHolder> holders;
+  for (const auto& [key, duration] : durations | std::views::take(kMaxHolderCount)) {
+    pb::UnrenewedHolder& holder = holders.emplace_back();
+    holder.set_session(std::to_underlying(key.session));
+    holder.set_user(std::to_underlying(key.user));
+    holder.set_duration_ms(to_milliseconds(duration));
+  }
+  return holders;
+}
+
+void FileService::inherit_lock_holds(const pb::DecideMove::Request& decision) {
+  UnrenewedDurations durations;
+  for (const pb::UnrenewedHolder& holder : decision.unrenewed_holders()) {
+    durations[{SessionId{holder.session()}, PrincipalId{holder.user()}}] =
+        1ms * holder.duration_ms();
+  }
+  state_->holds.forget_volume(VolumeId{decision.volume_id()}, Clock::now(), std::move(durations));
 }
 
 }  // namespace cellfs::fileserver

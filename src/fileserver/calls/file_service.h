@@ -9,6 +9,8 @@
 #include "base/file.h"
 #include "base/ids.h"
 #include "base/pause_history.h"
+#include "proto/transfer.pb.h"
+#include "proto/volume.pb.h"
 #include "rpc/server/server.h"
 
 namespace cellfs::fileserver {
@@ -76,6 +78,12 @@ class FileService {
   bool is_snapshot_in_use(VolumeId volume, SnapshotId snapshot) const;
   // Gives every lock holder a full hold, after a time in which none could renew.
   void restart_lock_holds(VolumeId volume);
+  // Call once the volume, whose exported `records` these are, is no longer served here.
+  std::vector<pb::UnrenewedHolder> list_unrenewed_holders(VolumeId volume,
+                                                          const pb::VolumeRecords& records,
+                                                          TimePoint service_start) const;
+  // Restarts the holds of a volume that is arriving, and shortens those that `decision` lists.
+  void inherit_lock_holds(const pb::DecideMove::Request& decision);
 
  private:
   explicit FileService(std::unique_ptr<ServiceState> state);

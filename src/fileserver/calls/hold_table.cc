@@ -10,7 +10,7 @@ constexpr Duration kDeadHolderRetention = 1h;
 
 void HoldTable::hold_locks(ObjectKey file, const SessionKey& session, TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  lock_holds_[{file, session}] = {now + kHoldDuration};
+  lock_holds_[{file, session}] = {.expiry = now + kHoldDuration, .is_renewed = true};
 }
 
 void HoldTable::release_locks(ObjectKey file, const SessionKey& session) {
@@ -21,18 +21,34 @@ void HoldTable::release_locks(ObjectKey file, const SessionKey& session) {
 bool HoldTable::renew_locks(ObjectKey file, const SessionKey& session, TimePoint now) {
   const std::scoped_lock lock(mutex_);
   LockHold& hold = lock_holds_[{file, session}];
-  if (!hold.is_revoked) hold.expiry = std::max(hold.expiry, now + kHoldDuration);
-  return !hold.is_revoked;
+  if (hold.is_revoked) return false;
+  hold.expiry = std::max(hold.expiry, now + kHoldDuration);
+  hold.is_renewed = true;
+  return true;
+}
+
+TimePoint HoldTable::get_hold_start(VolumeId volume, TimePoint service_start) const {
+  const auto restart = restarts_.find(volume);
+  return restart == restarts_.end() ? service_start : std::max(service_start, restart->second.time);
+}
+
+Duration HoldTable::get_inherited_duration(VolumeId volume, const SessionKey& session) const {
+  const auto restart = restarts_.find(volume);
+  if (restart == restarts_.end() || !restart->second.inherited_durations.contains(session))
+    return {};
+  return restart->second.inherited_durations.at(session);
 }
 
 bool HoldTable::is_lock_holder_alive(ObjectKey file, const SessionKey& session, TimePoint now,
                                      std::optional<TimePoint> service_start) {
   const std::scoped_lock lock(mutex_);
-  TimePoint start = service_start.value_or(now);
-  if (const auto entry = forget_times_.find(file.volume); entry != forget_times_.end())
-    start = std::max(start, entry->second);
-  LockHold& hold = lock_holds_.try_emplace({file, session}, start + kHoldDuration).first->second;
-  if (service_start) hold.expiry = std::max(hold.expiry, *service_start + kHoldDuration);
+  const TimePoint start = get_hold_start(file.volume, service_start.value_or(now));
+  const Duration duration = kHoldDuration - get_inherited_duration(file.volume, session);
+  LockHold& hold = lock_holds_.try_emplace({file, session}, start + duration).first->second;
+  if (service_start) {
+    hold.expiry =
+        std::max(hold.expiry, *service_start + (hold.is_renewed ? kHoldDuration : duration));
+  }
   hold.is_revoked |= hold.expiry <= pauses_.subtract_pauses(now, kHoldDuration);
   return !hold.is_revoked;
 }
@@ -53,9 +69,28 @@ std::vector<uint64_t> HoldTable::list_held_releases(VolumeId volume, TimePoint n
   return releases;
 }
 
-void HoldTable::forget_volume(VolumeId volume, TimePoint now) {
+UnrenewedDurations HoldTable::measure_unrenewed_durations(VolumeId volume,
+                                                          std::set<SessionKey> holders,
+                                                          TimePoint now,
+                                                          TimePoint service_start) const {
+  now = pauses_.subtract_pauses(now, kHoldDuration);
   const std::scoped_lock lock(mutex_);
-  forget_times_[volume] = now;
+  for (const auto& [key, hold] : lock_holds_) {
+    if (key.first.volume == volume && hold.is_renewed) holders.erase(key.second);
+  }
+  const Duration served_duration = std::max(now - get_hold_start(volume, service_start), {});
+  UnrenewedDurations durations;
+  for (const SessionKey& holder : holders) {
+    durations[holder] =
+        std::min(served_duration + get_inherited_duration(volume, holder), kHoldDuration);
+  }
+  return durations;
+}
+
+void HoldTable::forget_volume(VolumeId volume, TimePoint now,
+                              UnrenewedDurations inherited_durations) {
+  const std::scoped_lock lock(mutex_);
+  restarts_[volume] = {now, std::move(inherited_durations)};
   std::erase_if(lock_holds_, [&](const auto& entry) { return entry.first.first.volume == volume; });
 }
 
@@ -63,8 +98,8 @@ void HoldTable::remove_expired_holds(TimePoint now) {
   now = pauses_.subtract_pauses(now, kHoldDuration);
   const std::scoped_lock lock(mutex_);
   std::erase_if(release_expiries_, [&](const auto& entry) { return entry.second <= now; });
-  std::erase_if(forget_times_,
-                [&](const auto& entry) { return entry.second + kHoldDuration <= now; });
+  std::erase_if(restarts_,
+                [&](const auto& entry) { return entry.second.time + kHoldDuration <= now; });
   std::erase_if(lock_holds_, [&](const auto& entry) {
     return entry.second.expiry <= now - kDeadHolderRetention;
   });

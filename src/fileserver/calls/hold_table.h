@@ -1,17 +1,22 @@
 // The locks and releases that live clients hold. It is kept only in memory, so a holder that it
-// does not know (after a restart or a move) gets one full hold in which to renew. No I/O: time is
-// an argument. Thread-safe.
+// does not know (after a restart or a move) gets one full hold in which to renew, less its
+// UnrenewedDurations entry. No I/O: time is an argument. Thread-safe.
 #pragma once
 
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/pause_history.h"
 #include "fileserver/calls/callback_table.h"
 
 namespace cellfs::fileserver {
+
+// For how long earlier servers have served a volume since each lock holder's last renewal. It omits
+// the server that received that renewal, so a live holder gets a full hold after one move.
+using UnrenewedDurations = std::map<SessionKey, Duration>;
 
 class HoldTable {
  public:
@@ -36,20 +41,33 @@ class HoldTable {
   std::vector<uint64_t> list_held_releases(VolumeId volume, TimePoint now) const;
 
   // Forgets the volume's lock holders, because they may have renewed their locks elsewhere.
-  void forget_volume(VolumeId volume, TimePoint now);
+  void forget_volume(VolumeId volume, TimePoint now, UnrenewedDurations inherited_durations = {});
+  // For the next server of `volume`. It has those of `holders` that have renewed no lock here.
+  UnrenewedDurations measure_unrenewed_durations(VolumeId volume, std::set<SessionKey> holders,
+                                                 TimePoint now, TimePoint service_start) const;
   void remove_expired_holds(TimePoint now);
 
  private:
   struct LockHold {
     TimePoint expiry;
+    bool is_renewed = false;
     bool is_revoked = false;
   };
+
+  struct HoldRestart {
+    TimePoint time;
+    UnrenewedDurations inherited_durations;
+  };
+
+  // Both require mutex_.
+  TimePoint get_hold_start(VolumeId volume, TimePoint service_start) const;
+  Duration get_inherited_duration(VolumeId volume, const SessionKey& session) const;
 
   const PauseHistory& pauses_;
   mutable std::mutex mutex_;
   std::map<std::pair<ObjectKey, SessionKey>, LockHold> lock_holds_;
   std::map<std::pair<VolumeId, uint64_t>, TimePoint> release_expiries_;
-  std::map<VolumeId, TimePoint> forget_times_;  // Within the last hold.
+  std::map<VolumeId, HoldRestart> restarts_;  // Within the last hold.
 };
 
 }  // namespace cellfs::fileserver

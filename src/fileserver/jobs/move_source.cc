@@ -114,7 +114,7 @@ class MoveSender {
     for (const volume::SnapshotPin& pin : unsent_snapshots)
       CO_TRY(co_await send_snapshot(request, pin, deadline));
     if (fencing_number != 0) {
-      CO_TRY_ASSIGN(const pb::VolumeRecords records,
+      CO_TRY_ASSIGN(sealed_records_,
                     co_await context_.workers.run_work(*copy_.partition, WorkKind::kUrgent, [this] {
                       return copy_.volume->export_records();
                     }));
@@ -122,7 +122,7 @@ class MoveSender {
       request.set_is_rolled_back(copy_.is_handed_off());
       request.set_last_use_time_ns(get_last_use_time_ns(context_, local_));
       request.set_is_removed(entry_.purge_time_ns() != 0);
-      const std::string bytes = records.SerializeAsString();
+      const std::string bytes = sealed_records_.SerializeAsString();
       set_next_records_part(request, bytes);
       while (request.has_more_records()) {
         CO_TRY(co_await send_snapshot(request, newest, deadline));
@@ -218,7 +218,9 @@ class MoveSender {
     CO_TRY_ASSIGN(const ScopedClaim claim,
                   co_await context_.claims.acquire_scoped_claim(make_job_claim(entry_, "move")));
     CO_TRY(check_movable(copy_.get_facts()));
-    const ScopeGuard write_block = context_.volumes.block_writes(local_);
+    const std::optional<TimePoint> service_start = context_.table.find_service_start(local_.id);
+    local_.unrenewed_holders.clear();
+    ScopeGuard write_block = context_.volumes.block_writes(local_);
     CO_TRY(co_await send_round(claim->fencing_number, Clock::now() + kMaxHandoffDuration));
 
     pb::CopyState state;
@@ -239,6 +241,11 @@ class MoveSender {
     if (!committed && committed.error().code == ErrorCode::kOutcomeUnknown) {
       local_.uncertain_handoff_job_id = entry_.job().id();
     }
+    write_block.reset();  // Publishes the redirect, so no later renewal succeeds here.
+    if (committed && service_start) {
+      local_.unrenewed_holders =
+          context_.files.list_unrenewed_holders(local_.id, sealed_records_, *service_start);
+    }
     co_return committed;
   }
 
@@ -254,6 +261,7 @@ class MoveSender {
   volume::SnapshotPin base_;    // The newest that the target has confirmed.
   // Later ones that it may have. If its base were deleted, it would need a full copy.
   std::vector<volume::SnapshotPin> possible_bases_;
+  pb::VolumeRecords sealed_records_;
   uint64_t target_store_id_ = 0;
   uint64_t required_bytes_ = 0;
   Duration stall_timeout_ = kStallTimeout;
@@ -318,7 +326,9 @@ Task<StepResult> send_move_decision(Context& context, LocalVolume& local,
                          context.self.name);
   }
   const pb::CopyState state = local.read_write ? local.read_write.get_state() : pb::CopyState();
-  const pb::DecideMove::Request decision = make_decision(entry, state);
+  pb::DecideMove::Request decision = make_decision(entry, state);
+  decision.mutable_unrenewed_holders()->Assign(local.unrenewed_holders.begin(),
+                                               local.unrenewed_holders.end());
   if (decision.fencing_number() != 0 && context.peers.is_retired(state.target_store_id())) {
     co_return make_completion(
         entry, make_error(ErrorCode::kOffline, "the store that volume {} moved to was retired",

@@ -174,6 +174,7 @@ ReplyTask<pb::DecideMove> decide_move(Context& context, rpc::Call& call,
     case TargetAction::kPublish:
       CO_TRY(co_await inherit_fencing_number(context, local.incoming, decision.fencing_number()));
       context.files.resume_callbacks(local.id);
+      context.files.inherit_lock_holds(decision);
       local.received_job_id = decision.job_id();
       CO_TRY(co_await context.volumes.activate_copy(
           local, local.incoming, local.read_write,

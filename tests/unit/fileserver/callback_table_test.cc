@@ -254,6 +254,29 @@ TEST(HoldTable, AHoldCountsFromTheStartOfTheService) {
   EXPECT_TRUE(holds.is_lock_holder_alive(kObject, {SessionId{2}}, end + 1s, start));
 }
 
+TEST(HoldTable, OnlyARenewalRestartsAHoldDuringRepeatedMoves) {
+  const SessionKey dead{SessionId{1}};
+  const SessionKey live{SessionId{2}};
+  UnrenewedDurations durations;
+  TimePoint start{1h};
+  for (int move_count = 1; move_count <= 3; ++move_count, start += 1min) {
+    HoldTable holds;
+    holds.forget_volume(kObject.volume, start, durations);
+    if (move_count == 2) {
+      EXPECT_TRUE(holds.renew_locks(kObject, live, start + 1s));
+    }
+    durations = holds.measure_unrenewed_durations(kObject.volume, {dead, live}, start + 4s, start);
+  }
+  EXPECT_EQ(durations, (UnrenewedDurations{{dead, 12s}, {live, 4s}}));
+
+  HoldTable holds;
+  holds.forget_volume(kObject.volume, start, durations);
+  EXPECT_TRUE(holds.is_lock_holder_alive(kObject, dead, start + 7s, start));
+  EXPECT_FALSE(holds.is_lock_holder_alive(kObject, dead, start + 8s, start));
+  EXPECT_TRUE(holds.renew_locks(kObject, live, start + 8s));
+  EXPECT_TRUE(holds.is_lock_holder_alive(kObject, live, start + 29s, start + 10s));
+}
+
 TEST(LeaseHorizon, HoldsAcknowledgementsOnlyWhileALeaseCanBeValid) {
   const TemporaryDirectory directory;
   const auto open_horizon = [&](const char* name) {

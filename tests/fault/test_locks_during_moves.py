@@ -1,0 +1,38 @@
+"""Moves of a volume neither extend a dead client's locks nor end those of a live client."""
+
+import itertools
+import time
+
+import pytest
+
+from support.mount import try_lock
+
+HOLD_DURATION_S = 20
+MOVE_DURATION_S = 45  # Two holds, and the time in which no server serves the volume.
+
+
+@pytest.mark.parametrize("move_interval_s", [0, 3])
+def test_repeated_moves_free_only_the_lock_of_a_frozen_mount(
+        start_cell, start_mount, move_interval_s):
+    cell = start_cell(file_servers=3, location_servers=1)
+    name = cell.create_volume("--server", "file-0")
+    for file_name in ("frozen", "live"):
+        cell.write_file(f"{name}:/{file_name}", b"")
+    frozen, live, contender = (start_mount(cell, name) for _ in range(3))
+    servers = itertools.cycle(["file-1", "file-2", "file-0"])
+
+    def is_free(file_name):
+        with (contender.path / file_name).open() as file:
+            return try_lock(file)
+
+    with (frozen.path / "frozen").open() as frozen_file, (live.path / "live").open() as live_file:
+        start_time = time.monotonic()
+        assert try_lock(frozen_file) and try_lock(live_file)
+        with frozen.freeze():
+            while not is_free("frozen"):
+                assert time.monotonic() < start_time + MOVE_DURATION_S
+                assert not is_free("live")
+                cell.run("volume", "move", name, next(servers))
+                time.sleep(move_interval_s)
+            assert time.monotonic() > start_time + HOLD_DURATION_S
+            assert not is_free("live")
