@@ -9,6 +9,7 @@
 #include <cerrno>
 #include <optional>
 
+#include "base/descriptor_limit.h"
 #include "base/limits.h"
 #include "base/random.h"
 #include "base/units.h"
@@ -207,7 +208,23 @@ Result<File> open_output_stream(const Path& path) {
   return File(FileDescriptor(::dup(*descriptor)), path);
 }
 
-Result<std::string> read_file(const Path& path) { return read_bounded_file(path, SIZE_MAX); }
+Result<std::string> read_file(const Path& path) {
+  return retry_at_descriptor_limit([&] { return read_bounded_file(path, SIZE_MAX); });
+}
+
+Result<std::vector<Path>> list_directory_paths(const Path& directory) {
+  return retry_at_descriptor_limit([&]() -> Result<std::vector<Path>> {
+    std::vector<Path> paths;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+         entry.increment(error)) {
+      paths.push_back(entry->path());
+    }
+    if (error && paths.empty())
+      return make_system_error(error.value(), "list " + directory.string());
+    return paths;
+  });
+}
 
 Result<std::string> read_text_file(const Path& path) {
   TRY_ASSIGN(const std::string text, read_bounded_file(path, kMaxTextFileBytes));

@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 
@@ -90,8 +91,10 @@ File open_standard_output();
 bool is_output_stream(const Path& path);
 [[nodiscard]] Result<File> open_output_stream(const Path& path);
 
+// Both also work at the descriptor limit. A listing that fails midway is returned incomplete.
+[[nodiscard]] Result<std::vector<Path>> list_directory_paths(const Path& directory);
 [[nodiscard]] Result<std::string> read_file(const Path& path);
-// The same, without a UTF-8 byte order mark. Rejects UTF-16.
+// The contents without a UTF-8 byte order mark. Rejects UTF-16.
 [[nodiscard]] Result<std::string> read_text_file(const Path& path);
 
 // Replaces `path` durably. After a crash it has its old or its new contents.

@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/checksum.h"
+#include "base/descriptor_limit.h"
 #include "base/log.h"
 #include "client/cached_contents.h"
 
@@ -182,16 +183,19 @@ class SegmentCache : public DiskCache {
     const auto try_rename = [&](const Path& source) {
       return std::rename(source.c_str(), path.c_str()) == 0;
     };
-    TRY(make_directories(directory_));
+    TRY(retry_at_descriptor_limit([&] { return make_directories(directory_); }));
     if (!try_rename(replaced_path)) {
-      const Result<File> file = File::open(path, O_WRONLY | O_CREAT);
-      if (!file && std::ranges::none_of(std::views::iota(0, kSpareFileCount), [&](int index) {
+      const Result<> created = retry_at_descriptor_limit([&]() -> Result<> {
+        TRY(File::open(path, O_WRONLY | O_CREAT));
+        return {};
+      });
+      if (!created && std::ranges::none_of(std::views::iota(0, kSpareFileCount), [&](int index) {
             return try_rename(get_spare_path(index));
           })) {
-        return std::unexpected(file.error());
+        return created;
       }
     }
-    return sync_directory(directory_);
+    return retry_at_descriptor_limit([&] { return sync_directory(directory_); });
   }
 
   uint64_t make_volume_key(const View& view) const {

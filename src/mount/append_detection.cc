@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "base/limits.h"
+#include "base/resource_errors.h"
 #include "client/waiter.h"
 #include "mount/byte_range.h"
 
@@ -74,7 +75,7 @@ std::string AppendDetector::read_system_call(pid_t thread) {
   if (!file_ || thread != thread_ ||
       !read_text()) {  // The ID may also have passed to a new thread.
     Result<File> file = File::open(fmt::format("/proc/{}/syscall", thread), O_RDONLY);
-    if (!file) return {};
+    if (!file) return has_errno(file.error(), EMFILE) ? read_system_call_text(thread) : "";
     thread_ = thread;
     file_.emplace(*std::move(file));
     read_text();

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <climits>
 
+#include "base/descriptor_limit.h"
 #include "mount/thread_state.h"
 
 namespace cellfs::mount {
@@ -117,10 +118,11 @@ std::vector<uint64_t> list_path_arguments(const SystemCall& call) {
 
 // Empty if it cannot be read. It can wait for a page of this mount.
 Path read_path_argument(pid_t thread_id, uint64_t address) {
-  const FileDescriptor memory(
-      open(fmt::format("/proc/{}/mem", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
   std::array<char, PATH_MAX + 1> text{};
-  std::ignore = pread(memory.get(), text.data(), PATH_MAX, static_cast<off_t>(address));
+  std::ignore = retry_at_descriptor_limit([&]() -> Result<ssize_t> {
+    TRY_ASSIGN(const File memory, File::open(fmt::format("/proc/{}/mem", thread_id), O_RDONLY));
+    return pread(memory.get_descriptor(), text.data(), PATH_MAX, static_cast<off_t>(address));
+  });
   return text.data();
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/descriptor_limit.h"
 #include "base/random.h"
 #include "mount/directory_users.h"
 #include "mount/state.h"
@@ -217,17 +218,20 @@ Task<Result<>> DirectoryRelocator::rename_to_path(NodePointer directory,
   const std::vector<Component> source_path = get_kernel_path(directory->link->parent);
   const std::string source_name = get_source_name(*directory);
   directory->name = path.back().name;
+  pid_t thread_id = 0;
   const auto rename_directory = [&](const FileDescriptor& root) -> Result<> {
     TRY_ASSIGN(const FileDescriptor source, open_path(root, source_path));
     TRY_ASSIGN(const FileDescriptor target,
                open_path(root, std::span(path).first(path.size() - 1)));
     const bool is_renamed =
         renameat(source.get(), source_name.c_str(), target.get(), path.back().name.c_str()) == 0;
-    mount_.loop.post([this, thread_id = gettid()] { renaming_thread_ids_.erase(thread_id); });
+    thread_id = gettid();
     if (is_renamed) return {};
     return make_error(ErrorCode::kBusy, "cannot rename a directory to '{}'", path.back().name);
   };
-  co_return co_await run_in_mount(rename_directory);
+  const Result<> result = co_await run_in_mount(rename_directory);
+  renaming_thread_ids_.erase(thread_id);
+  co_return result;
 }
 
 Task<Result<>> DirectoryRelocator::run_in_mount(
@@ -236,7 +240,10 @@ Task<Result<>> DirectoryRelocator::run_in_mount(
   threads_.post([this, root = mount_.root.get_path(), device = mount_.root.get_device(),
                  thread_ids = mount_.working_directories.list_thread_ids(), work = std::move(work),
                  done] {
-    const Result<> result = work(open_mount_root(root, device, thread_ids));
+    const Result<> result = retry_at_descriptor_limit([&]() -> Result<> {
+      TRY(check_free_descriptors(4));  // The root, two directories and a child.
+      return work(open_mount_root(root, device, thread_ids));
+    });
     mount_.loop.post([done, result] { done.set_result(result); });
   });
   // A shutdown waits too, because only the loop can answer the thread's requests.

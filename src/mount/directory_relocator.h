@@ -60,7 +60,7 @@ class DirectoryRelocator {
   void check_queued_calls(const NodePointer& directory);
   Task<Result<>> walk_path(std::vector<Component> path);
   Task<Result<>> rename_to_path(NodePointer directory, std::vector<Component> path);
-  // Runs `work` on a thread, with a descriptor of the mount's root.
+  // Runs `work` on a thread, with a descriptor of the mount's root. See retry_at_descriptor_limit.
   Task<Result<>> run_in_mount(std::function<Result<>(const FileDescriptor&)> work);
   fuse_entry_param look_up_node(const std::string& id);
 

@@ -27,13 +27,7 @@ std::optional<Path> read_target(const Path& link) {
 }
 
 std::vector<Path> list_paths(const Path& directory) {
-  std::vector<Path> paths;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
-       entry.increment(error)) {
-    paths.push_back(entry->path());
-  }
-  return paths;
+  return list_directory_paths(directory).value_or(std::vector<Path>());
 }
 
 // Of the working directory, if it has one of `names`. Others may be in a file system that hangs.

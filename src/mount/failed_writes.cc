@@ -1,5 +1,7 @@
 #include "mount/failed_writes.h"
 
+#include "base/descriptor_limit.h"
+
 namespace cellfs::mount {
 namespace {
 
@@ -22,7 +24,7 @@ Path FailedWrites::make_directory_path(const std::string& file_name) const {
 
 Task<Result<>> FailedWrites::save_writes(Path directory, std::string description,
                                          WriteRequests writes) {
-  co_return co_await run_on_pool(loop_, writer_, [&]() -> Result<> {
+  const auto write_files = [&]() -> Result<> {
     TRY(make_directories(directory));
     for (const auto& [sequence, request] : writes) {
       TRY(write_file_atomically(directory / make_file_name(sequence, request), request.data()));
@@ -30,7 +32,9 @@ Task<Result<>> FailedWrites::save_writes(Path directory, std::string description
     TRY_ASSIGN(const File log, File::open(directory / "errors.log", O_WRONLY | O_CREAT | O_APPEND));
     TRY(log.write(description + "\n"));
     return log.sync_data();
-  });
+  };
+  co_return co_await run_on_pool(loop_, writer_,
+                                 [&] { return retry_at_descriptor_limit(write_files); });
 }
 
 }  // namespace cellfs::mount

@@ -81,10 +81,8 @@ SchedulingState read_scheduling_state(pid_t thread_id) {
 // Empty if `directory` cannot be read.
 std::vector<int> list_numeric_names(const Path& directory) {
   std::vector<int> numbers;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
-       entry.increment(error)) {
-    const std::string name = entry->path().filename();
+  for (const Path& path : list_directory_paths(directory).value_or(std::vector<Path>())) {
+    const std::string name = path.filename();
     if (std::isdigit(name[0]) != 0) numbers.push_back(std::atoi(name.c_str()));
   }
   return numbers;

@@ -4,11 +4,11 @@
 #include "base/cpu_affinity.h"
 #include "base/limits.h"
 #include "base/poll_window.h"
+#include "base/resource_errors.h"
 #include "base/saturation.h"
 #include "base/thread_pool.h"
 #include "base/thread_priority.h"
 #include "store/commit_polling.h"
-#include "store/resource_errors.h"
 
 namespace cellfs::store {
 namespace {

@@ -2,10 +2,10 @@
 #include <algorithm>
 #include "base/log.h"
 #include "base/random.h"
+#include "base/resource_errors.h"
 #include "store/background_work.h"
 #include "store/checkpoint_file.h"
 #include "store/log_replay.h"
-#include "store/resource_errors.h"
 #include "store/store.h"
 
 namespace cellfs::store {

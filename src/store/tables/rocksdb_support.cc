@@ -9,8 +9,8 @@
 
 #include "base/limits.h"
 #include "base/log.h"
+#include "base/resource_errors.h"
 #include "store/background_work.h"
-#include "store/resource_errors.h"
 #include "store/tables/ingestion_guard.h"
 
 namespace cellfs::store {

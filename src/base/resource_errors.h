@@ -6,7 +6,7 @@
 
 #include "base/result.h"
 
-namespace cellfs::store {
+namespace cellfs {
 
 inline bool has_errno(const Error& error, int error_number) {
   return error.message.contains(std::generic_category().message(error_number));
@@ -17,4 +17,4 @@ inline bool is_descriptor_or_memory_error(const Error& error) {
   return has_errno(error, EMFILE) || has_errno(error, ENFILE) || has_errno(error, ENOMEM);
 }
 
-}  // namespace cellfs::store
+}  // namespace cellfs
