@@ -11,7 +11,7 @@ likewise equal four members that lost power. Only other machines can tell the di
 - It has the last log entry that the server has seen, which [its disk keeps](vouch-after-restart.md). A member that would recover from unproven disks waits if none has that entry,
   so the intact member is elected when it returns.
 - A registration names the last generation that the server has seen. A database that is behind it proceeds as after a vouch, and the file servers return their entries.
-  This covers the rollback of all members, or of the only one, but not its users and groups.
+  This covers the rollback of all members, or of the only one, and [later](open-gaps-of-returned-entries.md) also its users and groups.
 
 **What cannot be fixed.** If no reachable machine knows of the lost change, the two cases have the same inputs, so no rule can serve in one and refuse in the other.
 

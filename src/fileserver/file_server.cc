@@ -81,7 +81,7 @@ class VolumeManager {
 
  private:
   Task<> start_on_loop() {
-    spawn_task(link_.report_positions());
+    spawn_task(link_.report_positions(directory_));
     spawn_task(serve_volumes());
     if (!partitions_.has_started()) co_await started_.wait_for(loop_, kMaxStartupWait);
     if (!partitions_.has_started()) partitions_.serve_replicas(context_);

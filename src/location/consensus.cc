@@ -15,7 +15,6 @@ constexpr Duration kActivityInterval = 1s;
 constexpr Duration kConfirmationTimeout = 400ms;
 constexpr Duration kCommitTimeout = 10s;
 constexpr Duration kMaxElectionDuration = 3s;  // After that, the cause is a missing majority.
-constexpr Duration kEvidenceWait = 3s;         // Running file servers reconnect in that time.
 constexpr size_t kMaxPendingRequestCount = 2048;
 constexpr size_t kRetainedLogBytes = kMiB;  // Lets a follower that is just behind avoid a snapshot.
 constexpr int kMaxMemberCount = 15;

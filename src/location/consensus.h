@@ -10,6 +10,8 @@
 
 namespace cellfs::location {
 
+inline constexpr Duration kEvidenceWait = 3s;  // Running file servers reconnect in that time.
+
 struct ConsensusStatus {
   raft::Role role = raft::Role::kFollower;
   raft::DiskState disk_state = raft::DiskState::kUnproven;

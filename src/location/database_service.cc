@@ -1,7 +1,9 @@
 #include "location/database_service.h"
 
 #include "base/busy_error.h"
+#include "base/log.h"
 #include "base/random.h"
+#include "location/database/operations.h"
 #include "location/database/queries.h"
 
 namespace cellfs::location {
@@ -45,6 +47,13 @@ Result<> check_command_limits(const Database& database, const auth::Identity& ca
         5s, fmt::format("a user can make {} changes in 10 minutes", kMaxUnprivilegedRecordCount));
   }
   return {};
+}
+
+// These commands expose a loss of changes, so they must not wait for its repair.
+bool can_start_recovery(const auth::Identity& caller, const pb::Command& command) {
+  return command.method_id() == rpc::get_declaration<pb::SkipLostNumbers>().id() ||
+         (command.method_id() == rpc::get_declaration<pb::RegisterServer>().id() &&
+          caller.has_role(pb::ROLE_LOCATION));
 }
 
 }  // namespace
@@ -95,7 +104,11 @@ void DatabaseService::handle_read(rpc::Call call, Method::Request request) {
 
 template <typename Method>
 Task<Reply<Method>> DatabaseService::wait_and_answer(rpc::Call& call, Method::Request request) {
-  if (requires_linearizable(request)) CO_TRY(co_await replica_.synchronize(call.get_deadline()));
+  if (requires_linearizable(request)) {
+    CO_TRY(co_await replica_.synchronize(call.get_deadline()));
+    if (!call.get_identity().has_role(pb::ROLE_SERVER))
+      CO_TRY(co_await rollback_guard_.check_call(call.get_identity(), call.get_deadline()));
+  }
   if constexpr (LongPoll<typename Method::Request>) {
     call.mark_parked();
     const auto is_ready = [&] {
@@ -131,6 +144,9 @@ Reply<Method> DatabaseService::answer_now(const auth::Identity& caller,
       replica_.fill_freshness(*reply.mutable_freshness());
       reply.mutable_freshness()->set_is_linearizable(requires_linearizable(request));
     }
+    if constexpr (std::is_same_v<Method, pb::FollowPrincipals>) {
+      if (caller.has_role(pb::ROLE_SERVER)) record_authenticator_.add_macs(reply);
+    }
     if constexpr (std::is_same_v<Method, pb::ListServers>) {
       reply.set_sync_site(consensus_.get_status().leader);
       for (pb::ServerEntry& server : *reply.mutable_servers()) {
@@ -162,6 +178,8 @@ void DatabaseService::release_call(PrincipalId user, size_t request_bytes) {
 Task<Result<std::string>> DatabaseService::execute_command(const auth::Identity& caller,
                                                            pb::Command command,
                                                            TimePoint deadline) {
+  if (!can_start_recovery(caller, command))
+    CO_TRY(co_await rollback_guard_.check_call(caller, deadline));
   command.set_user(std::to_underlying(caller.user));
   command.set_user_name(caller.name);
   command.set_rule_version(kRuleVersion);
@@ -220,9 +238,16 @@ Task<> DatabaseService::publish_addresses(const NodeConfig& node, const auth::Id
   entry.set_supervisor_address(node.supervisor_address);
   entry.set_zone(node.zone);
   entry.set_token_key_id(identity.token_key_id);
-  const auto& servers = replica_.get_database().servers;
-  if (servers.contains(node.name) &&
-      servers.at(node.name).SerializeAsString() == entry.SerializeAsString()) {
+  const Database& database = replica_.get_database();
+  const pb::Freshness position = positions_.find_latest_position(database.counters);
+  if (has_lost_changes(database.counters, position) &&
+      co_await replica_.synchronize(Clock::now() + kPeriodicWorkInterval) &&
+      has_lost_changes(database.counters, position)) {
+    log_warning(
+        "the database was rolled back from generation {} to {}: proceeding as after a vouch",
+        position.applied_index(), database.counters.generation());
+    *request.mutable_last_position() = position;
+  } else if (database.get_server(node.name).SerializeAsString() == entry.SerializeAsString()) {
     co_return;
   }
   co_await write<pb::RegisterServer>(identity, std::move(request),

@@ -1,11 +1,13 @@
 // The calls that read and change the database.
 #pragma once
 
+#include "auth/record_authenticator.h"
 #include "location/database/commands.h"
 #include "location/load/load_table.h"
 #include "location/read_budget.h"
 #include "location/replica.h"
 #include "location/reported_positions.h"
+#include "location/rollback_guard.h"
 #include "rpc/server/server.h"
 
 namespace cellfs::location {
@@ -13,12 +15,17 @@ namespace cellfs::location {
 // Its coroutines run on the replica's loop.
 class DatabaseService {
  public:
-  DatabaseService(Consensus& consensus, Replica& replica, ServerActivity& activity)
-      : consensus_(consensus), replica_(replica), activity_(activity) {}
+  DatabaseService(Consensus& consensus, Replica& replica, ServerActivity& activity,
+                  auth::RecordAuthenticator record_authenticator, bool is_disk_unproven)
+      : consensus_(consensus),
+        replica_(replica),
+        activity_(activity),
+        record_authenticator_(record_authenticator),
+        rollback_guard_(replica, positions_, is_disk_unproven) {}
 
   // Adds every read and write except those that CredentialService wraps.
   void add_handlers(rpc::Server& server);
-  // Publishes the member's addresses and purges removed volumes. Never returns.
+  // Publishes the member's addresses, exposes a rollback and purges removed volumes. Never returns.
   Task<> run_periodic_work(NodeConfig node, auth::Identity identity);
   const LoadTable& get_loads() const { return loads_; }
 
@@ -27,6 +34,11 @@ class DatabaseService {
                             TimePoint deadline) {
     // Unknown fields would be stored with their message, outside every limit on its size.
     request.DiscardUnknownFields();
+    if constexpr (std::is_same_v<Method, pb::ReturnPrincipals>) {
+      pb::Freshness position;
+      replica_.fill_freshness(position);
+      record_authenticator_.remove_invalid_records(position, request);
+    }
     pb::Command command;
     command.set_method_id(rpc::get_declaration<Method>().id());
     *command.mutable_request_id() = request.request_id();
@@ -78,6 +90,8 @@ class DatabaseService {
   ServerActivity& activity_;
   LoadTable loads_;
   ReportedPositions positions_;
+  const auth::RecordAuthenticator record_authenticator_;
+  RollbackGuard rollback_guard_;
   ReadBudget read_budget_;
   std::map<PrincipalId, size_t> waiting_bytes_by_user_;
 };

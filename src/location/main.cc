@@ -41,14 +41,20 @@ Result<> serve(const Config& config, const LocationServerConfig& settings,
   options.authenticator = authenticator;
   options.thread_count = settings.thread_count;
   TRY(rpc::open_audit_file(config));
+  TRY_ASSIGN(const std::string signing_key, read_file(settings.signing_key_file));
   TRY_ASSIGN(StoredState state, directory.load());
+  // A new cell's log has nothing that a rollback could have lost.
+  const bool is_disk_unproven =
+      state.disk_state == raft::DiskState::kStale ||
+      (state.disk_state == raft::DiskState::kUnproven && state.log.hard_state().commit_index() > 1);
 
   ServerActivity activity;
   Consensus consensus(config, credentials, directory, activity, std::move(state.log),
                       state.database.applied, state.disk_state);
   Replica replica(consensus, directory, credentials, *authenticator, std::move(state.database),
                   state.snapshot_bytes);
-  DatabaseService database_service(consensus, replica, activity);
+  DatabaseService database_service(consensus, replica, activity,
+                                   auth::RecordAuthenticator(signing_key), is_disk_unproven);
   CredentialService credential_service(config.cell, settings, *authenticator, replica,
                                        database_service);
   MemberService member_service(config.node.name, credentials, consensus, replica, database_service,

@@ -89,6 +89,10 @@ void Replica::publish_changes() {
     authenticator_position_.set_after_index(page.freshness().applied_index());
     authenticator_position_.set_cell_incarnation(page.freshness().cell_incarnation());
   }
+  if (const uint64_t generation = database_.counters.vouch_generation();
+      std::exchange(vouch_generation_, generation) != generation) {
+    vouch_time_ = Clock::now();
+  }
   std::vector<Endpoint> endpoints;
   for (const pb::RaftMember& member : database_.applied.configuration().members()) {
     endpoints.push_back({member.name(), member.address()});

@@ -33,6 +33,8 @@ class Replica : public ConsensusObserver {
   const Database& get_database() const { return database_; }
   // Whether the member has lost contact with the sync site.
   bool is_isolated() const { return is_isolated_; }
+  // When this process applied the last vouch.
+  TimePoint get_vouch_time() const { return vouch_time_; }
   // `condition` may depend on the database and on is_isolated.
   Task<bool> wait_until(std::function<bool()> condition, TimePoint deadline) {
     return conditions_.wait_until(std::move(condition), deadline);
@@ -76,6 +78,8 @@ class Replica : public ConsensusObserver {
   bool is_isolated_ = true;
   bool is_confirming_ = false;
   bool is_snapshot_in_progress_ = false;
+  uint64_t vouch_generation_ = database_.counters.vouch_generation();
+  TimePoint vouch_time_;
   uint64_t logged_audit_sequence_ = 0;
   size_t snapshot_bytes_;
   size_t log_bytes_ = 0;  // Applied since the snapshot.

@@ -1,11 +1,19 @@
 #include "location/reported_positions.h"
 
 namespace cellfs::location {
+namespace {
+
+constexpr Duration kMaxReportAge = 1500ms;
+
+}  // namespace
 
 void ReportedPositions::record_report(const std::string& server,
                                       const pb::ReportPositions::Request& report) {
   const std::scoped_lock lock(mutex_);
-  database_positions_[server] = report.last_position();
+  // A server of 0.3.0 sends no returned_generation.
+  reports_[server] = {report.last_position(),
+                      report.has_returned_generation() ? report.returned_generation() : UINT64_MAX,
+                      Clock::now()};
   for (const pb::StoreEntry& store : report.stores()) {
     auto& position = store_positions_[store.store_id()];
     position = std::max(position, {store.incarnation(), store.durable_position()});
@@ -28,13 +36,41 @@ void ReportedPositions::raise_store_positions(pb::ServerEntry& server) const {
 raft::Position ReportedPositions::find_known_commit(const pb::DatabaseCounters& counters) const {
   const std::scoped_lock lock(mutex_);
   raft::Position latest;
-  for (const auto& [server, seen] : database_positions_) {
+  for (const auto& [server, report] : reports_) {
+    const pb::Freshness& seen = report.position;
     if (seen.database_id() == counters.database_id() &&
         seen.applied_index() >= counters.vouch_generation()) {
       latest = std::max(latest, {.term = seen.log_term(), .index = seen.log_index()});
     }
   }
   return latest;
+}
+
+bool ReportedPositions::has_report(const std::string& server) const {
+  const std::scoped_lock lock(mutex_);
+  return reports_.contains(server);
+}
+
+pb::Freshness ReportedPositions::find_latest_position(const pb::DatabaseCounters& counters) const {
+  const std::scoped_lock lock(mutex_);
+  const pb::Freshness* latest = &pb::Freshness::default_instance();
+  for (const auto& [server, report] : reports_) {
+    const pb::Freshness& seen = report.position;
+    if (seen.database_id() == counters.database_id() &&
+        seen.cell_incarnation() == counters.cell_incarnation() &&
+        seen.applied_index() > latest->applied_index()) {
+      latest = &seen;
+    }
+  }
+  return *latest;
+}
+
+bool ReportedPositions::is_return_pending(uint64_t vouch_generation) const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(reports_, [&, now = Clock::now()](const auto& item) {
+    return item.second.returned_generation < vouch_generation &&
+           now < item.second.time + kMaxReportAge;
+  });
 }
 
 }  // namespace cellfs::location

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <string>
 
+#include "base/clock.h"
 #include "proto/location_peer.pb.h"
 #include "raft/log.h"
 
@@ -18,10 +19,21 @@ class ReportedPositions {
   void raise_store_positions(pb::ServerEntry& server) const;
   // The last log entry that a file server has seen applied since the last vouch.
   raft::Position find_known_commit(const pb::DatabaseCounters& counters) const;
+  bool has_report(const std::string& server) const;
+  // The position with the highest generation in this database and cell incarnation.
+  pb::Freshness find_latest_position(const pb::DatabaseCounters& counters) const;
+  // Whether a running file server has yet to return what that vouch has lost.
+  bool is_return_pending(uint64_t vouch_generation) const;
 
  private:
+  struct Report {
+    pb::Freshness position;
+    uint64_t returned_generation = 0;
+    TimePoint time;
+  };
+
   mutable std::mutex mutex_;
-  std::map<std::string, pb::Freshness> database_positions_;  // By server.
+  std::map<std::string, Report> reports_;  // By server.
   std::map<uint64_t, std::pair<uint64_t, uint64_t>>
       store_positions_;  // With the incarnation first.
 };

@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/log.h"
 #include "location_client/identity_calls.h"
+#include "location_client/lost_principals.h"
 #include "location_client/token_renewal.h"
 
 namespace cellfs::client {
@@ -82,7 +83,13 @@ void DirectoryFollower::load_newest_state(const std::vector<Path>& state_files) 
 void DirectoryFollower::apply_changes(const pb::FollowPrincipals::Reply& changes) {
   const std::lock_guard lock(state_mutex_);
   authenticator_->apply_changes(changes);
+  const std::lock_guard position_lock(position_mutex_);
   position_ = changes.freshness();
+}
+
+pb::Freshness DirectoryFollower::get_position() const {
+  const std::lock_guard lock(position_mutex_);
+  return position_;
 }
 
 // Runs on its own thread, because a stuck disk must not delay a revocation.
@@ -117,10 +124,27 @@ void DirectoryFollower::move_state_file(Path state_file) {
   });
 }
 
+// After a vouch it first returns the lost records, so that a restart in between repeats that.
+Task<Result<pb::FollowPrincipals::Reply>> DirectoryFollower::fetch_changes() {
+  const TimePoint deadline = Clock::now() + kPollTimeout;
+  CO_TRY_ASSIGN(auto changes,
+                co_await follow_principals(*location_, position_, kPollDuration, deadline));
+  if (changes.is_full() || !changes.has_token_keys()) co_return changes;
+  const pb::FollowPrincipals::Reply copy = authenticator_->export_state();
+  if (changes.token_keys().recovery_time_ns() == copy.token_keys().recovery_time_ns())
+    co_return changes;
+  CO_TRY_ASSIGN(const auto database, co_await follow_principals(*location_, {}, 0s, deadline));
+  const auto requests = make_return_requests(copy, database);
+  if (requests.empty()) co_return changes;
+  for (const pb::ReturnPrincipals::Request& request : requests)
+    CO_TRY(co_await location_->write<pb::ReturnPrincipals>(request, deadline));
+  // `changes` would undo the returned revocations until the next poll.
+  co_return co_await follow_principals(*location_, position_, 0s, deadline);
+}
+
 Task<> DirectoryFollower::follow_changes() {
   while (location_) {
-    const auto changes = co_await follow_principals(*location_, position_, kPollDuration,
-                                                    Clock::now() + kPollTimeout);
+    const auto changes = co_await fetch_changes();
     is_token_refused_ = !changes && changes.error().code == ErrorCode::kUnauthenticated;
     if (changes) {
       apply_changes(*changes);

@@ -21,6 +21,8 @@ class DirectoryFollower {
   std::shared_ptr<const auth::Authenticator> get_authenticator() const { return authenticator_; }
   void collect_status(pb::ServerStatus& status) const;  // A StatusCollector.
   bool is_token_refused() const { return is_token_refused_; }
+  // Of the copy. It passes a vouch only when the database has the records that it had lost.
+  pb::Freshness get_position() const;
   // Saves to `state_file` from now on, and removes the previous file. Does not block.
   void move_state_file(Path state_file);
 
@@ -32,11 +34,13 @@ class DirectoryFollower {
   void apply_changes(const pb::FollowPrincipals::Reply& changes);
   void save_state();
   Task<> follow_changes();
+  Task<Result<pb::FollowPrincipals::Reply>> fetch_changes();
 
   const std::shared_ptr<auth::DirectoryAuthenticator> authenticator_;
   const Path token_file_;
-  Path state_file_;         // After start, used only on writer_.
-  std::mutex state_mutex_;  // Keeps position_ and the authenticator's state in step.
+  Path state_file_;                    // After start, used only on writer_.
+  std::mutex state_mutex_;             // Keeps position_ and the authenticator's state in step.
+  mutable std::mutex position_mutex_;  // For get_position, which must not wait for a save.
   pb::Freshness position_;
   std::atomic<bool> is_save_queued_ = false;
   std::atomic<bool> has_save_failed_ = false;

@@ -12,8 +12,8 @@ inline uint64_t get_highest_incarnation(const pb::VolumeEntry& entry) {
   return std::max(entry.incarnation(), entry.skipped_incarnation());
 }
 
-// Orders the states of an entry around a vouch.
-inline uint64_t get_original_generation(const pb::VolumeEntry& entry) {
+// Orders the states of a pb::VolumeEntry or a pb::Principal around a vouch.
+uint64_t get_original_generation(const auto& entry) {
   return entry.lost_generation() != 0 ? entry.lost_generation() : entry.generation();
 }
 

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from support.cell import wait_until
+from support.identity import create_user
 from support.known_issues import mark_known_issue
 from support.volumes import replace_disk
 
@@ -114,13 +115,105 @@ def test_file_server_returns_the_volumes_of_a_rolled_back_database(start_cell, t
     cell.write_file(f"{cell.create_volume()}:/file", b"later")
 
 
-@mark_known_issue("file servers return no users")
-def test_user_outlasts_the_rollback_of_the_database(start_cell, tmp_path):
+def roll_back_members(cell, directory, nodes=("location-0",)):
+    """Leaves `nodes` down, each with the disk that copy_disk has saved in `directory`."""
+    for node in nodes:
+        replace_disk(cell, node, directory / node)
+        remove_position_files(cell, node)
+
+
+def create_saved_user(cell, name):
+    """Returns when file-0 has saved the user, and so all earlier changes of users."""
+    cell.run("user", "create", name)
+    path = cell.get_data_directory("file-0") / "principals"
+    wait_until(lambda: path.exists() and name.encode() in path.read_bytes())
+
+
+@pytest.mark.parametrize("restarts_file_server", [False, True])
+def test_user_outlasts_the_rollback_of_the_database(start_cell, tmp_path, restarts_file_server):
     cell = start_cell(location_servers=1)
-    copy_disk(cell, "location-0", tmp_path / "disk")
-    cell.run("user", "create", "carol")
-    replace_disk(cell, "location-0", tmp_path / "disk")
-    remove_position_files(cell, "location-0")
+    copy_disk(cell, "location-0", tmp_path / "location-0")
+    create_saved_user(cell, "carol")
+    roll_back_members(cell, tmp_path)
+    if restarts_file_server:
+        cell.kill_node("file-0")
+        cell.run("cluster", "start", cell.directory, "file-0", "--timeout", 1, status=None)
     cell.start_node("location-0")
     cell.wait_for_sync_site()
     cell.run("user", "show", "carol")
+
+
+def test_revocations_outlast_the_rollback_of_all_members(start_cell, tmp_path):
+    cell = start_cell(location_servers=3)
+    nodes = [f"location-{index}" for index in range(3)]
+    tokens = {name: create_user(cell, name)
+              for name in ("revoked", "disabled", "deleted", "leaver", "demoted")}
+    cell.run("group", "add", "system:administrators", "demoted")
+    for node in nodes:
+        copy_disk(cell, node, tmp_path / node)
+    cell.run("user", "revoke", "revoked")
+    cell.run("user", "disable", "disabled")
+    cell.run("user", "delete", "deleted")
+    cell.run("logout", token_file=shutil.copy(tokens["leaver"], tmp_path))
+    cell.run("group", "remove", "system:administrators", "demoted")
+    successor_token = create_user(cell, "deleted")
+    cell.run("group", "add", "system:administrators", "deleted")
+    create_saved_user(cell, "last-change")
+    roll_back_members(cell, tmp_path, nodes)
+    for node in nodes:
+        cell.start_node(node)
+    cell.wait_for_sync_site()
+    cell.run("user", "create", "eve", token_file=tokens.pop("demoted"), status=1)
+    cell.run("user", "create", "ben", token_file=successor_token)
+    for token in tokens.values():
+        cell.run("volume", "list", token_file=token, status=1)
+
+
+def test_changes_directly_after_a_rollback_reuse_no_lost_id(start_cell, tmp_path):
+    cell = start_cell(location_servers=1)
+    copy_disk(cell, "location-0", tmp_path / "location-0")
+    cell.run("volume", "create", "lost")
+    cell.write_file("lost:/file", b"contents")
+    create_saved_user(cell, "carol")
+    lost_id = cell.run_json("volume", "show", "lost")["id"]
+    roll_back_members(cell, tmp_path)
+    names = [f"later-{index}" for index in range(20)]
+    cell.start_node("location-0")
+    cell.run("volume", "create", *names)
+    ids = {row["name"]: row["id"] for row in cell.run_json("volume", "list")}
+    assert ids.pop("lost") == lost_id and set(ids) == {"root.cell", *names}
+    assert cell.read_file("lost:/file") == b"contents"
+
+
+def test_key_retirement_outlasts_the_rollback_of_the_database(start_cell, tmp_path):
+    cell = start_cell(location_servers=1)
+
+    def list_key_ids():
+        return {row["id"] for row in cell.run_json("key", "list")}
+
+    initial_ids = list_key_ids()
+    cell.run("key", "add", "--output", tmp_path / "retired.key")
+    copy_disk(cell, "location-0", tmp_path / "location-0")
+    cell.run("key", "retire", *(list_key_ids() - initial_ids))
+    cell.run("key", "add", "--output", tmp_path / "added.key")
+    expected_ids = list_key_ids()
+    create_saved_user(cell, "last-change")
+    roll_back_members(cell, tmp_path)
+    cell.start_node("location-0")
+    cell.wait_for_sync_site()
+    cell.run("user", "show", "last-change")
+    assert list_key_ids() == expected_ids
+
+
+@mark_known_issue("no running machine knows of the lost change")
+def test_volume_outlasts_a_rollback_while_its_file_server_is_down(start_cell, tmp_path):
+    cell = start_cell(location_servers=1)
+    copy_disk(cell, "location-0", tmp_path / "location-0")
+    cell.run("volume", "create", "lost")
+    roll_back_members(cell, tmp_path)
+    cell.kill_node("file-0")
+    cell.start_node("location-0")
+    for index in range(10):
+        cell.run("user", "create", f"later-{index}")
+    cell.start_node("file-0")
+    wait_until(lambda: "lost" in {row["name"] for row in cell.run_json("volume", "list")}, 10)

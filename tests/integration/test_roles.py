@@ -44,7 +44,7 @@ TABLE = [
     (SERVERS, "ProposeStandbyChanges PrepareStandby FillStandby RenewStandbyLease ShipCommits"),
     (SERVERS, "GetPairPosition CheckStandby"),
     (OPERATORS, "SetStandby SetStandbyDefault"),
-    (SERVERS, "ReportLoad ReportPositions"),
+    (SERVERS, "ReportLoad ReportPositions ReturnPrincipals"),
     (OPERATORS, "ChangeTemporaryReplicas"),
     (MEMBERS, "DeliverRaftMessages ForwardCommand ReadSnapshot ForwardVouch"),
     (ADMINISTRATORS, "IssueTokens InviteServer RevokeServer UpdateTokenKeys DamageVolume"),

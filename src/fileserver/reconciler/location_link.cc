@@ -103,11 +103,23 @@ Task<std::optional<pb::ServerEntry>> LocationLink::fetch_registration() {
   }
 }
 
-Task<> LocationLink::report_positions() {
+Task<> LocationLink::report_positions(const client::DirectoryFollower& directory) {
   std::string previous_report;
+  uint64_t returned_generation = 0;
   for (TimePoint next_time{};; co_await context_.loop.sleep_for(kPositionCheckInterval)) {
     pb::ReportPositions::Request report;
-    *report.mutable_last_position() = cache_.get_position();
+    pb::Freshness& position = *report.mutable_last_position() = cache_.get_position();
+    // A change of a user arrives there first, and is saved only there.
+    const pb::Freshness directory_position = directory.get_position();
+    if (position.database_id() == 0 ||
+        (directory_position.database_id() == position.database_id() &&
+         directory_position.cell_incarnation() == position.cell_incarnation() &&
+         directory_position.applied_index() > position.applied_index())) {
+      position = directory_position;
+    }
+    if (copies_.empty())
+      returned_generation = std::min(position_.second, directory_position.applied_index());
+    report.set_returned_generation(returned_generation);
     for (const ServedPartition* partition : context_.volumes.get_partitions())
       *report.add_stores() = partition->make_position_entry();
     const TimePoint now = Clock::now();

@@ -8,6 +8,7 @@
 
 #include "fileserver/reconciler/entry_cache.h"
 #include "fileserver/volumes/context.h"
+#include "location_client/directory_follower.h"
 #include "location_client/location_client.h"
 #include "proto/standby.pb.h"
 
@@ -33,7 +34,7 @@ class LocationLink {
   void cancel_registration_fetch() { is_fetch_cancelled_ = true; }
 
   // Keeps every member informed with pb::ReportPositions. Needs no `start`, and never returns.
-  Task<> report_positions();
+  Task<> report_positions(const client::DirectoryFollower& directory);
 
   // The entries received include every change that was committed before this time.
   TimePoint get_current_time() const { return current_time_; }

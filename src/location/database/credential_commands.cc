@@ -26,6 +26,12 @@ Result<> check_key_is_unused(const Transaction& transaction, uint64_t key_id) {
 
 }  // namespace
 
+void erase_retired_keys(pb::TokenKeys& keys) {
+  erase_elements(*keys.mutable_added_public_keys(), [&](const std::string& key) {
+    return find_element(keys.retired_key_ids(), *auth::get_public_key_id(key)) != nullptr;
+  });
+}
+
 Reply<pb::InviteServer> execute(const Transaction& transaction,
                                 const pb::InviteServer::Request& request) {
   TRY(auth::validate_node_name(request.server()));
@@ -89,9 +95,7 @@ Reply<pb::UpdateTokenKeys> execute(const Transaction& transaction,
     TRY(check_key_is_unused(transaction, request.retired_key_id()));
     keys.add_retired_key_ids(request.retired_key_id());
   }
-  erase_elements(*keys.mutable_added_public_keys(), [&](const std::string& key) {
-    return find_element(keys.retired_key_ids(), *auth::get_public_key_id(key)) != nullptr;
-  });
+  erase_retired_keys(keys);
   if (keys.added_public_keys_size() > kMaxAddedKeyCount) {
     return make_error(ErrorCode::kTooLarge, "the cell has {} added keys: retire one first",
                       kMaxAddedKeyCount);

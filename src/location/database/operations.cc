@@ -108,6 +108,7 @@ Result<> add_automatic_replicas(const Transaction& transaction, pb::VolumeEntry&
 
 void store_principal(Database& database, pb::Principal principal) {
   principal.set_generation(database.allocate_generation());
+  principal.clear_lost_generation();
   database.directory.put(std::move(principal));
 }
 

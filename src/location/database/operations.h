@@ -11,6 +11,8 @@ inline constexpr size_t kMaxBatchSize = 10'000;
 Result<> check_batch_size(size_t item_count);
 // Whether a server that sent `database_id` still follows a lost database.
 bool is_other_database(const Database& database, uint64_t database_id);
+// Whether a server that has seen the position `seen` is ahead of the database.
+bool has_lost_changes(const pb::DatabaseCounters& counters, const pb::Freshness& seen);
 
 // A copy of the entry of a volume that is not removed, to change and pass to store_volume.
 Result<pb::VolumeEntry> copy_volume(const Database& database, uint64_t id);
@@ -24,6 +26,7 @@ void add_configured_replica(pb::VolumeEntry& entry, const std::string& server);
 Result<> add_automatic_replicas(const Transaction& transaction, pb::VolumeEntry& entry,
                                 size_t count);
 void store_principal(Database& database, pb::Principal principal);
+void erase_retired_keys(pb::TokenKeys& keys);
 
 Result<const pb::ServerEntry*> find_file_server(const Database& database, const std::string& name);
 bool is_unresponsive(const Transaction& transaction, const std::string& server);

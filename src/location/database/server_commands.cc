@@ -99,14 +99,13 @@ Result<> check_server_is_stopped(const Transaction& transaction, const std::stri
   return make_error(ErrorCode::kConflict, "{} is running: stop it first", server);
 }
 
-// Every member can have been rolled back, or one that is the only member.
+}  // namespace
+
 bool has_lost_changes(const pb::DatabaseCounters& counters, const pb::Freshness& seen) {
   return seen.database_id() == counters.database_id() &&
          seen.cell_incarnation() == counters.cell_incarnation() &&
          seen.applied_index() > counters.generation();
 }
-
-}  // namespace
 
 void merge_store(pb::ServerEntry& server, const pb::StoreEntry& reported) {
   pb::StoreEntry* store =

@@ -140,8 +140,9 @@ Result<uint64_t> get_follow_start(const Database& database, uint64_t cell_incarn
 bool has_event(const Database& database, const pb::FollowVolumes::Request& request) {
   const auto start = get_follow_start(database, request.cell_incarnation(), request.after_index());
   const auto& ids = database.volumes.get_feed(request.server()).ids_by_generation;
-  return start && (*start == 0 || database.counters.servers_generation() > *start ||
-                   ids.upper_bound(*start) != ids.end());
+  return start &&
+         (*start == 0 || database.counters.servers_generation() > *start ||
+          database.counters.vouch_generation() > *start || ids.upper_bound(*start) != ids.end());
 }
 
 Reply<pb::FollowVolumes> answer(const Query& query, const pb::FollowVolumes::Request& request) {

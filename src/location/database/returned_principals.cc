@@ -1,0 +1,63 @@
+// Takes back the users, groups and token keys that a vouch or a rollback has lost.
+#include "auth/token.h"
+#include "base/names.h"
+#include "base/repeated_field.h"
+#include "location/database/operations.h"
+#include "location_client/lost_principals.h"
+#include "location_client/surviving_copy.h"
+
+namespace cellfs::location {
+namespace {
+
+void restore_principal(Database& database, const pb::Principal& returned) {
+  auth::Directory& directory = database.directory;
+  std::optional<pb::Principal> merged =
+      client::merge_principal(directory.find_by_id(returned.id()), returned);
+  if (!merged) return;
+  const auto is_name_taken = [&] {
+    const pb::Principal* holder = directory.find_by_name(merged->name());
+    return holder && holder->id() != merged->id() && !merged->is_removed();
+  };
+  if (is_name_taken()) merged->set_name(make_recovered_name(merged->id()));
+  if (is_name_taken()) return;
+  // Another server can return a later lost state.
+  merged->set_lost_generation(client::get_original_generation(*merged));
+  merged->set_generation(database.allocate_generation());
+  directory.put(*std::move(merged));
+}
+
+void restore_token_keys(Database& database, const pb::TokenKeys& returned) {
+  pb::TokenKeys keys = database.token_keys;
+  for (const std::string& key : returned.added_public_keys()) {
+    if (!find_element(keys.added_public_keys(), key)) keys.add_added_public_keys(key);
+  }
+  for (const uint64_t key_id : returned.retired_key_ids()) {
+    // A rolled-back member can have its former token, without which there may be no majority.
+    const bool is_used = std::ranges::any_of(database.servers, [&](const auto& item) {
+      return item.second.kind() == pb::SERVER_KIND_LOCATION && item.second.token_key_id() == key_id;
+    });
+    if (!is_used && !find_element(keys.retired_key_ids(), key_id)) keys.add_retired_key_ids(key_id);
+  }
+  erase_retired_keys(keys);
+  if (keys.SerializeAsString() == database.token_keys.SerializeAsString()) return;
+  keys.set_generation(database.allocate_generation());
+  database.token_keys = std::move(keys);
+}
+
+}  // namespace
+
+Reply<pb::ReturnPrincipals> execute(const Transaction& transaction,
+                                    const pb::ReturnPrincipals::Request& request) {
+  TRY(check_batch_size(request.principals_size()));
+  Database& database = transaction.database;
+  const auto precedes_vouch = [&](const auto& record) {
+    return record.generation() < database.counters.vouch_generation();
+  };
+  for (const pb::Principal& principal : request.principals()) {
+    if (precedes_vouch(principal)) restore_principal(database, principal);
+  }
+  if (precedes_vouch(request.token_keys())) restore_token_keys(database, request.token_keys());
+  return {};
+}
+
+}  // namespace cellfs::location

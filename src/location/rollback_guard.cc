@@ -1,0 +1,45 @@
+#include "location/rollback_guard.h"
+
+#include "base/busy_error.h"
+#include "location/database/operations.h"
+
+namespace cellfs::location {
+namespace {
+
+constexpr Duration kMaxReturnDuration = 5s;
+constexpr auto kRetryDelay = 50ms;
+
+}  // namespace
+
+RollbackGuard::RollbackGuard(Replica& replica, const ReportedPositions& positions,
+                             bool is_disk_unproven)
+    : replica_(replica),
+      positions_(positions),
+      report_deadline_(is_disk_unproven ? Clock::now() + kEvidenceWait : TimePoint{}) {}
+
+bool RollbackGuard::awaits_first_reports() const {
+  return Clock::now() < report_deadline_ &&
+         std::ranges::any_of(
+             replica_.get_database().servers,
+             [&](const auto& item) {
+               return item.second.kind() == pb::SERVER_KIND_FILE &&
+                      !positions_.has_report(item.first);
+             });
+}
+
+Task<Result<>> RollbackGuard::check_call(const auth::Identity& caller, TimePoint deadline) {
+  if (awaits_first_reports())
+    co_return make_busy_error(kRetryDelay, "the member is waiting for the file servers' positions");
+  const pb::DatabaseCounters& counters = replica_.get_database().counters;
+  const pb::Freshness position = positions_.find_latest_position(counters);
+  // The member may only lag behind the sync site.
+  if (has_lost_changes(counters, position)) CO_TRY(co_await replica_.synchronize(deadline));
+  const bool awaits_return = !caller.has_role(pb::ROLE_SERVER) &&
+                             Clock::now() < replica_.get_vouch_time() + kMaxReturnDuration &&
+                             positions_.is_return_pending(counters.vouch_generation());
+  if (awaits_return || has_lost_changes(counters, position))
+    co_return make_busy_error(kRetryDelay, "file servers are returning lost location changes");
+  co_return {};
+}
+
+}  // namespace cellfs::location

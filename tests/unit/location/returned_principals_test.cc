@@ -1,0 +1,74 @@
+// The database takes back lost directory records, but only those that a member has issued.
+#include "auth/record_authenticator.h"
+#include "unit/location/database_fixture.h"
+
+namespace cellfs::location {
+namespace {
+
+class ReturnedPrincipalsTest : public DatabaseTest {
+ protected:
+  ReturnedPrincipalsTest() {
+    command_.set_rule_version(kRuleVersion);
+    get_value(write<pb::CreatePrincipals>("principals {name: 'ada'}"));
+    get_value(write<pb::SkipLostNumbers>(""));
+  }
+
+  void return_principal(const std::string& fields) {
+    ASSERT_OK(write<pb::ReturnPrincipals>("principals {" + fields + "}", make_server("a1")));
+  }
+
+  const pb::Principal& get_user() const { return *database_.directory.find_by_name("ada"); }
+};
+
+TEST_F(ReturnedPrincipalsTest, LatestLostStateWinsInAnyOrder) {
+  return_principal("id: 1000 name: 'ada' generation: 100 groups: -7");
+  return_principal("id: 1000 name: 'ada' generation: 102 groups: -9");
+  return_principal("id: 1000 name: 'ada' generation: 101 groups: -8");
+  ASSERT_EQ(get_user().groups_size(), 1);
+  EXPECT_EQ(get_user().groups(0), -9);
+}
+
+TEST_F(ReturnedPrincipalsTest, RecordThatChangedAfterTheVouchGetsOnlyTheRevocations) {
+  ASSERT_OK(write<pb::UpdatePrincipal>("name: 'ada' is_disabled: false"));
+  const std::string lost =
+      "id: 1000 name: 'ada' generation: 100 groups: -7 token_epoch: 2 is_disabled: true "
+      "revocation_time_ns: 5 revoked_tokens {token_id: 3}";
+  return_principal(lost);
+  EXPECT_TRUE(get_user().groups().empty());
+  EXPECT_EQ(get_user().token_epoch(), 2U);
+  EXPECT_EQ(get_user().revoked_tokens_size(), 1);
+  EXPECT_TRUE(get_user().is_disabled());
+  ASSERT_OK(write<pb::UpdatePrincipal>("name: 'ada' is_disabled: false"));
+  return_principal(lost);
+  EXPECT_FALSE(get_user().is_disabled());
+}
+
+TEST_F(ReturnedPrincipalsTest, LostUserWhoseNameIsTakenGetsAnother) {
+  return_principal("id: 1001 name: 'ada' generation: 100");
+  EXPECT_EQ(get_user().id(), 1000);
+  EXPECT_EQ(database_.directory.find_by_id(1001)->name(), "recovered.1001");
+}
+
+TEST(RecordAuthenticatorTest, AcceptsOnlyUnchangedRecordsOfTheSameDatabase) {
+  auto reply = parse_text<pb::FollowPrincipals::Reply>(
+      "freshness {database_id: 1} principals {id: 1000} principals {id: 1001} token_keys {}");
+  const auth::RecordAuthenticator authenticator("secret");
+  authenticator.add_macs(reply);
+  pb::ReturnPrincipals::Request request;
+  *request.mutable_principals() = reply.principals();
+  *request.mutable_token_keys() = reply.token_keys();
+  request.mutable_principals(0)->add_groups(std::to_underlying(auth::kAdministratorsGroup));
+  request.mutable_token_keys()->add_retired_key_ids(1);
+
+  pb::ReturnPrincipals::Request checked = request;
+  authenticator.remove_invalid_records(reply.freshness(), checked);
+  EXPECT_EQ(checked.ShortDebugString(), "principals { id: 1001 }");
+  authenticator.remove_invalid_records(parse_text<pb::Freshness>("database_id: 2"),
+                                       checked = request);
+  EXPECT_EQ(checked.ByteSizeLong(), 0U);
+  auth::RecordAuthenticator("other").remove_invalid_records(reply.freshness(), checked = request);
+  EXPECT_EQ(checked.ByteSizeLong(), 0U);
+}
+
+}  // namespace
+}  // namespace cellfs::location
