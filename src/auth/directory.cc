@@ -58,6 +58,16 @@ bool is_token_revoked(const pb::Principal& user, const pb::TokenClaims& claims) 
          (user.is_removed() || claims.epoch() < get_token_epoch(user, claims.name()));
 }
 
+pb::RevokedToken make_revoked_token(const pb::TokenClaims& claims) {
+  pb::RevokedToken token;
+  token.set_token_id(claims.token_id());
+  token.set_expiry_time_ns(get_final_expiry_time_ns(claims));
+  // Rounds up, and cannot overflow for unverified claims.
+  token.set_lifetime_s(Duration(token.expiry_time_ns()) / 1s -
+                       Duration(claims.issue_time_ns()) / 1s + 1);
+  return token;
+}
+
 void Directory::put(pb::Principal principal) {
   pb::Principal& record = principals_[principal.id()];
   if (find_by_name(record.name()) == &record) ids_by_name_.erase(record.name());

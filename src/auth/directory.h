@@ -14,6 +14,7 @@ inline constexpr std::string_view kLoggedOutDetail = "logged out";
 
 // Whether the token is invalid for good. Disabling `user` can be undone, so it does not count.
 bool is_token_revoked(const pb::Principal& user, const pb::TokenClaims& claims);
+pb::RevokedToken make_revoked_token(const pb::TokenClaims& claims);
 
 // Not thread-safe. A returned pointer is valid until the record is replaced.
 class Directory {

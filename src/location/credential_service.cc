@@ -164,8 +164,7 @@ Task<Reply<pb::LogOut>> CredentialService::serve(rpc::Call& call, pb::LogOut::Re
   pb::UpdatePrincipal::Request update;
   *update.mutable_request_id() = request.request_id();
   update.set_name(claims.name());
-  update.mutable_revoked_token()->set_token_id(claims.token_id());
-  update.mutable_revoked_token()->set_expiry_time_ns(auth::get_final_expiry_time_ns(claims));
+  *update.mutable_revoked_token() = auth::make_revoked_token(claims);
   CO_TRY(co_await database_service_.write<pb::UpdatePrincipal>(auth::make_identity(claims), update,
                                                                call.get_deadline()));
   co_return pb::LogOut::Reply{};

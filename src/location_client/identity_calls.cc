@@ -3,7 +3,7 @@
 #include <charconv>
 #include <set>
 
-#include "auth/token.h"
+#include "auth/directory.h"
 
 namespace cellfs::client {
 namespace {
@@ -120,8 +120,7 @@ Task<Result<std::vector<pb::PrincipalResult>>> create_principals(
 Task<Result<>> revoke_token(LocationClient& location, pb::TokenClaims claims, TimePoint deadline) {
   pb::UpdatePrincipal::Request request;
   request.set_name(claims.name());
-  request.mutable_revoked_token()->set_token_id(claims.token_id());
-  request.mutable_revoked_token()->set_expiry_time_ns(auth::get_final_expiry_time_ns(claims));
+  *request.mutable_revoked_token() = auth::make_revoked_token(claims);
   CO_TRY(co_await location.write<pb::UpdatePrincipal>(request, deadline));
   co_return {};
 }

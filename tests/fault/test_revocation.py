@@ -7,7 +7,6 @@ import pytest
 from support.cell import BIN_DIRECTORY, run_cellfs, run_supervisor, wait_until
 from support.deployment import initialize_cell, run_nodes
 from support.identity import create_user, issue_token, stop_supervisor
-from support.known_issues import mark_known_issue
 
 NODES = ("location-0", "file-0")
 
@@ -97,7 +96,6 @@ def test_logout_outlasts_a_wall_clock_that_is_ahead(start_cell, tmp_path):
     check_logouts_outlast_clock_step(start_cell(location_servers=1), tmp_path, 32)
 
 
-@mark_known_issue("the database retains only 32 revocations of tokens that seem expired")
 def test_many_logouts_outlast_a_wall_clock_that_is_ahead(start_cell, tmp_path):
     check_logouts_outlast_clock_step(start_cell(location_servers=1), tmp_path, 33)
 

@@ -9,7 +9,7 @@
 namespace cellfs::location {
 
 // See Command.rule_version.
-inline constexpr uint32_t kRuleVersion = 2;
+inline constexpr uint32_t kRuleVersion = 3;
 
 struct Transaction {
   Database& database;
@@ -17,6 +17,7 @@ struct Transaction {
 
   bool has_legacy_rules() const { return command.rule_version() == 0; }
   bool awaits_lost_entries() const { return command.rule_version() >= 2; }
+  bool has_rule_version(uint32_t version) const { return command.rule_version() >= version; }
   bool has_role(pb::Role role) const { return (command.role_mask() >> role & 1U) != 0; }
   // Whether the caller is the user `id` or in the group `id`.
   bool is_caller(int32_t id) const {

@@ -11,19 +11,35 @@ constexpr int kMaxPersonalGroupCount = 100;
 constexpr int kMaxDirectGroupCount = 5000;
 constexpr int kMaxRevokedTokenCount = 1000;  // Unexpired ones.
 constexpr int kRetainedExpiredTokenCount = 32;
+constexpr int kMaxRetainedTokenCount = 2 * kMaxRevokedTokenCount + kRetainedExpiredTokenCount;
 
-// Retains the latest expired tokens too, because they are valid again if the wall clock is ahead.
-// Returns the number of unexpired tokens.
-ptrdiff_t prune_revoked_tokens(pb::Principal& principal, int64_t time_ns) {
+uint64_t get_elapsed_s(const Database& database) {
+  return Duration(database.counters.elapsed_ns()) / 1s;
+}
+
+// A token that seems expired is valid again if the wall clock is ahead. So it stays until its
+// lifetime has elapsed, and so do the latest expired ones, which may have no lifetime_s. Returns
+// the number of unexpired tokens.
+ptrdiff_t prune_revoked_tokens(const Transaction& transaction, pb::Principal& principal) {
   auto& tokens = *principal.mutable_revoked_tokens();
   std::sort(tokens.pointer_begin(), tokens.pointer_end(),
             [](const pb::RevokedToken* left, const pb::RevokedToken* right) {
               return std::pair(left->expiry_time_ns(), left->token_id()) >
                      std::pair(right->expiry_time_ns(), right->token_id());
             });
-  const ptrdiff_t unexpired_count = std::ranges::count_if(
-      tokens, [&](const pb::RevokedToken& token) { return token.expiry_time_ns() >= time_ns; });
-  while (tokens.size() > unexpired_count + kRetainedExpiredTokenCount) tokens.RemoveLast();
+  const ptrdiff_t unexpired_count = std::ranges::count_if(tokens, [&](const auto& token) {
+    return token.expiry_time_ns() >= transaction.command.time_ns();
+  });
+  const ptrdiff_t min_count =
+      unexpired_count + (transaction.has_rule_version(2) ? kRetainedExpiredTokenCount : 0);
+  const uint64_t elapsed_s = get_elapsed_s(transaction.database);
+  for (pb::RevokedToken& token : std::exchange(tokens, {})) {
+    // An import or a vouch can set the elapsed time back.
+    token.set_revocation_elapsed_s(std::min(token.revocation_elapsed_s(), elapsed_s));
+    const bool may_be_valid = transaction.has_rule_version(3) && token.lifetime_s() != 0 &&
+                              elapsed_s - token.revocation_elapsed_s() <= token.lifetime_s();
+    if (tokens.size() < min_count || may_be_valid) tokens.Add(std::move(token));
+  }
   return unexpired_count;
 }
 
@@ -245,14 +261,20 @@ Reply<pb::UpdatePrincipal> execute(const Transaction& transaction,
   }
   if (request.has_is_disabled()) principal.set_is_disabled(request.is_disabled());
   principal.set_is_removed(request.is_removed());
-  if (request.has_revoked_token()) *principal.add_revoked_tokens() = request.revoked_token();
+  if (request.has_revoked_token()) {
+    pb::RevokedToken& token = *principal.add_revoked_tokens() = request.revoked_token();
+    token.set_revocation_elapsed_s(get_elapsed_s(transaction.database));
+  }
   if (request.revokes_all_tokens()) {
     principal.set_token_epoch(principal.token_epoch() + 1);
     principal.clear_revoked_tokens();
   }
   if (request.revokes_all_tokens() || request.is_disabled() || request.is_removed())
     principal.set_revocation_time_ns(transaction.command.time_ns());
-  if (prune_revoked_tokens(principal, transaction.command.time_ns()) > kMaxRevokedTokenCount) {
+  const bool exceeds_limit = prune_revoked_tokens(transaction, principal) > kMaxRevokedTokenCount ||
+                             principal.revoked_tokens_size() > kMaxRetainedTokenCount;
+  // A clock that steps back can exceed the limit too, which must not prevent `user disable`.
+  if (exceeds_limit && (request.has_revoked_token() || !transaction.has_rule_version(3))) {
     return make_error(ErrorCode::kTooLarge,
                       "{} has {} revoked tokens: revoke all with `cellfs user revoke`",
                       principal.name(), kMaxRevokedTokenCount);
