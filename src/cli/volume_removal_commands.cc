@@ -40,7 +40,7 @@ class RemoveVolume : public VolumeCommand {
   bool is_forced_ = false;
 };
 
-// The removed volumes that have `name` as their name or ID, in the order of their creation.
+// The removed volumes that have `name` as their name or ID, in the order of their removal.
 Task<Result<std::vector<pb::VolumeEntry>>> find_removed_volumes(Context& context,
                                                                 const std::string& name) {
   pb::ListVolumes::Request request;
@@ -54,13 +54,17 @@ Task<Result<std::vector<pb::VolumeEntry>>> find_removed_volumes(Context& context
   if (volumes.empty()) {
     co_return make_error(ErrorCode::kNoSuchVolume, "no removed volume {} is retained", name);
   }
-  std::ranges::sort(volumes, {}, &pb::VolumeEntry::id);
+  // A drain changes the generation of a removed volume too, so that is only the fallback.
+  std::ranges::sort(volumes, {}, [](const pb::VolumeEntry& volume) {
+    return volume.removal_generation() != 0 ? volume.removal_generation() : volume.generation();
+  });
   co_return volumes;
 }
 
 class UndeleteVolume : public CellCommand {
   void add_arguments(Arguments& arguments) override {
-    arguments.add_required("NAME", name_, "An ID, or a name: the newest volume of that name");
+    arguments.add_required("NAME", name_,
+                           "An ID, or a name: the last volume that was removed with it");
     arguments.add_optional("--as", new_name_, "Another name");
   }
 

@@ -196,3 +196,16 @@ def test_undelete_by_name_selects_the_newest_volume_after_a_drain(start_cell):
     cell.run("server", "drain", "file-0")
     cell.run("volume", "undelete", "project")
     assert cell.read_file("project:/file") == b"file-1"
+
+
+def test_undelete_brings_back_the_volume_that_was_removed_last(start_cell):
+    cell = start_cell(location_servers=1)
+    older_name = cell.create_volume()
+    cell.write_file(f"{older_name}:/file", b"removed last")
+    cell.run("volume", "create", "project")
+    cell.write_file("project:/file", b"removed first")
+    cell.run("volume", "remove", "project")
+    cell.run("volume", "rename", older_name, "project")
+    cell.run("volume", "remove", "project", "--retain", "1d")
+    cell.run("volume", "undelete", "project")
+    assert cell.read_file("project:/file") == b"removed last"

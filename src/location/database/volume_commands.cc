@@ -186,6 +186,8 @@ Reply<pb::RemoveVolume> execute(const Transaction& transaction,
   TRY(check_expected_name(entry, request.expected_name()));
   TRY(check_no_job(entry));
   schedule_purge(transaction.database, entry, request.retention_s() * 1s);
+  if (transaction.has_rule_version(3))
+    entry.set_removal_generation(transaction.database.counters.generation() + 1);
   return make_volume_reply<pb::RemoveVolume>(
       request.retention_s() == 0 ? start_removal(transaction, std::move(entry))
                                  : store_volume(transaction.database, std::move(entry)));
@@ -205,6 +207,7 @@ Reply<pb::UndeleteVolume> execute(const Transaction& transaction,
   entry.clear_pending_name();
   entry.clear_purge_time_ns();
   entry.clear_purge_elapsed_ns();
+  entry.clear_removal_generation();
   return make_volume_reply<pb::UndeleteVolume>(
       store_volume(transaction.database, std::move(entry)));
 }

@@ -1,0 +1,13 @@
+# `volume undelete` brought back another volume of the same name
+
+Found by a review of the code.
+
+**Symptom.** A volume was removed, an older one was renamed to its name and removed too. `volume undelete NAME` brought back the first, which can have another owner.
+
+**Cause.** The command took the highest ID. An entry did not record when it was removed: its purge time depends on `--retain`, and a drain changes its generation.
+
+**Fix.** The entry has `removal_generation`. Entries that earlier releases removed are ordered by their generation.
+
+**Cost.** One field in each removed entry.
+
+**Test.** `test_volume_jobs.py::test_undelete_brings_back_the_volume_that_was_removed_last`.
