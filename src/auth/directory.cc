@@ -75,6 +75,8 @@ void Directory::put(pb::Principal principal) {
   record = std::move(principal);
   if (!record.is_removed()) ids_by_name_[record.name()] = record.id();
   ids_by_generation_[record.generation()] = record.id();
+  if (is_automatic_id(record.id()))
+    id_range_ = std::minmax({id_range_.first, id_range_.second, record.id()});
 }
 
 const pb::Principal* Directory::find_by_id(int32_t id) const {

@@ -12,6 +12,9 @@ namespace cellfs::auth {
 // The Error::detail for a token that was revoked by its ID, as a logout does.
 inline constexpr std::string_view kLoggedOutDetail = "logged out";
 
+// Whether the database's counters can reach `id`. An administrator can choose one beyond that.
+constexpr bool is_automatic_id(int32_t id) { return id > -(INT32_MAX / 2) && id < INT32_MAX / 2; }
+
 // Whether the token is invalid for good. Disabling `user` can be undone, so it does not count.
 bool is_token_revoked(const pb::Principal& user, const pb::TokenClaims& claims);
 pb::RevokedToken make_revoked_token(const pb::TokenClaims& claims);
@@ -26,6 +29,8 @@ class Directory {
   const pb::Principal* find_by_name(const std::string& name) const;
   const std::map<std::string, int32_t>& get_ids_by_name() const { return ids_by_name_; }
   const std::map<uint64_t, int32_t>& get_ids_by_generation() const { return ids_by_generation_; }
+  // The lowest and the highest ID that is_automatic_id accepts.
+  std::pair<int32_t, int32_t> get_id_range() const { return id_range_; }
 
   // The groups that contain `id`, directly or through other groups, in ascending order.
   std::vector<PrincipalId> list_groups(int32_t id) const;
@@ -43,6 +48,7 @@ class Directory {
   std::unordered_map<int32_t, pb::Principal> principals_;
   std::map<std::string, int32_t> ids_by_name_;
   std::map<uint64_t, int32_t> ids_by_generation_;
+  std::pair<int32_t, int32_t> id_range_;
 };
 
 }  // namespace cellfs::auth

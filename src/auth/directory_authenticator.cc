@@ -70,6 +70,11 @@ std::shared_ptr<const TokenVerifier> DirectoryAuthenticator::get_verifier() cons
   return verifier_;
 }
 
+std::pair<int32_t, int32_t> DirectoryAuthenticator::get_id_range() const {
+  const std::shared_lock lock(directory_mutex_);
+  return directory_.get_id_range();
+}
+
 Result<Identity> DirectoryAuthenticator::resolve_claims(const pb::TokenClaims& claims) const {
   const std::shared_lock lock(directory_mutex_);
   if (directory_.get_ids_by_name().empty() && claims.roles().empty()) {

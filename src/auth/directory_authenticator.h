@@ -21,6 +21,7 @@ class DirectoryAuthenticator : public Authenticator {
   // The changes that reproduce the current state, without freshness.
   pb::FollowPrincipals::Reply export_state() const;
   std::shared_ptr<const TokenVerifier> get_verifier() const;
+  std::pair<int32_t, int32_t> get_id_range() const;  // See Directory.
 
   Result<std::shared_ptr<const Identity>> authenticate(std::string_view token) const override;
   uint64_t get_generation() const override { return generation_; }

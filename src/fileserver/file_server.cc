@@ -45,7 +45,7 @@ class VolumeManager {
                  peers_,
                  files},
         entry_cache_(loop_, config.node.name, partitions.list_state_paths(kEntryCacheFile)),
-        link_(context_, config, credentials, entry_cache_),
+        link_(context_, config, credentials, entry_cache_, directory),
         reconciler_(context_, link_),
         standbys_(context_, link_, reconciler_, credentials) {
     peers_.set_address(config.node.name, config.node.address);
@@ -81,7 +81,7 @@ class VolumeManager {
 
  private:
   Task<> start_on_loop() {
-    spawn_task(link_.report_positions(directory_));
+    spawn_task(link_.report_positions());
     spawn_task(serve_volumes());
     if (!partitions_.has_started()) co_await started_.wait_for(loop_, kMaxStartupWait);
     if (!partitions_.has_started()) partitions_.serve_replicas(context_);

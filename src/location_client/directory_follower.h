@@ -21,6 +21,7 @@ class DirectoryFollower {
   std::shared_ptr<const auth::Authenticator> get_authenticator() const { return authenticator_; }
   void collect_status(pb::ServerStatus& status) const;  // A StatusCollector.
   bool is_token_refused() const { return is_token_refused_; }
+  std::pair<int32_t, int32_t> get_id_range() const { return authenticator_->get_id_range(); }
   // Of the copy. It passes a vouch only when the database has the records that it had lost.
   pb::Freshness get_position() const;
   // Saves to `state_file` from now on, and removes the previous file. Does not block.

@@ -159,3 +159,20 @@ def test_volumes_survive_jobs_that_outlast_the_database(start_cell, tmp_path, en
             cell.write_file(f"{name}:/file", b"after the import")
             cell.run("volume", "release", name)
             assert cell.read_file(f"{name}.readonly:/file") == b"after the import"
+
+
+def test_second_import_of_an_export_reuses_no_id(start_cell, tmp_path):
+    cell = start_cell(location_servers=1)
+    cell.run("backup", "run", "--repository", tmp_path)
+    ids = []
+    for name in ("first", "second"):
+        lose_database(cell)
+        wait_for_registrations(cell, 1)
+        import_database(cell, tmp_path)
+        for kind in ("volume", "group", "user"):
+            cell.run(kind, "create", f"{name}-{kind}")
+            ids.append((kind, cell.run_json(kind, "show", f"{name}-{kind}")["id"]))
+        cell.run("volume", "remove", f"{name}-volume", "--purge")
+        path = cell.get_data_directory("file-0") / "principals"
+        wait_until(lambda: path.exists() and f"{name}-user".encode() in path.read_bytes())
+    assert len(set(ids)) == len(ids), ids

@@ -70,9 +70,10 @@ void finish_oldest(auto& pending, pb::VolumeResult result) {
 }  // namespace
 
 LocationLink::LocationLink(Context& context, const Config& config, rpc::Credentials credentials,
-                           EntryCache& cache)
+                           EntryCache& cache, const client::DirectoryFollower& directory)
     : context_(context),
       cache_(cache),
+      directory_(directory),
       node_(config.node),
       token_key_id_(auth::get_token_key_id(credentials.token).value_or(0)),
       client_(context.loop, std::move(credentials), config.cell.location_servers) {}
@@ -103,14 +104,14 @@ Task<std::optional<pb::ServerEntry>> LocationLink::fetch_registration() {
   }
 }
 
-Task<> LocationLink::report_positions(const client::DirectoryFollower& directory) {
+Task<> LocationLink::report_positions() {
   std::string previous_report;
   uint64_t returned_generation = 0;
   for (TimePoint next_time{};; co_await context_.loop.sleep_for(kPositionCheckInterval)) {
     pb::ReportPositions::Request report;
     pb::Freshness& position = *report.mutable_last_position() = cache_.get_position();
     // A change of a user arrives there first, and is saved only there.
-    const pb::Freshness directory_position = directory.get_position();
+    const pb::Freshness directory_position = directory_.get_position();
     if (position.database_id() == 0 ||
         (directory_position.database_id() == position.database_id() &&
          directory_position.cell_incarnation() == position.cell_incarnation() &&
@@ -249,6 +250,9 @@ Task<> LocationLink::register_server() {
                         (Clock::now() >= next_time && has_usage_changed(entry, *registered));
     if (is_due) {
       request.set_last_volume_id(find_last_volume_id(context_.volumes));
+      const auto [last_group_id, last_user_id] = directory_.get_id_range();
+      request.set_last_user_id(last_user_id);
+      request.set_last_group_id(last_group_id);
       request.set_database_id(database_id_);
       *request.mutable_last_position() = cache_.get_position();
       const auto reply =

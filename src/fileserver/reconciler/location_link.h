@@ -24,7 +24,7 @@ class LocationLink {
   };
 
   LocationLink(Context& context, const Config& config, rpc::Credentials credentials,
-               EntryCache& cache);
+               EntryCache& cache, const client::DirectoryFollower& directory);
 
   void start(Observer observer);
   // Waits for a majority, or for a member that has been part of one since it started, and returns
@@ -34,7 +34,7 @@ class LocationLink {
   void cancel_registration_fetch() { is_fetch_cancelled_ = true; }
 
   // Keeps every member informed with pb::ReportPositions. Needs no `start`, and never returns.
-  Task<> report_positions(const client::DirectoryFollower& directory);
+  Task<> report_positions();
 
   // The entries received include every change that was committed before this time.
   TimePoint get_current_time() const { return current_time_; }
@@ -75,6 +75,7 @@ class LocationLink {
 
   Context& context_;
   EntryCache& cache_;
+  const client::DirectoryFollower& directory_;
   NodeConfig node_;
   uint64_t token_key_id_;
   client::LocationClient client_;

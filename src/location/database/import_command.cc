@@ -22,6 +22,21 @@ void advance_counters(const Transaction& transaction) {
   counters.set_last_job_id(std::max<uint64_t>(counters.last_job_id(), time / 1ms));
 }
 
+// Volume IDs follow the time too, because an earlier recovery from the same state has skipped as
+// many.
+void skip_volume_ids(const Transaction& transaction, uint64_t known_id) {
+  pb::DatabaseCounters& counters = transaction.database.counters;
+  const Duration time(transaction.has_rule_version(3) ? transaction.command.time_ns() : 0);
+  counters.set_last_volume_id(std::max<uint64_t>(
+      {counters.last_volume_id(), known_id + kSkippedIdCount, static_cast<uint64_t>(time / 1ms)}));
+}
+
+void skip_principal_ids(pb::DatabaseCounters& counters, int32_t known_id) {
+  if (!auth::is_automatic_id(known_id)) return;
+  counters.set_last_user_id(std::max(counters.last_user_id(), known_id + kSkippedIdCount));
+  counters.set_last_group_id(std::min(counters.last_group_id(), known_id - kSkippedIdCount));
+}
+
 void refuse_tokens_of_lost_users(const Transaction& transaction) {
   pb::TokenKeys& keys = transaction.database.token_keys;
   keys.set_recovery_time_ns(transaction.command.time_ns());
@@ -36,6 +51,10 @@ void start_incarnation(const Transaction& transaction, const pb::DatabaseExport&
       std::max<uint64_t>({counters.cell_incarnation() + 1, part.cell_incarnation() + 1,
                           static_cast<uint64_t>(time / 1s)}));
   advance_counters(transaction);
+  // The ACLs of surviving volumes can have the IDs that followed an earlier import.
+  for (const int32_t id : {counters.reported_user_id(), counters.reported_group_id()}) {
+    if (id != 0) skip_principal_ids(counters, id);
+  }
   database.token_keys = part.token_keys();
   refuse_tokens_of_lost_users(transaction);
   if (part.adds_standbys()) counters.set_adds_standbys(true);
@@ -50,13 +69,7 @@ void start_incarnation(const Transaction& transaction, const pb::DatabaseExport&
 }
 
 void import_principal(Database& database, const pb::Principal& principal) {
-  constexpr int32_t kMaxAutomaticId = INT32_MAX / 2;
-  pb::DatabaseCounters& counters = database.counters;
-  if (principal.id() > -kMaxAutomaticId && principal.id() < kMaxAutomaticId) {
-    counters.set_last_user_id(std::max(counters.last_user_id(), principal.id() + kSkippedIdCount));
-    counters.set_last_group_id(
-        std::min(counters.last_group_id(), principal.id() - kSkippedIdCount));
-  }
+  skip_principal_ids(database.counters, principal.id());
   store_principal(database, principal);
 }
 
@@ -126,8 +139,7 @@ Result<> import_volume(const Transaction& transaction, pb::VolumeEntry entry, bo
   }
   // A smaller cell gets as many copies as it can hold.
   std::ignore = add_automatic_replicas(transaction, entry, replicas.size() - entry.replicas_size());
-  database.counters.set_last_volume_id(
-      std::max(database.counters.last_volume_id(), entry.id() + kSkippedIdCount));
+  skip_volume_ids(transaction, entry.id());
   store_volume(database, std::move(entry));
   return {};
 }
@@ -261,7 +273,7 @@ Reply<pb::SkipLostNumbers> execute(const Transaction& transaction,
   pb::DatabaseCounters& counters = transaction.database.counters;
   counters.set_vouch_generation(counters.generation());
   if (counters.last_volume_id() != 0)  // Otherwise the root volume is still to be created.
-    counters.set_last_volume_id(counters.last_volume_id() + kSkippedIdCount);
+    skip_volume_ids(transaction, counters.last_volume_id());
   counters.set_last_user_id(counters.last_user_id() + kSkippedIdCount);
   counters.set_last_group_id(counters.last_group_id() - kSkippedIdCount);
   return {};
