@@ -26,14 +26,18 @@ def restart_file_servers(cell):
         cell.run("cluster", "start", cell.directory, node, "--timeout", 1, status=None)
 
 
-def stop_current_member(cell):
-    """Stops location-0 once it has applied all earlier changes."""
+def wait_for_applied_changes(cell):
+    """Returns when location-0 has applied all earlier changes."""
     def get_applied_index(node):
         return next(metric["value"] for metric in cell.run_json("server", "status", node)["metrics"]
                     if metric["name"] == "cellfs_location_applied_index")
 
     applied_index = get_applied_index(cell.wait_for_sync_site())
     wait_until(lambda: get_applied_index("location-0") >= applied_index)
+
+
+def stop_current_member(cell):
+    wait_for_applied_changes(cell)
     cell.kill_node("location-0")
 
 
@@ -263,10 +267,12 @@ def test_purged_volume_does_not_return_after_a_vouch(cell, restarts_server):
     assert cell.run_json("volume", "list", "--removed") == []
 
 
-def start_cell_with_lost_registration(start_cell):
+def start_cell_with_lost_registration(start_cell, first_server="file-1"):
     """location-0 is down. It knows the volume `home` on file-1, but not the server file-3."""
     cell = start_cell(file_servers=4, location_servers=3)
-    cell.run("volume", "create", "home", "--server", "file-1")
+    cell.run("volume", "create", "home", "--server", first_server)
+    if first_server != "file-1":
+        cell.run("volume", "move", "home", "file-1")
     cell.kill_node("file-3")
     wait_until(lambda: cell.run("server", "remove", "file-3", status=None).returncode == 0)
     stop_current_member(cell)
@@ -307,7 +313,26 @@ def test_entry_that_names_a_new_standby_returns_when_that_registers(start_cell):
     wait_for_standby(cell, "home")
 
 
-def test_restarted_server_keeps_a_volume_whose_return_a_vouch_lost(start_cell):
+def test_repeated_drop_does_not_replace_an_entry_that_awaits_its_standby(start_cell):
+    cell = start_cell_with_lost_registration(start_cell, first_server="file-2")
+    cell.run("volume", "add-standby", "home", "file-3")
+    cell.kill_node("file-3")
+    cell.run("volume", "move", "home", "file-2")
+    cell.write_file("home:/file", b"contents")
+    cell.create_volume("--server", "file-2")  # Waits until the server has stored the entry.
+    lose_current_members(cell)
+    cell.kill_node("file-2")
+    vouch_for_remaining_members(cell)
+    cell.start_node("file-2")
+    cell.create_volume("--server", "file-2")  # Waits until the server has reported.
+    cell.start_node("file-3")
+    wait_until(lambda: list_volume_servers(cell)["home"] == "file-2", timeout_s=15)
+    assert cell.read_file("home:/file") == b"contents"
+    assert cell.run_json("volume", "list", "--removed") == []
+
+
+def start_cell_with_lost_return(start_cell):
+    """All members are down. location-0 knows that `home` has left file-1, but not its return."""
     cell = start_cell(file_servers=3, location_servers=3)
     cell.run("volume", "create", "home", "--server", "file-1")
     cell.run("volume", "move", "home", "file-2")
@@ -317,6 +342,30 @@ def test_restarted_server_keeps_a_volume_whose_return_a_vouch_lost(start_cell):
     cell.write_file("home:/file", b"contents")
     cell.create_volume("--server", "file-1")  # Waits until the server has the earlier entries.
     lose_current_members(cell)
+    return cell
+
+
+def test_repeated_drop_does_not_replace_an_entry_before_its_report_commits(start_cell):
+    cell = start_cell_with_lost_return(start_cell)
+    for node in ("file-1", "file-2"):
+        cell.kill_node(node)
+    vouch_for_remaining_members(cell)
+    cell.run("volume", "create", "after-the-vouch", "--server", "file-0")
+    cell.run("volume", "add-replica", "after-the-vouch", "file-1")
+    wait_for_applied_changes(cell)
+    cell.kill_node("location-1")  # location-0 still answers polls, but commits no report.
+    cell.run("cluster", "start", cell.directory, "file-1", "--timeout", 1, status=None)
+    entries_path = cell.get_data_directory("file-1") / "location-entries"
+    wait_until(lambda: b"after-the-vouch" in entries_path.read_bytes())  # Follows the drop.
+    cell.kill_node("file-1")
+    for node in ("location-1", "file-1"):
+        cell.start_node(node)
+    wait_until(lambda: list_volume_servers(cell)["home"] == "file-1", timeout_s=15)
+    assert cell.read_file("home:/file") == b"contents"
+
+
+def test_restarted_server_keeps_a_volume_whose_return_a_vouch_lost(start_cell):
+    cell = start_cell_with_lost_return(start_cell)
     cell.kill_node("file-1")
     vouch_for_remaining_members(cell)
     cell.start_node("file-1")

@@ -138,7 +138,8 @@ void Reconciler::report_cached_entries(const pb::FollowVolumes::Reply& reply) {
   }
 }
 
-void Reconciler::report_cached_entry(pb::VolumeEntry entry, bool is_purged) {
+void Reconciler::report_cached_entry(pb::VolumeEntry entry, bool is_purged,
+                                     std::function<void(const pb::VolumeResult&)> on_result) {
   // Its return after an earlier vouch has not made it newer.
   entry.set_generation(client::get_original_generation(entry));
   if (entry.generation() >= vouch_generation_) return;
@@ -147,10 +148,12 @@ void Reconciler::report_cached_entry(pb::VolumeEntry entry, bool is_purged) {
   report.set_is_cached_entry(true);
   report.set_is_purged(is_purged);
   ++pending_report_count_;
-  spawn_task(link_.report_copy(std::move(report)), [this](const pb::VolumeResult&) {
-    last_report_time_ = Clock::now();
-    if (--pending_report_count_ == 0) link_.request_current_entries();
-  });
+  spawn_task(link_.report_copy(std::move(report)),
+             [this, on_result = std::move(on_result)](const pb::VolumeResult& result) {
+               if (on_result) on_result(result);
+               last_report_time_ = Clock::now();
+               if (--pending_report_count_ == 0) link_.request_current_entries();
+             });
 }
 
 bool Reconciler::awaits_reported_entries() const {
@@ -181,9 +184,30 @@ void Reconciler::apply_drop(VolumeId id, uint64_t generation) {
   if (!tracked_.contains(id)) return;
   uint64_t& min_generation = tracked_.at(id).min_generation;
   min_generation = std::max(min_generation, generation + 1);
-  // The database can repeat an earlier drop after a vouch. That must not replace the lost one.
-  if (get_drop_generation_before_vouch(id) == 0 && !link_.get_cache().get_record(id).is_purged)
+  // The database can repeat an earlier drop after a vouch. That must not replace the lost record.
+  const EntryCache::Record cached = link_.get_cache().get_record(id);
+  if (cached.entry && client::get_original_generation(*cached.entry) < vouch_generation_) {
+    report_cached_entry(
+        *cached.entry, /*is_purged=*/false,
+        std::bind_front(&Reconciler::resolve_drop, this, cached.entry, min_generation));
+  } else if (get_drop_generation_before_vouch(id) == 0 && !cached.is_purged) {
     link_.get_cache().store_record(id, {min_generation, nullptr});
+  }
+}
+
+// `result` answers the report of `entry`, the cached one at the time of a drop.
+void Reconciler::resolve_drop(const std::shared_ptr<const pb::VolumeEntry>& entry,
+                              uint64_t min_generation, const pb::VolumeResult& result) {
+  const VolumeId id{entry->id()};
+  if (link_.get_cache().get_record(id).entry != entry) return;
+  if (result.has_volume() &&
+      client::get_original_generation(result.volume()) < client::get_original_generation(*entry)) {
+    // The database takes the entry only when its other servers have registered.
+    tracked_.at(id).min_generation = 0;
+    apply_entry(id, entry.get());
+  } else if (!names_server(result.volume(), context_.self.name)) {
+    link_.get_cache().store_record(id, {min_generation, nullptr});
+  }
 }
 
 // The reply to a report can overtake the poll, so an entry can be obsolete.
@@ -201,8 +225,8 @@ void Reconciler::apply_entry(VolumeId id, const pb::VolumeEntry* entry) {
   if (entry != nullptr) {
     if (entry->generation() < tracked.min_generation) return;
     // This server's report of a later lost state is under way.
-    if (local.entry && entry->lost_generation() != 0 &&
-        entry->lost_generation() < client::get_original_generation(*local.entry)) {
+    if (cached.entry && entry->lost_generation() != 0 &&
+        entry->lost_generation() < client::get_original_generation(*cached.entry)) {
       return;
     }
     // The volume left this server after that state, whose job must not run again.

@@ -46,10 +46,13 @@ class Reconciler {
 
   void apply_entries(const pb::FollowVolumes::Reply& reply);
   void apply_drop(VolumeId id, uint64_t generation);
+  void resolve_drop(const std::shared_ptr<const pb::VolumeEntry>& entry, uint64_t min_generation,
+                    const pb::VolumeResult& result);
   void track_unlisted_volumes();
   void apply_cached_entries();
   void report_cached_entries(const pb::FollowVolumes::Reply& reply);
-  void report_cached_entry(pb::VolumeEntry entry, bool is_purged);
+  void report_cached_entry(pb::VolumeEntry entry, bool is_purged,
+                           std::function<void(const pb::VolumeResult&)> on_result = {});
   uint64_t get_drop_generation_before_vouch(VolumeId id) const;
   void schedule_volume(TrackedVolume& tracked);
   Task<> run_steps(TrackedVolume& tracked, StepRunner& runner);
