@@ -9,9 +9,14 @@ Found by a simulation of P5.
 **Fix.** If a minimal window has more delay than its drain would take, the drain pauses after each confirmation. The same runs take 121 and 553 ms.
 Pausing at every delay cut a distant client from over 70 to 60 MB/s.
 
-**Cost.** On a gigabit link with 6 ms of jitter and 2,000 readers, light users' p99 over eight seeds is 74 to 146 ms, against 78 to 113.
-`ThousandsOfReadersOnALinkWithJitterDoNotDelayLightUsers` allows 100 for its one seed, and failed with a threshold of 30 ms.
+That pause began only after a slow round, and one fast round ended it. Now the drain waits for 200 ms without a confirmation, until eight rounds under load have
+shown that the link is faster. At 10 Mbit/s, the runs take 159 to 197 ms.
 
-**Still wrong.** At 10 Mbit/s, the minimal windows alone hold 400 ms. Smaller ones would starve a link with jitter (`equal-users.md`).
+**Failed attempts.** Always pausing a small window slowed healthy streams after 200 clients had died. The confirmed rate misjudged slow links, because it counts expected replies.
+Shrinking the windows to an eighth kept 5 Mbit/s under 160 ms after the first seconds. It was left out, since it would also throttle clients whose delay is no queue.
 
-**Test.** `FirstResponseTest.ReadersFillALinkOf20Megabits`. `FirstResponseKnownIssueTest` has the open cases that the model can show, which excludes handshakes.
+**Cost.** With 18 ms of jitter, the slowest call of a sudden start takes about 4 s instead of 3.4.
+
+**Still wrong.** At 5 Mbit/s, a minimal window alone holds 210 ms, and first responses take up to 339. Smaller ones would starve a link with jitter (`../equal-users.md`).
+
+**Tests.** `FirstResponseTest.ReadersFillALinkOf20Megabits` and `ReadersFillALinkOf10Megabits`. `FirstResponseKnownIssueTest` has the open cases that the model can show, which excludes handshakes.

@@ -33,6 +33,7 @@ enum class FrameType : uint16_t {
   kDemand = 11,
   kFragment = 12,
   kProbe = 13,
+  kAdmission = 14,
 };
 
 struct FrameHeader {
@@ -79,6 +80,9 @@ inline FrameHeader parse_frame_header(std::string_view bytes) {
   std::memcpy(&header, bytes.data(), sizeof(header));
   return header;
 }
+
+// The call ID of a credit frame whose server does not refuse the calls beyond its limit.
+inline constexpr uint32_t kNotBusy = 1;
 
 // The payload of a credit or demand frame.
 inline Result<sched::Credits> parse_credits(std::string_view payload) {

@@ -26,8 +26,8 @@ void FrameQueue::push(Buffer frame) {
   }
 }
 
-void FrameQueue::push_credits(FrameType type, const sched::Credits& credits) {
-  append_header(urgent_, {.payload_size = sizeof(credits), .type = type});
+void FrameQueue::push_credits(FrameType type, const sched::Credits& credits, uint32_t call_id) {
+  append_header(urgent_, {.payload_size = sizeof(credits), .type = type, .call_id = call_id});
   std::memcpy(urgent_.extend(sizeof(credits)), &credits, sizeof(credits));
 }
 

@@ -14,7 +14,7 @@ namespace cellfs::rpc {
 class FrameQueue {
  public:
   void push(Buffer frame);
-  void push_credits(FrameType type, const sched::Credits& credits);
+  void push_credits(FrameType type, const sched::Credits& credits, uint32_t call_id = 0);
   // A probe leaves behind all payload bytes that the limit allows now.
   void push_probe() { probe_positions_.push_back(get_released_position()); }
   // Counts the bytes that need credit since the connection began. It never falls.

@@ -26,7 +26,7 @@ void CreditLedger::record_call(int64_t byte_count) {
   report_.announced_bytes += byte_count;
   report_.cost += kCallCostBytes;
   if (byte_count == 0) return;
-  if (report_.announced_bytes > limit_.byte_count) {
+  if (has_uncovered_request()) {
     record_demand(report_.demand);
   } else if (report_.announced_bytes > granted_.byte_count) {
     report_.cost += byte_count;  // Speculative bytes.
@@ -132,8 +132,12 @@ std::optional<Credits> CreditLedger::update_limit(const Credits& allowance, bool
   // A request that has begun within the limit was not reported, so no grant would complete it.
   limit.byte_count =
       std::max(limit.byte_count, std::min(report_.announced_bytes, limit_.byte_count));
-  const bool is_awaited = get_minimum(limit, report_.demand).exceeds(limit_);
-  if (limit == limit_ || !(has_output || is_awaited)) return std::nullopt;
+  const bool withholds_credit = report_.demand.exceeds(limit);
+  const bool is_busy = withholds_credit || allowance.call_count == 0;
+  const bool is_awaited =
+      get_minimum(limit, report_.demand).exceeds(limit_) || (withholds_credit && !is_busy_);
+  if ((limit == limit_ && is_busy == is_busy_) || !(has_output || is_awaited)) return std::nullopt;
+  is_busy_ = is_busy;
   highest_limit_ = get_maximum(highest_limit_, limit);
   return limit_ = limit;
 }

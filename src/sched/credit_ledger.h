@@ -37,12 +37,16 @@ class CreditLedger {
   // Returns whether the connection must send a probe. Grants may arrive in any order.
   bool apply_grant(const Grant& grant);
   // Returns the limit that the client must be told, if any. Unless the client waits for it, a new
-  // limit is sent only with other output (`has_output`).
+  // limit is sent only with other output (`has_output`). The same holds for a change of `is_busy`.
   std::optional<Credits> update_limit(const Credits& allowance, bool has_output);
 
+  // Goes with the limit: whether the server refuses the calls that the limit does not cover.
+  bool is_busy() const { return is_busy_; }
   bool is_maintenance() const { return report_.is_maintenance; }
   int64_t get_output_limit() const { return granted_output_bytes_; }
   int64_t get_mean_reply_bytes() const { return report_.mean_reply_bytes; }
+  // Whether a request that has begun needs a grant for its remaining bytes.
+  bool has_uncovered_request() const { return report_.announced_bytes > limit_.byte_count; }
   // Whether the client has sent more than any limit has allowed.
   bool is_overdrawn() const { return report_.used.exceeds(highest_limit_); }
 
@@ -53,6 +57,7 @@ class CreditLedger {
   CreditReport report_;
   bool needs_report_ = false;
   bool is_silent_ = false;  // The oldest probe is overdue.
+  bool is_busy_ = true;     // As a client assumes before the first limit.
   Duration recent_cpu_time_{0};
   Duration countable_cpu_time_{0};  // Until the next call or reply.
   int64_t recent_call_count_ = 0;

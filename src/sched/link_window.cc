@@ -8,18 +8,18 @@ namespace {
 
 constexpr auto kMinSlowLinkDelay = kMinWindowBytes / kMinDrainBytesPerSecond * 1s;
 constexpr Duration kMaxSlowLinkDelay = 1s;  // A longer one comes from a paused client.
-constexpr Duration kMaxDrainDelay = 200ms;
+constexpr Duration kMaxPastDelay = 60ms;    // So that one stall is soon forgotten.
+constexpr int kFastLinkRoundCount = 8;
+constexpr Duration kSlowLinkDrainDelay = 200ms;
 
 }  // namespace
 
 int64_t LinkWindow::get_confirmed_position(TimePoint now) const {
-  // The drain would overfill a link that is slower than it, so there it awaits the next
-  // confirmation.
-  const bool is_link_slow =
-      size_ == min_size_ && delay_ > kMinSlowLinkDelay && delay_ < kMaxSlowLinkDelay;
+  // The drain would overfill a link that is slower than it, so until the link has proved
+  // faster, it begins only once confirmations have stopped.
+  const Duration drain_delay = fast_round_count_ == kFastLinkRoundCount ? 0s : kSlowLinkDrainDelay;
   const TimePoint drain_time =
-      std::max(confirmation_time_,
-               sample_time_ + (is_link_slow ? std::min(2 * delay_, kMaxDrainDelay) : 0s));
+      std::max({confirmation_time_, sample_time_ + drain_delay, fill_time_ + drain_delay});
   const double drained_size = kMinDrainBytesPerSecond * to_seconds(now - std::min(drain_time, now));
   return std::min(confirmed_position_ + static_cast<int64_t>(drained_size), position_);
 }
@@ -31,6 +31,7 @@ void LinkWindow::advance_confirmed_position(int64_t position, TimePoint now) {
 
 void LinkWindow::record_issue(int64_t size, TimePoint now) {
   advance_confirmed_position(0, now);
+  if (position_ == confirmed_position_) fill_time_ = now;
   position_ += size;
   round_peak_size_ = std::max(round_peak_size_, position_ - confirmed_position_);
 }
@@ -58,16 +59,26 @@ void LinkWindow::record_confirmation(int64_t position, const DelaySample& sample
   // A probe that a later one has overtaken waited somewhere else.
   if (sample.send_time < confirmed_send_time_) return;
   confirmed_send_time_ = sample.send_time;
-  sample_time_ = now;
   advance_confirmed_position(position, now);
+  sample_time_ = now;
   round_delay_sum_ += sample.delay;
   ++round_sample_count_;
   if (sample.send_time < round_start_time_) return;
+  past_delay_ = std::min(std::max(delay_, past_delay_ * 3 / 4), kMaxPastDelay);
   delay_ = std::exchange(round_delay_sum_, 0s) / std::exchange(round_sample_count_, 0);
+  count_fast_rounds();
   if (!is_draining()) resize(sample.base_round_trip);
   if (jitter_source_ == nullptr) update_jitter(sample.base_round_trip);
   round_start_time_ = now;
   round_peak_size_ = position_ - confirmed_position_;
+}
+
+void LinkWindow::count_fast_rounds() {
+  if (size_ == min_size_ && delay_ > kMinSlowLinkDelay && delay_ < kMaxSlowLinkDelay) {
+    fast_round_count_ = 0;
+  } else if (2 * round_peak_size_ >= kMinWindowBytes) {
+    fast_round_count_ = std::min(fast_round_count_ + 1, kFastLinkRoundCount);
+  }
 }
 
 void LinkWindow::resize(Duration base_round_trip) {
@@ -84,8 +95,10 @@ void LinkWindow::resize(Duration base_round_trip) {
   if (delay_ > target_delay) {
     size = std::min(size_, round_peak_size_) * (1 + ratio) / 2;
   } else if (4 * round_peak_size_ >= 3 * size_) {
-    // Without a queue, the delay does not tell how much capacity is left.
-    const double headroom = 1 - to_seconds(delay_) / to_seconds(target_delay);
+    // Without a queue, the delay does not tell how much capacity is left. A tolerant window's
+    // overshoot is long, so one short round with few samples does not suffice for it to grow.
+    const Duration delay = is_tolerant_ ? std::clamp(past_delay_, delay_, target_delay) : delay_;
+    const double headroom = 1 - to_seconds(delay) / to_seconds(target_delay);
     size *= 1 + kWindowGrowth * headroom * headroom;
   }
   size_ = std::clamp(static_cast<int64_t>(size), min_size_, kMaxWindowBytes);

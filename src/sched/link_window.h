@@ -55,6 +55,7 @@ class LinkWindow {
   void update_jitter(Duration base_round_trip);
   int64_t get_confirmed_position(TimePoint now) const;
   void advance_confirmed_position(int64_t position, TimePoint now);
+  void count_fast_rounds();
   void resize(Duration base_round_trip);
 
   const LinkWindow* jitter_source_ = nullptr;
@@ -62,6 +63,8 @@ class LinkWindow {
   bool is_tolerant_ = false;
   int64_t size_ = min_size_;
   Duration delay_{0};
+  Duration past_delay_{0};    // The decaying maximum of the earlier rounds.
+  int fast_round_count_ = 0;  // Rounds under load since the link was last slower than the drain.
 
   Duration jitter_{0};
   bool was_nearly_empty_ = false;  // In the last round.
@@ -74,6 +77,7 @@ class LinkWindow {
   TimePoint confirmation_time_;
   TimePoint confirmed_send_time_;
   TimePoint sample_time_;
+  TimePoint fill_time_;  // Of the last issue into an empty window.
 
   // A round ends when a probe that was sent in it returns.
   TimePoint round_start_time_;

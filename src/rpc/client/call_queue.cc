@@ -60,6 +60,7 @@ std::optional<QueuedCall> CallQueue::pop_sendable(const FrameQueue& output) {
 
 std::list<QueuedCall> CallQueue::pop_withheld(TimePoint time) {
   std::list<QueuedCall> withheld;
+  if (!is_server_busy_) return withheld;
   for (Lane& lane : std::span(lanes_).subspan(1)) {
     while (!lane.calls.empty() && lane.calls.front().queue_time <= time) {
       count_call(lane.calls.front(), -1);
@@ -98,6 +99,7 @@ std::list<QueuedCall> CallQueue::pop_all(bool keeps_reservations) {
 
 TimePoint CallQueue::get_oldest_queue_time() const {
   TimePoint time = TimePoint::max();
+  if (!is_server_busy_) return time;
   for (const Lane& lane : std::span(lanes_).subspan(1)) {
     if (!lane.calls.empty()) time = std::min(time, lane.calls.front().queue_time);
   }

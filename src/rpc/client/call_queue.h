@@ -43,7 +43,7 @@ class CallQueue {
   void record_send(const FrameHeader& header);
   void push(QueuedCall queued);
   std::optional<QueuedCall> pop_sendable(const FrameQueue& output);
-  // Removes the calls that have waited for credit since before `time`.
+  // Removes the calls that have waited for credit since before `time`, if the server is busy.
   std::list<QueuedCall> pop_withheld(TimePoint time);
   // Lowers `next_deadline` to that of the remaining calls.
   std::list<QueuedCall> pop_expired(TimePoint now, TimePoint& next_deadline);
@@ -51,6 +51,8 @@ class CallQueue {
   TimePoint get_oldest_queue_time() const;  // Of those that pop_withheld removes.
 
   void set_limit(const sched::Credits& limit) { balance_.set_limit(limit); }
+  // Only the server decides that calls are refused, so a silent one does not look busy.
+  void set_server_busy(bool is_busy) { is_server_busy_ = is_busy; }
   // While the server's grant is fresh, a large request may begin without credit for all of it.
   // Otherwise thousands of uploads could begin at once, on speculative credit.
   void set_grant_fresh(bool is_fresh) { is_grant_fresh_ = is_fresh; }
@@ -61,7 +63,10 @@ class CallQueue {
   std::optional<sched::Credits> update_demand(bool has_output) {
     return balance_.update_demand(backlog_, has_output);
   }
-  void reset_credits() { balance_ = {}; }
+  void reset_credits() {
+    balance_ = {};
+    is_server_busy_ = true;
+  }
 
  private:
   struct Lane {
@@ -77,6 +82,7 @@ class CallQueue {
   sched::Credits backlog_;
   sched::CreditBalance balance_;
   bool is_grant_fresh_ = false;
+  bool is_server_busy_ = true;  // So is one that has queued the handshake.
 };
 
 }  // namespace cellfs::rpc

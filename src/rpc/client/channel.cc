@@ -104,6 +104,7 @@ void Channel::set_busy_observer(std::function<void(Duration)> observer) {
 }
 
 TimePoint Channel::get_admission_time() const {
+  if (state_->admission_time != TimePoint()) return state_->admission_time;
   const TimePoint time = state_->reply_start_time;
   return (time == TimePoint() ? Clock::now() : time) - state_->parked_duration;
 }

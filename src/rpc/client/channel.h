@@ -70,7 +70,7 @@ class Channel {
   void start_call(const pb::MethodDeclaration& method, const Message& request, TimePoint deadline,
                   ReplyCallback on_reply, TimePoint execution_deadline = TimePoint::max());
 
-  // A call for which the server withholds credit fails with kBusy and this detail.
+  // A call for which a busy server withholds credit fails with kBusy and this detail.
   static constexpr std::string_view kNoCreditDetail = "no credit";
   // Waits in order for the credit for such a call, without a copy of `request`. `on_credit` runs
   // like a ReplyCallback. If it gets no error, the call that it starts is sent at once.
@@ -105,7 +105,7 @@ class Channel {
   void set_busy_observer(std::function<void(Duration)> observer);
   uint64_t get_sent_call_count() const;
   // In a ReplyCallback: when the reply began to arrive, less the time that the call has waited for
-  // another client's lease or lock.
+  // another client's lease or lock. For an upload that was not refused, when it was admitted.
   TimePoint get_admission_time() const;
 
   EventLoop& get_loop() const;

@@ -181,6 +181,8 @@ Result<> Channel::State::handle_frame(const FrameHeader& header, std::string_vie
   } else if (header.type == FrameType::kCredit) {
     TRY_ASSIGN(const sched::Credits limit, parse_credits(payload));
     if (!ignores_credits) queue_.set_limit(limit);
+    queue_.set_server_busy(header.call_id != kNotBusy);
+    start_refusal_timer();
   } else if (header.type == FrameType::kProbe) {
     queue_.set_grant_fresh(true);
     send_queued_calls();
@@ -216,6 +218,10 @@ void Channel::State::handle_message(const FrameHeader& header, std::string_view 
       }
       return;
     }
+    case FrameType::kAdmission:
+      if (const auto entry = sent_calls_.find(header.call_id); entry != sent_calls_.end())
+        entry->second.admission_time = Clock::now();
+      return;
     case FrameType::kNotification:
       if (on_notification) on_notification(header.method_id, payload);
       return;
@@ -265,11 +271,12 @@ void Channel::State::complete_call(uint32_t call_id, Result<std::string_view> re
 }
 
 void Channel::State::report_result(PendingCall call, Result<std::string_view> reply) {
-  if (on_busy && !reply && reply.error().code == ErrorCode::kBusy)
-    on_busy(Clock::now() - call.send_time);
+  const bool is_refused = !reply && reply.error().code == ErrorCode::kBusy;
+  if (on_busy && is_refused) on_busy(Clock::now() - call.send_time);
+  admission_time = is_refused ? TimePoint() : call.admission_time;
   reply_start_time = call.reply_start_time;
   call.on_reply(std::move(reply));
-  reply_start_time = {};
+  reply_start_time = admission_time = {};
 }
 
 void Channel::State::handle_failure(Error error) {

@@ -31,6 +31,7 @@ struct Channel::State : ClientConnection::Listener, std::enable_shared_from_this
   uint64_t sent_call_count = 0;
   TimePoint reply_start_time;   // Of the call whose callback runs.
   Duration parked_duration{0};  // Of the same call.
+  TimePoint admission_time;     // Of the same call.
   TimePoint progress_time;      // Of the earlier connections.
   TimePoint cap_end_time;       // As the server has last announced it.
   ReconnectBackoff backoff;

@@ -18,6 +18,7 @@ struct PendingCall {
   Duration timeout{0};
   TimePoint send_time;
   TimePoint reply_start_time;  // Of a reply that comes in fragments.
+  TimePoint admission_time;    // Of a request whose remaining bytes waited for credit.
   bool has_large_request = false;
 };
 

@@ -40,8 +40,14 @@ Result<> ConnectionCalls::handle_frame(const Transport::Frame& frame, bool shoul
   // A call is admitted by its header, so the fragments of a refused call are never stored.
   TRY_ASSIGN(const ServerContext::Method* method, admit_call(header, should_shed, now));
   if (method == nullptr) return {};
-  header.is_fragmented != 0 ? assembler_.begin_message(header)
-                            : execute_call(*method, header, payload, now);
+  if (header.is_fragmented == 0) {
+    execute_call(*method, header, payload, now);
+    return {};
+  }
+  assembler_.begin_message(header);
+  // The rest moves at its user's share of the link, so the reply can be seconds away.
+  if (header.needs_credit != 0 && ledger_.has_uncovered_request())
+    connection_.send_frame(FrameType::kAdmission, nullptr, header.call_id);
   return {};
 }
 

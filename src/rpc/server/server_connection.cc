@@ -234,8 +234,10 @@ Result<> ServerConnection::send_output(TimePoint now, size_t max_payload_size) {
 void ServerConnection::exchange_credits(TimePoint now) {
   shard_->update_suspension(account_, now);
   calls_.send_cap_delay(now);
-  if (const auto limit = credits_.exchange_credits(now))
-    transport_->get_output().push_credits(FrameType::kCredit, *limit);
+  if (const auto limit = credits_.exchange_credits(now)) {
+    transport_->get_output().push_credits(FrameType::kCredit, *limit,
+                                          credits_.get_ledger().is_busy() ? 0 : kNotBusy);
+  }
   shard_->track_gated_users(now);
 }
 

@@ -51,8 +51,13 @@ TEST(FirstResponseTest, ReadersFillALinkOf20Megabits) {
     check_first_responses({.bytes_per_second = 2.5e6}, {make_readers(client_count)}, 20s);
 }
 
-TEST(FirstResponseKnownIssueTest, ReadersFillALinkOf10Megabits) {
-  check_known_violation({.bytes_per_second = 1.25e6}, {make_readers(10)}, 20s);
+TEST(FirstResponseTest, ReadersFillALinkOf10Megabits) {
+  for (const int client_count : {1, 10, 50})
+    check_first_responses({.bytes_per_second = 1.25e6}, {make_readers(client_count)}, 20s);
+}
+
+TEST(FirstResponseKnownIssueTest, ReadersFillALinkOf5Megabits) {
+  check_known_violation({.bytes_per_second = 0.625e6}, {make_readers(10)}, 20s);
 }
 
 TEST(FirstResponseKnownIssueTest, ThousandsOfIdleClientsCallAtOnce) {
@@ -66,8 +71,8 @@ TEST(FirstResponseKnownIssueTest, WritersIgnoreCredits) {
   check_known_violation(kGigabit, {writers}, 1500ms);
 }
 
-TEST(FirstResponseKnownIssueTest, UploadWaitsAmongThousandsOfReaders) {
-  check_known_violation(
+TEST(FirstResponseTest, UploadWaitsAmongThousandsOfReaders) {
+  check_first_responses(
       kGigabit,
       {{.client_count = 20, .calls_per_second = 5, .request_bytes = kMiB},
        {.client_count = 3000, .calls_per_second = 4000, .reply_bytes = 64 * kKiB}},

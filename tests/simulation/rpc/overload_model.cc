@@ -145,6 +145,7 @@ class Simulation {
       connection.queue.set_limit(get_group(connection).ignores_credits
                                      ? sched::Credits{INT64_MAX, INT64_MAX}
                                      : limit.value_or(sched::Credits()));
+      connection.queue.set_server_busy(credits.get_ledger().is_busy());
     }
   }
 
@@ -344,16 +345,19 @@ class Simulation {
     connection.queue.push({.header = header, .frame = make_frame({}), .queue_time = now_});
     send_from_client(connection);
     if (connection.queue.is_empty()) return;
-    schedule(now_ + sched::kCreditTimeout, [this, &connection] {
-      for (const QueuedCall& queued : connection.queue.pop_withheld(now_ - sched::kCreditTimeout)) {
-        record_first_response(connection, queued.header.call_id);
-        if (std::bernoulli_distribution(get_group(connection).reservation_probability)(random_)) {
-          connection.queue.push({.header = queued.header});
-        } else {
-          connection.submit_times.erase(queued.header.call_id);
-        }
+    schedule(now_ + sched::kCreditTimeout,
+             [this, &connection] { refuse_withheld_calls(connection); });
+  }
+
+  void refuse_withheld_calls(Connection& connection) {
+    for (const QueuedCall& queued : connection.queue.pop_withheld(now_ - sched::kCreditTimeout)) {
+      record_first_response(connection, queued.header.call_id);
+      if (std::bernoulli_distribution(get_group(connection).reservation_probability)(random_)) {
+        connection.queue.push({.header = queued.header});
+      } else {
+        connection.submit_times.erase(queued.header.call_id);
       }
-    });
+    }
   }
 
   static void release_calls(Connection& connection) {
@@ -381,11 +385,14 @@ class Simulation {
     for (const auto& [header, credits, time] : frames) {
       if (header.type == FrameType::kCredit) {
         if (!get_group(connection).ignores_credits) connection.queue.set_limit(credits);
+        connection.queue.set_server_busy(header.call_id != kNotBusy);
       } else if (header.type == FrameType::kProbe) {
         connection.queue.set_grant_fresh(true);
         release_calls(connection);
         connection.queue.set_grant_fresh(false);
         connection.client.output.push_probe();
+      } else if (header.type == FrameType::kAdmission) {
+        record_first_response(connection, header.call_id);
       } else if (header.type != FrameType::kWelcome) {
         record_first_response(connection, header.call_id);
         if (!connection.client.completes_message(header)) continue;
@@ -396,6 +403,7 @@ class Simulation {
       }
     }
     send_from_client(connection);
+    refuse_withheld_calls(connection);
   }
 
   void record_latency(const Connection& connection, TimePoint submit_time, Duration latency) {
@@ -476,6 +484,9 @@ class Simulation {
       if (header.type == FrameType::kCall) ledger.record_call(header.get_credit_bytes());
       if (header.type == FrameType::kFragment || header.get_credit_bytes() > 0)
         ledger.record_request_bytes(header.get_attached_size());
+      if (header.is_fragmented != 0 && ledger.has_uncovered_request())
+        connection.server.output.push(
+            make_frame({.type = FrameType::kAdmission, .call_id = header.call_id}));
       if (!connection.server.completes_message(header)) return 0s;
       const FrameHeader reply{.payload_size = should_shed ? 0 : draw_size(group, group.reply_bytes),
                               .type = should_shed ? FrameType::kBusy : FrameType::kReply,
@@ -498,8 +509,10 @@ class Simulation {
   bool send_from_server(Connection& connection) {
     if (connection.is_closed) return false;
     FrameQueue& output = connection.server.output;
-    if (const auto limit = connection.credits.exchange_credits(now_))
-      output.push_credits(FrameType::kCredit, *limit);
+    if (const auto limit = connection.credits.exchange_credits(now_)) {
+      output.push_credits(FrameType::kCredit, *limit,
+                          connection.credits.get_ledger().is_busy() ? 0 : kNotBusy);
+    }
     if (connection.loop.gate.get_queue().has_next()) start_credit_timer(connection.loop);
     if (output.get_sendable_size() == 0) return false;
     connection.credits.get_ledger().record_send();

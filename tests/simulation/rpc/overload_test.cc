@@ -191,10 +191,13 @@ TEST(OverloadSimulationTest, ThousandsOfReadersOnALinkWithJitterDoNotDelayLightU
   const ClientGroupModel readers{
       .client_count = 2000, .calls_per_second = 3000, .reply_bytes = 64 * kKiB};
   for (const Duration jitter : {1500us, 3000us}) {
-    const auto results = simulate_overload(
-        {.bytes_per_second = 125e6, .jitter = jitter},
-        {{.client_count = 500, .calls_per_second = 1000, .reply_bytes = 2000}, readers}, 10s);
-    EXPECT_LT(results[0].p99, 100ms);
+    for (uint64_t seed = 1; seed <= 5; ++seed) {
+      const auto results = simulate_overload(
+          {.bytes_per_second = 125e6, .jitter = jitter},
+          {{.client_count = 500, .calls_per_second = 1000, .reply_bytes = 2000}, readers}, 10s,
+          seed);
+      EXPECT_LT(results[0].p99, 100ms) << "seed " << seed;
+    }
   }
 }
 

@@ -1,3 +1,4 @@
+#include "sched/parameters.h"
 #include "unit/rpc/rpc_fixture.h"
 
 namespace cellfs::rpc {
@@ -57,6 +58,45 @@ TEST_F(ChannelTest, CallIsAdmittedWhenItIsParked) {
   call.send_reply(Payload());
   wait_until([&] { return admitted_duration.has_value(); });
   EXPECT_GE(admitted_duration, 100ms);
+}
+
+TEST_F(ChannelTest, UploadIsAdmittedBeforeItIsExecuted) {
+  start_server();
+  const auto channel = open_channel();
+  std::optional<TimePoint> admission_time;
+  wait_until([&] {
+    admission_time.reset();
+    channel->start_call(kHold, make_payload(std::string(kMiB, 'x')), TimePoint::max(),
+                        [&](const auto&) { admission_time = channel->get_admission_time(); });
+    wait_until([&] { return admission_time || get_held_count() > 0; });
+    return !admission_time;  // Otherwise it was refused as busy.
+  });
+  const TimePoint execution_time = Clock::now();
+  take_held_calls(1)[0].send_reply(Payload());
+  wait_until([&] { return admission_time.has_value(); });
+  EXPECT_LT(admission_time, execution_time);
+}
+
+TEST_F(ChannelTest, StalledServerIsNotTakenForBusy) {
+  std::atomic<bool> is_stalled = false;
+  server_->add_raw_handler(kCustom, [&](Call call, std::string_view payload) {
+    is_stalled.wait(true);
+    handle_echo(std::move(call), payload);
+  });
+  start_server();
+  // A loaded machine can make the server busy before it stalls.
+  EXPECT_NO_THROW(wait_until([&] {
+    const auto channel = open_channel();
+    EXPECT_OK(call_method(*channel));
+    is_stalled = true;
+    const auto replies = start_calls(*channel, 4 * sched::kMaxGrantCallCount, kCustom);
+    run_loop_for(4 * sched::kCreditTimeout);
+    const bool is_refused = replies.back()->has_value();
+    is_stalled = false;
+    is_stalled.notify_all();
+    return !is_refused;
+  }));
+  server_->stop();
 }
 
 TEST_F(ChannelTest, ResolvesHostNames) {

@@ -85,7 +85,7 @@ class RawClient {
 
   void write_bytes(std::string_view bytes) { SSL_write(get_ssl(), bytes.data(), bytes.size()); }
 
-  // Joins fragments, and skips credits and probes.
+  // Joins fragments, and skips credits, probes and admissions.
   Frame read_frame() {
     while (true) {
       const auto [header, payload] = read_single_frame();
@@ -94,7 +94,8 @@ class RawClient {
       } else if (header.type == FrameType::kFragment) {
         if (const auto message = get_value(assembler_.add_fragment(header.call_id, payload)))
           return {message->header, std::string(message->payload.get_view())};
-      } else if (header.type != FrameType::kCredit && header.type != FrameType::kProbe) {
+      } else if (header.type != FrameType::kCredit && header.type != FrameType::kProbe &&
+                 header.type != FrameType::kAdmission) {
         return {header, payload};
       }
     }

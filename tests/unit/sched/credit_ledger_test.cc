@@ -30,6 +30,19 @@ TEST(CreditLedgerTest, GrantBeyondTheDemandIsWithdrawn) {
   EXPECT_EQ(ledger.update_limit({}, /*has_output=*/true), Credits());
 }
 
+TEST(CreditLedgerTest, WithheldCreditIsAnnouncedOnce) {
+  CreditLedger ledger;
+  ledger.update_limit({2, 0}, /*has_output=*/true);
+  EXPECT_FALSE(ledger.is_busy());
+  ledger.record_demand({.call_count = 50});
+  EXPECT_EQ(ledger.update_limit({2, 0}, /*has_output=*/false), Credits(2, 0));
+  EXPECT_TRUE(ledger.is_busy());
+  EXPECT_EQ(ledger.update_limit({2, 0}, /*has_output=*/true), std::nullopt);
+  ledger.apply_grant({.input = {.call_count = 50}});
+  EXPECT_EQ(ledger.update_limit({2, 0}, /*has_output=*/false), Credits(50, 0));
+  EXPECT_FALSE(ledger.is_busy());
+}
+
 TEST(CreditLedgerTest, AdmissionWaitsForTheCallsOfOneGrant) {
   CreditLedger ledger;
   ledger.record_demand({.call_count = 1000});
