@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kServerTimeout = 30s;
 constexpr Duration kAttemptTimeout = 10s;  // Covers a lease.
+// A server that the volume has left stays busy, so the volume is then looked up again.
+constexpr Duration kBusyTimeout = 1s;
 constexpr Duration kRetryDelay = 100ms;
 
 // Stores an error in `result`, unless that is null.
@@ -18,7 +20,8 @@ Task<> call_server(Context& context, const pb::ServerEntry& server,
                    const pb::AwaitNameChange::Request& request, TimePoint deadline,
                    Result<>* result) {
   const auto channel = context.open_channel({server.name(), server.address()});
-  const auto reply = co_await channel->call_until_admitted<pb::AwaitNameChange>(request, deadline);
+  const auto reply = co_await channel->call_until_admitted<pb::AwaitNameChange>(
+      request, deadline, Clock::now() + kBusyTimeout);
   if (!reply && result != nullptr) *result = add_context(reply.error(), server.name());
 }
 

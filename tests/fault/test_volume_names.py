@@ -2,11 +2,12 @@
 
 import errno
 import os
+import subprocess
 
 import pytest
 
 from support.cell import wait_until
-from support.mount import expect_errno
+from support.mount import expect_errno, run_program
 from support.volumes import wait_for_replicas
 
 
@@ -144,3 +145,22 @@ def test_release_does_not_go_back_across_a_restore_and_a_remount(start_cell, sta
     mount.start()
     with expect_errno(errno.EIO, errno.ETIMEDOUT):
         (mount.path / "version").read_bytes()
+
+
+def test_change_of_settings_follows_a_move_that_ends_meanwhile(client_network, start_cell):
+    cell = start_cell(file_servers=2, location_servers=1)
+    volume = cell.create_volume("--server", "file-0")
+    run_program("nft", "-f", "-", input=f"""
+        table ip command {{
+            chain output {{
+                type filter hook output priority 0
+                meta skgid 7000 tcp dport {cell.get_address("file-0")[1]} counter drop
+            }}
+        }}
+    """)
+    with cell.start_command("volume", "set", volume, "--quota", "1G", "--timeout", 9, group=7000,
+                            stdout=subprocess.DEVNULL) as command:
+        wait_until(lambda: "packets 0" not in run_program("nft", "list", "table", "ip", "command"))
+        cell.run("volume", "move", volume, "file-1")
+        run_program("nft", "delete", "table", "ip", "command")
+        assert command.wait() == 0

@@ -49,14 +49,15 @@ class Channel {
     co_return co_await completion;
   }
 
-  // Repeats `call` after the retry delay of each kBusy, until `deadline`.
+  // Repeats `call` after the retry delay of each kBusy, until `deadline` or `retry_deadline`.
   template <typename Method>
-  Task<Result<typename Method::Reply>> call_until_admitted(const Method::Request& request,
-                                                           TimePoint deadline) {
+  Task<Result<typename Method::Reply>> call_until_admitted(
+      const Method::Request& request, TimePoint deadline,
+      TimePoint retry_deadline = TimePoint::max()) {
     while (true) {
       auto reply = co_await call<Method>(request, deadline);
       if (reply || reply.error().code != ErrorCode::kBusy ||
-          Clock::now() + reply.error().retry_delay >= deadline) {
+          Clock::now() + reply.error().retry_delay >= std::min(deadline, retry_deadline)) {
         co_return reply;
       }
       co_await get_loop().sleep_for(reply.error().retry_delay);
