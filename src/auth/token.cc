@@ -125,6 +125,12 @@ Error make_expiry_error(const pb::TokenClaims& claims) {
           .detail = std::string(kExpiredDetail)};
 }
 
+bool is_disputed_expiry(const Error& error, std::string_view token) {
+  if (error.detail != kExpiredDetail) return false;
+  const auto claims = decode_token(token);
+  return claims && get_wall_time_ns() < claims->expiry_time_ns();
+}
+
 Result<pb::TokenClaims> TokenVerifier::verify_signature(std::string_view token,
                                                         TokenKind kind) const {
   TRY_ASSIGN(ParsedToken parsed, parse_token(token));

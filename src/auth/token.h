@@ -67,6 +67,9 @@ Identity make_identity(const pb::TokenClaims& claims);
 int64_t get_final_expiry_time_ns(const pb::TokenClaims& claims);
 
 Error make_expiry_error(const pb::TokenClaims& claims);
+// Whether a server has refused `token` as expired, although it is valid by this machine's clock.
+// One of the two clocks is wrong, so another server may accept it.
+bool is_disputed_expiry(const Error& error, std::string_view token);
 
 // Reads the claims without verifying them, for display on a client.
 Result<pb::TokenClaims> decode_token(std::string_view token);

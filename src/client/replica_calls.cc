@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <span>
 
+#include "auth/token.h"
 #include "base/retirement.h"
 #include "client/calls.h"
 #include "client/views.h"
@@ -259,7 +260,8 @@ class ReplicaCall : public Waiter {
     } else if (client_.needs_login(error, options_.login_wait)) {
       schedule_.log_wait(error, now);
       read_.delay_copy(index, now + kLoginPollInterval);
-    } else if (error.detail == kIsolatedDenialDetail) {
+    } else if (error.detail == kIsolatedDenialDetail ||
+               auth::is_disputed_expiry(error, client_.credentials.token)) {
       read_.delay_copy(index, TimePoint::max());
       copy_error_deadline_ = std::min(copy_error_deadline_, now + kDamageFailoverTimeout);
       if (!copy_error_) copy_error_ = std::move(error);

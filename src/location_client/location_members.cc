@@ -4,8 +4,10 @@
 
 #include <map>
 #include <random>
+#include <set>
 #include <span>
 
+#include "auth/token.h"
 #include "base/checksum.h"
 #include "base/random.h"
 #include "runtime/address_resolver.h"
@@ -42,6 +44,10 @@ bool is_transient(ErrorCode code) {
          code == ErrorCode::kCancelled;
 }
 
+bool may_succeed_on_retry(const Error& error, const rpc::Credentials& credentials) {
+  return is_transient(error.code) || auth::is_disputed_expiry(error, credentials.token);
+}
+
 // Whether the error can precede the lookup of the request ID, and so says nothing about an earlier
 // attempt.
 bool is_refusal(ErrorCode code) {
@@ -70,6 +76,7 @@ struct LocationMembers::Read {
 
   // The error to report if no member can be expected to answer.
   std::optional<Error> find_failure(size_t member_count, TimePoint now) const {
+    if (expiry_member_names.size() > member_count / 2) return expiry_error;
     if (now < std::min(deadline, start_time + kRefusalTimeout)) return std::nullopt;
     std::vector<std::string> answering_names;
     size_t electing_count = 0;
@@ -93,6 +100,7 @@ struct LocationMembers::Read {
     const bool has_first_attempt = std::ranges::any_of(
         attempts, [](const auto& entry) { return !entry.second.last_error.has_value(); });
     if (now < deadline && has_first_attempt) return std::nullopt;
+    if (expiry_error) return expiry_error;
     return make_error(now < deadline ? ErrorCode::kUnavailable : ErrorCode::kTimeout,
                       "none of the {} location servers answers: {}", member_count, cause)
         .error();
@@ -105,6 +113,9 @@ struct LocationMembers::Read {
   size_t pending_count = 0;
   bool hedges_quickly = false;
   std::map<std::string, Attempt> attempts;  // By member name.
+  // A minority that calls a valid token expired may have wrong clocks.
+  std::set<std::string> expiry_member_names;
+  std::optional<Error> expiry_error;
   std::optional<Result<std::string>> result;
   Completion<> wakeup;
 };
@@ -180,7 +191,11 @@ void LocationMembers::finish_attempt(Read& read, const MemberPointer& member,
   Read::Attempt& attempt = read.attempts[member->endpoint.name];
   attempt.is_pending = false;
   --read.pending_count;
-  if (!reply && is_transient(reply.error().code)) {
+  if (!reply && auth::is_disputed_expiry(reply.error(), credentials_.token)) {
+    read.expiry_member_names.insert(member->endpoint.name);
+    read.expiry_error = reply.error();
+  }
+  if (!reply && may_succeed_on_retry(reply.error(), credentials_)) {
     const TimePoint now = Clock::now();
     attempt.retry_time = now + std::max<Duration>({kRetryDelay, reply.error().retry_delay,
                                                    (now - read.start_time) / 8});
@@ -242,7 +257,9 @@ Task<Result<std::string>> LocationMembers::retry_write(const pb::MethodDeclarati
     write_member_.reset();
     move_to_back(*member);
     const Duration delay = std::max<Duration>(kRetryDelay, error.retry_delay);
-    if (is_closed_ || !is_transient(error.code) || Clock::now() + delay >= deadline) break;
+    if (is_closed_ || !may_succeed_on_retry(error, credentials_) ||
+        Clock::now() + delay >= deadline)
+      break;
     timeout = std::min(2 * timeout, kMaxWriteAttemptTimeout);
     co_await loop_.sleep_for(delay);
   }

@@ -4,9 +4,10 @@ import shutil
 
 import pytest
 
-from support.cell import BIN_DIRECTORY, run_cellfs, run_supervisor, wait_until
+from support.cell import run_supervisor, wait_until
 from support.deployment import initialize_cell, run_nodes
 from support.identity import create_user, issue_token, stop_supervisor
+from support.wall_clock import restart_with_clock_offset
 
 NODES = ("location-0", "file-0")
 
@@ -70,23 +71,16 @@ def test_restored_cell_accepts_its_new_tokens_and_refuses_those_of_lost_users(tm
         assert b"lost in a recovery" in result.stderr
 
 
-def restart_location_server(cell, clock_offset_s):
-    stop_supervisor(cell, "location-0")
-    run_cellfs("cluster", "start", cell.directory, "location-0", environment={
-        **cell.get_environment(), "LD_PRELOAD": BIN_DIRECTORY / "libcellfs_wall_clock_layer.so",
-        "CELLFS_CLOCK_OFFSET_S": str(clock_offset_s)})
-
-
 def check_logouts_outlast_clock_step(cell, directory, logout_count):
     """The last logout happens while the clock is past the expiry of all tokens."""
     valid_token = create_user(cell, "ada", "--lifetime", "1h")
     tokens = [issue_token(cell, "ada", "--lifetime", "1h") for _ in range(logout_count)]
     for token in tokens[:-1]:
         cell.run("logout", token_file=shutil.copy(token, directory))
-    restart_location_server(cell, 7200)
+    restart_with_clock_offset(cell, "location-0", 7200)
     cell.run("whoami", token_file=valid_token, status=1)
     cell.run("logout", token_file=shutil.copy(tokens[-1], directory))
-    restart_location_server(cell, 0)
+    restart_with_clock_offset(cell, "location-0", 0)
     cell.run("whoami", token_file=valid_token)
     for token in tokens:
         assert b"revoked" in cell.run("whoami", token_file=token, status=1).stderr
