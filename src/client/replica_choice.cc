@@ -12,6 +12,8 @@ constexpr uint32_t kSuspectLoad = 64;  // A suspect copy is preferred to one wit
 constexpr Duration kReconnectStormDuration = 5s;
 constexpr int kBulkHedgeFactor = 8;
 constexpr Duration kMaxBulkHedgeDelay = 1s;
+// Further attempts follow ever sooner, so that a read reaches the last of 29 copies within 10 s.
+constexpr int kFullDelayAttemptCount = 4;
 // A read joins the two shortest queues for credit, and another only if their servers are silent.
 constexpr int kMaxCreditWaitCount = 2;
 
@@ -100,6 +102,9 @@ void HedgedRead::add_copy(ServerHealth& health, bool is_last_resort) {
 TimePoint HedgedRead::get_overdue_time(const Copy& copy) const {
   Duration delay = copy.health->get_hedge_delay(*copy.send_time);
   if (is_bulk_) delay = std::max(delay, std::min(kBulkHedgeFactor * delay, kMaxBulkHedgeDelay));
+  const auto pending_count =
+      std::ranges::count_if(copies_, [](const Copy& other) { return other.send_time.has_value(); });
+  if (pending_count > kFullDelayAttemptCount) delay /= pending_count - kFullDelayAttemptCount + 1;
   return copy.get_wait_start_time() + delay;
 }
 

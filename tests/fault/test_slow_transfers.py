@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from support.cell import wait_until
+from support.known_issues import mark_known_issue
 from support.mount import run_program
 
 CONTENTS = os.urandom(3 << 20)
@@ -101,3 +102,14 @@ def test_releases_succeed_while_they_wait_behind_others(client_network, start_ce
         wait(releases, timeout=15)  # A release fails after 10 s without progress.
     for release in releases:
         release.result()
+
+
+@mark_known_issue("a read stays on a copy while its bytes arrive", is_race=True)
+def test_read_leaves_a_copy_whose_link_is_slow(client_network, start_cell):
+    cell = start_cell(file_servers=2, location_servers=1)
+    volume = cell.create_volume("--replicas", 2)
+    cell.write_file(f"{volume}:/file", CONTENTS[:1 << 20])
+    cell.run("volume", "release", volume)
+    with limit_replies(cell, "file-1"):
+        for _ in range(20):  # Each command prefers a random copy.
+            cell.run("file", "get", f"{volume}.readonly:/file", "-", timeout_s=10)

@@ -85,6 +85,21 @@ TEST_F(HedgedReadTest, ReadLeavesACongestedCopyForAnotherOnlyIfItIsSilent) {
   EXPECT_EQ(read_.start_attempt(now_ + kUnhealthyRerouteDelay), 1U);
 }
 
+TEST(ManyCopiesTest, BulkReadReachesTheLastOf29CopiesWithin10Seconds) {
+  const TimePoint start_time{1h};
+  AttemptBudget budget;
+  std::array<ServerHealth, 29> servers;
+  HedgedRead read(budget, /*is_bulk=*/true);
+  for (ServerHealth& server : servers) {
+    server.record_disconnect();
+    read.add_copy(server, /*is_last_resort=*/false);
+  }
+  size_t attempt_count = 0;
+  for (TimePoint now = start_time; now < start_time + 10s; now += 1ms)
+    attempt_count += read.start_attempt(now).has_value() ? 1 : 0;
+  EXPECT_EQ(attempt_count, servers.size());
+}
+
 TEST(CreditWaitTest, ReadJoinsTheTwoShortestQueues) {
   constexpr TimePoint kNow(1h);
   AttemptBudget budget;
