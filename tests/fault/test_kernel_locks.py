@@ -70,6 +70,26 @@ def test_listing_does_not_wait_for_a_frozen_client(cell, start_mount):
         assert wait([executor.submit(os.listdir, root)], timeout=2).done
 
 
+@mark_known_issue("Linux waits for a directory's lock uninterruptibly")
+def test_kill_ends_a_creation_that_waits_behind_another(start_cell, start_mount):
+    cell = start_cell(location_servers=1)
+    root = start_mount(cell, cell.create_volume()).path
+    directory = os.open(root, os.O_RDONLY)
+    with ThreadPoolExecutor() as executor, subprocess.Popen(
+            ["sh", "-c", "read line; : >second"], cwd=root, stdin=subprocess.PIPE) as creator:
+        cell.pause_node("file-0")
+        try:
+            start_blocked_call(executor, lambda: os.mkdir("first", dir_fd=directory))
+            creator.stdin.close()
+            wait_for_kernel_wait(creator)
+            creator.kill()
+            has_exited = has_exited_within(creator, 3)
+        finally:
+            cell.resume_node("file-0")
+    os.close(directory)
+    assert has_exited
+
+
 def test_handled_signal_ends_a_read_that_waits_for_its_server(start_cell, start_mount):
     cell = start_cell(location_servers=1)
     cell.write_file("root.cell:/file", os.urandom(8 << 20))

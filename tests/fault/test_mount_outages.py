@@ -102,6 +102,25 @@ def test_writes_wait_for_the_next_login(cell, volume, user_mount, event):
     assert cell.read_file(f"{volume}:/file") == b"old before during after"
 
 
+def test_shell_job_pauses_at_an_expiry_and_stores_every_line(cell, volume, user_mount):
+    """Each redirection closes a duplicate of the descriptor, and that close waits for the login."""
+    next_token_file = issue_token(cell, "ada").rename(cell.directory / "next.token")
+    script = 'exec 3>"$0"; echo; while read line; do echo "$line" >&3 || exit 1; done'
+    lines = "".join(f"{index}\n" for index in range(20)).encode()
+    with subprocess.Popen(["sh", "-c", script, user_mount.path / "log"],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job:
+        job.stdout.readline()
+        issue_token(cell, "ada", "--lifetime", "2s").rename(user_mount.token_file)
+        wait_until(lambda: is_denied(os.listdir, user_mount.path))
+        try:
+            with pytest.raises(subprocess.TimeoutExpired):
+                job.communicate(lines, timeout=2)
+        finally:
+            next_token_file.rename(user_mount.token_file)
+    assert job.returncode == 0
+    assert cell.read_file(f"{volume}:/log") == lines
+
+
 def test_public_file_is_readable_with_an_expired_token(cell, volume, user_mount):
     cell.run("file", "mkdir", f"{volume}:/private")
     cell.run("acl", "set", f"{volume}:/", "system:anyuser", "read")

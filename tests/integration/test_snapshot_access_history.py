@@ -1,10 +1,13 @@
 """A file that was closed to a user stays closed in snapshots, after a move or a restore."""
 
+import time
+
 import pytest
 
 from support.identity import create_user
 
 SNAPSHOT_PATH = "home.backup:/open/secret"
+SNAPSHOT_RIGHTS_DELAY_S = 5
 
 
 def create_home(cell):
@@ -59,3 +62,24 @@ def test_deleted_file_without_owner_bits_stays_closed(start_cell, start_mount):
     path.chmod(0o244)
     path.unlink()
     cell.read_file(SNAPSHOT_PATH, token_file=guest_token, status=1)
+
+
+@pytest.mark.parametrize("snapshot_name", ["backup", "named"])
+def test_acl_change_applies_to_a_cached_snapshot(start_cell, start_mount, snapshot_name):
+    cell = start_cell(location_servers=1)
+    _, guest_token = create_home(cell)
+    cell.write_file("home:/open/secret", b"secret")
+    cell.run("volume", "snapshot", "home")
+    cell.run("volume", "snapshot", "home", "named")
+    root = start_mount(cell, "home", token_file=guest_token).path
+    path = root / "OldFiles" / snapshot_name / "open/secret"
+    assert path.read_bytes() == b"secret"
+    cell.run("acl", "set", "home:/open", "ben", "l")
+    deadline = time.monotonic() + SNAPSHOT_RIGHTS_DELAY_S
+    # Each read could prolong the cached rights.
+    with pytest.raises(PermissionError):
+        while True:
+            start_time = time.monotonic()
+            assert path.read_bytes() == b"secret"
+            assert start_time < deadline
+            time.sleep(0.05)
