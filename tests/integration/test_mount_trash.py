@@ -126,3 +126,21 @@ def test_only_writers_on_another_machine_keep_a_tree(cell, start_mount, home):
         assert not move_to_trash(home, "tree")
     with open(remote / "tree/inner/large", "rb"), open(remote / "file", "ab"):
         assert move_to_trash(home, "tree")
+
+
+@pytest.mark.parametrize("is_directory", [False, True])
+def test_new_name_leads_to_the_copy_directly_after_the_move(home, is_directory):
+    for name in ("files", "info"):
+        (home / name).mkdir()
+    for name in map(str, range(8)):
+        # The mount does not cache entries for a while in a directory from which one was moved.
+        source = home / "project" / name / "entry"
+        log_name = "log" if is_directory else ""
+        (source / log_name).parent.mkdir(parents=True)
+        (source / log_name).write_bytes(b"old")
+        (home / f"info/{name}.trashinfo").touch()
+        target, log_path = str(home / "files" / name), str(home / "files" / name / log_name)
+        os.rename(source, target)
+        with open(os.open(log_path, os.O_WRONLY | os.O_APPEND), "wb") as file:
+            file.write(b" new")
+            assert os.fstat(file.fileno()).st_nlink == 1
