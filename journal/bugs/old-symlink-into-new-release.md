@@ -15,8 +15,11 @@ discards it. `/proc/TID/syscall` exempts `fstat` and the four creating calls.
 **Second fix.** ACCESS, READLINK and the requests for extended attributes are restarted too. The lookup of a symlink by such a thread drops its cached target, so that `readlink` sends a request.
 The entry of a symlink in a release is never cached, because a walk through cached entries sends nothing that the daemon could record.
 
-**Still open.** A walk that stalls for over 1 s after the switch is not restarted if another thread has cached the rest of its path again, unless it opens the result. A caller that the mount may not trace can get `ESTALE` from `mkdir`, or from `fstat` of a new `O_PATH`
-descriptor, for 1 s after a switch.
+**Third fix.** A walk that stalled for over 1 s was not restarted if another thread had cached the rest of its path again, or if it ended in a missing name. The daemon now checks in `/proc`,
+four times a second, whether a thread that spans the switch is still blocked or preempted. The switch stays recent for that long, so the release is not cached meanwhile.
+
+**Still open.** A walk is tracked for 30 s after its last lookup, so that a hung thread does not disable the cache for good. A caller that the mount may not trace can get `ESTALE` from `mkdir`, or from `fstat` of a new `O_PATH`
+descriptor, while a switch is recent.
 
 **Cost.** The release's attributes and entries are not cached for 1 s after such a switch, and each use of a symlink in a release is one LOOKUP. On a loaded machine, `stat` through one took 33 to 85 µs instead of 8 to 36.
 

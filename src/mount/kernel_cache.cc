@@ -3,6 +3,7 @@
 #include <fuse_lowlevel.h>
 
 #include "base/log.h"
+#include "mount/pending_walks.h"
 #include "mount/state.h"
 
 namespace cellfs::mount {
@@ -240,6 +241,7 @@ Task<> KernelCache::invalidate_with_deferral(pb::Invalidation invalidation,
 }
 
 Task<> KernelCache::prepare_release_switch(const client::ReleaseSwitch& change) {
+  const TimePoint deadline = Clock::now() + PathWalkRestarts::kMaxPathWalkDuration;
   KernelTime latest_expiry;
   const std::vector<InodeId> all_inodes = {InodeId{}};
   for (const InodeId inode : change.changed_inodes ? *change.changed_inodes : all_inodes) {
@@ -255,11 +257,13 @@ Task<> KernelCache::prepare_release_switch(const client::ReleaseSwitch& change) 
     }
   }
   co_await wait_until(latest_expiry);
+  co_await await_repeated_walks(mount_, change.new_view.volume, deadline);
 }
 
 // The kernel keeps the nodes of unchanged files, which must not depend on the old release.
 void KernelCache::commit_release_switch(const client::ReleaseSwitch& change) {
   path_walk_restarts.record_switch(change, mount_.nodes, Clock::now());
+  mount_.spawn(watch_stalled_walks(mount_));
   for (const NodePointer& node :
        mount_.nodes.list_nodes(change.old_view.volume, pb::VIEW_KIND_RELEASE)) {
     if (node->link && node->link->pin_count > 0 && node->key.volume == change.old_view.volume &&

@@ -53,7 +53,8 @@ class KernelCache : public client::CacheObserver {
   Task<> prepare_release_switch(const client::ReleaseSwitch& change) override;
   void commit_release_switch(const client::ReleaseSwitch& change) override;
 
-  PathWalkRestarts path_walk_restarts;
+  PathWalkRestarts path_walk_restarts{
+      [this](const Node& node) { return try_invalidate_attributes(node); }};
   Task<> invalidate_entry(NodePointer directory, std::string name, bool may_have_moved = true);
   // Drops the cached target of a symlink.
   Task<> purge_target(NodePointer symlink);

@@ -3,6 +3,8 @@
 // or clock.
 #pragma once
 
+#include <functional>
+#include <list>
 #include <map>
 #include <set>
 
@@ -15,6 +17,13 @@ bool may_have_changed(const std::optional<std::vector<InodeId>>& changed_inodes,
 
 class PathWalkRestarts {
  public:
+  // Unless the path walk is known to be stalled.
+  static constexpr Duration kMaxPathWalkDuration = 1s;
+
+  // `is_in_kernel` tells whether the kernel has a node. Its FORGET can come after later requests.
+  explicit PathWalkRestarts(std::function<bool(const Node&)> is_in_kernel)
+      : is_in_kernel_(std::move(is_in_kernel)) {}
+
   void record_switch(const client::ReleaseSwitch& change, const NodeTable& nodes, TimePoint now);
   // Whether the lookup of the missing `name` must fail with ESTALE instead.
   bool should_restart(const Node& directory, const std::string& name, pid_t thread_id,
@@ -33,6 +42,13 @@ class PathWalkRestarts {
   // While it is true, the node's attributes are not cached, so that stat sends a request.
   bool has_recent_switch(const Node& node, TimePoint now) const;
 
+  // Whether a path walk may be using its only retry because of a switch of `volume`.
+  bool has_repeated_walk(VolumeId volume, TimePoint now) const;
+  // The threads whose path walk may have begun before a switch, and has not been restarted.
+  std::vector<pid_t> list_spanning_threads(TimePoint now) const;
+  // Such a thread may still be in that path walk, so the switches stay recent.
+  void record_stall(pid_t thread_id, TimePoint now);
+
  private:
   enum class WalkState { kStarted, kSpansSwitch, kRestarted };
 
@@ -43,22 +59,37 @@ class PathWalkRestarts {
     // If last_node is a symlink, the switch count when its lookup began. It outlasts an ESTALE,
     // because a walk that is really repeated looks the symlink up again.
     std::optional<uint64_t> symlink_switch_count;
-    TimePoint lookup_time;  // Of last_node. A call can end at a symlink without a further request.
+    // When the walk was last known to be in progress. A call can end without a further request.
+    TimePoint activity_time;
+    TimePoint repetition_end_time;  // Until then, the kernel may be repeating the walk.
+    // How many more lookups of a missing name get ESTALE. Set at the first after an old symlink.
+    std::optional<int> remaining_restart_count;
+  };
+
+  using EntryName = std::pair<uint64_t, std::string>;  // The parent's inode number, and the name.
+
+  struct KernelEntry {
+    std::vector<std::weak_ptr<const Node>> nodes;
+    bool awaits_first_lookup = true;
   };
 
   struct RecentSwitch {
+    bool covers(VolumeId id, TimePoint now) const { return id == volume && now < end_time; }
+    void add_entry(const Node& node);
+
+    VolumeId volume{};
     TimePoint end_time;
     std::optional<std::vector<InodeId>> changed_inodes;
-    // Of the changed nodes: the parent's inode number, and the name.
-    // True until the first lookup of that name.
-    std::map<std::pair<uint64_t, std::string>, bool> kernel_entries;
+    std::map<EntryName, KernelEntry> kernel_entries;  // Of the changed nodes.
     std::set<pid_t> restarted_threads;
     bool changes_paths = false;
   };
 
   Walk& get_walk(pid_t thread_id, TimePoint now);
+  bool may_be_revalidation(const EntryName& entry) const;
 
-  std::map<VolumeId, RecentSwitch> switches_;
+  std::function<bool(const Node&)> is_in_kernel_;
+  std::list<RecentSwitch> switches_;
   uint64_t switch_count_ = 0;
   std::map<pid_t, Walk> walks_;
   TimePoint next_prune_time_;

@@ -116,8 +116,7 @@ void add_writable_inodes(std::set<uint64_t>& inode_numbers, pid_t thread_id,
 
 void add_thread_if_blocked(BlockedThreads& threads, pid_t thread_id, std::optional<dev_t> device) {
   const SchedulingState scheduling = read_scheduling_state(thread_id);
-  if (scheduling.state != 'D' || read_thread_file(thread_id, "wchan") == "request_wait_answer")
-    return;
+  if (scheduling.state != 'D' || is_awaiting_fuse_reply(thread_id)) return;
   threads.thread_ids.insert(thread_id);
   const std::optional<SystemCall> call = parse_system_call(read_system_call_text(thread_id));
   if ((scheduling.flags & kExitingFlag) != 0 || has_termination_signal(thread_id) ||
@@ -155,6 +154,10 @@ bool is_read_interrupted(pid_t thread_id) {
     return false;
   const std::optional<SystemCall> call = parse_system_call(read_system_call_text(thread_id));
   return call && std::ranges::count(kReadingCalls, call->number) > 0;
+}
+
+bool is_awaiting_fuse_reply(pid_t thread_id) {
+  return read_thread_file(thread_id, "wchan") == "request_wait_answer";
 }
 
 bool is_dumping_core(pid_t process_id) {

@@ -19,6 +19,9 @@ bool has_fatal_signal(pid_t thread_id);
 // Whether the thread waits in a read call, with such a signal that it does not block.
 bool is_read_interrupted(pid_t thread_id);
 
+// On any FUSE file system. False if the thread cannot be inspected.
+bool is_awaiting_fuse_reply(pid_t thread_id);
+
 // Such a process runs no code, but does not exit before its threads' uninterruptible waits end.
 bool is_dumping_core(pid_t process_id);
 

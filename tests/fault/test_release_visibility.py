@@ -1,16 +1,18 @@
 """A mount switches to each new release at once, and an open file keeps its own."""
 
+import contextlib
 import errno
 import os
 import shutil
+import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 import pytest
 
 from support.backup import BackedUpVolume
 from support.cell import wait_until
-from support.known_issues import mark_known_issue
 from support.mount import expect_errno, start_blocked_call
 from support.volumes import wait_for_replicas
 
@@ -55,22 +57,22 @@ def test_first_read_through_a_mount_point_after_idle_time_is_current(cell, start
     assert any(map(is_first_read_current, (b"2", b"3", b"4")))
 
 
+def install_version(source, version, link_directory=Path()):
+    (source / f"v{version}").mkdir()
+    (source / f"v{version}/program").write_bytes(bytes(version))
+    os.symlink(link_directory / f"v{version}", source / "next")
+    os.rename(source / "next", source / "current")
+    shutil.rmtree(source / f"v{version - 1}", ignore_errors=True)
+
+
 def test_path_that_exists_in_every_release_is_found(cell, start_mount):
     volume = cell.create_volume()
     source = start_mount(cell, volume).path
-
-    def install_version(version):
-        (source / f"v{version}").mkdir()
-        (source / f"v{version}/program").write_bytes(bytes(version))
-        os.symlink(f"v{version}", source / "next")
-        os.rename(source / "next", source / "current")
-        shutil.rmtree(source / f"v{version - 1}", ignore_errors=True)
-
-    install_version(1)
+    install_version(source, 1)
     cell.run("volume", "release", volume)
     root = start_mount(cell, f"{volume}.readonly").path
     for version in range(2, 5):
-        install_version(version)
+        install_version(source, version)
         time.sleep(1.2)  # The kernel's entries expire.
         os.stat(root / f"v{version - 1}")
         time.sleep(0.15)  # The entry of the symlink then outlasts that of its target.
@@ -81,8 +83,69 @@ def test_path_that_exists_in_every_release_is_found(cell, start_mount):
         assert not (root / f"v{version - 1}").exists()
 
 
-@mark_known_issue("the lookup looks like the rest of a walk through the symlink", is_race=True)
-def test_removed_target_is_missing_directly_after_a_readlink(cell, start_mount):
+@pytest.mark.time_limit
+def test_path_is_found_during_consecutive_releases(cell, start_mount):
+    volume = cell.create_volume()
+    source = start_mount(cell, volume).path
+    install_version(source, 1)
+    cell.run("volume", "release", volume)
+    path = start_mount(cell, f"{volume}.readonly").path / "current/program"
+    is_stopped = threading.Event()
+
+    def repeat_call(function):
+        while not is_stopped.wait(0.001):
+            function()
+
+    with ThreadPoolExecutor(16) as executor:
+        calls = [executor.submit(repeat_call, call) for call in [path.read_bytes, path.stat] * 8]
+        try:
+            for version in range(2, 150):
+                install_version(source, version)
+                cell.run("volume", "release", volume)
+        finally:
+            is_stopped.set()
+    assert [call.exception() for call in calls] == [None] * len(calls)
+
+
+@pytest.mark.parametrize("stall_count, stall_duration_s", [
+    (1, 2.5),
+    pytest.param(1, 32, marks=pytest.mark.xfail(reason="the mount tracks a path walk for 30 s")),
+    pytest.param(2, 0, marks=pytest.mark.xfail(reason="the kernel repeats a path walk only once"))])
+@pytest.mark.timeout(180, func_only=True)
+def test_stalled_path_walk_finds_a_path_that_exists_in_every_release(
+        cell, start_mount, stall_count, stall_duration_s):
+    volume = cell.create_volume()
+    source = start_mount(cell, volume).path
+    detours = [start_mount(cell, cell.create_volume()) for _ in range(3)]
+
+    def release_program(version):
+        install_version(source, version, detours[version].path)
+        cell.run("volume", "release", volume)
+
+    release_program(0)
+    root = start_mount(cell, f"{volume}.readonly").path
+    for version, detour in enumerate(detours):
+        os.symlink(root / f"v{version}", detour.path / f"v{version}")
+    time.sleep(1.2)  # The kernel's entries expire.
+    # Each frozen mount holds the path walk between the symlink and its target.
+    with ThreadPoolExecutor(1) as executor, contextlib.ExitStack() as stack:
+        for detour in detours[:stall_count]:
+            stack.enter_context(detour.freeze())
+        size = start_blocked_call(executor, os.path.getsize, root / "current/program")
+        for version in range(1, stall_count + 1):
+            release_program(version)
+            wait_until((root / f"v{version}").exists)
+            time.sleep(stall_duration_s)
+            assert not (root / f"v{version - 1}").exists()
+            detours[version - 1].resume()
+            wait([size], timeout=1)
+    assert size.result() == stall_count
+
+
+@pytest.mark.parametrize("is_target_open", [False, pytest.param(True, marks=pytest.mark.xfail(
+    reason="the lookup may be a revalidation in a path walk through the symlink", strict=False))])
+@pytest.mark.timeout(180, func_only=True)
+def test_removed_target_is_missing_directly_after_a_readlink(cell, start_mount, is_target_open):
     volume = cell.create_volume()
     source = start_mount(cell, volume).path
     (source / "v1").mkdir()
@@ -90,8 +153,11 @@ def test_removed_target_is_missing_directly_after_a_readlink(cell, start_mount):
     cell.run("volume", "release", volume)
     root = start_mount(cell, f"{volume}.readonly").path
     (source / "v1").rmdir()
-    os.stat(root / "v1")
-    with cell.start_command("volume", "release", volume), ThreadPoolExecutor() as executor:
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor() as executor:
+        os.stat(root / "v1")
+        if is_target_open:
+            stack.callback(os.close, os.open(root / "v1", os.O_RDONLY))
+        stack.enter_context(cell.start_command("volume", "release", volume))
         while not executor.submit(lambda: not os.path.exists(root / "v1")).result():
             os.readlink(root / "current")
         with expect_errno(errno.ENOENT):
@@ -105,8 +171,7 @@ def test_removed_target_is_missing_directly_after_a_readlink(cell, start_mount):
     pytest.param(os.path.getsize, True, 0, id="cached"),
     pytest.param(lambda path: int(os.getxattr(path, "user.size")), False, 0, id="getxattr"),
     pytest.param(lambda path: 2 * os.access(path, os.X_OK), False, 0, id="access"),
-    pytest.param(os.path.getsize, False, 1.5, id="stalled", marks=pytest.mark.xfail(
-        reason="another thread has cached the rest of the path again", strict=False))])
+    pytest.param(os.path.getsize, False, 1.5, id="stalled")])
 def test_path_walk_does_not_follow_an_old_symlink_into_a_new_release(
         cell, start_mount, get_size, is_walk_cached, stall_duration_s):
     volume = cell.create_volume()

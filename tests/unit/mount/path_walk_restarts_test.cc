@@ -35,7 +35,7 @@ class PathWalkRestartsTest : public ::testing::Test {
   }
 
   NodeTable nodes_{"#root"};
-  PathWalkRestarts restarts_;
+  PathWalkRestarts restarts_{[](const Node& node) { return node.lookup_count > 0; }};
   NodePointer root_ = add_node(1, S_IFDIR, "");
   NodePointer symlink_ = add_node(2, S_IFLNK, "current");
   NodePointer directory_ = add_node(3, S_IFDIR, kRemovedName);
@@ -63,6 +63,37 @@ TEST_F(PathWalkRestartsTest, EarlierCallOnTheSymlinkCausesNoSecondRestart) {
   ASSERT_FALSE(is_lookup_stale(11));
   ASSERT_TRUE(is_lookup_stale(10));
   EXPECT_FALSE(is_lookup_stale(10));
+}
+
+TEST_F(PathWalkRestartsTest, NameWithoutAKernelEntryCausesOneRestart) {
+  look_up_symlink(10);
+  switch_release();
+  nodes_.forget_lookups(directory_->id, 1);
+  ASSERT_TRUE(is_lookup_stale(10));
+  EXPECT_FALSE(is_lookup_stale(10));
+}
+
+TEST_F(PathWalkRestartsTest, SwitchWithoutChangesKeepsTheEarlierOneRecent) {
+  look_up_symlink(10);
+  switch_release();
+  restarts_.record_switch({root_->view, root_->view, std::vector<InodeId>()}, nodes_, kNow);
+  EXPECT_TRUE(restarts_.has_recent_switch(*root_, kNow));
+  std::ignore = is_lookup_stale(10);
+  EXPECT_TRUE(is_lookup_stale(10));
+}
+
+TEST_F(PathWalkRestartsTest, RepeatedWalkDelaysTheNextSwitchUntilItEnds) {
+  look_up_symlink(10);
+  switch_release();
+  ASSERT_TRUE(is_lookup_stale(10));
+  look_up_symlink(10);
+  EXPECT_TRUE(restarts_.has_repeated_walk(kVolume, kNow));
+  EXPECT_FALSE(restarts_.has_repeated_walk(VolumeId{8}, kNow));
+  EXPECT_FALSE(restarts_.has_repeated_walk(kVolume, kNow + 5s));
+  EXPECT_FALSE(restarts_.finish_walk(*symlink_, 10, kNow));  // READLINK.
+  EXPECT_TRUE(restarts_.has_repeated_walk(kVolume, kNow));
+  EXPECT_FALSE(restarts_.finish_walk(*add_node(4, S_IFREG, "program"), 10, kNow));
+  EXPECT_FALSE(restarts_.has_repeated_walk(kVolume, kNow));
 }
 
 }  // namespace
