@@ -26,7 +26,10 @@ moves at an invalidation of the whole volume, and a move into a private director
 - So that the lease does not lapse, the daemon reads `/proc/PID/fd` of each process for 3 s after its last lookup, and for as long as it holds such a directory. That takes at most 5% of one thread.
   Scanning every process was rejected: each mount of a machine would pay for all descriptors.
 
-**Still open.** If the scan misses the process, because it is untraced or has inherited the descriptor, and the mount has no callback, `..` stays old until a lookup of the new
+**Third fix.** A child that inherits a descriptor looks nothing up, so the scan missed it. Each scan now also covers the processes that have started since the previous one,
+which it finds from the last process ID in `/proc/loadavg`. That lists `/proc` once a second while the mount has lookups or such descriptors.
+
+**Still open.** If the scan misses the process, because it is untraced or got the descriptor through a socket, and the mount has no callback, `..` stays old until a lookup of the new
 path. Only keeping callbacks on every directory that the kernel caches would close that, and no mount would be idle again. After a missed callback, a `..` that
 leaves the volume is not checked, because requests must not wait for another volume's server.
 

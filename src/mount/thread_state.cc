@@ -135,6 +135,8 @@ bool has_capability(pid_t thread_id, int capability) {
 
 }  // namespace
 
+std::vector<pid_t> list_process_ids() { return list_numeric_names("/proc"); }
+
 bool has_termination_signal(pid_t thread_id) {
   const auto pending_signals = read_thread_mask(thread_id, {"\nSigPnd:", "\nShdPnd:"});
   return !pending_signals || (*pending_signals & kTerminationSignals) != 0;
@@ -230,7 +232,7 @@ ThreadProgress ProgressCheck::read_progress(pid_t thread_id) {
 
 BlockedThreads scan_blocked_threads(std::optional<dev_t> device) {
   BlockedThreads threads;
-  for (const int process_id : list_numeric_names("/proc")) {
+  for (const int process_id : list_process_ids()) {
     for (const int thread_id : list_numeric_names(fmt::format("/proc/{}/task", process_id))) {
       add_thread_if_blocked(threads, thread_id, device);
     }

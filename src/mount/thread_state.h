@@ -9,8 +9,11 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 namespace cellfs::mount {
+
+std::vector<pid_t> list_process_ids();
 
 // True also if the thread cannot be inspected, so that no caller becomes unkillable.
 bool has_termination_signal(pid_t thread_id);

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "base/cpu_time.h"
 #include "mount/directory_users.h"
 #include "mount/state.h"
+#include "mount/thread_state.h"
 
 namespace cellfs::mount {
 namespace {
@@ -13,43 +15,72 @@ constexpr Duration kScanInterval = 1s;
 constexpr int kScanCountAfterLookup = 3;
 constexpr int kIdleTimeFactor = 20;  // Limits the CPU time for processes with many descriptors.
 
+pid_t read_last_process_id() {
+  const std::string text = read_file("/proc/loadavg").value_or("");
+  return std::atoi(text.c_str() + (text.rfind(' ') + 1));
+}
+
 }  // namespace
 
+// Either test alone could miss one: IDs wrap around, and the first scan has no earlier list.
+void UnreportedUses::add_new_processes(std::vector<pid_t>& process_ids) {
+  const pid_t start_id = std::exchange(last_process_id_, read_last_process_id());
+  const auto get_distance = [start_id](pid_t id) { return static_cast<uint32_t>(id - start_id); };
+  const std::vector<pid_t> current_ids = list_process_ids();
+  for (const pid_t id : current_ids) {
+    if ((id != start_id && get_distance(id) <= get_distance(last_process_id_)) ||
+        (!listed_process_ids_.empty() && !listed_process_ids_.contains(id))) {
+      process_ids.push_back(id);
+    }
+  }
+  listed_process_ids_ = {current_ids.begin(), current_ids.end()};
+}
+
 void UnreportedUses::record_lookup(pid_t thread_id) {
+  if (remaining_scan_counts_.empty()) {
+    last_process_id_ = read_last_process_id();
+    listed_process_ids_.clear();
+  }
   remaining_scan_counts_[thread_id] = kScanCountAfterLookup;
 }
 
 Task<> UnreportedUses::run_scans() {
   while (!mount_.shutdown.is_cancelled()) {
-    const TimePoint start_time = Clock::now();
-    co_await scan_processes();
-    const Duration delay = std::max(kScanInterval, (Clock::now() - start_time) * kIdleTimeFactor);
+    const Duration cpu_time = co_await scan_processes();
+    const Duration delay = std::max(kScanInterval, cpu_time * kIdleTimeFactor);
     co_await client::sleep_until(mount_.loop, Clock::now() + delay, &mount_.shutdown);
   }
 }
 
-Task<> UnreportedUses::scan_processes() {
+Task<Duration> UnreportedUses::scan_processes() {
   const std::optional<dev_t> device = mount_.root.get_device();
   std::vector<pid_t> thread_ids;
   for (auto& [thread_id, scan_count] : remaining_scan_counts_) {
     thread_ids.push_back(thread_id);
     --scan_count;
   }
-  std::erase_if(remaining_scan_counts_, [](const auto& item) { return item.second == 0; });
-  if (!device || thread_ids.empty()) co_return;
+  if (thread_ids.empty()) co_return 0ns;
   std::vector<DirectoryReference> references;
+  Duration cpu_time{};
   const Completion<> done;
   threads_.post([&, done] {
-    references = list_unreported_references(thread_ids, *device, mount_.options.is_shared);
+    const Duration start_cpu_time = read_cpu_time(CLOCK_THREAD_CPUTIME_ID);
+    add_new_processes(thread_ids);
+    if (device)
+      references = list_unreported_references(thread_ids, *device, mount_.options.is_shared);
+    cpu_time = read_cpu_time(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time;
     mount_.loop.post([done] { done.set_value(); });
   });
   co_await done;
   std::map<uint64_t, pid_t> holders;
   for (const auto& [process_id, inode_number] : references) {
     holders.emplace(inode_number, process_id);
-    remaining_scan_counts_.try_emplace(process_id, 1);
+    // One scan can miss both a process that forks and exits, and its child.
+    remaining_scan_counts_[process_id] = kScanCountAfterLookup;
   }
+  std::erase_if(remaining_scan_counts_, [](const auto& item) { return item.second == 0; });
   update_pins(holders);
+  co_return cpu_time;
 }
 
 void UnreportedUses::update_pins(const std::map<uint64_t, pid_t>& holders) {

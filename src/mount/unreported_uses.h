@@ -17,18 +17,24 @@ class UnreportedUses {
  public:
   explicit UnreportedUses(MountState& mount) : mount_(mount) {}
 
-  // Only the processes that have recently looked a name up, or that hold a directory, are scanned.
+  // Only the processes that have recently looked a name up, or that hold a directory, are scanned,
+  // and once each those that start meanwhile, because they may have inherited a descriptor.
   void record_lookup(pid_t thread_id);
   // Ends at shutdown.
   Task<> run_scans();
 
  private:
-  Task<> scan_processes();
+  // Returns its CPU time. The elapsed time would make scans rare on a busy machine.
+  Task<Duration> scan_processes();
+  // Those that have started since the previous call. It runs on the scan's thread.
+  void add_new_processes(std::vector<pid_t>& process_ids);
   // `holders` has a process for each inode number.
   void update_pins(const std::map<uint64_t, pid_t>& holders);
 
   MountState& mount_;
   std::map<pid_t, int> remaining_scan_counts_;
+  pid_t last_process_id_ = 0;  // The newest at the previous scan, or before the first lookup.
+  std::set<pid_t> listed_process_ids_;
   std::map<uint64_t, std::vector<NodePointer>> pinned_directories_;  // By inode number.
   ElasticThreadPool threads_{"scan-o-path"};
 };

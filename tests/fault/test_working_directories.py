@@ -4,6 +4,7 @@ import ast
 import contextlib
 import os
 import random
+import socket
 import subprocess
 import sys
 import threading
@@ -421,6 +422,38 @@ def check_path_descriptor(local, remote, idle_time_s, name="", parent_path="..")
 def test_parent_of_a_path_descriptor_follows_a_remote_move(mount_pair, name, parent_path,
                                                            idle_time_s):
     check_path_descriptor(*mount_pair, idle_time_s, name, parent_path)
+
+
+@pytest.mark.parametrize("holding_time_s", [0, LEASE_DURATION_S])
+def test_parent_of_an_inherited_path_descriptor_follows_a_remote_move(mount_pair, holding_time_s):
+    local, remote = mount_pair
+    create_tree(remote)
+    with start_evaluator(Path("/")) as evaluate_expression:
+        descriptor = evaluate_expression(f"os.open('{local}/old/work', os.O_PATH)")
+        time.sleep(holding_time_s)
+        assert evaluate_expression("os.fork() and os._exit(0)") == 0
+        time.sleep(2 * LEASE_DURATION_S + 2)
+        os.rename(remote / "old/work", remote / "new/work")
+        parent_inode = evaluate_expression(f"os.stat('..', dir_fd={descriptor}).st_ino")
+        assert parent_inode == (remote / "new").stat().st_ino
+
+
+@mark_known_issue("the mount scans neither the message nor its receiver", is_race=True)
+def test_parent_of_a_passed_path_descriptor_follows_a_remote_move(mount_pair):
+    local, remote = mount_pair
+    create_tree(remote)
+    sender, receiver = socket.socketpair()
+    with sender, receiver:
+        descriptor = os.open(local / "old/work", os.O_PATH)
+        socket.send_fds(sender, [b"x"], [descriptor])
+        os.close(descriptor)
+        time.sleep(2 * LEASE_DURATION_S + 2)
+        os.rename(remote / "old/work", remote / "new/work")
+        descriptor, = socket.recv_fds(receiver, 1, 1)[1]
+        try:
+            assert os.stat("..", dir_fd=descriptor).st_ino == (remote / "new").stat().st_ino
+        finally:
+            os.close(descriptor)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
