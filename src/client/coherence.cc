@@ -169,6 +169,7 @@ Task<> surrender_lease(ClientState& client, ServerState& server) {
   std::ignore =
       co_await call_server(client, server, call, client.make_background_options(kSurrenderTimeout));
   server.lease.surrender(Clock::now());
+  server.previous_epochs.clear();
 }
 
 }  // namespace
@@ -209,6 +210,11 @@ bool accept_lease(ClientState& client, VolumeState& volume, ServerState& server,
   return true;
 }
 
+bool may_have_holds(const ServerState& server) {
+  const TimePoint expiry = server.lease.get_expiry();
+  return expiry != TimePoint{} && Clock::now() < expiry + kInitialHoldDuration;
+}
+
 void maintain_lease(ClientState& client, ServerState& server, TimePoint now) {
   if (server.lease.is_half_expired(now)) start_renewal(client, server);
 }
@@ -237,7 +243,7 @@ TimePoint Client::get_lease_expiry(VolumeId volume) const {
 Task<> Client::surrender_leases() {
   std::vector<Task<>> surrenders;
   for (const auto& server : state_->servers) {
-    if (server->lease.get_expiry() > Clock::now()) {
+    if (may_have_holds(*server) || !server->previous_epochs.empty()) {
       surrenders.push_back(surrender_lease(*state_, *server));
     }
   }

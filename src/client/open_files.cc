@@ -36,7 +36,6 @@ namespace {
 
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kHoldRenewalInterval = 5s;
-constexpr Duration kInitialHoldDuration = 20s;
 constexpr int kMaxHoldsPerCall = 16384;  // In each list of pb::RenewHolds.
 // SetLock is not interrupted for this long, so that a signal rarely leaves its outcome unknown.
 constexpr Duration kLockInterruptDelay = 2s;

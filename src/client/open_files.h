@@ -5,6 +5,8 @@
 
 namespace cellfs::client {
 
+inline constexpr Duration kInitialHoldDuration = 20s;
+
 // Whether the file has a lock, or had one that was lost.
 bool has_lock(const VolumeState& volume, InodeId inode);
 // 0 without a lock. kLockLost if the server has freed it.
