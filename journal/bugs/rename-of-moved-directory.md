@@ -10,6 +10,6 @@ Found by a stress test of [the fix for `..`](parent-of-moved-directory.md): 1,09
 the placeholder, and the next lookup moves the real directory.
 
 **Still open.** A caller that the mount may not trace can get `ESTALE` if no callback has reported the move, unless it calls `stat` first, as `mv` does. A reported move removes or relocates the old entry
-before it returns. The test does not reproduce the error after a server restart either.
+before it returns. The error needs a file that is open below the directory, and a retry that overtakes the relocation, as one with directory descriptors does.
 
-**Test.** `test_stale_names.py`.
+**Test.** `test_stale_names.py`, with an expected failure for the open case.

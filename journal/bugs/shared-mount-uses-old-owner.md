@@ -16,4 +16,4 @@ it calls `stat` first: `setattr_prepare` refuses the call before any request. De
 
 **Cost.** One more LOOKUP for each use of an unentered mount point on a shared mount. Not measured.
 
-**Test.** `test_shared_mount_modes.py`.
+**Test.** `test_shared_mount_modes.py`, with an expected failure for each open case.

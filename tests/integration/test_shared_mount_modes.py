@@ -9,9 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.known_issues import mark_known_issue
-from support.mount import run_program
+from support.mount import call_libc, run_program
 
 OWNER, STRANGER, GROUP = 60001, 60002, 60003
+PR_CAPBSET_DROP, CAP_SYS_PTRACE = 24, 19
 # Prints the owner of each file that it opens.
 OPEN_EACH_NAME = """
 import os, sys
@@ -154,11 +155,20 @@ def test_missing_name_below_two_unused_mount_points_gives_enoent(cell, start_mou
         os.open(root / "child/OldFiles/before/grandchild/missing", os.O_RDONLY)
 
 
-def test_owner_can_change_the_mode_of_an_unused_mount_point(cell, start_mount):
+@pytest.mark.parametrize("may_trace", [True, pytest.param(False, marks=[
+    pytest.mark.xfail(reason="the lookup fetches the real owner only if /proc shows a chmod",
+                      strict=True),
+    pytest.mark.timeout(180, func_only=True)])])
+def test_owner_can_change_the_mode_of_an_unused_mount_point(cell, start_mount, may_trace):
     parent, child = cell.create_volume(), cell.create_volume()
     cell.run("mountpoint", "create", f"{parent}:/child", child)
     os.chown(start_mount(cell, child, "--shared").path, OWNER, OWNER)
-    run_program("chmod", "700", start_mount(cell, parent, "--shared").path / "child", user=OWNER)
+    # The bounding set belongs to a thread, and the daemon inherits it.
+    with ThreadPoolExecutor(1) as executor:
+        if not may_trace:
+            executor.submit(call_libc, "prctl", PR_CAPBSET_DROP, CAP_SYS_PTRACE).result()
+        root = executor.submit(start_mount, cell, parent, "--shared").result().path
+    run_program("chmod", "700", root / "child", user=OWNER)
 
 
 @contextlib.contextmanager
