@@ -86,11 +86,15 @@ std::vector<uint64_t> list_rename_arguments(const SystemCall& call) {
   }
 }
 
-// The same for all calls that can lock a directory exclusively.
+// The same for all calls that can lock a directory exclusively, and for the common queries.
 std::vector<uint64_t> list_path_arguments(const SystemCall& call) {
   switch (call.number) {
 #ifdef SYS_open
     case SYS_open:
+    case SYS_stat:
+    case SYS_lstat:
+    case SYS_access:
+    case SYS_readlink:
     case SYS_creat:
     case SYS_mkdir:
     case SYS_mknod:
@@ -101,6 +105,11 @@ std::vector<uint64_t> list_path_arguments(const SystemCall& call) {
       return {call.arguments[0], call.arguments[1]};
     case SYS_symlink:
 #endif
+    case SYS_newfstatat:
+    case SYS_statx:
+    case SYS_faccessat:
+    case SYS_faccessat2:
+    case SYS_readlinkat:
     case SYS_openat:
     case SYS_openat2:
     case SYS_mkdirat:

@@ -374,8 +374,12 @@ Task<Result<>> handle_rename(Request& request, std::string name, NodeId target_d
   if (source_inode) message.set_expected_source_inode(std::to_underlying(*source_inode));
   if (target_inode) message.set_expected_target_inode(std::to_underlying(*target_inode));
   const NodePointer victim = mode == pb::RENAME_MODE_REPLACE ? kernel_target : nullptr;
+  std::optional<WorkingDirectories::OwnMove> own_move;
+  if (source != target && child && child->link)
+    own_move.emplace(request.mount.working_directories, directory.view.volume);
   CO_TRY(co_await remove_name<pb::RenameFile>(request, directory, std::move(message), victim,
                                               target_inode));
+  own_move.reset();
   co_await invalidate_aliases(request.mount, source, name);
   co_await invalidate_aliases(request.mount, target, target_name);
   if (source != target) {

@@ -215,6 +215,8 @@ Task<> KernelCache::invalidate(pb::Invalidation invalidation) {
 Task<> KernelCache::invalidate_with_deferral(pb::Invalidation invalidation,
                                              std::function<void()> confirm) {
   if (fuse_session_exited(session_) != 0) co_return;
+  std::optional<TimePoint> deferral_time;
+  if (confirm) deferral_time = invalidation.precedes_own_moves() ? TimePoint{} : Clock::now();
   if (invalidation.inode() == 0) {
     mount_.update_owners();  // The token may have changed.
   } else {
@@ -234,7 +236,7 @@ Task<> KernelCache::invalidate_with_deferral(pb::Invalidation invalidation,
   co_await wait_for_all(std::exchange(tasks, {}));
   for (const NodePointer& node : nodes) {
     if (WorkingDirectories::has_relocations(*node))
-      tasks.push_back(mount_.working_directories.await_relocations(node, confirm != nullptr));
+      tasks.push_back(mount_.working_directories.await_relocations(node, deferral_time));
   }
   if (confirm && !tasks.empty()) confirm();
   co_await wait_for_all(std::move(tasks));

@@ -124,6 +124,21 @@ Task<Result<fuse_entry_param>> look_up_missing_name(Request& request, const std:
                                                           name, nullptr, result.cache_expiry)};
 }
 
+// The kernel cannot apply an entry in another parent while a rename holds its lock.
+Task<Result<client::LookupResult>> look_up_movable_name(Request& request, const std::string& name) {
+  const Node& directory = *request.node;
+  const client::CallOptions options = request.get_call_options();
+  auto result = co_await request.client.lookup_name(directory.view, directory.inode, name, options);
+  if (!result || !result->child) co_return result;
+  const NodePointer child = find_child_node(request.mount, directory, *result->child);
+  if (!child || !may_have_other_parent(*child, directory) || !child->link->relocation ||
+      is_own_thread(request.get_caller().pid)) {
+    co_return result;
+  }
+  co_await request.mount.working_directories.await_own_moves(child, options);
+  co_return co_await request.client.lookup_name(directory.view, directory.inode, name, options);
+}
+
 Task<Result<fuse_entry_param>> look_up_entry(Request& request, const std::string& name) {
   Node& directory = *request.node;
   if (const auto entry =
@@ -138,7 +153,7 @@ Task<Result<fuse_entry_param>> look_up_entry(Request& request, const std::string
   CO_TRY(co_await resolve_mount_point(request.mount, request.node, options));
   CO_TRY(co_await working_directories.check_path_walk(request, name));
   CO_TRY(co_await check_hidden_mode(request, X_OK));
-  auto lookup = co_await request.client.lookup_name(directory.view, directory.inode, name, options);
+  auto lookup = co_await look_up_movable_name(request, name);
   if (!lookup && co_await is_removed_directory(request, lookup.error()))
     co_return fuse_entry_param{};
   CO_TRY_ASSIGN(client::LookupResult result, std::move(lookup));

@@ -16,6 +16,7 @@ constexpr Duration kRefusedCheckInterval = 10s;
 constexpr Duration kRelocationTimeout = 1200ms;
 // The daemon's rename certainly needs a lock that the waiter may hold.
 constexpr Duration kRenameTimeout = 20ms;
+constexpr Duration kDeadlockCheckInterval = 5ms;
 constexpr Duration kMaxWakeupDelay = 1s;
 constexpr Duration kStalledRequestAge = 1s;
 // One scan can miss a process that is still in chdir, or that forks and exits.
@@ -100,6 +101,16 @@ WorkingDirectories::GracePeriod::~GracePeriod() {
   for (const NodePointer& directory : directories_) directory->link->grace_end = {};
 }
 
+WorkingDirectories::OwnMove::OwnMove(WorkingDirectories& owner, VolumeId volume)
+    : volume(volume), owner_(owner) {
+  owner_.own_move_ = this;
+}
+
+WorkingDirectories::OwnMove::~OwnMove() {
+  owner_.own_move_ = nullptr;
+  reply.set_result({});
+}
+
 void WorkingDirectories::record_entry(Node& parent, const std::string& name, Node& child,
                                       const client::Status& status) {
   if (!child.link) child.link = std::make_unique<DirectoryLink>();
@@ -110,9 +121,47 @@ void WorkingDirectories::record_entry(Node& parent, const std::string& name, Nod
     set_link(child, &parent, name);
     set_link_expiry(child, is_movable(child) ? status.cache_expiry : TimePoint::max());
     link.version = status.attributes.version();
-  } else if (!link.relocation && (link.parent.get() != &parent || link.name != name)) {
-    relocator.start_relocation(child);
+  } else if (link.parent.get() != &parent || link.name != name) {
+    if (!link.relocation) relocator.start_relocation(child);
+    if (link.parent.get() != &parent)
+      mount_.spawn(track_offered_parent({parent.shared_from_this(), child.shared_from_this()}));
   }
+}
+
+Task<> WorkingDirectories::track_offered_parent(OfferedParent offer) {
+  const std::optional<client::SharedResult> relocation = offer.directory->link->relocation;
+  if (!relocation || !offered_parents_.insert(offer).second) co_return;
+  std::ignore = co_await relocation->wait(mount_.loop, {});
+  offered_parents_.erase(offer);
+  if (offer.directory->link->parent != offer.parent && !mount_.shutdown.is_cancelled())
+    co_await refuse_queued_calls(offer.parent, offer.directory);
+}
+
+// After a second move, ".." may lead to an offered parent that is outdated too.
+Task<Result<>> WorkingDirectories::check_offered_parents(Request& request, std::string name,
+                                                         client::CallOptions options) {
+  Node& node = *request.node;
+  const pid_t thread_id = request.get_caller().pid;
+  for (const auto& [parent, directory] : std::set(offered_parents_)) {
+    const std::optional<size_t> distance = find_distance(*parent, node);
+    if (!distance || find_distance(*directory, node) == *distance + 1 ||
+        Clock::now() < directory->link->grace_end || directory->key.volume != node.view.volume ||
+        is_own_thread(thread_id)) {
+      continue;
+    }
+    const auto status = co_await mount_.client->get_status(get_link_view(*directory),
+                                                           directory->key.inode, options);
+    if (!status && !is_refusal(status.error())) CO_TRY(status);
+    if (status ? InodeId{status->attributes.parent()} == parent->inode
+               : status.error().code == ErrorCode::kStale) {
+      continue;
+    }
+    KernelCache::mark_contended(node);
+    const auto names = list_open_names(thread_id);
+    if ((!names || has_name(*directory, *names)) && !co_await has_only_absolute_paths(request))
+      co_return refuse_request(node, name, thread_id);
+  }
+  co_return {};
 }
 
 WorkingDirectories::Use& WorkingDirectories::add_use(const NodePointer& directory) {
@@ -205,10 +254,11 @@ bool WorkingDirectories::has_relocations(Node& node) {
   return !list_relocated_directories(node).empty();
 }
 
-Task<> WorkingDirectories::await_relocations(NodePointer node, bool is_deferred) {
+Task<> WorkingDirectories::await_relocations(NodePointer node,
+                                             std::optional<TimePoint> deferral_time) {
   const client::CallOptions options = make_relocation_options(mount_);
   for (const NodePointer& directory : list_relocated_directories(*node)) {
-    co_await await_relocation(directory, options, is_deferred);
+    co_await await_relocation(directory, options, deferral_time);
     if (!directory->link->relocation)
       co_await renew_expired_links(directory, make_relocation_options(mount_));
   }
@@ -225,15 +275,48 @@ bool WorkingDirectories::is_relocation_stalled(const DirectoryLink& link) const 
   });
 }
 
+// The server acknowledges a volume's moves in order. So the later one cannot release the rename
+// lock before the earlier one is complete.
+bool WorkingDirectories::is_relocation_deadlocked(const Node& directory,
+                                                  TimePoint deferral_time) const {
+  return own_move_ != nullptr && own_move_->volume == directory.key.volume &&
+         own_move_->send_time >= deferral_time && directory.link->lookup_attempts.has_result();
+}
+
 // After a deferral only other moves wait, so the wait can last for the whole grace period.
 Task<> WorkingDirectories::await_relocation(NodePointer directory, client::CallOptions options,
-                                            bool is_deferred) {
+                                            std::optional<TimePoint> deferral_time) {
   const std::optional<client::SharedResult> relocation = directory->link->relocation;
   if (!relocation) co_return;
-  while (!co_await relocation->wait(mount_.loop, options) && is_deferred &&
-         !is_cancelled(options) && !is_relocation_stalled(*directory->link) &&
-         Clock::now() < directory->link->grace_end) {
-    options.deadline = std::min(directory->link->grace_end, Clock::now() + kRelocationTimeout);
+  for (TimePoint end_time = options.deadline;;) {
+    if (deferral_time) options.deadline = std::min(end_time, Clock::now() + kDeadlockCheckInterval);
+    if (co_await relocation->wait(mount_.loop, options) || !deferral_time ||
+        is_cancelled(options) || is_relocation_deadlocked(*directory, *deferral_time)) {
+      co_return;
+    }
+    if (Clock::now() < end_time) continue;
+    if (is_relocation_stalled(*directory->link) || Clock::now() >= directory->link->grace_end)
+      co_return;
+    end_time = std::min(directory->link->grace_end, Clock::now() + kRelocationTimeout);
+  }
+}
+
+// The daemon's rename gets the rename lock next, and queues for the lock that the lookup holds. If
+// the lookup then fails, the kernel's retry waits for that rename.
+Task<> WorkingDirectories::await_own_moves(NodePointer directory, client::CallOptions options) {
+  const std::optional<client::SharedResult> relocation = directory->link->relocation;
+  const TimePoint end_time = Clock::now() + kRelocationTimeout;
+  while (relocation && !relocation->has_result() && own_move_ != nullptr) {
+    const client::SharedResult reply = own_move_->reply;
+    // The relocation's own lookup of that name waits for this one.
+    if (const client::SharedResult attempts = directory->link->lookup_attempts;
+        !attempts.has_result()) {
+      attempts.set_result({});
+    }
+    options.deadline = end_time;
+    if (!co_await reply.wait(mount_.loop, options)) break;
+    options.deadline = Clock::now() + kRenameTimeout;
+    std::ignore = co_await relocation->wait(mount_.loop, options);
   }
 }
 
@@ -320,6 +403,8 @@ Task<Result<>> WorkingDirectories::check_path_walk(
       !co_await has_only_absolute_paths(request)) {
     co_return refuse_request(node, name, thread_id);
   }
+  client::CallOptions options = probe_options.value_or(request.get_call_options());
+  if (!offered_parents_.empty()) CO_TRY(co_await check_offered_parents(request, name, options));
   if (!node.link || node.link->pinned_children.empty()) co_return {};
   std::vector<std::pair<NodePointer, std::optional<size_t>>> distances;
   for (const NodePointer& directory : list_expired_descendants(node, Clock::now())) {
@@ -328,7 +413,6 @@ Task<Result<>> WorkingDirectories::check_path_walk(
   }
   if (distances.empty() || is_own_thread(thread_id)) co_return {};
 
-  client::CallOptions options = probe_options.value_or(request.get_call_options());
   for (const auto& [directory, distance] : distances) {
     // A request must not wait for the server of another volume.
     if (directory->key.volume != node.view.volume || !node.is_read_write()) continue;

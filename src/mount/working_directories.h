@@ -34,6 +34,22 @@ class WorkingDirectories {
     std::vector<NodePointer> directories_;
   };
 
+  // While it exists, this mount awaits the server's reply to its move of a directory to another
+  // parent, and holds the kernel's rename lock.
+  class OwnMove {
+   public:
+    OwnMove(WorkingDirectories& owner, VolumeId volume);
+    OwnMove(const OwnMove&) = delete;
+    ~OwnMove();
+
+    const VolumeId volume;
+    const TimePoint send_time = Clock::now();
+    const client::SharedResult reply;
+
+   private:
+    WorkingDirectories& owner_;
+  };
+
   explicit WorkingDirectories(MountState& mount) : relocator(mount), mount_(mount) {}
 
   // For each entry of a directory that the kernel gets.
@@ -62,7 +78,11 @@ class WorkingDirectories {
   Task<> check_expired_link(NodePointer node);
   // Both concern `node` and its children. The wait is limited.
   static bool has_relocations(Node& node);
-  Task<> await_relocations(NodePointer node, bool is_deferred = false);
+  // `deferral_time` is set for a deferred invalidation. An OwnMove that is sent from then on waits
+  // for its completion.
+  Task<> await_relocations(NodePointer node, std::optional<TimePoint> deferral_time = {});
+  // For a lookup of the new path of `directory`, which is being relocated. The wait is limited.
+  Task<> await_own_moves(NodePointer directory, client::CallOptions options);
 
   // After this mount has moved `directory`, but still holds the locks that a relocation needs: ends
   // when the kernel caches nothing in its old ancestors below other mount points.
@@ -102,6 +122,18 @@ class WorkingDirectories {
     std::set<pid_t> checked_thread_ids;
   };
 
+  // A lookup has returned the pinned `directory` in `parent`. Until its relocation ends, the kernel
+  // may have it there instead of in its link's parent.
+  struct OfferedParent {
+    NodePointer parent;
+    NodePointer directory;
+
+    auto operator<=>(const OfferedParent&) const = default;
+  };
+
+  Task<> track_offered_parent(OfferedParent offer);
+  Task<Result<>> check_offered_parents(Request& request, std::string name,
+                                       client::CallOptions options);
   bool may_have_queued_call(const Node& node, pid_t thread_id);
   Result<> refuse_request(const Node& node, const std::string& name, pid_t thread_id);
   Use& add_use(const NodePointer& directory);
@@ -112,12 +144,16 @@ class WorkingDirectories {
   Task<Result<>> check_link(NodePointer directory, client::CallOptions options);
   Task<> renew_expired_links(NodePointer directory, client::CallOptions options);
   bool is_relocation_stalled(const DirectoryLink& link) const;
-  Task<> await_relocation(NodePointer directory, client::CallOptions options, bool is_deferred);
+  bool is_relocation_deadlocked(const Node& directory, TimePoint deferral_time) const;
+  Task<> await_relocation(NodePointer directory, client::CallOptions options,
+                          std::optional<TimePoint> deferral_time);
   Task<> unpin_after_relocation(NodePointer directory);
   Task<> renew_link(NodePointer directory);
 
   MountState& mount_;
   std::map<NodePointer, Use> uses_;
+  const OwnMove* own_move_ = nullptr;  // The kernel admits one at a time.
+  std::set<OfferedParent> offered_parents_;
   std::list<RecentMove> recent_moves_;
   std::map<pid_t, std::pair<NodeId, std::string>> refused_lookups_;
   ElasticThreadPool threads_{"scan-cwd"};

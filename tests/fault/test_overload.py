@@ -1,26 +1,22 @@
 """The promises of an overloaded server, at a load that two cores can offer."""
 
 import contextlib
-import ctypes
-import errno
 import json
 import os
 import resource
 import socket
 import subprocess
 import tomllib
-from pathlib import Path
 
 import pytest
 
 from campaign.disk import Settings, get_layer_environment
 from support.cell import BIN_DIRECTORY, wait_until
+from support.threads import freeze_threads
 
 BUSY_REPLY_LIMIT_MS = 200
 CONTROL_REPLY_LIMIT_MS = 2000
-PTRACE_DETACH, PTRACE_SYSCALL, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 24, 0x4206, 0x4207
 TLS_ALERT = b"\x15"
-WAIT_FOR_THREADS = 0x40000000  # __WALL
 FDATASYNC_NUMBERS = {"x86_64": "75", "aarch64": "83"}
 
 WORKLOAD = """
@@ -110,28 +106,6 @@ FLOODS = {
         ("small_writes", "write", 4096, 8000, 0.7),
     ]
 }
-
-
-@contextlib.contextmanager
-def freeze_threads(pid, name_prefix, system_call=None):
-    """Stops some threads of a server: at once, or when they next make `system_call`."""
-    libc = ctypes.CDLL(None, use_errno=True)
-    thread_ids = [int(path.parent.name) for path in Path(f"/proc/{pid}/task").glob("*/comm")
-                  if path.read_text().startswith(name_prefix)]
-    assert thread_ids
-    with contextlib.ExitStack() as stack:
-        for thread_id in thread_ids:
-            if libc.ptrace(PTRACE_SEIZE, thread_id, None, None) != 0:
-                assert ctypes.get_errno() == errno.EPERM
-                pytest.skip("ptrace is not permitted")
-            stack.callback(libc.ptrace, PTRACE_DETACH, thread_id, None, None)
-            libc.ptrace(PTRACE_INTERRUPT, thread_id, None, None)
-            os.waitpid(thread_id, WAIT_FOR_THREADS)
-            state_path = Path(f"/proc/{pid}/task/{thread_id}/syscall")
-            while system_call and state_path.read_text().split()[0] != system_call:
-                libc.ptrace(PTRACE_SYSCALL, thread_id, None, None)
-                os.waitpid(thread_id, WAIT_FOR_THREADS)
-        yield
 
 
 def delay_syncs(monkeypatch, directory, delay_us):

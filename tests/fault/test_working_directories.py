@@ -5,6 +5,7 @@ import contextlib
 import os
 import random
 import socket
+import statistics
 import subprocess
 import sys
 import threading
@@ -18,6 +19,7 @@ from support.identity import create_user
 from support.cell import wait_until
 from support.known_issues import mark_known_issue
 from support.mount import run_program, start_blocked_call
+from support.threads import freeze_threads
 
 LEASE_DURATION_S = 5
 EVALUATOR = """
@@ -240,22 +242,79 @@ def test_outdated_relocation_does_not_expose_the_old_parent(start_cell, start_mo
     assert sorted(os.listdir(remote / "new")) == ["notes"]
 
 
-@mark_known_issue("each mount's rename holds the lock that the other move needs", is_race=True)
-def test_parents_follow_crossing_moves(mount_pair):
+@contextlib.contextmanager
+def delay_relocation(cell, start_mount):
+    """Yields the paths of two mounts, and an evaluator in a directory that moves to "new"."""
+    volume = cell.create_volume()
+    local, remote = start_mount(cell, volume), start_mount(cell, volume).path
+    create_tree(remote)
+    with start_evaluator(local.path / "old/work") as evaluate_expression:
+        with freeze_threads(local.process.pid, "relocate"):
+            os.rename(remote / "old/work", remote / "new/work")
+            yield local.path, remote, evaluate_expression
+
+
+def test_lookup_during_a_relocation_does_not_expose_an_old_parent(cell, start_mount):
+    with delay_relocation(cell, start_mount) as (local, remote, evaluate_expression):
+        os.close(os.open(local / "new/work", os.O_PATH))  # The kernel moves the directory.
+        os.rename(remote / "new/work", remote / "old/work")
+        assert evaluate_expression("os.mkdir('../result')") in (None, "ESTALE")
+    assert os.listdir(remote / "new") == ["notes"]
+
+
+def test_query_by_absolute_path_succeeds_during_a_relocation(cell, start_mount):
+    with delay_relocation(cell, start_mount) as (local, _, evaluate_expression):
+        assert evaluate_expression(f"os.stat('{local}/old/notes').st_size") == len("old")
+        assert evaluate_expression(f"os.access('{local}/old/notes', os.R_OK)") is True
+
+
+def run_crossing_moves(mount_pair):
+    """Each mount moves a directory that the other uses. Returns the durations and the results."""
     def move_and_create(index):
         local, remote = (mount_pair[side] / f"tree-{index}" for side in (index, 1 - index))
         create_tree(remote)
         with start_evaluator(local / "old/work") as evaluate_expression:
-            barrier.wait(60)
-            results = set()
-            for source, target in [("old", "new"), ("new", "old")] * 3:
+            for round_index, (source, target) in enumerate([("old", "new"), ("new", "old")] * 5):
+                barrier.wait(60)
+                start_time = time.monotonic()
                 os.rename(remote / source / "work", remote / target / "work")
-                results.add(evaluate_expression("os.mkdir('../' + os.urandom(8).hex())"))
-            return results
+                durations_s.append(time.monotonic() - start_time)
+                results.add(evaluate_expression(f"os.mkdir('../{round_index}')"))
+                assert str(round_index) not in os.listdir(remote / source)
 
-    barrier = threading.Barrier(2)
+    barrier, durations_s, results = threading.Barrier(2), [], set()
     with ThreadPoolExecutor(2) as executor:
-        assert list(executor.map(move_and_create, range(2))) == [{None}, {None}]
+        list(executor.map(move_and_create, range(2)))
+    return durations_s, results
+
+
+@pytest.mark.time_limit
+def test_crossing_moves_do_not_wait_for_a_timeout(mount_pair):
+    durations_s, results = run_crossing_moves(mount_pair)
+    assert statistics.median(durations_s) < 0.6
+    assert results <= {None, "ESTALE"}
+
+
+@mark_known_issue("each mount's rename holds the lock that the other move needs", is_race=True)
+def test_parents_follow_crossing_moves(mount_pair):
+    assert run_crossing_moves(mount_pair)[1] == {None}
+
+
+@pytest.mark.time_limit
+def test_new_path_of_a_moved_directory_waits_for_a_local_move(start_cell, start_mount):
+    cell, local, remote = mount_volumes_on_separate_servers(start_cell, start_mount, 1)
+    other_root = start_mount(cell, "file-1")
+    with start_evaluator(local / "old/work"), ThreadPoolExecutor(2) as executor:
+        os.listdir(other_root.path / "old")
+        # The frozen mount has a callback, so the local move waits for its lease.
+        with other_root.freeze():
+            move = executor.submit(os.rename, local / "file-1/old/work", local / "file-1/new/work")
+            wait_until(lambda: b"work" in cell.run("file", "ls", "file-1:/new").stdout)
+            os.rename(remote / "old/work", remote / "new/work")
+            names = start_blocked_call(executor, os.listdir, local / "new/work")
+            wait([names], timeout=0.2)
+        move.result()
+        assert names.result() == ["inner"]
 
 
 def test_path_through_proc_does_not_reach_the_old_parent(mount_pair):

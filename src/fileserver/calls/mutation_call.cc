@@ -345,6 +345,7 @@ void MutationCall::break_callbacks() {
   // A mount needs the old parent's lock to follow a move. The mutation that holds that lock can
   // wait for the move's confirmation, so only other moves wait for its completion.
   is_move_ = may_move_directory();
+  if (is_move_ && session_) session_->change_pending_move_count(1);
   const auto move_barrier = is_move_ ? std::make_shared<Barrier>(std::bind_front(
                                            &MutationCall::finish_move, shared_from_this()))
                                      : nullptr;
@@ -432,6 +433,7 @@ void MutationCall::handle_acknowledgement(bool waited_for_expiry) {
 }
 
 void MutationCall::finish_move(bool waited_for_expiry) {
+  if (session_) session_->change_pending_move_count(-1);
   if (move_waiters_) {
     state_.pending_moves.remove_mutation({make_key(kRootInode)}, move_waiters_);
     if (!move_waiters_->empty()) loop_.post([waiters = std::move(move_waiters_)] {});

@@ -142,6 +142,8 @@ uint64_t Session::issue_invalidation(pb::Invalidation invalidation, uint64_t gra
   const bool is_dropped =
       is_ended_ || has_overflowed() || unconfirmed_.size() == kMaxUnconfirmedCount;
   invalidation.set_sequence(++issued_sequence_);
+  if (invalidation.allows_deferral() && !invalidation.moves_no_directory())
+    invalidation.set_precedes_own_moves(pending_move_count_ == 0);
   if (is_dropped) {
     end_if_overflowed(now);
     return issued_sequence_;

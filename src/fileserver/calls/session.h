@@ -112,6 +112,8 @@ class Session {
   // sequence instead.
   uint64_t issue_invalidation(pb::Invalidation invalidation, uint64_t grant_sequence, TimePoint now,
                               bool notifies = true);
+  // Counts the session's moves of directories that wait for their acknowledgement.
+  void change_pending_move_count(int change) { pending_move_count_ += change; }
   // Whether the client may still use what invalidation `sequence` covers.
   bool is_outstanding(uint64_t sequence, TimePoint now) const;
   // Holds `barrier` while invalidation `sequence` is outstanding. Returns whether it is.
@@ -171,6 +173,7 @@ class Session {
   std::atomic<bool> has_unrecorded_lease_ = false;
   std::atomic<uint64_t> abandoned_sequence_ = 0;
   std::atomic<uint64_t> identity_digest_ = 0;
+  std::atomic<int> pending_move_count_ = 0;
 
   mutable std::mutex mutex_;
   Notifier notifier_;
