@@ -14,6 +14,7 @@ constexpr Duration kReleaseCheckWait = 400ms;
 constexpr Duration kSwitchLoadWait = 3s;  // The same, once a newer release is known.
 constexpr Duration kReleaseCheckInterval = 1s;
 constexpr Duration kChangeListTimeout = 2s;
+constexpr Duration kCopyQueryTimeout = 2s;
 // A longer list costs more than revalidating the cache.
 constexpr size_t kMaxChangedInodes = 256 * 1024;
 
@@ -58,6 +59,23 @@ Task<Result<>> save_minimum_release(DiskCache& disk_cache, View view) {
   co_return co_await disk_cache.save_minimum_release(make_incarnation_record(view));
 }
 
+// A later mount then finds no older release, so `view` needs no record in the disk cache.
+Task<bool> is_on_all_copies(ClientState& client, const VolumeState& volume, View view) {
+  const CallOptions options = client.make_background_options(kCopyQueryTimeout);
+  pb::GetVolumeInfo::Request request;
+  volume.location->fill_view(view, *request.mutable_header()->mutable_view());
+  const std::vector<Endpoint> endpoints = volume.location->replicas;
+  for (const Endpoint& endpoint : endpoints) {
+    pb::GetVolumeInfo::Reply reply;
+    const Call call{rpc::get_declaration<pb::GetVolumeInfo>(), request, reply};
+    if (!co_await call_server(client, client.get_server(endpoint), call, options) ||
+        reply.release() < view.number) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
 // `reply` is the first page, which may be empty.
 Task<std::optional<std::vector<InodeId>>> list_changes(ClientState& client, VolumeState& volume,
                                                        View old_view, View new_view,
@@ -93,6 +111,10 @@ Task<Result<>> switch_release(ClientState& client, VolumeState& volume, uint64_t
   Result<> saved;
   if (const auto disk_cache = client.options.disk_cache)
     saved = co_await save_minimum_release(*disk_cache, change.new_view);
+  if (!saved && co_await is_on_all_copies(client, volume, change.new_view)) {
+    log_warning("cannot record release {}: {}", release, saved.error().message);
+    saved = {};
+  }
   watch.is_loading_switch = false;
   if (!saved) log_warning("cannot switch to release {}: {}", release, saved.error().message);
   CO_TRY(saved);

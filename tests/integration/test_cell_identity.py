@@ -12,6 +12,7 @@ import pytest
 from support.cell import BIN_DIRECTORY, wait_until
 from support.deployment import initialize_cell, run_nodes
 from support.mount import Mount, expect_errno
+from support.volumes import wait_for_replicas
 
 NODES = ("location-0", "file-0")
 
@@ -136,3 +137,41 @@ def test_releases_are_visible_while_the_cache_disk_can_create_no_file(cell, star
     finally:
         mount.stop()
         subprocess.run(["umount", "--lazy", tmp_path], check=True)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
+@pytest.mark.timeout(180, func_only=True)
+@pytest.mark.parametrize("is_copy_down", [False, pytest.param(True, marks=pytest.mark.xfail(
+    reason="without a record, a later mount could get an older release from that copy",
+    strict=True))])
+def test_releases_are_visible_after_the_cache_disk_has_failed(start_cell, start_mount, tmp_path,
+                                                              is_copy_down):
+    cell = start_cell(file_servers=3, location_servers=1)
+    cell.run("volume", "create", "parent", "--server", "file-0")
+    for volume in ("used", "unused"):
+        cell.run("volume", "create", volume, "--server", "file-0")
+        for server in ("file-0", "file-1", "file-2"):
+            cell.run("volume", "add-replica", volume, server)
+        cell.run("mountpoint", "create", f"parent:/{volume}", volume)
+        cell.write_file(f"{volume}:/version", b"1")
+        cell.run("volume", "release", volume)
+        wait_for_replicas(cell, volume)
+    mount = Mount(cell, tmp_path / "mount", ("--volume", "parent"), None)
+    mount.cache_directory.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "cache", mount.cache_directory], check=True)
+    try:
+        mount.start()
+        assert (mount.path / "used/version").read_bytes() == b"1"
+        # A file system with open files cannot be made read-only, but a new mount can hide it.
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "ro", "failed", mount.cache_directory],
+                       check=True)
+        if is_copy_down:
+            cell.kill_node("file-2")
+        cell.write_file("used:/version", b"2")
+        cell.run("volume", "release", "used")
+        wait_until(lambda: (mount.path / "used/version").read_bytes() == b"2", 15)
+        assert (mount.path / "unused/version").read_bytes() == b"1"
+    finally:
+        mount.stop()
+        while os.path.ismount(mount.cache_directory):
+            subprocess.run(["umount", "--lazy", mount.cache_directory], check=True)
