@@ -22,7 +22,7 @@ Record = collections.namedtuple("Record", "kind inode offset size old_file_size 
 class Settings(ctypes.Structure):
     _fields_ = [(name, ctypes.c_int64) for name in (
         "clock_offset_s", "sync_delay_us", "is_stuck", "read_errno", "write_errno", "sync_errno",
-        "error_period", "stall_countdown")]
+        "error_period", "stall_countdown", "read_delay_us")]
 
 
 def get_layer_environment(disk_path, state_directory):

@@ -27,6 +27,7 @@ struct Settings {
   std::atomic<int64_t> clock_offset_s, sync_delay_us, is_stuck, read_errno, write_errno, sync_errno;
   std::atomic<int64_t> error_period;     // Not 0: only one call in this many fails.
   std::atomic<int64_t> stall_countdown;  // The directory changes after which the disk is stuck.
+  std::atomic<int64_t> read_delay_us;
 };
 
 enum class Kind : int64_t { kWrite, kSync, kCreate, kRename };  // NOLINT(performance-enum-size)
@@ -112,7 +113,9 @@ std::string read_range(const std::string& path, int64_t offset, int64_t size) {
 // Returns false if the read fails.
 bool prepare_read(int descriptor) {
   struct stat status{};
-  return !is_on_disk(descriptor, status) || !inject_fault(settings->read_errno);
+  if (!is_on_disk(descriptor, status)) return true;
+  if (const int64_t delay_us = settings->read_delay_us) usleep(delay_us);
+  return !inject_fault(settings->read_errno);
 }
 
 // A negative `offset` stands for the file position. Returns false if the write fails.
