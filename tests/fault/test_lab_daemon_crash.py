@@ -54,7 +54,9 @@ def test_session_regains_its_mount_after_a_crash(start_cell, tmp_path, trigger):
         wait_until(lambda: run_timer(machine, user) is None)
 
 
-def test_login_gets_its_mount_after_the_previous_daemon_releases_the_cache(start_cell, tmp_path):
+@pytest.fixture
+def session_with_locked_cache(start_cell, tmp_path):
+    """Yields a machine, a user, that user's session without a mount, and the cache's lock file."""
     cell = start_cell(location_servers=1)
     user = "cellfscrash"
     create_user(cell, user)
@@ -72,6 +74,21 @@ def test_login_gets_its_mount_after_the_previous_daemon_releases_the_cache(start
                                   stdout=subprocess.PIPE, bufsize=0) as session:
                 assert session.stdout.readline() == b"ready\n"
                 assert find_daemon(machine, user) is None
-                fcntl.lockf(lock_file, fcntl.LOCK_UN)
-                wait_until(lambda: find_daemon(machine, user))
-                assert session.communicate(b"\n")[0] == b"data\n"
+                yield machine, user, session, lock_file
+
+
+def test_login_gets_its_mount_after_the_previous_daemon_releases_the_cache(
+        session_with_locked_cache):
+    machine, user, session, lock_file = session_with_locked_cache
+    fcntl.lockf(lock_file, fcntl.LOCK_UN)
+    wait_until(lambda: find_daemon(machine, user))
+    assert session.communicate(b"\n")[0] == b"data\n"
+
+
+def test_start_of_a_mount_is_not_repeated_after_the_logout(session_with_locked_cache):
+    machine, user, session, lock_file = session_with_locked_cache
+    session.communicate(b"\n")
+    fcntl.lockf(lock_file, fcntl.LOCK_UN)
+    # During a login, the hook repeats the start for 60 s.
+    wait_until(lambda: "pam-hook" not in machine.run("ps", "-eo", "args"), timeout_s=30)
+    assert find_daemon(machine, user) is None
