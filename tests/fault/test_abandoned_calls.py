@@ -236,7 +236,6 @@ def test_synchronous_append_of_two_parts_is_not_stored_after_its_error(interrupt
     check_large_synchronous_append(interrupt_call, 1, 300)
 
 
-@mark_known_issue("a request of over 1 KiB has no execution window", is_race=True)
 def test_synchronous_append_in_a_stopped_server_is_not_stored_after_its_error(start_cell,
                                                                               start_mount):
     record_bytes = 70_000

@@ -56,7 +56,13 @@ TimePoint Call::get_arrival_time() const { return state_->arrival_time; }
 EventLoop& Call::get_loop() const { return get_connection(*state_).get_shard().get_loop(); }
 
 TimePoint Call::get_deadline() const {
-  return get_connection(*state_).has_ended() ? state_->arrival_time : state_->deadline;
+  // A large request has no execution window, so only the connection's end withdraws it. After a
+  // pause of the process, the loop can read that request before it sees the end.
+  const ServerConnection& connection = get_connection(*state_);
+  const bool has_ended = state_->header.payload_size > kMaxSmallMessageBytes
+                             ? connection.poll_for_end()
+                             : connection.has_ended();
+  return has_ended ? state_->arrival_time : state_->deadline;
 }
 
 bool Call::is_user_heavy() const { return state_->is_user_heavy; }

@@ -127,6 +127,11 @@ bool ServerConnection::is_responsive() const {
          !is_closed_by_peer(transport_->get_socket());
 }
 
+// If the descriptor is closed or reused during the poll, the last operand is true.
+bool ServerConnection::poll_for_end() const {
+  return has_ended_ || is_closed_by_peer(socket_) || has_ended_;
+}
+
 void ServerConnection::post_close() {
   shard_->post([self = shared_from_this()] { self->close(); });
 }

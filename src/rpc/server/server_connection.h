@@ -38,6 +38,8 @@ class ServerConnection : public Peer,
   void close();
   void evict(pb::RefusalReason reason);
   bool has_ended() const { return has_ended_; }  // Thread-safe. Input may remain.
+  // The same with a system call, which also finds an end that the loop has yet to see.
+  bool poll_for_end() const;
   // These two are for any thread that holds the lock of the ClientTable.
   bool is_responsive() const;
   void post_close();
@@ -96,6 +98,7 @@ class ServerConnection : public Peer,
   size_t transferred_bytes_ = 0;  // Since the last check of progress.
 
   std::optional<Transport> transport_;
+  const int socket_ = transport_->get_socket();  // Closed only after `has_ended_` is set.
   // In the pool while the connection is established.
   sched::CreditExchange credits_{*this, shard_->get_gate()};
   Duration base_round_trip_{0};
