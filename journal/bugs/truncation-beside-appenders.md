@@ -11,7 +11,22 @@ Found by the independent test of the clients. Two mounts appended to a log and r
 
 **Cost.** Appends pause while the size is lowered after a remote truncation.
 
-**Still open.** With appenders and readers on both mounts and overloaded CPUs, 8 of 20 runs still had a truncation of 4 to 9 s. The log showed READs that each spent their 200 ms; the cause is not fully traced.
+## Appenders and readers on both mounts
+
+On overloaded CPUs, 8 of 20 runs still had a truncation of 4 to 9 s, and appends were slow. A log of all FUSE messages showed these causes.
+
+| Cause | Fix |
+|---|---|
+| An appender that waited for the inode's lock seemed not to have applied its last reply. Each READ renewed the 100 ms of that wait | Any later request that holds the lock ends the wait |
+| Each READ spent 200 ms on an extension that the kernel ignored during the truncation | It does not try then |
+| A purge waited 20 ms for a READ that it should omit | It checks after 1 ms, and then less often |
+| The mount hung, also with 504994d. Every pending invalidation purged, until all 512 threads waited for a READ's page. By reading, that READ waited for a write's purge or a revocation of the size, which needed a thread | Updates share one purge. Revocations of the size and the purges of requests use the READs' threads. No test forces this case |
+
+In 30 s with `O_SYNC`, each appender then made about 2,200 appends instead of 180, and the median truncation took 11 ms instead of 160 ms. The machine's load differed between these runs.
+
+**Still open.** With buffered appends, five copies of the test on four overloaded cores still had a truncation of 4 to 11 s in 16 of 20 runs. A lookup waits until the pages and size
+match the newest known version, and remote appends that wait for no acknowledgement keep advancing it. Side by side, the longest truncations of four runs took 4 to 8 s,
+and with 504994d 1 to 6 s; one of those runs hung.
 If both mounts truncate a file with appends, a read can give `EIO`.
 
 **Test.** `test_truncation_races.py`: `test_append_behind_a_truncation_is_not_interrupted` and `test_truncation_does_not_wait_for_*`.

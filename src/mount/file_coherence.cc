@@ -20,8 +20,9 @@ constexpr Duration kMinProbeTimeout = 250ms;
 constexpr Duration kMaxProbeTimeout = 4s;
 constexpr Duration kMinPollInterval = 500us;
 constexpr Duration kMaxPollInterval = 50ms;
-// After this long, a purge checks whether it waits for a READ that it should omit.
-constexpr Duration kPurgeCheckInterval = 20ms;
+// At these intervals, a purge checks whether it waits for a READ that it should omit.
+constexpr Duration kMinPurgeCheckInterval = 1ms;
+constexpr Duration kMaxPurgeCheckInterval = 20ms;
 
 Result<> check_options(const client::CallOptions& options) {
   if (is_cancelled(options)) return make_error(ErrorCode::kCancelled, "interrupted");
@@ -125,11 +126,18 @@ Task<Result<client::Status>> FileCoherence::revalidate_file(OpenState& file,
                                                             client::CallOptions options) {
   while (true) {
     CO_TRY_ASSIGN(client::Status status, co_await fetch_status(file, options));
-    if (file.plan_update() == Step::kNone) co_return status;
-    CO_TRY(co_await update_file(file, options));
-    status.cache_expiry = {};  // An invalidation may have arrived meanwhile.
-    // A reply would undo a revocation of the size.
-    if (!file.kernel.needs_coverage(Clock::now())) co_return status;
+    if (file.plan_update() != Step::kNone) {
+      CO_TRY(co_await update_file(file, options));
+      status.cache_expiry = {};  // An invalidation may have arrived meanwhile.
+    }
+    // No probe lowers the size while appends are queued. A reply that did so instead would zero the
+    // last page at an unknown time, like a probe's thread.
+    if (file.write_back.writes.has_appends() && file.kernel.may_exceed_size(file.get_size())) {
+      mount_.inode_locks.block_appends(file);
+      CO_TRY(co_await file.write_back.drain_writes(options));
+    } else if (!file.kernel.needs_coverage(Clock::now())) {
+      co_return status;  // Without coverage, a reply would undo a revocation of the size.
+    }
   }
 }
 
@@ -146,13 +154,15 @@ Task<Result<>> FileCoherence::update_file(OpenState& file, client::CallOptions o
   bool has_queried_size = false;
   for (Step step = file.plan_update(); step != Step::kNone; step = file.plan_update()) {
     if (is_read && !KernelFile::blocks_read(step)) break;
+    if (caller == Caller::kRead && file.kernel.has_unfinished_resize()) break;
     if (caller == Caller::kShortRead && !file.kernel.may_exceed_size(file.get_size())) break;
     if (caller == Caller::kInvalidation && file.kernel.is_resizing() && step != Step::kPurgePages)
       co_return make_error(ErrorCode::kBusy, "the file is being resized");
     CO_TRY(check_options(options));
     if (file.node->lookup_count == 0) break;  // The kernel has forgotten the file.
     if (step == Step::kPurgePages) {
-      CO_TRY(co_await run_purge(is_read ? read_threads_ : threads_, file, {}, options, false));
+      CO_TRY(
+          co_await (is_read ? purge_pages(file, {}, options) : purge_stale_pages(file, options)));
     } else if (step == Step::kRenewCallback) {
       if (caller == Caller::kInvalidation)
         co_return make_error(ErrorCode::kStale, "no callback covers the file");
@@ -189,7 +199,16 @@ Task<Result<>> FileCoherence::update_file(OpenState& file, client::CallOptions o
 
 Task<Result<>> FileCoherence::purge_pages(OpenState& file, ByteRange range,
                                           client::CallOptions options, bool is_revocation) {
-  return run_purge(threads_, file, range, options, is_revocation);
+  return run_purge(read_threads_, file, range, options, is_revocation);
+}
+
+// Every pending invalidation runs an update, and each purge may block a thread on a READ's page.
+Task<Result<>> FileCoherence::purge_stale_pages(OpenState& file, client::CallOptions options) {
+  if (file.update_purge) co_return co_await file.update_purge->wait(mount_.loop, options);
+  file.update_purge.emplace();
+  const Result<> result = co_await run_purge(threads_, file, {}, options, false);
+  std::exchange(file.update_purge, std::nullopt)->set_result({});
+  co_return result;
 }
 
 Task<Result<>> FileCoherence::run_purge(ElasticThreadPool& threads, OpenState& file,
@@ -206,7 +225,8 @@ Task<Result<>> FileCoherence::run_purge(ElasticThreadPool& threads, OpenState& f
     mount_.request_fences.start_fence(fuse_session_fd(session_), node, done);
   };
   std::vector<ByteRange> sent_ranges;
-  while (true) {
+  for (Duration interval = kMinPurgeCheckInterval;;
+       interval = std::min(2 * interval, kMaxPurgeCheckInterval)) {
     const std::vector<ByteRange> ranges = file.kernel.list_purge_ranges(range, is_revocation);
     if (ranges.empty()) break;
     if (std::exchange(sent_ranges, ranges) != ranges) {
@@ -218,7 +238,7 @@ Task<Result<>> FileCoherence::run_purge(ElasticThreadPool& threads, OpenState& f
         });
       }
     }
-    const client::CallOptions check{.deadline = Clock::now() + kPurgeCheckInterval};
+    const client::CallOptions check{.deadline = Clock::now() + interval};
     if (co_await done.wait(mount_.loop, check)) break;
     CO_TRY(check_options(options));
   }
@@ -267,11 +287,11 @@ Task<bool> FileCoherence::try_revocation(OpenState& file, TimePoint coverage_end
     publish_expiry(file);
     if (step == Step::kNone) break;
     if (step == Step::kPurgePages) {
-      std::ignore = co_await purge_pages(file, {}, options, /*is_revocation=*/true);
+      std::ignore = co_await run_purge(threads_, file, {}, options, /*is_revocation=*/true);
     } else if (step == Step::kRevokeSize) {
       const uint64_t size_change_count = kernel.start_size_revocation();
       const Completion<> done;
-      threads_.post([this, node = file.node->id, done] {
+      read_threads_.post([this, node = file.node->id, done] {
         send_size_revocation(fuse_session_fd(session_), node);
         mount_.loop.post([done] { done.set_value(); });
       });

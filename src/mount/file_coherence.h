@@ -60,6 +60,8 @@ class FileCoherence {
  private:
   Task<Result<>> run_purge(ElasticThreadPool& threads, OpenState& file, ByteRange range,
                            client::CallOptions options, bool is_revocation);
+  // Waits for another update's purge instead, if there is one. The pages may then still be stale.
+  Task<Result<>> purge_stale_pages(OpenState& file, client::CallOptions options);
   Task<bool> try_update(OpenState& file, TimePoint coverage_end);
   Task<bool> try_revocation(OpenState& file, TimePoint coverage_end);
 
@@ -69,7 +71,7 @@ class FileCoherence {
   TimePoint check_time_ = TimePoint::max();
   uint64_t watchdog_revocation_count_ = 0;
   ElasticThreadPool threads_{"notify-pages"};
-  // For the purges of READs, because all of `threads_` may wait for a READ's page.
+  // For the notifications that a READ may wait for, as all of `threads_` may wait for its page.
   ElasticThreadPool read_threads_{"notify-for-read"};
 };
 

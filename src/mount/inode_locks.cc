@@ -195,6 +195,7 @@ Task<> InodeLocks::handle_request(NodePointer node, std::string name,
                                   client::Cancellation* cancellation) {
   const std::shared_ptr<OpenState> file = find_mutable_file(*node);
   if (!file) co_return;
+  file->kernel.record_locking_request();
   if (name == kHoldName) co_await hold_lock(*file, cancellation);
   file->kernel.get_end_offsets().record_inode_lock();
   if (const auto barrier = file->inode_lock.barrier; barrier && name == kBarrierName)

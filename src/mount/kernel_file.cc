@@ -33,9 +33,7 @@ void KernelFile::count_handle(HandleMode mode, int change) {
 void KernelFile::record_size_change(uint64_t size) {
   if (!open_) return;
   open_->end_offsets.add_size(size);
-  if (std::exchange(open_->last_size, size) == size) return;
-  ++open_->size_change_count;
-  open_->probe_thread_count = 0;
+  if (std::exchange(open_->last_size, size) != size) ++open_->size_change_count;
 }
 
 void KernelFile::add_unapplied_reply(pid_t thread, UnappliedReply reply, TimePoint now) {
@@ -100,7 +98,14 @@ void KernelFile::record_extension(uint64_t end_offset, pid_t thread, TimePoint n
     if (!open_ || !open_->has_unverified_change) min_size_ = std::max(min_size_, end_offset);
     max_size_ = std::max(max_size_, end_offset);
   }
-  add_unapplied_reply(thread, {ReplyEffect::kExtendsFile, end_offset}, now);
+  add_unapplied_reply(
+      thread, {.effect = ReplyEffect::kExtendsFile, .size = end_offset, .holds_inode_lock = true},
+      now);
+}
+
+bool KernelFile::may_expose_padding(uint64_t end_offset, QueuedWrites queued) const {
+  return has_readers() && may_have_pages() && end_offset > min_size_ &&
+         (has_stale_pages() || end_offset > get_size(queued));
 }
 
 void KernelFile::record_size_query(pid_t thread, TimePoint now) {
@@ -116,6 +121,17 @@ void KernelFile::start_resize(pid_t thread) {
 void KernelFile::record_request(pid_t thread) {
   if (thread == resizing_thread_) resizing_thread_ = 0;
   if (open_) open_->unapplied_replies.erase(thread);
+}
+
+void KernelFile::record_locking_request() {
+  std::erase_if(open_->unapplied_replies,
+                [](const auto& entry) { return entry.second.holds_inode_lock; });
+}
+
+bool KernelFile::has_unapplied_extension(uint64_t size) const {
+  return std::ranges::any_of(open_->unapplied_replies, [size](const auto& entry) {
+    return entry.second.effect == ReplyEffect::kExtendsFile && entry.second.size > size;
+  });
 }
 
 void KernelFile::observe_status(uint64_t data_version, uint64_t size, TimePoint cache_expiry) {
@@ -172,6 +188,7 @@ KernelFile::Step KernelFile::plan_update(QueuedWrites queued, TimePoint now) con
   if (open_->has_started_revocation && needs_coverage(now)) return Step::kRenewCallback;
   // Pages come first, because a larger size would expose the zeros that pad the old last page.
   if (has_stale_pages()) return Step::kPurgePages;
+  if (open_->extension_count > 0) return Step::kWait;
   const uint64_t size = get_probe_size(queued);
   const bool may_be_too_large = may_be_revoked_ || (max_size_ > size && !queued.has_appends);
   if (min_size_ >= size && !may_be_too_large)
@@ -182,8 +199,11 @@ KernelFile::Step KernelFile::plan_update(QueuedWrites queued, TimePoint now) con
     return now < reply.deadline &&
            (reply.effect == ReplyEffect::kSetsSize ? reply.size != size : reply.size > size);
   };
-  const auto has_yet_to_purge = [this](const auto& entry) {
-    return entry.second.state == RequestState::kDirectWrite && entry.second.range.start < page_end_;
+  // After a truncation, an append is stored below its WRITE's offset.
+  const bool has_append_in_pages = queued.has_appends && open_->stored_size < page_end_;
+  const auto has_yet_to_purge = [&](const auto& entry) {
+    return entry.second.state == RequestState::kDirectWrite &&
+           (entry.second.range.start < page_end_ || has_append_in_pages);
   };
   const bool must_wait = is_resizing() || std::ranges::any_of(open_->requests, has_yet_to_purge) ||
                          open_->size_revocation_count > 0 ||
@@ -249,7 +269,14 @@ uint64_t KernelFile::get_truncation_size(uint64_t size, QueuedWrites queued,
 }
 
 void KernelFile::finish_probe_thread(uint64_t size_change_count) {
-  if (size_change_count == open_->size_change_count) --open_->probe_thread_count;
+  open_->probe_thread_sizes.extract(size_change_count);
+}
+
+bool KernelFile::may_zero_bytes_before(uint64_t offset) const {
+  return open_->last_size < offset &&
+         std::ranges::any_of(
+             open_->probe_thread_sizes,
+             [offset](const auto& entry) { return entry.second < offset; });
 }
 
 uint64_t KernelFile::start_size_probe(uint64_t size) {
@@ -309,10 +336,8 @@ KernelFile::RequestId KernelFile::start_request(RequestState state, ByteRange ra
     page_end_ = std::max(page_end_, round_to_pages(range).end);
   }
   if (state == RequestState::kCachedWrite) ++open_->fill_count;
-  if (state == RequestState::kCachedWrite || state == RequestState::kDirectWrite) {
-    std::erase_if(open_->unapplied_replies,
-                  [](const auto& entry) { return entry.second.holds_inode_lock; });
-  }
+  if (state == RequestState::kCachedWrite || state == RequestState::kDirectWrite)
+    record_locking_request();
   open_->requests.emplace(++open_->last_request_id, PendingRequest{state, range});
   return open_->last_request_id;
 }
@@ -329,7 +354,9 @@ bool KernelFile::admit_read(RequestId read, uint64_t data_version, TimePoint now
     if (read > reply.last_delaying_read) continue;
     reply.deadline = now + kReplyDelay;
     max_size_ = std::max(max_size_, reply.size);
-    record_size_change(reply.size);
+    // last_size stays, so that no larger size is offered while a probe's thread runs.
+    open_->end_offsets.add_size(reply.size);
+    ++open_->size_change_count;
   }
   const PendingRequest& request = open_->requests.at(read);
   if (request.has_missed_write) return false;

@@ -82,6 +82,11 @@ class KernelFile {
   void record_forced_size(uint64_t size, pid_t thread, TimePoint now, bool holds_inode_lock = true);
   // It always extends the file to the end of a write or fallocate.
   void record_extension(uint64_t end_offset, pid_t thread, TimePoint now);
+  // Whether the reply to a direct write could extend the file over the padding of a cached page,
+  // as after another client's truncation. Then purge between the next two calls, and reply at once.
+  bool may_expose_padding(uint64_t end_offset, QueuedWrites queued) const;
+  void start_extension() { ++open_->extension_count; }
+  void finish_extension() { --open_->extension_count; }
   // lseek reads the size once `thread` runs, even if the kernel ignores the reply to its GETATTR.
   void record_size_query(pid_t thread, TimePoint now);
   // The kernel ignores offered sizes during a truncation or fallocate.
@@ -99,6 +104,14 @@ class KernelFile {
   // All others require is_open().
   void add_handle(HandleMode mode) { count_handle(mode, 1); }
   void remove_handle(HandleMode mode) { count_handle(mode, -1); }
+  // A request that holds the inode's lock proves that earlier holders have applied their replies.
+  void record_locking_request();
+  // The threads of these two may wait for a READ's page.
+  bool has_unfinished_resize() const {
+    return is_resizing() ||
+           (resizing_thread_ != 0 && open_->unapplied_replies.contains(resizing_thread_));
+  }
+  bool has_unapplied_extension(uint64_t size) const;
   bool has_writers() const { return open_->writer_count > 0; }
   // RWF_APPEND and F_SETFL make a handle append that was not opened for it.
   void record_append() { open_->has_appended = true; }
@@ -128,7 +141,9 @@ class KernelFile {
   uint64_t get_stored_version() const { return open_->data_version; }
   uint64_t get_stored_size() const { return open_->stored_size; }
   uint64_t get_size(QueuedWrites queued) const;
-  bool may_exceed_size(uint64_t size) const { return may_be_revoked_ || max_size_ > size; }
+  bool may_exceed_size(uint64_t size) const {
+    return may_be_revoked_ || max_size_ > size || open_->extension_count > 0;
+  }
 
   // The next step towards each of the two states.
   Step plan_update(QueuedWrites queued, TimePoint now) const;
@@ -158,11 +173,11 @@ class KernelFile {
   void finish_size_query(uint64_t size_change_count, uint64_t kernel_size);
   // A probe's thread sets the size, waits for the last page's lock, and then zeroes that page
   // beyond its own size. So no extension is offered until the thread has returned.
-  void start_probe_thread() { ++open_->probe_thread_count; }
-  void finish_probe_thread(uint64_t size_change_count);
-  bool may_zero_bytes_before(uint64_t offset) const {
-    return open_->probe_thread_count > 0 && open_->last_size < offset;
+  void start_probe_thread() {
+    open_->probe_thread_sizes.emplace(open_->size_change_count, open_->last_size);
   }
+  void finish_probe_thread(uint64_t size_change_count);
+  bool may_zero_bytes_before(uint64_t offset) const;
   // For the reply to a truncation to `size`. Another client's later extension is left to a probe,
   // unless this mount may have confirmed it already. `data_version` is the truncation's, if known.
   uint64_t get_truncation_size(uint64_t size, QueuedWrites queued, uint64_t data_version = 0) const;
@@ -204,7 +219,7 @@ class KernelFile {
     ReplyEffect effect = ReplyEffect::kReadsSize;
     uint64_t size = 0;
     uint64_t previous_max_size = 0;
-    bool holds_inode_lock = false;  // Then a later WRITE proves that the size was set.
+    bool holds_inode_lock = false;  // See record_locking_request.
     TimePoint deadline{};           // Of waits for the thread. A blocked one may wait for a READ.
     TimePoint min_deadline{};       // Until then, only a sleeping thread has applied the reply.
     TimePoint check_time{};
@@ -238,8 +253,10 @@ class KernelFile {
 
     uint64_t last_size = kRevokedSize;  // The last one that the kernel was given.
     uint64_t size_change_count = 0;     // Of last_size.
-    int probe_thread_count = 0;         // Of those that offer last_size.
+    int extension_count = 0;            // Of writes between start_extension and their reply.
     uint64_t offer_count = 0;           // Of calls of record_offered_size.
+    // The size that each running thread of a probe offers, by its size_change_count.
+    std::multimap<uint64_t, uint64_t> probe_thread_sizes;
     EndOffsets end_offsets;
     std::map<pid_t, UnappliedReply> unapplied_replies;
     // Another client's change must not rely on a reply that a local thread has yet to apply.

@@ -58,7 +58,8 @@ struct OpenState : std::enable_shared_from_this<OpenState> {
   // Of FileCoherence::protect_file's tasks: how many revoke the file, and when their leases end.
   int revocation_count = 0;
   std::multiset<TimePoint> protection_expiries;
-  bool is_being_checked = false;  // By FileCoherence::check_file.
+  std::optional<client::SharedResult> update_purge;  // See FileCoherence::purge_stale_pages.
+  bool is_being_checked = false;                     // By FileCoherence::check_file.
 };
 
 // A system call of which the kernel has sent only some direct WRITEs.

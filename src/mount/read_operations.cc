@@ -58,13 +58,18 @@ Task<Result<client::ReadResult>> fetch_data(Request& request, OpenState& file, u
 // the data must be fetched again, because the kernel may already have a newer, larger size.
 // `has_failed_extension` lasts for the READ: a truncation that waits for its page fails each one.
 Task<Result<bool>> prepare_reply(Request& request, OpenState& file, uint64_t stored_size,
-                                 bool is_short, bool& has_failed_extension) {
+                                 size_t length, bool is_short, bool& has_failed_extension) {
   FileCoherence& coherence = request.mount.file_coherence;
   const client::CallOptions options = request.get_call_options();
   bool has_tried_extension = has_failed_extension;
   while (true) {
     if (file.kernel.needs_coverage(Clock::now()))
       CO_TRY(co_await coherence.fetch_status(file, options));
+    // Newer kernels extend the file only once the READs of the write's pages have ended, and would
+    // then expose the padding of this READ's other pages.
+    if (is_short && length > get_page_size() &&
+        file.kernel.has_unapplied_extension(file.get_size()))
+      co_return make_error(ErrorCode::kStale, "a write has yet to extend the file beyond its size");
     // sendfile stops at the kernel's size. That is too small if another client's append has moved
     // this mount's own.
     if (file.kernel.has_appended() && KernelFile::blocks_read(file.plan_update()) &&
@@ -75,9 +80,11 @@ Task<Result<bool>> prepare_reply(Request& request, OpenState& file, uint64_t sto
           !co_await coherence.update_file(file, bounded_options, FileCoherence::Caller::kRead);
       continue;
     }
-    const uint64_t size = std::max(stored_size, file.get_queued_writes().end_offset);
+    // The data lacks the appends that were queued after its fetch began.
+    const QueuedWrites queued = file.get_queued_writes();
+    const uint64_t size = std::max(stored_size, queued.has_appends ? 0 : queued.end_offset);
     if (!is_short || !file.prepare_short_read(size)) co_return true;
-    if (size < file.get_size()) co_return false;
+    if (size < file.get_size() || queued.has_appends) co_return false;
     if (!KernelFile::blocks_read(file.plan_update())) co_return true;
     CO_TRY(co_await coherence.update_file(file, options, FileCoherence::Caller::kShortRead));
   }
@@ -112,8 +119,9 @@ Task<Result<std::vector<client::SharedSlice>>> fetch_pages(Request& request, Ope
     const pb::Attributes& attributes = result.status.attributes;
     file.observe_status(attributes);
     const bool is_short = client::count_bytes(result.slices) < length;
-    CO_TRY_ASSIGN(const bool is_usable, co_await prepare_reply(request, file, attributes.size(),
-                                                               is_short, has_failed_extension));
+    CO_TRY_ASSIGN(const bool is_usable,
+                  co_await prepare_reply(request, file, attributes.size(), length, is_short,
+                                         has_failed_extension));
     if (!is_usable || !kernel.admit_read(read.id, attributes.data_version(), Clock::now()))
       continue;
     coherence.publish_expiry(file);

@@ -95,6 +95,18 @@ Task<Result<bool>> write_data(Request& request, uint64_t handle_id, int flags, b
   co_return write_class->mode.next_part == WriteMode::NextPart::kCertain;
 }
 
+// The kernel extends the file to `end_offset`, even if the file has been truncated since it chose
+// that offset. Reply before the next suspension, because short READs wait only until then.
+Task<> purge_padding(Request& request, OpenState& file, uint64_t end_offset) {
+  if (!file.kernel.may_expose_padding(end_offset, file.get_queued_writes())) co_return;
+  file.kernel.start_extension();
+  file.write_back.hold_partial_write();
+  std::ignore = co_await request.mount.file_coherence.purge_pages(
+      file, {}, {.cancellation = &request.mount.shutdown}, /*is_revocation=*/true);
+  file.write_back.expect_next_part(WriteMode::NextPart::kUnlikely, /*is_append=*/true);
+  file.kernel.finish_extension();
+}
+
 // An append has read the revoked size, although InodeLocks prevents that where it can. Success
 // would move its descriptor's position there. EINTR makes most programs repeat the write.
 Task<Result<>> refuse_revoked_offset(Request& request, OpenState& file, uint64_t offset) {
@@ -173,6 +185,7 @@ Task<Result<>> handle_write(Request& request, fuse_file_info info, uint64_t offs
   if (handle.is_direct && !has_next_part) {
     co_await prepare_extension(file, offset + length);
     co_await request.mount.inode_locks.restore_size(file, request.get_call_options());
+    co_await purge_padding(request, file, offset + length);
   }
   // The kernel extends the file only after the last part, which must still find a running probe.
   const bool defers_extension =

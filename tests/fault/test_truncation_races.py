@@ -7,9 +7,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
+import pytest
+
 from support.cell import wait_until
 from support.known_issues import mark_known_issue
-from support.mount import LIBC, get_kernel_size, start_blocked_call
+from support.mount import LIBC, get_kernel_size, read_with_sendfile, start_blocked_call
 
 LOAD_DURATION_S = 10
 
@@ -78,6 +80,30 @@ def test_append_behind_a_truncation_is_not_interrupted(start_cell, start_mount):
     assert len(remote_path.read_bytes()) == len(b"remote,local")
 
 
+def test_reply_to_a_truncated_append_exposes_no_zeros(start_cell, start_mount):
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    cell.write_file(f"{volume}:/log", b"x" * 10_000)
+    local, remote, frozen = (start_mount(cell, volume) for _ in range(3))
+    path, remote_path = local.path / "log", remote.path / "log"
+    with (path.open("rb") as reader, ThreadPoolExecutor(2) as executor,
+          open(os.open(path, os.O_WRONLY | os.O_APPEND | os.O_SYNC), "ab", 0) as appender):
+        def append_and_read():
+            appender.write(b"+")
+            return read_with_sendfile(reader.fileno(), 100, 0)
+
+        os.stat(frozen.path / "log")
+        # The append is stored, and its reply waits for the frozen mount's confirmation.
+        with frozen.freeze():
+            contents = executor.submit(append_and_read)
+            wait_until(lambda: remote_path.stat().st_size == 10_001)
+            truncation = executor.submit(os.truncate, remote_path, 3)
+            wait_until(lambda: os.pread(reader.fileno(), 100, 0) == b"xxx")
+        truncation.result()
+        # On a slow machine, the frozen mount's lease can end before the truncation.
+        assert contents.result() in (b"xxx", b"x" * 100)
+
+
 def check_truncations_beside_appends(start_cell, start_mount, appender_count):
     cell = start_cell(location_servers=1)
     volume = cell.create_volume()
@@ -113,16 +139,17 @@ def check_truncations_beside_appends(start_cell, start_mount, appender_count):
         call.result(timeout=0)
 
 
+@pytest.mark.time_limit
 def test_truncation_does_not_wait_for_a_remote_appender(start_cell, start_mount):
     check_truncations_beside_appends(start_cell, start_mount, 1)
 
 
-@mark_known_issue("the truncation and the size's update wait for each READ in turn", is_race=True)
+@mark_known_issue("an update ends only once no newer append is known", is_race=True)
 def test_truncation_does_not_wait_for_appenders_on_two_mounts(start_cell, start_mount):
     check_truncations_beside_appends(start_cell, start_mount, 2)
 
 
-@mark_known_issue("a read can copy the padding of a page that a truncation has cut", is_race=True)
+@mark_known_issue("a delayed extension can expose the padding of a READ's page", is_race=True)
 def test_log_has_no_zeros_while_another_mount_truncates_it(start_cell, start_mount):
     cell = start_cell(location_servers=1)
     volume = cell.create_volume()

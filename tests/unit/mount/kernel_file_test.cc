@@ -83,5 +83,47 @@ TEST_F(RunningProbeTest, OldSizeIsNotOfferedAfterAnotherRevocation) {
   EXPECT_EQ(file_.get_probe_size({}), 116u);
 }
 
+TEST_F(RunningProbeTest, ExtensionWaitsForTheThreadAfterATruncation) {
+  file_.observe_status(/*data_version=*/3, 0, kNow + 10s);
+  file_.finish_size_probe(file_.start_size_probe(0));
+  file_.observe_status(/*data_version=*/4, 116, kNow + 10s);
+  EXPECT_EQ(file_.plan_update({}, kNow), Step::kAwaitProbe);
+  file_.finish_probe_thread(size_change_count_);
+  EXPECT_EQ(file_.plan_update({}, kNow), Step::kSetSize);
+}
+
+// An append has got its reply for the end offset 5000, after another client's truncation to 100.
+class TruncatedAppendTest : public testing::Test {
+ protected:
+  using Step = KernelFile::Step;
+  static constexpr TimePoint kNow{1h};
+
+  TruncatedAppendTest() {
+    file_.open();
+    file_.add_handle({.is_readable = true});
+    file_.observe_status(/*data_version=*/1, 100, kNow + 10s);
+    file_.record_extension(5000, /*thread=*/1, kNow);
+  }
+
+  KernelFile file_;
+};
+
+TEST_F(TruncatedAppendTest, NextWriteEndsTheWaitForTheReply) {
+  EXPECT_EQ(file_.plan_update({}, kNow), Step::kWait);
+  file_.finish_request(file_.start_request(KernelFile::RequestState::kDirectWrite, {5000, 5001}));
+  EXPECT_EQ(file_.plan_update({}, kNow), Step::kSetSize);
+}
+
+TEST_F(TruncatedAppendTest, DelayedExtensionDoesNotEndTheWaitForAProbeThread) {
+  const RequestScope read(file_, KernelFile::RequestState::kParkedRead, {4096, 8192});
+  const uint64_t size_change_count = file_.start_size_probe(100);
+  file_.start_probe_thread();
+  file_.finish_size_probe(size_change_count);
+  file_.observe_status(/*data_version=*/2, 116, kNow + 10s);
+  EXPECT_TRUE(file_.admit_read(read.id, /*data_version=*/2, kNow + 1s));
+  EXPECT_TRUE(file_.may_exceed_size(116));
+  EXPECT_EQ(file_.get_probe_size({}), 100u);
+}
+
 }  // namespace
 }  // namespace cellfs::mount
