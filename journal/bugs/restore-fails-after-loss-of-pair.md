@@ -14,4 +14,8 @@ starts no job while the standby is in sync. A standby that cannot take over evic
 primary's store is retired. It must not do so earlier: a rolled-back primary would then serve
 without a comparison. A blocked restore can be cancelled. Cost: one field in `StartJob`.
 
+**Second fix:** `backup restore`, `volume restore` and `volume promote` still failed, and `accept-loss`
+waited for ever. The check for both copies is now part of starting any restore job, and `accept-loss`
+cancels a job that its server refuses. Cost: one more call before the restore of an in-sync pair.
+
 **Test:** `tests/fault/test_lost_pair.py`.

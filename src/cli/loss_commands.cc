@@ -126,6 +126,8 @@ class AcceptLoss : public ToolCommand {
     request.set_job_id(started.job().id());
     request.set_allows_empty(allows_empty_);
     const auto reply = co_await tool.call<pb::AcceptLoss>(entry.server(), request, kScrubTimeout);
+    if (!reply && reply.error().code == ErrorCode::kUnavailable)
+      co_await maintenance::cancel_restore_job(tool, started.job().id());
     const auto completion = co_await watch_job(context, started.job());
     CO_TRY(reply);
     CO_TRY(completion);

@@ -84,13 +84,6 @@ bool is_lost(const pb::VolumeEntry& entry, const pb::LocalVolume& copy) {
   return is_superseded || copy.state() == pb::VOLUME_STATE_OFFLINE;
 }
 
-// Null if the volume has no store, or a retired one.
-const pb::StoreEntry* find_live_store(const pb::ServerEntry* server, const pb::VolumeEntry& entry) {
-  if (server == nullptr) return nullptr;
-  const auto* store = find_element(server->stores(), entry.store_id(), &pb::StoreEntry::store_id);
-  return store != nullptr && !store->is_retired() ? store : nullptr;
-}
-
 // A disk that has failed or is not mounted can return with newer contents than any backup.
 Task<Result<>> check_store_cannot_return(Tool& tool, const std::string& server,
                                          const pb::StoreEntry& store) {
@@ -265,32 +258,15 @@ class ServerRecovery {
     co_return true;
   }
 
-  // Only the copies of a pair end its term, so a restore may do that only if neither is left.
-  Task<Result<>> check_pair_is_lost(const pb::VolumeEntry& entry, bool has_standby_copy) {
-    bool has_copy = has_standby_copy;
-    if (!has_copy && !can_relocate(entry)) {
-      CO_TRY_ASSIGN(auto volumes,
-                    co_await list_read_write_volumes(tool_, entry.server(), {entry.id()}));
-      has_copy = volumes[entry.id()].incarnation() != 0;
-    }
-    if (!has_copy) co_return {};
-    co_return make_error(ErrorCode::kConflict,
-                         "its standby on {} is in sync, and takes over; if it does not, run "
-                         "`cellfs partition retire` for the lost partition",
-                         entry.standby().server());
-  }
-
   Task<Result<>> restore_entry(const pb::VolumeEntry& entry) {
     CO_TRY_ASSIGN(const auto standby, co_await find_standby_copy(tool_, entry));
-    const bool is_in_sync = entry.standby().is_in_sync();
-    if (is_in_sync) CO_TRY(co_await check_pair_is_lost(entry, standby.has_value()));
+    if (entry.standby().is_in_sync()) CO_TRY(co_await check_pair_is_lost(tool_, entry));
     auto chain = co_await tool_.run_on_worker(
         [&] { return repository_.find_chain_by_id(entry.id(), options_.time_ns); });
     RestoreTarget target{.server = options_.target_server,
                          .expected_entry = entry,
                          .requires_lost = true,
-                         .standby = standby,
-                         .lost_standby_term = is_in_sync ? entry.standby_term() : 0};
+                         .standby = standby};
     const bool prefers_standby = co_await tool_.run_on_worker([&] {
       return standby && (!chain || is_newer_than_chain(standby->copy, repository_, *chain));
     });

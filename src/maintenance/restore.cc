@@ -10,6 +10,7 @@ namespace {
 
 // A call can wait while the server copies the replaced volume's snapshots.
 constexpr Duration kRestoreCallTimeout = 24h;
+constexpr Duration kProbeTimeout = 5s;
 
 Task<Result<>> send_chunk(Tool& tool, std::string server, pb::WriteRestore::Request request) {
   CO_TRY(co_await tool.call<pb::WriteRestore>(std::move(server), std::move(request),
@@ -59,10 +60,8 @@ Task<Result<pb::VolumeEntry>> create_empty_volume(Tool& tool, std::string name, 
 
 Task<Result<pb::VolumeEntry>> start_target_job(Tool& tool, const RestoreTarget& target,
                                                pb::VolumeSettings settings) {
-  if (target.expected_entry) {
-    co_return co_await start_restore_job(tool, *target.expected_entry, target.server,
-                                         target.lost_standby_term);
-  }
+  if (target.expected_entry)
+    co_return co_await start_restore_job(tool, *target.expected_entry, target.server);
   const auto existing = co_await tool.get_location().lookup_volume(
       target.name, client::Consistency::kLinearizable, tool.get_deadline());
   if (!existing) {
@@ -110,7 +109,6 @@ Task<Result<>> encode_records(Tool& tool, stream::RecordSource& source, stream::
 // The entry decides only for a server that does not answer, because a disk may just have been lost.
 Task<bool> holds_release(Tool& tool, const pb::VolumeEntry& entry,
                          const pb::ReplicaEntry& replica) {
-  constexpr Duration kProbeTimeout = 5s;
   const auto server = tool.find_server(replica.server());
   if (replica.is_temporary() || (server && is_retired(**server))) co_return false;
   pb::ListLocalVolumes::Request request;
@@ -151,17 +149,45 @@ Task<Result<>> finish_restore(Tool& tool, const pb::VolumeEntry& entry) {
                        entry.name(), renewed.error().message);
 }
 
+Task<Result<>> check_pair_is_lost(Tool& tool, const pb::VolumeEntry& entry) {
+  bool has_copy = false;
+  if (find_live_store(tool.find_server(entry.server()).value_or(nullptr), entry) != nullptr) {
+    pb::ListLocalVolumes::Request request;
+    request.add_volume_ids(entry.id());
+    CO_TRY_ASSIGN(const auto reply,
+                  co_await tool.call<pb::ListLocalVolumes>(entry.server(), request, kProbeTimeout));
+    has_copy = std::ranges::any_of(reply.volumes(), [](const pb::LocalVolume& copy) {
+      return !copy.is_replica() && copy.incarnation() != 0;
+    });
+  }
+  if (!has_copy) {
+    CO_TRY_ASSIGN(const auto standby, co_await find_standby_copy(tool, entry));
+    if (!standby) co_return {};
+  }
+  co_return make_error(ErrorCode::kConflict,
+                       "its standby on {} is in sync, and takes over; if it does not, run "
+                       "`cellfs partition retire` for the lost partition",
+                       entry.standby().server());
+}
+
 Task<Result<pb::VolumeEntry>> start_restore_job(Tool& tool, pb::VolumeEntry entry,
-                                                std::string server, uint64_t lost_standby_term) {
+                                                std::string server) {
   pb::StartJob::Request request;
   request.set_volume_id(entry.id());
   request.set_kind(pb::JOB_KIND_RESTORE);
   request.set_target_server(std::move(server));
   request.set_expected_incarnation(entry.incarnation());
-  request.set_lost_standby_term(lost_standby_term);
+  if (entry.standby().is_in_sync() && co_await check_pair_is_lost(tool, entry))
+    request.set_lost_standby_term(entry.standby_term());
   CO_TRY_ASSIGN(const auto reply,
                 co_await tool.get_location().write<pb::StartJob>(request, tool.get_deadline()));
   co_return reply.volume();
+}
+
+Task<> cancel_restore_job(Tool& tool, uint64_t job_id) {
+  pb::CancelJob::Request request;
+  request.set_job_id(job_id);
+  (void)co_await tool.get_location().write<pb::CancelJob>(request, tool.get_deadline(5s));
 }
 
 Task<Result<RestoreReport>> run_restore_job(Tool& tool, pb::VolumeEntry entry, RestoreTarget target,
@@ -188,9 +214,7 @@ Task<Result<RestoreReport>> run_restore_job(Tool& tool, pb::VolumeEntry entry, R
         send_stream(tool, job.server(), begun->claim(), target.expected_version,
                     std::move(produce_chunks), report));
   } else {
-    pb::CancelJob::Request cancel_request;
-    cancel_request.set_job_id(job.id());
-    (void)co_await tool.get_location().write<pb::CancelJob>(cancel_request, tool.get_deadline(5s));
+    co_await cancel_restore_job(tool, job.id());
   }
   // After a failure too, so that the volume is free when the command returns.
   const auto completion =

@@ -20,7 +20,6 @@ struct RestoreTarget {
   bool requires_lost = false;  // kExists if the volume's server has its current contents.
   std::optional<ServerCopy> standby = {};        // The volume gets its snapshots.
   std::vector<std::string> content_labels = {};  // For a snapshot of the restored contents.
-  uint64_t lost_standby_term = 0;                // As in StartJob. Requires `expected_entry`.
 };
 
 struct RestoreReport {
@@ -48,10 +47,16 @@ Task<Result<RestoreReport>> restore_volume(Tool& tool, RestoreTarget target,
 using ChunkSink = std::function<Task<Result<>>(std::string)>;
 using ChunkProducer = std::function<Task<Result<>>(ChunkSink)>;
 
+// Only the copies of an in-sync pair end its term, so a restore may do that only if neither is
+// left. kConflict if one is.
+Task<Result<>> check_pair_is_lost(Tool& tool, const pb::VolumeEntry& entry);
+
 // Starts a restore job on `server` (empty: the volume's own). kStale if the volume was restored
-// since `entry` was read.
+// since `entry` was read. The job ends the term of an in-sync pair that has lost both copies.
 Task<Result<pb::VolumeEntry>> start_restore_job(Tool& tool, pb::VolumeEntry entry,
-                                                std::string server, uint64_t lost_standby_term = 0);
+                                                std::string server);
+// For a job that its server has refused to begin.
+Task<> cancel_restore_job(Tool& tool, uint64_t job_id);
 // Supplies the contents for the restore job of `entry`, and waits for the job's end.
 Task<Result<RestoreReport>> run_restore_job(Tool& tool, pb::VolumeEntry entry, RestoreTarget target,
                                             ChunkProducer produce_chunks);

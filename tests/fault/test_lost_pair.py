@@ -2,6 +2,7 @@
 
 import pytest
 
+from support.backup import read_tree
 from support.cell import wait_until
 from support.volumes import create_pair, replace_disk, save_disk, wait_for_jobs, wait_for_standby
 
@@ -27,6 +28,12 @@ def replace_both_disks(cell, saved_standby_directory=None):
     cell.start_node("file-2")
 
 
+def wait_for_empty_partitions(cell, *nodes):
+    for node in nodes:
+        wait_until(lambda node=node: any(
+            not row["problem"] for row in cell.run_json("partition", "list", node)))
+
+
 def restore_server(cell, repository, name):
     command = ["backup", "restore-server", "file-1", "--repository", repository]
     wait_until(lambda: cell.run(*command, status=None).returncode == 0)
@@ -40,11 +47,41 @@ def test_restore_server_after_both_disks_are_replaced(cell, tmp_path):
     restore_server(cell, tmp_path, name)
 
 
+@pytest.mark.parametrize("command", ["backup restore", "volume restore", "promote", "accept-loss"])
+def test_single_volume_is_recovered_after_both_disks_are_replaced(cell, tmp_path, command):
+    name = create_backed_up_pair(cell, tmp_path / "repository")
+    cell.run("volume", "dump", name, "--output", tmp_path / "dump")
+    cell.run("volume", "add-replica", name, "file-0")
+    cell.run("volume", "release", name)
+    replace_both_disks(cell)
+    wait_for_empty_partitions(cell, "file-1", "file-2")
+    cell.run(*{
+        "backup restore": ("backup", "restore", name, "--repository", tmp_path / "repository"),
+        "volume restore": ("volume", "restore", name, "--input", tmp_path / "dump"),
+        "promote": ("volume", "promote", name, "file-1"),
+        "accept-loss": ("volume", "accept-loss", name, "--empty"),
+    }[command])
+    cell.run("file", "get", f"{name}:/", tmp_path / "output")
+    expected_files = {} if command == "accept-loss" else {"file": b"in the backup"}
+    assert read_tree(tmp_path / "output") == expected_files
+    wait_for_standby(cell, name)
+
+
 def test_restore_that_the_term_blocks_leaves_no_job(cell, tmp_path):
     name = create_backed_up_pair(cell, tmp_path)
-    replace_both_disks(cell)
+    cell.write_file(f"{name}:/file", b"only on the standby")
+    cell.pause_node("location-0")  # Neither server can end the term.
+    cell.kill_node("file-2")
+    replace_disk(cell, "file-1")
+    cell.resume_node("location-0")
+    cell.start_node("file-1")
+    wait_for_empty_partitions(cell, "file-1")
     cell.run("backup", "restore", name, "--repository", tmp_path, status=1)
     wait_for_jobs(cell)
+    cell.run("volume", "accept-loss", name, "--timeout", 60, status=1)
+    wait_for_jobs(cell)
+    cell.start_node("file-2")
+    assert cell.read_file(f"{name}:/file") == b"only on the standby"
 
 
 def test_restore_server_after_a_retirement_with_a_rolled_back_standby(cell, tmp_path):
