@@ -11,10 +11,13 @@ and later nightly snapshots were gone.
 **Fix.** Each dump's entry records the names with their volume versions, and a repair reads them from the primary. Only the current version can get a name, so one that the newer list lacks at an
 earlier version was deleted. Names at the restored version go to a snapshot of the restored contents. A backup that finds a named snapshot deleted writes an entry even if no file has changed.
 
-**Limits.** No surviving disk records a deletion after both the eviction and the last backup. If no file has changed between a snapshot and the backup, its deletion cannot be told from its creation after
-that backup, so it is kept. Snapshots of the versions between the standby's and the backup's are lost with the disk, as without a standby.
+**Second fix.** If no file had changed between a snapshot and the backup, its deletion could not be told from its creation after that backup, and it came back. The entry now also records the volume's
+epoch, which an eviction raises. A standby with a lower epoch predates the list. An idle volume gets one entry without data after each eviction.
+
+**Limits.** No surviving disk records a deletion after both the eviction and the last backup. Snapshots of the versions between the standby's and the backup's are lost with the disk, as without a standby.
 
 **Cost.** About 35 bytes for each snapshot in each entry of the repository. Earlier entries have no list, and keep all of the standby's names.
 
-**Test.** In `test_standby_and_damage.py`: `test_recovery_omits_a_snapshot_that_was_deleted_before_the_backup`, `test_recovery_takes_the_snapshot_names_of_the_last_backup`,
+**Test.** In `test_standby_and_damage.py`: `test_recovery_omits_a_snapshot_that_was_deleted_before_the_backup`, `test_recovery_omits_a_deleted_snapshot_of_an_unchanged_volume`,
+`test_recovery_takes_the_snapshot_names_of_the_last_backup`,
 `test_repair_from_a_standby_keeps_the_newer_backup_snapshot` and `test_repair_from_a_standby_follows_later_changes_of_snapshots`.

@@ -232,7 +232,7 @@ class Backup : public VolumeVisitor {
       plan.is_needed = history.back().state_id() != plan.entry.state_id() ||
                        history.back().is_unreadable() ||
                        history.back().volume_name() != volume.name() ||
-                       lacks_snapshot_name(plan.entry, history.back());
+                       may_record_deletion(plan.entry, history.back());
       return plan;
     }
     for (const pb::DumpEntry& dump : history | std::views::reverse) {

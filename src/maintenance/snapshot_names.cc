@@ -28,11 +28,15 @@ void record_snapshot_names(const pb::LocalVolume& volume, const pb::Snapshot& cl
     snapshot.add_labels(label);
   }
   dump.set_listed_version(volume.volume_version());
+  dump.set_listed_epoch(volume.epoch());
   dump.set_volume_version(clone.volume_version());
 }
 
 // Every run replaces the other names, and an idle volume must not get an entry for that.
-bool lacks_snapshot_name(const pb::DumpEntry& dump, const pb::DumpEntry& earlier) {
+bool may_record_deletion(const pb::DumpEntry& dump, const pb::DumpEntry& earlier) {
+  // An evicted standby can have a name that was created and deleted between the two runs.
+  if (dump.listed_epoch() > std::max(earlier.listed_epoch(), earlier.snapshot_id() + 1))
+    return true;
   const std::set<SnapshotName> names = list_snapshot_names(dump.snapshots());
   return std::ranges::any_of(list_snapshot_names(earlier.snapshots()), [&](const auto& name) {
     return name.first != kBackupLabel && !name.first.starts_with(kNightlyLabelPrefix) &&
@@ -59,8 +63,11 @@ void update_snapshot_names(RestoreTarget& target, const Snapshots& snapshots,
 
 void update_snapshot_names(RestoreTarget& target, const pb::DumpEntry& dump) {
   if (!target.standby || dump.snapshots().empty()) return;
-  const bool is_former = target.standby->copy.incarnation() < dump.incarnation();
-  update_snapshot_names(target, dump.snapshots(), is_former ? UINT64_MAX : dump.listed_version(),
+  const pb::StoredCopyInfo& copy = target.standby->copy;
+  const bool predates_listing = copy.incarnation() < dump.incarnation() ||
+                                (copy.epoch() != 0 && copy.epoch() < dump.listed_epoch());
+  update_snapshot_names(target, dump.snapshots(),
+                        predates_listing ? UINT64_MAX : dump.listed_version(),
                         dump.volume_version());
 }
 

@@ -17,8 +17,8 @@ std::set<SnapshotName> list_snapshot_names(const Snapshots& snapshots);
 // Records in `dump` the names that `volume` has after a backup run has cloned it as `clone`.
 void record_snapshot_names(const pb::LocalVolume& volume, const pb::Snapshot& clone,
                            pb::DumpEntry& dump);
-// Whether a user has deleted a snapshot that `earlier` records.
-bool lacks_snapshot_name(const pb::DumpEntry& dump, const pb::DumpEntry& earlier);
+// Whether a user may have deleted a snapshot that `earlier` records or an evicted standby has.
+bool may_record_deletion(const pb::DumpEntry& dump, const pb::DumpEntry& earlier);
 
 // `snapshots` are later than the standby of `target`, and complete below `listed_version`. Omits
 // the standby's names that they lack, and gives the restored contents those of `restored_version`.

@@ -163,6 +163,29 @@ def test_recovery_omits_a_snapshot_that_was_deleted_before_the_backup(cell, tmp_
     assert "deleted" not in list_snapshot_names(cell, name)
 
 
+@pytest.mark.parametrize("has_earlier_backup", [False, True])
+def test_recovery_omits_a_deleted_snapshot_of_an_unchanged_volume(cell, tmp_path,
+                                                                  has_earlier_backup):
+    name = create_pair(cell)
+    cell.write_file(f"{name}:/file", b"contents")
+    if has_earlier_backup:
+        cell.run("backup", "run", "--repository", tmp_path)
+    for snapshot_name in ("kept", "deleted"):
+        cell.run("volume", "snapshot", name, snapshot_name)
+    evict_standby(cell, name)
+    cell.run("volume", "delete-snapshot", name, "deleted")
+    cell.run("backup", "run", "--repository", tmp_path, status=None)
+    dumps = cell.run_json("backup", "list", name, "--repository", tmp_path)
+    cell.run("backup", "run", "--repository", tmp_path, status=None)
+    assert cell.run_json("backup", "list", name, "--repository", tmp_path) == dumps
+    expected_names = list_user_snapshots(cell, name)
+    assert "kept" in expected_names and "deleted" not in expected_names
+    retire_server(cell, "file-1")
+    start_file_server(cell, "file-2")
+    cell.run("backup", "restore-server", "file-1", "--to", "file-0", "--repository", tmp_path)
+    assert list_user_snapshots(cell, name) == expected_names
+
+
 def test_recovery_fails_if_the_standby_stops_before_it_has_sent_its_snapshots(cell, tmp_path):
     name = create_pair(cell)
     cell.run("volume", "snapshot", name, "named")

@@ -45,6 +45,7 @@ void describe_contents(const StoredCopy& copy, bool includes_snapshots, pb::Loca
   result.set_store_id(copy.partition->get_store_id());
   result.set_incarnation(info.metadata->volume().incarnation());
   result.set_volume_version(info.usage.version);
+  result.set_epoch(info.metadata->epoch());
   result.set_release(get_current_release(*info.metadata));
   result.set_used_bytes(info.usage.used_bytes);
   result.set_file_count(info.usage.file_count);
