@@ -12,6 +12,11 @@ inline uint64_t get_highest_incarnation(const pb::VolumeEntry& entry) {
   return std::max(entry.incarnation(), entry.skipped_incarnation());
 }
 
+// The database can lack releases that the source has, as after `location vouch`.
+inline uint64_t get_next_release(uint64_t entry_release, const pb::JobCompletion& completion) {
+  return std::max(entry_release, completion.last_release()) + 1;
+}
+
 // Orders the states of a pb::VolumeEntry or a pb::Principal around a vouch.
 uint64_t get_original_generation(const auto& entry) {
   return entry.lost_generation() != 0 ? entry.lost_generation() : entry.generation();

@@ -2,11 +2,14 @@
 
 import contextlib
 import os
+import subprocess
+import time
 
 import pytest
 
 from support.cell import wait_until
 from support.known_issues import mark_known_issue
+from support.node_firewall import NodeFirewall
 from support.volumes import (list_snapshot_names, lose_database, show_volume, wait_for_jobs,
                              wait_for_standby)
 
@@ -196,10 +199,86 @@ def test_open_file_outlasts_the_loss_of_the_database_in_a_move(start_cell, start
                                          "move", "home", "file-1")
 
 
-@mark_known_issue("the lost database may have committed the release", is_race=True)
 def test_open_file_outlasts_the_loss_of_the_database_in_a_release(start_cell, start_mount,
                                                                   tmp_path):
     write_after_database_loss_during_job(start_cell, start_mount, tmp_path, "release", "home")
+
+
+def has_unsent_data(port):
+    """The kernel retransmits the data of a killed process until the peer resets the connection."""
+    return bool(subprocess.check_output(["ss", "-Htn", "state", "fin-wait-1", f"sport = :{port}"]))
+
+
+def commit_release_without_a_reply(cell, firewall, name):
+    """Returns its number and contents. location-0 is then down, and file-0 awaits its reply."""
+    def try_commit_release():
+        release = show_volume(cell, name)["release"] + 1
+        contents = f"release {release}".encode()
+        cell.write_file(f"{name}:/released", contents)
+        cell.pause_node("file-1")
+        with cell.start_command("volume", "release", name) as command:
+            wait_until(lambda: cell.run_json("job", "list"))
+            command.kill()
+        cell.create_volume("--server", "file-0")  # Waits until the server has the job.
+        # Only a packet with the volume's entry is that large.
+        with firewall.drop_packets("location-0", min_bytes=len(name) + 130):
+            cell.resume_node("file-1")
+            deadline = time.monotonic() + 3
+            while time.monotonic() < deadline:
+                replicas = show_volume(cell, name)["replicas"]
+                if any(row["server"] == "file-1" and row["release"] == release for row in replicas):
+                    cell.kill_node("location-0")
+                    wait_until(lambda: not has_unsent_data(cell.get_address("location-0")[1]))
+                    return release, contents
+        wait_for_jobs(cell)
+        return None
+
+    return wait_until(try_commit_release, timeout_s=20, description="the commit of a release")
+
+
+def test_release_that_only_the_lost_database_committed_keeps_its_number(client_network, start_cell,
+                                                                        start_mount, tmp_path):
+    cell = start_cell(file_servers=2, location_servers=1)
+    firewall = NodeFirewall(cell, "file-0")
+    name = "v" * 60
+    cell.run("volume", "create", name, "--server", "file-0")
+    cell.write_file(f"{name}:/file", b"first")
+    cell.run("volume", "add-replica", name, "file-1")
+    cell.run("volume", "release", name)
+    cell.run("backup", "run", "--repository", tmp_path)
+    mount = start_mount(cell, name, "--outage-timeout", "30s")
+    with (mount.path / "file").open("r+b", buffering=0) as file:
+        release, contents = commit_release_without_a_reply(cell, firewall, name)
+        lose_database(cell)
+        wait_until(lambda: len(cell.run_json("partition", "list")) == 2)
+        cell.run("backup", "restore-cell", "--repository", tmp_path)
+        wait_for_jobs(cell)
+        file.write(b"later")
+        os.fsync(file.fileno())
+    assert show_volume(cell, name)["release"] == release
+    assert cell.read_file(f"{name}.readonly:/released") == contents
+    assert cell.read_file(f"{name}.readonly:/file") == b"first"
+    cell.run("volume", "release", name)
+    assert cell.read_file(f"{name}.readonly:/file") == b"later"
+
+
+@mark_known_issue("nothing proves that the disk is current")
+def test_open_file_outlasts_a_reboot_without_the_database(start_cell, start_mount, tmp_path):
+    cell = start_cell(location_servers=1)
+    create_named_volumes(cell, "home")
+    cell.run("backup", "run", "--repository", tmp_path)
+    mount = start_mount(cell, "home", "--outage-timeout", "30s")
+    with (mount.path / "file").open("r+b", buffering=0) as file:
+        cell.kill_node("location-0")
+        cell.kill_node("file-0")
+        next(cell.directory.glob("nodes/file-0/run/position-*")).unlink()
+        lose_database(cell)
+        cell.start_node("file-0")
+        wait_until(lambda: cell.run_json("partition", "list"))
+        cell.run("backup", "restore-cell", "--repository", tmp_path)
+        wait_for_jobs(cell)
+        file.write(b"next")
+        os.fsync(file.fileno())
 
 
 def test_retention_and_placement_settings_outlast_the_database(start_cell, tmp_path):

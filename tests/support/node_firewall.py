@@ -28,11 +28,12 @@ class NodeFirewall:
             assert start.wait() == 0
 
     @contextlib.contextmanager
-    def drop_packets(self, *peers):
+    def drop_packets(self, *peers, min_bytes=0):
         """Affects the connections that the node opens to `peers`."""
         ports = ", ".join(str(self.cell.get_address(peer)[1]) for peer in peers)
         run_program("nft", "-f", "-", input="".join(
-            f"add rule ip node input ct mark {NODE_GROUP_ID} tcp {side} {{ {ports} }} drop\n"
+            f"add rule ip node input ct mark {NODE_GROUP_ID} tcp {side} {{ {ports} }} "
+            f"meta length >= {min_bytes} drop\n"
             for side in ("sport", "dport")))
         try:
             yield

@@ -237,9 +237,14 @@ void Reconciler::apply_entry(VolumeId id, const pb::VolumeEntry* entry) {
     tracked.min_generation = entry->generation();
     if (local.read_write && local.read_write.partition->get_store_id() == entry->store_id())
       tracked.verified_store_id = entry->store_id();
-    if (entry->job().kind() == pb::JOB_KIND_MOVE) tracked.move_job_id = entry->job().id();
+    const pb::Job& job = entry->job();
     if (link_.get_current_time() == TimePoint{})
-      last_inherited_job_id_ = std::max(last_inherited_job_id_, entry->job().id());
+      last_inherited_job_id_ = std::max(last_inherited_job_id_, job.id());
+    // An earlier process may have reported the success of an inherited release.
+    if (job.kind() == pb::JOB_KIND_MOVE ||
+        (job.kind() == pb::JOB_KIND_RELEASE && job.id() > last_inherited_job_id_)) {
+      tracked.accounted_job_id = job.id();
+    }
     if (!local.entry || local.entry->job().id() != entry->job().id()) {
       local.restore_deadline = Clock::now() + kRestoreStartTimeout;
       local.sent_bytes = 0;
@@ -337,11 +342,16 @@ Task<Result<>> Reconciler::execute_step(LocalVolume& local, Step step) {
   if (step == Step::kRetainCopy) co_return co_await retain_displaced_copy(local);
   if (step == Step::kOfferCopy) co_return co_await offer_copy(local);
   const bool is_transfer = step == Step::kRelease || step == Step::kCopyToTarget;
+  const uint64_t previous_release = local.entry ? local.entry->release() : 0;
   if (is_transfer) transferring_.insert(&local);
   StepResult outcome = co_await run_step(context_, local, step, collect_facts(local));
   if (is_transfer) transferring_.erase(&local);
   CO_TRY_ASSIGN(auto completion, std::move(outcome));
   if (!completion) co_return {};
+  if (step == Step::kRelease && !completion->has_error()) {
+    tracked_.at(local.id).last_release = {completion->job_id(),
+                                          client::get_next_release(previous_release, *completion)};
+  }
 
   // The step has returned, and so has released its claims.
   const uint64_t reported_generation = local.entry ? local.entry->generation() : 0;
@@ -381,13 +391,24 @@ bool Reconciler::can_keep_incarnation(const LocalVolume& local) const {
       (local.entry && local.entry->unpromoted_term() == state.paired_term()) ||
       (local.standby_lease_expiry && Clock::now() < local.standby_lease_expiry->load());
   LabelChanges job_labels = list_labels(*copy.get_metadata(), kJobLabelPrefix);
-  job_labels.erase(make_job_label(tracked.move_job_id));
+  job_labels.erase(make_job_label(tracked.accounted_job_id));
+  job_labels.erase(make_job_label(tracked.last_release.job_id));
   return is_verified && is_only_primary && job_labels.empty();
 }
 
 Task<Result<>> Reconciler::offer_copy(LocalVolume& local) {
   pb::CopyReport report = make_copy_report(local.read_write.get_facts(), /*is_displaced=*/false);
   report.set_keeps_incarnation(can_keep_incarnation(local));
+  // Read-only copies may already serve this release, so its number must keep its snapshot.
+  const auto [job_id, release] = tracked_.at(local.id).last_release;
+  const SnapshotId snapshot =
+      get_labelled_snapshot(*local.read_write.get_metadata(), make_job_label(job_id));
+  if (report.keeps_incarnation() && snapshot != SnapshotId{}) {
+    pb::VolumeEntry& volume = *report.mutable_volume();
+    volume.set_release(release);
+    volume.set_release_snapshot_id(std::to_underlying(snapshot));
+    volume.set_release_incarnation(volume.incarnation());
+  }
   const pb::VolumeResult result = co_await link_.report_copy(std::move(report));
   apply_entry(local.id, result.has_volume() ? &result.volume() : nullptr);
   co_return {};

@@ -32,13 +32,22 @@ class Reconciler {
     Signal changed;
   };
 
+  // A release job's success, which the database commits unless it is lost first.
+  struct ReportedRelease {
+    uint64_t job_id = 0;
+    uint64_t number = 0;
+  };
+
   struct TrackedVolume {
     LocalVolume* local = nullptr;
     uint64_t min_generation = 0;    // Of an entry that is not obsolete.
     uint64_t cell_incarnation = 0;  // In which the database last mentioned the volume.
     bool is_unlisted = false;
     uint64_t verified_store_id = 0;  // Of the read-write copy, if an entry has named that store.
-    uint64_t move_job_id = 0;        // The last one that an entry has named.
+    // The last job that an entry has named, if its snapshot can be a release only as
+    // `last_release`.
+    uint64_t accounted_job_id = 0;
+    ReportedRelease last_release;
     std::optional<uint64_t> reported_release;
     StepRunner read_write;
     StepRunner replica{.is_replica = true};

@@ -22,8 +22,8 @@ bool is_store_lost(const Database& database, const std::string& server, uint64_t
 void record_job_result(pb::VolumeEntry& entry, pb::JobCompletion& completion) {
   const pb::Job& job = entry.job();
   if (job.kind() == pb::JOB_KIND_RELEASE) {
-    // The database can lack releases or a restore that the source has, as after `location vouch`.
-    entry.set_release(std::max(entry.release(), completion.last_release()) + 1);
+    entry.set_release(client::get_next_release(entry.release(), completion));
+    // After `location vouch`, the database can also lack a restore.
     entry.set_incarnation(std::max(entry.incarnation(), completion.incarnation()));
     entry.set_release_snapshot_id(completion.snapshot_id());
     entry.set_release_incarnation(entry.incarnation());
