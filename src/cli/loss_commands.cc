@@ -157,6 +157,8 @@ class AcceptLoss : public ToolCommand {
     CO_TRY_ASSIGN(const auto reply,
                   co_await tool.call<pb::CheckVolumes>(entry.server(), request, kScrubTimeout));
     if (!reply.results(0).damaged_ranges().empty()) co_return {};
+    if (reply.results(0).has_error())
+      co_return std::unexpected(from_proto(reply.results(0).error()));
     co_return make_error(ErrorCode::kInvalidArgument,
                          "volume {} is not offline and has no unreadable data", name_);
   }

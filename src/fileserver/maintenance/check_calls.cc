@@ -65,7 +65,7 @@ ReplyTask<pb::CheckStandby> request_standby_check(Context& context, StoredCopy c
 
 // Checks an in-sync standby meanwhile. One that is evicted first gets no result.
 Task<Result<pb::CheckResult>> check_copies(Context& context, uint64_t volume_id,
-                                           const pb::CheckVolumes::Request& request) {
+                                           pb::CheckVolumes::Request request) {
   CO_TRY_ASSIGN(const LocalVolume* const local, context.volumes.find_volume(volume_id));
   const auto entry = local->entry;
   if (request.is_replica() || !local->standby_lease_expiry || !entry ||
@@ -98,8 +98,14 @@ Task<Result<pb::CheckResult>> check_copies(Context& context, uint64_t volume_id,
 Task<> check_volume(Context& context, const rpc::Call& call, uint64_t volume_id,
                     const pb::CheckVolumes::Request& request, pb::CheckResult& result) {
   Result<pb::CheckResult> checked = make_error(ErrorCode::kTimeout, "the call's deadline passed");
-  if (Clock::now() < call.get_deadline())
-    checked = co_await check_copies(context, volume_id, request);
+  if (Clock::now() < call.get_deadline()) {
+    pb::CheckVolumes::Request options;  // Without the batch's volume IDs.
+    options.set_is_replica(request.is_replica());
+    options.set_scrubs_data(request.scrubs_data());
+    auto task = check_copies(context, volume_id, std::move(options));
+    if (!request.is_replica()) task = run_unless_isolated(context, volume_id, std::move(task));
+    checked = co_await std::move(task);
+  }
   if (checked) {
     result = *std::move(checked);
     context.scrubbed_bytes += result.scrubbed_bytes();

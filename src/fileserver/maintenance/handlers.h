@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/busy_error.h"
+#include "fileserver/jobs/cancellation.h"
 #include "fileserver/volumes/context.h"
 #include "proto/maintenance.pb.h"
 
@@ -35,6 +36,24 @@ inline Result<> check_not_stalled(const StoredCopy& copy) {
   if (!copy || copy.partition->get_storage().get_write_wait() < kMaxWriteWait) return {};
   return make_error(ErrorCode::kOffline, "store {:016x} has not completed a write for {} s",
                     copy.partition->get_store_id(), kMaxWriteWait / 1s);
+}
+
+// A primary that is cut off from its standby and the majority completes no commit, and may have
+// been replaced. The delay exceeds the time in which a connected one evicts its standby.
+inline Result<> check_not_isolated(const LocalVolume& local) {
+  constexpr Duration kIsolationDelay = 3s;
+  const auto& expiry = local.standby_lease_expiry;
+  if (!expiry || expiry->load() > Clock::now() - kIsolationDelay) return {};
+  return make_failover_error(local.id);
+}
+
+// `task` continues after an interruption, so it must own what it uses.
+template <typename T>
+Task<Result<T>> run_unless_isolated(Context& context, uint64_t volume_id, Task<Result<T>> task) {
+  CO_TRY_ASSIGN(const LocalVolume* const local, context.volumes.find_volume(volume_id));
+  if (!local->standby_lease_expiry) co_return co_await std::move(task);
+  co_return co_await run_interruptible(context.loop, std::move(task),
+                                       [local] { return check_not_isolated(*local); });
 }
 
 inline Result<StoredCopy> find_online_copy(Context& context, uint64_t volume_id,

@@ -50,6 +50,7 @@ Task<Result<>> commit_under_claim(Context& context, ClaimRequest request,
   const uint64_t volume_id = std::to_underlying(request.volume);
   CO_TRY_ASSIGN(const LocalVolume* const local, context.volumes.find_volume(volume_id));
   CO_TRY(check_not_stalled(local->read_write));
+  CO_TRY(check_not_isolated(*local));
   // A caller that only retried would starve behind holders that queue.
   request.wait_deadline = Clock::now() + kMaxClaimWait;
   CO_TRY_ASSIGN(const ScopedClaim claim,
@@ -83,8 +84,12 @@ Result<> hold_replaced_backup(const Context& context, volume::Transaction& trans
                                replaced);
 }
 
-Task<> clone_volume(Context& context, const std::string& holder,
-                    const pb::CloneVolumes::Request& request, pb::CloneResult& result) {
+using CloneRequestPtr = std::shared_ptr<const pb::CloneVolumes::Request>;
+
+Task<Result<pb::CloneResult>> commit_clone(Context& context, ClaimRequest claim_request,
+                                           CloneRequestPtr shared_request) {
+  const pb::CloneVolumes::Request& request = *shared_request;
+  pb::CloneResult result;
   const auto take_snapshot = [&](volume::Transaction& transaction) -> Result<> {
     TRY_ASSIGN(const volume::SnapshotPin pin, transaction.create_snapshot());
     *result.mutable_snapshot() = *pin;
@@ -105,11 +110,19 @@ Task<> clone_volume(Context& context, const std::string& holder,
     TRY(check_named_snapshot_count(transaction.get_metadata()));
     return prune_labels(transaction, request);
   };
-  const Result<> cloned = co_await commit_under_claim(
-      context, {VolumeId{result.volume_id()}, holder, "clone"}, take_snapshot);
-  if (cloned) co_return;
-  result.clear_snapshot();
-  *result.mutable_error() = to_proto(cloned.error());
+  CO_TRY(co_await commit_under_claim(context, std::move(claim_request), take_snapshot));
+  co_return result;
+}
+
+Task<> clone_volume(Context& context, const std::string& holder, CloneRequestPtr request,
+                    pb::CloneResult& result) {
+  auto task = commit_clone(context, {VolumeId{result.volume_id()}, holder, "clone"}, request);
+  // Only a backup run prunes. It repeats the clone, so its batch need not wait for the outcome.
+  if (!request->pruned_label_prefix().empty())
+    task = run_unless_isolated(context, result.volume_id(), std::move(task));
+  const Result<pb::CloneResult> cloned = co_await std::move(task);
+  if (cloned) result.MergeFrom(*cloned);
+  if (!cloned) *result.mutable_error() = to_proto(cloned.error());
 }
 
 ReplyTask<pb::CloneVolumes> clone_volumes(Context& context, rpc::Call& call,
@@ -118,8 +131,10 @@ ReplyTask<pb::CloneVolumes> clone_volumes(Context& context, rpc::Call& call,
   pb::CloneVolumes::Reply reply;
   for (const uint64_t volume_id : request.volume_ids())
     reply.add_results()->set_volume_id(volume_id);
+  const auto shared_request = std::make_shared<const pb::CloneVolumes::Request>(std::move(request));
   co_await run_concurrently(reply.results_size(), kCommitConcurrency, [&](size_t index) {
-    return clone_volume(context, call.get_identity().name, request, *reply.mutable_results(index));
+    return clone_volume(context, call.get_identity().name, shared_request,
+                        *reply.mutable_results(index));
   });
   co_return reply;
 }

@@ -289,6 +289,11 @@ Task<Result<>> StandbyCoordinator::unpair_copy(Pair& pair) {
 Task<Result<>> StandbyCoordinator::demote_copy(Pair& pair) {
   LocalVolume& local = *pair.local;
   stop_serving(pair);
+  // A tool would keep renewing its claim, which blocks mutations if the volume returns.
+  for (const ClaimGrant& grant : context_.claims.list_claims()) {
+    if (grant.request.volume == local.id && grant.request.connection != nullptr)
+      context_.claims.release_claim(local.id, grant.fencing_number);
+  }
   CO_TRY(co_await copies_.demote_copy(local));
   const bool has_other_primary = local.entry && local.entry->server() != context_.self.name;
   if (const auto primary =
