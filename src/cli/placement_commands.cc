@@ -19,6 +19,11 @@ constexpr size_t kMaxDrainPassCount = 10;
 constexpr Duration kMinLoadDuration = 1s;
 constexpr Duration kDefaultLoadDuration = 10s;
 
+// The volume was renamed, moved or removed after the command listed it.
+bool is_obsolete_plan(const Error& error) {
+  return error.code == ErrorCode::kStale || error.code == ErrorCode::kNoSuchVolume;
+}
+
 class PlacementCommand : public ToolCommand {
  public:
   PlacementCommand() : ToolCommand("placement") {}
@@ -97,9 +102,7 @@ class PlacementCommand : public ToolCommand {
     request.set_expected_server(move.source);
     const Result<pb::Job> job = co_await start_job_in_turn(context, request);
     if (!job) {
-      const ErrorCode code = job.error().code;
-      if (ignores_stale && (code == ErrorCode::kStale || code == ErrorCode::kNoSuchVolume))
-        co_return;
+      if (ignores_stale && is_obsolete_plan(job.error())) co_return;
       co_return record_move(move, std::unexpected(job.error()));
     }
     const auto completion = co_await watch_job(context, *job);
@@ -242,15 +245,21 @@ class DrainServer : public PlacementCommand {
     if (!has_standby_copy(entry)) co_return;
     Result<std::string> target = "(automatic)";
     if (!is_dry_run_) target = co_await add_standby(context, entry, {});
-    record_move({{entry.id(), entry.name() + " (standby)"}, server_, target.value_or("")},
-                target ? Result<>() : std::unexpected(target.error()));
+    record_replacement(entry.id(), entry.name() + " (standby)", target);
   }
 
   Task<> drain_replica(Tool& tool, const pb::VolumeEntry& entry) {
     if (!has_configured_replica(entry)) co_return;
     Result<std::string> target = "(automatic)";
     if (!is_dry_run_) target = co_await replace_replica(tool, entry, server_);
-    record_move({{entry.id(), entry.name() + ".readonly"}, server_, target.value_or("")},
+    record_replacement(entry.id(), entry.name() + ".readonly", target);
+  }
+
+  void record_replacement(uint64_t volume_id, std::string copy_name,
+                          const Result<std::string>& target) {
+    if (!target && is_obsolete_plan(target.error()))
+      return;  // The next pass lists the volume again.
+    record_move({{volume_id, std::move(copy_name)}, server_, target.value_or("")},
                 target ? Result<>() : std::unexpected(target.error()));
   }
 

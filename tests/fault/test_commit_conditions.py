@@ -7,7 +7,8 @@ import time
 import pytest
 
 from support.cell import wait_until
-from support.volumes import hold_move, list_snapshot_names, show_volume
+from support.node_firewall import NodeFirewall
+from support.volumes import create_pair, hold_move, list_snapshot_names, show_volume
 
 
 @pytest.fixture
@@ -45,6 +46,18 @@ def test_drain_moves_a_volume_that_is_arriving(cell):
             cell.resume_node("file-0")
     assert drain.returncode == 0
     assert show_volume(cell, name)["server"] != "file-1"
+
+
+@pytest.mark.parametrize("options", [[], ["--purge"]])
+def test_drain_succeeds_if_a_volume_is_removed_during_its_standbys_fill(client_network, cell,
+                                                                        options):
+    name = create_pair(cell)
+    firewall = NodeFirewall(cell, "file-0")
+    # The new standby cannot fetch the volume, so the drain waits for it.
+    with firewall.drop_packets("file-1"), cell.start_command("server", "drain", "file-2") as drain:
+        wait_until(lambda: show_volume(cell, name)["standby"]["server"] == "file-0")
+        cell.run("volume", "remove", name, *options)
+    assert drain.returncode == 0
 
 
 def test_drain_keeps_the_only_copy_of_a_removed_volumes_release(cell, tmp_path):
