@@ -61,8 +61,10 @@ void read_each_block(const File& file, uint64_t offset, std::span<char> data) {
 
 }  // namespace
 
-BlobReader::BlobReader(SegmentSet& segments, size_t cache_bytes)
-    : segments_(segments), cache_(cache_bytes, kCacheEntryBytes) {}
+BlobReader::BlobReader(SegmentSet& segments, size_t cache_bytes, DiskProbe probe_disk)
+    : segments_(segments),
+      probe_disk_(std::move(probe_disk)),
+      cache_(cache_bytes, kCacheEntryBytes) {}
 
 Result<> BlobReader::read_blobs(std::span<const BlobRead> reads, CachePolicy policy) {
   for (const BlobRead& read : reads) cache_.prefetch(read.pointer);
@@ -163,7 +165,9 @@ Result<> BlobReader::read_adjacent_blobs(std::span<const BlobRead> reads, CacheP
   char* buffer = is_in_place ? reads.front().destination.data() : get_thread_buffer(size);
   TRY_ASSIGN(const auto file, open_segment(first.segment));
   yield_to_users();  // Pays for the earlier reads that prefetch_blobs did not cover.
-  TRY_ASSIGN(const size_t read_size, file->read_at(first.offset, {buffer, size}));
+  const Result<size_t> read_result = file->read_at(first.offset, {buffer, size});
+  if (!read_result) TRY(probe_disk_());
+  TRY_ASSIGN(const size_t read_size, read_result);
 
   for (const BlobRead& read : reads) {
     const size_t offset = read.pointer.offset - first.offset;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include "store/segment_set.h"
 
 namespace cellfs::store {
@@ -14,7 +15,9 @@ struct InspectedBlob {
 // Reads and caches blobs. Thread-safe.
 class BlobReader {
  public:
-  BlobReader(SegmentSet& segments, size_t cache_bytes);
+  // After a failed read, an error of `probe_disk` replaces that of the read.
+  using DiskProbe = std::function<Result<>()>;
+  BlobReader(SegmentSet& segments, size_t cache_bytes, DiskProbe probe_disk);
 
   // Verifies what it reads from disk, and reads adjacent blobs with one system call. Damage and a
   // missing segment are kIo.
@@ -40,6 +43,7 @@ class BlobReader {
   Result<> read_adjacent_blobs(std::span<const BlobRead> reads, CachePolicy policy);
 
   SegmentSet& segments_;
+  const DiskProbe probe_disk_;
   Cache<BlobPointer, std::shared_ptr<const char[]>> cache_;
   std::atomic<uint64_t> checksum_failure_count_ = 0;
 };

@@ -6,6 +6,7 @@
 
 #include "base/busy_error.h"
 #include "base/log.h"
+#include "base/resource_errors.h"
 #include "base/metrics.h"
 #include "base/periodic_thread.h"
 #include "store/background_work.h"
@@ -38,7 +39,7 @@ Store::Store(const StoreOptions& options, File lock_file)
       lock_file_(std::move(lock_file)),
       segments_(options.directory / "segments"),
       disk_space_(options, segments_),
-      blob_reader_(segments_, options.get_blob_cache_bytes()) {}
+      blob_reader_(segments_, options.get_blob_cache_bytes(), [this] { return probe_disk(); }) {}
 
 Store::~Store() {
   if (!log_writer_) return;
@@ -169,6 +170,20 @@ void Store::record_failure(const Error& error) {
                        error.message);
   has_failed_ = true;
   log_error("{}", health_.error().message);
+}
+
+// Tells a failed disk from a bad sector, since a store that is only read would not stop otherwise.
+Result<> Store::probe_disk() {
+  if (!has_failed_) {
+    Result<> result = lock_file_.write_at(0, "\n");
+    if (result) result = lock_file_.sync_data();
+    if (result || result.error().code == ErrorCode::kNoSpace ||
+        is_descriptor_or_memory_error(result.error())) {
+      return {};
+    }
+    record_failure(result.error());
+  }
+  return make_error(ErrorCode::kOffline, "{}", check_health().error().message);
 }
 
 Result<> Store::check_health() const {

@@ -113,6 +113,7 @@ class Store {
   void handle_bulk_frame(const FrameBuilder& frame, const Result<>& result);
   void submit_to_log(WaitingCommit commit);
   void record_failure(const Error& error);
+  Result<> probe_disk();
 
   void freeze_checkpoint();
   void run_periodic_work();

@@ -105,6 +105,8 @@ bool VolumeState::try_mutation(Mutation& mutation, ReadMode mode) {
     return true;
   }
   if (Result<> status = get_store().check_health(); !status) {
+    // The route refuses calls only after the next health check. A standby may take over.
+    if (mutation.user) status.error().code = ErrorCode::kOffline;
     mutation.on_done(std::unexpected(std::move(status).error()));
     return true;
   }

@@ -1,0 +1,58 @@
+"""Programs see no error when the disk of a volume with a standby fails."""
+
+import errno
+import itertools
+import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.cell import wait_until
+from support.faulty_disk import FAULTY_SERVER, HEALTHY_SERVER, FaultyDisk
+from support.volumes import show_volume, wait_for_standby
+
+
+@pytest.fixture(name="disk")
+def create_faulty_disk(start_cell, tmp_path):
+    return FaultyDisk(start_cell(file_servers=2, location_servers=1), tmp_path)
+
+
+def test_read_from_a_failed_disk_causes_a_failover(disk):
+    cell = disk.cell
+    name = cell.create_volume("--server", FAULTY_SERVER)
+    contents = random.randbytes(500_000)
+    cell.write_file(f"{name}:/file", contents)
+    cell.run("volume", "add-standby", name, HEALTHY_SERVER)
+    disk.write_settings(read_errno=errno.EIO, write_errno=errno.EIO, sync_errno=errno.EIO)
+    assert cell.read_file(f"{name}:/file") == contents
+    assert show_volume(cell, name)["server"] == HEALTHY_SERVER
+
+
+def test_mutations_outlast_the_failure_of_the_disk(disk, start_mount):
+    cell = disk.cell
+    name = cell.create_volume("--server", FAULTY_SERVER)
+    cell.run("volume", "add-standby", name, HEALTHY_SERVER)
+    root = start_mount(cell, name).path
+    stop = threading.Event()
+
+    def create_directories(index):
+        (root / str(index)).mkdir()
+        for count in itertools.count():
+            if stop.wait(random.uniform(0, 0.01)):
+                return count
+            (root / str(index) / str(count)).mkdir()
+
+    with ThreadPoolExecutor(8) as executor:
+        results = executor.map(create_directories, range(8))
+        try:
+            for _ in range(2):
+                if wait_for_standby(cell, name)["server"] != FAULTY_SERVER:
+                    cell.run("volume", "move", name, FAULTY_SERVER)
+                    wait_for_standby(cell, name)
+                disk.write_settings(write_errno=errno.EIO, sync_errno=errno.EIO)
+                wait_until(lambda: show_volume(cell, name)["server"] == HEALTHY_SERVER)
+                disk.restart_server()
+        finally:
+            stop.set()
+    assert list(results) == [len(list((root / str(index)).iterdir())) for index in range(8)]
