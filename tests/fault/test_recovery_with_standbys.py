@@ -1,5 +1,7 @@
 """Recovery continues from the newest copy of a volume that has a standby."""
 
+import contextlib
+import random
 import subprocess
 import time
 
@@ -115,28 +117,53 @@ def test_snapshot_follows_a_failover(start_cell, tmp_path):
     assert cell.read_file(f"{name}.backup:/file") == b"after the backup"
 
 
-def fail_over_with_unmirrored_commits(cell, name):
-    """Leaves file-1 down, with commits that file-2 lacks."""
-    uploads = [cell.start_command("file", "put", "-", f"{name}:/upload{index}",
-                                  stdin=subprocess.PIPE) for index in range(8)]
-    try:
-        for upload in uploads:
+def has_logged(cell, node, markers):
+    paths = (cell.get_data_directory(node) / "segments").iterdir()
+    log = b"".join(path.read_bytes() for path in paths)
+    return all(marker in log for marker in markers)
+
+
+def try_store_unmirrored_commits(cell, name):
+    """Kills both servers if file-1 has logged the end of each upload before its lease expired."""
+    markers = [random.randbytes(32) for _ in range(8)]
+    file_count = wait_for_standby(cell, name)["file_count"]
+    with contextlib.ExitStack() as stack:
+        uploads = []
+        for marker in markers:
+            upload = stack.enter_context(cell.start_command(
+                "file", "put", "-", f"{name}:/{marker[:4].hex()}", stdin=subprocess.PIPE))
+            stack.callback(upload.kill)
             upload.stdin.write(bytes(3 << 20))
             upload.stdin.flush()
-        wait_until(lambda: show_volume(cell, name)["file_count"] > len(uploads))
-        wait_for_standby(cell, name)
+            uploads.append(upload)
+        wait_until(lambda: show_volume(cell, name)["file_count"] >= file_count + len(uploads))
+        if wait_for_standby(cell, name)["server"] != "file-1":
+            cell.run("volume", "move", name, "file-1")
+            return False
         cell.pause_node("location-0")  # Prevents the eviction.
         cell.pause_node("file-2")
-        for upload in uploads:
+        for upload, marker in zip(uploads, markers, strict=True):
+            upload.stdin.write(marker)
             upload.stdin.close()
-        time.sleep(0.5)
-    finally:
-        for upload in uploads:
-            upload.kill()
-            upload.wait()
-    for node in ("file-1", "file-2"):
-        cell.kill_node(node)
-    cell.resume_node("location-0")
+        deadline = time.monotonic() + 3
+        while not has_logged(cell, "file-1", markers) and time.monotonic() < deadline:
+            time.sleep(0.05)
+        is_logged = has_logged(cell, "file-1", markers)
+        if is_logged:
+            for node in ("file-1", "file-2"):
+                cell.kill_node(node)
+        cell.resume_node("location-0")
+        if not is_logged:
+            cell.resume_node("file-2")
+            for upload in uploads:
+                upload.wait()
+    return is_logged
+
+
+def fail_over_with_unmirrored_commits(cell, name):
+    """Leaves file-1 down, with commits that file-2 lacks."""
+    wait_until(lambda: try_store_unmirrored_commits(cell, name), timeout_s=30,
+               description="unmirrored commits on file-1")
     cell.start_node("file-2")
     wait_until(lambda: show_volume(cell, name)["server"] == "file-2")
 

@@ -254,7 +254,7 @@ def test_damaged_structure_is_repaired_from_a_standby_that_is_behind(cell, tmp_p
     start_file_server(cell, "file-2")
     cell.run("check", "run", status=None)
     assert cell.read_file(f"{name}:/later") == b"only on the primary"
-    assert len(get_tree(cell, f"{name}:/tree", tmp_path / "tree")) == len(files)
+    assert get_tree(cell, f"{name}:/tree", tmp_path / "tree") == files
 
 
 @pytest.mark.parametrize("remedy", ["start", "remove-standby"])
@@ -302,7 +302,7 @@ def test_operator_repairs_damaged_structure_from_an_evicted_standby(cell, tmp_pa
     lose_metadata(cell)
     start_file_server(cell, "file-2")
     cell.run("check", "run", token_file=token_file, status=None)
-    assert len(get_tree(cell, f"{name}:/tree", tmp_path / "tree")) == len(files)
+    assert get_tree(cell, f"{name}:/tree", tmp_path / "tree") == files
 
 
 def test_repair_from_a_standby_keeps_the_newer_backup_snapshot(cell, tmp_path):
