@@ -207,10 +207,7 @@ class RestoreLostVolumes : public RepositoryRestoreCommand {
     CO_TRY_ASSIGN(options_.unexported_volumes,
                   list_unexported_volumes(repository, database, options_.time_ns));
     CO_TRY_ASSIGN(purged_entries_, co_await erase_purged_volumes(tool, repository, database));
-    for (const pb::VolumeEntry& entry : database.volumes()) {
-      if (!entry.replicas().empty() && (entry.release() != 0 || entry.exported_incarnation() != 0))
-        options_.replicated_volume_ids.insert(entry.id());
-    }
+    options_.replicated_volume_ids = list_released_volumes(repository, database, options_.time_ns);
     co_return co_await import_updated_database(context, tool, std::move(database));
   }
 

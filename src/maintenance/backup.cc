@@ -102,13 +102,14 @@ uint64_t infer_snapshot_count(const Repository& repository,
 class Backup : public VolumeVisitor {
  public:
   Backup(Tool& tool, const Repository& repository, std::optional<uint64_t> snapshot_count,
-         uint64_t run_number, BackupReport& report)
+         uint64_t run_number, uint64_t database_id, BackupReport& report)
       : tool_(tool),
         repository_(repository),
         batcher_(repository),
         reserve_(repository.get_directory()),
         snapshot_count_(snapshot_count),
         run_number_(run_number),
+        database_id_(database_id),
         report_(report) {}
 
   Task<> visit_volumes(std::string server, std::vector<pb::LocalVolume> volumes,
@@ -222,6 +223,7 @@ class Backup : public VolumeVisitor {
                           std::ranges::count(snapshot->labels(), get_base_label()) > 0;
     plan.entry.set_time_ns(clone.time_ns);
     plan.entry.set_run_number(run_number_);
+    plan.entry.set_database_id(database_id_);
     pb::Snapshot labelled_clone = clone.result.snapshot();
     labelled_clone.add_labels(kBackupLabel);
     labelled_clone.add_labels(make_nightly_label(clone.time_ns));
@@ -334,6 +336,7 @@ class Backup : public VolumeVisitor {
   SpaceReserve reserve_;
   std::optional<uint64_t> snapshot_count_;
   uint64_t run_number_;
+  uint64_t database_id_;
   BackupReport& report_;
 };
 
@@ -346,10 +349,10 @@ Task<Result<BackupReport>> run_backup(Tool& tool, const Repository& repository,
     co_return make_error(ErrorCode::kInvalidArgument, "{} is a read-only copy of a repository",
                          repository.get_directory().string());
   }
-  CO_TRY(co_await check_not_awaiting_restore(tool, repository));
+  CO_TRY_ASSIGN(const uint64_t database_id, co_await check_not_awaiting_restore(tool, repository));
   CO_TRY_ASSIGN(const uint64_t last_run_number, repository.get_catalog().get_last_run_number());
   BackupReport report;
-  Backup backup(tool, repository, options.snapshot_count, last_run_number + 1, report);
+  Backup backup(tool, repository, options.snapshot_count, last_run_number + 1, database_id, report);
   Result<uint64_t> written = 0;
   if (!options.selection.names)
     written = co_await back_up_database(tool, repository, last_run_number + 1);

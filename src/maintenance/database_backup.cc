@@ -1,6 +1,6 @@
 #include "maintenance/database_backup.h"
 
-#include <set>
+#include <ranges>
 
 #include "base/checksum.h"
 #include "base/log.h"
@@ -30,6 +30,29 @@ uint64_t get_last_generation(const pb::DatabaseExport& database) {
 Result<pb::DumpEntry> find_last_export(const Repository& repository) {
   TRY_ASSIGN(const History history, repository.get_catalog().list_volume_dumps(kDatabaseVolumeId));
   return history.empty() ? pb::DumpEntry() : history.back();
+}
+
+// For a repository without an export. 0 if no dump records it.
+Result<uint64_t> find_dumped_database_id(const Repository& repository) {
+  TRY_ASSIGN(const auto volume_ids, repository.get_catalog().list_volume_ids());
+  for (const uint64_t id : volume_ids) {
+    TRY_ASSIGN(const History history, repository.get_catalog().list_volume_dumps(id));
+    if (!history.empty() && history.back().database_id() != 0) return history.back().database_id();
+  }
+  return 0;
+}
+
+// The last export of the database from which that of `time_ns` was restored. Empty if there is
+// none.
+Result<pb::DatabaseExport> read_lost_database(const Repository& repository, int64_t time_ns) {
+  TRY_ASSIGN(const History exports, repository.get_catalog().list_volume_dumps(kDatabaseVolumeId));
+  const pb::DumpEntry* current = find_dump_as_of(exports, time_ns);
+  if (current == nullptr) return {};
+  for (const pb::DumpEntry& dump : std::span(exports.data(), current) | std::views::reverse) {
+    if (dump.database_id() != current->database_id())
+      return read_database(repository, dump.time_ns());
+  }
+  return {};
 }
 
 // For an export of release 0.1.0, which has no database_id.
@@ -80,6 +103,23 @@ Result<pb::DatabaseExport> read_database(const Repository& repository, int64_t t
   return database;
 }
 
+std::set<uint64_t> list_released_volumes(const Repository& repository,
+                                         const pb::DatabaseExport& database, int64_t time_ns) {
+  // An export that precedes the end of a cell's restore lacks the releases that are still to come.
+  const auto lost = read_lost_database(repository, time_ns).value_or(pb::DatabaseExport());
+  std::set<uint64_t> earlier_ids;
+  for (const pb::VolumeEntry& entry : lost.volumes()) {
+    if (!entry.replicas().empty() && entry.release() != 0) earlier_ids.insert(entry.id());
+  }
+  std::set<uint64_t> ids;
+  for (const pb::VolumeEntry& entry : database.volumes()) {
+    const bool is_released = entry.release() != 0 || entry.exported_incarnation() != 0 ||
+                             earlier_ids.contains(entry.id());
+    if (is_released && !entry.replicas().empty()) ids.insert(entry.id());
+  }
+  return ids;
+}
+
 Result<std::vector<pb::DumpEntry>> list_unexported_volumes(const Repository& repository,
                                                            const pb::DatabaseExport& database,
                                                            int64_t time_ns) {
@@ -102,16 +142,24 @@ Result<std::vector<pb::DumpEntry>> list_unexported_volumes(const Repository& rep
   return dumps;
 }
 
-Task<Result<>> check_not_awaiting_restore(Tool& tool, const Repository& repository) {
+Task<Result<uint64_t>> check_not_awaiting_restore(Tool& tool, const Repository& repository) {
   CO_TRY_ASSIGN(const pb::Freshness freshness, co_await fetch_freshness(tool));
   CO_TRY_ASSIGN(const pb::DumpEntry last,
                 co_await tool.run_on_worker([&] { return find_last_export(repository); }));
-  if (last.state_id() == 0 || freshness.cell_incarnation() > 1) co_return {};
-  bool is_new = last.database_id() != freshness.database_id();
-  if (last.database_id() == 0 || freshness.database_id() == 0) {
+  const uint64_t database_id = freshness.database_id();
+  if (freshness.cell_incarnation() > 1) co_return database_id;
+  if (last.state_id() == 0) {
+    CO_TRY_ASSIGN(const uint64_t stored_id,
+                  co_await tool.run_on_worker([&] { return find_dumped_database_id(repository); }));
+    if (stored_id == 0 || stored_id == database_id) co_return database_id;
+    co_return make_error(ErrorCode::kConflict,
+                         "the repository holds volumes of another cell: use another repository");
+  }
+  bool is_new = last.database_id() != database_id;
+  if (last.database_id() == 0 || database_id == 0) {
     CO_TRY_ASSIGN(is_new, co_await lacks_stored_records(tool, repository));
   }
-  if (!is_new) co_return {};
+  if (!is_new) co_return database_id;
   co_return make_error(ErrorCode::kConflict,
                        "this cell is new, but the repository holds an earlier cell: run `cellfs "
                        "backup restore-cell`, or use another repository");

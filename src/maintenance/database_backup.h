@@ -1,6 +1,8 @@
 // Exports of the location database in a repository.
 #pragma once
 
+#include <set>
+
 #include "maintenance/repository.h"
 #include "maintenance/tool.h"
 #include "proto/location_admin.pb.h"
@@ -13,11 +15,17 @@ Task<Result<uint64_t>> back_up_database(Tool& tool, const Repository& repository
                                         uint64_t run_number);
 
 // kConflict if the cell's database is new, and the repository has an earlier one. The empty cell
-// would become the newest backup, which a restore takes and pruning prefers.
-Task<Result<>> check_not_awaiting_restore(Tool& tool, const Repository& repository);
+// would become the newest backup, which a restore takes and pruning prefers. Returns the ID of the
+// cell's database.
+Task<Result<uint64_t>> check_not_awaiting_restore(Tool& tool, const Repository& repository);
 
 // The newest export that was made no later than `time_ns`. Blocks.
 Result<pb::DatabaseExport> read_database(const Repository& repository, int64_t time_ns);
+
+// The volumes of `database`, the export as of `time_ns`, whose read-only copies need a release.
+// Blocks.
+std::set<uint64_t> list_released_volumes(const Repository& repository,
+                                         const pb::DatabaseExport& database, int64_t time_ns);
 
 // The dumps, as of `time_ns`, of the volumes that were created after `database`, the export of that
 // time. Blocks.

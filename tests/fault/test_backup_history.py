@@ -200,6 +200,38 @@ def test_new_database_does_not_become_the_newest_backup(start_cell, tmp_path, se
     assert b"restore-cell" in result.stderr
 
 
+@pytest.mark.parametrize("is_selected", [False, True])
+def test_archive_of_single_volumes_refuses_another_cell(start_cell, tmp_path, is_selected):
+    old_cell, new_cell = start_cell(location_servers=1), start_cell(location_servers=1)
+    old_name, new_name = old_cell.create_volume(), new_cell.create_volume()
+    old_cell.write_file(f"{old_name}:/file", b"archived")
+    options = ["--repository", tmp_path]
+    old_cell.run("backup", "run", *options, "--volume", old_name)
+    selection = ["--volume", new_name] if is_selected else []
+    assert b"another cell" in new_cell.run("backup", "run", *options, *selection, status=1).stderr
+    old_cell.run("backup", "run", *options, "--volume", old_cell.create_volume())
+    old_cell.run("backup", "restore", old_name, "--as", "restored", *options)
+    assert old_cell.read_file("restored:/file") == b"archived"
+
+
+def test_backup_during_restore_cell_loses_no_release(start_cell, tmp_path):
+    old_cell, cell = start_cell(location_servers=1), start_cell(location_servers=1)
+    options = ["--repository", tmp_path]
+    name, draft_name = (old_cell.create_volume("--replicas", 1) for _ in range(2))
+    old_cell.write_file(f"{name}:/file", b"released")
+    old_cell.run("volume", "release", name)
+    old_cell.run("backup", "run", *options)
+    # With the wrong shard, the command imports the database and omits the volume.
+    shard_index = 1 - show_volume(old_cell, name)["id"] % 2
+    cell.run("backup", "restore-cell", *options, "--shard-count", 2, "--shard-index", shard_index)
+    cell.run("backup", "restore", name, *options)  # Ends like a run that stops before the release.
+    assert show_volume(cell, name)["release"] == 0
+    cell.run("backup", "run", *options, status=None)
+    cell.run("backup", "restore-cell", *options)
+    assert cell.read_file(f"{name}.readonly:/file") == b"released"
+    assert show_volume(cell, draft_name)["release"] == 0
+
+
 def test_outdated_member_replaces_no_newer_export(start_cell, tmp_path):
     cell = start_cell()
     cell.kill_node("location-2")
