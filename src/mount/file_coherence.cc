@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "auth/acl.h"
 #include "client/waiter.h"
 #include "mount/notifications.h"
 #include "mount/state.h"
@@ -74,6 +75,10 @@ bool FileCoherence::refresh_coverage(OpenState& file) {
   const auto status = mount_.client->find_status(file.node->view, file.node->inode);
   if (!status) return false;
   file.observe_status(status->attributes, status->cache_expiry);
+  // Only a READ checks the right.
+  const bool has_read_right = (status->rights & auth::kReadRight) != 0;
+  if (std::exchange(file.has_read_right, has_read_right) && !has_read_right)
+    file.kernel.record_page_mismatch();
   publish_expiry(file);
   const TimePoint coverage_end = file.kernel.get_coverage_end();
   if (coverage_end < check_time_ && coverage_end > Clock::now()) {

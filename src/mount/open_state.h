@@ -54,6 +54,7 @@ struct OpenState : std::enable_shared_from_this<OpenState> {
   // and other clients' later changes to the same bytes.
   uint64_t version_before_writes = 0;
   uint64_t stored_write_count = 0;
+  bool has_read_right = true;  // In the last status with a callback.
   InodeLockState inode_lock;
   // Of FileCoherence::protect_file's tasks: how many revoke the file, and when their leases end.
   int revocation_count = 0;

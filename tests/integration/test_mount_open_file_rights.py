@@ -1,0 +1,35 @@
+"""A change of rights applies to the cached pages of an open file."""
+
+import errno
+import os
+
+import pytest
+
+from support.mount import expect_errno, read_with_sendfile
+
+
+@pytest.mark.parametrize("change", ["acl", "mode"])
+def test_open_file_is_unreadable_without_the_read_right(cell, start_mount, tmp_path, change):
+    volume = cell.create_volume()
+    user = f"reader-{change}"
+    cell.run("user", "create", user)
+    cell.run("user", "token", user, "--output", tmp_path / "token")
+    owner_root = start_mount(cell, volume).path
+    (owner_root / "file").write_bytes(b"data")
+    (owner_root / "file").chmod(0o644)
+    cell.run("acl", "set", owner_root, user, "read")
+
+    def set_readable(is_readable):
+        if change == "acl":
+            cell.run("acl", "set", owner_root, user, "read" if is_readable else "l")
+        else:
+            (owner_root / "file").chmod(0o644 if is_readable else 0o600)
+
+    with open(start_mount(cell, volume, token_file=tmp_path / "token").path / "file", "rb") as file:
+        for _ in range(2):
+            assert os.pread(file.fileno(), 4, 0) == b"data"
+            set_readable(False)
+            for read_range in (read_with_sendfile, os.pread):
+                with expect_errno(errno.EACCES):
+                    read_range(file.fileno(), 4, 0)
+            set_readable(True)
