@@ -18,7 +18,7 @@ The entry of a symlink in a release is never cached, because a walk through cach
 **Third fix.** A walk that stalled for over 1 s was not restarted if another thread had cached the rest of its path again, or if it ended in a missing name. The daemon now checks in `/proc`,
 four times a second, whether a thread that spans the switch is still blocked or preempted. The switch stays recent for that long, so the release is not cached meanwhile.
 
-**Still open.** A walk is tracked for 30 s after its last lookup, so that a hung thread does not disable the cache for good. A caller that the mount may not trace can get `ESTALE` from `mkdir`, or from `fstat` of a new `O_PATH`
+**Still open.** A walk is tracked for 30 s after its last lookup, so that a hung thread does not disable the cache for good. A daemon that is itself stalled for 1 s misses the stall. A caller that the mount may not trace can get `ESTALE` from `mkdir`, or from `fstat` of a new `O_PATH`
 descriptor, while a switch is recent.
 
 **Cost.** The release's attributes and entries are not cached for 1 s after such a switch, and each use of a symlink in a release is one LOOKUP. On a loaded machine, `stat` through one took 33 to 85 µs instead of 8 to 36.

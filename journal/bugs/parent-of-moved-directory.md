@@ -27,7 +27,8 @@ moves at an invalidation of the whole volume, and a move into a private director
   Scanning every process was rejected: each mount of a machine would pay for all descriptors.
 
 **Third fix.** A child that inherits a descriptor looks nothing up, so the scan missed it. Each scan now also covers the processes that have started since the previous one,
-which it finds from the last process ID in `/proc/loadavg`. That lists `/proc` once a second while the mount has lookups or such descriptors.
+which it finds from the last process ID in `/proc/loadavg`. That lists `/proc` once a second while the mount has lookups or such descriptors. It took 1.6% of a thread on a saturated machine.
+The limit of 5% now counts CPU time, because elapsed time made the scans too rare there.
 
 **Still open.** If the scan misses the process, because it is untraced or got the descriptor through a socket, and the mount has no callback, `..` stays old until a lookup of the new
 path. Only keeping callbacks on every directory that the kernel caches would close that, and no mount would be idle again. After a missed callback, a `..` that

@@ -107,13 +107,14 @@ def test_path_is_found_during_consecutive_releases(cell, start_mount):
     assert [call.exception() for call in calls] == [None] * len(calls)
 
 
-@pytest.mark.parametrize("stall_count, stall_duration_s", [
-    (1, 2.5),
-    pytest.param(1, 32, marks=pytest.mark.xfail(reason="the mount tracks a path walk for 30 s")),
-    pytest.param(2, 0, marks=pytest.mark.xfail(reason="the kernel repeats a path walk only once"))])
+@pytest.mark.parametrize("stall_count, stall_duration_s, is_daemon_frozen", [
+    (1, 2.5, False),
+    pytest.param(1, 32, False, marks=pytest.mark.xfail(reason="a path walk is tracked for 30 s")),
+    pytest.param(1, 2.5, True, marks=pytest.mark.xfail(reason="the daemon misses the stall")),
+    pytest.param(2, 0, False, marks=pytest.mark.xfail(reason="the kernel has only one retry"))])
 @pytest.mark.timeout(180, func_only=True)
 def test_stalled_path_walk_finds_a_path_that_exists_in_every_release(
-        cell, start_mount, stall_count, stall_duration_s):
+        cell, start_mount, stall_count, stall_duration_s, is_daemon_frozen):
     volume = cell.create_volume()
     source = start_mount(cell, volume).path
     detours = [start_mount(cell, cell.create_volume()) for _ in range(3)]
@@ -123,7 +124,8 @@ def test_stalled_path_walk_finds_a_path_that_exists_in_every_release(
         cell.run("volume", "release", volume)
 
     release_program(0)
-    root = start_mount(cell, f"{volume}.readonly").path
+    mount = start_mount(cell, f"{volume}.readonly")
+    root = mount.path
     for version, detour in enumerate(detours):
         os.symlink(root / f"v{version}", detour.path / f"v{version}")
     time.sleep(1.2)  # The kernel's entries expire.
@@ -135,7 +137,8 @@ def test_stalled_path_walk_finds_a_path_that_exists_in_every_release(
         for version in range(1, stall_count + 1):
             release_program(version)
             wait_until((root / f"v{version}").exists)
-            time.sleep(stall_duration_s)
+            with mount.freeze() if is_daemon_frozen else contextlib.nullcontext():
+                time.sleep(stall_duration_s)
             assert not (root / f"v{version - 1}").exists()
             detours[version - 1].resume()
             wait([size], timeout=1)
