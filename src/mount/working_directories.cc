@@ -133,7 +133,13 @@ Task<> WorkingDirectories::track_offered_parent(OfferedParent offer) {
   if (!relocation || !offered_parents_.insert(offer).second) co_return;
   std::ignore = co_await relocation->wait(mount_.loop, {});
   offered_parents_.erase(offer);
-  if (offer.directory->link->parent != offer.parent && !mount_.shutdown.is_cancelled())
+  const DirectoryLink& link = *offer.directory->link;
+  if (link.parent == offer.parent || Clock::now() < link.grace_end) co_return;
+  // A relocation also ends without a move, as when the kernel forgets the directory.
+  const auto status =
+      mount_.client->find_status(get_link_view(*offer.directory), offer.directory->key.inode);
+  if (status && InodeId{status->attributes.parent()} == offer.parent->inode) co_return;
+  if (offer.directory->lookup_count > 0 && !mount_.shutdown.is_cancelled())
     co_await refuse_queued_calls(offer.parent, offer.directory);
 }
 
