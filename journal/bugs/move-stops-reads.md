@@ -8,7 +8,7 @@ was no majority.
 **Cause.** Rounds under withdrawn callbacks had the job's long timeout. The primary resigned before it knew that the promotion could commit.
 
 **Fix.** Those rounds end after 5 s without progress. The primary confirms a majority before it resigns. One that is lost in the next moment still
-stops the volume.
+stopped the volume, until [a later fix](switchover-loses-majority.md).
 
 **Cost.** One linearizable read for each exchange of roles.
 

@@ -1,10 +1,14 @@
-# A move to the standby's server stops the volume if its commit loses the majority (not fixed)
+# A move to the standby's server stopped the volume if its commit lost the majority
 
 It remained from [move-stops-reads.md](move-stops-reads.md).
 
-**Cause.** The primary stops serving and then proposes the promotion. Without a reply it cannot resume, because the standby serves at once if it learns of the commit.
+**Cause.** The primary stopped serving and then proposed the promotion. Without a reply it could not resume, because the standby served at once if it learned of the commit.
 
-**Option, not built.** The primary could serve until it learns of the promotion, if the standby waited for its confirmation or for the end of its lease. That lease covers all volumes of the two
-servers, so ending it evicts the other standbys. A lease for each volume changes the rule that keeps two servers from both serving, to shorten an outage that ends with the majority's.
+**Fix.** The order is reversed. The primary proposes the promotion and keeps serving as one of a pair. Whichever server learns of the commit passes the entry to the other (`AnnouncePromotion`).
+The standby serves once the primary has confirmed that it has stopped. Without that reply it revokes the lease and waits for its expiry. The reply to a lease renewal says that the standby
+does this, so a primary keeps the earlier order with a standby of 0.3.0.
 
-**Test.** `test_standby_retention.py::test_move_to_the_standby_keeps_serving_if_its_commit_loses_the_majority`, an expected failure.
+**Cost.** One or two calls for each exchange of roles, instead of a linearizable read. If the primary fails at that moment, the volume waits up to 2.5 s, and the revocation evicts the other
+standbys between the two servers.
+
+**Test.** `test_standby_retention.py::test_move_to_the_standby_keeps_serving_if_its_commit_loses_the_majority`. The simulation of standbys models only the earlier order.

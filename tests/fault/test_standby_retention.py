@@ -10,7 +10,6 @@ import pytest
 
 from support.cell import wait_until
 from support.faulty_disk import FaultyDisk
-from support.known_issues import mark_known_issue
 from support.mount import try_lock
 from support.volumes import (
     count_stored_copies, create_pair, get_tree, put_random_tree, replace_disk,
@@ -183,8 +182,6 @@ def test_move_to_the_standby_keeps_serving_without_a_majority(cell, start_mount)
     (reader.path / "file").write_bytes(b"later")
 
 
-@mark_known_issue("a primary that has proposed a promotion cannot know whether it was committed",
-                  is_race=True)
 def test_move_to_the_standby_keeps_serving_if_its_commit_loses_the_majority(cell, start_mount):
     name = create_pair(cell)
     path = start_mount(cell, name, "--outage-timeout", "5s").path / "file"

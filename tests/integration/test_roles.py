@@ -42,7 +42,7 @@ TABLE = [
     (SERVERS, "RegisterServer FollowVolumes ReportProgress StageRelease StageMove DecideMove"),
     (SERVERS, "MeasureDifference"),
     (SERVERS, "ProposeStandbyChanges PrepareStandby FillStandby RenewStandbyLease ShipCommits"),
-    (SERVERS, "GetPairPosition CheckStandby"),
+    (SERVERS, "GetPairPosition CheckStandby AnnouncePromotion"),
     (OPERATORS, "SetStandby SetStandbyDefault"),
     (SERVERS, "ReportLoad ReportPositions ReturnPrincipals"),
     (OPERATORS, "ChangeTemporaryReplicas"),

@@ -243,7 +243,7 @@ Task<Result<>> StandbyCoordinator::propose_change(Pair& pair, pb::StandbyChange 
     *proposal.mutable_primary_store() = pair.mirrored->copy.partition->make_store_entry();
   }
   proposal.set_vouch_generation(reconciler_.get_vouch_generation());
-  proposal.set_has_ended_callbacks(pair.has_resigned && pair.has_ended_callbacks);
+  proposal.set_has_ended_callbacks(pair.has_resigned && pair.service_end->has_ended_callbacks);
   const Completion<Result<>> result;
   proposals_.emplace_back(std::move(proposal), result);
   if (proposals_.size() == 1) context_.loop.defer([this] { spawn_task(send_proposals()); });

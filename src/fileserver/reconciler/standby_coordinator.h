@@ -23,7 +23,7 @@ class StandbyCoordinator final : public StandbyControl {
   StandbyCoordinator(Context& context, LocationLink& location, Reconciler& reconciler,
                      rpc::Credentials credentials);
 
-  void add_handlers(rpc::Server& server) { copies_.add_handlers(server); }
+  void add_handlers(rpc::Server& server);
   // Call it every few milliseconds.
   void advance_time(TimePoint now);
   void collect_status(pb::ServerStatus& status) const;
@@ -34,6 +34,13 @@ class StandbyCoordinator final : public StandbyControl {
   Task<Result<>> drop_standby_copy(LocalVolume& local) override;
 
  private:
+  // When this process stopped serving as the primary of a term.
+  struct ServiceEnd {
+    uint64_t term = 0;
+    TimePoint time = Clock::now();
+    std::atomic<bool> has_ended_callbacks = false;
+  };
+
   // A volume that has or had a standby. It is never destroyed.
   struct Pair {
     LocalVolume* local = nullptr;
@@ -46,7 +53,10 @@ class StandbyCoordinator final : public StandbyControl {
     std::shared_ptr<StandbyLink> link;
     std::shared_ptr<MirroredVolume> mirrored;
     bool has_resigned = false;
-    bool has_ended_callbacks = false;  // Since it resigned.
+    bool is_proposing = false;  // The promotion, without having resigned.
+    std::shared_ptr<const ServiceEnd> service_end = std::make_shared<ServiceEnd>();
+    // The term whose primary has stopped serving, and whether it has ended all callbacks.
+    std::pair<uint64_t, bool> peer_service_end;
     std::multiset<JobDemand> demands{JobDemand::kNone};
     bool needs_full_copy = false;
     TimePoint base_time{};    // When the base of the next catch-up last advanced.
@@ -74,10 +84,8 @@ class StandbyCoordinator final : public StandbyControl {
   Task<Result<>> transfer_copy(Pair& pair);
   Task<> replace_standby(Pair& pair);
   void advance_base_if_due(Pair& pair);
-  Task<Result<>> confirm_majority();
   Task<Result<>> pair_copy(Pair& pair);
-  Task<> resign_copy(Pair& pair);
-  void stop_serving(Pair& pair, FileService::Callback on_callbacks_ended = {});
+  void stop_serving(Pair& pair);
   void detach_mirror(Pair& pair, bool is_acknowledgeable);
   Task<Result<>> unpair_copy(Pair& pair);
   Task<Result<>> demote_copy(Pair& pair);
@@ -85,6 +93,17 @@ class StandbyCoordinator final : public StandbyControl {
   // Returns once the volume has the entry that resulted. Proposals are sent in batches.
   Task<Result<>> propose_change(Pair& pair, pb::StandbyChange change);
   Task<> send_proposals();
+
+  Task<Result<>> propose_promotion(Pair& pair, PairFacts facts);
+  Task<Result<>> confirm_majority();
+  void resign_copy(Pair& pair);
+  Task<bool> await_callback_end(std::shared_ptr<const ServiceEnd> end);
+  ReplyTask<pb::AnnouncePromotion> announce_promotion(std::string server,
+                                                      std::shared_ptr<const pb::VolumeEntry> entry);
+  ReplyTask<pb::AnnouncePromotion> handle_announcement(std::string caller,
+                                                       pb::AnnouncePromotion::Request request);
+  Task<> await_former_primary(Pair& pair);
+  Task<Result<>> activate_copy(Pair& pair, PairFacts facts);
 
   Context& context_;
   LocationLink& location_;

@@ -18,10 +18,6 @@ constexpr Duration kMaxFillDelay = 10s;
 constexpr Duration kReplacementDelay = 30s;
 constexpr Duration kBaseInterval = 10min;
 constexpr Duration kComparisonTimeout = 2s;
-constexpr Duration kConfirmationTimeout = 1s;
-constexpr Duration kConfirmationPollInterval = 2ms;
-// For this long, reads wait so that the standby need not hold acknowledgements for a whole lease.
-constexpr Duration kMaxCallbackWait = 500ms;
 
 // An eviction must neither fail nor wait, so this does nothing where a snapshot could.
 Result<> take_eviction_snapshot(volume::Transaction& transaction) {
@@ -56,19 +52,11 @@ Task<Result<>> StandbyCoordinator::run_step(Pair& pair, PairStep step, PairFacts
     case PairStep::kUnpair:
       co_return co_await unpair_copy(pair);
     case PairStep::kResign:
-      if (const auto entry = local.entry; !pair.has_resigned) {
-        // Without a majority, nothing would replace a primary that can still serve.
-        if (facts.demand == JobDemand::kSwitchover && facts.primary->is_intact &&
-            !facts.is_disk_stalled) {
-          CO_TRY(co_await confirm_majority());
-          if (plan_pair_step(context_.self.name, local.entry.get(), collect_facts(pair)) != step)
-            co_return {};
-        }
-        co_await resign_copy(pair);
-        if (local.entry != entry) co_return {};
-      }
-      co_return co_await propose_change(pair, pb::STANDBY_CHANGE_PROMOTE);
+      co_return co_await propose_promotion(pair, facts);
     case PairStep::kDemote:
+      // The standby may not reach the database.
+      if (pair.mirrored && local.entry && local.entry->promoted_term() == pair.mirrored->term)
+        spawn_task(announce_promotion(pair.link->get_server(), local.entry), [](const auto&) {});
       co_return co_await demote_copy(pair);
     case PairStep::kMarkRolledBack:
       CO_TRY(
@@ -83,26 +71,12 @@ Task<Result<>> StandbyCoordinator::run_step(Pair& pair, PairStep step, PairFacts
       copies_.get_grantor(local.id).revoke();
       co_return co_await propose_change(pair, pb::STANDBY_CHANGE_PROMOTE);
     case PairStep::kActivate:
-      CO_TRY(co_await copies_.activate_copy(local, facts.standby->currency == Currency::kCurrent));
-      log_info("volume {} has failed over to this server", local.get_name());
-      ++failover_count_;
-      co_return {};
+      co_return co_await activate_copy(pair, facts);
     case PairStep::kDropStandby:
       co_return co_await copies_.drop_copy(local);
     default:
       co_return {};
   }
-}
-
-Task<Result<>> StandbyCoordinator::confirm_majority() {
-  const TimePoint start_time = Clock::now();
-  location_.request_current_entries();
-  while (location_.get_current_time() < start_time) {
-    if (Clock::now() >= start_time + kConfirmationTimeout)
-      co_return make_error(ErrorCode::kUnavailable, "the location database has no majority");
-    co_await context_.loop.sleep_for(kConfirmationPollInterval);
-  }
-  co_return {};
 }
 
 std::shared_ptr<StandbyLink> StandbyCoordinator::get_link(const std::string& server) {
@@ -234,24 +208,12 @@ Task<Result<>> StandbyCoordinator::pair_copy(Pair& pair) {
   co_return {};
 }
 
-Task<> StandbyCoordinator::resign_copy(Pair& pair) {
-  const auto ended = std::make_shared<Signal>();
-  const auto has_ended = std::make_shared<bool>(false);
-  stop_serving(pair, [&loop = context_.loop, ended, has_ended] {
-    loop.post([ended, has_ended] {
-      *has_ended = true;
-      ended->notify();
-    });
-  });
-  pair.has_resigned = true;
-  co_await ended->wait_for(context_.loop, kMaxCallbackWait);
-  pair.has_ended_callbacks = *has_ended;
-}
-
-void StandbyCoordinator::stop_serving(Pair& pair, FileService::Callback on_callbacks_ended) {
+void StandbyCoordinator::stop_serving(Pair& pair) {
+  const auto end = std::make_shared<ServiceEnd>(pair.mirrored ? pair.mirrored->term : 0);
+  if (pair.mirrored) pair.service_end = end;
   pair.local->standby_lease_expiry.reset();
   context_.volumes.publish_volume(*pair.local);
-  context_.files.break_volume_callbacks(pair.local->id, std::move(on_callbacks_ended));
+  context_.files.break_volume_callbacks(pair.local->id, [end] { end->has_ended_callbacks = true; });
   context_.files.break_release_callbacks(pair.local->id);
   detach_mirror(pair, /*is_acknowledgeable=*/false);
 }

@@ -4,7 +4,8 @@
 // durably that it is paired in that term, and from then on serves only under the standby's lease
 // and completes only commits that the standby has confirmed. Then it proposes "in sync". The term
 // ends with an eviction or a promotion, which the database orders. Commits flow only between the
-// two processes that paired, so after a restart of either the term can only end.
+// two processes that paired, so after a restart of either the term can only end. A promoted
+// standby serves once the primary has stopped, or the lease is revoked and has expired.
 #pragma once
 
 #include <algorithm>
@@ -97,7 +98,7 @@ enum class PairStep {
   kProposeInSync,
   kProposeDropFormer,
   kUnpair,  // Serves alone again.
-  kResign,  // Stops serving, and proposes the promotion.
+  kResign,  // Proposes the promotion. Stops serving first, unless it is for a move.
   kDemote,
   kMarkRolledBack,
   // Both.

@@ -121,7 +121,8 @@ void StandbyCopies::end_attachment(VolumeId id) {
   applier_.end_attachment(id);
 }
 
-Task<Result<>> StandbyCopies::activate_copy(LocalVolume& local, bool is_current) {
+Task<Result<>> StandbyCopies::activate_copy(LocalVolume& local, bool is_current,
+                                            bool inherits_leases) {
   StandbyVolume& standby = volumes_[local.id];
   if (standby.lock.is_exhausted()) co_return make_busy_error(0s, "the copy is being filled");
   const ScopeGuard lock = co_await standby.lock.acquire_permit(context_.loop);
@@ -129,7 +130,7 @@ Task<Result<>> StandbyCopies::activate_copy(LocalVolume& local, bool is_current)
   const auto entry = local.entry;
   CO_TRY(co_await inherit_fencing_number(context_, local.standby,
                                          peer_fencing_number_ + kMaxClaimCountPerLease));
-  if (!entry->inherits_no_leases())
+  if (inherits_leases)
     context_.files.inherit_leases(local.id, get_grantor(local.id).get_service_end(Clock::now()));
   context_.files.resume_callbacks(local.id);
   local.moved_to.reset();
@@ -401,6 +402,7 @@ ReplyTask<pb::RenewStandbyLease> StandbyCopies::handle_call(
   const TimePoint now = Clock::now();
   pb::RenewStandbyLease::Reply reply;
   reply.set_link_id(request.link_id());
+  reply.set_announces_promotions(true);
   peer_fencing_number_ = std::max(peer_fencing_number_, request.last_fencing_number());
   for (const ServedPartition* partition : context_.volumes.get_partitions()) {
     const Duration wait = partition->get_storage().get_write_wait();

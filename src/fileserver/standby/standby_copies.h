@@ -31,7 +31,7 @@ class StandbyCopies {
   // Whether a lease has expired since the previous call.
   bool poll_expired_leases(TimePoint now);
   // Makes the copy of a promoted standby the read-write one. Without `is_current`, it is offline.
-  Task<Result<>> activate_copy(LocalVolume& local, bool is_current);
+  Task<Result<>> activate_copy(LocalVolume& local, bool is_current, bool inherits_leases);
   Task<Result<>> drop_copy(LocalVolume& local);
   // Makes the copy of a replaced primary the standby, unless this server has a newer one.
   Task<Result<>> demote_copy(LocalVolume& local);

@@ -1,0 +1,142 @@
+// How a primary hands its volume to the standby.
+#include "base/log.h"
+#include "fileserver/reconciler/standby_coordinator.h"
+
+namespace cellfs::fileserver {
+namespace {
+
+constexpr Duration kConfirmationTimeout = 1s;
+constexpr Duration kPollInterval = 1ms;
+// For this long, reads wait so that the standby need not hold acknowledgements for a whole lease.
+constexpr Duration kMaxCallbackWait = 500ms;
+
+}  // namespace
+
+void StandbyCoordinator::add_handlers(rpc::Server& server) {
+  copies_.add_handlers(server);
+  add_task_handler<pb::AnnouncePromotion>(
+      server, context_, [this](Context& /*context*/, rpc::Call& call, auto request) {
+        call.mark_parked();
+        return handle_announcement(call.get_identity().name, std::move(request));
+      });
+}
+
+Task<Result<>> StandbyCoordinator::propose_promotion(Pair& pair, PairFacts facts) {
+  const LocalVolume& local = *pair.local;
+  if (const auto entry = local.entry; !pair.has_resigned) {
+    // Without a majority, nothing would replace a primary that can still serve.
+    if (facts.demand == JobDemand::kSwitchover && facts.primary->is_intact &&
+        !facts.is_disk_stalled) {
+      if (pair.link->announces_promotions()) {
+        // Does not wait for the reply, because the standby's announcement can precede it.
+        if (!std::exchange(pair.is_proposing, true)) {
+          spawn_task(propose_change(pair, pb::STANDBY_CHANGE_PROMOTE),
+                     [&pair](const Result<>&) { pair.is_proposing = false; });
+        }
+        co_return {};
+      }
+      CO_TRY(co_await confirm_majority());
+      if (plan_pair_step(context_.self.name, local.entry.get(), collect_facts(pair)) !=
+          PairStep::kResign) {
+        co_return {};
+      }
+    }
+    resign_copy(pair);
+    co_await await_callback_end(pair.service_end);
+    if (local.entry != entry) co_return {};
+  }
+  co_return co_await propose_change(pair, pb::STANDBY_CHANGE_PROMOTE);
+}
+
+Task<Result<>> StandbyCoordinator::confirm_majority() {
+  const TimePoint start_time = Clock::now();
+  location_.request_current_entries();
+  while (location_.get_current_time() < start_time) {
+    if (Clock::now() >= start_time + kConfirmationTimeout)
+      co_return make_error(ErrorCode::kUnavailable, "the location database has no majority");
+    co_await context_.loop.sleep_for(kPollInterval);
+  }
+  co_return {};
+}
+
+void StandbyCoordinator::resign_copy(Pair& pair) {
+  stop_serving(pair);
+  pair.has_resigned = true;
+}
+
+Task<bool> StandbyCoordinator::await_callback_end(std::shared_ptr<const ServiceEnd> end) {
+  while (!end->has_ended_callbacks && Clock::now() < end->time + kMaxCallbackWait)
+    co_await context_.loop.sleep_for(kPollInterval);
+  co_return end->has_ended_callbacks;
+}
+
+ReplyTask<pb::AnnouncePromotion> StandbyCoordinator::announce_promotion(
+    std::string server, std::shared_ptr<const pb::VolumeEntry> entry) {
+  CO_TRY_ASSIGN(rpc::Channel* const peer, context_.peers.get_channel(server));
+  pb::AnnouncePromotion::Request request;
+  *request.mutable_volume() = *entry;
+  co_return co_await peer->call_until_admitted<pb::AnnouncePromotion>(
+      request, Clock::now() + kStandbyLeaseDuration);
+}
+
+ReplyTask<pb::AnnouncePromotion> StandbyCoordinator::handle_announcement(
+    std::string caller, pb::AnnouncePromotion::Request request) {
+  const pb::VolumeEntry& promoted = request.volume();
+  const uint64_t term = promoted.promoted_term();
+  const auto found = pairs_.find(VolumeId{promoted.id()});
+  if (found == pairs_.end() || term == 0)
+    co_return make_error(ErrorCode::kNotFound, "volume {} has no such term", promoted.id());
+  Pair& pair = found->second;
+  if (pair.mirrored && pair.mirrored->term == term && caller == pair.link->get_server())
+    resign_copy(pair);
+  // An entry from before a vouch would miss this server's reports.
+  if (const auto entry = pair.local->entry;
+      entry && entry->standby_term() == term && entry->standby().is_in_sync() &&
+      (caller == entry->server() || caller == entry->standby().server()) &&
+      promoted.generation() >= reconciler_.get_vouch_generation()) {
+    reconciler_.apply_entry(pair.local->id, &promoted);
+  }
+  if (pair.service_end->term != term) {
+    co_return make_error(ErrorCode::kNotFound, "this process was not the primary of term {}", term);
+  }
+  pb::AnnouncePromotion::Reply reply;
+  reply.set_has_ended_callbacks(co_await await_callback_end(pair.service_end));
+  co_return reply;
+}
+
+// The former primary may serve until it confirms the promotion, or until its lease has expired.
+Task<> StandbyCoordinator::await_former_primary(Pair& pair) {
+  const auto entry = pair.local->entry;
+  const VolumeId id = pair.local->id;
+  if (Clock::now() < copies_.get_grantor(id).get_expiry()) {
+    if (const auto reply = co_await announce_promotion(entry->standby().server(), entry)) {
+      pair.peer_service_end = {entry->promoted_term(), reply->has_ended_callbacks()};
+      co_return;
+    }
+  }
+  copies_.get_grantor(id).revoke();
+  const TimePoint expiry = copies_.get_grantor(id).get_expiry();
+  while (Clock::now() < expiry) co_await context_.loop.sleep_for(expiry - Clock::now());
+  pair.peer_service_end = {entry->promoted_term(), false};
+}
+
+Task<Result<>> StandbyCoordinator::activate_copy(Pair& pair, PairFacts facts) {
+  LocalVolume& local = *pair.local;
+  const auto entry = local.entry;
+  if (entry->inherits_no_leases()) pair.peer_service_end = {entry->promoted_term(), true};
+  if (pair.peer_service_end.first != entry->promoted_term()) {
+    co_await await_former_primary(pair);
+    facts = collect_facts(pair);
+    if (plan_pair_step(context_.self.name, local.entry.get(), facts) != PairStep::kActivate ||
+        local.entry->promoted_term() != entry->promoted_term()) {
+      co_return {};
+    }
+  }
+  CO_TRY(co_await copies_.activate_copy(local, facts.standby->currency == Currency::kCurrent,
+                                        /*inherits_leases=*/!pair.peer_service_end.second));
+  log_info("volume {} has failed over to this server", local.get_name());
+  ++failover_count_;
+  co_return {};
+}
+
+}  // namespace cellfs::fileserver
