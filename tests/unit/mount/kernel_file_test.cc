@@ -32,15 +32,23 @@ TEST(KernelFileTest, ShortReadFromBeforeAnExtensionAddsNoEndOffset) {
   EXPECT_FALSE(file.get_end_offsets().contains(100));
 }
 
-// A probe is replacing the revoked size with 100, when another client extends the file to 116.
-class RunningProbeTest : public testing::Test {
+class OpenFileTest : public testing::Test {
  protected:
   using Step = KernelFile::Step;
   static constexpr TimePoint kNow{1h};
 
-  RunningProbeTest() {
+  OpenFileTest() {
     file_.open();
     file_.add_handle({.is_readable = true});
+  }
+
+  KernelFile file_;
+};
+
+// A probe is replacing the revoked size with 100, when another client extends the file to 116.
+class RunningProbeTest : public OpenFileTest {
+ protected:
+  RunningProbeTest() {
     file_.suspect_revoked_size();
     file_.observe_status(/*data_version=*/1, 100, kNow + 10s);
     size_change_count_ = file_.start_size_probe(100);
@@ -48,7 +56,6 @@ class RunningProbeTest : public testing::Test {
     file_.observe_status(/*data_version=*/2, 116, kNow + 10s);
   }
 
-  KernelFile file_;
   uint64_t size_change_count_ = 0;
 };
 
@@ -93,19 +100,12 @@ TEST_F(RunningProbeTest, ExtensionWaitsForTheThreadAfterATruncation) {
 }
 
 // An append has got its reply for the end offset 5000, after another client's truncation to 100.
-class TruncatedAppendTest : public testing::Test {
+class TruncatedAppendTest : public OpenFileTest {
  protected:
-  using Step = KernelFile::Step;
-  static constexpr TimePoint kNow{1h};
-
   TruncatedAppendTest() {
-    file_.open();
-    file_.add_handle({.is_readable = true});
     file_.observe_status(/*data_version=*/1, 100, kNow + 10s);
     file_.record_extension(5000, /*thread=*/1, kNow);
   }
-
-  KernelFile file_;
 };
 
 TEST_F(TruncatedAppendTest, NextWriteEndsTheWaitForTheReply) {
