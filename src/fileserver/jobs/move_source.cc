@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kUnreachableTimeout = 60s;
 constexpr Duration kWithdrawnStallTimeout = 5s;  // While mounts' reads wait for their callbacks.
+constexpr Duration kMaxEvictionDuration = 2s;    // While writes wait.
 constexpr int kMaxHandoffAttemptCount = 10;
 
 Task<Result<pb::StageMove::Reply>> call_stage_move(rpc::Channel& target,
@@ -47,23 +48,36 @@ class MoveSender {
     CO_TRY_ASSIGN(
         ScopeGuard permit,
         co_await acquire_job_permit(context_, local_, entry_.job().id(), context_.move_permits));
-    CO_TRY_ASSIGN(const ScopeGuard no_fill, co_await impose_demand(JobDemand::kNoFill));
     reply_time_ += Clock::now() - queueing_time;
     sent_snapshot_ = {};  // The target skips what it has.
     CO_TRY(co_await send_until_converged());
+    CO_TRY_ASSIGN(const ScopeGuard no_fill, co_await impose_demand(JobDemand::kNoFill));
+    if (entry_.has_standby()) CO_TRY(co_await send_until_converged());  // It may have waited.
     permit.reset();  // The rest transfers little, and mostly waits for clients.
     CO_TRY(co_await prepare_departure());
-    CO_TRY_ASSIGN(const ScopeGuard single_copy, co_await impose_demand(JobDemand::kSingleCopy));
+    ScopeGuard single_copy;
+    if (!local_.standby_lease_expiry || has_eviction_failed_) {
+      CO_TRY_ASSIGN(single_copy, co_await impose_demand(JobDemand::kSingleCopy));
+    }
     const ScopeGuard withdrawal =
         make_scope_guard([this] { context_.files.resume_callbacks(local_.id); });
-    co_await wait_for_callback(context_.loop, [this](auto on_done) {
-      context_.files.withdraw_callbacks(local_.id, on_done);
-    });
+    co_await withdraw_callbacks();
     ++handoff_attempt_count_;
     stall_timeout_ = kWithdrawnStallTimeout;
     const Result<> converged = co_await send_until_converged();
     stall_timeout_ = kStallTimeout;
     CO_TRY(converged);
+    ScopeGuard write_block;
+    if (!single_copy) {
+      // The standby keeps every acknowledged write until the handoff.
+      write_block = context_.volumes.block_writes(local_);
+      auto demand = co_await impose_demand(JobDemand::kSingleCopy, kMaxEvictionDuration);
+      has_eviction_failed_ = !demand;
+      if (!demand) co_return make_error(ErrorCode::kUnavailable, "{}", demand.error().message);
+      single_copy = *std::move(demand);
+      // A lapse of the standby's lease may have ended the withdrawal.
+      co_await withdraw_callbacks();
+    }
     co_return co_await hand_off();
   }
 
@@ -101,6 +115,7 @@ class MoveSender {
     request.set_first_comparable_epoch(metadata->first_comparable_epoch());
     for (const pb::Snapshot& snapshot : metadata->snapshots()) {
       if (std::ranges::none_of(snapshot.labels(), moves_with_volume)) continue;
+      if (is_passed_standby_base(snapshot)) continue;
       if (snapshot.id() < metadata->first_comparable_epoch() && is_dispensable(snapshot)) continue;
       *request.add_snapshots() = snapshot;
       if (SnapshotId{snapshot.id()} <= sent_snapshot_ || snapshot.id() >= newest->id()) continue;
@@ -140,8 +155,27 @@ class MoveSender {
     return run_cancellable(context_, local_, entry_.job().id(), std::move(task), stall_timeout_);
   }
 
-  Task<Result<ScopeGuard>> impose_demand(JobDemand demand) {
-    return context_.standbys->impose_demand(local_.id, entry_.job().id(), demand, TimePoint::max());
+  // The wait does not count towards kUnreachableTimeout.
+  Task<Result<ScopeGuard>> impose_demand(JobDemand demand, std::optional<Duration> timeout = {}) {
+    const TimePoint start_time = Clock::now();
+    auto guard = co_await context_.standbys->impose_demand(
+        local_.id, entry_.job().id(), demand, timeout ? start_time + *timeout : TimePoint::max());
+    reply_time_ += Clock::now() - start_time;
+    co_return guard;
+  }
+
+  Task<> withdraw_callbacks() {
+    co_await wait_for_callback(context_.loop, [this](auto on_done) {
+      context_.files.withdraw_callbacks(local_.id, on_done);
+    });
+  }
+
+  // A fill can label a snapshot that the target has passed. The standby then needs an older base.
+  bool is_passed_standby_base(const pb::Snapshot& snapshot) {
+    if (std::ranges::count(snapshot.labels(), kStandbyLabel) == 0) return false;
+    if (!base_ || snapshot.id() >= base_->id()) sent_standby_base_id_ = snapshot.id();
+    return snapshot.id() != sent_standby_base_id_ &&
+           std::ranges::count_if(snapshot.labels(), moves_with_volume) == 1;
   }
 
   // Sending a snapshot from before a loss of metadata compares all of the volume's nodes.
@@ -266,6 +300,9 @@ class MoveSender {
   uint64_t required_bytes_ = 0;
   Duration stall_timeout_ = kStallTimeout;
   bool has_stalled_ = false;
+  uint64_t sent_standby_base_id_ = 0;
+  // The next attempt then waits for a majority before it makes clients wait.
+  bool has_eviction_failed_ = false;
   std::shared_ptr<WriterThrottle> throttle_ = std::make_shared<WriterThrottle>();
   TimePoint reply_time_ = Clock::now();
   int handoff_attempt_count_ = 0;

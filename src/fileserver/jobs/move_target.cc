@@ -114,12 +114,9 @@ ReplyTask<pb::StageMove> stage_move(Context& context, rpc::Call& call,
     co_return make_error(ErrorCode::kCancelled, "job {} has failed", request.job_id());
   CO_TRY(check_stage_order(local.get_facts(), request));
   Result<> result = co_await receive_snapshot(context, local, request);
-  // It may be the only other copy, so it stays until this one is complete.
-  if (local.standby && local.is_job_active(request.job_id())) {
-    if (!result && result.error().code == ErrorCode::kNoSpace)
-      co_return std::unexpected(explain_retained_standby(local.get_name(), result.error()));
-    if (result && request.fencing_number() != 0)
-      CO_TRY(co_await context.standbys->drop_standby_copy(local));
+  if (local.standby && local.is_job_active(request.job_id()) && !result &&
+      result.error().code == ErrorCode::kNoSpace) {
+    co_return std::unexpected(explain_retained_standby(local.get_name(), result.error()));
   }
   if (result) result = add_records_part(local.incoming_records, request);
   if (result && request.fencing_number() != 0 && !request.has_more_records()) {
@@ -172,6 +169,14 @@ ReplyTask<pb::DecideMove> decide_move(Context& context, rpc::Call& call,
       CO_TRY(co_await context.volumes.remove_copy(local, local.incoming));
       co_return reply;
     case TargetAction::kPublish:
+      // A standby stays until the job ends, but its request results must answer no retry.
+      if (local.standby.partition == local.incoming.partition) {
+        CO_TRY(
+            co_await context.volumes.commit(local.incoming, [](volume::Transaction& transaction) {
+              transaction.erase_request_results();
+              return Result<>{};
+            }));
+      }
       CO_TRY(co_await inherit_fencing_number(context, local.incoming, decision.fencing_number()));
       context.files.resume_callbacks(local.id);
       context.files.inherit_lock_holds(decision);

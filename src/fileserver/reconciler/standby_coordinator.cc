@@ -89,10 +89,6 @@ void StandbyCoordinator::discard_standby(VolumeId id, uint64_t term) {
   pair.mirrored->get_mirror().mark_failed();
 }
 
-Task<Result<>> StandbyCoordinator::drop_standby_copy(LocalVolume& local) {
-  return copies_.drop_copy(local);
-}
-
 void StandbyCoordinator::schedule_pair(Pair& pair) {
   context_.loop.defer([this, &pair] {
     if (pair.is_running) return pair.changed.notify();

@@ -31,7 +31,6 @@ class StandbyCoordinator final : public StandbyControl {
   Task<Result<ScopeGuard>> impose_demand(VolumeId id, uint64_t job_id, JobDemand demand,
                                          TimePoint deadline) override;
   void discard_standby(VolumeId id, uint64_t term) override;
-  Task<Result<>> drop_standby_copy(LocalVolume& local) override;
 
  private:
   // When this process stopped serving as the primary of a term.

@@ -62,7 +62,7 @@ enum class Attachment { kNone, kAsynchronous, kCatchingUp, kInSync, kFailed };
 // What the primary's running job needs. Each includes the first.
 enum class JobDemand {
   kNone,
-  kNoFill,      // A move is copying. A fill would label snapshots that its target has passed.
+  kNoFill,      // A move prepares its handoff.
   kSingleCopy,  // A handoff or a restore's last commit follows, which cannot be mirrored.
   kSwitchover,  // The move's target is the standby.
 };

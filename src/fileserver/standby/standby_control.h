@@ -21,8 +21,6 @@ class StandbyControl {
                                                  TimePoint deadline) = 0;
   // Evicts the standby of `term`, which is damaged, and fills it again with a full copy.
   virtual void discard_standby(VolumeId id, uint64_t term) = 0;
-  // On the target of a move: removes the out-of-sync standby that this server holds.
-  virtual Task<Result<>> drop_standby_copy(LocalVolume& local) = 0;
 };
 
 // Adds the remedy to the kNoSpace `error` of a copy that does not fit beside the standby.

@@ -1,0 +1,113 @@
+"""A standby protects its volume until the handoff of a move."""
+
+import contextlib
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.cell import wait_until
+from support.faulty_disk import FAULTY_SERVER, FaultyDisk
+from support.volumes import (count_stored_copies, get_tree, replace_disk, show_volume,
+                             wait_for_jobs, wait_for_standby)
+
+
+@pytest.fixture
+def cell(start_cell):
+    return start_cell(file_servers=3, location_servers=1)
+
+
+def create_volume_with_standby(cell, server, standby_server):
+    name = cell.create_volume("--server", server)
+    cell.run("volume", "add-standby", name, standby_server)
+    return name
+
+
+def recover_from_disk_loss(cell, node, repository):
+    replace_disk(cell, node)
+    cell.start_node(node)
+    wait_for_jobs(cell)
+    command = ["backup", "restore-server", node, "--repository", repository]
+    wait_until(lambda: cell.run(*command, status=None).returncode == 0)
+
+
+def test_standby_catches_up_during_a_move(cell, tmp_path):
+    disk = FaultyDisk(cell, tmp_path)
+    name = create_volume_with_standby(cell, "file-0", "file-2")
+    cell.run("file", "mkdir", f"{name}:/tree")
+    files = {"first": random.randbytes(1000), "second": random.randbytes(1000)}
+    disk.write_settings(is_stuck=1)
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(cell.start_command("volume", "move", name, FAULTY_SERVER))
+        stack.callback(disk.write_settings)
+        wait_until(lambda: cell.run_json("job", "list"))
+        cell.create_volume("--server", "file-0")  # Waits until the server has the job.
+        cell.kill_node("file-2")
+        cell.write_file(f"{name}:/tree/first", files["first"])
+        assert not show_volume(cell, name)["standby"]["is_in_sync"]
+        cell.start_node("file-2")
+        wait_until(lambda: show_volume(cell, name)["standby"]["is_in_sync"], timeout_s=40)
+        assert cell.run_json("job", "list")
+        cell.write_file(f"{name}:/tree/second", files["second"])
+    assert wait_for_standby(cell, name)["server"] == "file-1"
+    cell.kill_node("file-1")
+    assert get_tree(cell, f"{name}:/tree", tmp_path / "tree") == files
+
+
+def test_move_acknowledges_no_write_after_it_has_evicted_the_standby(cell, tmp_path):
+    disk = FaultyDisk(cell, tmp_path)
+    name = create_volume_with_standby(cell, "file-2", "file-0")
+    cell.run("backup", "run", "--repository", tmp_path / "repository")
+    wait_for_standby(cell, name)
+    disk.write_settings(sync_delay_us=150_000)  # Prolongs each round of the move.
+    acknowledged_names = []
+    stop = threading.Event()
+
+    def create_directories():
+        while not stop.is_set():
+            entry = f"directory{random.getrandbits(64):016x}"
+            if not cell.run("file", "mkdir", f"{name}:/{entry}", "--timeout", 1,
+                            status=None).returncode:
+                acknowledged_names.append(entry)
+
+    with ThreadPoolExecutor(1) as executor, contextlib.ExitStack() as stack:
+        stack.callback(stop.set)
+        executor.submit(create_directories)
+        wait_until(lambda: acknowledged_names)
+        move = stack.enter_context(cell.start_command("volume", "move", name, FAULTY_SERVER))
+        while move.poll() is None and show_volume(cell, name)["standby"]["is_in_sync"]:
+            pass
+        time.sleep(0.2)  # Less than a round takes.
+        cell.pause_node("file-2")
+        move.kill()
+    disk.write_settings()
+    if any(line.startswith("file-2:") and "level=warn" in line for line in cell.read_log_lines()):
+        cell.resume_node("file-2")
+        pytest.skip("a timeout has evicted the standby or aborted the handoff")
+    recover_from_disk_loss(cell, "file-2", tmp_path / "repository")
+    listing = cell.run("file", "ls", f"{name}:/").stdout.decode()
+    assert [entry for entry in acknowledged_names if entry not in listing] == []
+
+
+def test_evicted_standby_outlasts_an_aborted_handoff_to_its_server(cell, tmp_path):
+    disk = FaultyDisk(cell, tmp_path)
+    name = create_volume_with_standby(cell, FAULTY_SERVER, "file-2")
+    cell.run("backup", "run", "--repository", tmp_path / "repository")
+    cell.write_file(f"{name}:/file", b"on both disks")
+    wait_for_standby(cell, name)
+    cell.kill_node("file-2")
+    wait_until(lambda: not show_volume(cell, name)["standby"]["is_in_sync"])
+    with cell.start_command("volume", "move", name, "file-2") as move:
+        wait_until(lambda: cell.run_json("job", "list"))
+        disk.write_settings(sync_delay_us=300_000)
+        cell.start_node("file-2")
+        for copy_count in (2, 1):  # The source is lost once the target has deleted the standby.
+            while move.poll() is None and count_stored_copies(cell, "file-2") != copy_count:
+                pass
+        cell.pause_node(FAULTY_SERVER)
+        move.kill()
+    disk.write_settings()
+    recover_from_disk_loss(cell, FAULTY_SERVER, tmp_path / "repository")
+    assert cell.read_file(f"{name}:/file") == b"on both disks"
