@@ -56,3 +56,15 @@ def test_mutations_outlast_the_failure_of_the_disk(disk, start_mount):
         finally:
             stop.set()
     assert list(results) == [len(list((root / str(index)).iterdir())) for index in range(8)]
+
+
+def test_check_reports_no_failure_of_a_standby_that_it_evicts(disk):
+    cell = disk.cell
+    name = cell.create_volume("--server", HEALTHY_SERVER)
+    cell.run("volume", "add-standby", name, FAULTY_SERVER)
+    cell.write_file(f"{name}:/file", b"contents")
+    disk.write_settings(is_stuck=1)
+    try:
+        assert cell.run_json("check", "run", "--volume", name)["failures"] == []
+    finally:
+        disk.write_settings()

@@ -85,7 +85,7 @@ Task<Result<pb::CheckResult>> check_copies(Context& context, uint64_t volume_id,
       check_term));
   CO_TRY_ASSIGN(pb::CheckResult result, co_await check_copy(context, volume_id, request));
   const auto reply = co_await pending;
-  if (!reply && is_transient(reply.error())) co_return result;
+  if (!reply && (is_transient(reply.error()) || !check_term())) co_return result;
   result.set_standby_server(entry->standby().server());
   if (reply) *result.mutable_standby() = reply->result();
   if (!reply) *result.mutable_standby()->mutable_error() = to_proto(reply.error());
