@@ -1,10 +1,13 @@
 #include "cli/database_import.h"
 
+#include <set>
+
 #include "base/log.h"
 #include "base/names.h"
 #include "cli/cell_survey.h"
 #include "location_client/identity_calls.h"
 #include "maintenance/export_update.h"
+#include "maintenance/partitions.h"
 
 namespace cellfs::cli {
 namespace {
@@ -14,11 +17,11 @@ using namespace maintenance;
 constexpr auto kConsistency = client::Consistency::kLinearizable;
 
 std::unexpected<Error> make_unregistered_error(const Context& context, const std::string& server,
-                                               const std::string& volume_name) {
+                                               const std::string& subject) {
   return make_error(ErrorCode::kUnavailable,
-                    "{} has not registered, and may hold a newer copy of volume {}: start it, or "
+                    "{} has not registered, and may hold a newer copy of {}: start it, or "
                     "remove it from [[servers]] in {}",
-                    server, volume_name, context.options.config_file.string());
+                    server, subject, context.options.config_file.string());
 }
 
 // The import would assign the volume to another server, and the restore would supersede it.
@@ -28,29 +31,41 @@ Result<> check_named_servers(const Context& context, const Tool& tool,
     for (const std::string& server : {entry.server(), entry.standby().server()}) {
       if (!tool.find_server(server) &&
           std::ranges::count(context.config.servers, server, &ServerAddresses::name) > 0) {
-        return make_unregistered_error(context, server, entry.name());
+        return make_unregistered_error(context, server, "volume " + entry.name());
       }
     }
   }
   return {};
 }
 
-// A standby that was added after the export can be on any file server.
-Task<Result<>> check_all_servers(Context& context, const Tool& tool, std::string volume_name) {
+// A volume or its standby can have moved to any file server after the export.
+Task<Result<>> check_all_servers(Context& context, const Tool& tool) {
   CO_TRY_ASSIGN(const CellSurvey survey, co_await survey_cell(context, tool.get_deadline(5s)));
   for (const auto& [name, node] : survey.nodes) {
     const bool is_other_kind =
         std::ranges::count(context.config.cell.location_servers, name, &Endpoint::name) > 0 ||
         (node.state == "running" && !node.has_server_answered);
     if (!is_other_kind && !tool.find_server(name))
-      co_return make_unregistered_error(context, name, volume_name);
+      co_return make_unregistered_error(context, name, "a volume");
   }
   co_return {};
 }
 
-// Without the copies that the cell's own entries account for.
-Task<Result<CopyListing>> list_surviving_copies(Context& context, Tool& tool) {
-  CopyListing listing = co_await list_stored_copies(tool);
+// Whether a volume's exported store has survived, but no server lists its read-write copy.
+bool has_departed_volume(const Tool& tool, const pb::DatabaseExport& database,
+                         const CopyListing& listing) {
+  std::set<uint64_t> listed_ids;
+  for (const ServerCopy& survivor : listing.copies) {
+    if (!survivor.copy.is_standby()) listed_ids.insert(survivor.copy.volume_id());
+  }
+  return std::ranges::any_of(database.volumes(), [&](const pb::VolumeEntry& entry) {
+    return !listed_ids.contains(entry.id()) &&
+           find_live_store(tool.find_server(entry.server()).value_or(nullptr), entry) != nullptr;
+  });
+}
+
+// Erases the copies that the cell's own entries account for.
+Task<Result<>> erase_known_copies(Context& context, Tool& tool, CopyListing& listing) {
   CO_TRY_ASSIGN(const auto servers,
                 co_await context.location.list_servers(kConsistency, tool.get_deadline()));
   CO_TRY_ASSIGN(const auto entries,
@@ -64,24 +79,24 @@ Task<Result<CopyListing>> list_surviving_copies(Context& context, Tool& tool) {
     return entry != entries_by_id.end() &&
            (is_imported || entry->second->server() == survivor.server);
   });
-  co_return listing;
+  co_return {};
 }
 
 }  // namespace
 
 Task<Result<>> import_updated_database(Context& context, Tool& tool, pb::DatabaseExport database) {
   CO_TRY(check_named_servers(context, tool, database));
-  CO_TRY_ASSIGN(const CopyListing listing, co_await list_surviving_copies(context, tool));
+  CopyListing listing = co_await list_stored_copies(tool);
+  const bool has_moved = has_departed_volume(tool, database, listing);
+  CO_TRY(co_await erase_known_copies(context, tool, listing));
   const auto uncertain_names = apply_surviving_copies(database, listing.copies);
-  if (!uncertain_names.empty()) {
-    CO_TRY(co_await check_all_servers(context, tool, uncertain_names.front()));
-    if (!listing.completeness) {
-      co_return add_context(
-          listing.completeness.error(),
-          fmt::format("the standby of volume {} may have newer data on a partition that is not "
-                      "retired",
-                      uncertain_names.front()));
-    }
+  if (has_moved || !uncertain_names.empty()) CO_TRY(co_await check_all_servers(context, tool));
+  if (!uncertain_names.empty() && !listing.completeness) {
+    co_return add_context(
+        listing.completeness.error(),
+        fmt::format("the standby of volume {} may have newer data on a partition that is not "
+                    "retired",
+                    uncertain_names.front()));
   }
   CO_TRY(co_await client::import_database(context.location, std::move(database),
                                           tool.get_deadline(1h)));

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import socket
 import subprocess
 import time
 
@@ -120,10 +121,14 @@ def test_promote_keeps_a_volume_whose_disk_returns_meanwhile(start_cell, tmp_pat
     assert cell.read_file(f"{name}:/file") == b"after the release"
 
 
-def test_restore_cell_supersedes_no_volume_of_a_server_that_is_down(start_cell, tmp_path):
+@pytest.mark.parametrize("exported_server", ["file-1", "file-0"])
+def test_restore_cell_supersedes_no_volume_of_a_server_that_is_down(start_cell, tmp_path,
+                                                                    exported_server):
     cell = start_cell(file_servers=2, location_servers=1)
-    name = cell.create_volume("--server", "file-1")
+    name = cell.create_volume("--server", exported_server)
     cell.run("backup", "run", "--repository", tmp_path)
+    if exported_server != "file-1":
+        cell.run("volume", "move", name, "file-1")
     cell.write_file(f"{name}:/file", b"after the backup")
     cell.kill_node("file-1")
     lose_database(cell)
@@ -133,6 +138,24 @@ def test_restore_cell_supersedes_no_volume_of_a_server_that_is_down(start_cell, 
     cell.start_node("file-1")
     wait_until(lambda: len(cell.run_json("partition", "list")) == 2)
     cell.run(*command)
+    assert cell.read_file(f"{name}:/file") == b"after the backup"
+
+
+def test_restore_cell_needs_no_other_backup_host(start_cell, tmp_path):
+    cell = start_cell(location_servers=1)
+    name = cell.create_volume()
+    cell.run("backup", "run", "--repository", tmp_path)
+    cell.write_file(f"{name}:/file", b"after the backup")
+    lose_database(cell)
+    wait_until(lambda: cell.run_json("partition", "list"))
+    config_path = cell.config_path.with_name("with-backup-host.toml")
+    with socket.socket() as closed_port:
+        closed_port.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{closed_port.getsockname()[1]}"
+        config_path.write_text(
+            f'{cell.config_path.read_text()}\n[[servers]]\nname = "backup-1"\n' + "".join(
+                f'{prefix}address = "{address}"\n' for prefix in ("", "control_", "supervisor_")))
+        cell.run("backup", "restore-cell", "--repository", tmp_path, "--config", config_path)
     assert cell.read_file(f"{name}:/file") == b"after the backup"
 
 
