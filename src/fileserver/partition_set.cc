@@ -41,6 +41,21 @@ void resize_caches(const std::vector<ServedPartition*>& partitions, uint64_t sha
     partition->get_storage().set_cache_bytes(share_bytes);
 }
 
+// Two copies of a disk would share one record of their position, so each would look rolled back.
+Result<> check_stores_are_distinct(const std::vector<ServedPartition*>& partitions) {
+  for (const ServedPartition* partition : partitions) {
+    const ServedPartition* first =
+        *std::ranges::find(partitions, partition->get_store_id(), &ServedPartition::get_store_id);
+    if (first == partition) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} and {} hold copies of store {:016x}: unmount one, or remove it from "
+                      "data_directories",
+                      first->get_directory().string(), partition->get_directory().string(),
+                      partition->get_store_id());
+  }
+  return {};
+}
+
 // A missing directory is usually a disk that is not mounted, and a full one somebody's data.
 Result<> check_new_directory(const Path& directory) {
   std::error_code error;
@@ -142,6 +157,7 @@ Result<> PartitionSet::open_partitions() {
     for (Member& member : members_) is_opening |= !member.try_finish_opening(10ms);
   }
   open_added_partitions();
+  TRY(check_stores_are_distinct(list_open_partitions()));
   for (const Member& member : members_) record_directory(member.directory, list_open_partitions());
   for (const Member& member : members_) {
     if (member.partition || member.is_missing()) continue;
