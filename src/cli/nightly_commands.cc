@@ -249,6 +249,8 @@ class RunNightly : public ToolCommand {
                          {"check", to_json(check)},
                          // A server that did not answer gets another attempt at today's share.
                          {kNextScrubDayKey, today + (check.sweep.failures.empty() ? 1 : 0)},
+                         {"shard_index", config.shard.index},
+                         {"shard_count", config.shard.count},
                          {"pruned_count", pruned.dump_count},
                          {"repository_problems", problems}};
     CO_TRY(write_repository_file(config.repository / kNightlyReportFile, format_json(report)));

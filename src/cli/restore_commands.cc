@@ -35,6 +35,20 @@ void print_restore(const RestoreTarget& target, const RestoreReport& report, boo
              escape_text(report.snapshot_problem));
 }
 
+// All volumes, unless the report of the last nightly run names a shard.
+Shard read_nightly_shard(const Repository& repository) {
+  const Json report =
+      Json::parse(read_file(repository.get_directory() / kNightlyReportFile).value_or(""), nullptr,
+                  /*allow_exceptions=*/false);
+  const auto index = report.find("shard_index");
+  const auto count = report.find("shard_count");
+  if (index == report.end() || count == report.end() || !index->is_number_unsigned() ||
+      !count->is_number_unsigned() || *index >= *count) {
+    return {};
+  }
+  return {.index = *index, .count = *count};
+}
+
 class RestoreCommand : public ToolCommand {
  public:
   RestoreCommand() : ToolCommand("restore") {}
@@ -172,8 +186,8 @@ class RestoreLostVolumes : public RepositoryRestoreCommand {
     RepositoryRestoreCommand::add_arguments(arguments);
     arguments.add_optional("--shard-index", options_.shard.index,
                            "The repository's shard, as in [nightly]");
-    arguments.add_optional("--shard-count", options_.shard.count,
-                           "The number of shards (default 1)");
+    arguments.add_optional("--shard-count", shard_count_,
+                           "The number of shards; default: as in the last nightly run");
     if (kRestoresCell) return;
     arguments.add_required("NODE", options_.server, "The file server that lost its volumes");
     arguments.add_optional("--to", options_.target_server,
@@ -182,6 +196,8 @@ class RestoreLostVolumes : public RepositoryRestoreCommand {
 
   Task<Result<>> run_restore(Context& context, Tool& tool, const Repository& repository,
                              int64_t time_ns) override {
+    options_.shard.count = shard_count_.value_or(1);
+    if (!shard_count_) options_.current_shard = read_nightly_shard(repository);
     if (options_.shard.index >= options_.shard.count) {
       co_return make_error(ErrorCode::kInvalidArgument,
                            "--shard-index must be less than --shard-count");
@@ -212,6 +228,7 @@ class RestoreLostVolumes : public RepositoryRestoreCommand {
   }
 
   RecoveryOptions options_;
+  std::optional<uint64_t> shard_count_;
   std::vector<pb::VolumeEntry> purged_entries_;
 };
 

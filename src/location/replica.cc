@@ -49,6 +49,8 @@ Result<> Replica::check_is_serving() const {
 void Replica::fill_freshness(pb::Freshness& freshness) const {
   freshness.set_cell_incarnation(database_.counters.cell_incarnation());
   freshness.set_database_id(database_.counters.database_id());
+  freshness.set_is_importing(database_.counters.cell_incarnation() > 1 &&
+                             !database_.counters.is_import_complete());
   if (freshness.applied_index() == 0) freshness.set_applied_index(database_.counters.generation());
   freshness.set_log_term(database_.applied.position().term());
   freshness.set_log_index(database_.applied.position().index());

@@ -146,6 +146,11 @@ Task<Result<uint64_t>> check_not_awaiting_restore(Tool& tool, const Repository& 
   CO_TRY_ASSIGN(const pb::Freshness freshness, co_await fetch_freshness(tool));
   CO_TRY_ASSIGN(const pb::DumpEntry last,
                 co_await tool.run_on_worker([&] { return find_last_export(repository); }));
+  if (freshness.is_importing()) {
+    co_return make_error(ErrorCode::kConflict,
+                         "the location database is only partly restored: let `cellfs backup "
+                         "restore-cell` finish, or repeat it");
+  }
   const uint64_t database_id = freshness.database_id();
   if (freshness.cell_incarnation() > 1) co_return database_id;
   if (last.state_id() == 0) {

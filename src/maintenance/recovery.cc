@@ -84,20 +84,32 @@ bool is_lost(const pb::VolumeEntry& entry, const pb::LocalVolume& copy) {
   return is_superseded || copy.state() == pb::VOLUME_STATE_OFFLINE;
 }
 
+// If a disk is absent at a boot, the next one can be mounted in its place. That leaves a directory
+// for which no store is registered, or a store whose registration is yet to follow it.
+bool shows_moved_store(const pb::ServerEntry& server, const pb::LocalPartition& partition) {
+  const auto* store =
+      find_element(server.stores(), partition.store_id(), &pb::StoreEntry::store_id);
+  if (store != nullptr) return store->path() != partition.directory();
+  return !partition.problem().empty() &&
+         find_element(server.stores(), partition.directory(), &pb::StoreEntry::path) == nullptr;
+}
+
 // A disk that has failed or is not mounted can return with newer contents than any backup.
-Task<Result<>> check_store_cannot_return(Tool& tool, const std::string& server,
+Task<Result<>> check_store_cannot_return(Tool& tool, const pb::ServerEntry& server,
                                          const pb::StoreEntry& store) {
-  CO_TRY_ASSIGN(const auto reply, co_await tool.call<pb::ListPartitions>(server, {}));
+  CO_TRY_ASSIGN(const auto reply, co_await tool.call<pb::ListPartitions>(server.name(), {}));
+  const bool may_be_shifted = std::ranges::any_of(reply.partitions(), [&](const auto& partition) {
+    return shows_moved_store(server, partition);
+  });
   for (const pb::LocalPartition& partition : reply.partitions()) {
-    if (partition.problem().empty() &&
-        (partition.store_id() == store.store_id() || partition.directory() == store.path())) {
+    const bool is_replacement = partition.directory() == store.path() && !may_be_shifted;
+    if (partition.problem().empty() && (partition.store_id() == store.store_id() || is_replacement))
       co_return {};
-    }
   }
   co_return make_error(ErrorCode::kOffline,
                        "partition {} is missing or has failed, and may hold newer data: mount or "
                        "repair it, or run `cellfs partition retire {} {:016x}`",
-                       store.path(), server, store.store_id());
+                       store.path(), server.name(), store.store_id());
 }
 
 // Also true if the chain cannot be read. Blocks.
@@ -248,17 +260,23 @@ class ServerRecovery {
     CO_TRY_ASSIGN(const auto listing,
                   co_await tool_.get_location().list_servers(client::Consistency::kLinearizable,
                                                              tool_.get_deadline()));
-    const pb::StoreEntry* store = find_live_store(
-        find_element(listing.servers(), entry.server(), &pb::ServerEntry::name), entry);
+    const auto* server = find_element(listing.servers(), entry.server(), &pb::ServerEntry::name);
+    const pb::StoreEntry* store = find_live_store(server, entry);
     if (store == nullptr && has_other_target(entry)) co_return true;
     CO_TRY_ASSIGN(const auto volumes,
                   co_await list_read_write_volumes(tool_, entry.server(), {entry.id()}));
     if (volumes.contains(entry.id()) && !is_lost(entry, volumes.at(entry.id()))) co_return false;
-    if (store != nullptr) CO_TRY(co_await check_store_cannot_return(tool_, entry.server(), *store));
+    if (store != nullptr) CO_TRY(co_await check_store_cannot_return(tool_, *server, *store));
     co_return true;
   }
 
   Task<Result<>> restore_entry(const pb::VolumeEntry& entry) {
+    if (!options_.current_shard.contains(entry.id())) {
+      co_return make_error(ErrorCode::kNotFound,
+                           "the backup host of shard {} has its current dumps: run the command "
+                           "there, or pass --shard-count 1 to accept an older dump",
+                           entry.id() % options_.current_shard.count);
+    }
     CO_TRY_ASSIGN(const auto standby, co_await find_standby_copy(tool_, entry));
     if (entry.standby().is_in_sync()) CO_TRY(co_await check_pair_is_lost(tool_, entry));
     auto chain = co_await tool_.run_on_worker(

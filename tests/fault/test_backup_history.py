@@ -8,6 +8,7 @@ import shutil
 import signal
 import sqlite3
 import subprocess
+import time
 
 import pytest
 
@@ -230,6 +231,48 @@ def test_backup_during_restore_cell_loses_no_release(start_cell, tmp_path):
     cell.run("backup", "restore-cell", *options)
     assert cell.read_file(f"{name}.readonly:/file") == b"released"
     assert show_volume(cell, draft_name)["release"] == 0
+
+
+def test_backup_is_refused_after_an_interrupted_import(start_cell, tmp_path):
+    old_cell, cell = start_cell(location_servers=1), start_cell(location_servers=1)
+    options = ["--repository", tmp_path]
+    names = [f"home.{index}" for index in range(3000)]  # The import has four batches.
+    old_cell.run("volume", "create", *names)
+    old_cell.run("backup", "run", *options)
+
+    def try_interrupt_import():
+        """Runs the command in steps of 2 ms. It fails if a call times out between two of them."""
+        with cell.start_command("backup", "restore-cell", *options) as recovery:
+            while recovery.poll() is None and len(cell.run_json("volume", "list")) == 1:
+                recovery.send_signal(signal.SIGCONT)
+                time.sleep(0.002)
+                recovery.send_signal(signal.SIGSTOP)
+            recovery.kill()
+        return len(cell.run_json("volume", "list")) > 1
+
+    wait_until(try_interrupt_import, timeout_s=240)
+    result = cell.run("backup", "run", *options, "--timeout", 20, status=None)
+    if len(cell.run_json("volume", "list")) > len(names):
+        pytest.skip("the import ended before the signal")
+    assert result.returncode == 1 and b"partly restored" in result.stderr
+
+
+def test_recovery_takes_no_obsolete_dump_of_another_shard(start_cell, tmp_path):
+    old_cell, cell = start_cell(location_servers=1), start_cell(location_servers=1)
+    names = [old_cell.create_volume() for _ in range(2)]
+    old_cell.run("backup", "run", "--repository", tmp_path / "0")
+    old_cell.run("backup", "init", "--repository", tmp_path / "1")
+    for name in names:
+        old_cell.write_file(f"{name}:/file", b"last night")
+    config = old_cell.config_path.read_text()
+    for index in range(2):
+        old_cell.config_path.write_text(f'{config}\n[nightly]\nrepository = "{tmp_path}/{index}"\n'
+                                        f"shard_count = 2\nshard_index = {index}\n")
+        old_cell.run("nightly", "run")
+    cell.run("backup", "restore-cell", "--repository", tmp_path / "0", status=3)
+    cell.run("backup", "restore-cell", "--repository", tmp_path / "1")
+    for name in names:
+        assert cell.read_file(f"{name}:/file") == b"last night"
 
 
 def test_outdated_member_replaces_no_newer_export(start_cell, tmp_path):
