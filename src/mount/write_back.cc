@@ -76,6 +76,7 @@ Task<Result<>> WriteBack::write_data(std::optional<uint64_t> offset, std::string
     while (is_full()) CO_TRY(co_await await_progress(options));
     CO_TRY(co_await refresh_quota(options));
   }
+  CO_TRY(check_handle_failures(mode.handle_id));
   if (!offset && mode.is_synchronous) {
     writes.release_partial_write();  // Of an earlier system call.
     co_return co_await send_synchronous_append(std::move(data), mode, options);
@@ -142,6 +143,7 @@ void WriteBack::release_partial_write(pid_t thread_id) {
 Task<Result<>> WriteBack::write_through(std::optional<uint64_t> offset, std::string data,
                                         WriteMode mode, client::CallOptions options) {
   while (!writes.is_empty()) CO_TRY(co_await drain_writes(options));
+  CO_TRY(check_handle_failures(mode.handle_id));
   writes.add_write(offset, std::move(data), mode);
   update_budget();
   const auto result = awaited_results_.try_emplace(writes.seal_writes()).first;
@@ -211,6 +213,7 @@ Task<> WriteBack::abandon_writes(uint64_t handle_id) {
 Task<Result<>> WriteBack::send_synchronous_append(std::string data, WriteMode mode,
                                                   client::CallOptions options) {
   while (!writes.is_empty()) CO_TRY(co_await drain_writes(options));
+  CO_TRY(check_handle_failures(mode.handle_id));
   const size_t length = data.size();
   writes.add_write(std::nullopt, std::move(data), mode);
   update_budget();
@@ -383,6 +386,12 @@ Task<bool> WriteBack::needs_flush_at_close(pid_t thread_id, client::CallOptions 
 Result<> WriteBack::check_failures(uint64_t known_failure_count) const {
   if (failure_count > known_failure_count) return std::unexpected(last_failure_);
   return {};
+}
+
+Result<> WriteBack::check_handle_failures(uint64_t handle_id) const {
+  const FileHandle& handle = get_file_handle(mount_, handle_id);
+  TRY(handle.abandonment_result);
+  return check_failures(handle.known_failure_count);
 }
 
 }  // namespace cellfs::mount

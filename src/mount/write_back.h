@@ -81,6 +81,9 @@ class WriteBack {
   uint64_t abandoned_conflict_count = 0;  // These are not in failure_count.
 
  private:
+  // Call it after the last suspension before a write enters the queue. A write that followed a
+  // refused one into the file would be overwritten or reordered by the recovery of the latter.
+  Result<> check_handle_failures(uint64_t handle_id) const;
   Task<Result<>> refresh_quota(client::CallOptions options);
   bool can_queue(size_t byte_count) const;
   Task<Result<>> write_through(std::optional<uint64_t> offset, std::string data, WriteMode mode,
