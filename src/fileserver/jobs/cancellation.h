@@ -35,6 +35,13 @@ Task<Result<T>> run_interruptible(EventLoop& loop, Task<Result<T>> task,
   co_return *std::move(state->result);
 }
 
+// A call for run_interruptible, which owns its request.
+template <typename Method>
+ReplyTask<Method> send_request(rpc::Channel& channel, typename Method::Request request,
+                               TimePoint deadline) {
+  co_return co_await channel.call<Method>(request, deadline);
+}
+
 // Interrupts `task` with kCancelled once the job is not active, or with kTimeout once it has made
 // no progress for `stall_timeout`.
 template <typename T>

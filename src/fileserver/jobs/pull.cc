@@ -3,6 +3,7 @@
 #include <tuple>
 #include "base/random.h"
 #include "base/repeated_field.h"
+#include "fileserver/jobs/cancellation.h"
 #include "fileserver/volumes/labels.h"
 #include "volume/receiver.h"
 #include "volume/size_estimate.h"
@@ -12,24 +13,40 @@ namespace {
 
 constexpr Duration kChunkTimeout = 60s;
 constexpr Duration kRenewalInterval = 1s;
+constexpr std::string_view kSourceStallDetail = "source-stall";
 
 // On a full link, the credit for a call and its reply can each take any time. Renewals need no
 // credit, and meanwhile keep the dump that `open` describes, and its job, from expiring.
 template <typename Method>
 ReplyTask<Method> call_source(rpc::Channel& channel, const pb::OpenDump::Request& open,
-                              const typename Method::Request& request) {
+                              const typename Method::Request& request, Duration stall_timeout) {
   pb::RenewDump::Request renewal;
   renewal.set_renewal_id(open.renewal_id());
   renewal.set_awaited_volume_id(open.volume_id());
+  const auto stall = std::make_shared<Duration>();
+  const auto record_stall = [stall](const Result<std::string_view>& payload) {
+    pb::RenewDump::Reply reply;
+    if (payload && reply.ParseFromArray(payload->data(), static_cast<int>(payload->size())))
+      *stall = reply.stall_ms() * 1ms;
+  };
+  const auto check_stall = [&]() -> Result<> {
+    if (*stall < stall_timeout) return {};
+    return std::unexpected(
+        Error{.code = ErrorCode::kTimeout,
+              .message = fmt::format("a disk of {} does not answer", channel.get_endpoint().name),
+              .detail = std::string(kSourceStallDetail)});
+  };
   Timer timer(channel.get_loop());
   std::function<void()> renew_dump = [&] {
     channel.start_call(rpc::get_declaration<pb::RenewDump>(), renewal, Clock::now() + kChunkTimeout,
-                       [](const Result<std::string_view>&) {});
+                       record_stall);
     timer.start_at(Clock::now() + kRenewalInterval, renew_dump);
   };
   timer.start_at(Clock::now() + kRenewalInterval, renew_dump);
   while (true) {
-    auto reply = co_await channel.call<Method>(request, Clock::now() + kChunkTimeout);
+    auto reply = co_await run_interruptible(
+        channel.get_loop(), send_request<Method>(channel, request, Clock::now() + kChunkTimeout),
+        check_stall);
     if (reply || reply.error().code != ErrorCode::kBusy) co_return reply;
     co_await channel.get_loop().sleep_for(reply.error().retry_delay);
   }
@@ -49,7 +66,8 @@ Result<> stage_intact_record(volume::Receiver& receiver, pb::StreamRecord& recor
 
 Task<Result<uint64_t>> receive_dump(Context& context, rpc::Channel& channel,
                                     pb::OpenDump::Request open, StoredCopy copy, WorkKind kind,
-                                    std::shared_ptr<store::SpaceReservation> reservation) {
+                                    std::shared_ptr<store::SpaceReservation> reservation,
+                                    Duration stall_timeout) {
   volume::Receiver receiver(copy.volume, {}, std::move(reservation));
   if (copy.get_state().phase() == pb::COPY_PHASE_STANDBY && open.base_snapshot_id() != 0) {
     CO_TRY(co_await context.workers.run_work(*copy.partition, kind, [&] {
@@ -61,7 +79,8 @@ Task<Result<uint64_t>> receive_dump(Context& context, rpc::Channel& channel,
                                 return stage_intact_record(receiver, record, accepts_lost_data);
                               },
                               [&] { return receiver.seal(); }};
-  CO_TRY(co_await pull_dump(context, channel, std::move(open), *copy.partition, kind, consumer));
+  CO_TRY(co_await pull_dump(context, channel, std::move(open), *copy.partition, kind, consumer,
+                            stall_timeout));
   co_return receiver.get_received_bytes();
 }
 
@@ -88,9 +107,10 @@ pb::SnapshotSource make_source(const Context& context, const StoredCopy& copy,
 
 Task<Result<>> pull_dump(Context& context, rpc::Channel& channel, pb::OpenDump::Request open,
                          const ServedPartition& partition, WorkKind kind,
-                         const DumpConsumer& consumer) {
+                         const DumpConsumer& consumer, Duration stall_timeout) {
   stream::Decoder decoder;
-  CO_TRY_ASSIGN(auto opened, co_await call_source<pb::OpenDump>(channel, open, open));
+  CO_TRY_ASSIGN(auto opened,
+                co_await call_source<pb::OpenDump>(channel, open, open, stall_timeout));
   pb::ReadDump::Request read;
   read.set_dump_id(opened.dump_id());
   stream::Chunk chunk{std::move(*opened.mutable_chunk()), opened.is_complete()};
@@ -98,7 +118,7 @@ Task<Result<>> pull_dump(Context& context, rpc::Channel& channel, pb::OpenDump::
     // The next chunk travels while this one is stored.
     read.set_chunk_index(read.chunk_index() + 1);
     const Completion<Result<pb::ReadDump::Reply>> fetched;
-    spawn_task(call_source<pb::ReadDump>(channel, open, read),
+    spawn_task(call_source<pb::ReadDump>(channel, open, read, stall_timeout),
                [fetched](auto reply) { fetched.set_value(std::move(reply)); });
     const Result<> stored = co_await context.workers.run_work(
         partition, kind, [&] { return decoder.visit_chunk(chunk.bytes, consumer.add_record); });
@@ -115,7 +135,8 @@ Task<Result<>> pull_dump(Context& context, rpc::Channel& channel, pb::OpenDump::
 
 Task<Result<uint64_t>> pull_difference(Context& context, StoredCopy copy, pb::SnapshotSource source,
                                        WorkKind kind,
-                                       std::shared_ptr<store::SpaceReservation> reservation) {
+                                       std::shared_ptr<store::SpaceReservation> reservation,
+                                       Duration stall_timeout) {
   if (!source.address().empty()) context.peers.set_address(source.server(), source.address());
   CO_TRY_ASSIGN(rpc::Channel* const channel, context.peers.get_channel(source.server()));
   pb::OpenDump::Request open;
@@ -133,18 +154,20 @@ Task<Result<uint64_t>> pull_difference(Context& context, StoredCopy copy, pb::Sn
     pb::MeasureDifference::Request measure;
     *measure.mutable_source() = source;
     measure.set_base_snapshot_id(open.base_snapshot_id());
-    const auto measured = co_await call_source<pb::MeasureDifference>(*channel, open, measure);
+    const auto measured =
+        co_await call_source<pb::MeasureDifference>(*channel, open, measure, stall_timeout);
     // If the measurement fails, as for a huge volume, the receiver uses the stream header's
     // estimate.
     if (measured) {
       CO_TRY_ASSIGN(reservation,
                     copy.partition->get_storage().reserve_space(measured->required_bytes()));
-    } else if (measured.error().code == ErrorCode::kUnavailable) {
+    } else if (measured.error().code == ErrorCode::kUnavailable ||
+               is_source_stall(measured.error())) {
       co_return std::unexpected(measured.error());
     }
   }
-  const Result<uint64_t> received =
-      co_await receive_dump(context, *channel, std::move(open), copy, kind, std::move(reservation));
+  const Result<uint64_t> received = co_await receive_dump(
+      context, *channel, std::move(open), copy, kind, std::move(reservation), stall_timeout);
   if (!received) {
     std::ignore = co_await context.workers.run_work(*copy.partition, kind, [&]() -> Result<> {
       const auto metadata = copy.get_metadata();
@@ -162,6 +185,7 @@ Task<Result<uint64_t>> measure_difference(Context& context, LocalVolume& local, 
   ++local.awaited_read_count;
   const ScopeGuard awaited_read = make_scope_guard([&local] { --local.awaited_read_count; });
   for (bool is_complete = false; !is_complete; ++local.measurement_step_count) {
+    const ScopeGuard read = context.awaited_reads[copy.partition].start_read();
     CO_TRY_ASSIGN(is_complete, co_await context.workers.run_work(*copy.partition, kind,
                                                                  [&] { return meter.run_step(); }));
   }
@@ -183,6 +207,8 @@ ReplyTask<pb::MeasureDifference> handle_measure_difference(Context& context, rpc
   reply.set_required_bytes(byte_count.value_or(0));
   co_return reply;
 }
+
+bool is_source_stall(const Error& error) { return error.detail == kSourceStallDetail; }
 
 bool is_transient(const Error& error) {
   using enum ErrorCode;

@@ -24,14 +24,16 @@ struct DumpConsumer {
 // Runs `consumer` on a worker thread of `partition`. `open` needs a renewal_id.
 Task<Result<>> pull_dump(Context& context, rpc::Channel& channel, pb::OpenDump::Request open,
                          const ServedPartition& partition, WorkKind kind,
-                         const DumpConsumer& consumer);
+                         const DumpConsumer& consumer, Duration stall_timeout = Duration::max());
 
 // Stages and seals in `copy` the difference from the snapshot that it received last, if any.
 // Returns the size of the stream. Without a `reservation`, it first reserves the space that the
-// source measures. After a failure, it discards what it has staged.
+// source measures. After a failure, it discards what it has staged. It fails once the source
+// reports that its disk has been stalled for `stall_timeout`.
 Task<Result<uint64_t>> pull_difference(Context& context, StoredCopy copy, pb::SnapshotSource source,
                                        WorkKind kind,
-                                       std::shared_ptr<store::SpaceReservation> reservation = {});
+                                       std::shared_ptr<store::SpaceReservation> reservation = {},
+                                       Duration stall_timeout = Duration::max());
 
 // The disk space that the receiver of a difference of `copy`, a member of `local`, needs.
 Task<Result<uint64_t>> measure_difference(Context& context, LocalVolume& local, StoredCopy copy,
@@ -40,6 +42,8 @@ Task<Result<uint64_t>> measure_difference(Context& context, LocalVolume& local, 
 ReplyTask<pb::MeasureDifference> handle_measure_difference(Context& context, rpc::Call& call,
                                                            pb::MeasureDifference::Request request);
 
+// Whether a pull has reached its `stall_timeout`.
+bool is_source_stall(const Error& error);
 // Whether the same call can succeed later.
 bool is_transient(const Error& error);
 // The same, or after space is freed.

@@ -6,6 +6,8 @@
 namespace cellfs::fileserver {
 namespace {
 
+constexpr Duration kSourceStallTimeout = 5s;
+
 bool can_extend(const StoredCopy& copy, const pb::SnapshotSource& source) {
   return copy && is_intact(copy.get_facts()) &&
          copy.get_metadata()->volume().incarnation() == source.incarnation();
@@ -28,11 +30,12 @@ bool is_staged(const LocalVolume& local, const pb::SnapshotSource& source) {
 }
 
 // Requires local.replica_lock. Afterwards is_staged holds.
-Task<Result<>> stage_snapshot(Context& context, LocalVolume& local, pb::SnapshotSource source) {
+Task<Result<>> stage_snapshot(Context& context, LocalVolume& local, pb::SnapshotSource source,
+                              Duration stall_timeout = Duration::max()) {
   if (is_staged(local, source)) co_return {};
   const WorkKind kind = choose_transfer_kind(local, context.self.name);
   if (can_extend(local.replica, source)) {
-    auto pulled = co_await pull_difference(context, local.replica, source, kind);
+    auto pulled = co_await pull_difference(context, local.replica, source, kind, {}, stall_timeout);
     if (pulled) co_return {};
     if (!needs_full_stream(pulled.error())) co_return std::unexpected(pulled.error());
   }
@@ -40,7 +43,8 @@ Task<Result<>> stage_snapshot(Context& context, LocalVolume& local, pb::Snapshot
     CO_TRY(co_await context.volumes.remove_copy(local, local.staged_replica));
     CO_TRY_ASSIGN(local.staged_replica, create_hidden_copy(context, source, /*is_replica=*/true));
   }
-  const auto pulled = co_await pull_difference(context, local.staged_replica, source, kind);
+  const auto pulled =
+      co_await pull_difference(context, local.staged_replica, source, kind, {}, stall_timeout);
   // The next attempt may choose another partition. A copy that holds a release must stay.
   const bool needs_other_partition = !pulled && pulled.error().code == ErrorCode::kNoSpace &&
                                      local.staged_replica.get_metadata()->snapshots().empty();
@@ -51,29 +55,44 @@ Task<Result<>> stage_snapshot(Context& context, LocalVolume& local, pb::Snapshot
   co_return co_await publish_received(context, local.staged_replica, {});
 }
 
+// In the order in which a catch-up asks them.
+std::vector<pb::SnapshotSource> list_holders(const pb::VolumeEntry& entry,
+                                             const std::string& self_name,
+                                             const pb::SnapshotSource& release) {
+  std::vector<pb::SnapshotSource> holders;
+  const auto add_holder = [&](const std::string& server, bool is_replica) {
+    holders.push_back(release);
+    holders.back().set_server(server);
+    holders.back().set_is_replica(is_replica);
+  };
+  const auto* self = find_element(entry.replicas(), self_name, &pb::ReplicaEntry::server);
+  if (find_element(entry.replicas(), self->fill_server(), &pb::ReplicaEntry::server) != nullptr)
+    add_holder(self->fill_server(), /*is_replica=*/true);
+  add_holder(entry.server(), /*is_replica=*/false);
+  for (const pb::ReplicaEntry& replica : entry.replicas()) {
+    if (replica.server() != self_name) add_holder(replica.server(), /*is_replica=*/true);
+  }
+  return holders;
+}
+
 Task<Result<>> stage_from_any_holder(Context& context, LocalVolume& local,
                                      const pb::VolumeEntry& entry, pb::SnapshotSource source) {
   if (is_staged(local, source)) co_return {};
-  const ScopeGuard permit = co_await acquire_transfer_permit(
-      context.loop, context.catch_up_permits, {&local.replica, &local.staged_replica});
-  const auto* self = find_element(entry.replicas(), context.self.name, &pb::ReplicaEntry::server);
-  const auto* preferred =
-      find_element(entry.replicas(), self->fill_server(), &pb::ReplicaEntry::server);
-  if (preferred != nullptr) {
-    pb::SnapshotSource copy = source;
-    copy.set_server(preferred->server());
-    copy.set_is_replica(true);
-    if (co_await stage_snapshot(context, local, std::move(copy))) co_return {};
+  const CopySlots copies = {&local.replica, &local.staged_replica};
+  ScopeGuard permit =
+      co_await acquire_transfer_permit(context.loop, context.catch_up_permits, copies);
+  Result<> result;
+  std::optional<pb::SnapshotSource> stalled_holder;
+  for (const pb::SnapshotSource& holder : list_holders(entry, context.self.name, source)) {
+    result = co_await stage_snapshot(context, local, holder, kSourceStallTimeout);
+    if (result) co_return {};
+    if (!stalled_holder && is_source_stall(result.error())) stalled_holder = holder;
   }
-  source.set_server(entry.server());
-  Result<> result = co_await stage_snapshot(context, local, source);
-  source.set_is_replica(true);
-  for (const pb::ReplicaEntry& replica : entry.replicas()) {
-    if (result || replica.server() == context.self.name) continue;
-    source.set_server(replica.server());
-    result = co_await stage_snapshot(context, local, source);
-  }
-  co_return result;
+  if (!stalled_holder) co_return result;
+  // Its disk may only be slow. This wait must not delay the volumes that have a healthy holder.
+  permit.reset();
+  permit = co_await acquire_transfer_permit(context.loop, context.stalled_catch_up_permits, copies);
+  co_return co_await stage_snapshot(context, local, *stalled_holder);
 }
 
 pb::SnapshotSource describe_release(const pb::VolumeEntry& entry) {

@@ -105,7 +105,9 @@ Task<Result<Reply>> read_chunk(Dumps& dumps, Context& context, uint64_t dump_id,
   dump->has_reader = true;
   dump->expiry_timer.reset();
   ++dump->local->awaited_read_count;
+  ScopeGuard read = context.awaited_reads[dump->copy.partition].start_read();
   Result<stream::Chunk> chunk = co_await Completion(dump->next_chunk);
+  read.reset();
   --dump->local->awaited_read_count;
   dump->has_reader = false;
   if (dump->local->is_transfer_cancelled(dump->job_id)) {
@@ -182,8 +184,15 @@ ReplyTask<pb::RenewDump> renew_dump(std::shared_ptr<Dumps> dumps, Context& conte
   }
   // A pull that waits for the disk makes no progress: that disk may be stuck.
   const Result<LocalVolume*> local = context.volumes.find_volume(request.awaited_volume_id());
-  if (local && (*local)->awaited_read_count == 0) ++(*local)->transit_count;
-  co_return {};
+  if (!local) co_return {};
+  if ((*local)->awaited_read_count == 0) ++(*local)->transit_count;
+  Duration stall{};
+  for (const StoredCopy* copy : {&(*local)->read_write, &(*local)->replica}) {
+    if (*copy) stall = std::max(stall, context.awaited_reads[copy->partition].get_stall_duration());
+  }
+  pb::RenewDump::Reply reply;
+  reply.set_stall_ms(to_milliseconds(stall));
+  co_return reply;
 }
 
 }  // namespace

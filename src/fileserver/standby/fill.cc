@@ -18,12 +18,6 @@ constexpr Duration kMaxStallDuration = 10s;
 // The mirror can queue what changes during a smaller round.
 constexpr uint64_t kMinRepeatedRoundBytes = 4 * kMiB;
 
-template <typename Method>
-ReplyTask<Method> send_request(rpc::Channel& channel, typename Method::Request request,
-                               TimePoint deadline) {
-  co_return co_await channel.call<Method>(request, deadline);
-}
-
 class StandbyFiller {
  public:
   StandbyFiller(Context& context, LocalVolume& local, StandbyLink& link, rpc::Channel& channel,

@@ -54,6 +54,21 @@ class Peers {
   std::map<std::tuple<std::string, std::string, PeerTraffic>, rpc::Channel> channels_;
 };
 
+// The reads of one partition for which dumps and measurements wait.
+struct AwaitedReads {
+  ScopeGuard start_read() {
+    if (count++ == 0) progress_time = Clock::now();
+    return make_scope_guard([this] {
+      --count;
+      progress_time = Clock::now();
+    });
+  }
+  Duration get_stall_duration() const { return count == 0 ? 0s : Clock::now() - progress_time; }
+
+  size_t count = 0;
+  TimePoint progress_time;
+};
+
 // Everything that job steps and maintenance calls can reach, on the manager's loop. Only they take
 // claims, and nothing here leads to the location database, so no claim holder can wait for it.
 struct Context {
@@ -70,6 +85,8 @@ struct Context {
   TaskSemaphore release_permits{16};
   TaskSemaphore move_permits{8};
   TaskSemaphore catch_up_permits{16};
+  TaskSemaphore stalled_catch_up_permits{16};  // For those that only a stalled disk can serve.
+  std::map<const ServedPartition*, AwaitedReads> awaited_reads = {};
   size_t opening_partition_count = 0;  // Their volumes are not known yet.
   size_t closed_partition_count = 0;   // Those, and the ones that failed to open.
   uint64_t dumped_bytes = 0;           // Sent to tools, not to other file servers.
