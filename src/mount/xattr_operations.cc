@@ -99,6 +99,9 @@ Task<Result<>> handle_setxattr(Request& request, std::string name, std::optional
   CO_TRY(check_name_space(name));
   CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
   CO_TRY(co_await request.mount.working_directories.check_path_walk(request));
+  // The server checks only the rights.
+  CO_TRY_ASSIGN(const client::Status status, co_await request.get_status());
+  if ((status.attributes.mode() & S_IWUSR) == 0) CO_TRY(request.check_access(status, W_OK));
   pb::SetExtendedAttribute::Request message;
   message.set_inode(std::to_underlying(request.node->inode));
   message.set_name(std::move(name));

@@ -278,6 +278,36 @@ def test_read_only_file_cannot_be_truncated_by_path(mount_of_nobody):
     assert run_as_nobody("cat", mount_of_nobody / "file") == "contents"
 
 
+@pytest.mark.parametrize("call", ["setxattr(path, 'user.key', b'new')",
+                                  "removexattr(path, 'user.key')"])
+def test_extended_attributes_of_a_read_only_file_cannot_be_changed(mount_of_nobody, call):
+    script = f"""
+import os, sys
+path = sys.argv[1]
+os.chmod(path, 0o644)
+os.setxattr(path, 'user.key', b'old')
+os.chmod(path, 0o444)
+try:
+    os.{call}
+except PermissionError:
+    print(os.getxattr(path, 'user.key').decode(), end='')
+"""
+    assert run_as_nobody("/usr/bin/python3", "-c", script, mount_of_nobody / "file") == "old"
+
+
+def test_copy_of_a_read_only_file_has_its_extended_attributes(mount_of_nobody):
+    script = """
+import os, subprocess, sys
+os.chdir(sys.argv[1])
+os.chmod('file', 0o644)
+os.setxattr('file', 'user.key', b'value')
+os.chmod('file', 0o444)
+subprocess.run(['cp', '--archive', 'file', 'copy'], check=True)
+print(os.getxattr('copy', 'user.key').decode(), end='')
+"""
+    assert run_as_nobody("/usr/bin/python3", "-c", script, mount_of_nobody) == "value"
+
+
 def test_root_of_a_user_namespace_overrides_mode_bits(mount_of_nobody):
     run_as_nobody("unshare", "--map-root-user", "truncate", "--size=3", mount_of_nobody / "file")
     assert run_as_nobody("cat", mount_of_nobody / "file") == "con"
