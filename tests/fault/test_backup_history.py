@@ -471,3 +471,17 @@ def test_damaged_index_of_the_catalog_hides_no_dump(volume):
     contents[contents.index(time_ns.to_bytes(8, "big"), offset) - 1] += 1
     path.write_bytes(contents)
     assert extract_small_file(volume) == b"version 2"
+
+
+@pytest.mark.parametrize("is_changed", [True, False], ids=["changed", "idle"])
+def test_nightly_snapshots_of_a_wrong_clock_displace_no_later_one(volume, is_changed):
+    snapshot_count = 14
+    future_dates = [format_day(1000 + day) for day in range(snapshot_count)]
+    recent_dates = [format_day(-1), format_day(0)] if is_changed else [format_day(0)]
+    for date in future_dates + recent_dates:
+        if is_changed:
+            volume.cell.write_file(f"{volume.name}:/file", date.encode())
+        back_up_on(volume, date)
+    assert {name for name in list_snapshot_names(volume.cell, volume.name)
+            if name.startswith("nightly-")} == {
+        f"nightly-{date}" for date in (future_dates + recent_dates)[-snapshot_count:]}

@@ -1,3 +1,6 @@
+#include <set>
+#include <tuple>
+
 #include "fileserver/maintenance/handlers.h"
 #include "fileserver/volumes/labels.h"
 
@@ -64,8 +67,12 @@ Result<> prune_labels(volume::Transaction& transaction, const pb::CloneVolumes::
   if (request.pruned_label_prefix().empty()) return {};
   const LabelChanges labels =
       list_labels(transaction.get_metadata(), request.pruned_label_prefix());
+  // A wrong clock makes the date in a label wrong, so the snapshots' order comes first.
+  std::set<std::tuple<SnapshotId, bool, std::string>> labels_by_age;
+  for (const auto& [label, snapshot] : labels)
+    labels_by_age.emplace(snapshot, std::ranges::count(request.labels(), label) > 0, label);
   LabelChanges removals;
-  for (const auto& [label, snapshot] : labels) {
+  for (const auto& [snapshot, is_requested, label] : labels_by_age) {
     if (labels.size() - removals.size() > request.retained_label_count()) removals[label] = {};
   }
   return apply_tool_labels(transaction, removals);
