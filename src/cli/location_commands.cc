@@ -4,6 +4,7 @@
 #include "base/repeated_field.h"
 #include "cli/output.h"
 #include "cli/volume_calls.h"
+#include "proto/control.pb.h"
 #include "proto/location_admin.pb.h"
 
 namespace cellfs::cli {
@@ -139,7 +140,32 @@ class VouchForDisk : public CellCommand {
     const auto reply = co_await context.open_channel(node)->call_until_admitted<pb::VouchForDisk>(
         {}, context.get_deadline());
     if (!reply && !co_await forward_vouch(context)) CO_TRY(reply);
+    if (co_await are_all_members_empty(context)) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "every location member's disk is empty, so no vouch can form a quorum: "
+                           "initialize the members and run `cellfs backup restore-cell`");
+    }
     co_return {};
+  }
+
+  // False if `name_` is no member, or a member does not answer.
+  Task<bool> are_all_members_empty(Context& context) const {
+    const auto& members = context.config.cell.location_servers;
+    if (find_element(members, name_, &Endpoint::name) == nullptr) co_return false;
+    const TimePoint deadline = std::min(context.get_deadline(), Clock::now() + kStatusTimeout);
+    for (const Endpoint& member : members) {
+      const auto* node = find_element(context.config.servers, member.name, &ServerAddresses::name);
+      if (node == nullptr) co_return false;
+      const Endpoint control{member.name, node->control_address};
+      const auto reply =
+          co_await context.open_channel(control)->call_until_admitted<pb::GetServerStatus>(
+              {}, deadline);
+      if (!reply) co_return false;
+      const auto* last_index = find_element(
+          reply->status().metrics(), std::string("cellfs_location_last_index"), &pb::Metric::name);
+      if (last_index == nullptr || last_index->value() > 0) co_return false;
+    }
+    co_return true;
   }
 
   // A member with an empty or old disk cannot tell who is an administrator, but another one can.
@@ -157,6 +183,7 @@ class VouchForDisk : public CellCommand {
   }
 
   static constexpr Duration kForwardingTimeout = 5s;
+  static constexpr Duration kStatusTimeout = 2s;
   std::string name_;
 };
 

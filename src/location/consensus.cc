@@ -287,6 +287,7 @@ void Consensus::publish_status() {
       .leader = node_.get_leader(),
       .term = node_.get_term(),
       .commit_index = node_.get_commit_index(),
+      .last_index = node_.get_log().get_last_index(),
       .leader_change_count = status_.leader_change_count,
       .is_member = raft::find_member(node_.get_log().get_configuration(), name_) != nullptr,
       .unresponsive_followers = node_.list_unresponsive_followers(Clock::now()),

@@ -18,6 +18,7 @@ struct ConsensusStatus {
   std::string leader;
   uint64_t term = 0;
   uint64_t commit_index = 0;
+  uint64_t last_index = 0;
   uint64_t leader_change_count = 0;
   bool is_member = true;
   std::vector<std::string> unresponsive_followers;

@@ -116,6 +116,7 @@ void MemberService::collect_status(pb::ServerStatus& status) const {
   add_metric(status, "cellfs_location_sync_site_changes_total", consensus.leader_change_count);
   add_metric(status, "cellfs_location_term", consensus.term);
   add_metric(status, "cellfs_location_commit_index", consensus.commit_index);
+  add_metric(status, "cellfs_location_last_index", consensus.last_index);
   replica_.collect_status(status);
 
   if (!is_current) {
@@ -125,8 +126,11 @@ void MemberService::collect_status(pb::ServerStatus& status) const {
             ? "its disk is empty or old, so it neither votes nor answers"
             : "it has restarted without proof that its disk is current, so it does not vote",
         fmt::format("start the other members; if they are lost for good, run `cellfs "
-                    "location vouch {}`",
-                    name_));
+                    "location vouch {}`{}",
+                    name_,
+                    consensus.last_index == 0 ? "; if every member's disk is empty, initialize "
+                                                "them and run `cellfs backup restore-cell` instead"
+                                              : ""));
   } else if (!consensus.is_member) {
     add_problem(status, "it is not a member of the location database",
                 "stop it, or add it with `cellfs location add`");
