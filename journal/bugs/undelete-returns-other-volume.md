@@ -6,8 +6,11 @@ Found by a review of the code.
 
 **Cause.** The command took the highest ID. An entry did not record when it was removed: its purge time depends on `--retain`, and a drain changes its generation.
 
-**Fix.** The entry has `removal_generation`. Entries that earlier releases removed are ordered by their generation.
+**Fix.** The entry has `removal_generation`. Entries without it, which 0.3.0 removed or `restore-cell` adopted, are ordered by their ID.
+
+**Failed attempt.** Ordering those by their generation. The test of this fix showed that it follows drains and the order of the servers' reports.
 
 **Cost.** One field in each removed entry.
 
-**Test.** `test_volume_jobs.py::test_undelete_brings_back_the_volume_that_was_removed_last`.
+**Test.** `test_volume_jobs.py::test_undelete_brings_back_the_volume_that_was_removed_last`, and
+`test_recovery_with_history.py::test_undelete_selects_the_last_volume_after_the_loss_of_the_database`.

@@ -54,10 +54,19 @@ Task<Result<std::vector<pb::VolumeEntry>>> find_removed_volumes(Context& context
   if (volumes.empty()) {
     co_return make_error(ErrorCode::kNoSuchVolume, "no removed volume {} is retained", name);
   }
-  // A drain changes the generation of a removed volume too, so that is only the fallback.
   std::ranges::sort(volumes, {}, [](const pb::VolumeEntry& volume) {
-    return volume.removal_generation() != 0 ? volume.removal_generation() : volume.generation();
+    return std::pair(volume.removal_generation(), volume.id());
   });
+  // An entry of 0.3.0, or one that a server has reported to a new database, has no
+  // removal_generation. A drain changes its generation too, so the ID must also be later.
+  const auto first_ordered = std::ranges::find_if(volumes, &pb::VolumeEntry::removal_generation);
+  if (first_ordered != volumes.begin() && first_ordered != volumes.end()) {
+    const auto unordered = std::prev(first_ordered);
+    if (unordered->id() > volumes.back().id() &&
+        unordered->generation() > volumes.back().removal_generation()) {
+      std::rotate(unordered, first_ordered, volumes.end());
+    }
+  }
   co_return volumes;
 }
 

@@ -28,6 +28,30 @@ def create_named_volumes(cell, *names):
         cell.write_file(f"{name}:/file", name.encode())
 
 
+def test_undelete_selects_the_last_volume_after_the_loss_of_the_database(start_cell, tmp_path):
+    cell = start_cell(file_servers=2, location_servers=1)
+    servers_by_name = {"early": ["file-0"], "forward": ["file-0", "file-1"],
+                       "backward": ["file-1", "file-0"]}
+
+    def create_and_remove_volume(name, server):
+        cell.run("volume", "create", name, "--server", server)
+        volume_id = show_volume(cell, name)["id"]
+        cell.run("volume", "remove", name)
+        return volume_id
+
+    create_and_remove_volume("early", "file-1")
+    cell.run("backup", "run", "--repository", tmp_path)
+    last_ids = {name: create_and_remove_volume(name, server)
+                for name, servers in servers_by_name.items() for server in servers}
+    for server in ("file-0", "file-1"):  # Each has then stored the earlier removals.
+        cell.run("volume", "create", f"last-{server}", "--server", server)
+    lose_database(cell)
+    wait_until(lambda: len(cell.run_json("partition", "list")) == 2)
+    cell.run("backup", "restore-cell", "--repository", tmp_path)
+    wait_until(lambda: len(cell.run_json("volume", "list", "--removed")) == 6)
+    assert {name: cell.run_json("volume", "undelete", name)["id"] for name in last_ids} == last_ids
+
+
 def test_exchanged_names_outlast_the_loss_of_the_database(start_cell, tmp_path):
     cell = start_cell(location_servers=1)
     create_named_volumes(cell, "web", "next")
