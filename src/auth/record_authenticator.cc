@@ -16,10 +16,13 @@ const unsigned char* get_unsigned_bytes(std::string_view text) {
 
 }  // namespace
 
-RecordAuthenticator::RecordAuthenticator(std::string_view secret) {
+RecordAuthenticator::RecordAuthenticator(const std::vector<std::string>& secrets) {
   CHECK(sodium_init() >= 0);
-  const std::string input = fmt::format("cellfs directory records {}", secret);
-  crypto_generichash(key_.data(), key_.size(), get_unsigned_bytes(input), input.size(), nullptr, 0);
+  for (const std::string& secret : secrets) {
+    const std::string input = fmt::format("cellfs directory records {}", secret);
+    auto& key = keys_.emplace_back();
+    crypto_generichash(key.data(), key.size(), get_unsigned_bytes(input), input.size(), nullptr, 0);
+  }
 }
 
 std::string RecordAuthenticator::compute_mac(const pb::Freshness& database,
@@ -27,9 +30,12 @@ std::string RecordAuthenticator::compute_mac(const pb::Freshness& database,
   std::string input = fmt::format("{} {} {} ", database.database_id(), database.cell_incarnation(),
                                   record.GetTypeName());
   record.AppendToString(&input);
-  std::string mac(kMacBytes, '\0');
-  crypto_generichash(reinterpret_cast<unsigned char*>(mac.data()), mac.size(),
-                     get_unsigned_bytes(input), input.size(), key_.data(), key_.size());
+  std::string mac(keys_.size() * kMacBytes, '\0');
+  for (size_t index = 0; index < keys_.size(); ++index) {
+    crypto_generichash(reinterpret_cast<unsigned char*>(&mac[index * kMacBytes]), kMacBytes,
+                       get_unsigned_bytes(input), input.size(), keys_[index].data(),
+                       keys_[index].size());
+  }
   return mac;
 }
 
@@ -46,8 +52,12 @@ void RecordAuthenticator::remove_invalid_records(const pb::Freshness& database,
                                                  pb::ReturnPrincipals::Request& request) const {
   const auto verify_mac = [&](auto& record) {
     const std::string mac = std::exchange(*record.mutable_mac(), {});
-    return mac.size() == kMacBytes &&
-           sodium_memcmp(mac.data(), compute_mac(database, record).data(), kMacBytes) == 0;
+    const std::string expected = compute_mac(database, record);
+    const size_t byte_count = std::min(mac.size(), expected.size());
+    for (size_t offset = 0; offset + kMacBytes <= byte_count; offset += kMacBytes) {
+      if (sodium_memcmp(&mac[offset], &expected[offset], kMacBytes) == 0) return true;
+    }
+    return false;
   };
   for (pb::Principal& principal : std::exchange(*request.mutable_principals(), {})) {
     if (verify_mac(principal)) *request.add_principals() = std::move(principal);

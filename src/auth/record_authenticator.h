@@ -3,6 +3,7 @@
 #include <array>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "proto/identity.pb.h"
 
@@ -13,7 +14,9 @@ namespace cellfs::auth {
 // Thread-safe.
 class RecordAuthenticator {
  public:
-  explicit RecordAuthenticator(std::string_view secret);
+  // A record gets one MAC for each of `secrets` and needs one valid one, so it outlasts the
+  // replacement of the others.
+  explicit RecordAuthenticator(const std::vector<std::string>& secrets);
 
   void add_macs(pb::FollowPrincipals::Reply& reply) const;
   // Removes the records whose MAC is invalid for `database`, and the MACs of the others.
@@ -21,10 +24,11 @@ class RecordAuthenticator {
                               pb::ReturnPrincipals::Request& request) const;
 
  private:
+  // The concatenation of the MACs, in the order of keys_.
   std::string compute_mac(const pb::Freshness& database,
                           const google::protobuf::MessageLite& record) const;
 
-  std::array<unsigned char, 32> key_{};
+  std::vector<std::array<unsigned char, 32>> keys_;
 };
 
 }  // namespace cellfs::auth

@@ -20,7 +20,7 @@ class DatabaseService {
       : consensus_(consensus),
         replica_(replica),
         activity_(activity),
-        record_authenticator_(record_authenticator),
+        record_authenticator_(std::move(record_authenticator)),
         rollback_guard_(replica, positions_, is_disk_unproven) {}
 
   // Adds every read and write except those that CredentialService wraps.

@@ -1,6 +1,7 @@
 // cellfs-locationd: one member of the location database.
 #include <CLI/CLI.hpp>
 
+#include "auth/certificate.h"
 #include "base/log_output.h"
 #include "location/credential_service.h"
 #include "location/fatal_error.h"
@@ -42,6 +43,12 @@ Result<> serve(const Config& config, const LocationServerConfig& settings,
   options.thread_count = settings.thread_count;
   TRY(rpc::open_audit_file(config));
   TRY_ASSIGN(const std::string signing_key, read_file(settings.signing_key_file));
+  // These two keys are rotated separately. Only enrolment requires the second.
+  std::vector<std::string> record_secrets = {signing_key};
+  if (const auto key = read_file(auth::get_authority_key_path(settings.signing_key_file));
+      key && !key->empty()) {
+    record_secrets.push_back(*key);
+  }
   TRY_ASSIGN(StoredState state, directory.load());
   // A new cell's log has nothing that a rollback could have lost.
   const bool is_disk_unproven =
@@ -54,7 +61,7 @@ Result<> serve(const Config& config, const LocationServerConfig& settings,
   Replica replica(consensus, directory, credentials, *authenticator, std::move(state.database),
                   state.snapshot_bytes);
   DatabaseService database_service(consensus, replica, activity,
-                                   auth::RecordAuthenticator(signing_key), is_disk_unproven);
+                                   auth::RecordAuthenticator(record_secrets), is_disk_unproven);
   CredentialService credential_service(config.cell, settings, *authenticator, replica,
                                        database_service);
   MemberService member_service(config.node.name, credentials, consensus, replica, database_service,

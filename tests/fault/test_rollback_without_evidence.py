@@ -205,6 +205,21 @@ def test_key_retirement_outlasts_the_rollback_of_the_database(start_cell, tmp_pa
     assert list_key_ids() == expected_ids
 
 
+def test_revocation_outlasts_a_rollback_during_a_key_rotation(start_cell, tmp_path):
+    cell = start_cell(location_servers=1)
+    token = create_user(cell, "ada")
+    cell.run("key", "add", "--output", tmp_path / "token-signing.key")
+    copy_disk(cell, "location-0", tmp_path / "location-0")
+    shutil.copy(tmp_path / "token-signing.key", cell.get_node_config_path("location-0").parent)
+    cell.run("user", "disable", "ada")
+    create_saved_user(cell, "last-change")
+    roll_back_members(cell, tmp_path)
+    cell.start_node("location-0")
+    cell.wait_for_sync_site()
+    cell.run("user", "show", "last-change")
+    cell.run("volume", "list", token_file=token, status=1)
+
+
 @mark_known_issue("no running machine knows of the lost change")
 def test_volume_outlasts_a_rollback_while_its_file_server_is_down(start_cell, tmp_path):
     cell = start_cell(location_servers=1)

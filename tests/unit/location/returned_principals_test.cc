@@ -52,7 +52,7 @@ TEST_F(ReturnedPrincipalsTest, LostUserWhoseNameIsTakenGetsAnother) {
 TEST(RecordAuthenticatorTest, AcceptsOnlyUnchangedRecordsOfTheSameDatabase) {
   auto reply = parse_text<pb::FollowPrincipals::Reply>(
       "freshness {database_id: 1} principals {id: 1000} principals {id: 1001} token_keys {}");
-  const auth::RecordAuthenticator authenticator("secret");
+  const auth::RecordAuthenticator authenticator({std::string("secret")});
   authenticator.add_macs(reply);
   pb::ReturnPrincipals::Request request;
   *request.mutable_principals() = reply.principals();
@@ -66,7 +66,8 @@ TEST(RecordAuthenticatorTest, AcceptsOnlyUnchangedRecordsOfTheSameDatabase) {
   authenticator.remove_invalid_records(parse_text<pb::Freshness>("database_id: 2"),
                                        checked = request);
   EXPECT_EQ(checked.ByteSizeLong(), 0U);
-  auth::RecordAuthenticator("other").remove_invalid_records(reply.freshness(), checked = request);
+  auth::RecordAuthenticator({std::string("other")})
+      .remove_invalid_records(reply.freshness(), checked = request);
   EXPECT_EQ(checked.ByteSizeLong(), 0U);
 }
 
