@@ -27,6 +27,8 @@ Result<> add_automatic_replicas(const Transaction& transaction, pb::VolumeEntry&
                                 size_t count);
 void store_principal(Database& database, pb::Principal principal);
 void erase_retired_keys(pb::TokenKeys& keys);
+// Retires those of counters.pending_retired_key_ids that no member is registered with.
+void retire_pending_keys(Database& database);
 
 Result<const pb::ServerEntry*> find_file_server(const Database& database, const std::string& name);
 bool is_unresponsive(const Transaction& transaction, const std::string& server);

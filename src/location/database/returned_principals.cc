@@ -26,25 +26,45 @@ void restore_principal(Database& database, const pb::Principal& returned) {
   directory.put(*std::move(merged));
 }
 
-void restore_token_keys(Database& database, const pb::TokenKeys& returned) {
-  pb::TokenKeys keys = database.token_keys;
-  for (const std::string& key : returned.added_public_keys()) {
-    if (!find_element(keys.added_public_keys(), key)) keys.add_added_public_keys(key);
-  }
-  for (const uint64_t key_id : returned.retired_key_ids()) {
-    // A rolled-back member can have its former token, without which there may be no majority.
-    const bool is_used = std::ranges::any_of(database.servers, [&](const auto& item) {
-      return item.second.kind() == pb::SERVER_KIND_LOCATION && item.second.token_key_id() == key_id;
-    });
-    if (!is_used && !find_element(keys.retired_key_ids(), key_id)) keys.add_retired_key_ids(key_id);
-  }
+void store_token_keys(Database& database, pb::TokenKeys keys) {
   erase_retired_keys(keys);
   if (keys.SerializeAsString() == database.token_keys.SerializeAsString()) return;
   keys.set_generation(database.allocate_generation());
   database.token_keys = std::move(keys);
 }
 
+void restore_token_keys(Database& database, const pb::TokenKeys& returned) {
+  pb::TokenKeys keys = database.token_keys;
+  for (const std::string& key : returned.added_public_keys()) {
+    if (!find_element(keys.added_public_keys(), key)) keys.add_added_public_keys(key);
+  }
+  store_token_keys(database, std::move(keys));
+  for (const uint64_t key_id : returned.retired_key_ids()) {
+    if (!find_element(database.counters.pending_retired_key_ids(), key_id))
+      database.counters.add_pending_retired_key_ids(key_id);
+  }
+  retire_pending_keys(database);
+}
+
 }  // namespace
+
+void retire_pending_keys(Database& database) {
+  if (database.counters.pending_retired_key_ids().empty()) return;
+  pb::TokenKeys keys = database.token_keys;
+  for (const uint64_t key_id :
+       std::exchange(*database.counters.mutable_pending_retired_key_ids(), {})) {
+    // A rolled-back member can have its former token, without which there may be no majority.
+    const bool is_used = std::ranges::any_of(database.servers, [&](const auto& item) {
+      return item.second.kind() == pb::SERVER_KIND_LOCATION && item.second.token_key_id() == key_id;
+    });
+    if (is_used) {
+      database.counters.add_pending_retired_key_ids(key_id);
+    } else if (!find_element(keys.retired_key_ids(), key_id)) {
+      keys.add_retired_key_ids(key_id);
+    }
+  }
+  store_token_keys(database, std::move(keys));
+}
 
 Reply<pb::ReturnPrincipals> execute(const Transaction& transaction,
                                     const pb::ReturnPrincipals::Request& request) {

@@ -154,6 +154,7 @@ Reply<pb::RegisterServer> execute(const Transaction& transaction,
   erase_elements(*counters.mutable_removed_servers(),
                  [&](const std::string& name) { return name == reported.name(); });
   store_server(transaction.database, std::move(server));
+  retire_pending_keys(transaction.database);
   counters.set_reported_user_id(std::max(counters.reported_user_id(), request.last_user_id()));
   counters.set_reported_group_id(std::min(counters.reported_group_id(), request.last_group_id()));
   // A lost database had a root volume, even if this server holds no volume.

@@ -49,6 +49,22 @@ TEST_F(ReturnedPrincipalsTest, LostUserWhoseNameIsTakenGetsAnother) {
   EXPECT_EQ(database_.directory.find_by_id(1001)->name(), "recovered.1001");
 }
 
+TEST_F(ReturnedPrincipalsTest, RetirementWaitsUntilNoMemberIsRegisteredWithTheKey) {
+  const auto register_member = [&](int key_id) {
+    ASSERT_OK(write<pb::RegisterServer>(
+        fmt::format("server {{name: 'member' kind: SERVER_KIND_LOCATION token_key_id: {}}}",
+                    key_id),
+        make_server("member")));
+  };
+  register_member(7);
+  ASSERT_OK(write<pb::ReturnPrincipals>("token_keys {retired_key_ids: 7}", make_server("a1")));
+  register_member(7);
+  EXPECT_TRUE(database_.token_keys.retired_key_ids().empty());
+  register_member(8);
+  ASSERT_EQ(database_.token_keys.retired_key_ids_size(), 1);
+  EXPECT_EQ(database_.token_keys.retired_key_ids(0), 7U);
+}
+
 TEST(RecordAuthenticatorTest, AcceptsOnlyUnchangedRecordsOfTheSameDatabase) {
   auto reply = parse_text<pb::FollowPrincipals::Reply>(
       "freshness {database_id: 1} principals {id: 1000} principals {id: 1001} token_keys {}");
