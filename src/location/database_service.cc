@@ -238,6 +238,7 @@ Task<> DatabaseService::publish_addresses(const NodeConfig& node, const auth::Id
   entry.set_supervisor_address(node.supervisor_address);
   entry.set_zone(node.zone);
   entry.set_token_key_id(identity.token_key_id);
+  entry.set_rule_version(kRuleVersion);
   const Database& database = replica_.get_database();
   const pb::Freshness position = positions_.find_latest_position(database.counters);
   if (has_lost_changes(database.counters, position) &&

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "auth/record_authenticator.h"
+#include "base/log.h"
 #include "location/database/commands.h"
 #include "location/load/load_table.h"
 #include "location/read_budget.h"
@@ -38,6 +39,13 @@ class DatabaseService {
       pb::Freshness position;
       replica_.fill_freshness(position);
       record_authenticator_.remove_invalid_records(position, request);
+      // An outdated member would exit at this command. An empty one does not know the members.
+      if (request.principals().empty() && !request.has_token_keys()) co_return {};
+      if (has_outdated_member(replica_.get_database())) {
+        log_warning("ignoring the users and keys that {} returns: a member still runs 0.3.0",
+                    caller.name);
+        co_return {};
+      }
     }
     pb::Command command;
     command.set_method_id(rpc::get_declaration<Method>().id());

@@ -120,6 +120,13 @@ Database create_database(const pb::RaftConfiguration& members) {
   return database;
 }
 
+bool has_outdated_member(const Database& database) {
+  return std::ranges::any_of(database.servers, [](const auto& item) {
+    const pb::ServerEntry& server = item.second;
+    return server.kind() == pb::SERVER_KIND_LOCATION && server.rule_version() < 3;
+  });
+}
+
 Result<> apply_entry(Database& database, const pb::LogEntry& entry) {
   pb::LogPosition& position = *database.applied.mutable_position();
   pb::Command command;

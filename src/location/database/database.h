@@ -32,6 +32,9 @@ struct Database {
   AuditLog audit_log;
 };
 
+// Whether a member is registered whose program lacks rule version 3 and ReturnPrincipals.
+bool has_outdated_member(const Database& database);
+
 // The state of a new cell, which holds the system users and groups.
 Database create_database(const pb::RaftConfiguration& members);
 

@@ -65,6 +65,23 @@ TEST_F(ReturnedPrincipalsTest, RetirementWaitsUntilNoMemberIsRegisteredWithTheKe
   EXPECT_EQ(database_.token_keys.retired_key_ids(0), 7U);
 }
 
+TEST_F(ReturnedPrincipalsTest, VouchSkipsIdsAsAnOutdatedMemberDoes) {
+  database_.counters.set_last_volume_id(1);
+  const auto skip_ids_with_member = [&](uint32_t rule_version) {
+    get_value(
+        write<pb::RegisterServer>(fmt::format("server {{name: 'member' kind: SERVER_KIND_LOCATION "
+                                              "rule_version: {}}}",
+                                              rule_version),
+                                  make_server("member")));
+    advance_time(1h);
+    const uint64_t previous_id = database_.counters.last_volume_id();
+    get_value(write<pb::SkipLostNumbers>(""));
+    return database_.counters.last_volume_id() - previous_id;
+  };
+  EXPECT_EQ(skip_ids_with_member(0), 100'000U);
+  EXPECT_GT(skip_ids_with_member(kRuleVersion), 1'000'000U);
+}
+
 TEST(RecordAuthenticatorTest, AcceptsOnlyUnchangedRecordsOfTheSameDatabase) {
   auto reply = parse_text<pb::FollowPrincipals::Reply>(
       "freshness {database_id: 1} principals {id: 1000} principals {id: 1001} token_keys {}");
