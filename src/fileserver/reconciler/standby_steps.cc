@@ -162,7 +162,7 @@ Task<Result<>> StandbyCoordinator::transfer_copy(Pair& pair) {
       .id = local.id,
       .term = local.entry->standby_term(),
       .copy = local.read_write,
-      .shipment = shipper_.create_shipment(local.id, get_wall_time_ns(),
+      .shipment = shipper_.create_shipment(local.id, pair.link->allocate_attachment_id(),
                                            {pair.link->get_server(), std::move(address)})});
   const auto check_status = [&]() -> Result<> {
     if (local.entry && local.entry->standby_term() == mirrored->term &&

@@ -233,6 +233,7 @@ Task<Result<>> StandbyCopies::install_replacement(LocalVolume& local) {
 }
 
 ReplyTask<pb::PrepareStandby> StandbyCopies::handle_call(pb::PrepareStandby::Request request) {
+  last_attachment_id_ = std::max(last_attachment_id_, request.attachment_id());
   LocalVolume& local = context_.volumes.get_volume(VolumeId{request.volume_id()});
   StandbyVolume& standby = volumes_[local.id];
   const ScopeGuard lock = co_await standby.lock.acquire_permit(context_.loop);
@@ -402,6 +403,7 @@ ReplyTask<pb::RenewStandbyLease> StandbyCopies::handle_call(
   const TimePoint now = Clock::now();
   pb::RenewStandbyLease::Reply reply;
   reply.set_link_id(request.link_id());
+  reply.set_last_attachment_id(last_attachment_id_);
   reply.set_announces_promotions(true);
   peer_fencing_number_ = std::max(peer_fencing_number_, request.last_fencing_number());
   for (const ServedPartition* partition : context_.volumes.get_partitions()) {

@@ -74,6 +74,7 @@ class StandbyCopies {
   std::map<VolumeId, StandbyVolume> volumes_;
   TimePoint poll_time_{};
   uint64_t peer_fencing_number_ = 0;  // The highest that a primary has reported.
+  uint64_t last_attachment_id_ = 0;
   uint64_t filled_bytes_ = 0;
 };
 

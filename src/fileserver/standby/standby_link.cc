@@ -38,6 +38,7 @@ Task<> StandbyLink::renew_lease() {
       }
     }
     id_ = reply->link_id();
+    last_attachment_id_ = std::max(last_attachment_id_, reply->last_attachment_id());
     announces_promotions_ = reply->announces_promotions();
     stall_ms_by_store_ = {reply->stall_ms_by_store().begin(), reply->stall_ms_by_store().end()};
     renewal_deadline_ = expiry;
@@ -76,6 +77,11 @@ Duration StandbyLink::get_stall_duration(uint64_t store_id) const {
     if (store_id == 0 || id == store_id) longest = std::max<Duration>(longest, stall_ms * 1ms);
   }
   return longest;
+}
+
+uint64_t StandbyLink::allocate_attachment_id() {
+  last_attachment_id_ = std::max<uint64_t>(last_attachment_id_ + 1, get_wall_time_ns());
+  return last_attachment_id_;
 }
 
 Result<> StandbyLink::add_volume(const MirroredPtr& mirrored) {

@@ -54,6 +54,8 @@ class StandbyLink : public std::enable_shared_from_this<StandbyLink> {
   TimePoint get_renewal_deadline() const;
   // For how long a write has been waiting on one of the server's stores. `store_id` 0: on any.
   Duration get_stall_duration(uint64_t store_id = 0) const;
+  // Exceeds the IDs that the server has seen, also if this machine's clock has stepped back.
+  uint64_t allocate_attachment_id();
   // Reports the volume to the observer when the link next gets a lease.
   void await_lease(VolumeId id) { awaiting_ids_.insert(id); }
 
@@ -69,6 +71,7 @@ class StandbyLink : public std::enable_shared_from_this<StandbyLink> {
   const std::string server_;
   const Observer observer_;
   uint64_t id_ = 0;
+  uint64_t last_attachment_id_ = 0;
   const std::shared_ptr<std::atomic<TimePoint>> lease_expiry_ =
       std::make_shared<std::atomic<TimePoint>>();
   TimePoint renewal_deadline_ = TimePoint::max();  // The maximum while the callbacks are withdrawn.
