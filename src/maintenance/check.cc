@@ -71,8 +71,7 @@ class Check : public VolumeVisitor {
     for (const pb::LocalVolume* volume : batch.volumes) request.add_volume_ids(volume->id());
     request.set_is_replica(batch.volumes.front()->is_replica());
     request.set_scrubs_data(is_scrub_due(*batch.volumes.front()));
-    const auto reply =
-        co_await tool_.call<pb::CheckVolumes>(server, request, get_scan_timeout(batch.byte_count));
+    const auto reply = co_await tool_.call<pb::CheckVolumes>(server, request, kCheckTimeout);
 
     for (size_t index = 0; index < batch.volumes.size(); ++index) {
       const pb::LocalVolume& volume = *batch.volumes[index];

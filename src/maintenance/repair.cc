@@ -276,8 +276,8 @@ class Repair {
     request.add_volume_ids(volume_.id());
     request.set_scrubs_data(true);
     request.set_first_range_index(first_range_index);
-    CO_TRY_ASSIGN(const auto reply, co_await tool_.call<pb::CheckVolumes>(
-                                        server_, request, get_scan_timeout(volume_.used_bytes())));
+    CO_TRY_ASSIGN(const auto reply,
+                  co_await tool_.call<pb::CheckVolumes>(server_, request, kCheckTimeout));
     const pb::CheckResult& result = reply.results().at(0);
     if (result.error().code() != 0) co_return std::unexpected(from_proto(result.error()));
     report_.remaining_damage = result;

@@ -21,4 +21,7 @@ Task<Result<RepairReport>> repair_volume(Tool& tool, const Repository* repositor
 // How long to wait for a server to read `byte_count` at its minimum maintenance share.
 inline Duration get_scan_timeout(uint64_t byte_count) { return 2min + byte_count / (1 << 20) * 1s; }
 
+// The server itself ends a check that makes no progress.
+inline constexpr Duration kCheckTimeout = 24h;
+
 }  // namespace cellfs::maintenance

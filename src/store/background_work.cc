@@ -31,8 +31,8 @@ struct BackgroundThread {
   bool was_preempted = false;  // Since charged_cpu_time.
   Duration yield_cpu_time = charged_cpu_time;
   sched::ReadBatchSize batch_size;
-  bool is_nightly = false;
-  int64_t nightly_bytes = 0;  // Since charged_cpu_time.
+  std::atomic<TimePoint>* progress_time = nullptr;  // Set on a nightly thread.
+  int64_t nightly_bytes = 0;                        // Since charged_cpu_time.
 };
 
 thread_local std::optional<BackgroundThread> current_thread;
@@ -104,12 +104,13 @@ void set_background_account(DiskQueue* queue, sched::DiskAccountId account) {
   current_thread->account = account;
 }
 
-void mark_nightly_thread() {
-  if (current_thread) current_thread->is_nightly = true;
+void mark_nightly_thread(std::atomic<TimePoint>& progress_time) {
+  if (current_thread) current_thread->progress_time = &progress_time;
 }
 
 void record_nightly_progress(int64_t byte_count) {
-  if (current_thread && current_thread->is_nightly) current_thread->nightly_bytes += byte_count;
+  if (current_thread && current_thread->progress_time != nullptr)
+    current_thread->nightly_bytes += byte_count;
 }
 
 void yield_to_users() {
@@ -133,8 +134,9 @@ void yield_to_users() {
     wait_for_disk(DiskDirection::kRead, usage.read_bytes - previous.read_bytes);
     wait_for_disk(DiskDirection::kWrite, usage.written_bytes - previous.written_bytes);
   }
-  thread.next_yield_time =
-      Clock::now() + sched::kBackgroundQuantum - (cpu_time - thread.yield_cpu_time);
+  const TimePoint now = Clock::now();
+  thread.next_yield_time = now + sched::kBackgroundQuantum - (cpu_time - thread.yield_cpu_time);
+  if (thread.progress_time != nullptr) *thread.progress_time = now;
 }
 
 Result<size_t> read_in_turn(const File& file, uint64_t offset, std::span<char> buffer) {

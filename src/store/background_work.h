@@ -2,6 +2,8 @@
 // thread, and does nothing on a thread that has not called set_background_account.
 #pragma once
 
+#include <atomic>
+
 #include "base/file.h"
 #include "store/disk_queue.h"
 
@@ -12,7 +14,8 @@ namespace cellfs::store {
 void set_background_account(DiskQueue* queue, sched::DiskAccountId account);
 
 // For the threads of dumps and checks, whose rate sched::CpuBudget limits on a saturated server.
-void mark_nightly_thread();
+// yield_to_users then updates `progress_time`, which must outlive the thread.
+void mark_nightly_thread(std::atomic<TimePoint>& progress_time);
 void record_nightly_progress(int64_t byte_count);
 
 // Waits until the thread's I/O is within its share. After each sched::kBackgroundQuantum of CPU

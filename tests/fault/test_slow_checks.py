@@ -5,7 +5,6 @@ import os
 import pytest
 
 from support.faulty_disk import FAULTY_SERVER, FaultyDisk
-from support.known_issues import mark_known_issue
 
 FILE_COUNT = 260
 FILE_SIZE = 8192
@@ -17,7 +16,6 @@ def disk(start_cell, tmp_path):
     return FaultyDisk(start_cell(file_servers=2, location_servers=1), tmp_path)
 
 
-@mark_known_issue("The timeout of a check ignores its progress")
 def test_slow_check_of_a_snapshot_completes(disk, tmp_path):
     name = disk.cell.create_volume("--server", FAULTY_SERVER)
     tree = tmp_path / "tree"

@@ -2,6 +2,7 @@
 #include "base/random.h"
 #include "fileserver/jobs/cancellation.h"
 #include "fileserver/jobs/pull.h"
+#include "fileserver/maintenance/check_progress.h"
 #include "fileserver/maintenance/handlers.h"
 #include "fileserver/maintenance/reply_limits.h"
 #include "fileserver/standby/standby_control.h"
@@ -20,11 +21,8 @@ Result<StoredCopy> find_checkable_copy(Context& context, const LocalVolume& loca
   return is_replica ? local.replica : local.read_write;
 }
 
-Task<Result<pb::CheckResult>> check_copy(Context& context, uint64_t volume_id,
-                                         const pb::CheckVolumes::Request& request) {
-  CO_TRY_ASSIGN(LocalVolume* const local, context.volumes.find_volume(volume_id));
-  CO_TRY_ASSIGN(const StoredCopy copy, find_checkable_copy(context, *local, request.is_replica()));
-  CO_TRY(check_not_stalled(copy));
+Task<Result<pb::CheckResult>> scan_copy(Context& context, LocalVolume* local, StoredCopy copy,
+                                        pb::CheckVolumes::Request request) {
   const uint64_t repair_count = local->repair_count;
   auto result = co_await context.workers.run_work(*copy.partition, WorkKind::kCheck, [&] {
     return volume::check_volume(*copy.volume, request.scrubs_data());
@@ -47,6 +45,14 @@ Task<Result<pb::CheckResult>> check_copy(Context& context, uint64_t volume_id,
     }));
   }
   co_return result;
+}
+
+Task<Result<pb::CheckResult>> check_copy(Context& context, uint64_t volume_id,
+                                         const pb::CheckVolumes::Request& request) {
+  CO_TRY_ASSIGN(LocalVolume* const local, context.volumes.find_volume(volume_id));
+  CO_TRY_ASSIGN(const StoredCopy copy, find_checkable_copy(context, *local, request.is_replica()));
+  co_return co_await run_until_check_stalls(context, copy,
+                                            scan_copy(context, local, copy, request));
 }
 
 bool has_damage(const pb::CheckResult& result) {

@@ -1,4 +1,5 @@
 #include "fileserver/standby/standby_copies.h"
+#include "fileserver/maintenance/check_progress.h"
 
 #include <algorithm>
 #include <tuple>
@@ -431,10 +432,12 @@ ReplyTask<pb::CheckStandby> StandbyCopies::handle_call(pb::CheckStandby::Request
   }
   CO_TRY_ASSIGN(const auto pin, copy.volume->pin_snapshot(SnapshotId{request.snapshot_id()}));
   pb::CheckStandby::Reply reply;
+  auto scan = context_.workers.run_work(
+      *copy.partition, WorkKind::kCheck, [copy, pin, scrubs_data = request.scrubs_data()] {
+        return volume::check_volume(*copy.volume, scrubs_data, pin);
+      });
   CO_TRY_ASSIGN(*reply.mutable_result(),
-                co_await context_.workers.run_work(*copy.partition, WorkKind::kCheck, [&] {
-                  return volume::check_volume(*copy.volume, request.scrubs_data(), pin);
-                }));
+                co_await run_until_check_stalls(context_, copy, std::move(scan)));
   context_.scrubbed_bytes += reply.result().scrubbed_bytes();
   truncate_findings(*reply.mutable_result());
   co_return reply;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 
 #include "base/thread_pool.h"
@@ -26,30 +27,43 @@ class Workers {
   template <typename Work, typename T = std::invoke_result_t<Work>>
   Task<T> run_work(const ServedPartition& partition, WorkKind kind, Work work) {
     const Completion<T> completion;
-    get_pool(partition, kind).post([this, &partition, kind, &work, completion] {
+    Pool& pool = pools_[{partition.get_index(), kind}];
+    if (pool.pending_count++ == 0) pool.progress_time = Clock::now();
+    pool.threads.post([this, &partition, kind, &work, completion, &pool] {
       if (kind != WorkKind::kUrgent) {
         store::set_background_account(
             &partition.get_storage().get_disk_queue(),
             kind == WorkKind::kFill ? sched::kUrgentAccount : sched::kMaintenanceAccount);
       }
-      if (kind == WorkKind::kDump || kind == WorkKind::kCheck) store::mark_nightly_thread();
-      loop_.post(
-          [completion, value = work()]() mutable { completion.set_value(std::move(value)); });
+      if (kind == WorkKind::kDump || kind == WorkKind::kCheck)
+        store::mark_nightly_thread(pool.progress_time);
+      loop_.post([completion, &pool, value = work()]() mutable {
+        --pool.pending_count;
+        completion.set_value(std::move(value));
+      });
       store::yield_to_users();
     });
     co_return co_await completion;
   }
 
+  // For how long pending dumps or checks of the partition have all been blocked.
+  Duration get_stall_duration(const ServedPartition& partition, WorkKind kind) const {
+    const auto pool = pools_.find({partition.get_index(), kind});
+    if (pool == pools_.end() || pool->second.pending_count == 0) return {};
+    return Clock::now() - pool->second.progress_time.load();
+  }
+
  private:
   static constexpr size_t kThreadsPerPool = 4;
 
-  ThreadPool& get_pool(const ServedPartition& partition, WorkKind kind) {
-    return pools_.try_emplace({partition.get_index(), kind}, "maintenance", kThreadsPerPool)
-        .first->second;
-  }
+  struct Pool {
+    size_t pending_count = 0;
+    std::atomic<TimePoint> progress_time;
+    ThreadPool threads{"maintenance", kThreadsPerPool};  // Last, because they use progress_time.
+  };
 
   EventLoop& loop_;
-  std::map<std::pair<size_t, WorkKind>, ThreadPool> pools_;
+  std::map<std::pair<size_t, WorkKind>, Pool> pools_;
 };
 
 }  // namespace cellfs::fileserver
