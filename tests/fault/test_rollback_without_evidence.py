@@ -232,3 +232,30 @@ def test_volume_outlasts_a_rollback_while_its_file_server_is_down(start_cell, tm
         cell.run("user", "create", f"later-{index}")
     cell.start_node("file-0")
     wait_until(lambda: "lost" in {row["name"] for row in cell.run_json("volume", "list")}, 10)
+
+
+def test_lost_enrolments_of_members_do_not_end_the_majority(start_cell, tmp_path):
+    cell = start_cell(location_servers=3)
+    nodes = [f"location-{index}" for index in range(3)]
+    token_paths = [cell.get_node_config_path(node).with_name("server.token") for node in nodes]
+    former_tokens = [path.read_bytes() for path in token_paths]
+    for node in nodes:
+        copy_disk(cell, node, tmp_path / node)
+    for node in nodes[1:]:
+        cell.stop_supervisor(node)
+        cell.wait_for_sync_site()
+        invitation_path = tmp_path / f"{node}.invitation"
+        cell.run("server", "invite", node, "--kind", "location", "--output", invitation_path)
+        cell.run("server", "enrol", invitation_path, "--config", cell.get_node_config_path(node))
+        cell.start_node(node)
+        cell.run("status", "--wait")
+    create_saved_user(cell, "last-change")
+    roll_back_members(cell, tmp_path, nodes)
+    for path, token in zip(token_paths, former_tokens):
+        path.write_bytes(token)
+    for node in nodes:
+        cell.start_node(node)
+    cell.wait_for_sync_site()
+    cell.run("user", "show", "last-change")
+    cell.run("status", "--wait")
+    cell.create_volume()
