@@ -1,6 +1,6 @@
 # Nightly snapshots with future dates displaced recent ones
 
-A tester's lead, from reading the code.
+Suspected by the independent test of the operator's tools, from reading the code.
 
 **Symptom.** After a backup host's clock had been ahead, each such night took one of the retained snapshots until its date.
 With 14 of them, every new nightly snapshot was deleted as it was made.

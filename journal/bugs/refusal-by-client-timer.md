@@ -19,3 +19,6 @@ Earlier servers always count as busy, and earlier clients ignore the flag.
 **Still wrong.** A client keeps the last declaration of a server that then stalls, until the connection closes after 5 s.
 
 **Tests.** `ChannelTest.StalledServerIsNotTakenForBusy`, `CreditLedgerTest.WithheldCreditIsAnnouncedOnce`. The simulations now refuse only by the flag.
+
+**Measured.** In six alternating runs of `retry_storm` on a machine that ran nothing else, the slowest busy reply took 72 to 113 ms with 504994d, and 84 to 106 ms with 314dc1c, which has this fix.
+One of ten other runs with it, on a nearly idle development machine, had a reply of 276 ms. That was not traced. On overloaded CPUs, both commits exceed 200 ms, because the server's threads wait for a CPU.

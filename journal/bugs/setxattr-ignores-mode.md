@@ -1,6 +1,6 @@
 # `setxattr` ignored the owner's write bit
 
-A tester's lead, from reading the code.
+Suspected by the independent test of the operator's tools, from reading the code.
 
 **Symptom.** On a private mount, a program could set and remove the extended attributes of a file with mode 0444.
 

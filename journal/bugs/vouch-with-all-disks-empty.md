@@ -1,6 +1,6 @@
 # `location vouch` succeeded without effect when all members' disks were empty
 
-A tester's lead, reproduced with three emptied members.
+Seen once by the independent test of the operator's tools, and reproduced with three emptied members.
 
 **Symptom.** `status` recommended the vouch, which exited with 0 and gave no quorum.
 
