@@ -57,7 +57,9 @@ TEST(RequestLimitTest, LocationDatabaseStoresNoUnknownFields) {
   const auto reply =
       get_value(run_task(location.read<pb::LookupPrincipals>(lookup, Clock::now() + 60s)));
   ASSERT_EQ(reply.principals(0).revoked_tokens_size(), 1);
-  EXPECT_EQ(reply.principals(0).revoked_tokens(0).ByteSizeLong(), expected_size);
+  pb::RevokedToken stored_token = reply.principals(0).revoked_tokens(0);
+  stored_token.clear_revocation_elapsed_s();  // The database sets it.
+  EXPECT_EQ(stored_token.ByteSizeLong(), expected_size);
 }
 
 // As a log entry, it would fit into no message to a follower.
