@@ -6,8 +6,10 @@ Found by the independent test of [the returned records](open-gaps-of-returned-en
 
 **Cause.** The file servers returned the members' token epochs, which revoked the tokens that the members had again.
 
-**Fix.** The database omits the members' returned epochs if the others are no majority. It takes every other revocation.
+**Fix.** The database omits the voters' returned epochs. It takes every other revocation.
+
+**Failed attempt.** Omitting them only if the other voters were no majority. Its independent test lost the majority with two reports of one epoch each, and with a voter that was down.
 
 **Cost.** In that case the members' former tokens stay valid until they are enrolled again.
 
-**Test.** `test_rollback_without_evidence.py::test_lost_enrolments_of_members_do_not_end_the_majority`.
+**Test.** `test_rollback_without_evidence.py::test_lost_enrolments_of_members_do_not_end_the_majority`, `ReturnedPrincipalsTest.ReturnedEpochsRevokeNoTokenOfAVoter`.

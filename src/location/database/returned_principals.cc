@@ -9,23 +9,16 @@
 namespace cellfs::location {
 namespace {
 
-// A rolled-back member can have its former token. If revoking those leaves no majority, no command
-// could enrol the members again, so their epochs stay as they are.
-void keep_majority_tokens(const Database& database, pb::Principal& server_user) {
-  std::vector<pb::ServerEpoch*> raised_epochs;
-  size_t voter_count = 0;
+// A rolled-back member can have its former token. Any voter may be needed for the majority, without
+// which no command could enrol it again, so the voters' epochs stay as they are.
+void keep_voter_tokens(const Database& database, pb::Principal& server_user) {
   for (const pb::RaftMember& member : database.applied.configuration().members()) {
-    if (!member.is_voter()) continue;
-    ++voter_count;
     auto* epoch =
         find_element(*server_user.mutable_server_epochs(), member.name(), &pb::ServerEpoch::server);
-    if (epoch && epoch->token_epoch() > database.directory.get_server_epoch(member.name()))
-      raised_epochs.push_back(epoch);
-  }
-  if (2 * raised_epochs.size() < voter_count) return;
-  const auto& stored_epochs = database.directory.find_by_id(server_user.id())->server_epochs();
-  for (pb::ServerEpoch* epoch : raised_epochs) {
-    const auto* stored = find_element(stored_epochs, epoch->server(), &pb::ServerEpoch::server);
+    if (!member.is_voter() || !epoch) continue;
+    const auto* stored =
+        find_element(database.directory.find_by_id(server_user.id())->server_epochs(),
+                     member.name(), &pb::ServerEpoch::server);
     epoch->set_token_epoch(stored ? stored->token_epoch() : 0);
     epoch->set_revocation_time_ns(stored ? stored->revocation_time_ns() : 0);
   }
@@ -42,7 +35,7 @@ void restore_principal(Database& database, const pb::Principal& returned) {
   };
   if (is_name_taken()) merged->set_name(make_recovered_name(merged->id()));
   if (is_name_taken()) return;
-  if (PrincipalId{merged->id()} == auth::kServerUser) keep_majority_tokens(database, *merged);
+  if (PrincipalId{merged->id()} == auth::kServerUser) keep_voter_tokens(database, *merged);
   // Another server can return a later lost state.
   merged->set_lost_generation(client::get_original_generation(*merged));
   merged->set_generation(database.allocate_generation());

@@ -82,6 +82,30 @@ TEST_F(ReturnedPrincipalsTest, VouchSkipsIdsAsAnOutdatedMemberDoes) {
   EXPECT_GT(skip_ids_with_member(kRuleVersion), 1'000'000U);
 }
 
+TEST_F(ReturnedPrincipalsTest, ReturnedEpochsRevokeNoTokenOfAVoter) {
+  *database_.applied.mutable_configuration() = parse_text<pb::RaftConfiguration>(
+      "members {name: 'l0' is_voter: true} members {name: 'l1' is_voter: true} "
+      "members {name: 'l2' is_voter: true}");
+  pb::Principal server_user =
+      *database_.directory.find_by_id(std::to_underlying(auth::kServerUser));
+  server_user.set_generation(100);
+  server_user.MergeFrom(parse_text<pb::Principal>(
+      "server_epochs {server: 'l1' token_epoch: 2} server_epochs {server: 'a1' token_epoch: 3}"));
+  return_principal(server_user.ShortDebugString());
+  EXPECT_EQ(database_.directory.get_server_epoch("l1"), 0U);
+  EXPECT_EQ(database_.directory.get_server_epoch("a1"), 3U);
+}
+
+TEST_F(DatabaseTest, ImportSkipsPrincipalIdsAsAnOutdatedMemberDoes) {
+  command_.set_rule_version(kRuleVersion);
+  ASSERT_OK(write<pb::RegisterServer>(
+      "server {name: 'member' kind: SERVER_KIND_LOCATION} last_user_id: 5000000",
+      make_server("member")));
+  ASSERT_EQ(database_.counters.reported_user_id(), 5'000'000);
+  ASSERT_OK(write<pb::ImportDatabase>("part {cell_incarnation: 1}"));
+  EXPECT_LT(database_.counters.last_user_id(), 5'000'000);
+}
+
 TEST(RecordAuthenticatorTest, AcceptsOnlyUnchangedRecordsOfTheSameDatabase) {
   auto reply = parse_text<pb::FollowPrincipals::Reply>(
       "freshness {database_id: 1} principals {id: 1000} principals {id: 1001} token_keys {}");
