@@ -53,7 +53,7 @@ void start_incarnation(const Transaction& transaction, const pb::DatabaseExport&
   advance_counters(transaction);
   // The ACLs of surviving volumes can have the IDs that followed an earlier import.
   for (const int32_t id : {counters.reported_user_id(), counters.reported_group_id()}) {
-    if (id != 0) skip_principal_ids(counters, id);
+    if (id != 0 && transaction.has_rule_version(3)) skip_principal_ids(counters, id);
   }
   database.token_keys = part.token_keys();
   refuse_tokens_of_lost_users(transaction);

@@ -263,7 +263,8 @@ Reply<pb::UpdatePrincipal> execute(const Transaction& transaction,
   principal.set_is_removed(request.is_removed());
   if (request.has_revoked_token()) {
     pb::RevokedToken& token = *principal.add_revoked_tokens() = request.revoked_token();
-    token.set_revocation_elapsed_s(get_elapsed_s(transaction.database));
+    token.set_revocation_elapsed_s(
+        transaction.has_rule_version(3) ? get_elapsed_s(transaction.database) : 0);
   }
   if (request.revokes_all_tokens()) {
     principal.set_token_epoch(principal.token_epoch() + 1);
