@@ -6,3 +6,12 @@
 - **Fix:** the reply waits until the old entry has expired, as that of a rename into a directory without a callback does.
 - **Cost:** such a move takes up to 1.1 s longer. Further moves from that directory within 2 s do not, because its entries are not cached.
 - **Test:** `test_mount_trash.py::test_new_name_leads_to_the_copy_directly_after_the_move`.
+
+## The old name
+
+- **Found by** the independent test of that fix, which caused it.
+- **Symptom:** during the wait, 8 of 8 synced appends by the old name were lost.
+- **Cause:** the wait followed the removal, so the cached entry led to the original, which was no longer refused to writers.
+- **Fix:** the wait precedes the last check of the tree, so a change during it makes the move fail with `EXDEV`. An open for writing whose lookup preceded the removal gets `ESTALE`, and the kernel looks the name up again.
+- **Cost:** a move that is refused after its copy can also take 1.1 s longer.
+- **Test:** `test_old_name_does_not_lead_to_the_removed_original`, `test_removed_original_cannot_be_opened_for_writing`.

@@ -180,14 +180,6 @@ class RenameScope {
   const NodePointer directory_;
 };
 
-// A rename holds the directory's lock, which a notification would need.
-Task<> await_entry_expiry(MountState& mount, NodePointer directory, KernelTime entry_expiry) {
-  const Duration remaining_time = entry_expiry - KernelClock::now();
-  if (remaining_time <= 0ns) co_return;
-  co_await mount.loop.sleep_for(remaining_time);
-  KernelCache::mark_contended(*directory);  // So that the next rename does not wait.
-}
-
 // The kernel moves an entry with its timeout. If no callback covers it in its new directory, it
 // must expire before the rename returns.
 Task<> cover_moved_entry(Request& request, NodePointer old_directory, NodePointer new_directory,
@@ -198,7 +190,8 @@ Task<> cover_moved_entry(Request& request, NodePointer old_directory, NodePointe
           Clock::now() + remaining_time) {
     co_return;
   }
-  co_await await_entry_expiry(request.mount, old_directory, entry_expiry);
+  co_await request.mount.loop.sleep_for(remaining_time);
+  KernelCache::mark_contended(*old_directory);  // So that the next rename does not wait.
 }
 
 Task<Result<>> rename_into_trash(Request& request, std::string name, NodePointer target,
@@ -210,12 +203,6 @@ Task<Result<>> rename_into_trash(Request& request, std::string name, NodePointer
                                                  {get_address(trash), target_name});
   co_await invalidate_aliases(request.mount, request.node, name);
   co_await invalidate_aliases(request.mount, target, target_name);
-  // The kernel gives the new name to the removed inode, with the old entry's timeout.
-  if (result) {
-    KernelCache::mark_contended(*request.node);
-    co_await await_entry_expiry(request.mount, request.node,
-                                request.node->entries.get_expiry(name));
-  }
   request.finish(result);
   // After an error, the kernel may keep names that were removed.
   co_await invalidate_name(request.mount, result ? target : request.node,

@@ -61,10 +61,10 @@ Task<Result<>> create_handle(Request& request, NodePointer node, fuse_file_info&
     if (!handle.uses_mapping_lock) CO_TRY(co_await refuse_lmdb_lock_file(request, node));
   }
   add_handle(request.mount, std::move(handle), info);
-  if ((info.flags & O_ACCMODE) == O_RDONLY ||
-      !request.mount.trashed_files.contains({node->view.volume, node->inode})) {
-    co_return {};
-  }
+  // The lookup of this open can precede the removal of the original.
+  const bool is_trashed = request.mount.trashed_files.contains({node->view.volume, node->inode}) ||
+                          (node->has_copy_in_trash && status.attributes.link_count() == 0);
+  if ((info.flags & O_ACCMODE) == O_RDONLY || !is_trashed) co_return {};
   request.mount.spawn(close_file_handle(request.mount, info.fh));
   co_return make_error(ErrorCode::kStale, "{:?} is being moved to the trash", node->name);
 }

@@ -71,6 +71,7 @@ struct Node : std::enable_shared_from_this<Node> {
   std::string name;           // Of the last lookup, for messages.
   TimePoint next_probe_time;  // See mount_point_probe.h.
   std::optional<uint64_t> version_without_xattrs;
+  bool has_copy_in_trash = false;
   std::optional<PrincipalId> unverified_owner;  // See client/mount_point_trust.h.
 
   // The state of the kernel's caches.

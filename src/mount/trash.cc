@@ -140,6 +140,9 @@ Task<Result<>> copy_tree(Request& request, const client::EntryAddress& source,
     }
   }
   CO_TRY(co_await builder.flush_writes());
+  // A cached entry would lead to the original after its removal: by the old name, and by the new
+  // one, to which the kernel moves it with its timeout.
+  co_await request.mount.kernel_cache.await_entry_expiry(request.node, source.name);
   CO_TRY_ASSIGN(const auto current_entries, co_await read_tree(request, source));
   const auto get_version = [](const TreeEntry& entry) {
     return std::pair(entry.get_attributes().inode(), entry.get_attributes().data_version());
@@ -232,7 +235,16 @@ Task<Result<>> move_to_trash(Request& request, client::EntryAddress source,
   for (const TreeEntry& entry : entries) request.mount.trashed_files.insert(make_key(entry));
   const Result<> result =
       co_await remove_originals(request, source.directory.view, entries, builder);
-  for (const TreeEntry& entry : entries) request.mount.trashed_files.extract(make_key(entry));
+  // A lookup can renew the entry during a slow removal.
+  if (result) co_await request.mount.kernel_cache.await_entry_expiry(request.node, source.name);
+  for (const TreeEntry& entry : entries) {
+    const auto [volume, inode] = make_key(entry);
+    request.mount.trashed_files.extract({volume, inode});
+    for (const NodePointer& node :
+         request.mount.nodes.list_nodes(volume, pb::VIEW_KIND_READ_WRITE, inode)) {
+      node->has_copy_in_trash |= result.has_value();
+    }
+  }
   co_return result;
 }
 

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.backup import read_tree
+from support.cell import wait_until
 from support.mount import expect_errno
 
 
@@ -144,3 +145,32 @@ def test_new_name_leads_to_the_copy_directly_after_the_move(home, is_directory):
         with open(os.open(log_path, os.O_WRONLY | os.O_APPEND), "wb") as file:
             file.write(b" new")
             assert os.fstat(file.fileno()).st_nlink == 1
+
+
+@pytest.mark.parametrize("is_directory", [False, True])
+def test_old_name_does_not_lead_to_the_removed_original(cell, home, is_directory):
+    for name in ("files", "info"):
+        (home / name).mkdir()
+    (home / "info/entry.trashinfo").touch()
+    volume = cell.run_json("mountpoint", "show", home / "project")["volume"]
+    source = home / "project/entry"
+    log_path = source / "log" if is_directory else source
+    log_path.parent.mkdir(exist_ok=True)
+    log_path.write_bytes(b"old")
+    with ThreadPoolExecutor(1) as executor:
+        move = executor.submit(os.rename, source, home / "files/entry")
+        wait_until(lambda: b"entry" not in cell.run("file", "ls", f"{volume}:/").stdout)
+        with expect_errno(errno.ENOENT):
+            os.close(os.open(log_path, os.O_WRONLY | os.O_APPEND))
+        move.result()
+
+
+def test_removed_original_cannot_be_opened_for_writing(home):
+    # Like an open whose lookup precedes the move.
+    descriptor = os.open(home / "project/file", os.O_PATH)
+    try:
+        assert move_to_trash(home, "file")
+        with expect_errno(errno.ESTALE):
+            os.close(os.open(f"/proc/self/fd/{descriptor}", os.O_WRONLY))
+    finally:
+        os.close(descriptor)
