@@ -14,6 +14,7 @@ constexpr Duration kScanInterval = 1s;
 // They outlast the entries that the thread has cached, and end before the lookup's lease.
 constexpr int kScanCountAfterLookup = 3;
 constexpr int kIdleTimeFactor = 20;  // Limits the CPU time for processes with many descriptors.
+constexpr Duration kMaxNewProcessCpuTime = kScanInterval / kIdleTimeFactor;  // For each scan.
 
 pid_t read_last_process_id() {
   const std::string text = read_file("/proc/loadavg").value_or("");
@@ -23,17 +24,29 @@ pid_t read_last_process_id() {
 }  // namespace
 
 // Either test alone could miss one: IDs wrap around, and the first scan has no earlier list.
-void UnreportedUses::add_new_processes(std::vector<pid_t>& process_ids) {
+void UnreportedUses::queue_new_processes() {
   const pid_t start_id = std::exchange(last_process_id_, read_last_process_id());
   const auto get_distance = [start_id](pid_t id) { return static_cast<uint32_t>(id - start_id); };
   const std::vector<pid_t> current_ids = list_process_ids();
   for (const pid_t id : current_ids) {
     if ((id != start_id && get_distance(id) <= get_distance(last_process_id_)) ||
         (!listed_process_ids_.empty() && !listed_process_ids_.contains(id))) {
-      process_ids.push_back(id);
+      new_process_ids_.push_back(id);
     }
   }
   listed_process_ids_ = {current_ids.begin(), current_ids.end()};
+  std::erase_if(new_process_ids_, [this](pid_t id) { return !listed_process_ids_.contains(id); });
+}
+
+// Most never use the mount, so their descriptors must not delay the scans of those that do.
+void UnreportedUses::scan_new_processes(dev_t device, std::vector<DirectoryReference>& references) {
+  const Duration max_cpu_time = read_cpu_time(CLOCK_THREAD_CPUTIME_ID) + kMaxNewProcessCpuTime;
+  while (!new_process_ids_.empty() && read_cpu_time(CLOCK_THREAD_CPUTIME_ID) < max_cpu_time) {
+    std::ranges::copy(
+        list_unreported_references({&new_process_ids_.back(), 1}, device, mount_.options.is_shared),
+        std::back_inserter(references));
+    new_process_ids_.pop_back();
+  }
 }
 
 void UnreportedUses::record_lookup(pid_t thread_id) {
@@ -59,16 +72,17 @@ Task<Duration> UnreportedUses::scan_processes() {
     thread_ids.push_back(thread_id);
     --scan_count;
   }
-  if (thread_ids.empty()) co_return 0ns;
+  if (thread_ids.empty() && new_process_ids_.empty()) co_return 0ns;
   std::vector<DirectoryReference> references;
   Duration cpu_time{};
   const Completion<> done;
   threads_.post([&, done] {
     const Duration start_cpu_time = read_cpu_time(CLOCK_THREAD_CPUTIME_ID);
-    add_new_processes(thread_ids);
+    if (!thread_ids.empty()) queue_new_processes();
     if (device)
       references = list_unreported_references(thread_ids, *device, mount_.options.is_shared);
     cpu_time = read_cpu_time(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time;
+    if (device) scan_new_processes(*device, references);
     mount_.loop.post([done] { done.set_value(); });
   });
   co_await done;

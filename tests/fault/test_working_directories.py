@@ -497,6 +497,21 @@ def test_parent_of_an_inherited_path_descriptor_follows_a_remote_move(mount_pair
         assert parent_inode == (remote / "new").stat().st_ino
 
 
+def test_descriptors_of_unrelated_processes_do_not_hide_a_path_descriptor(mount_pair):
+    local, remote = mount_pair
+    descriptors = [os.open(os.devnull, os.O_RDONLY) for _ in range(800)]
+    with contextlib.ExitStack() as stack:
+        for descriptor in descriptors:
+            stack.callback(os.close, descriptor)
+        assert not (local / "missing").exists()
+        shell = stack.enter_context(subprocess.Popen(
+            ["bash", "-c", "for _ in {1..300}; do cat <&0 & done; echo; wait"], cwd="/",
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, pass_fds=descriptors))
+        shell.stdout.readline()
+        time.sleep(4)  # The scan of the new processes begins.
+        check_path_descriptor(local, remote, LEASE_DURATION_S + 2)
+
+
 @mark_known_issue("the mount scans neither the message nor its receiver", is_race=True)
 def test_parent_of_a_passed_path_descriptor_follows_a_remote_move(mount_pair):
     local, remote = mount_pair

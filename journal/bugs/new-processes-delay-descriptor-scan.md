@@ -1,0 +1,8 @@
+# Unrelated processes delayed the scan for `O_PATH` descriptors
+
+- **Found by** the independent test of [the scan of new processes](parent-of-moved-directory.md), which caused it.
+- **Symptom:** after a program had forked 100 workers with 1,000 descriptors each, `..` of another program's `O_PATH` descriptor missed a remote move.
+- **Cause:** the next scan waited 20 times the CPU time of the last, which included every new process of the machine. The lease lapsed meanwhile.
+- **Fix:** new processes wait in a queue. Each scan spends 50 ms of CPU time on it, the newest first, and that time delays no scan.
+- **Cost:** up to about 5% more of one thread. Behind a long queue, an inherited descriptor is found late.
+- **Test:** `test_working_directories.py::test_descriptors_of_unrelated_processes_do_not_hide_a_path_descriptor`.
