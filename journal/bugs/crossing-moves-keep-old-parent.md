@@ -26,3 +26,7 @@ Crossing moves in different volumes still take 1.2 s.
 **Rejected, by reasoning.** Releasing the rename lock with an `ESTALE` for the rename. The kernel may have used its retry already, and a retry of an executed rename can fail in its path walk.
 
 **Test.** `test_working_directories.py`: the tests with `crossing`, `during_a_relocation` and `local_move` in their names. `test_parents_follow_crossing_moves` is expected to fail.
+
+**Third find.** The independent test of the shorter wait overwrote `../notes` in the old parent after 13 of 32 crossing moves. The former 1.2 s had outlasted every cached entry, and a path walk
+through one reaches no check. The wait now ends early only once the entries of the old ancestors have expired: 0 of 16. So the first crossing moves take up to 1.1 s again, and those within the next 2 s do not.
+`test_cached_entries_of_the_old_parent_do_not_outlast_crossing_moves` shows it.

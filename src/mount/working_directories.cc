@@ -297,7 +297,12 @@ Task<> WorkingDirectories::await_relocation(NodePointer directory, client::CallO
   for (TimePoint end_time = options.deadline;;) {
     if (deferral_time) options.deadline = std::min(end_time, Clock::now() + kDeadlockCheckInterval);
     if (co_await relocation->wait(mount_.loop, options) || !deferral_time ||
-        is_cancelled(options) || is_relocation_deadlocked(*directory, *deferral_time)) {
+        is_cancelled(options)) {
+      co_return;
+    }
+    // A path walk through a cached entry of an old ancestor would reach no check.
+    if (is_relocation_deadlocked(*directory, *deferral_time) &&
+        stop_caching_ancestors(*directory) <= KernelClock::now()) {
       co_return;
     }
     if (Clock::now() < end_time) continue;

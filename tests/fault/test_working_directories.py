@@ -295,6 +295,25 @@ def test_crossing_moves_do_not_wait_for_a_timeout(mount_pair):
     assert results <= {None, "ESTALE"}
 
 
+def test_cached_entries_of_the_old_parent_do_not_outlast_crossing_moves(mount_pair):
+    def move_and_read(index, round_index):
+        local, remote = (mount_pair[side] / f"{index}-{round_index}" for side in (index, 1 - index))
+        with start_evaluator(local / "old/work") as evaluate_expression:
+            barrier.wait(60)
+            assert evaluate_expression(READ_NOTES) == "old"
+            barrier.wait(60)
+            os.rename(remote / "old/work", remote / "new/work")
+            return evaluate_expression(READ_NOTES)
+
+    barrier = threading.Barrier(2)
+    with ThreadPoolExecutor(2) as executor:
+        for round_index in range(6):
+            for index in range(2):
+                create_tree(mount_pair[1 - index] / f"{index}-{round_index}")
+            results = executor.map(move_and_read, range(2), [round_index] * 2)
+            assert set(results) <= {"new", "ESTALE"}
+
+
 @mark_known_issue("each mount's rename holds the lock that the other move needs", is_race=True)
 def test_parents_follow_crossing_moves(mount_pair):
     assert run_crossing_moves(mount_pair)[1] == {None}
