@@ -13,3 +13,6 @@ A read-write volume has one server, so its refusal still stands at once.
 **Cost.** A client whose own clock is behind makes a few more calls before it reports the expiry.
 
 **Test.** `test_wrong_clocks.py`.
+
+**Second find.** The independent test of that fix saw 5 of 16 downloads over slow links still fail. The other copies had 10 s from the refusal, although their bytes were arriving.
+The refusal now sets no deadline, so the read's own timeout applies. `test_slow_transfers.py::test_slow_read_succeeds_after_a_copy_with_a_wrong_clock_refused_it` shows it.

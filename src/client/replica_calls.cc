@@ -263,7 +263,9 @@ class ReplicaCall : public Waiter {
     } else if (error.detail == kIsolatedDenialDetail ||
                auth::is_disputed_expiry(error, client_.credentials.token)) {
       read_.delay_copy(index, TimePoint::max());
-      copy_error_deadline_ = std::min(copy_error_deadline_, now + kDamageFailoverTimeout);
+      // A valid token's read may take as long as it would without that copy.
+      if (error.detail == kIsolatedDenialDetail)
+        copy_error_deadline_ = std::min(copy_error_deadline_, now + kDamageFailoverTimeout);
       if (!copy_error_) copy_error_ = std::move(error);
     } else if (may_differ_between_copies(server, error.code)) {
       read_.delay_copy(index, TimePoint::max());

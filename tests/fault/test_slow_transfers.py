@@ -8,8 +8,10 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from support.cell import wait_until
+from support.identity import create_user
 from support.known_issues import mark_known_issue
 from support.mount import run_program
+from support.wall_clock import restart_with_clock_offset
 
 CONTENTS = os.urandom(3 << 20)
 TIMEOUT_S = 2
@@ -102,6 +104,19 @@ def test_releases_succeed_while_they_wait_behind_others(client_network, start_ce
         wait(releases, timeout=15)  # A release fails after 10 s without progress.
     for release in releases:
         release.result()
+
+
+def test_slow_read_succeeds_after_a_copy_with_a_wrong_clock_refused_it(client_network, start_cell):
+    cell = start_cell(file_servers=2, location_servers=1)
+    token = create_user(cell, "ada", "--lifetime", "1h")
+    volume = cell.create_volume("--server", "file-0", "--owner", "ada")
+    cell.write_file(f"{volume}:/file", CONTENTS[:600 << 10])
+    cell.run("volume", "add-replica", volume, "file-1")
+    cell.run("volume", "release", volume)
+    restart_with_clock_offset(cell, "file-1", 7200)
+    with limit_replies(cell, "file-0"):
+        download = cell.run("file", "get", f"{volume}.readonly:/file", "-", token_file=token)
+    assert download.stdout == CONTENTS[:600 << 10]
 
 
 @mark_known_issue("a read stays on a copy while its bytes arrive", is_race=True)
