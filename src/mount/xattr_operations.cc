@@ -77,7 +77,11 @@ Task<Result<>> handle_getxattr(Request& request, std::string name, size_t max_by
   CO_TRY(co_await check_hidden_mode(request, R_OK));
   CO_TRY_ASSIGN(const auto reply, co_await fetch_attributes(request));
   for (const pb::ExtendedAttribute& attribute : reply.attributes()) {
-    if (attribute.name() == name) co_return send_value(request, attribute.value(), max_bytes);
+    if (attribute.name() != name) continue;
+    // The server checks only the rights.
+    CO_TRY_ASSIGN(const client::Status status, co_await request.get_status());
+    if ((status.attributes.mode() & S_IRUSR) == 0) CO_TRY(request.check_access(status, R_OK));
+    co_return send_value(request, attribute.value(), max_bytes);
   }
   co_return make_error(ErrorCode::kNoAttribute, "no attribute {}", name);
 }

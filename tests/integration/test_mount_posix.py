@@ -295,6 +295,21 @@ except PermissionError:
     assert run_as_nobody("/usr/bin/python3", "-c", script, mount_of_nobody / "file") == "old"
 
 
+def test_extended_attributes_of_an_unreadable_file_can_be_listed_but_not_read(mount_of_nobody):
+    script = """
+import os, sys
+path = sys.argv[1]
+os.chmod(path, 0o600)
+os.setxattr(path, 'user.key', b'value')
+os.chmod(path, 0o200)
+try:
+    os.getxattr(path, 'user.key')
+except PermissionError:
+    print(*os.listxattr(path), end='')
+"""
+    assert run_as_nobody("/usr/bin/python3", "-c", script, mount_of_nobody / "file") == "user.key"
+
+
 def test_copy_of_a_read_only_file_has_its_extended_attributes(mount_of_nobody):
     script = """
 import os, subprocess, sys
