@@ -6,7 +6,10 @@ Found by the independent test of the mount.
 
 **Cause.** The kernel sends such an append in two WRITEs. Both skip the check of the quota, because writing the first through would let another machine append between them.
 
-**No fix was tried.** Draining the queue before a first part near the quota would limit the excess to one append. Refusing that part in the mount could give a false `EDQUOT`,
-since the known remainder can be a second old.
+**Partial fix.** Near the quota, a first part waits for the file's queued writes, and reports their failure. The excess is one append instead of 16 MiB.
 
-**Test.** `test_mount_append_quota.py`, expected to fail.
+**Cost.** Near the quota, or while the mount's write budget is exhausted, such appends no longer overlap.
+
+**Still open.** The kernel reports a first part as written even if the last one fails. Refusing the first part in the mount could give a false `EDQUOT`, since the known remainder can be a second old.
+
+**Test.** `test_mount_append_quota.py`. `test_no_append_is_accepted_beyond_the_quota` is expected to fail.

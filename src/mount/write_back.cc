@@ -88,6 +88,11 @@ Task<Result<>> WriteBack::write_data(std::optional<uint64_t> offset, std::string
     mode.next_part = NextPart::kNone;
     co_return co_await write_through(offset, std::move(data), mode, options);
   }
+  if (is_split_append && !is_later_part && !can_queue(data.size())) {
+    // At most this append can then exceed the quota unreported.
+    while (!writes.is_empty()) CO_TRY(co_await drain_writes(options));
+    CO_TRY(check_handle_failures(mode.handle_id));
+  }
   queue_write(offset, std::move(data), mode);
   co_return {};
 }

@@ -11,8 +11,8 @@ from support.mount import expect_errno
 MIB = 1 << 20
 
 
-@mark_known_issue("the parts skip the check of the quota, so that they are sent in one call")
-def test_no_append_is_accepted_beyond_the_quota(cell, start_mount):
+def measure_excess_bytes(cell, start_mount):
+    """Appends until EDQUOT. Returns the number of bytes that were accepted but not stored."""
     volume = cell.create_volume("--quota", "4MiB")
     descriptor = os.open(start_mount(cell, volume).path / "log",
                          os.O_WRONLY | os.O_CREAT | os.O_APPEND)
@@ -23,4 +23,13 @@ def test_no_append_is_accepted_beyond_the_quota(cell, start_mount):
             accepted_byte_count += os.write(descriptor, unaligned_buffer)
     with contextlib.suppress(OSError):
         os.close(descriptor)
-    assert accepted_byte_count == len(cell.read_file(f"{volume}:/log"))
+    return accepted_byte_count - len(cell.read_file(f"{volume}:/log"))
+
+
+def test_at_most_one_append_is_accepted_beyond_the_quota(cell, start_mount):
+    assert 0 <= measure_excess_bytes(cell, start_mount) <= MIB
+
+
+@mark_known_issue("the first part is accepted before the server has checked the whole append")
+def test_no_append_is_accepted_beyond_the_quota(cell, start_mount):
+    assert measure_excess_bytes(cell, start_mount) == 0
