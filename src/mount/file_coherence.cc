@@ -192,8 +192,7 @@ Task<Result<>> FileCoherence::update_file(OpenState& file, client::CallOptions o
       }
     } else {
       // After a remote truncation, each reply to a steady appender could undo a probe.
-      if (step == Step::kWait && caller == Caller::kInvalidation &&
-          Clock::now() > start_time + KernelFile::kReplyDelay) {
+      if (step == Step::kWait && !is_read && Clock::now() > start_time + KernelFile::kReplyDelay) {
         mount_.inode_locks.block_appends(file);
       }
       CO_TRY(co_await wait_before_retry(mount_.loop, start_time, options));

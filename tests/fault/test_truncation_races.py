@@ -207,3 +207,27 @@ def test_reads_succeed_while_two_mounts_open_with_truncation(start_cell, start_m
 def test_reads_succeed_while_two_mounts_truncate_to_different_sizes(start_cell, start_mount):
     check_reads_beside_rewrites(start_cell, start_mount,
                                 lambda path: os.truncate(path, random.randrange(200)))
+
+
+@pytest.mark.parametrize("query", [Path.stat, Path.read_bytes])
+def test_query_after_a_remote_truncation_does_not_wait_for_an_appender(cell, start_mount, query):
+    volume = cell.create_volume()
+    local_path, remote_path = (start_mount(cell, volume).path / "log" for _ in range(2))
+    local_path.write_bytes(bytes(1 << 20))
+    is_stopped = threading.Event()
+
+    def append_records():
+        with local_path.open("ab", buffering=0) as file:
+            while not is_stopped.wait(0.01):
+                file.write(b"record")
+
+    with ThreadPoolExecutor(2) as executor:
+        appender = executor.submit(append_records)
+        try:
+            wait_until(lambda: remote_path.stat().st_size > 1 << 20)
+            os.truncate(remote_path, 0)
+            time.sleep(1)
+            executor.submit(query, local_path).result(timeout=30)
+        finally:
+            is_stopped.set()
+        appender.result()
