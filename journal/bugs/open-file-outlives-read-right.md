@@ -11,3 +11,10 @@ Found by the independent test of the mount.
 **Cost.** One purge for each such change.
 
 **Test.** `test_mount_open_file_rights.py`.
+
+## Snapshots
+
+The independent test of that fix still read an open file of a snapshot, which gets no invalidations. Without `r`, the kernel now caches none of its attributes,
+and the GETATTR before each `read` fails. **Still open:** `sendfile` and mappings send no request. No purge was tried for them.
+
+That test also showed a cost: a running program now gets `SIGBUS` when its user loses `r`, as it did before when `l` was lost too. Keeping the pages would break the promise that rights apply everywhere.

@@ -163,6 +163,9 @@ Task<Result<>> handle_getattr(Request& request, std::optional<uint64_t> handle_i
       node.attributes.st_nlink = 0;
     } else if (status || !is_forbidden_mount_point(node, status.error())) {
       CO_TRY(status);
+      if (handle_id && is_unreadable_snapshot_file(*status))
+        co_return make_error(ErrorCode::kAccessDenied, "reading {:?} needs the right 'r'",
+                             node.name);
       timeout = handle_id ? update_attributes_for_read(request.mount, node, *status)
                           : update_attributes(request.mount, node, *status);
       const InodeId parent{status->attributes.parent()};

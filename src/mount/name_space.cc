@@ -1,5 +1,6 @@
 #include "mount/name_space.h"
 
+#include "auth/acl.h"
 #include "base/reserved_names.h"
 #include "base/snapshot_labels.h"
 #include "client/mount_point_trust.h"
@@ -254,11 +255,18 @@ void store_attributes(const MountState& mount, Node& node, const pb::Attributes&
   }
 }
 
+bool is_unreadable_snapshot_file(const client::Status& status) {
+  return status.view.kind == pb::VIEW_KIND_SNAPSHOT &&
+         status.attributes.type() == pb::FILE_TYPE_REGULAR &&
+         (status.rights & auth::kReadRight) == 0;
+}
+
 double update_attributes(MountState& mount, Node& node, const client::Status& status) {
   store_attributes(mount, node, status.attributes);
   // Without valid attributes, each read asks GETATTR, which updates the pages and size.
-  const bool is_cacheable =
-      is_settled(node, status.attributes) && node.link_count_before_unlink == 0;
+  const bool is_cacheable = is_settled(node, status.attributes) &&
+                            node.link_count_before_unlink == 0 &&
+                            !is_unreadable_snapshot_file(status);
   node.kernel_file.record_offered_size(node.attributes.st_size);
   return mount.kernel_cache.grant_attributes(node,
                                              is_cacheable ? status.cache_expiry : TimePoint{});

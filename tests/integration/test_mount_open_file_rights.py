@@ -2,10 +2,15 @@
 
 import errno
 import os
+import time
 
 import pytest
 
+from support.cell import wait_until
+from support.identity import create_user
 from support.mount import expect_errno, read_with_sendfile
+
+SNAPSHOT_RIGHTS_TIMEOUT_S = 5
 
 
 @pytest.mark.parametrize("change", ["acl", "mode"])
@@ -33,3 +38,25 @@ def test_open_file_is_unreadable_without_the_read_right(cell, start_mount, tmp_p
                 with expect_errno(errno.EACCES):
                     read_range(file.fileno(), 4, 0)
             set_readable(True)
+
+
+@pytest.mark.parametrize("read_range", [os.pread, pytest.param(read_with_sendfile, marks=[
+    pytest.mark.xfail(reason="the kernel uses cached pages without a request", strict=False)])])
+@pytest.mark.timeout(180, func_only=True)
+def test_open_snapshot_file_is_unreadable_without_the_read_right(cell, start_mount, read_range):
+    volume, user = cell.create_volume(), f"reader-{read_range.__name__}"
+    token_file = create_user(cell, user)
+    cell.write_file(f"{volume}:/file", b"data")
+    cell.run("acl", "set", f"{volume}:/", user, "read")
+    cell.run("volume", "snapshot", volume, "monday")
+    path = start_mount(cell, volume, token_file=token_file).path / "OldFiles/monday/file"
+    with open(path, "rb") as file:
+        assert read_range(file.fileno(), 4, 0) == b"data"
+        cell.run("acl", "set", f"{volume}:/", user, "l")
+        time.sleep(SNAPSHOT_RIGHTS_TIMEOUT_S + 1)
+        assert path.stat().st_size == os.fstat(file.fileno()).st_size == 4
+        with expect_errno(errno.EACCES):
+            read_range(file.fileno(), 4, 0)
+        cell.run("acl", "set", f"{volume}:/", user, "read")
+        wait_until(lambda: os.access(path, os.R_OK))
+        assert read_range(file.fileno(), 4, 0) == b"data"
