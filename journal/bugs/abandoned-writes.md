@@ -20,5 +20,5 @@
 - **Fix:** it waits for an empty queue, and is then queued and sent in one step. A signal during the first wait gives `EINTR`.
 - **Cost:** it no longer shares a call with earlier writes. Not measured.
 - **Still open:** if the last of two parts fails, the kernel reports the first as written, so that must be stored, and the record must stay whole. An append through the page cache
-  has succeeded before its FSYNC arrives.
+  has succeeded before its FSYNC arrives. An append of over 1 KiB that the network delays arrives before the reset of its connection.
 - **Test:** `test_abandoned_calls.py::test_*synchronous_append*`.

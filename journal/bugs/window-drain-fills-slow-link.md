@@ -20,3 +20,7 @@ Shrinking the windows to an eighth kept 5 Mbit/s under 160 ms after the first se
 **Still wrong.** At 5 Mbit/s, a minimal window alone holds 210 ms, and first responses take up to 339. Smaller ones would starve a link with jitter (`../equal-users.md`).
 
 **Tests.** `FirstResponseTest.ReadersFillALinkOf20Megabits` and `ReadersFillALinkOf10Megabits`. `FirstResponseKnownIssueTest` has the open cases that the model can show, which excludes handshakes.
+
+**Open: a long link with jitter.** The independent test of this change downloaded 16 MiB at 50 Mbit/s, with 30 ms and up to 30 ms of jitter each way. It took about 19 s instead of a median of 11.
+Jitter keeps the window at its minimum, and now also pauses the drain. Subtracting the measured jitter from the delay gave 18, 19, 9, 9 and 8 s. That was left out, since it was not tested against P5 on slow links.
+`ThroughputKnownIssueTest` shows the low rate.

@@ -10,6 +10,7 @@ import signal
 import subprocess
 import sys
 import termios
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -458,3 +459,30 @@ def test_writes_of_a_killed_program_reach_an_unchanged_file(kill_writer):
         pass
     assert remote_path.read_bytes() == b"old" + b"\0x" * 40 + b"+"
     assert not (mount.cache_directory / "failed-writes").exists()
+
+
+@mark_known_issue("the reset of the connection arrives behind the append", is_race=True)
+def test_synchronous_append_that_the_network_delays_is_not_stored_after_its_error(
+        client_network, start_cell, start_mount):
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    cell.write_file(f"{volume}:/log", b"old")
+    with client_network.enter_client_machine():
+        mount = start_mount(cell, volume)
+    enter_command = ["nsenter", f"--net=/proc/{mount.process.pid}/ns/net"]
+    with subprocess.Popen([sys.executable, "-c", CALLER_WITH_HANDLER,
+                           "os.write(log, bytes(2000))", ""],
+                          cwd=mount.path, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as caller:
+        caller.stdout.readline()
+        # The last packet of the append waits for about 5 s.
+        run_program(*enter_command,
+                    *"tc qdisc add dev eth0 root tbf rate 1kbit burst 1600 limit 1mb".split())
+        caller.stdin.write(b"\n")
+        caller.stdin.flush()
+        wait_until(lambda: "request_wait" in Path(f"/proc/{caller.pid}/wchan").read_text())
+        caller.send_signal(signal.SIGHUP)
+    time.sleep(10)
+    run_program(*enter_command, "tc", "qdisc", "delete", "dev", "eth0", "root")
+    cell.write_file(f"{volume}:/barrier", b"")
+    is_stored = cell.read_file(f"{volume}:/log") != b"old-"
+    assert is_stored == (caller.returncode == 0)

@@ -71,3 +71,22 @@ def test_file_that_is_opened_after_a_lazy_unmount_grows(start_cell, start_mount)
         append_record(remote.path / "log")
         assert get_kernel_size(file.fileno()) == 2 * len(RECORD)
         assert read_with_sendfile(file.fileno(), 1000, 0) == 2 * RECORD
+
+
+@mark_known_issue("fstat can report a size that the kernel has not stored", is_race=True)
+def test_sendfile_reaches_the_size_from_fstat_during_local_appends(cell, start_mount):
+    path = start_mount(cell, cell.create_volume()).path / "log"
+    path.write_bytes(RECORD)
+    end_time = time.monotonic() + LOAD_DURATION_S
+
+    def append_records():
+        with open(os.open(path, os.O_WRONLY | os.O_APPEND | os.O_SYNC), "wb", 0) as file:
+            while time.monotonic() < end_time:
+                file.write(RECORD)
+
+    with ThreadPoolExecutor(1) as executor, path.open("rb") as file:
+        appender = executor.submit(append_records)
+        while not appender.done():
+            size = os.fstat(file.fileno()).st_size
+            assert read_with_sendfile(file.fileno(), 1, size - 1) == RECORD[-1:]
+        appender.result()

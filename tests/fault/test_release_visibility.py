@@ -13,6 +13,7 @@ import pytest
 
 from support.backup import BackedUpVolume
 from support.cell import wait_until
+from support.known_issues import mark_known_issue
 from support.mount import expect_errno, start_blocked_call
 from support.volumes import wait_for_replicas
 
@@ -336,3 +337,37 @@ def test_open_file_keeps_its_backup_snapshot(cell, start_mount):
         assert path.read_bytes() == b"new"
         time.sleep(HOLD_DURATION_S + 5)
         assert file.read() == contents
+
+
+@mark_known_issue("a switch records only one name of each file", is_race=True)
+def test_symlink_to_a_hard_linked_file_is_found_during_releases(cell, start_mount):
+    volume = cell.create_volume()
+    source = start_mount(cell, volume).path
+
+    def release_file(version):
+        (source / f"v{version}").touch()
+        os.link(source / f"v{version}", source / "new")
+        os.rename(source / "new", source / "alias")
+        os.symlink(f"v{version}", source / "new")
+        os.rename(source / "new", source / "current")
+        (source / f"v{version - 1}").unlink(missing_ok=True)
+        cell.run("volume", "release", volume)
+
+    def repeat_queries():
+        while not is_stopped.wait(0.001):
+            for name in ("current", "alias"):
+                (root / name).stat()
+
+    release_file(0)
+    root = start_mount(cell, f"{volume}.readonly").path
+    is_stopped = threading.Event()
+    with ThreadPoolExecutor(8) as executor:
+        readers = [executor.submit(repeat_queries) for _ in range(8)]
+        try:
+            for version in range(1, 100):
+                release_file(version)
+                if wait(readers, timeout=0.3).done:
+                    break
+        finally:
+            is_stopped.set()
+    assert [reader.exception() for reader in readers] == [None] * len(readers)

@@ -9,6 +9,7 @@ import pytest
 
 from support.cell import wait_until
 from support.identity import create_user
+from support.known_issues import mark_known_issue
 
 LEASE_DURATION_S = 5
 
@@ -86,3 +87,13 @@ def test_only_the_file_of_a_logged_out_writer_stays(project_mounts):
         log_out(cell, remote)
         assert not move_to_trash(home, "file")
         assert move_to_trash(home, "other")
+
+
+@mark_known_issue("a logged-out mount cannot report its open files to a new server", is_race=True)
+def test_file_of_a_logged_out_writer_stays_after_a_restart(project_mounts):
+    cell, home, remote = project_mounts
+    with open(remote.path / "file", "ab"):
+        log_out(cell, remote)
+        cell.kill_node("file-0")
+        cell.start_node("file-0")
+        assert not move_to_trash(home, "file")

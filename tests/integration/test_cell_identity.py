@@ -1,5 +1,6 @@
 """Caches and paths inside mounts belong to one cell, although volume IDs repeat between cells."""
 
+import contextlib
 import errno
 import os
 import random
@@ -11,6 +12,7 @@ import pytest
 
 from support.cell import BIN_DIRECTORY, wait_until
 from support.deployment import initialize_cell, run_nodes
+from support.known_issues import mark_known_issue
 from support.mount import Mount, expect_errno
 from support.volumes import wait_for_replicas
 
@@ -175,3 +177,37 @@ def test_releases_are_visible_after_the_cache_disk_has_failed(start_cell, start_
         mount.stop()
         while os.path.ismount(mount.cache_directory):
             subprocess.run(["umount", "--lazy", mount.cache_directory], check=True)
+
+
+@mark_known_issue("a release without a record was confirmed only by the listed copies")
+def test_copy_that_is_added_again_does_not_take_a_mount_back(start_cell, tmp_path):
+    cell = start_cell(file_servers=2, location_servers=1)
+    volume = cell.create_volume("--server", "file-0")
+    cell.run("volume", "add-replica", volume, "file-0", "file-1")
+    cell.write_file(f"{volume}:/version", b"1")
+    cell.run("volume", "release", volume)
+    wait_for_replicas(cell, volume)
+    mount = Mount(cell, tmp_path / "mount",
+                  ("--volume", f"{volume}.readonly", "--outage-timeout", "8s"), None)
+    mount.start()
+    try:
+        assert (mount.path / "version").read_bytes() == b"1"
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "ro", "failed", mount.cache_directory],
+                       check=True)
+        try:
+            cell.kill_node("file-1")
+            cell.run("volume", "remove-replica", volume, "file-1")
+            cell.write_file(f"{volume}:/version", b"2")
+            cell.run("volume", "release", volume)
+            wait_until(lambda: (mount.path / "version").read_bytes() == b"2")
+            mount.stop()
+        finally:
+            subprocess.run(["umount", "--lazy", mount.cache_directory], check=True)
+        cell.run("volume", "add-replica", volume, "file-1")
+        cell.kill_node("file-0")
+        cell.start_node("file-1")
+        mount.start()
+        with contextlib.suppress(TimeoutError):
+            assert (mount.path / "version").read_bytes() == b"2"
+    finally:
+        mount.stop()

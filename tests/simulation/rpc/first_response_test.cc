@@ -71,6 +71,16 @@ TEST(FirstResponseKnownIssueTest, WritersIgnoreCredits) {
   check_known_violation(kGigabit, {writers}, 1500ms);
 }
 
+// An expected failure. Without jitter, the reader gets 5.3 MB/s.
+TEST(ThroughputKnownIssueTest, ReaderUsesALongLinkWithJitter) {
+  const LinkModel link{.bytes_per_second = 6.25e6, .jitter = 15ms};
+  ClientGroupModel reader = make_readers(1);
+  reader.round_trip = 60ms;
+  const GroupResult result = simulate_overload(link, {reader}, 20s)[0];
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(result.bytes_per_second, link.bytes_per_second / 4),
+                          "bytes_per_second");
+}
+
 TEST(FirstResponseTest, UploadWaitsAmongThousandsOfReaders) {
   check_first_responses(
       kGigabit,
