@@ -231,3 +231,41 @@ def test_query_after_a_remote_truncation_does_not_wait_for_an_appender(cell, sta
         finally:
             is_stopped.set()
         appender.result()
+
+
+@mark_known_issue("sendfile stops at the kernel's size, which remote appends outdate", is_race=True)
+def test_sendfile_returns_local_appends_while_another_mount_appends(cell, start_mount):
+    volume = cell.create_volume()
+    local_path, remote_path = (start_mount(cell, volume).path / "log" for _ in range(2))
+    local_path.touch()
+    is_stopped = threading.Event()
+
+    def append_records(path, flags, record):
+        with open(os.open(path, os.O_APPEND | flags), "wb", 0) as file:
+            while not is_stopped.wait(0.001):
+                file.write(record)
+
+    def read_log():
+        with local_path.open("rb") as file:
+            while not is_stopped.wait(0.003):
+                os.pread(file.fileno(), 8 << 20, 0)
+
+    with (ThreadPoolExecutor(3) as executor, local_path.open("ab", 0) as writer,
+          local_path.open("rb") as reader):
+        tasks = [executor.submit(append_records, local_path, os.O_RDWR, b"l" * 100),
+                 executor.submit(append_records, remote_path, os.O_WRONLY | os.O_SYNC, b"r" * 4500),
+                 executor.submit(read_log)]
+        try:
+            end_time = time.monotonic() + 3 * LOAD_DURATION_S
+            while time.monotonic() < end_time:
+                writer.truncate(0)
+                for index in range(10):
+                    writer.write(record := b"<%d>" % index)
+                    data = b""
+                    while chunk := read_with_sendfile(reader.fileno(), 32 << 10, len(data)):
+                        data += chunk
+                    assert record in data
+        finally:
+            is_stopped.set()
+    for task in tasks:
+        task.result()
