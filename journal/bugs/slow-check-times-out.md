@@ -15,3 +15,5 @@ A counter in `resolve_node` showed under eight retries for any node, so concurre
 **Cost.** A file server of an earlier release ends no check by itself. If its disk hangs during an upgrade, the check waits until the command's `--timeout` or for a day.
 
 **Test.** `test_slow_checks.py`.
+
+**Correction, by reading.** Its independent test saw that one check that hangs forever would make every later one fail at once, after 5 idle minutes. A check now also counts from its own start. No test shows that.

@@ -6,9 +6,9 @@
 
 #include "base/busy_error.h"
 #include "base/log.h"
-#include "base/resource_errors.h"
 #include "base/metrics.h"
 #include "base/periodic_thread.h"
+#include "base/resource_errors.h"
 #include "store/background_work.h"
 
 namespace cellfs::store {

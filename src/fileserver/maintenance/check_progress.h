@@ -10,10 +10,11 @@ namespace cellfs::fileserver {
 // `task` continues after an interruption, so it must own what it uses.
 template <typename T>
 Task<Result<T>> run_until_check_stalls(Context& context, StoredCopy copy, Task<Result<T>> task) {
-  const auto check_progress = [&context, copy]() -> Result<> {
+  const auto check_progress = [&context, copy, start_time = Clock::now()]() -> Result<> {
     TRY(check_not_stalled(copy));
-    if (context.workers.get_stall_duration(*copy.partition, WorkKind::kCheck) <= kStallTimeout)
-      return {};
+    // An earlier check can hang forever, and the other threads may have been idle since.
+    const Duration duration = context.workers.get_stall_duration(*copy.partition, WorkKind::kCheck);
+    if (std::min(duration, Clock::now() - start_time) <= kStallTimeout) return {};
     return make_error(ErrorCode::kTimeout, "the partition's checks made no progress for {} s",
                       to_seconds(kStallTimeout));
   };
