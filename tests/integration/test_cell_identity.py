@@ -179,7 +179,7 @@ def test_releases_are_visible_after_the_cache_disk_has_failed(start_cell, start_
             subprocess.run(["umount", "--lazy", mount.cache_directory], check=True)
 
 
-@mark_known_issue("a release without a record was confirmed only by the listed copies")
+@mark_known_issue("only the listed copies have confirmed the unrecorded release", is_race=True)
 def test_copy_that_is_added_again_does_not_take_a_mount_back(start_cell, tmp_path):
     cell = start_cell(file_servers=2, location_servers=1)
     volume = cell.create_volume("--server", "file-0")
