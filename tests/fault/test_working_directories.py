@@ -516,6 +516,7 @@ def test_parent_of_an_inherited_path_descriptor_follows_a_remote_move(mount_pair
         assert parent_inode == (remote / "new").stat().st_ino
 
 
+@pytest.mark.time_limit  # Its processes would delay the scans of other tests' mounts.
 def test_descriptors_of_unrelated_processes_do_not_hide_a_path_descriptor(mount_pair):
     local, remote = mount_pair
     descriptors = [os.open(os.devnull, os.O_RDONLY) for _ in range(800)]
