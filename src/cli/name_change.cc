@@ -20,8 +20,10 @@ Task<> call_server(Context& context, const pb::ServerEntry& server,
                    const pb::AwaitNameChange::Request& request, TimePoint deadline,
                    Result<>* result) {
   const auto channel = context.open_channel({server.name(), server.address()});
-  const auto reply = co_await channel->call_until_admitted<pb::AwaitNameChange>(
-      request, deadline, Clock::now() + kBusyTimeout);
+  // The caller repeats only a call that has a `result`, so the others retry until `deadline`.
+  const TimePoint retry_deadline = result != nullptr ? Clock::now() + kBusyTimeout : deadline;
+  const auto reply =
+      co_await channel->call_until_admitted<pb::AwaitNameChange>(request, deadline, retry_deadline);
   if (!reply && result != nullptr) *result = add_context(reply.error(), server.name());
 }
 

@@ -3,11 +3,13 @@
 import errno
 import os
 import subprocess
+import time
 
 import pytest
 
 from support.cell import wait_until
 from support.mount import expect_errno, run_program
+from support.node_firewall import NodeFirewall
 from support.volumes import wait_for_replicas
 
 
@@ -164,3 +166,16 @@ def test_change_of_settings_follows_a_move_that_ends_meanwhile(client_network, s
         cell.run("volume", "move", volume, "file-1")
         run_program("nft", "delete", "table", "ip", "command")
         assert command.wait() == 0
+
+
+def test_rename_waits_for_a_copy_that_receives_its_entry_late(client_network, start_cell):
+    cell = start_cell(file_servers=2, location_servers=1)
+    firewall = NodeFirewall(cell, "file-1")
+    name = cell.create_volume("--server", "file-0")
+    cell.run("volume", "add-replica", name, "file-1")
+    cell.run("volume", "release", name)
+    with firewall.drop_packets("location-0"):
+        start_time = time.monotonic()
+        cell.run("volume", "rename", name, f"{name}.old")
+        # file-1 answers busy throughout, so only the call's timeout of 10 s ends the wait.
+        assert time.monotonic() - start_time > 8
