@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -10,6 +11,7 @@ import pytest
 
 from support.cell import wait_until
 from support.faulty_disk import FAULTY_SERVER, FaultyDisk
+from support.known_issues import mark_known_issue
 from support.volumes import (count_stored_copies, get_tree, replace_disk, show_volume,
                              wait_for_jobs, wait_for_standby)
 
@@ -111,3 +113,48 @@ def test_evicted_standby_outlasts_an_aborted_handoff_to_its_server(cell, tmp_pat
     disk.write_settings()
     recover_from_disk_loss(cell, FAULTY_SERVER, tmp_path / "repository")
     assert cell.read_file(f"{name}:/file") == b"on both disks"
+
+
+@pytest.fixture
+def large_disk_path(tmp_path):
+    """A server chooses a partition at random, weighted by free space, so it chooses this one."""
+    path = tmp_path / "large"
+    path.mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16p", "cellfs-test", path]).returncode:
+        pytest.skip("requires the right to mount a tmpfs")
+    yield path
+    subprocess.run(["umount", "--lazy", path], check=True)
+
+
+def test_former_standby_on_a_stuck_disk_does_not_block_the_next_fill(
+        large_disk_path, cell, tmp_path):
+    disk = FaultyDisk(cell, tmp_path)
+    name = create_volume_with_standby(cell, "file-0", FAULTY_SERVER)
+    wait_for_standby(cell, name)
+    cell.run("partition", "add", FAULTY_SERVER, large_disk_path)
+    disk.write_settings(is_stuck=1)
+    try:
+        cell.write_file(f"{name}:/file", b"evicts the standby")
+        wait_until(lambda: f"{disk.path} has been waiting" in str(cell.run_json("status")))
+        cell.run("volume", "move", name, FAULTY_SERVER, "--timeout", 60)
+        assert wait_for_standby(cell, name)["server"] == FAULTY_SERVER
+    finally:
+        disk.write_settings()
+    wait_until(lambda: count_stored_copies(cell, FAULTY_SERVER) == 1)
+    cell.write_file(f"{name}:/file", b"on both servers")
+    wait_for_standby(cell, name)
+    cell.kill_node(FAULTY_SERVER)
+    assert cell.read_file(f"{name}:/file") == b"on both servers"
+
+
+@mark_known_issue("a mount with an open file confirms the handover too late", is_race=True)
+def test_move_to_the_standby_does_not_delay_writes_for_a_lease(cell, start_mount):
+    name = create_volume_with_standby(cell, "file-0", "file-1")
+    cell.write_file(f"{name}:/file", b"contents")
+    wait_for_standby(cell, name)
+    with (start_mount(cell, name).path / "file").open("rb", buffering=0) as file:
+        assert file.read() == b"contents"
+        cell.run("volume", "move", name, "file-1")
+        start_time = time.monotonic()
+        cell.run("file", "mkdir", f"{name}:/directory")
+        assert time.monotonic() - start_time < 3

@@ -176,6 +176,7 @@ PairFacts StandbyCoordinator::collect_facts(Pair& pair) {
       .is_disk_stalled =
           pair.mirrored && is_stalled(pair.mirrored->copy.partition) &&
           pair.link->get_stall_duration(pair.mirrored->standby_store.store_id()) == 0s,
+      .is_standby_disk_stalled = local.standby && is_stalled(local.standby.partition),
       .demand = *pair.demands.rbegin(),
       .is_primary_silent = is_silent,
       .reaches_majority = location_.get_current_time() >= pair.silence_time,

@@ -105,8 +105,11 @@ PairStep plan_pair_step(const std::string& server, const pb::VolumeEntry* entry,
     const PairStep promotion_step = plan_promoted_step(*entry, *facts.standby);
     if (promotion_step != PairStep::kNone && facts.primary->store_id != entry->store_id())
       return is_paired ? PairStep::kDemote : promotion_step;
-    if (facts.primary->is_intact && facts.primary->store_id == entry->store_id())
+    // A removal that waits for a stalled disk would block the primary's steps.
+    if (facts.primary->is_intact && facts.primary->store_id == entry->store_id() &&
+        !facts.is_standby_disk_stalled) {
       return PairStep::kDropStandby;
+    }
   }
   if (is_primary && facts.primary) return plan_primary_step(*entry, facts);
   if (is_paired) return PairStep::kDemote;
