@@ -12,7 +12,7 @@ A server of an earlier release ignores the list or sends none, which gives a ful
 
 **Rejected.** Storing that time in the lock's record. A renewal would then need a commit, or a restart would shorten a live client's hold.
 
-**Unchanged.** A restart or a promotion of the standby gives a full hold, since the new process knows of no renewals.
+**Unchanged.** A restart or a promotion of the standby gives a full hold, since the new process knows of no renewals. An expected failure shows that for moves to the standby.
 
 **Cost.** The source parses the volume's lock records once more during a handoff.
 

@@ -10,6 +10,6 @@ Found by the independent test of [the returned records](open-gaps-of-returned-en
 
 **Failed attempt.** Omitting them only if the other voters were no majority. Its independent test lost the majority with two reports of one epoch each, and with a voter that was down.
 
-**Cost.** In that case the members' former tokens stay valid until they are enrolled again.
+**Cost.** In that case the members' former tokens stay valid until they are enrolled again. `test_former_token_of_a_member_stays_revoked_after_a_rollback` is an expected failure.
 
 **Test.** `test_rollback_without_evidence.py::test_lost_enrolments_of_members_do_not_end_the_majority`, `ReturnedPrincipalsTest.ReturnedEpochsRevokeNoTokenOfAVoter`.

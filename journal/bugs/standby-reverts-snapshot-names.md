@@ -14,7 +14,8 @@ earlier version was deleted. Names at the restored version go to a snapshot of t
 **Second fix.** If no file had changed between a snapshot and the backup, its deletion could not be told from its creation after that backup, and it came back. The entry now also records the volume's
 epoch, which an eviction raises. A standby with a lower epoch predates the list. An idle volume gets one entry without data after each eviction.
 
-**Limits.** No surviving disk records a deletion after both the eviction and the last backup. Snapshots of the versions between the standby's and the backup's are lost with the disk, as without a standby.
+**Limits.** No surviving disk records a deletion after both the eviction and the last backup (`test_recovery_omits_a_snapshot_that_was_deleted_after_the_backup`, an expected failure).
+Snapshots of the versions between the standby's and the backup's are lost with the disk, as without a standby.
 
 **Cost.** About 35 bytes for each snapshot in each entry of the repository. Earlier entries have no list, and keep all of the standby's names.
 

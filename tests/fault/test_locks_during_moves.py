@@ -5,7 +5,9 @@ import time
 
 import pytest
 
+from support.known_issues import mark_known_issue
 from support.mount import try_lock
+from support.volumes import wait_for_standby
 
 HOLD_DURATION_S = 20
 MOVE_DURATION_S = 45  # Two holds, and the time in which no server serves the volume.
@@ -36,3 +38,24 @@ def test_repeated_moves_free_only_the_lock_of_a_frozen_mount(
                 time.sleep(move_interval_s)
             assert time.monotonic() > start_time + HOLD_DURATION_S
             assert not is_free("live")
+
+
+@mark_known_issue("each exchange of roles restarts the hold of a dead client's lock")
+def test_repeated_moves_to_the_standby_free_the_lock_of_a_frozen_mount(start_cell, start_mount):
+    cell = start_cell(file_servers=2, location_servers=1)
+    name = cell.create_volume("--server", "file-0")
+    cell.run("volume", "add-standby", name, "file-1")
+    cell.write_file(f"{name}:/file", b"")
+    frozen, contender = (start_mount(cell, name) for _ in range(2))
+
+    def is_free():
+        with (contender.path / "file").open() as file:
+            return try_lock(file)
+
+    with (frozen.path / "file").open() as frozen_file:
+        assert try_lock(frozen_file)
+        deadline = time.monotonic() + MOVE_DURATION_S
+        with frozen.freeze():
+            while not is_free():
+                assert time.monotonic() < deadline
+                cell.run("volume", "move", name, wait_for_standby(cell, name)["standby"]["server"])

@@ -234,8 +234,8 @@ def test_volume_outlasts_a_rollback_while_its_file_server_is_down(start_cell, tm
     wait_until(lambda: "lost" in {row["name"] for row in cell.run_json("volume", "list")}, 10)
 
 
-def test_lost_enrolments_of_members_do_not_end_the_majority(start_cell, tmp_path):
-    cell = start_cell(location_servers=3)
+def roll_back_enrolments(cell, tmp_path):
+    """Enrols location-1 and location-2 again, then restores all members' disks and tokens."""
     nodes = [f"location-{index}" for index in range(3)]
     token_paths = [cell.get_node_config_path(node).with_name("server.token") for node in nodes]
     former_tokens = [path.read_bytes() for path in token_paths]
@@ -257,5 +257,19 @@ def test_lost_enrolments_of_members_do_not_end_the_majority(start_cell, tmp_path
         cell.start_node(node)
     cell.wait_for_sync_site()
     cell.run("user", "show", "last-change")
+
+
+def test_lost_enrolments_of_members_do_not_end_the_majority(start_cell, tmp_path):
+    cell = start_cell(location_servers=3)
+    roll_back_enrolments(cell, tmp_path)
     cell.run("status", "--wait")
     cell.create_volume()
+
+
+@mark_known_issue("the database omits the returned revocations on which its majority depends")
+def test_former_token_of_a_member_stays_revoked_after_a_rollback(start_cell, tmp_path):
+    cell = start_cell(location_servers=3)
+    token_path = cell.get_node_config_path("location-1").with_name("server.token")
+    former_token_path = shutil.copy(token_path, tmp_path)
+    roll_back_enrolments(cell, tmp_path)
+    cell.run("volume", "list", token_file=former_token_path, status=1)

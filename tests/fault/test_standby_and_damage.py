@@ -7,6 +7,7 @@ import pytest
 from support.backup import read_tree
 from support.cell import wait_until
 from support.identity import create_user
+from support.known_issues import mark_known_issue
 from support.volumes import (
     create_pair, damage_largest_table, get_tree, list_snapshot_names, put_random_tree,
     retire_server, show_volume, wait_for_jobs, wait_for_standby,
@@ -184,6 +185,19 @@ def test_recovery_omits_a_deleted_snapshot_of_an_unchanged_volume(cell, tmp_path
     start_file_server(cell, "file-2")
     cell.run("backup", "restore-server", "file-1", "--to", "file-0", "--repository", tmp_path)
     assert list_user_snapshots(cell, name) == expected_names
+
+
+@mark_known_issue("no surviving disk records a deletion after the eviction and the last backup")
+def test_recovery_omits_a_snapshot_that_was_deleted_after_the_backup(cell, tmp_path):
+    name = create_pair(cell)
+    cell.run("volume", "snapshot", name, "deleted")
+    cell.run("backup", "run", "--repository", tmp_path)
+    evict_standby(cell, name)
+    cell.run("volume", "delete-snapshot", name, "deleted")
+    retire_server(cell, "file-1")
+    start_file_server(cell, "file-2")
+    cell.run("backup", "restore-server", "file-1", "--to", "file-0", "--repository", tmp_path)
+    assert "deleted" not in list_snapshot_names(cell, name)
 
 
 def test_recovery_fails_if_the_standby_stops_before_it_has_sent_its_snapshots(cell, tmp_path):
