@@ -6,7 +6,7 @@ import pytest
 
 from support.cell import wait_until
 from support.faulty_disk import FAULTY_SERVER, HEALTHY_SERVER, FaultyDisk
-from support.volumes import show_volume, wait_for_replicas
+from support.volumes import put_random_tree, show_volume, wait_for_replicas
 
 LAGGING_SERVER = "file-2"
 CATCH_UP_PERMIT_COUNT = 16
@@ -56,6 +56,20 @@ def test_copy_catches_up_from_another_copy(cell, disk):
     miss_release(cell, [name])
     start_lagging_server_after_stall(cell, disk, [name])
     wait_until(lambda: get_lagging_release(cell, name) == 2, CATCH_UP_TIMEOUT_S)
+
+
+def test_copy_catches_up_from_a_slow_copy(cell, disk, tmp_path):
+    (tmp_path / "slow").mkdir()
+    slow_disk = FaultyDisk(cell, tmp_path / "slow", HEALTHY_SERVER)
+    name = create_released_volume(cell, FAULTY_SERVER, HEALTHY_SERVER, LAGGING_SERVER)
+    cell.kill_node(LAGGING_SERVER)
+    put_random_tree(cell, tmp_path / "tree", f"{name}:/tree", 120, max_bytes=16_000)
+    cell.run("volume", "release", name)
+    slow_disk.restart_server()  # Empties its cache.
+    slow_disk.write_settings(read_delay_us=100_000)  # One chunk then takes over 5 s.
+    start_lagging_server_after_stall(cell, disk, [name])
+    # Two calls to the stuck source time out first.
+    wait_until(lambda: get_lagging_release(cell, name) == 2, timeout_s=240)
 
 
 def test_stalled_catch_ups_do_not_block_a_healthy_one(cell, disk):

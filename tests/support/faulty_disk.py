@@ -10,16 +10,17 @@ HEALTHY_SERVER = "file-0"
 
 
 class FaultyDisk:
-    """The configured partition of FAULTY_SERVER."""
+    """The configured partition of `server`."""
 
-    def __init__(self, cell, directory):
+    def __init__(self, cell, directory, server=FAULTY_SERVER):
         self.cell = cell
-        self.path = cell.get_data_directory(FAULTY_SERVER)
+        self.server = server
+        self.path = cell.get_data_directory(self.server)
         self.settings_path = directory / "settings"
         self.settings_path.write_bytes(bytes(Settings()))
         self.environment = cell.get_environment() | get_layer_environment(self.path, directory)
         # The server inherits that environment only from a new supervisor.
-        cell.stop_supervisor(FAULTY_SERVER)
+        cell.stop_supervisor(self.server)
         self.restart_server()
 
     def write_settings(self, **values):
@@ -28,7 +29,7 @@ class FaultyDisk:
 
     def kill_server(self):
         self.write_settings()
-        self.cell.kill_node(FAULTY_SERVER)
+        self.cell.kill_node(self.server)
 
     def erase_contents(self):
         self.kill_server()
@@ -37,7 +38,7 @@ class FaultyDisk:
 
     def restart_server(self):
         self.kill_server()
-        run_cellfs("cluster", "start", self.cell.directory, FAULTY_SERVER,
+        run_cellfs("cluster", "start", self.cell.directory, self.server,
                    environment=self.environment)
 
     def count_failures(self):

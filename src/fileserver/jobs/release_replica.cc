@@ -82,17 +82,21 @@ Task<Result<>> stage_from_any_holder(Context& context, LocalVolume& local,
   ScopeGuard permit =
       co_await acquire_transfer_permit(context.loop, context.catch_up_permits, copies);
   Result<> result;
-  std::optional<pb::SnapshotSource> stalled_holder;
+  std::vector<pb::SnapshotSource> stalled_holders;
   for (const pb::SnapshotSource& holder : list_holders(entry, context.self.name, source)) {
     result = co_await stage_snapshot(context, local, holder, kSourceStallTimeout);
     if (result) co_return {};
-    if (!stalled_holder && is_source_stall(result.error())) stalled_holder = holder;
+    if (is_source_stall(result.error())) stalled_holders.push_back(holder);
   }
-  if (!stalled_holder) co_return result;
-  // Its disk may only be slow. This wait must not delay the volumes that have a healthy holder.
+  if (stalled_holders.empty()) co_return result;
+  // Their disks may only be slow. This wait must not delay the volumes that have a healthy holder.
   permit.reset();
   permit = co_await acquire_transfer_permit(context.loop, context.stalled_catch_up_permits, copies);
-  co_return co_await stage_snapshot(context, local, *stalled_holder);
+  for (const pb::SnapshotSource& holder : stalled_holders) {
+    result = co_await stage_snapshot(context, local, holder);
+    if (result) break;
+  }
+  co_return result;
 }
 
 pb::SnapshotSource describe_release(const pb::VolumeEntry& entry) {
