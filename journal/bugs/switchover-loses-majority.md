@@ -8,6 +8,10 @@ It remained from [move-stops-reads.md](move-stops-reads.md).
 The standby serves once the primary has confirmed that it has stopped. Without that reply it revokes the lease and waits for its expiry. The reply to a lease renewal says that the standby
 does this, so a primary keeps the earlier order with a standby of 0.3.0.
 
+**Regression,** found by the independent test of this fix. A primary of 0.3.0 lacks `AnnouncePromotion`, so each move from it revoked the lease and evicted the other standbys.
+Such a primary has stopped before it proposes, so its `kUnsupported` now counts as the confirmation. This was checked by hand, since the tests have no programs of 0.3.0.
+The eviction remains if only the standby's connections to the primary are cut.
+
 **Cost.** One or two calls for each exchange of roles, instead of a linearizable read. If the primary fails at that moment, the volume waits up to 2.5 s, and the revocation evicts the other
 standbys between the two servers.
 

@@ -109,8 +109,10 @@ Task<> StandbyCoordinator::await_former_primary(Pair& pair) {
   const auto entry = pair.local->entry;
   const VolumeId id = pair.local->id;
   if (Clock::now() < copies_.get_grantor(id).get_expiry()) {
-    if (const auto reply = co_await announce_promotion(entry->standby().server(), entry)) {
-      pair.peer_service_end = {entry->promoted_term(), reply->has_ended_callbacks()};
+    const auto reply = co_await announce_promotion(entry->standby().server(), entry);
+    // A primary without this method has stopped serving before it proposed the promotion.
+    if (reply || reply.error().code == ErrorCode::kUnsupported) {
+      pair.peer_service_end = {entry->promoted_term(), reply && reply->has_ended_callbacks()};
       co_return;
     }
   }
