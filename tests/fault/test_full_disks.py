@@ -213,13 +213,19 @@ def test_move_of_a_busy_volume_keeps_no_earlier_rounds(disk, tmp_path):
     with cell.start_command("volume", "move", volume, FAULTY_SERVER) as move:
         while move.poll() is None and len(live_bytes) < 20:
             disk.write_settings(is_stuck=1)  # So that everything is rewritten during each round.
-            cell.run("file", "put", tree, f"{volume}:/tree")
-            disk.write_settings(sync_delay_us=20_000)
+            with cell.start_command("file", "put", tree, f"{volume}:/tree") as put:
+                # If the handoff has preceded the stall, the put waits for the stuck disk.
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    put.wait(timeout=10)
+                disk.write_settings(sync_delay_us=20_000)
+            assert put.returncode == 0
             time.sleep(0.1)
             metrics = cell.run_json("server", "status", FAULTY_SERVER)["metrics"]
             values = {metric["name"]: metric.get("value", 0) for metric in metrics}
             if values["cellfs_volumes{state=online}"] > 1:
                 break  # The writes after the handoff belong to no round.
+            if any("cannot move volume" in line for line in cell.read_log_lines()):
+                break  # In the grace period after an aborted attempt, replaced files stay stored.
             live_bytes += [value for name, value in values.items()
                            if name.startswith("cellfs_partition_live_bytes")]
     assert move.returncode == 0
