@@ -8,6 +8,7 @@
 
 **Fix.** The server refuses to start, and names both directories.
 
-**Limits.** A copy that takes over 5 s to open is not compared.
+**Second fix.** The independent test of that fix mounted an older copy at a missing directory of a running server, which took the current disk's volumes offline.
+A partition that opens after the start is now compared too, and is closed again.
 
-**Test.** `test_confused_disks.py::test_server_refuses_two_copies_of_one_disk`.
+**Test.** `test_confused_disks.py::test_server_refuses_two_copies_of_one_disk` and `test_running_server_refuses_an_older_copy_of_its_disk`.

@@ -302,6 +302,8 @@ Task<> PartitionSet::serve_when_open(Context& context, size_t index) {
   ++context.opening_partition_count;
   while (!members_[index].try_finish_opening(0s))
     co_await context.loop.sleep_for(kHealthCheckInterval);
+  if (Result<> distinct = check_stores_are_distinct(list_open_partitions()); !distinct)
+    members_[index].partition = std::unexpected(std::move(distinct).error());
   if (members_[index].partition) {
     ServedPartition& partition = **members_[index].partition;
     // A server that started without volumes, or after a reboot, does not delay mutations for

@@ -57,3 +57,26 @@ def test_server_refuses_two_copies_of_one_disk(cell):
     configure_directories(cell, '["data", "copy"]', '["copy"]')
     cell.run("server", "start", "file-1")
     assert cell.read_file(f"{name}:/file") == b"contents"
+
+
+def test_running_server_refuses_an_older_copy_of_its_disk(cell):
+    first = cell.get_data_directory("file-1")
+    second = first.with_name("second")
+    name = cell.create_volume("--server", "file-1")
+    second.mkdir()
+    cell.run("partition", "add", "file-1", second)
+    configure_directories(cell, '["data"]', '["data", "second"]')
+    cell.run("server", "stop", "file-1")
+    second.rename(first.with_name("detached"))
+    shutil.copytree(first, first.with_name("copy"))
+    cell.run("server", "start", "file-1")
+    cell.write_file(f"{name}:/file", b"current")
+    first.with_name("copy").rename(second)
+    wait_until(lambda: any("hold copies of store" in line for line in cell.read_log_lines()),
+               timeout_s=30)
+    assert cell.read_file(f"{name}:/file") == b"current"
+    cell.run("server", "stop", "file-1")
+    shutil.rmtree(second)
+    first.with_name("detached").rename(second)
+    cell.run("server", "start", "file-1")
+    assert cell.read_file(f"{name}:/file") == b"current"
