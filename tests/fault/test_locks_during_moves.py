@@ -40,7 +40,8 @@ def test_repeated_moves_free_only_the_lock_of_a_frozen_mount(
             assert not is_free("live")
 
 
-@mark_known_issue("each exchange of roles restarts the hold of a dead client's lock")
+@mark_known_issue("each exchange of roles restarts the hold of a dead client's lock",
+                  is_race=True)
 def test_repeated_moves_to_the_standby_free_the_lock_of_a_frozen_mount(start_cell, start_mount):
     cell = start_cell(file_servers=2, location_servers=1)
     name = cell.create_volume("--server", "file-0")

@@ -266,7 +266,7 @@ def test_lost_enrolments_of_members_do_not_end_the_majority(start_cell, tmp_path
     cell.create_volume()
 
 
-@mark_known_issue("the database omits the returned revocations on which its majority depends")
+@mark_known_issue("the database omits the returned revocations of its voters' tokens")
 def test_former_token_of_a_member_stays_revoked_after_a_rollback(start_cell, tmp_path):
     cell = start_cell(location_servers=3)
     token_path = cell.get_node_config_path("location-1").with_name("server.token")
