@@ -18,13 +18,19 @@ def configure_directories(cell, old_list, new_list):
     path.write_text(path.read_text().replace(old_list, new_list))
 
 
-def test_disk_in_the_directory_of_an_absent_one_is_no_replacement(cell, tmp_path):
+def add_second_disk(cell):
+    """Returns both directories of file-1."""
     first = cell.get_data_directory("file-1")
     second = first.with_name("second")
-    name = cell.create_volume("--server", "file-1")
     second.mkdir()
     cell.run("partition", "add", "file-1", second)
     configure_directories(cell, '["data"]', '["data", "second"]')
+    return first, second
+
+
+def test_disk_in_the_directory_of_an_absent_one_is_no_replacement(cell, tmp_path):
+    name = cell.create_volume("--server", "file-1")
+    first, second = add_second_disk(cell)
     cell.run("backup", "run", "--repository", tmp_path)
     cell.write_file(f"{name}:/file", b"after the backup")
     cell.run("server", "stop", "file-1")
@@ -60,12 +66,8 @@ def test_server_refuses_two_copies_of_one_disk(cell):
 
 
 def test_running_server_refuses_an_older_copy_of_its_disk(cell):
-    first = cell.get_data_directory("file-1")
-    second = first.with_name("second")
     name = cell.create_volume("--server", "file-1")
-    second.mkdir()
-    cell.run("partition", "add", "file-1", second)
-    configure_directories(cell, '["data"]', '["data", "second"]')
+    first, second = add_second_disk(cell)
     cell.run("server", "stop", "file-1")
     second.rename(first.with_name("detached"))
     shutil.copytree(first, first.with_name("copy"))
