@@ -10,6 +10,8 @@ Found by a review of the code.
 
 **Failed attempt.** Ordering those by their generation. The test of this fix showed that it follows drains and the order of the servers' reports.
 
+**Limits.** If a volume that 0.3.0 removed is drained after the removal of a namesake with a lower ID, it counts as the later one. Its entry does not record when it was removed.
+
 **Cost.** One field in each removed entry.
 
 **Test.** `test_volume_jobs.py::test_undelete_brings_back_the_volume_that_was_removed_last`, and
