@@ -24,3 +24,4 @@ Shrinking the windows to an eighth kept 5 Mbit/s under 160 ms after the first se
 **Open: a long link with jitter.** The independent test of this change downloaded 16 MiB at 50 Mbit/s, with 30 ms and up to 30 ms of jitter each way. It took about 19 s instead of a median of 11.
 Jitter keeps the window at its minimum, and now also pauses the drain. Subtracting the measured jitter from the delay gave 18, 19, 9, 9 and 8 s. That was left out, since it was not tested against P5 on slow links.
 `ThroughputKnownIssueTest` shows the low rate.
+Four users on separate links of that kind got 1.4 MB/s together, as with 0.3.0, probably because they share one window.
