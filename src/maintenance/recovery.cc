@@ -225,8 +225,13 @@ class ServerRecovery {
       const Result<> result = co_await recover_volume(VolumeId{entry.id()}, is_restored);
       if (result) co_return on_result(entry, is_restored);
       const ErrorCode code = result.error().code;
-      if (attempt == kMaxAttemptCount || (code != kConflict && code != kStale && code != kExists))
-        co_return on_result(entry, std::unexpected(result.error()));
+      if (attempt < kMaxAttemptCount && (code == kConflict || code == kStale || code == kExists))
+        continue;
+      // Its server may have reported meanwhile that the lost database had removed it.
+      const auto lookup = co_await tool_.get_location().lookup_volume(
+          VolumeId{entry.id()}, client::Consistency::kLinearizable, tool_.get_deadline());
+      if (!lookup && lookup.error().code == kNoSuchVolume) co_return on_result(entry, false);
+      co_return on_result(entry, std::unexpected(result.error()));
     }
   }
 
