@@ -167,3 +167,14 @@ Four reruns of the seed did not reach the case, so the new branch has not run.
 
 A round now fails if over 5% of its results are checked for staleness only, and `racing_tools` fails on any timeout. The first check then failed `retry_storm` in one of nine runs
 on a busy machine, with 173,830 such results, so it omits the scenarios with an overload. Their count is reported, and their contents may go partly unchecked.
+
+## Changes since 0.3.0
+
+Each had a second reader.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_truncation_does_not_wait_for_a_remote_appender`, `test_descriptors_of_unrelated_processes_do_not_hide_a_path_descriptor` | Run alone, as `time_limit` | The same checks, but not under load or on Linux 6.1 |
+| `UploadWaitsAmongThousandsOfReaders` | The admission counts as the first response | No longer an expected failure, but nothing bounds the completion |
+| `test_user_outlasts_the_rollback_of_the_database` | Waits until a file server has saved the user | No longer an expected failure, but a rollback directly after the acknowledgement is untested |
+| `LocationDatabaseStoresNoUnknownFields` | Omits the time that the database adds | As strict |

@@ -15,3 +15,10 @@
 - **Fix:** the wait precedes the last check of the tree, so a change during it makes the move fail with `EXDEV`. An open for writing whose lookup preceded the removal gets `ESTALE`, and the kernel looks the name up again.
 - **Cost:** a move that is refused after its copy can also take 1.1 s longer.
 - **Test:** `test_old_name_does_not_lead_to_the_removed_original`, `test_removed_original_cannot_be_opened_for_writing`.
+
+## Changes of metadata
+
+- **Found by** the independent test of the second fix, whose wait had widened the race from about 0.1 to 1.1 s.
+- **Symptom:** a confirmed `chmod`, `utime` or `setxattr` in a tree that was being moved reached neither file, in 10 of 10 moves.
+- **Fix:** the last check compares each inode's version instead of that of its data. A change between that check and the removal is still lost.
+- **Test:** `test_change_of_mode_after_the_copy_is_not_lost`.

@@ -145,7 +145,7 @@ Task<Result<>> copy_tree(Request& request, const client::EntryAddress& source,
   co_await request.mount.kernel_cache.await_entry_expiry(request.node, source.name);
   CO_TRY_ASSIGN(const auto current_entries, co_await read_tree(request, source));
   const auto get_version = [](const TreeEntry& entry) {
-    return std::pair(entry.get_attributes().inode(), entry.get_attributes().data_version());
+    return std::pair(entry.get_attributes().inode(), entry.get_attributes().version());
   };
   if (!std::ranges::equal(entries, current_entries, {}, get_version, get_version))
     co_return make_refusal("the tree changed during the copy");

@@ -165,6 +165,24 @@ def test_old_name_does_not_lead_to_the_removed_original(cell, home, is_directory
         move.result()
 
 
+@pytest.mark.time_limit  # The change must come within the second for which the move waits.
+def test_change_of_mode_after_the_copy_is_not_lost(cell, start_mount):
+    volume = cell.create_volume()
+    cell.run("mountpoint", "create", f"{volume}:/project", cell.create_volume())
+    root = start_mount(cell, volume).path
+    for name in ("files", "info", "project/entry"):
+        (root / name).mkdir()
+    (root / "info/entry.trashinfo").touch()
+    path = root / "project/entry/file"
+    path.write_bytes(b"old")
+    with path.open("rb") as file, ThreadPoolExecutor(1) as executor:
+        move = executor.submit(os.rename, path.parent, root / "files/entry")
+        wait_until(lambda: b"entry" in cell.run("file", "ls", f"{volume}:/files").stdout)
+        os.fchmod(file.fileno(), 0o600)
+    assert move.exception().errno == errno.EXDEV
+    assert path.stat().st_mode & 0o777 == 0o600
+
+
 def test_removed_original_cannot_be_opened_for_writing(home):
     # Like an open whose lookup precedes the move.
     descriptor = os.open(home / "project/file", os.O_PATH)
