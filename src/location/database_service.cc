@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kPeriodicWorkInterval = 1s;
 constexpr Duration kMaxPollDuration = 30s;
 constexpr auto kReadRetryDelay = 100ms;
+constexpr Duration kMaxRegistrationDelay = 3s;
 constexpr size_t kCallOverheadBytes = 256;
 constexpr size_t kMaxWaitingBytesPerUser = 256 * kKiB;
 constexpr size_t kMaxCommandBytes = 2 * kMiB;
@@ -159,6 +160,37 @@ Reply<Method> DatabaseService::answer_now(const auth::Identity& caller,
   });
 }
 
+Result<bool> DatabaseService::verify_or_defer_return(const auth::Identity& caller,
+                                                     pb::ReturnPrincipals::Request& request) {
+  pb::ReturnPrincipals::Request original_request = request;
+  pb::Freshness position;
+  replica_.fill_freshness(position);
+  record_authenticator_.remove_invalid_records(position, request);
+  // An outdated member would exit at this command. An empty one does not know the members.
+  if (request.principals().empty() && !request.has_token_keys()) return false;
+  if (!has_outdated_member(replica_.get_database())) return true;
+  // A database from before an upgrade lists a member as outdated until it registers again.
+  if (Clock::now() < replica_.get_vouch_time() + kMaxRegistrationDelay)
+    return make_busy_error(kReadRetryDelay, "the member is waiting for the others to register");
+  // A refusal would keep the caller from following the directory, and so from new revocations.
+  log_warning("deferring the users and keys that {} returns: a member is registered with 0.3.0",
+              caller.name);
+  deferred_returns_.push_back(std::move(original_request));
+  return false;
+}
+
+Task<> DatabaseService::write_deferred_returns(const auth::Identity& identity) {
+  if (has_outdated_member(replica_.get_database())) co_return;
+  auto requests = std::exchange(deferred_returns_, {});
+  for (pb::ReturnPrincipals::Request& request : requests) {
+    request.clear_request_id();
+    request.mutable_request_id()->set_client_id(generate_random_id());
+    const auto reply = co_await write<pb::ReturnPrincipals>(identity, request,
+                                                            Clock::now() + kPeriodicWorkInterval);
+    if (!reply) deferred_returns_.push_back(std::move(request));
+  }
+}
+
 Result<> DatabaseService::admit_call(PrincipalId user, size_t request_bytes) {
   TRY(replica_.check_is_serving());
   size_t& waiting_bytes = waiting_bytes_by_user_[user];
@@ -213,6 +245,7 @@ Task<> DatabaseService::run_periodic_work(NodeConfig node, auth::Identity identi
     co_await replica_.wait_until([this] { return !replica_.is_isolated(); }, TimePoint::max());
     list_unresponsive_servers();  // Starts the timeouts of servers that have never polled.
     co_await publish_addresses(node, identity);
+    co_await write_deferred_returns(identity);
     const Database& database = replica_.get_database();
     // An estimate, because the wall clock can jump. The command carries the exact value.
     const Duration idle_time(std::abs(get_wall_time_ns() - database.counters.last_time_ns()));

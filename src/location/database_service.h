@@ -2,7 +2,6 @@
 #pragma once
 
 #include "auth/record_authenticator.h"
-#include "base/log.h"
 #include "location/database/commands.h"
 #include "location/load/load_table.h"
 #include "location/read_budget.h"
@@ -36,16 +35,8 @@ class DatabaseService {
     // Unknown fields would be stored with their message, outside every limit on its size.
     request.DiscardUnknownFields();
     if constexpr (std::is_same_v<Method, pb::ReturnPrincipals>) {
-      pb::Freshness position;
-      replica_.fill_freshness(position);
-      record_authenticator_.remove_invalid_records(position, request);
-      // An outdated member would exit at this command. An empty one does not know the members.
-      if (request.principals().empty() && !request.has_token_keys()) co_return {};
-      if (has_outdated_member(replica_.get_database())) {
-        log_warning("ignoring the users and keys that {} returns: a member still runs 0.3.0",
-                    caller.name);
-        co_return {};
-      }
+      CO_TRY_ASSIGN(const bool is_executable, verify_or_defer_return(caller, request));
+      if (!is_executable) co_return {};
     }
     pb::Command command;
     command.set_method_id(rpc::get_declaration<Method>().id());
@@ -86,6 +77,10 @@ class DatabaseService {
   template <typename Method>
   Reply<Method> answer_now(const auth::Identity& caller, const Method::Request& request);
 
+  // Removes the invalid records of `request`. False if none is left, or if it was deferred.
+  Result<bool> verify_or_defer_return(const auth::Identity& caller,
+                                      pb::ReturnPrincipals::Request& request);
+  Task<> write_deferred_returns(const auth::Identity& identity);
   Result<> admit_call(PrincipalId user, size_t request_bytes);
   void release_call(PrincipalId user, size_t request_bytes);
   Task<Result<std::string>> execute_command(const auth::Identity& caller, pb::Command command,
@@ -100,6 +95,7 @@ class DatabaseService {
   ReportedPositions positions_;
   const auth::RecordAuthenticator record_authenticator_;
   RollbackGuard rollback_guard_;
+  std::vector<pb::ReturnPrincipals::Request> deferred_returns_;
   ReadBudget read_budget_;
   std::map<PrincipalId, size_t> waiting_bytes_by_user_;
 };

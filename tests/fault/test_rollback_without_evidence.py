@@ -1,11 +1,12 @@
 """Machines that are rolled back as a whole, such as restored virtual machines."""
 
 import shutil
+import subprocess
 import time
 
 import pytest
 
-from support.cell import wait_until
+from support.cell import BIN_DIRECTORY, wait_until
 from support.identity import create_user
 from support.known_issues import mark_known_issue
 from support.volumes import replace_disk
@@ -167,6 +168,31 @@ def test_revocations_outlast_the_rollback_of_all_members(start_cell, tmp_path):
     cell.run("user", "create", "ben", token_file=successor_token)
     for token in tokens.values():
         cell.run("volume", "list", token_file=token, status=1)
+
+
+def test_users_outlast_a_rollback_to_before_the_upgrade_of_a_member(start_cell, tmp_path):
+    cell = start_cell(location_servers=3)
+    nodes = [f"location-{index}" for index in range(3)]
+    token = create_user(cell, "disabled")
+    cell.kill_node("location-2")
+    cell.wait_for_sync_site()
+    subprocess.run([BIN_DIRECTORY / "cellfs-register-outdated-member",
+                    cell.get_node_config_path("location-2")], check=True)
+    for node in nodes[:2]:
+        copy_disk(cell, node, tmp_path / node)
+    shutil.copytree(cell.get_data_directory("location-2"), tmp_path / "location-2")
+    cell.start_node("location-2")
+    cell.run("user", "disable", "disabled")
+    create_saved_user(cell, "carol")
+    roll_back_members(cell, tmp_path, nodes)
+    for node in nodes[:2]:
+        cell.start_node(node)
+    for node in nodes[:2]:
+        cell.run("location", "vouch", node)
+    wait_until(lambda: any("keys that file-0 returns" in line for line in cell.read_log_lines()))
+    cell.start_node("location-2")
+    wait_until(lambda: cell.run("user", "show", "carol", status=None).returncode == 0, 30)
+    cell.run("volume", "list", token_file=token, status=1)
 
 
 def test_changes_directly_after_a_rollback_reuse_no_lost_id(start_cell, tmp_path):

@@ -1,0 +1,1 @@
+cellfs_add_program(cellfs-register-outdated-member cellfs_location_client)
