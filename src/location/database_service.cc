@@ -240,12 +240,14 @@ std::vector<std::string> DatabaseService::list_unresponsive_servers() {
   return names;
 }
 
-Task<> DatabaseService::run_periodic_work(NodeConfig node, auth::Identity identity) {
+Task<> DatabaseService::run_periodic_work(NodeConfig node, auth::Identity identity,
+                                          uint32_t token_epoch) {
   while (true) {
     co_await replica_.wait_until([this] { return !replica_.is_isolated(); }, TimePoint::max());
     list_unresponsive_servers();  // Starts the timeouts of servers that have never polled.
     co_await publish_addresses(node, identity);
     co_await write_deferred_returns(identity);
+    co_await revoke_former_tokens(identity, token_epoch);
     const Database& database = replica_.get_database();
     // An estimate, because the wall clock can jump. The command carries the exact value.
     const Duration idle_time(std::abs(get_wall_time_ns() - database.counters.last_time_ns()));
@@ -257,6 +259,23 @@ Task<> DatabaseService::run_periodic_work(NodeConfig node, auth::Identity identi
       co_await replica_.execute({}, Clock::now());  // Advances the database's time.
     }
     co_await replica_.get_loop().sleep_for(kPeriodicWorkInterval);
+  }
+}
+
+// The database takes no returned epoch of a voter, which might revoke the token that the voter has.
+// The member's own token proves a lost enrolment, and stays valid.
+Task<> DatabaseService::revoke_former_tokens(const auth::Identity& identity, uint32_t token_epoch) {
+  const Database& database = replica_.get_database();
+  while (database.counters.vouch_generation() != 0) {
+    const uint32_t stored_epoch = database.directory.get_server_epoch(identity.name);
+    if (stored_epoch >= token_epoch) break;
+    pb::RevokeServer::Request request;
+    request.mutable_request_id()->set_client_id(generate_random_id());
+    request.set_server(identity.name);
+    request.set_expected_epoch(stored_epoch);
+    const auto reply =
+        co_await write<pb::RevokeServer>(identity, request, Clock::now() + kPeriodicWorkInterval);
+    if (!reply) break;
   }
 }
 

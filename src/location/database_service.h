@@ -26,7 +26,8 @@ class DatabaseService {
   // Adds every read and write except those that CredentialService wraps.
   void add_handlers(rpc::Server& server);
   // Publishes the member's addresses, exposes a rollback and purges removed volumes. Never returns.
-  Task<> run_periodic_work(NodeConfig node, auth::Identity identity);
+  // `token_epoch` is that of the member's own token.
+  Task<> run_periodic_work(NodeConfig node, auth::Identity identity, uint32_t token_epoch);
   const LoadTable& get_loads() const { return loads_; }
 
   template <typename Method>
@@ -86,6 +87,7 @@ class DatabaseService {
   Task<Result<std::string>> execute_command(const auth::Identity& caller, pb::Command command,
                                             TimePoint deadline);
   std::vector<std::string> list_unresponsive_servers();
+  Task<> revoke_former_tokens(const auth::Identity& identity, uint32_t token_epoch);
   Task<> publish_addresses(const NodeConfig& node, const auth::Identity& identity);
 
   Consensus& consensus_;

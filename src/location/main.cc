@@ -39,6 +39,7 @@ Result<> serve(const Config& config, const LocationServerConfig& settings,
   TRY_ASSIGN(rpc::ServerOptions options, rpc::load_server_options(config, config.node.address));
   TRY_ASSIGN(const auto authenticator, auth::load_directory_authenticator(config));
   TRY_ASSIGN(const auto identity, authenticator->authenticate(credentials.token));
+  TRY_ASSIGN(const auto claims, authenticator->get_verifier()->verify_token(credentials.token));
   options.authenticator = authenticator;
   options.thread_count = settings.thread_count;
   TRY(rpc::open_audit_file(config));
@@ -73,7 +74,7 @@ Result<> serve(const Config& config, const LocationServerConfig& settings,
 
   replica.start();
   replica.get_loop().post([&] {
-    spawn_task(database_service.run_periodic_work(config.node, *identity));
+    spawn_task(database_service.run_periodic_work(config.node, *identity, claims.epoch()));
     spawn_task(create_root_volume(consensus, replica, database_service, settings.root_server));
     spawn_task(control_temporary_replicas(
         consensus, replica, database_service, *identity,

@@ -260,7 +260,7 @@ def test_volume_outlasts_a_rollback_while_its_file_server_is_down(start_cell, tm
     wait_until(lambda: "lost" in {row["name"] for row in cell.run_json("volume", "list")}, 10)
 
 
-def roll_back_enrolments(cell, tmp_path):
+def roll_back_enrolments(cell, tmp_path, restores_tokens=True):
     """Enrols location-1 and location-2 again, then restores all members' disks and tokens."""
     nodes = [f"location-{index}" for index in range(3)]
     token_paths = [cell.get_node_config_path(node).with_name("server.token") for node in nodes]
@@ -277,8 +277,9 @@ def roll_back_enrolments(cell, tmp_path):
         cell.run("status", "--wait")
     create_saved_user(cell, "last-change")
     roll_back_members(cell, tmp_path, nodes)
-    for path, token in zip(token_paths, former_tokens):
-        path.write_bytes(token)
+    if restores_tokens:
+        for path, token in zip(token_paths, former_tokens):
+            path.write_bytes(token)
     for node in nodes:
         cell.start_node(node)
     cell.wait_for_sync_site()
@@ -288,6 +289,18 @@ def roll_back_enrolments(cell, tmp_path):
 def test_lost_enrolments_of_members_do_not_end_the_majority(start_cell, tmp_path):
     cell = start_cell(location_servers=3)
     roll_back_enrolments(cell, tmp_path)
+    cell.run("status", "--wait")
+    cell.create_volume()
+
+
+def test_member_with_its_new_token_revokes_the_former_one_after_a_rollback(start_cell, tmp_path):
+    cell = start_cell(location_servers=3)
+    token_path = cell.get_node_config_path("location-1").with_name("server.token")
+    former_token_path = shutil.copy(token_path, tmp_path)
+    roll_back_enrolments(cell, tmp_path, restores_tokens=False)
+    wait_until(lambda: b"is revoked" in cell.run(
+        "volume", "list", token_file=former_token_path, status=None).stderr, 30)
+    cell.run("volume", "list", token_file=token_path)
     cell.run("status", "--wait")
     cell.create_volume()
 
