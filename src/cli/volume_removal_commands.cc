@@ -40,7 +40,7 @@ class RemoveVolume : public VolumeCommand {
   bool is_forced_ = false;
 };
 
-// The removed volumes that have `name` as their name or ID, in the order of their removal.
+// The removed volumes that have `name` as their name or ID, ordered by removal_generation.
 Task<Result<std::vector<pb::VolumeEntry>>> find_removed_volumes(Context& context,
                                                                 const std::string& name) {
   pb::ListVolumes::Request request;
@@ -54,20 +54,24 @@ Task<Result<std::vector<pb::VolumeEntry>>> find_removed_volumes(Context& context
   if (volumes.empty()) {
     co_return make_error(ErrorCode::kNoSuchVolume, "no removed volume {} is retained", name);
   }
-  std::ranges::sort(volumes, {}, [](const pb::VolumeEntry& volume) {
-    return std::pair(volume.removal_generation(), volume.id());
-  });
-  // An entry of 0.3.0, or one that a server has reported to a new database, has no
-  // removal_generation. A drain changes its generation too, so the ID must also be later.
-  const auto first_ordered = std::ranges::find_if(volumes, &pb::VolumeEntry::removal_generation);
-  if (first_ordered != volumes.begin() && first_ordered != volumes.end()) {
-    const auto unordered = std::prev(first_ordered);
-    if (unordered->id() > volumes.back().id() &&
-        unordered->generation() > volumes.back().removal_generation()) {
-      std::rotate(unordered, first_ordered, volumes.end());
-    }
-  }
+  std::ranges::sort(volumes, {}, &pb::VolumeEntry::removal_generation);
   co_return volumes;
+}
+
+// An entry of 0.3.0, or one that a server has reported to a new database, has no
+// removal_generation. Only its last change, which can be a drain, bounds the time of its removal.
+bool is_last_removal_known(const std::vector<pb::VolumeEntry>& volumes) {
+  return std::all_of(volumes.begin(), volumes.end() - 1, [&](const pb::VolumeEntry& volume) {
+    return volume.removal_generation() != 0 ||
+           volume.generation() < volumes.back().removal_generation();
+  });
+}
+
+std::unexpected<Error> make_ambiguity_error(const std::string& name, size_t volume_count) {
+  return make_error(
+      ErrorCode::kConflict,
+      "{} removed volumes are named {}: give an ID from `cellfs volume list --removed`",
+      volume_count, name);
 }
 
 class UndeleteVolume : public CellCommand {
@@ -79,6 +83,7 @@ class UndeleteVolume : public CellCommand {
 
   Task<Result<>> run(Context& context) override {
     CO_TRY_ASSIGN(const auto volumes, co_await find_removed_volumes(context, name_));
+    if (!is_last_removal_known(volumes)) co_return make_ambiguity_error(name_, volumes.size());
     pb::UndeleteVolume::Request request;
     request.set_volume_id(volumes.back().id());
     request.set_name(new_name_);
@@ -100,12 +105,7 @@ class PurgeVolume : public CellCommand {
 
   Task<Result<>> run(Context& context) override {
     CO_TRY_ASSIGN(const auto volumes, co_await find_removed_volumes(context, name_));
-    if (volumes.size() > 1) {
-      co_return make_error(
-          ErrorCode::kConflict,
-          "{} removed volumes are named {}: give an ID from `cellfs volume list --removed`",
-          volumes.size(), name_);
-    }
+    if (volumes.size() > 1) co_return make_ambiguity_error(name_, volumes.size());
     pb::StartJob::Request request;
     set_request_volume(request, volumes.front());
     request.set_kind(pb::JOB_KIND_REMOVE);

@@ -113,6 +113,19 @@ def test_client_caches_keep_their_data_and_minimum_release(stored_cell, expected
             os.listdir(root)
 
 
+@pytest.mark.parametrize("stored_cell", [DIRECTORY / "0.2.0.tar.xz"], indirect=True)
+def test_undelete_selects_no_volume_that_was_removed_before_the_upgrade(stored_cell):
+    with run_nodes(stored_cell) as cell:
+        volume_id = cell.run_json("volume", "show", "snapshot.undeleted")["id"]
+        cell.run("volume", "rename", "snapshot.undeleted", "log.removed")
+        cell.run("volume", "remove", "log.removed")
+        assert cell.run_json("volume", "undelete", "log.removed")["id"] == volume_id
+        cell.run("volume", "remove", "log.removed")
+        cell.run("server", "drain", "file-0", status=3)  # One read-only copy has no other server.
+        assert b"give an ID" in cell.run("volume", "undelete", "log.removed", status=1).stderr
+        assert cell.run_json("volume", "undelete", volume_id)["name"] == "log.removed"
+
+
 @pytest.mark.parametrize("stored_cell", [DIRECTORY / "0.1.0.tar.xz"], indirect=True)
 def test_upgrade_step_finds_no_conflict_with_imported_users(stored_cell):
     with run_nodes(stored_cell) as cell:

@@ -28,7 +28,7 @@ def create_named_volumes(cell, *names):
         cell.write_file(f"{name}:/file", name.encode())
 
 
-def test_undelete_selects_the_last_volume_after_the_loss_of_the_database(start_cell, tmp_path):
+def test_undelete_selects_no_earlier_volume_after_the_loss_of_the_database(start_cell, tmp_path):
     cell = start_cell(file_servers=2, location_servers=1)
     servers_by_name = {"early": ["file-0"], "forward": ["file-0", "file-1"],
                        "backward": ["file-1", "file-0"]}
@@ -40,16 +40,26 @@ def test_undelete_selects_the_last_volume_after_the_loss_of_the_database(start_c
         return volume_id
 
     create_and_remove_volume("early", "file-1")
+    cell.run("volume", "create", "staging")
     cell.run("backup", "run", "--repository", tmp_path)
     last_ids = {name: create_and_remove_volume(name, server)
                 for name, servers in servers_by_name.items() for server in servers}
+    unique_id = create_and_remove_volume("unique", "file-0")
+    create_and_remove_volume("renamed", "file-0")
+    last_ids["renamed"] = show_volume(cell, "staging")["id"]
+    cell.run("volume", "rename", "staging", "renamed")
+    cell.run("volume", "remove", "renamed")
     for server in ("file-0", "file-1"):  # Each has then stored the earlier removals.
         cell.run("volume", "create", f"last-{server}", "--server", server)
     lose_database(cell)
     wait_until(lambda: len(cell.run_json("partition", "list")) == 2)
     cell.run("backup", "restore-cell", "--repository", tmp_path)
-    wait_until(lambda: len(cell.run_json("volume", "list", "--removed")) == 6)
-    assert {name: cell.run_json("volume", "undelete", name)["id"] for name in last_ids} == last_ids
+    wait_until(lambda: len(cell.run_json("volume", "list", "--removed")) == 9)
+    wait_for_jobs(cell)
+    for name, volume_id in last_ids.items():
+        assert b"give an ID" in cell.run("volume", "undelete", name, status=1).stderr
+        assert cell.run_json("volume", "undelete", volume_id) == {"id": volume_id, "name": name}
+    assert cell.run_json("volume", "undelete", "unique")["id"] == unique_id
 
 
 def test_exchanged_names_outlast_the_loss_of_the_database(start_cell, tmp_path):
