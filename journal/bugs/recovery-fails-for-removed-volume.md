@@ -10,4 +10,4 @@ Found by CI, once, in `test_retention_and_placement_settings_outlast_the_databas
 
 **Cost.** One lookup for each failed volume.
 
-**Test.** That test, by chance. None forces the order.
+**Test.** `test_recovery_with_history.py::test_recovery_reports_no_failure_for_a_volume_that_is_removed_meanwhile` holds the command after its lookup, and removes the volume.

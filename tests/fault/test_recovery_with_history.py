@@ -1,7 +1,9 @@
 """Recovery of a cell whose names have changed."""
 
 import contextlib
+import fcntl
 import os
+import signal
 import subprocess
 import time
 
@@ -10,8 +12,8 @@ import pytest
 from support.cell import wait_until
 from support.known_issues import mark_known_issue
 from support.node_firewall import NodeFirewall
-from support.volumes import (list_snapshot_names, lose_database, show_volume, wait_for_jobs,
-                             wait_for_standby)
+from support.volumes import (list_snapshot_names, lose_database, replace_disk, show_volume,
+                             wait_for_jobs, wait_for_standby)
 
 
 def restore_database(cell, repository):
@@ -56,10 +58,31 @@ def test_undelete_selects_no_earlier_volume_after_the_loss_of_the_database(start
     cell.run("backup", "restore-cell", "--repository", tmp_path)
     wait_until(lambda: len(cell.run_json("volume", "list", "--removed")) == 9)
     wait_for_jobs(cell)
-    for name, volume_id in last_ids.items():
+    for name, volume_id in reversed(last_ids.items()):
         assert b"give an ID" in cell.run("volume", "undelete", name, status=1).stderr
         assert cell.run_json("volume", "undelete", volume_id) == {"id": volume_id, "name": name}
     assert cell.run_json("volume", "undelete", "unique")["id"] == unique_id
+
+
+def test_recovery_reports_no_failure_for_a_volume_that_is_removed_meanwhile(start_cell, tmp_path):
+    cell = start_cell(location_servers=1)
+    create_named_volumes(cell, "leaver")
+    cell.run("backup", "run", "--volume", "leaver", "--repository", tmp_path)
+    [pack_path] = (tmp_path / "packs").iterdir()
+    cell.run("backup", "run", "--repository", tmp_path)
+    replace_disk(cell, "file-0")
+    lose_database(cell)
+    cell.start_node("file-0")
+    cell.run("status", "--wait")
+    with pack_path.open("rb") as pack:
+        # The command opens the pack between its lookup of the volume and the start of the job.
+        fcntl.fcntl(pack, fcntl.F_SETSIG, signal.SIGURG)  # Unlike SIGIO, it is ignored.
+        fcntl.fcntl(pack, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        recovery = cell.start_command("backup", "restore-cell", "--repository", tmp_path)
+        wait_until(lambda: fcntl.fcntl(pack, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
+        cell.run("volume", "remove", "leaver")
+    assert recovery.wait() == 0
+    assert [volume["name"] for volume in cell.run_json("volume", "list")] == ["root.cell"]
 
 
 def test_exchanged_names_outlast_the_loss_of_the_database(start_cell, tmp_path):

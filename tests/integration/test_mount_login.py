@@ -1,7 +1,9 @@
 """Several local accounts on one machine, logged in through the PAM files in packaging/login."""
 
 import os
+import re
 import shutil
+import signal
 import subprocess
 import time
 import uuid
@@ -9,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from support.cell import wait_until
 from support.lab_machine import run_lab_machine
 from support.mount import run_program
 
@@ -92,6 +95,41 @@ def test_mount_of_a_nested_login_serves_other_logins(cell, machine, tmp_path):
         assert nested_login.stdout.readline() == "0\n"
         command = machine.make_login_command(second, f"cat /cell/{second}/file")
         assert run_program(*command) == "data\n"
+
+
+def test_concurrent_first_logins_both_get_their_mount(cell, machine):
+    cell.write_file("root.cell:/motd", b"welcome")
+    first, second = add_user(machine), add_user(machine)
+    machine.run("rm", "--dir", "--force", "/cell")
+    trace_path = machine.root / "tmp/trace"
+    trace_path.touch()
+    # If /cell is absent, pam_namespace tries to open it twice, and then calls mkdirat.
+    tracer = ["strace", "--output=/tmp/trace", "--trace-path=cell",
+              "--inject=openat:signal=STOP:when=2"]
+    command = machine.make_login_command(first, "cat /cell/motd", tracer)
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True,
+                          start_new_session=True) as first_login:
+        try:
+            wait_until(lambda: re.search("stopped by SIGSTOP|exited with", trace_path.read_text()))
+            assert run_program(*machine.make_login_command(second, "cat /cell/motd")) == "welcome"
+        finally:
+            os.killpg(first_login.pid, signal.SIGCONT)
+        assert first_login.stdout.read() == "welcome"
+    assert '"cell"' in trace_path.read_text()
+
+
+def test_token_is_removed_at_a_logout_after_the_daemon_has_ended(cell, machine, tmp_path):
+    user = add_user(machine)
+    store_token = create_home(cell, user, tmp_path / user)
+    token_path = machine.root / f"run/cellfs-users/{user}/private/token"
+    command = machine.make_login_command(user, f"{store_token}; echo ready; cat")
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as login:
+        assert login.stdout.readline() == b"ready\n" and token_path.read_text()
+        source = machine.run("findmnt", "--noheadings", "--output=SOURCE",
+                             f"/run/cellfs-users/{user}/mount")
+        machine.run("kill", source.strip().split(":")[-1])
+        wait_until(lambda: not has_mount(machine, user))
+    wait_until(lambda: not token_path.exists(), 10)
 
 
 def test_zombie_does_not_keep_a_mount(machine):

@@ -52,9 +52,9 @@ class LabMachine:
     def run(self, *arguments):
         return run_program(*self.make_command(*arguments))
 
-    def make_login_command(self, user, script):
-        return self.make_command("python3", "/usr/libexec/cellfs/pam_login.py", "/etc/pam.d", user,
-                                 "/bin/sh", "-ec", script)
+    def make_login_command(self, user, script, launcher=()):
+        return self.make_command(*launcher, "python3", "/usr/libexec/cellfs/pam_login.py",
+                                 "/etc/pam.d", user, "/bin/sh", "-ec", script)
 
     def install_client(self, cell):
         config = cell.config_path.read_text()
