@@ -76,7 +76,9 @@ def test_kill_ends_a_creation_that_waits_behind_another(start_cell, start_mount)
     root = start_mount(cell, cell.create_volume()).path
     directory = os.open(root, os.O_RDONLY)
     with ThreadPoolExecutor() as executor, subprocess.Popen(
-            ["sh", "-c", "read line; : >second"], cwd=root, stdin=subprocess.PIPE) as creator:
+            ["sh", "-c", "echo; read line; : >second"], cwd=root, stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE) as creator:
+        creator.stdout.readline()  # While it starts, a page fault can also put it in state D.
         cell.pause_node("file-0")
         try:
             start_blocked_call(executor, lambda: os.mkdir("first", dir_fd=directory))
