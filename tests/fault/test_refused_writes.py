@@ -11,7 +11,9 @@ from support.cell import wait_until
 from support.mount import expect_errno
 
 STORED_DATA = b"." * mmap.PAGESIZE  # The kernel splits a write that starts inside a page.
-REFUSED_DATA = b"A" * 900_000
+REFUSED_DATA = b"A" * 56_000
+# A mount checks the quota every second, so a slow machine must write this in less time.
+FILLER_DATA = b"x" * 100_000
 
 
 def write_behind_refused_write(mount, other_mount, flags, byte_count):
@@ -22,7 +24,7 @@ def write_behind_refused_write(mount, other_mount, flags, byte_count):
     try:
         os.write(descriptor, STORED_DATA)
         os.fsync(descriptor)
-        filler_path.write_bytes(b"x" * 1_600_000)
+        filler_path.write_bytes(FILLER_DATA)
         try:
             assert os.pwrite(descriptor, REFUSED_DATA, len(STORED_DATA)) == len(REFUSED_DATA)
         except OSError as error:
@@ -39,10 +41,10 @@ def write_behind_refused_write(mount, other_mount, flags, byte_count):
 
 
 @pytest.mark.parametrize("flags, byte_count",
-                         [(0, 200_000), (os.O_APPEND, 200_000), (os.O_APPEND, 10)],
+                         [(0, 12_500), (os.O_APPEND, 12_500), (os.O_APPEND, 10)],
                          ids=["overwrite", "append", "synchronous-append"])
 def test_write_does_not_overtake_a_refused_write(cell, start_mount, flags, byte_count):
-    volume = cell.create_volume("--quota", "2M")
+    volume = cell.create_volume("--quota", "128KiB")
     mount, other_mount = start_mount(cell, volume), start_mount(cell, volume)
     wait_until(lambda: write_behind_refused_write(mount, other_mount, flags, byte_count))
     assert cell.read_file(f"{volume}:/file") == STORED_DATA
