@@ -20,5 +20,5 @@
 
 - **Found by** the independent test of the second fix, whose wait had widened the race from about 0.1 to 1.1 s.
 - **Symptom:** a confirmed `chmod`, `utime` or `setxattr` in a tree that was being moved reached neither file, in 10 of 10 moves.
-- **Fix:** the last check compares each inode's version instead of that of its data. A change between that check and the removal is still lost.
+- **Fix:** the last check compares each inode's version instead of that of its data. [A later fix](trash-loses-late-metadata.md) covers a change after that check.
 - **Test:** `test_change_of_mode_after_the_copy_is_not_lost`.

@@ -50,6 +50,7 @@ struct RemovalCondition {
   InodeId inode{};
   InodeId ancestor{};
   uint64_t data_version = 0;
+  uint64_t version = 0;
 };
 
 // Removes a file, or an empty directory.

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <ranges>
+#include <tuple>
 
 #include "auth/acl.h"
 #include "base/log.h"
@@ -69,6 +70,14 @@ Task<Result<>> check_remote_writers(Request& request, client::View view,
   co_return make_refusal("another machine has a file open for writing, or does not answer");
 }
 
+Task<Result<pb::GetExtendedAttributes::Reply>> read_extended_attributes(
+    Request& request, const client::Status& status) {
+  pb::GetExtendedAttributes::Request message;
+  message.set_inode(status.attributes.inode());
+  co_return co_await request.client.read<pb::GetExtendedAttributes>(status.view, std::move(message),
+                                                                    request.get_call_options());
+}
+
 Task<Result<TreeEntry>> read_entry(Request& request, client::EntryAddress address) {
   const client::CallOptions options = request.get_call_options();
   CO_TRY_ASSIGN(client::Status status, co_await get_entry_status(request.client, address, options));
@@ -88,10 +97,7 @@ Task<Result<TreeEntry>> read_entry(Request& request, client::EntryAddress addres
   if (status.attributes.type() == pb::FILE_TYPE_REGULAR) {
     CO_TRY(check_local_writers(request.mount, status.view.volume, status.get_inode()));
   }
-  pb::GetExtendedAttributes::Request message;
-  message.set_inode(status.attributes.inode());
-  CO_TRY_ASSIGN(const auto reply, co_await request.client.read<pb::GetExtendedAttributes>(
-                                      status.view, std::move(message), options));
+  CO_TRY_ASSIGN(const auto reply, co_await read_extended_attributes(request, status));
   *entry.inode.mutable_extended_attributes() = reply.attributes();
   co_return entry;
 }
@@ -152,6 +158,31 @@ Task<Result<>> copy_tree(Request& request, const client::EntryAddress& source,
   co_return co_await check_remote_writers(request, source.directory.view, entries);
 }
 
+// The inode's current version, or kConflict if its metadata differs from the copy. The removal of
+// a directory's entries, or of another hard link, changes the version too.
+Task<Result<uint64_t>> verify_metadata(Request& request, const client::EntryAddress& address,
+                                       const TreeEntry& entry) {
+  const client::CallOptions options = request.get_call_options();
+  CO_TRY_ASSIGN(const client::Status status,
+                co_await get_entry_status(request.client, address, options));
+  const pb::Attributes& copied = entry.get_attributes();
+  const pb::Attributes& current = status.attributes;
+  if (current.version() == copied.version()) co_return current.version();
+  CO_TRY_ASSIGN(const auto reply, co_await read_extended_attributes(request, status));
+  const auto get_contents = [](const pb::ExtendedAttribute& attribute) {
+    return std::tie(attribute.name(), attribute.value());
+  };
+  const bool has_changed_entries =
+      entry.is_directory() && current.data_version() != copied.data_version();
+  if (current.mode() == copied.mode() && current.access_time_ns() == copied.access_time_ns() &&
+      (has_changed_entries || current.modification_time_ns() == copied.modification_time_ns()) &&
+      std::ranges::equal(reply.attributes(), entry.inode.extended_attributes(), {}, get_contents,
+                         get_contents)) {
+    co_return current.version();
+  }
+  co_return make_error(ErrorCode::kConflict, "'{}' was changed after it was copied", entry.name);
+}
+
 // Fails with kConflict if the copy is out of date, or `entry` has left the tree at `top`.
 Task<Result<>> remove_original(Request& request, client::View view, const TreeEntry& top,
                                const TreeEntry& entry) {
@@ -174,6 +205,7 @@ Task<Result<>> remove_original(Request& request, client::View view, const TreeEn
     CO_TRY(check_local_writers(request.mount, view.volume, condition.inode));
   }
   const client::EntryAddress address{{view, InodeId{entry.directory}}, entry.name};
+  CO_TRY_ASSIGN(condition.version, co_await verify_metadata(request, address, entry));
   co_return co_await remove_entry(request.client, address, attributes.type(),
                                   request.get_call_options(), condition);
 }

@@ -1,15 +1,19 @@
 """A move to the trash in another volume finds a remote writer despite faults."""
 
+import contextlib
+import errno
 import os
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support.cell import wait_until
-from support.identity import create_user
+from support.identity import create_user, issue_token
 from support.known_issues import mark_known_issue
+from support.mount import expect_errno
 
 LEASE_DURATION_S = 5
 
@@ -97,3 +101,60 @@ def test_file_of_a_logged_out_writer_stays_after_a_restart(project_mounts):
         cell.kill_node("file-0")
         cell.start_node("file-0")
         assert not move_to_trash(home, "file")
+
+
+@pytest.mark.parametrize("is_restart_repeated", [False, pytest.param(True, marks=pytest.mark.xfail(
+    reason="only the server's memory marks the removed original"))])
+@pytest.mark.timeout(180, func_only=True)
+def test_append_of_a_missed_writer_fails_and_is_saved(project_mounts, is_restart_repeated):
+    cell, home, remote = project_mounts
+    descriptor = os.open(remote.path / "file", os.O_WRONLY | os.O_APPEND)
+    try:
+        log_out(cell, remote)
+        cell.kill_node("file-0")
+        cell.start_node("file-0")
+        assert move_to_trash(home, "file")
+        if is_restart_repeated:
+            cell.kill_node("file-0")
+            cell.start_node("file-0")
+        issue_token(cell, "ada").rename(remote.token_file)
+        wait_until(lambda: os.access(remote.path / "other", os.R_OK))
+        assert os.write(descriptor, b"new") == len(b"new")
+        with expect_errno(errno.ESTALE):
+            os.fsync(descriptor)
+    finally:
+        with contextlib.suppress(OSError):
+            os.close(descriptor)
+    paths = wait_until(lambda: list(remote.cache_directory.glob("failed-writes/*/*.append")), 10)
+    assert [path.read_bytes() for path in paths] == [b"new"]
+
+
+def read_metadata(path):
+    return path.stat().st_mode, path.stat().st_mtime == 1, os.listxattr(path)
+
+
+@pytest.mark.parametrize("name, change_metadata", [
+    ("tree/last", lambda path: path.chmod(0o600)),
+    ("tree/first", lambda path: os.utime(path, (path.stat().st_atime, 1))),
+    ("tree", lambda path: path.chmod(0o700)),
+    ("tree", lambda path: os.setxattr(path, "user.label", b"new"))],
+    ids=["file_mode", "file_time", "directory_mode", "directory_attribute"])
+def test_change_of_metadata_after_the_last_check_is_kept(project_mounts, start_mount, name,
+                                                         change_metadata):
+    cell, home, reader = project_mounts
+    volume = cell.run_json("mountpoint", "show", home / "project")["volume"]
+    remote = start_mount(cell, volume).path
+    for path in (home / "files", home / "info", remote / "tree"):
+        path.mkdir()
+    for path in (home / "info/tree.trashinfo", remote / "tree/first", remote / "tree/last"):
+        path.touch()
+    with ThreadPoolExecutor(1) as executor, reader.freeze():
+        byte_count = reader.count_received_bytes()
+        move = executor.submit(os.rename, home / "project/tree", home / "files/tree")
+        # The query for writers follows the last check, and waits for the frozen mount.
+        wait_until(lambda: reader.count_received_bytes() > byte_count)
+        change_metadata(remote / name)
+        expected_metadata = read_metadata(remote / name)
+    assert move.exception() is None or move.exception().errno == errno.EXDEV
+    kept_paths = [path for path in (remote / name, home / "files" / name) if path.exists()]
+    assert expected_metadata in map(read_metadata, kept_paths)

@@ -39,6 +39,16 @@ def test_files_and_trees_move_to_the_trash(home):
         os.rename(home / "project/other", trash / "other")
 
 
+def test_tree_with_hard_links_is_removed_whole(home):
+    for name in ("tree/first", "tree/second", "tree/inner/third"):
+        os.link(home / "project/file", home / "project" / name)
+    assert move_to_trash(home, "tree")
+    assert os.listdir(home / "project") == ["file"]
+    with open(home / "project/file", "a") as file:
+        file.write(" and more")
+    assert (home / "project/file").read_text() == "contents and more"
+
+
 def test_tree_that_does_not_fit_stays(home):
     (home / "project/tree/second").write_bytes(random.randbytes(2 << 20))
     expected_files = read_tree(home / "project")

@@ -202,6 +202,8 @@ Result<> check_removal_conditions(MutationContext& context, const Name& name,
     return make_error(ErrorCode::kConflict, "'{}' was replaced or moved after it was listed",
                       name.text);
   }
+  if (request.expected_version() != 0 && request.expected_version() != name.child->version())
+    return make_error(ErrorCode::kConflict, "'{}' was changed after it was read", name.text);
   const uint64_t data_version = request.expected_data_version();
   if (data_version == 0 || data_version == name.child->data_version()) return {};
   return make_error(ErrorCode::kConflict, "'{}' was written after it was read", name.text);
@@ -262,7 +264,13 @@ Result<> execute_call(MutationContext& context, const pb::RemoveFile::Request& r
   TRY_ASSIGN(const Name name, find_removable_name(context, request.directory(), request.name()));
   TRY(check_removal_conditions(context, name, request));
   TRY(remove_name(context, name, request.is_directory(), *reply.mutable_child()));
-  return report_directory(context, {&name}, *reply.mutable_directory());
+  TRY(report_directory(context, {&name}, *reply.mutable_directory()));
+  // Last, because the body cannot fail after it. After the commit, a write could overtake it.
+  if (request.expected_data_version() != 0 &&
+      std::ranges::any_of(context.effects.changes, &pb::Invalidation::is_orphan)) {
+    context.open_files.mark_copied(context.make_key(name.get_child_id()));
+  }
+  return {};
 }
 
 Result<> execute_call(MutationContext& context, const pb::RenameFile::Request& request,

@@ -218,6 +218,7 @@ struct OpenFileTable::VolumeFiles {
   std::multiset<InodeId> deletions;
 
   std::map<InodeId, Orphan> orphans;
+  std::set<InodeId> copied_inodes;
   // An orphan whose removal is acknowledged is in one of these two.
   std::map<uint64_t, Removal> unanswered_removals;  // By sequence.
   std::set<InodeId> answered_inodes;
@@ -365,6 +366,16 @@ bool OpenFileTable::may_hold_orphan(ObjectKey file, const SessionKey& session, T
   });
 }
 
+void OpenFileTable::mark_copied(ObjectKey file) {
+  access_volume(file.volume, [&](VolumeFiles& files) { files.copied_inodes.insert(file.inode); });
+}
+
+bool OpenFileTable::is_copied(ObjectKey file) {
+  return access_volume(file.volume, [&](const VolumeFiles& files) {
+    return files.copied_inodes.contains(file.inode);
+  });
+}
+
 OpenFileTable::WriterSearch OpenFileTable::find_writers(VolumeId volume,
                                                         const SessionKey& requester,
                                                         uint64_t query_id, TimePoint now) {
@@ -421,6 +432,7 @@ void OpenFileTable::forget_absent_holders(VolumeId volume) {
 void OpenFileTable::forget_orphans(VolumeId volume, std::span<const InodeId> inodes) {
   access_volume(volume, [&](VolumeFiles& files) {
     for (const InodeId inode : inodes) {
+      files.copied_inodes.erase(inode);
       if (const auto orphan = files.orphans.extract(inode)) {
         files.subtract_usage(orphan.mapped());
         files.unschedule_query(inode, orphan.mapped());
@@ -432,6 +444,7 @@ void OpenFileTable::forget_orphans(VolumeId volume, std::span<const InodeId> ino
 void OpenFileTable::forget_volume(VolumeId volume) {
   access_volume(volume, [](VolumeFiles& files) {
     files.orphans.clear();
+    files.copied_inodes.clear();
     files.unanswered_removals.clear();
     files.answered_inodes.clear();
     files.unheld_usage = {};

@@ -74,6 +74,11 @@ class OpenFileTable {
   // Also true of an orphan from before a restart or a move, while its holders are not known.
   bool may_hold_orphan(ObjectKey file, const SessionKey& session, TimePoint now);
 
+  // The orphan was moved to another volume as a copy, which a later change would not reach. The
+  // mark can precede add_orphan, and lasts until the orphan is forgotten.
+  void mark_copied(ObjectKey file);
+  bool is_copied(ObjectKey file);
+
   // Starts or continues the FindWriters call of `requester`. apply_report collects its answers.
   WriterSearch find_writers(VolumeId volume, const SessionKey& requester, uint64_t query_id,
                             TimePoint now);
