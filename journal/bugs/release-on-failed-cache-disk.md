@@ -8,5 +8,4 @@
 - **Still open:** the old behavior while a copy does not answer too.
 - **Cost:** one call to each copy for each release, only while the disk is failed.
 - **Test:** `test_cell_identity.py::test_releases_are_visible_after_the_cache_disk_has_failed`, with an expected failure for the open case.
-- **Also open:** the independent test of this fix removed a copy that was down, and added it again. With the other copies down, a remount got its older release. The fix stays, since the old bug needed only one fault.
-  `test_copy_that_is_added_again_does_not_take_a_mount_back` is expected to fail.
+- **Follow-up:** this fix let [a copy that is added again](readded-copy-takes-release-back.md) take a remount back.

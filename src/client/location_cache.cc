@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "client/waiter.h"
+#include "location_client/new_replica.h"
 
 namespace cellfs::client {
 namespace {
@@ -156,6 +157,7 @@ const VolumeLocation& LocationCache::add_location(const pb::LookupVolume::Reply&
   for (const pb::ReplicaEntry& replica : entry.replicas()) {
     if (replica.is_temporary() && replica.release() == 0) continue;  // It has no data yet.
     location.replicas.push_back(find_endpoint(reply, replica.server()));
+    if (is_new_replica(entry, replica)) location.new_replicas.push_back(location.replicas.back());
   }
   ids_by_name_[location.name] = location.id;
   return location;

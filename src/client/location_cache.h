@@ -38,9 +38,10 @@ struct VolumeLocation {
   bool is_removed = false;
   std::optional<Endpoint> standby = {};
   uint64_t database_id = 0;
-  uint64_t reported_database_id = 0;  // By a file server that has refused `database_id`.
-  uint64_t incarnation_offset = 0;    // Included in both incarnations. See kReinstallationOffset.
-  uint64_t skipped_incarnation = 0;   // As in pb::VolumeEntry.
+  uint64_t reported_database_id = 0;   // By a file server that has refused `database_id`.
+  uint64_t incarnation_offset = 0;     // Included in both incarnations. See kReinstallationOffset.
+  uint64_t skipped_incarnation = 0;    // As in pb::VolumeEntry.
+  std::vector<Endpoint> new_replicas;  // See location_client/new_replica.h.
 };
 
 // Entries are hints. They are replaced but never expire, so known volumes work while every location

@@ -187,6 +187,16 @@ Task<Result<ReleaseReport>> fetch_release_report(ClientState& client, VolumeStat
   }
 }
 
+// A new copy was not asked by the is_on_all_copies of an earlier mount.
+uint64_t get_minimum_first_release(const VolumeState& volume, const ReleaseReport& report) {
+  const VolumeLocation& location = *volume.location;
+  const bool is_first =
+      volume.view.number == 0 && volume.view.incarnation == location.release_incarnation;
+  const bool is_new_copy =
+      std::ranges::count(location.new_replicas, report.attempt.server->endpoint) > 0;
+  return is_first && is_new_copy ? location.release : 0;
+}
+
 Task<Result<>> update_release(ClientState& client, VolumeState& volume, ReleaseReport report) {
   ReleaseWatch& watch = *volume.release_watch;
   const CallOptions options = client.make_background_options(client.options.timeout);
@@ -202,7 +212,7 @@ Task<Result<>> update_release(ClientState& client, VolumeState& volume, ReleaseR
                                 report.attempt.send_time) &&
                    reply.has_callback();
     watch.refused_name = report.refused_name;
-    uint64_t release = reply.release();
+    uint64_t release = std::max(reply.release(), get_minimum_first_release(volume, report));
     if (const auto& disk_cache = client.options.disk_cache) {
       release = std::max(release, disk_cache->get_minimum_release(volume.view));
     }

@@ -1,6 +1,5 @@
 """Caches and paths inside mounts belong to one cell, although volume IDs repeat between cells."""
 
-import contextlib
 import errno
 import os
 import random
@@ -12,7 +11,6 @@ import pytest
 
 from support.cell import BIN_DIRECTORY, wait_until
 from support.deployment import initialize_cell, run_nodes
-from support.known_issues import mark_known_issue
 from support.mount import Mount, expect_errno
 from support.volumes import wait_for_replicas
 
@@ -179,7 +177,7 @@ def test_releases_are_visible_after_the_cache_disk_has_failed(start_cell, start_
             subprocess.run(["umount", "--lazy", mount.cache_directory], check=True)
 
 
-@mark_known_issue("only the listed copies have confirmed the unrecorded release", is_race=True)
+@pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
 def test_copy_that_is_added_again_does_not_take_a_mount_back(start_cell, tmp_path):
     cell = start_cell(file_servers=2, location_servers=1)
     volume = cell.create_volume("--server", "file-0")
@@ -207,7 +205,10 @@ def test_copy_that_is_added_again_does_not_take_a_mount_back(start_cell, tmp_pat
         cell.kill_node("file-0")
         cell.start_node("file-1")
         mount.start()
-        with contextlib.suppress(TimeoutError):
-            assert (mount.path / "version").read_bytes() == b"2"
+        with expect_errno(errno.ETIMEDOUT):
+            (mount.path / "version").read_bytes()
+        cell.start_node("file-0")
+        assert wait_until((mount.path / "version").read_bytes) == b"2"
+        wait_for_replicas(cell, volume)
     finally:
         mount.stop()

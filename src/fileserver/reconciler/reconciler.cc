@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "fileserver/volumes/last_use.h"
+#include "location_client/new_replica.h"
 #include "location_client/surviving_copy.h"
 
 namespace cellfs::fileserver {
@@ -481,10 +482,12 @@ VolumeFacts Reconciler::collect_facts(const LocalVolume& local) const {
 
 void Reconciler::report_release(TrackedVolume& tracked) {
   const LocalVolume& local = *tracked.local;
-  if (!local.entry) return;
+  // A cached entry may precede the removal of the copy.
+  if (!local.entry || link_.get_current_time() == TimePoint{}) return;
   const uint64_t release = local.replica.is_usable() ? local.get_replica_release() : 0;
   if (std::exchange(tracked.reported_release, release) == release) return;
   for (const pb::ReplicaEntry& replica : local.entry->replicas()) {
+    if (client::is_new_replica(*local.entry, replica) && release < local.entry->release()) continue;
     if (replica.server() == context_.self.name && replica.release() != release) {
       link_.report_release(local.id, release);
     }
