@@ -287,6 +287,10 @@ fuse_entry_param make_entry(MountState& mount, Node& directory, const std::strin
     }
   } else {
     const bool is_directory = child.attributes.type() == pb::FILE_TYPE_DIRECTORY;
+    if (!is_directory && child.view.kind == pb::VIEW_KIND_RELEASE &&
+        child.attributes.link_count() > 1) {
+      node->hard_link_names.emplace(node->parent_inode_number, name);
+    }
     node->inode = child.get_inode();
     client::View view = child.view;
     if (is_directory) view.number = view.to_current().number;

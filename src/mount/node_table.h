@@ -5,6 +5,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -50,7 +51,8 @@ uint64_t compute_inode_number(const NodeKey& key);
 
 struct OpenState;
 
-using EntryKey = std::pair<NodeId, std::string>;  // A directory, and a name in it.
+using EntryKey = std::pair<NodeId, std::string>;     // A directory, and a name in it.
+using EntryName = std::pair<uint64_t, std::string>;  // The same, by the directory's inode number.
 
 struct Node : std::enable_shared_from_this<Node> {
   NodeId get_scope() const { return key.kind == NodeKind::kMountPoint ? id : key.scope; }
@@ -68,8 +70,9 @@ struct Node : std::enable_shared_from_this<Node> {
   InodeId inode{};
   std::string target;  // Of a symlink or mount point.
   uint64_t parent_inode_number = 0;
-  std::string name;           // Of the last lookup, for messages.
-  TimePoint next_probe_time;  // See mount_point_probe.h.
+  std::string name;                     // Of the last lookup, for messages.
+  TimePoint next_probe_time;            // See mount_point_probe.h.
+  std::set<EntryName> hard_link_names;  // Of all lookups, for a release's file with several links.
   std::optional<uint64_t> version_without_xattrs;
   bool has_copy_in_trash = false;
   std::optional<PrincipalId> unverified_owner;  // See client/mount_point_trust.h.

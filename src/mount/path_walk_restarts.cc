@@ -18,6 +18,8 @@ bool may_have_changed(const std::optional<std::vector<InodeId>>& changed_inodes,
 
 void PathWalkRestarts::RecentSwitch::add_entry(const Node& node) {
   kernel_entries[{node.parent_inode_number, node.name}].nodes.push_back(node.weak_from_this());
+  for (const EntryName& entry : node.hard_link_names)
+    kernel_entries[entry].nodes.push_back(node.weak_from_this());
 }
 
 void PathWalkRestarts::record_switch(const client::ReleaseSwitch& change, const NodeTable& nodes,

@@ -66,8 +66,6 @@ class PathWalkRestarts {
     std::optional<int> remaining_restart_count;
   };
 
-  using EntryName = std::pair<uint64_t, std::string>;  // The parent's inode number, and the name.
-
   struct KernelEntry {
     std::vector<std::weak_ptr<const Node>> nodes;
     bool awaits_first_lookup = true;

@@ -13,7 +13,6 @@ import pytest
 
 from support.backup import BackedUpVolume
 from support.cell import wait_until
-from support.known_issues import mark_known_issue
 from support.mount import expect_errno, start_blocked_call
 from support.volumes import wait_for_replicas
 
@@ -339,35 +338,29 @@ def test_open_file_keeps_its_backup_snapshot(cell, start_mount):
         assert file.read() == contents
 
 
-@mark_known_issue("a switch records only one name of each file", is_race=True)
-def test_symlink_to_a_hard_linked_file_is_found_during_releases(cell, start_mount):
+@pytest.mark.timeout(180, func_only=True)
+def test_symlink_to_a_hard_linked_file_is_found_at_a_switch(cell, start_mount):
     volume = cell.create_volume()
-    source = start_mount(cell, volume).path
+    source, detour = start_mount(cell, volume).path, start_mount(cell, cell.create_volume())
 
     def release_file(version):
-        (source / f"v{version}").touch()
+        (source / f"v{version}").write_bytes(bytes(version))
         os.link(source / f"v{version}", source / "new")
         os.rename(source / "new", source / "alias")
-        os.symlink(f"v{version}", source / "new")
+        os.symlink(detour.path / f"v{version}", source / "new")
         os.rename(source / "new", source / "current")
         (source / f"v{version - 1}").unlink(missing_ok=True)
         cell.run("volume", "release", volume)
 
-    def repeat_queries():
-        while not is_stopped.wait(0.001):
-            for name in ("current", "alias"):
-                (root / name).stat()
-
     release_file(0)
     root = start_mount(cell, f"{volume}.readonly").path
-    is_stopped = threading.Event()
-    with ThreadPoolExecutor(8) as executor:
-        readers = [executor.submit(repeat_queries) for _ in range(8)]
-        try:
-            for version in range(1, 100):
-                release_file(version)
-                if wait(readers, timeout=0.3).done:
-                    break
-        finally:
-            is_stopped.set()
-    assert [reader.exception() for reader in readers] == [None] * len(readers)
+    for name in ("v0", "v1"):
+        os.symlink(root / name, detour.path / name)
+    assert os.path.samefile(root / "v0", root / "alias")
+    time.sleep(1.2)  # The kernel's entries expire.
+    # The frozen mount holds the path walk between the symlink and its target.
+    with ThreadPoolExecutor(1) as executor, detour.freeze():
+        size = start_blocked_call(executor, os.path.getsize, root / "current")
+        release_file(1)
+        wait_until((root / "v1").exists)
+    assert size.result() == 1

@@ -49,6 +49,16 @@ TEST_F(PathWalkRestartsTest, EveryThreadThatRevalidatesTheOldTargetRestarts) {
   for (const pid_t thread_id : {10, 11}) EXPECT_TRUE(is_lookup_stale(thread_id));
 }
 
+TEST_F(PathWalkRestartsTest, RevalidationOfAnotherHardLinkLeavesTheRestart) {
+  nodes_.forget_lookups(directory_->id, 1);
+  const NodePointer file = add_node(4, S_IFREG, "alias");
+  file->hard_link_names.emplace(file->parent_inode_number, kRemovedName);
+  look_up_symlink(10);
+  switch_release();
+  std::ignore = is_lookup_stale(10);
+  EXPECT_TRUE(is_lookup_stale(10));
+}
+
 TEST_F(PathWalkRestartsTest, RepeatedWalkOfADanglingSymlinkFindsTheNameMissing) {
   look_up_symlink(10);
   switch_release();
