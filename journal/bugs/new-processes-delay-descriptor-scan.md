@@ -7,4 +7,5 @@
 - **Cost:** up to about 5% more of one thread.
 - **Still open:** behind a long queue, an inherited descriptor is found late. With 15 cells on four CPUs beside several runs of the test below, 6 of 10 inherited descriptors missed a move,
   and 2 of 10 others. Without those processes, none did. So that test runs alone.
-- **Test:** `test_working_directories.py::test_descriptors_of_unrelated_processes_do_not_hide_a_path_descriptor`.
+- **Test:** `test_working_directories.py::test_descriptors_of_unrelated_processes_do_not_hide_a_path_descriptor`. `test_descriptors_of_newer_processes_*` is expected to fail.
+- **Rejected, by reasoning:** scanning the children of known holders first. A child has another parent once its own has exited, and until then the parent's descriptor pins the directory.

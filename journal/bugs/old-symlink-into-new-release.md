@@ -23,4 +23,4 @@ descriptor, while a switch is recent.
 
 **Cost.** The release's attributes and entries are not cached for 1 s after such a switch, and each use of a symlink in a release is one LOOKUP. On a loaded machine, `stat` through one took 33 to 85 µs instead of 8 to 36.
 
-**Test.** `test_release_visibility.py`, where a frozen second mount holds the walk.
+**Test.** `test_release_visibility.py`, where a frozen second mount holds the walk. The stalls and the untraced `mkdir` are expected failures.

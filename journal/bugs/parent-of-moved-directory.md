@@ -37,4 +37,4 @@ leaves the volume is not checked, because requests must not wait for another vol
 **Cost.** A mount with a process below a read-write volume's root is not idle: it renews its lease, and a writer waits for it if it is cut off. Each
 ended callback on such a directory adds a call before the confirmation. Not measured.
 
-**Test.** `test_working_directories.py`, `test_stale_names.py`.
+**Test.** `test_working_directories.py`, `test_stale_names.py`. Each open case has an expected failure.

@@ -212,6 +212,18 @@ def test_synchronous_append_behind_a_queued_write_is_not_stored_after_its_error(
     assert (caller.returncode, (path / "log").read_bytes()) == (0, b"old-first")
 
 
+@mark_known_issue("an append through the page cache has succeeded before its FSYNC arrives")
+def test_cached_synchronous_append_is_not_stored_after_its_error(interrupt_call):
+    interrupt, path = interrupt_call
+    setup = ("import ctypes, fcntl; cached = os.open('log', os.O_RDWR | os.O_SYNC);"
+             "fcntl.fcntl(cached, fcntl.F_SETFL, os.O_APPEND); os.read(cached, 3)")
+    statement = ("print(ctypes.CDLL(None).write(cached, b'+', 1), flush=True);"
+                 "os.write(log, b'next')")
+    with interrupt(statement, signal.SIGHUP, setup) as caller:
+        byte_count = max(int(caller.stdout.readline()), 0)
+    assert (path / "log").stat().st_size == len(b"old-next") + byte_count
+
+
 def check_large_synchronous_append(interrupt_call, buffer_bytes, buffer_count):
     interrupt, path = interrupt_call
     setup = f"""

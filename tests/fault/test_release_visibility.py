@@ -13,6 +13,7 @@ import pytest
 
 from support.backup import BackedUpVolume
 from support.cell import wait_until
+from support.known_issues import mark_known_issue
 from support.mount import expect_errno, start_blocked_call
 from support.volumes import wait_for_replicas
 
@@ -364,3 +365,19 @@ def test_symlink_to_a_hard_linked_file_is_found_at_a_switch(cell, start_mount):
         release_file(1)
         wait_until((root / "v1").exists)
     assert size.result() == 1
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
+@mark_known_issue("only /proc shows that the call will not repeat its path walk", is_race=True)
+def test_untraced_mkdir_right_after_a_switch_gives_erofs(cell, start_mount):
+    volume = cell.create_volume()
+    source = start_mount(cell, volume).path
+    release_version(cell, volume, b"1")
+    mount = start_mount(cell, f"{volume}.readonly")
+    mount.restart_as_nobody()
+    assert (mount.path / "version").read_bytes() == b"1"
+    (source / "new").touch()
+    release_version(cell, volume, b"2")
+    wait_until(lambda: (mount.path / "version").read_bytes() == b"2")
+    with ThreadPoolExecutor(1) as executor, expect_errno(errno.EROFS):
+        executor.submit(os.mkdir, mount.path / "directory").result()

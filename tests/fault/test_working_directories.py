@@ -410,6 +410,24 @@ def test_parent_follows_a_moved_mount_point(cell, start_mount, options, idle_tim
         assert evaluate_expression(READ_NOTES) == "new"
 
 
+@mark_known_issue("a request does not wait for the server of another volume", is_race=True)
+def test_path_out_of_a_volume_follows_a_missed_move(start_cell, start_mount):
+    cell = start_cell(file_servers=2, location_servers=1)
+    parent, child = (cell.create_volume("--server", server) for server in ("file-0", "file-1"))
+    for name in ("notes", "outer/notes"):
+        cell.write_file(f"{parent}:/{name}", name.encode())
+    cell.run("mountpoint", "create", f"{parent}:/outer/child", child)
+    local = start_mount(cell, parent, "--outage-timeout", "5s")
+    remote = start_mount(cell, child).path
+    create_tree(remote)
+    with start_evaluator(local.path / "outer/child/old/work") as evaluate_expression:
+        with local.freeze():
+            os.rename(remote / "old/work", remote / "work")
+            cell.kill_node("file-1")
+        result = evaluate_expression("Path('../../../notes').read_text()")
+    assert result in ("notes", "ESTALE", "ETIMEDOUT")
+
+
 def test_parent_follows_a_move_in_a_release(cell, start_mount):
     volume = cell.create_volume()
     source = start_mount(cell, volume).path
@@ -516,20 +534,45 @@ def test_parent_of_an_inherited_path_descriptor_follows_a_remote_move(mount_pair
         assert parent_inode == (remote / "new").stat().st_ino
 
 
-@pytest.mark.time_limit  # Its processes would delay the scans of other tests' mounts.
-def test_descriptors_of_unrelated_processes_do_not_hide_a_path_descriptor(mount_pair):
-    local, remote = mount_pair
+@contextlib.contextmanager
+def run_processes_with_many_descriptors():
     descriptors = [os.open(os.devnull, os.O_RDONLY) for _ in range(800)]
     with contextlib.ExitStack() as stack:
         for descriptor in descriptors:
             stack.callback(os.close, descriptor)
-        assert not (local / "missing").exists()
         shell = stack.enter_context(subprocess.Popen(
             ["bash", "-c", "for _ in {1..300}; do cat <&0 & done; echo; wait"], cwd="/",
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, pass_fds=descriptors))
         shell.stdout.readline()
+        yield
+
+
+@pytest.mark.time_limit  # Its processes would delay the scans of other tests' mounts.
+def test_descriptors_of_unrelated_processes_do_not_hide_a_path_descriptor(mount_pair):
+    local, remote = mount_pair
+    assert not (local / "missing").exists()
+    with run_processes_with_many_descriptors():
         time.sleep(4)  # The scan of the new processes begins.
         check_path_descriptor(local, remote, LEASE_DURATION_S + 2)
+
+
+@pytest.mark.time_limit  # Its processes would delay the scans of other tests' mounts.
+@mark_known_issue("the scan reaches the child only after the newer processes", is_race=True)
+def test_descriptors_of_newer_processes_do_not_hide_an_inherited_path_descriptor(start_cell,
+                                                                                 start_mount):
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    local, remote = start_mount(cell, volume), start_mount(cell, volume).path
+    create_tree(remote)
+    with start_evaluator(Path("/")) as evaluate_expression, contextlib.ExitStack() as stack:
+        descriptor = evaluate_expression(f"os.open('{local.path}/old/work', os.O_PATH)")
+        with local.freeze():  # No scan comes between the child and the newer processes.
+            assert evaluate_expression("os.fork() and os._exit(0)") == 0
+            stack.enter_context(run_processes_with_many_descriptors())
+        time.sleep(2 * LEASE_DURATION_S)
+        os.rename(remote / "old/work", remote / "new/work")
+        parent_inode = evaluate_expression(f"os.stat('..', dir_fd={descriptor}).st_ino")
+        assert parent_inode == (remote / "new").stat().st_ino
 
 
 @mark_known_issue("the mount scans neither the message nor its receiver", is_race=True)

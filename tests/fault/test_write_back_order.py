@@ -252,8 +252,9 @@ def check_truncation_before_extension(cell, volume, start_mount, starts_write_ba
     assert cell.read_file(f"{volume}:/file") == expected[:2] + b"++"
 
 
-def check_store_after_remote_write(cell, volume, start_mount, dirty_pages, freezes_watchdog=False):
-    offset = 1000 * PAGE_BYTES
+def check_store_after_remote_write(cell, volume, start_mount, dirty_pages, freezes_watchdog=False,
+                                   written_page_index=1000):
+    offset = written_page_index * PAGE_BYTES
     expected = bytearray(b"o" * (offset + PAGE_BYTES))
     cell.write_file(f"{volume}:/file", bytes(expected))
     local, remote = (start_mount(cell, volume) for _ in range(2))
@@ -295,3 +296,9 @@ def test_frozen_daemon_keeps_a_store_after_a_remote_write(cell, volume, start_mo
 @mark_known_issue("no process can unmap the page, and the server skips the remote write's bytes")
 def test_frozen_watchdog_keeps_a_store_after_a_remote_write(cell, volume, start_mount):
     check_store_after_remote_write(cell, volume, start_mount, [], freezes_watchdog=True)
+
+
+@mark_known_issue("each dirty page blocks one of the watchdog's threads", is_race=True)
+def test_frozen_daemon_with_many_dirty_pages_keeps_a_store(cell, volume, start_mount):
+    check_store_after_remote_write(cell, volume, start_mount, range(0, 6000, 8),
+                                   written_page_index=6000)
