@@ -158,3 +158,28 @@ def test_change_of_metadata_after_the_last_check_is_kept(project_mounts, start_m
     assert move.exception() is None or move.exception().errno == errno.EXDEV
     kept_paths = [path for path in (remote / name, home / "files" / name) if path.exists()]
     assert expected_metadata in map(read_metadata, kept_paths)
+
+
+def test_append_after_a_late_open_is_not_lost(project_mounts, start_mount):
+    cell, home, reader = project_mounts
+    volume = cell.run_json("mountpoint", "show", home / "project")["volume"]
+    writer = start_mount(cell, volume)
+    for name in ("files", "info"):
+        (home / name).mkdir()
+    (home / "info/file.trashinfo").touch()
+    assert (writer.path / "file").read_bytes() == b"old"
+    with ThreadPoolExecutor(1) as executor, reader.freeze():
+        byte_count = reader.count_received_bytes()
+        move = executor.submit(os.rename, home / "project/file", home / "files/file")
+        wait_until(lambda: reader.count_received_bytes() > byte_count)
+        time.sleep(0.5)  # The writer's mount answers the query, which waits for the frozen one.
+        descriptor = os.open(writer.path / "file", os.O_WRONLY | os.O_APPEND)
+    is_moved = move.exception() is None
+    assert os.write(descriptor, b"new") == len(b"new")
+    with expect_errno(errno.ESTALE) if is_moved else contextlib.nullcontext():
+        os.close(descriptor)
+    saved_paths = writer.cache_directory.glob("failed-writes/*/*.append")
+    if is_moved:
+        assert [path.read_bytes() for path in saved_paths] == [b"new"]
+    else:
+        assert cell.read_file(f"{volume}:/file") == b"oldnew"
