@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kWriteActivityDuration = 1s;
 constexpr Duration kResizePollInterval = 2ms;
+// The probe's path leads through the file system that holds the mount, which may not answer.
+constexpr Duration kStatProbeTimeout = 1s;
 constexpr uint64_t kStatfsBlockBytes = 4096;
 // What df shows as free in a volume without a quota.
 constexpr uint64_t kUnlimitedFreeBytes = uint64_t{1} << 44;
@@ -38,8 +40,8 @@ pb::AttributeChanges make_changes(const struct stat& values, int fields, const O
   return changes;
 }
 
-// Until a truncation or fallocate has returned, newer kernels show their own size instead of the
-// reply's. That size is kept current only for some open files. True if the call had to wait.
+// Until a truncation or fallocate has returned, newer kernels show their own size instead of a
+// reply's larger one. It is kept current only for some open files. True if the call had to wait.
 Task<Result<bool>> await_resize(Request& request) {
   KernelFile& kernel = request.node->kernel_file;
   const client::CallOptions options = request.get_call_options();
@@ -76,6 +78,27 @@ Task<Result<client::Status>> get_current_status(Request& request, bool needs_onl
   CO_TRY_ASSIGN(const bool has_waited, co_await await_resize(request));
   if (!has_waited && !is_size_unknown && !has_awaited_unlink) co_return status;
   co_return co_await revalidate_pages(request.mount, request.node, request.get_call_options());
+}
+
+// A truncation can also begin before the caller has applied the reply, and await_resize cannot know
+// of that one. So a probe first raises the kernel's size of a closed file.
+Task<Result<client::Status>> prepare_status_reply(Request& request, bool needs_only_size) {
+  Node& node = *request.node;
+  const bool was_open = node.kernel_file.is_open();
+  CO_TRY_ASSIGN(client::Status status, co_await get_current_status(request, needs_only_size));
+  if (was_open || !node.is_read_write() || status.attributes.type() != pb::FILE_TYPE_REGULAR ||
+      !node.kernel_file.needs_stat_probe(status.attributes.size())) {
+    co_return status;
+  }
+  {
+    const auto file = get_open_state(request.mount, request.node);
+    file->kernel.start_stat_probe();
+    store_attributes(request.mount, node, status.attributes);
+    client::CallOptions options = request.get_call_options();
+    options.deadline = Clock::now() + kStatProbeTimeout;
+    std::ignore = co_await request.mount.file_coherence.update_file(*file, options);
+  }
+  co_return co_await get_current_status(request, needs_only_size);
 }
 
 // The kernel drops all pages of a file when it sees a new modification time, even after a local
@@ -157,7 +180,7 @@ Task<Result<>> handle_getattr(Request& request, std::optional<uint64_t> handle_i
              !co_await is_detached_mount_point(request)) {
     CO_TRY(co_await resolve_mount_point(request.mount, request.node, request.get_call_options()));
     CO_TRY(co_await probe_path_walk(request));
-    const auto status = co_await get_current_status(request, handle_id.has_value());
+    const auto status = co_await prepare_status_reply(request, handle_id.has_value());
     // The kernel opens FIFOs and working directories without a request, so nothing holds them.
     if (!status && status.error().code == ErrorCode::kStale && node.open_state.expired()) {
       node.attributes.st_nlink = 0;

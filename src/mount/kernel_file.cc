@@ -19,8 +19,18 @@ constexpr int kMaxIgnoredOfferCount = 200;
 
 void KernelFile::open() {
   open_ = std::make_unique<Open>();
+  probed_size_ = 0;
   // Otherwise a probe or a truncation precedes the first WRITE.
   if (min_size_ == max_size_) open_->end_offsets.add_size(max_size_);
+}
+
+void KernelFile::close() {
+  if (const auto bounds = open_->former_size_bounds) {
+    probed_size_ = min_size_;
+    min_size_ = std::min(min_size_, bounds->first);
+    max_size_ = std::max(max_size_, bounds->second);
+  }
+  open_.reset();
 }
 
 void KernelFile::count_handle(HandleMode mode, int change) {
@@ -71,6 +81,7 @@ void KernelFile::keep_unapplied_sizes() {
 void KernelFile::record_offered_size(uint64_t size) {
   min_size_ = std::min(min_size_, size);
   max_size_ = std::max(max_size_, size);
+  probed_size_ = std::min(probed_size_, size);
   record_size_change(size);
   if (!open_) return;
   ++open_->offer_count;

@@ -13,11 +13,13 @@
 
 #include <sys/types.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <map>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/clock.h"
@@ -71,7 +73,7 @@ class KernelFile {
 
   // The functions of this group work at any time.
   void open();
-  void close() { open_.reset(); }
+  void close();
   bool is_open() const { return open_ != nullptr; }
   bool has_readers() const { return open_ && open_->reader_count > 0; }
   // Whether a handle can use the kernel's size without a request. One that only appends cannot.
@@ -100,6 +102,8 @@ class KernelFile {
   bool may_be_revoked() const { return may_be_revoked_; }
   // Any request proves that `thread` has applied its earlier replies.
   void record_request(pid_t thread);
+  // Whether a closed file needs a probe before the reply to a GETATTR that reports `size`.
+  bool needs_stat_probe(uint64_t size) const { return size > std::max(min_size_, probed_size_); }
 
   // All others require is_open().
   void add_handle(HandleMode mode) { count_handle(mode, 1); }
@@ -169,6 +173,11 @@ class KernelFile {
   uint64_t get_probe_size(QueuedWrites queued) const;
   uint64_t start_size_probe(uint64_t size);
   void finish_size_probe(uint64_t size_change_count);
+  // A closed file has no record of unapplied replies, which could undo the probe. So close()
+  // restores the current bounds of the size, and the next OPEN probes again.
+  void start_stat_probe() {
+    if (!open_->former_size_bounds) open_->former_size_bounds.emplace(min_size_, max_size_);
+  }
   // Instead of a probe's offers: the kernel, which now ignores earlier ones, had `kernel_size`.
   void finish_size_query(uint64_t size_change_count, uint64_t kernel_size);
   // A probe's thread sets the size, waits for the last page's lock, and then zeroes that page
@@ -257,6 +266,7 @@ class KernelFile {
     uint64_t offer_count = 0;           // Of calls of record_offered_size.
     // The size that each running thread of a probe offers, by its size_change_count.
     std::multimap<uint64_t, uint64_t> probe_thread_sizes;
+    std::optional<std::pair<uint64_t, uint64_t>> former_size_bounds;  // See start_stat_probe.
     EndOffsets end_offsets;
     std::map<pid_t, UnappliedReply> unapplied_replies;
     // Another client's change must not rely on a reply that a local thread has yet to apply.
@@ -282,6 +292,7 @@ class KernelFile {
   // Bounds of the kernel's size, unless that is revoked.
   uint64_t min_size_ = UINT64_MAX;
   uint64_t max_size_ = 0;
+  uint64_t probed_size_ = 0;  // For stat of a closed file: min_size_ as its last probe left it.
   bool may_be_revoked_ = false;
   int resize_count_ = 0;
   uint32_t started_resize_count_ = 0;

@@ -117,6 +117,35 @@ def test_stat_during_a_truncation_shows_an_acknowledged_append(cell, volume, sta
     truncation.result()
 
 
+@pytest.mark.parametrize("remote_size", [1, 4])
+def test_stat_directly_before_a_truncation_shows_a_remote_resize(cell, volume, start_mount,
+                                                                 remote_size):
+    """The daemon reads GETATTR before SETATTR, but the kernel has already begun the truncation.
+
+    Linux 7.3 then hides a larger size. The mount relies on the kernel to report a smaller one.
+    """
+    writer, truncator, frozen = (start_mount(cell, volume) for _ in range(3))
+    descriptor = os.open(truncator.path / "file", os.O_PATH)
+    path = Path(f"/proc/self/fd/{descriptor}")  # Its resolution sends no LOOKUP.
+    try:
+        # After a cached write, the kernel sends no GETXATTR before the truncation's SETATTR.
+        with open(path, "r+b", buffering=0) as file:
+            file.write(b"new")
+        time.sleep(0.2)  # The daemon finishes the RELEASE. Only the failure depends on it.
+        os.truncate(writer.path / "file", remote_size)
+        os.access(path, os.R_OK)  # Caches the status in the daemon, but not in the kernel.
+        os.stat(frozen.path / "file")
+        with ThreadPoolExecutor() as executor, frozen.freeze():
+            with truncator.freeze():
+                status = start_blocked_call(executor, os.fstat, descriptor)
+                truncation = start_blocked_call(executor, os.truncate, path, 5)
+            wait([status], timeout=0.5)  # Only the failure depends on it.
+        truncation.result()
+        assert status.result().st_size in (remote_size, 5)
+    finally:
+        os.close(descriptor)
+
+
 def test_page_that_is_read_again_during_a_write_gets_that_write(start_cell, start_mount):
     """The write waits for the quota, and meanwhile the unlock purges its page."""
     cell = start_cell(location_servers=1)

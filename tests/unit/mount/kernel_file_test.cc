@@ -32,6 +32,29 @@ TEST(KernelFileTest, ShortReadFromBeforeAnExtensionAddsNoEndOffset) {
   EXPECT_FALSE(file.get_end_offsets().contains(100));
 }
 
+TEST(KernelFileTest, ProbeOfAClosedFileLastsForStatButNotForTheNextOpen) {
+  KernelFile file;
+  file.record_forced_size(3, /*thread=*/1, TimePoint{1h});
+  EXPECT_FALSE(file.needs_stat_probe(3));
+  EXPECT_TRUE(file.needs_stat_probe(4));
+  const auto run_stat_probe = [&file](uint64_t size) {
+    file.open();
+    file.start_stat_probe();
+    file.finish_size_probe(file.start_size_probe(size));
+    file.close();
+  };
+  run_stat_probe(4);
+  file.record_offered_size(4);
+  EXPECT_FALSE(file.needs_stat_probe(4));
+  file.record_offered_size(2);
+  EXPECT_TRUE(file.needs_stat_probe(4));
+
+  run_stat_probe(4);
+  file.open();
+  file.observe_status(/*data_version=*/2, 4);
+  EXPECT_EQ(file.plan_update({}, TimePoint{2h}), KernelFile::Step::kSetSize);
+}
+
 class OpenFileTest : public testing::Test {
  protected:
   using Step = KernelFile::Step;
