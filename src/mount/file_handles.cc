@@ -6,6 +6,7 @@
 #include "mount/locks.h"
 #include "mount/mapped_writes.h"
 #include "mount/shared_access.h"
+#include "mount/snapshot_rights.h"
 
 namespace cellfs::mount {
 namespace {
@@ -31,6 +32,8 @@ void add_handle(MountState& mount, FileHandle handle, fuse_file_info& info) {
     state.kernel.add_handle(handle.mode);
     mount.root.add_handle(handle.uses_mapping_lock);
     mount.file_coherence.refresh_coverage(state);
+  } else if (state.node->view.kind == pb::VIEW_KIND_SNAPSHOT) {
+    watch_snapshot_rights(state);
   }
   if (handle.mode.is_writable) client::Client::change_writer_count(state.file, 1);
   info.direct_io = handle.is_direct;

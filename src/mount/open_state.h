@@ -12,6 +12,7 @@
 #include "mount/page_refills.h"
 #include "mount/page_versions.h"
 #include "mount/write_back.h"
+#include "runtime/event_loop.h"
 
 namespace cellfs::mount {
 
@@ -61,6 +62,7 @@ struct OpenState : std::enable_shared_from_this<OpenState> {
   std::multiset<TimePoint> protection_expiries;
   std::optional<client::SharedResult> update_purge;  // See FileCoherence::purge_stale_pages.
   bool is_being_checked = false;                     // By FileCoherence::check_file.
+  std::optional<Timer> rights_timer;                 // See snapshot_rights.h.
 };
 
 // A system call of which the kernel has sent only some direct WRITEs.

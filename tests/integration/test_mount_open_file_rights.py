@@ -2,6 +2,9 @@
 
 import errno
 import os
+import shutil
+import signal
+import subprocess
 import time
 
 import pytest
@@ -40,8 +43,7 @@ def test_open_file_is_unreadable_without_the_read_right(cell, start_mount, tmp_p
             set_readable(True)
 
 
-@pytest.mark.parametrize("read_range", [os.pread, pytest.param(read_with_sendfile, marks=[
-    pytest.mark.xfail(reason="the kernel uses cached pages without a request", strict=False)])])
+@pytest.mark.parametrize("read_range", [os.pread, read_with_sendfile])
 @pytest.mark.timeout(180, func_only=True)
 def test_open_snapshot_file_is_unreadable_without_the_read_right(cell, start_mount, read_range):
     volume, user = cell.create_volume(), f"reader-{read_range.__name__}"
@@ -60,3 +62,31 @@ def test_open_snapshot_file_is_unreadable_without_the_read_right(cell, start_mou
         cell.run("acl", "set", f"{volume}:/", user, "read")
         wait_until(lambda: os.access(path, os.R_OK))
         assert read_range(file.fileno(), 4, 0) == b"data"
+
+
+@pytest.mark.parametrize("directory", [".", "OldFiles/monday"], ids=["volume", "snapshot"])
+@pytest.mark.parametrize("rights", ["l", "none"])
+def test_running_program_gets_sigbus_only_without_the_read_right(cell, start_mount, directory,
+                                                                 rights):
+    volume = cell.create_volume()
+    user = f"reader-{volume}"
+    token_file = create_user(cell, user)
+    shutil.copy(shutil.which("cat"), start_mount(cell, volume).path)
+    cell.run("acl", "set", f"{volume}:/", user, "read")
+    cell.run("volume", "snapshot", volume, "monday")
+    path = start_mount(cell, volume, token_file=token_file).path / directory / "cat"
+    with subprocess.Popen([path], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                          bufsize=0) as program:
+        def echo_byte():
+            program.stdin.write(b"x")
+            return program.stdout.read(1)
+
+        assert echo_byte() == b"x"
+        cell.run("acl", "set", f"{volume}:/", user, "rlk")
+        time.sleep(SNAPSHOT_RIGHTS_TIMEOUT_S + 1)
+        assert echo_byte() == b"x"
+        cell.run("acl", "set", f"{volume}:/", user, rights)
+        if directory != ".":
+            time.sleep(SNAPSHOT_RIGHTS_TIMEOUT_S + 1)
+        assert echo_byte() == b""
+        assert program.wait() == -signal.SIGBUS

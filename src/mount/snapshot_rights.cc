@@ -1,0 +1,50 @@
+#include "mount/snapshot_rights.h"
+
+#include "mount/name_space.h"
+
+namespace cellfs::mount {
+namespace {
+
+constexpr Duration kStatusTimeout = 5s;
+constexpr Duration kRetryDelay = 4s;  // After an error, or a status that was not cached.
+
+bool is_unreadable(const Result<client::Status>& status) {
+  if (status) return is_unreadable_snapshot_file(*status);
+  return status.error().code == ErrorCode::kAccessDenied ||
+         status.error().code == ErrorCode::kUnauthenticated;
+}
+
+Task<> check_rights(std::shared_ptr<OpenState> file);
+
+void schedule_check(OpenState& file, TimePoint time) {
+  file.rights_timer->start_at(time, [&file] {
+    if (!file.mount.shutdown.is_cancelled())
+      file.mount.spawn(check_rights(file.shared_from_this()));
+  });
+}
+
+Task<> check_rights(std::shared_ptr<OpenState> file) {
+  MountState& mount = file->mount;
+  const client::CallOptions options{.deadline = Clock::now() + kStatusTimeout,
+                                    .cancellation = &mount.shutdown};
+  const auto status =
+      co_await mount.client->get_status(file->node->view, file->node->inode, options);
+  if (is_unreadable(status)) {
+    // Without a deadline, so that a READ that waits for a login blocks only one purge.
+    std::ignore =
+        co_await mount.file_coherence.purge_pages(*file, {}, {.cancellation = &mount.shutdown});
+  }
+  const TimePoint now = Clock::now();
+  schedule_check(*file,
+                 status && status->cache_expiry > now ? status->cache_expiry : now + kRetryDelay);
+}
+
+}  // namespace
+
+void watch_snapshot_rights(OpenState& file) {
+  if (file.rights_timer) return;
+  file.rights_timer.emplace(file.mount.loop);
+  schedule_check(file, file.mount.client->get_cache_expiry(file.node->view, file.node->inode));
+}
+
+}  // namespace cellfs::mount
