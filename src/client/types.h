@@ -108,7 +108,8 @@ inline constexpr Duration kNoTimeout = std::chrono::years(100);
 // When an operation waits for a new token instead of failing.
 enum class LoginWait : uint8_t { kNever, kAfterExpiry, kAfterExpiryOrLogout };
 
-// When a read makes a check for a new release that is due. Only the library sets it.
+// When a read makes a check for a new release that is due. The check also confirms the cached
+// rights. A read of an exact view makes it only with kFirst. Only the library sets kDeferred.
 enum class ReleaseCheck : uint8_t { kAutomatic, kDeferred, kFirst };
 
 struct CallOptions {

@@ -345,8 +345,9 @@ Task<Result<std::shared_ptr<VolumeState>>> prepare_volume(ClientState& client, V
       view.incarnation != volume->location->skipped_incarnation) {
     adopt_incarnation(client, *volume, view.incarnation);
   }
-  if (view.number == 0 && options.release_check != ReleaseCheck::kDeferred &&
-      needs_release_check(client, *volume)) {
+  const bool checks_release = view.number == 0 ? options.release_check != ReleaseCheck::kDeferred
+                                               : options.release_check == ReleaseCheck::kFirst;
+  if (checks_release && needs_release_check(client, *volume)) {
     CO_TRY(co_await await_release_check(client, *volume, options));
   }
   CO_TRY(check_incarnation(*volume, view.incarnation));

@@ -69,8 +69,11 @@ Task<Result<client::Status>> get_current_status(Request& request, bool needs_onl
   if (state && (!needs_only_size || state->write_back.writes.has_appends())) {
     CO_TRY(co_await state->write_back.drain_writes(request.get_call_options()));
   }
+  client::CallOptions options = request.get_call_options();
+  // No path walk precedes a read of an open file, so nothing else confirms its rights in a release.
+  if (state) options.release_check = client::ReleaseCheck::kFirst;
   CO_TRY_ASSIGN(client::Status status,
-                co_await revalidate_pages(request.mount, request.node, request.get_call_options()));
+                co_await revalidate_pages(request.mount, request.node, options));
   const bool is_size_unknown =
       state && state->may_have_truncated_write(status.attributes.data_version());
   if (is_size_unknown) CO_TRY(co_await state->write_back.drain_writes(request.get_call_options()));
@@ -186,9 +189,11 @@ Task<Result<>> handle_getattr(Request& request, std::optional<uint64_t> handle_i
       node.attributes.st_nlink = 0;
     } else if (status || !is_forbidden_mount_point(node, status.error())) {
       CO_TRY(status);
-      if (handle_id && is_unreadable_snapshot_file(*status))
-        co_return make_error(ErrorCode::kAccessDenied, "reading {:?} needs the right 'r'",
-                             node.name);
+      // The read fails as a READ would, or waits for a login.
+      if (handle_id && is_unreadable_immutable_file(*status)) {
+        CO_TRY(co_await request.client.read_file(node.view, node.inode, /*offset=*/0, /*length=*/1,
+                                                 request.get_call_options()));
+      }
       timeout = handle_id ? update_attributes_for_read(request.mount, node, *status)
                           : update_attributes(request.mount, node, *status);
       const InodeId parent{status->attributes.parent()};

@@ -255,8 +255,8 @@ void store_attributes(const MountState& mount, Node& node, const pb::Attributes&
   }
 }
 
-bool is_unreadable_snapshot_file(const client::Status& status) {
-  return status.view.kind == pb::VIEW_KIND_SNAPSHOT &&
+bool is_unreadable_immutable_file(const client::Status& status) {
+  return status.view.kind != pb::VIEW_KIND_READ_WRITE &&
          status.attributes.type() == pb::FILE_TYPE_REGULAR &&
          (status.rights & auth::kReadRight) == 0;
 }
@@ -266,7 +266,7 @@ double update_attributes(MountState& mount, Node& node, const client::Status& st
   // Without valid attributes, each read asks GETATTR, which updates the pages and size.
   const bool is_cacheable = is_settled(node, status.attributes) &&
                             node.link_count_before_unlink == 0 &&
-                            !is_unreadable_snapshot_file(status);
+                            !is_unreadable_immutable_file(status);
   node.kernel_file.record_offered_size(node.attributes.st_size);
   return mount.kernel_cache.grant_attributes(node,
                                              is_cacheable ? status.cache_expiry : TimePoint{});

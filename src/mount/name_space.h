@@ -24,8 +24,8 @@ Task<Result<std::map<std::string, uint64_t>>> list_snapshots(MountState& mount, 
                                                              client::CallOptions options);
 
 void store_attributes(const MountState& mount, Node& node, const pb::Attributes& attributes);
-// A snapshot gets no invalidations, so such a file may still have cached pages.
-bool is_unreadable_snapshot_file(const client::Status& status);
+// Releases and snapshots get no invalidations, so such a file may still have cached pages.
+bool is_unreadable_immutable_file(const client::Status& status);
 // Records `status` as the node's attributes, and returns their timeout.
 double update_attributes(MountState& mount, Node& node, const client::Status& status);
 

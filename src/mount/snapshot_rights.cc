@@ -9,7 +9,7 @@ constexpr Duration kStatusTimeout = 5s;
 constexpr Duration kRetryDelay = 4s;  // After an error, or a status that was not cached.
 
 bool is_unreadable(const Result<client::Status>& status) {
-  if (status) return is_unreadable_snapshot_file(*status);
+  if (status) return is_unreadable_immutable_file(*status);
   return status.error().code == ErrorCode::kAccessDenied ||
          status.error().code == ErrorCode::kUnauthenticated;
 }

@@ -6,14 +6,17 @@ import shutil
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from support.cell import wait_until
-from support.identity import create_user
+from support.identity import create_user, issue_token
+from support.known_issues import mark_known_issue
 from support.mount import expect_errno, read_with_sendfile
 
 SNAPSHOT_RIGHTS_TIMEOUT_S = 5
+REVOCATION_TIMEOUT_S = 10  # Includes the delivery of the change to the file servers.
 
 
 @pytest.mark.parametrize("change", ["acl", "mode"])
@@ -90,3 +93,72 @@ def test_running_program_gets_sigbus_only_without_the_read_right(cell, start_mou
             time.sleep(SNAPSHOT_RIGHTS_TIMEOUT_S + 1)
         assert echo_byte() == b""
         assert program.wait() == -signal.SIGBUS
+
+
+def open_release_file(cell, start_mount):
+    """The user may read it only as a member of a group. Returns the user and its token too."""
+    volume = cell.create_volume("--server", "file-0")
+    user = f"reader-{volume}"
+    token_file = create_user(cell, user)
+    cell.run("group", "create", f"group-{user}")
+    cell.run("group", "add", f"group-{user}", user)
+    cell.run("acl", "set", f"{volume}:/", f"group-{user}", "read")
+    cell.run("acl", "set", f"{volume}:/", "system:anyuser", "l")
+    cell.write_file(f"{volume}:/file", b"data")
+    cell.run("volume", "add-replica", volume, "file-1")
+    cell.run("volume", "release", volume)
+    path = start_mount(cell, f"{volume}.readonly", token_file=token_file).path / "file"
+    wait_until(lambda: os.access(path, os.R_OK))
+    return path.open("rb"), user, token_file
+
+
+def is_refused(read_range, file):
+    try:
+        os.fstat(file.fileno())  # Its cached attributes must not admit the read.
+        assert read_range(file.fileno(), 4, 0) == b"data"
+    except PermissionError:
+        return True
+    return False
+
+
+@pytest.mark.parametrize("change", ["membership", "logout", "disable"])
+def test_open_release_file_is_unreadable_without_the_read_right(cell, start_mount, change):
+    file, user, token_file = open_release_file(cell, start_mount)
+    with file:
+        assert not is_refused(os.pread, file)
+        if change == "membership":
+            cell.run("group", "remove", f"group-{user}", user)
+        elif change == "logout":
+            token_file.unlink()
+        else:
+            cell.run("user", "disable", user)
+        time.sleep(REVOCATION_TIMEOUT_S)
+        assert is_refused(os.pread, file)
+
+
+@mark_known_issue("nothing purges the pages of a release's open file")
+def test_sendfile_of_an_open_release_file_fails_without_the_read_right(cell, start_mount):
+    file, user, _ = open_release_file(cell, start_mount)
+    with file:
+        assert not is_refused(read_with_sendfile, file)
+        cell.run("group", "remove", f"group-{user}", user)
+        time.sleep(REVOCATION_TIMEOUT_S)
+        assert is_refused(read_with_sendfile, file)
+
+
+def test_read_of_an_open_release_file_waits_for_a_login_after_an_expiry(cell, start_mount):
+    file, user, token_file = open_release_file(cell, start_mount)
+    with file, ThreadPoolExecutor() as executor:
+        assert not is_refused(os.pread, file)
+        issue_token(cell, user, "--lifetime", "3s").replace(token_file)
+        end_time = time.monotonic() + 3 + REVOCATION_TIMEOUT_S
+        try:
+            while True:
+                read = executor.submit(os.pread, file.fileno(), 4, 0)
+                if wait([read], timeout=3).not_done:
+                    break
+                assert read.result() == b"data" and time.monotonic() < end_time
+                time.sleep(0.1)
+        finally:
+            issue_token(cell, user).replace(token_file)
+        assert read.result() == b"data"
