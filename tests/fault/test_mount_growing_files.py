@@ -1,5 +1,6 @@
 """Readers of the end of a file to which another mount appends."""
 
+import fcntl
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -90,3 +91,19 @@ def test_sendfile_reaches_the_size_from_fstat_during_local_appends(cell, start_m
             size = os.fstat(file.fileno()).st_size
             assert read_with_sendfile(file.fileno(), 1, size - 1) == RECORD[-1:]
         appender.result()
+
+
+@mark_known_issue("the kernel caches such an append at its own end of the file", is_race=True)
+def test_sendfile_shows_a_cached_append_only_at_its_stored_offset(mount_pair):
+    local_path, remote_path = (root / "log" for root in mount_pair)
+    local_path.write_bytes(b"start")
+    with local_path.open("r+b", 0) as local_file, remote_path.open("ab", 0) as remote_file:
+        fcntl.fcntl(local_file, fcntl.F_SETFL, os.O_APPEND)
+        for _ in range(20):
+            read_with_sendfile(local_file.fileno(), 4096, 0)
+            local_file.write(b",local")
+            data = read_with_sendfile(local_file.fileno(), 4096, 0)
+            remote_file.write(b",remote")
+            os.fsync(remote_file)
+            os.fsync(local_file)
+            assert remote_path.read_bytes().startswith(data)
