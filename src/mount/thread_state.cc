@@ -59,6 +59,14 @@ std::optional<uint64_t> read_thread_mask(pid_t thread_id,
   return mask;
 }
 
+// The pending ones that the thread does not block, if it can be inspected.
+std::optional<uint64_t> read_termination_signals(pid_t thread_id) {
+  const auto pending_signals = read_thread_mask(thread_id, {"\nSigPnd:", "\nShdPnd:"});
+  if (!pending_signals) return std::nullopt;
+  const uint64_t signals = *pending_signals & kTerminationSignals;
+  return signals == 0 ? 0 : signals & ~read_thread_mask(thread_id, {"\nSigBlk:"}).value_or(0);
+}
+
 struct SchedulingState {
   char state = 0;  // 0 if the thread cannot be inspected.
   uint64_t flags = 0;
@@ -137,23 +145,15 @@ bool has_capability(pid_t thread_id, int capability) {
 
 std::vector<pid_t> list_process_ids() { return list_numeric_names("/proc"); }
 
-bool has_termination_signal(pid_t thread_id) {
-  const auto pending_signals = read_thread_mask(thread_id, {"\nSigPnd:", "\nShdPnd:"});
-  return !pending_signals || (*pending_signals & kTerminationSignals) != 0;
-}
+bool has_termination_signal(pid_t thread_id) { return read_termination_signals(thread_id) != 0; }
 
 bool has_fatal_signal(pid_t thread_id) {
-  const auto pending_signals = read_thread_mask(thread_id, {"\nSigPnd:", "\nShdPnd:"});
-  const uint64_t survived_signals =
-      read_thread_mask(thread_id, {"\nSigCgt:", "\nSigBlk:"}).value_or(0);
-  return !pending_signals || (*pending_signals & kTerminationSignals & ~survived_signals) != 0;
+  const std::optional<uint64_t> signals = read_termination_signals(thread_id);
+  return !signals || (*signals & ~read_thread_mask(thread_id, {"\nSigCgt:"}).value_or(0)) != 0;
 }
 
 bool is_read_interrupted(pid_t thread_id) {
-  const uint64_t signals =
-      read_thread_mask(thread_id, {"\nSigPnd:", "\nShdPnd:"}).value_or(0) & kTerminationSignals;
-  if (signals == 0 || (signals & ~read_thread_mask(thread_id, {"\nSigBlk:"}).value_or(0)) == 0)
-    return false;
+  if (read_termination_signals(thread_id).value_or(0) == 0) return false;
   const std::optional<SystemCall> call = parse_system_call(read_system_call_text(thread_id));
   return call && std::ranges::count(kReadingCalls, call->number) > 0;
 }

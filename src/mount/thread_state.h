@@ -15,6 +15,7 @@ namespace cellfs::mount {
 
 std::vector<pid_t> list_process_ids();
 
+// Blocked signals do not count.
 // True also if the thread cannot be inspected, so that no caller becomes unkillable.
 bool has_termination_signal(pid_t thread_id);
 // Whether the thread has no handler for such a signal.

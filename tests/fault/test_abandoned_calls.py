@@ -498,3 +498,26 @@ def test_synchronous_append_that_the_network_delays_is_not_stored_after_its_erro
     cell.write_file(f"{volume}:/barrier", b"")
     is_stored = cell.read_file(f"{volume}:/log") != b"old-"
     assert is_stored == (caller.returncode == 0)
+
+
+def test_blocked_termination_signal_does_not_end_a_call(start_cell, start_mount):
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    cell.write_file(f"{volume}:/directory/file", b"data")
+    path = start_mount(cell, volume).path / "directory/file"
+    # os.open would repeat the call after EINTR.
+    script = """
+import ctypes, os, signal, sys
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
+os.kill(os.getpid(), signal.SIGHUP)
+libc = ctypes.CDLL(None, use_errno=True)
+sys.exit(ctypes.get_errno() if libc.open(sys.argv[1].encode(), os.O_RDONLY) < 0 else 0)
+"""
+    with pause_file_server(cell):
+        caller = subprocess.Popen([sys.executable, "-Ic", script, path])
+        wait_until(lambda: Path(f"/proc/{caller.pid}/wchan").read_text() == "request_wait_answer")
+        caller.send_signal(signal.SIGALRM)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            caller.wait(timeout=1)  # Only the failure depends on it.
+    assert caller.wait(timeout=60) == 0
