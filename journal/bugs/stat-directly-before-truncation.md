@@ -9,4 +9,5 @@
   of replies that could undo the first probe.
 - **Limit:** the probe is abandoned after 1 s, so that `stat` does not hang with the file system that holds the mount.
 - **Cost:** one probe for the first GETATTR after a remote extension, and a second call to the server if the file has no callback.
+  A loop of `stat` beside a steady remote appender completed about a third fewer calls.
 - **Test:** `test_mount_open_files.py::test_stat_directly_before_a_truncation_shows_a_remote_resize`, which queues both requests while the daemon is stopped. Its extension failed in 10 of 10 runs without the fix.

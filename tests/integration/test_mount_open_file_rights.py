@@ -136,7 +136,8 @@ def test_open_release_file_is_unreadable_without_the_read_right(cell, start_moun
         assert is_refused(os.pread, file)
 
 
-@mark_known_issue("nothing purges the pages of a release's open file")
+# On Linux 6.1, sendfile checks the attributes as read does, so the test can pass.
+@mark_known_issue("nothing purges the pages of a release's open file", is_race=True)
 def test_sendfile_of_an_open_release_file_fails_without_the_read_right(cell, start_mount):
     file, user, _ = open_release_file(cell, start_mount)
     with file:
