@@ -22,6 +22,7 @@ from support.mount import run_program, start_blocked_call
 from support.threads import freeze_threads
 
 LEASE_DURATION_S = 5
+RELOCATION_TIMEOUT_S = 1.2
 EVALUATOR = """
 import errno, os, sys
 from pathlib import Path
@@ -268,13 +269,14 @@ def test_query_by_absolute_path_succeeds_during_a_relocation(cell, start_mount):
         assert evaluate_expression(f"os.access('{local}/old/notes', os.R_OK)") is True
 
 
-def run_crossing_moves(mount_pair):
+def run_crossing_moves(mount_pair, round_count=10):
     """Each mount moves a directory that the other uses. Returns the durations and the results."""
     def move_and_create(index):
         local, remote = (mount_pair[side] / f"tree-{index}" for side in (index, 1 - index))
         create_tree(remote)
         with start_evaluator(local / "old/work") as evaluate_expression:
-            for round_index, (source, target) in enumerate([("old", "new"), ("new", "old")] * 5):
+            for round_index in range(round_count):
+                source, target = ("new", "old") if round_index % 2 else ("old", "new")
                 barrier.wait(60)
                 start_time = time.monotonic()
                 os.rename(remote / source / "work", remote / target / "work")
@@ -290,8 +292,10 @@ def run_crossing_moves(mount_pair):
 
 @pytest.mark.time_limit
 def test_crossing_moves_do_not_wait_for_a_timeout(mount_pair):
-    durations_s, results = run_crossing_moves(mount_pair)
+    # The first two rounds, and a few later ones, wait up to 1.1 s for cached entries to expire.
+    durations_s, results = run_crossing_moves(mount_pair, round_count=50)
     assert statistics.median(durations_s) < 0.6
+    assert statistics.quantiles(durations_s, n=10)[-1] < RELOCATION_TIMEOUT_S
     assert results <= {None, "ESTALE"}
 
 
