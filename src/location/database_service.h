@@ -39,6 +39,13 @@ class DatabaseService {
       CO_TRY_ASSIGN(const bool is_executable, verify_or_defer_return(caller, request));
       if (!is_executable) co_return {};
     }
+    if constexpr (std::is_same_v<Method, pb::ReportProgress>) {
+      if (request.has_vouch_generation() && !request.completions().empty()) {
+        CO_TRY(co_await rollback_guard_.check_completions(caller, request.vouch_generation(),
+                                                          deadline));
+      }
+      request.clear_vouch_generation();
+    }
     pb::Command command;
     command.set_method_id(rpc::get_declaration<Method>().id());
     *command.mutable_request_id() = request.request_id();

@@ -27,6 +27,11 @@ bool RollbackGuard::awaits_first_reports() const {
              });
 }
 
+bool RollbackGuard::awaits_returns() const {
+  return Clock::now() < replica_.get_vouch_time() + kMaxReturnDuration &&
+         positions_.is_return_pending(replica_.get_database().counters.vouch_generation());
+}
+
 Task<Result<>> RollbackGuard::check_call(const auth::Identity& caller, TimePoint deadline) {
   if (awaits_first_reports())
     co_return make_busy_error(kRetryDelay, "the member is waiting for the file servers' positions");
@@ -34,12 +39,20 @@ Task<Result<>> RollbackGuard::check_call(const auth::Identity& caller, TimePoint
   const pb::Freshness position = positions_.find_latest_position(counters);
   // The member may only lag behind the sync site.
   if (has_lost_changes(counters, position)) CO_TRY(co_await replica_.synchronize(deadline));
-  const bool awaits_return = !caller.has_role(pb::ROLE_SERVER) &&
-                             Clock::now() < replica_.get_vouch_time() + kMaxReturnDuration &&
-                             positions_.is_return_pending(counters.vouch_generation());
-  if (awaits_return || has_lost_changes(counters, position))
+  if ((!caller.has_role(pb::ROLE_SERVER) && awaits_returns()) ||
+      has_lost_changes(counters, position))
     co_return make_busy_error(kRetryDelay, "file servers are returning lost location changes");
   co_return {};
+}
+
+Task<Result<>> RollbackGuard::check_completions(const auth::Identity& caller,
+                                                uint64_t vouch_generation, TimePoint deadline) {
+  CO_TRY(co_await replica_.synchronize(deadline));
+  CO_TRY(co_await check_call(caller, deadline));
+  // A move's target can report the completion, while only its source has the lost entry.
+  if (vouch_generation >= replica_.get_database().counters.vouch_generation() && !awaits_returns())
+    co_return {};
+  co_return make_error(ErrorCode::kStale, "file servers have yet to return their entries");
 }
 
 }  // namespace cellfs::location

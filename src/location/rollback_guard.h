@@ -15,9 +15,14 @@ class RollbackGuard {
 
   // kBusy if `caller` must retry.
   Task<Result<>> check_call(const auth::Identity& caller, TimePoint deadline);
+  // As check_call, and kStale if the last vouch follows `vouch_generation` or returns are pending.
+  // A retry of the same request, as after kBusy, would delay the caller's own returns.
+  Task<Result<>> check_completions(const auth::Identity& caller, uint64_t vouch_generation,
+                                   TimePoint deadline);
 
  private:
   bool awaits_first_reports() const;
+  bool awaits_returns() const;
 
   Replica& replica_;
   const ReportedPositions& positions_;

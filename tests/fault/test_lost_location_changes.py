@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from support.cell import wait_until
+from support.monitoring import fetch_metrics
 from support.volumes import (replace_disk, save_disk, show_volume, wait_for_jobs, wait_for_replicas,
                              wait_for_standby)
 
@@ -86,6 +87,46 @@ def test_running_file_servers_return_the_entries_that_a_vouch_lost(cell):
         assert cell.read_file(f"{name}:/later") == b"after the vouch"
     wait_for_standby(cell, "exchanged")
     assert cell.run_json("volume", "list", "--removed") == []
+
+
+def test_standby_evictions_after_a_vouch_undo_no_lost_change(start_cell):
+    cell = start_cell(file_servers=4, location_servers=3)
+    names = [f"volume-{index}" for index in range(40)]
+    cell.run("volume", "default-standby", "on")
+    cell.run("volume", "create", *names)
+    for name in names:
+        wait_for_standby(cell, name)
+    stop_current_member(cell)
+    cell.wait_for_sync_site()
+    for name in names:
+        cell.run("volume", "set", name, "--file-quota", 777)
+    lose_current_members(cell)
+    vouch_for_remaining_members(cell)
+    wait_until(lambda: all(show_volume(cell, name)["quota_files"] == 777 for name in names), 30)
+    for name in names:
+        assert wait_for_standby(cell, name)["quota_files"] == 777
+
+
+def test_job_completion_after_a_vouch_undoes_no_lost_change(start_cell):
+    cell = start_cell(file_servers=2, location_servers=3)
+    cell.run("volume", "create", "original", "--server", "file-0")
+    cell.write_file("original:/file", b"contents")
+    cell.pause_node("file-1")
+    with cell.start_command("volume", "move", "original", "file-1") as move:
+        wait_until(lambda: cell.run_json("job", "list"))
+        move.kill()
+    stop_current_member(cell)
+    cell.wait_for_sync_site()
+    cell.run("volume", "rename", "original", "renamed", "--timeout", 5, status=None)
+    assert "renamed" in list_volume_servers(cell)
+    lose_current_members(cell)
+    cell.resume_node("file-1")
+    wait_until(lambda: fetch_metrics(cell, "file-1").get('cellfs_volumes{state="online"}'),
+               description="the handoff")
+    vouch_for_remaining_members(cell)
+    wait_for_jobs(cell)
+    assert list_volume_servers(cell).get("renamed") == "file-1"
+    assert cell.read_file("renamed:/file") == b"contents"
 
 
 @pytest.mark.parametrize("are_down_during_vouch", [False, True])

@@ -16,6 +16,7 @@ constexpr Duration kMaxStartupTimeout = 3s;
 constexpr Duration kPollDuration = 1s;
 static_assert(2 * kPollDuration < kIsolationTimeout);
 constexpr Duration kRetryInterval = 50ms;
+constexpr Duration kReturnCheckInterval = 5ms;
 constexpr Duration kRegistrationCheckInterval = 100ms;
 constexpr Duration kRegistrationInterval = 5s;
 constexpr Duration kPositionCheckInterval = 20ms;
@@ -167,7 +168,21 @@ void LocationLink::report_progress(std::vector<pb::JobProgress> progress) {
 
 ReplyTask<pb::ProposeStandbyChanges> LocationLink::propose_standby_changes(
     pb::ProposeStandbyChanges::Request request) {
-  return client_.write<pb::ProposeStandbyChanges>(std::move(request), Clock::now() + kCallTimeout);
+  const TimePoint deadline = Clock::now() + kCallTimeout;
+  while (is_returning_entries()) {
+    if (Clock::now() >= deadline)
+      co_return make_error(ErrorCode::kUnavailable, "the cached entries are yet to be returned");
+    co_await context_.loop.sleep_for(kReturnCheckInterval);
+  }
+  co_return co_await client_.write<pb::ProposeStandbyChanges>(std::move(request),
+                                                              Clock::now() + kCallTimeout);
+}
+
+// Meanwhile, a proposal or a completion could change an obsolete entry. The database would then
+// take that entry for newer than the cached one.
+bool LocationLink::is_returning_entries() const {
+  return std::ranges::any_of(copies_,
+                             [](const auto& copy) { return copy.report.is_cached_entry(); });
 }
 
 Task<> LocationLink::follow_entries() {
@@ -197,6 +212,7 @@ Task<Result<>> LocationLink::fetch_entries(Duration max_wait) {
   if (std::exchange(position_, position) != position) {
     for (const pb::ServerEntry& server : reply.servers()) observe_server(server);
     observer_.on_entries(reply);
+    vouch_generation_ = reply.vouch_generation();
   }
   // The reply may have waited while this process was frozen.
   context_.table.set_isolation_time(send_time + kIsolationTimeout);
@@ -273,7 +289,8 @@ pb::ReportProgress::Request LocationLink::make_report() {
   pb::ReportProgress::Request request;
   request.set_server(node_.name);
   request.set_database_id(database_id_);
-  copy_batch(completions_, *request.mutable_completions());
+  request.set_vouch_generation(vouch_generation_);
+  if (!is_returning_entries()) copy_batch(completions_, *request.mutable_completions());
   copy_batch(copies_, *request.mutable_copies());
   while (!releases_.empty() && std::cmp_less(request.replicas_size(), client::kLocationBatchSize)) {
     const auto release = releases_.extract(releases_.begin());

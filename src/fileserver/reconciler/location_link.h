@@ -46,7 +46,7 @@ class LocationLink {
   Task<pb::VolumeResult> report_copy(pb::CopyReport report);
   void report_release(VolumeId volume, uint64_t release);
   void report_progress(std::vector<pb::JobProgress> progress);
-  // Makes one attempt.
+  // Makes one attempt, after the reports of cached entries.
   ReplyTask<pb::ProposeStandbyChanges> propose_standby_changes(
       pb::ProposeStandbyChanges::Request request);
 
@@ -68,6 +68,7 @@ class LocationLink {
   Task<Result<>> fetch_committed_entries();
   Task<> register_server();
   Task<> send_reports();
+  bool is_returning_entries() const;
   pb::ReportProgress::Request make_report();
   pb::ServerEntry make_server_entry() const;
   void observe_servers(const pb::ListServers::Reply& reply);
@@ -84,6 +85,7 @@ class LocationLink {
   bool is_unregistered_ = false;            // As the refusal of a report has shown.
   std::pair<uint64_t, uint64_t> position_;  // Cell incarnation and log index of the entries.
   uint64_t database_id_ = 0;                // Of the entries.
+  uint64_t vouch_generation_ = 0;           // Of the entries.
   TimePoint contact_time_ = Clock::now();
   TimePoint current_time_{};
   TimePoint requested_time_ = Clock::now();
