@@ -132,6 +132,12 @@ def test_token_is_removed_at_a_logout_after_the_daemon_has_ended(cell, machine, 
     wait_until(lambda: not token_path.exists(), 10)
 
 
+def test_failed_login_hook_leaves_no_writable_directory(machine):
+    machine.run("mount", "--mkdir", "-t", "tmpfs", "-o", "ro", "cache", "/var/cache/cellfs-users")
+    command = machine.make_login_command(add_user(machine), "! mkdir /cell/users 2>&1")
+    assert "Permission denied" in run_program(*command)
+
+
 def test_zombie_does_not_keep_a_mount(machine):
     user = add_user(machine)
     command = machine.make_command("python3", "-uc", f"""
