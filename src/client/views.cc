@@ -15,6 +15,7 @@ constexpr Duration kSwitchLoadWait = 3s;  // The same, once a newer release is k
 constexpr Duration kReleaseCheckInterval = 1s;
 constexpr Duration kChangeListTimeout = 2s;
 constexpr Duration kCopyQueryTimeout = 2s;
+constexpr Duration kFirstCopyQueryTimeout = 10s;  // Without an earlier release, reads would fail.
 // A longer list costs more than revalidating the cache.
 constexpr size_t kMaxChangedInodes = 256 * 1024;
 
@@ -61,17 +62,25 @@ Task<Result<>> save_minimum_release(DiskCache& disk_cache, View view) {
 
 // A later mount then finds no older release, so `view` needs no record in the disk cache.
 Task<bool> is_on_all_copies(ClientState& client, const VolumeState& volume, View view) {
-  const CallOptions options = client.make_background_options(kCopyQueryTimeout);
+  const CallOptions options = client.make_background_options(
+      volume.view.number == 0 ? kFirstCopyQueryTimeout : kCopyQueryTimeout);
   pb::GetVolumeInfo::Request request;
   volume.location->fill_view(view, *request.mutable_header()->mutable_view());
   const std::vector<Endpoint> endpoints = volume.location->replicas;
   for (const Endpoint& endpoint : endpoints) {
     pb::GetVolumeInfo::Reply reply;
     const Call call{rpc::get_declaration<pb::GetVolumeInfo>(), request, reply};
-    if (!co_await call_server(client, client.get_server(endpoint), call, options) ||
-        reply.release() < view.number) {
-      co_return false;
+    Backoff backoff;
+    while (true) {
+      const Result<> result =
+          co_await call_server(client, client.get_server(endpoint), call, options);
+      if (result) break;
+      const TimePoint retry_time = Clock::now() + backoff.compute_next_delay(client.random);
+      if (result.error().code != ErrorCode::kBusy || retry_time >= options.deadline)
+        co_return false;
+      co_await sleep_until(client.loop, retry_time, options.cancellation);
     }
+    if (reply.release() < view.number) co_return false;
   }
   co_return true;
 }
