@@ -67,3 +67,17 @@ snapshot held two versions of each file, failed 2 of 12 runs. Printing every sam
 - After a switchover, the former primary was filled completely in 2 of 36 runs, because it labelled an older snapshot that it had already retired. 0 of 60 after.
 
 Three campaign rounds at once on two cores miss their progress limits. `scripts/test.sh` runs one.
+
+## Before 0.4.1
+
+The tests that 0.4.0 added ran twice with stalled threads, in windows of up to 300 and 800 ms, without a failure. Forced orders and distributions found more:
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_crossing_moves_do_not_wait_for_a_timeout`, 1 of 9 runs | Between 3 and 9 of its 20 moves wait 1.1 s for cached entries, by chance, and 10 exceed the limit on the median | 100 moves, of which 4 to 25 waited in 60 runs. Nine in ten must also beat the timeout of 1.2 s |
+| `test_releases_are_visible_after_the_cache_disk_has_failed` | Probably [a busy copy](bugs/busy-copy-fails-first-read.md) | The client asks again |
+| `test_refused_writes.py` on an emulated CPU | Writing 1.6 MB took longer than the second after which a mount checks the quota, so the test never reached its case | The quota and the writes are 16 times smaller. All three cases still fail with 0.3.0 |
+| `test_kill_ends_a_creation_that_waits_behind_another`, by reading | A page fault of the starting shell could pass for its wait, and an unexpected pass is a failure | It waits for the shell's start |
+| The `O_PATH` tests, 6 of 18 with three cells and ten busy loops on one core | The scan of `/proc` takes 10 to 60 ms of CPU time, which took up to 2 s at a share of 4%. At a smaller share it probably outlasts the idle time | None: the tests are right, and the README lists the delay |
+| `test_path_is_found_during_consecutive_releases` | Not reproduced in 21 runs, 6 of them with stalls. A stall of over 1 s is a known issue | None: it runs alone |
+| `test_logins_in_an_outage...`, 3.08 s once | The hook waits 1.8 s, and the rest is CPU time. It took 2.4 s at a load average of 97 | None: it runs alone |
