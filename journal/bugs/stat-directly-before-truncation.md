@@ -1,6 +1,7 @@
 # `stat` missed an append directly before a truncation
 
 - **Found by** `test_stat_during_a_truncation_shows_an_acknowledged_append`, which failed twice on overloaded CPUs. 0.3.0 has the bug too.
+  The independent record of requests found it again, with a load in which about 1% of the sizes were stale. With the fix, none of 7,974 was.
 - **Symptom:** `stat` of a closed file showed the size from before another machine's acknowledged append, while `truncate` began on its mount.
 - **Cause:** during a truncation, Linux 7.3 reports its own size instead of a reply's larger one. This was found by experiment; a smaller one is reported.
   [The earlier fix](size-during-own-truncation.md) delays GETATTR once SETATTR has arrived. But the truncation can begin earlier, or between the reply and its caller's next run.

@@ -16,6 +16,7 @@ constexpr Duration kWriteActivityDuration = 1s;
 constexpr Duration kResizePollInterval = 2ms;
 // The probe's path leads through the file system that holds the mount, which may not answer.
 constexpr Duration kStatProbeTimeout = 1s;
+constexpr Duration kExtensionPollInterval = 200us;
 constexpr uint64_t kStatfsBlockBytes = 4096;
 // What df shows as free in a volume without a quota.
 constexpr uint64_t kUnlimitedFreeBytes = uint64_t{1} << 44;
@@ -102,6 +103,34 @@ Task<Result<client::Status>> prepare_status_reply(Request& request, bool needs_o
     std::ignore = co_await request.mount.file_coherence.update_file(*file, options);
   }
   co_return co_await get_current_status(request, needs_only_size);
+}
+
+// Whether the kernel's size may lack an append that has got its reply. On a shared mount, the
+// kernel needs the mode from each GETATTR, so reply_after_extension does not apply.
+bool has_unapplied_append(const Request& request) {
+  const KernelFile& kernel = request.node->kernel_file;
+  return !request.mount.options.is_shared && kernel.has_readers() && kernel.may_append() &&
+         kernel.has_unapplied_extension(/*size=*/0);
+}
+
+// stat reports a reply's size even if the kernel ignores it, but sendfile ends at the kernel's own.
+// So the reply waits until that has reached it. Further appends may outdate the reply meanwhile, so
+// an invalidation makes the kernel ignore it.
+Task<Result<>> reply_after_extension(Request& request, pb::Attributes stored_attributes) {
+  MountState& mount = request.mount;
+  Node& node = *request.node;
+  const auto file = node.open_state.lock();
+  store_attributes(mount, node, stored_attributes);
+  const struct stat attributes = node.attributes;
+  const uint64_t size = attributes.st_size;
+  const TimePoint deadline = Clock::now() + kStatProbeTimeout;
+  while (file->get_size() >= size && Clock::now() < deadline) {
+    const auto kernel_size = co_await mount.size_probes.read_kernel_size(node.id, deadline);
+    if (!kernel_size || *kernel_size >= size) break;
+    co_await mount.loop.sleep_for(kExtensionPollInterval);
+  }
+  mount.kernel_cache.try_invalidate_attributes(node);
+  co_return request.send_reply(fuse_reply_attr, &attributes, 0.0);
 }
 
 // The kernel drops all pages of a file when it sees a new modification time, even after a local
@@ -194,6 +223,8 @@ Task<Result<>> handle_getattr(Request& request, std::optional<uint64_t> handle_i
         CO_TRY(co_await request.client.read_file(node.view, node.inode, /*offset=*/0, /*length=*/1,
                                                  request.get_call_options()));
       }
+      if (!handle_id && has_unapplied_append(request))
+        co_return co_await reply_after_extension(request, status->attributes);
       timeout = handle_id ? update_attributes_for_read(request.mount, node, *status)
                           : update_attributes(request.mount, node, *status);
       const InodeId parent{status->attributes.parent()};

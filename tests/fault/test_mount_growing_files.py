@@ -74,9 +74,8 @@ def test_file_that_is_opened_after_a_lazy_unmount_grows(start_cell, start_mount)
         assert read_with_sendfile(file.fileno(), 1000, 0) == 2 * RECORD
 
 
-@mark_known_issue("fstat can report a size that the kernel has not stored", is_race=True)
-def test_sendfile_reaches_the_size_from_fstat_during_local_appends(cell, start_mount):
-    path = start_mount(cell, cell.create_volume()).path / "log"
+def check_sendfile_after_fstat(mount):
+    path = mount.path / "log"
     path.write_bytes(RECORD)
     end_time = time.monotonic() + LOAD_DURATION_S
 
@@ -91,6 +90,16 @@ def test_sendfile_reaches_the_size_from_fstat_during_local_appends(cell, start_m
             size = os.fstat(file.fileno()).st_size
             assert read_with_sendfile(file.fileno(), 1, size - 1) == RECORD[-1:]
         appender.result()
+
+
+def test_sendfile_reaches_the_size_from_fstat_during_local_appends(cell, start_mount):
+    check_sendfile_after_fstat(start_mount(cell, cell.create_volume()))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
+@mark_known_issue("fstat can report a size that the kernel has not stored", is_race=True)
+def test_sendfile_reaches_the_size_from_fstat_on_a_shared_mount(cell, start_mount):
+    check_sendfile_after_fstat(start_mount(cell, cell.create_volume(), "--shared"))
 
 
 @mark_known_issue("the kernel caches such an append at its own end of the file", is_race=True)
