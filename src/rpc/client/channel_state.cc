@@ -370,8 +370,11 @@ void Channel::State::start_refusal_timer() {
   refusal_timer_.start_at(std::max(queue_time, establish_time_) + credit_timeout_, [this] {
     if (!is_credit_withheld()) return;
     const auto self = shared_from_this();
-    for (QueuedCall& queued : queue_.pop_withheld(Clock::now() - credit_timeout_))
+    for (QueuedCall& queued : queue_.pop_withheld(Clock::now() - credit_timeout_)) {
+      // Otherwise each retry would restart the silence, and a dead connection get no ping.
+      if (is_established) silence_.record_call_timeout(Clock::now());
       queued.call.on_reply(make_local_refusal());
+    }
     start_refusal_timer();
   });
 }

@@ -250,21 +250,51 @@ TEST_F(ChannelTest, ClosesOnlyAWhollySilentConnection) {
   EXPECT_OK(wait_for_reply(slow_reply));
 }
 
-TEST_F(ChannelTest, ReservationFailsWhenTheServerStaysSilent) {
-  const auto blocking_method = declare_method(kCustom.id(), pb::CALL_CLASS_LEASE);  // Never shed.
-  std::promise<void> release;
-  const auto is_blocked = std::make_shared<std::atomic<bool>>();
-  server_->add_raw_handler(blocking_method,
-                           [is_blocked, released = release.get_future().share()](Call, auto) {
-                             *is_blocked = true;
-                             released.wait();
-                           });
-  start_server();
+class SilentServerTest : public RpcTest {
+ protected:
+  SilentServerTest() {
+    server_->add_raw_handler(
+        blocking_method_,
+        [is_blocked = is_blocked_, released = release_.get_future().share()](Call, auto) {
+          *is_blocked = true;
+          released.wait();
+        });
+    start_server();
+  }
+
+  // Until the test ends.
+  void block_server(Channel& channel) {
+    ASSERT_OK(call_method(channel));
+    start_call(channel, blocking_method_);
+    wait_until([&] { return is_blocked_->load(); });
+    run_loop_for(100ms);  // An unread probe would let a large request begin.
+  }
+
+ private:
+  // Never shed.
+  const pb::MethodDeclaration blocking_method_ = declare_method(kCustom.id(), pb::CALL_CLASS_LEASE);
+  const std::shared_ptr<std::atomic<bool>> is_blocked_ = std::make_shared<std::atomic<bool>>();
+  std::promise<void> release_;
+};
+
+TEST_F(SilentServerTest, RepeatedCallWithoutCreditFails) {
+  pb::UserCaps caps;
+  (*caps.mutable_by_user())["user1"].set_bytes_per_s(1);
+  server_->set_user_caps(caps);
+  const auto channel = open_channel("1");
+  const std::string text(kMiB, 'x');
+  wait_until([&] {
+    const Reply reply = wait_for_reply(start_call(*channel, kEcho, text));
+    return !reply && reply.error().detail == Channel::kNoCreditDetail;
+  });
+  const auto blocking_channel = open_channel("2");
+  block_server(*blocking_channel);
+  EXPECT_THAT(call_method(*channel, kEcho, text).error().message, HasSubstr("no response"));
+}
+
+TEST_F(SilentServerTest, ReservationFailsWhenTheServerStaysSilent) {
   const auto channel = open_channel();
-  ASSERT_OK(call_method(*channel));
-  start_call(*channel, blocking_method);
-  wait_until([&] { return is_blocked->load(); });
-  run_loop_for(100ms);  // An unread probe would let the large request begin.
+  block_server(*channel);
   const auto result = std::make_shared<std::optional<ErrorCode>>();
   channel->reserve_credit(kEcho, make_payload(std::string(kMiB, 'x')), TimePoint::max(),
                           [result](const auto& credit) { *result = get_error_code(credit); });
