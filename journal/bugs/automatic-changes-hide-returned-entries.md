@@ -11,6 +11,7 @@ The same happened to a volume whose move ended while the location servers were d
 No rule of the state machine has changed.
 
 **Failed attempt.** Waiting only for the caller's own entries failed in 3 of 12 runs: a move's target reports the completion too, and can lack the lost entry.
+Waiting only for the servers that had reported to the member still failed once in about 40 runs: a server can reconnect later than the target.
 
 **Limits.** A server that is down during the recovery returns its entries too late for a change that the database makes meanwhile, as the known issues say. By reading, that includes a purge that falls due.
 

@@ -73,4 +73,10 @@ bool ReportedPositions::is_return_pending(uint64_t vouch_generation) const {
   });
 }
 
+bool ReportedPositions::has_returned(const std::string& server, uint64_t vouch_generation) const {
+  const std::scoped_lock lock(mutex_);
+  const auto report = reports_.find(server);
+  return report != reports_.end() && report->second.returned_generation >= vouch_generation;
+}
+
 }  // namespace cellfs::location

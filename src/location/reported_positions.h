@@ -24,6 +24,8 @@ class ReportedPositions {
   pb::Freshness find_latest_position(const pb::DatabaseCounters& counters) const;
   // Whether a running file server has yet to return what that vouch has lost.
   bool is_return_pending(uint64_t vouch_generation) const;
+  // Whether `server` has reported that it has returned what that vouch lost.
+  bool has_returned(const std::string& server, uint64_t vouch_generation) const;
 
  private:
   struct Report {

@@ -27,9 +27,16 @@ bool RollbackGuard::awaits_first_reports() const {
              });
 }
 
-bool RollbackGuard::awaits_returns() const {
+// A silent server counts too: it may have yet to reconnect to a member that has just started.
+bool RollbackGuard::awaits_all_returns() const {
+  const Database& database = replica_.get_database();
   return Clock::now() < replica_.get_vouch_time() + kMaxReturnDuration &&
-         positions_.is_return_pending(replica_.get_database().counters.vouch_generation());
+         std::ranges::any_of(
+             database.servers,
+             [&](const auto& item) {
+               return item.second.kind() == pb::SERVER_KIND_FILE &&
+                      !positions_.has_returned(item.first, database.counters.vouch_generation());
+             });
 }
 
 Task<Result<>> RollbackGuard::check_call(const auth::Identity& caller, TimePoint deadline) {
@@ -39,8 +46,10 @@ Task<Result<>> RollbackGuard::check_call(const auth::Identity& caller, TimePoint
   const pb::Freshness position = positions_.find_latest_position(counters);
   // The member may only lag behind the sync site.
   if (has_lost_changes(counters, position)) CO_TRY(co_await replica_.synchronize(deadline));
-  if ((!caller.has_role(pb::ROLE_SERVER) && awaits_returns()) ||
-      has_lost_changes(counters, position))
+  const bool awaits_return = !caller.has_role(pb::ROLE_SERVER) &&
+                             Clock::now() < replica_.get_vouch_time() + kMaxReturnDuration &&
+                             positions_.is_return_pending(counters.vouch_generation());
+  if (awaits_return || has_lost_changes(counters, position))
     co_return make_busy_error(kRetryDelay, "file servers are returning lost location changes");
   co_return {};
 }
@@ -50,8 +59,10 @@ Task<Result<>> RollbackGuard::check_completions(const auth::Identity& caller,
   CO_TRY(co_await replica_.synchronize(deadline));
   CO_TRY(co_await check_call(caller, deadline));
   // A move's target can report the completion, while only its source has the lost entry.
-  if (vouch_generation >= replica_.get_database().counters.vouch_generation() && !awaits_returns())
+  if (vouch_generation >= replica_.get_database().counters.vouch_generation() &&
+      !awaits_all_returns()) {
     co_return {};
+  }
   co_return make_error(ErrorCode::kStale, "file servers have yet to return their entries");
 }
 

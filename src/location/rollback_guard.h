@@ -22,7 +22,7 @@ class RollbackGuard {
 
  private:
   bool awaits_first_reports() const;
-  bool awaits_returns() const;
+  bool awaits_all_returns() const;
 
   Replica& replica_;
   const ReportedPositions& positions_;
