@@ -8,7 +8,7 @@ Found by the independent test of [an earlier fix](aborted-handoff-deletes-standb
 
 **Fix.** The removal is planned only while that disk is not stalled.
 
-**Limits.** A disk that sticks during the removal, or less than 2 s before it, still blocks the fill. The move may also choose the stuck disk, and then waits until it is cancelled.
+**Limits.** A disk that sticks during the removal, or less than 2 s before it, still blocks the fill.
 
 **Cost.** None.
 

@@ -215,6 +215,12 @@ Result<> ServedPartition::handle_rollback(const std::function<Result<>()>& mark_
   return save_state();
 }
 
+bool ServedPartition::is_stalled() const {
+  // A busy disk answers far sooner, since its queue bounds what is in the device.
+  constexpr Duration kMaxWriteWait = 2s;
+  return storage_->get_write_wait() >= kMaxWriteWait;
+}
+
 Result<> ServedPartition::check_usable() const {
   const auto make_offline_error = [&](std::string_view reason) {
     return make_error(ErrorCode::kOffline, "partition {} {}", directory_.string(), reason);

@@ -56,6 +56,8 @@ class ServedPartition {
   bool is_retired() const { return is_retired_; }
   // kOffline if the partition has failed, is retired or is rolled back.
   Result<> check_usable() const;
+  // Whether a write has waited longer than it does on a disk that is only busy.
+  bool is_stalled() const;
 
   // These block. The saved state includes a detected rollback and a retirement.
   std::vector<Path> list_added_directories();

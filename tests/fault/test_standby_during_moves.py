@@ -115,15 +115,38 @@ def test_evicted_standby_outlasts_an_aborted_handoff_to_its_server(cell, tmp_pat
     assert cell.read_file(f"{name}:/file") == b"on both disks"
 
 
-@pytest.fixture
-def large_disk_path(tmp_path):
-    """A server chooses a partition at random, weighted by free space, so it chooses this one."""
-    path = tmp_path / "large"
+def mount_tmpfs(path, size):
     path.mkdir()
-    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16p", "cellfs-test", path]).returncode:
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "cellfs-test",
+                       path]).returncode:
         pytest.skip("requires the right to mount a tmpfs")
     yield path
     subprocess.run(["umount", "--lazy", path], check=True)
+
+
+@pytest.fixture
+def large_disk_path(tmp_path):
+    """A server chooses a partition at random, weighted by free space, so it chooses this one."""
+    yield from mount_tmpfs(tmp_path / "large", "16p")
+
+
+@pytest.fixture
+def small_disk_path(tmp_path):
+    yield from mount_tmpfs(tmp_path / "small", "128m")
+
+
+def test_move_avoids_a_stuck_disk(small_disk_path, cell, tmp_path):
+    disk = FaultyDisk(cell, tmp_path)
+    name = create_volume_with_standby(cell, "file-0", FAULTY_SERVER)
+    cell.run("partition", "add", FAULTY_SERVER, small_disk_path)
+    disk.write_settings(is_stuck=1)
+    try:
+        cell.write_file(f"{name}:/file", b"evicts the standby")
+        wait_until(lambda: f"{disk.path} has been waiting" in str(cell.run_json("status")))
+        cell.run("volume", "move", name, FAULTY_SERVER, "--timeout", 60)
+        assert cell.read_file(f"{name}:/file") == b"evicts the standby"
+    finally:
+        disk.write_settings()
 
 
 def test_former_standby_on_a_stuck_disk_does_not_block_the_next_fill(

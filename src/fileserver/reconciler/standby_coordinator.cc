@@ -16,14 +16,8 @@ constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 1s;
 constexpr Duration kMaxUrgentRetryDelay = 50ms;
 constexpr Duration kMinStallDuration = 500ms;
-// A busy disk answers far sooner, since its queue bounds what is in the device.
-constexpr Duration kMaxWriteWait = 2s;
 constexpr Duration kDemandPollInterval = 2ms;
 constexpr size_t kSweepBatchSize = 64;
-
-bool is_stalled(const ServedPartition* partition) {
-  return partition->get_storage().get_write_wait() >= kMaxWriteWait;
-}
 
 }  // namespace
 
@@ -105,7 +99,8 @@ void StandbyCoordinator::advance_time(TimePoint now) {
       if (is_primary_silent(pair, now)) schedule_pair(pair);
     }
   }
-  const auto stalled_count = std::ranges::count_if(context_.volumes.get_partitions(), is_stalled);
+  const auto stalled_count =
+      std::ranges::count_if(context_.volumes.get_partitions(), &ServedPartition::is_stalled);
   if (std::exchange(stalled_partition_count_, stalled_count) < stalled_count) {
     for (auto& [id, pair] : pairs_) schedule_pair(pair);
   }
@@ -174,9 +169,9 @@ PairFacts StandbyCoordinator::collect_facts(Pair& pair) {
       .has_lease = pair.mirrored && pair.link->has_lease(),
       .has_resigned = pair.has_resigned,
       .is_disk_stalled =
-          pair.mirrored && is_stalled(pair.mirrored->copy.partition) &&
+          pair.mirrored && pair.mirrored->copy.partition->is_stalled() &&
           pair.link->get_stall_duration(pair.mirrored->standby_store.store_id()) == 0s,
-      .is_standby_disk_stalled = local.standby && is_stalled(local.standby.partition),
+      .is_standby_disk_stalled = local.standby && local.standby.partition->is_stalled(),
       .demand = *pair.demands.rbegin(),
       .is_primary_silent = is_silent,
       .reaches_majority = location_.get_current_time() >= pair.silence_time,

@@ -190,7 +190,8 @@ Result<ServedPartition*> LocalVolumes::choose_partition(uint64_t store_id,
     if (store_id != 0 && partition->get_store_id() != store_id) continue;
     if (!partition->check_usable()) continue;
     const uint64_t available_bytes = partition->get_storage().get_space_usage().available_bytes;
-    const uint64_t weight = available_bytes < required_bytes ? 1 : available_bytes + 1;
+    const bool is_suitable = available_bytes >= required_bytes && !partition->is_stalled();
+    const uint64_t weight = is_suitable ? available_bytes + 1 : 1;
     total_weight += weight;
     if (generate_random_id() % total_weight < weight) chosen = partition;
   }
