@@ -170,6 +170,32 @@ def test_former_standby_on_a_stuck_disk_does_not_block_the_next_fill(
     assert cell.read_file(f"{name}:/file") == b"on both servers"
 
 
+def test_stalled_removal_of_a_former_standby_does_not_block_the_next_fill(
+        large_disk_path, cell, tmp_path):
+    disk = FaultyDisk(cell, tmp_path)
+    name = create_volume_with_standby(cell, "file-0", FAULTY_SERVER)
+    cell.run("partition", "add", FAULTY_SERVER, large_disk_path)
+    disk.kill_server()
+    cell.write_file(f"{name}:/file", b"evicts the standby")
+    with contextlib.ExitStack() as stack:
+        stack.callback(disk.write_settings)
+        with cell.start_command("volume", "move", name, FAULTY_SERVER, "--timeout", 60) as move:
+            wait_until(lambda: cell.run_json("job", "list"))
+            cell.pause_node("file-0")
+            try:
+                disk.restart_server()
+                disk.write_settings(is_stuck=1)  # The removal is its next commit.
+            finally:
+                cell.resume_node("file-0")
+        assert move.returncode == 0
+        assert wait_for_standby(cell, name)["server"] == FAULTY_SERVER
+        cell.write_file(f"{name}:/file", b"on both servers")
+    wait_until(lambda: count_stored_copies(cell, FAULTY_SERVER) == 1)
+    wait_for_standby(cell, name)
+    cell.kill_node(FAULTY_SERVER)
+    assert cell.read_file(f"{name}:/file") == b"on both servers"
+
+
 @mark_known_issue("a mount with an open file confirms the handover too late", is_race=True)
 def test_move_to_the_standby_does_not_delay_writes_for_a_lease(cell, start_mount):
     name = create_volume_with_standby(cell, "file-0", "file-1")

@@ -171,7 +171,7 @@ PairFacts StandbyCoordinator::collect_facts(Pair& pair) {
       .is_disk_stalled =
           pair.mirrored && pair.mirrored->copy.partition->is_stalled() &&
           pair.link->get_stall_duration(pair.mirrored->standby_store.store_id()) == 0s,
-      .is_standby_disk_stalled = local.standby && local.standby.partition->is_stalled(),
+      .is_standby_disk_stalled = copies_.has_stalled_copy(local),
       .demand = *pair.demands.rbegin(),
       .is_primary_silent = is_silent,
       .reaches_majority = location_.get_current_time() >= pair.silence_time,

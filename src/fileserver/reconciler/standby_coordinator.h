@@ -88,6 +88,7 @@ class StandbyCoordinator final : public StandbyControl {
   void detach_mirror(Pair& pair, bool is_acknowledgeable);
   Task<Result<>> unpair_copy(Pair& pair);
   Task<Result<>> demote_copy(Pair& pair);
+  Task<Result<>> drop_standby_copy(LocalVolume& local);
   Task<Result<>> compare_with_peer(Pair& pair);
   // Returns once the volume has the entry that resulted. Proposals are sent in batches.
   Task<Result<>> propose_change(Pair& pair, pb::StandbyChange change);

@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "base/log.h"
+#include "fileserver/jobs/cancellation.h"
 #include "fileserver/jobs/move_protocol.h"
 #include "fileserver/jobs/transfer_permit.h"
 #include "fileserver/reconciler/standby_coordinator.h"
@@ -73,7 +74,7 @@ Task<Result<>> StandbyCoordinator::run_step(Pair& pair, PairStep step, PairFacts
     case PairStep::kActivate:
       co_return co_await activate_copy(pair, facts);
     case PairStep::kDropStandby:
-      co_return co_await copies_.drop_copy(local);
+      co_return co_await drop_standby_copy(local);
     default:
       co_return {};
   }
@@ -268,6 +269,15 @@ Task<Result<>> StandbyCoordinator::demote_copy(Pair& pair) {
   }
   context_.volumes.publish_volume(local);
   co_return {};
+}
+
+// A removal that stalls continues in the background, so that it does not block a primary's steps.
+// It holds the standby's lock until it ends.
+Task<Result<>> StandbyCoordinator::drop_standby_copy(LocalVolume& local) {
+  return run_interruptible(context_.loop, copies_.drop_copy(local), [this, &local]() -> Result<> {
+    if (!local.read_write || !copies_.has_stalled_copy(local)) return {};
+    return make_error(ErrorCode::kUnavailable, "the disk of the former standby is stalled");
+  });
 }
 
 Task<Result<>> StandbyCoordinator::compare_with_peer(Pair& pair) {

@@ -83,7 +83,7 @@ struct PairFacts {
   bool has_lease = false;
   bool has_resigned = false;
   bool is_disk_stalled = false;          // The primary's, and not the standby's.
-  bool is_standby_disk_stalled = false;  // The disk of `standby`, on this server.
+  bool is_standby_disk_stalled = false;  // Of `standby` or its replacement, on this server.
   JobDemand demand = JobDemand::kNone;
 
   bool is_primary_silent = false;  // The lease that this server granted has expired.

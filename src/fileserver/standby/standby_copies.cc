@@ -171,6 +171,13 @@ Task<Result<>> StandbyCopies::drop_copy(LocalVolume& local) {
   co_return co_await remove_copy(local, local.standby);
 }
 
+bool StandbyCopies::has_stalled_copy(const LocalVolume& local) {
+  const auto is_stalled = [](const StoredCopy& copy) {
+    return copy && copy.partition->is_stalled();
+  };
+  return local.standby && (is_stalled(local.standby) || is_stalled(volumes_[local.id].replacement));
+}
+
 Task<Result<>> StandbyCopies::demote_copy(LocalVolume& local) {
   // The primary's disk has returned after another one got the standby.
   if (local.standby.is_usable() &&

@@ -33,6 +33,8 @@ class StandbyCopies {
   // Makes the copy of a promoted standby the read-write one. Without `is_current`, it is offline.
   Task<Result<>> activate_copy(LocalVolume& local, bool is_current, bool inherits_leases);
   Task<Result<>> drop_copy(LocalVolume& local);
+  // Whether drop_copy would wait for a stalled disk.
+  bool has_stalled_copy(const LocalVolume& local);
   // Makes the copy of a replaced primary the standby, unless this server has a newer one.
   Task<Result<>> demote_copy(LocalVolume& local);
   // Revokes the lease of a copy that has failed, so that the primary of an idle volume notices.
