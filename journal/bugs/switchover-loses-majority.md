@@ -10,7 +10,8 @@ does this, so a primary keeps the earlier order with a standby of 0.3.0.
 
 **Regression,** found by the independent test of this fix. A primary of 0.3.0 lacks `AnnouncePromotion`, so each move from it revoked the lease and evicted the other standbys.
 Such a primary has stopped before it proposes, so its `kUnsupported` now counts as the confirmation. This was checked by hand, since the tests have no programs of 0.3.0.
-The eviction remains if only the standby's connections to the primary are cut.
+A later review asked whether a restarted standby could misread that error. It cannot: the only other proposer is the standby, after it has revoked the lease and seen it expire.
+[A one-way cut](one-way-cut-evicts-standbys.md) caused the same eviction.
 
 **Cost.** One or two calls for each exchange of roles, instead of a linearizable read. If the primary fails at that moment, the volume waits up to 2.5 s, and the revocation evicts the other
 standbys between the two servers.

@@ -12,6 +12,7 @@ import pytest
 from support.cell import wait_until
 from support.faulty_disk import FAULTY_SERVER, FaultyDisk
 from support.known_issues import mark_known_issue
+from support.node_firewall import NodeFirewall
 from support.volumes import (count_stored_copies, get_tree, replace_disk, show_volume,
                              wait_for_jobs, wait_for_standby)
 
@@ -194,6 +195,19 @@ def test_stalled_removal_of_a_former_standby_does_not_block_the_next_fill(
     wait_for_standby(cell, name)
     cell.kill_node(FAULTY_SERVER)
     assert cell.read_file(f"{name}:/file") == b"on both servers"
+
+
+def test_move_to_the_standby_keeps_the_lease_if_its_connections_are_cut(client_network, cell):
+    firewall = NodeFirewall(cell, "file-1")
+    name, other_name = (create_volume_with_standby(cell, "file-0", "file-1") for _ in range(2))
+    cell.write_file(f"{name}:/file", b"before")
+    cell.write_file(f"{other_name}:/file", b"a catch-up cannot fetch this during the cut")
+    with firewall.drop_packets("file-0"):
+        cell.run("volume", "move", name, "file-1")
+        assert cell.read_file(f"{name}:/file") == b"before"
+        cell.write_file(f"{name}:/file", b"after")
+        assert show_volume(cell, other_name)["standby"]["is_in_sync"]
+    assert cell.read_file(f"{name}:/file") == b"after"
 
 
 @mark_known_issue("a mount with an open file confirms the handover too late", is_race=True)

@@ -56,6 +56,7 @@ class StandbyCoordinator final : public StandbyControl {
     std::shared_ptr<const ServiceEnd> service_end = std::make_shared<ServiceEnd>();
     // The term whose primary has stopped serving, and whether it has ended all callbacks.
     std::pair<uint64_t, bool> peer_service_end;
+    uint64_t peer_stopped_term = 0;  // The last one whose primary has announced that it stopped.
     std::multiset<JobDemand> demands{JobDemand::kNone};
     bool needs_full_copy = false;
     TimePoint base_time{};    // When the base of the next catch-up last advanced.
@@ -99,7 +100,8 @@ class StandbyCoordinator final : public StandbyControl {
   void resign_copy(Pair& pair);
   Task<bool> await_callback_end(std::shared_ptr<const ServiceEnd> end);
   ReplyTask<pb::AnnouncePromotion> announce_promotion(std::string server,
-                                                      std::shared_ptr<const pb::VolumeEntry> entry);
+                                                      std::shared_ptr<const pb::VolumeEntry> entry,
+                                                      bool has_stopped_serving);
   ReplyTask<pb::AnnouncePromotion> handle_announcement(std::string caller,
                                                        pb::AnnouncePromotion::Request request);
   Task<> await_former_primary(Pair& pair);

@@ -55,9 +55,6 @@ Task<Result<>> StandbyCoordinator::run_step(Pair& pair, PairStep step, PairFacts
     case PairStep::kResign:
       co_return co_await propose_promotion(pair, facts);
     case PairStep::kDemote:
-      // The standby may not reach the database.
-      if (pair.mirrored && local.entry && local.entry->promoted_term() == pair.mirrored->term)
-        spawn_task(announce_promotion(pair.link->get_server(), local.entry), [](const auto&) {});
       co_return co_await demote_copy(pair);
     case PairStep::kMarkRolledBack:
       CO_TRY(
@@ -251,7 +248,15 @@ Task<Result<>> StandbyCoordinator::unpair_copy(Pair& pair) {
 // The commits that the standby lacks were never acknowledged. The next fill discards them.
 Task<Result<>> StandbyCoordinator::demote_copy(Pair& pair) {
   LocalVolume& local = *pair.local;
+  const bool is_standby_promoted =
+      pair.mirrored && local.entry && local.entry->promoted_term() == pair.mirrored->term;
   stop_serving(pair);
+  // The standby may reach neither the database nor this server.
+  if (is_standby_promoted) {
+    spawn_task(
+        announce_promotion(pair.link->get_server(), local.entry, /*has_stopped_serving=*/true),
+        [](const auto&) {});
+  }
   // A tool would keep renewing its claim, which blocks mutations if the volume returns.
   for (const ClaimGrant& grant : context_.claims.list_claims()) {
     if (grant.request.volume == local.id && grant.request.connection != nullptr)

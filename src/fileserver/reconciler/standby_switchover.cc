@@ -71,10 +71,11 @@ Task<bool> StandbyCoordinator::await_callback_end(std::shared_ptr<const ServiceE
 }
 
 ReplyTask<pb::AnnouncePromotion> StandbyCoordinator::announce_promotion(
-    std::string server, std::shared_ptr<const pb::VolumeEntry> entry) {
+    std::string server, std::shared_ptr<const pb::VolumeEntry> entry, bool has_stopped_serving) {
   CO_TRY_ASSIGN(rpc::Channel* const peer, context_.peers.get_channel(server));
   pb::AnnouncePromotion::Request request;
   *request.mutable_volume() = *entry;
+  request.set_has_stopped_serving(has_stopped_serving);
   co_return co_await peer->call_until_admitted<pb::AnnouncePromotion>(
       request, Clock::now() + kStandbyLeaseDuration);
 }
@@ -89,6 +90,8 @@ ReplyTask<pb::AnnouncePromotion> StandbyCoordinator::handle_announcement(
   Pair& pair = found->second;
   if (pair.mirrored && pair.mirrored->term == term && caller == pair.link->get_server())
     resign_copy(pair);
+  if (request.has_stopped_serving() && caller == promoted.standby().server())
+    pair.peer_stopped_term = term;
   // An entry from before a vouch would miss this server's reports.
   if (const auto entry = pair.local->entry;
       entry && entry->standby_term() == term && entry->standby().is_in_sync() &&
@@ -109,9 +112,11 @@ Task<> StandbyCoordinator::await_former_primary(Pair& pair) {
   const auto entry = pair.local->entry;
   const VolumeId id = pair.local->id;
   if (Clock::now() < copies_.get_grantor(id).get_expiry()) {
-    const auto reply = co_await announce_promotion(entry->standby().server(), entry);
+    const auto reply = co_await announce_promotion(entry->standby().server(), entry,
+                                                   /*has_stopped_serving=*/false);
     // A primary without this method has stopped serving before it proposed the promotion.
-    if (reply || reply.error().code == ErrorCode::kUnsupported) {
+    if (reply || reply.error().code == ErrorCode::kUnsupported ||
+        pair.peer_stopped_term == entry->promoted_term()) {
       pair.peer_service_end = {entry->promoted_term(), reply && reply->has_ended_callbacks()};
       co_return;
     }
