@@ -198,6 +198,32 @@ def test_move_to_the_standby_keeps_serving_if_its_commit_loses_the_majority(cell
         assert path.read_bytes() == b"contents"
 
 
+def test_move_does_not_promote_a_standby_that_failed_while_the_majority_was_lost(cell, start_mount):
+    name = create_pair(cell)
+    cell.write_file(f"{name}:/file", b"contents")
+    frozen = start_mount(cell, name)
+    (frozen.path / "file").read_bytes()
+    # The move first waits 5 s for the lease of the frozen mount.
+    with frozen.freeze(), cell.start_command("volume", "move", name, "file-2") as move:
+        wait_until(lambda: cell.run_json("job", "list"))
+        cell.create_volume("--server", "file-1")  # Waits until the server has the job.
+        cell.pause_node("location-0")
+        try:
+            time.sleep(7)
+            cell.pause_node("file-2")
+        finally:
+            cell.resume_node("location-0")
+            move.kill()
+    try:
+        wait_until(lambda: not show_volume(cell, name)["standby"]["is_in_sync"])
+        assert show_volume(cell, name)["server"] == "file-1"
+        assert cell.read_file(f"{name}:/file") == b"contents"
+    finally:
+        cell.resume_node("file-2")
+    wait_for_jobs(cell)
+    assert cell.read_file(f"{name}:/file") == b"contents"
+
+
 def test_replacement_of_a_standby_does_not_cancel_its_takeover(cell):
     name = create_pair(cell)
     cell.write_file(f"{name}:/file", b"contents")

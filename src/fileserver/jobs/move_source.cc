@@ -84,6 +84,10 @@ class MoveSender {
   // Returns when the standby's term has ended. A promotion also ends the job.
   Task<Result<>> attempt_switchover() {
     CO_TRY(co_await prepare_departure());
+    // A proposal cannot be withdrawn, and the standby may fail while it waits for a majority.
+    while (!co_await context_.standbys->confirm_majority()) {
+      if (!local_.is_job_active(entry_.job().id())) co_return {};
+    }
     // This commit waits for the standby, and so gets one evicted that has just failed.
     CO_TRY(co_await run_until_cancelled(
         context_.volumes.commit(copy_, [](volume::Transaction& transaction) {

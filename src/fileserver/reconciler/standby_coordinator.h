@@ -30,6 +30,7 @@ class StandbyCoordinator final : public StandbyControl {
 
   Task<Result<ScopeGuard>> impose_demand(VolumeId id, uint64_t job_id, JobDemand demand,
                                          TimePoint deadline) override;
+  Task<Result<>> confirm_majority() override;
   void discard_standby(VolumeId id, uint64_t term) override;
 
  private:
@@ -96,7 +97,6 @@ class StandbyCoordinator final : public StandbyControl {
   Task<> send_proposals();
 
   Task<Result<>> propose_promotion(Pair& pair, PairFacts facts);
-  Task<Result<>> confirm_majority();
   void resign_copy(Pair& pair);
   Task<bool> await_callback_end(std::shared_ptr<const ServiceEnd> end);
   ReplyTask<pb::AnnouncePromotion> announce_promotion(std::string server,
