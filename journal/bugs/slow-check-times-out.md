@@ -16,4 +16,4 @@ A counter in `resolve_node` showed under eight retries for any node, so concurre
 
 **Test.** `test_slow_checks.py`.
 
-**Correction, by reading.** Its independent test saw that one check that hangs forever would make every later one fail at once, after 5 idle minutes. A check now also counts from its own start. No test shows that.
+**Correction, by reading.** Its independent test saw that one check that hangs forever would make every later one fail at once, after 5 idle minutes. A check now also counts from its own start. `WorkersTest.StallOfAnEarlierCheckDoesNotCountForALaterOne` shows that.

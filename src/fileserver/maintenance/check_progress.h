@@ -12,9 +12,9 @@ template <typename T>
 Task<Result<T>> run_until_check_stalls(Context& context, StoredCopy copy, Task<Result<T>> task) {
   const auto check_progress = [&context, copy, start_time = Clock::now()]() -> Result<> {
     TRY(check_not_stalled(copy));
-    // An earlier check can hang forever, and the other threads may have been idle since.
-    const Duration duration = context.workers.get_stall_duration(*copy.partition, WorkKind::kCheck);
-    if (std::min(duration, Clock::now() - start_time) <= kStallTimeout) return {};
+    const Duration duration =
+        context.workers.get_stall_duration(*copy.partition, WorkKind::kCheck, start_time);
+    if (duration <= kStallTimeout) return {};
     return make_error(ErrorCode::kTimeout, "the partition's checks made no progress for {} s",
                       to_seconds(kStallTimeout));
   };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <map>
 
@@ -46,11 +47,13 @@ class Workers {
     co_return co_await completion;
   }
 
-  // For how long pending dumps or checks of the partition have all been blocked.
-  Duration get_stall_duration(const ServedPartition& partition, WorkKind kind) const {
+  // For how long pending dumps or checks of the partition have all been blocked since
+  // `start_time`. Earlier work can hang forever, and the other threads may have been idle since.
+  Duration get_stall_duration(const ServedPartition& partition, WorkKind kind,
+                              TimePoint start_time) const {
     const auto pool = pools_.find({partition.get_index(), kind});
     if (pool == pools_.end() || pool->second.pending_count == 0) return {};
-    return Clock::now() - pool->second.progress_time.load();
+    return Clock::now() - std::max(start_time, pool->second.progress_time.load());
   }
 
  private:
