@@ -51,17 +51,22 @@ Task<Result<>> check_all_servers(Context& context, const Tool& tool) {
   co_return {};
 }
 
-// Whether a volume's exported store has survived, but no server lists its read-write copy.
+// Whether any exported store has survived, but no server lists some volume's read-write copy.
+// That volume's own store may have been drained and replaced.
 bool has_departed_volume(const Tool& tool, const pb::DatabaseExport& database,
                          const CopyListing& listing) {
   std::set<uint64_t> listed_ids;
   for (const ServerCopy& survivor : listing.copies) {
     if (!survivor.copy.is_standby()) listed_ids.insert(survivor.copy.volume_id());
   }
-  return std::ranges::any_of(database.volumes(), [&](const pb::VolumeEntry& entry) {
-    return !listed_ids.contains(entry.id()) &&
-           find_live_store(tool.find_server(entry.server()).value_or(nullptr), entry) != nullptr;
-  });
+  const auto is_listed = [&](const pb::VolumeEntry& entry) {
+    return listed_ids.contains(entry.id());
+  };
+  const auto has_live_store = [&](const pb::VolumeEntry& entry) {
+    return find_live_store(tool.find_server(entry.server()).value_or(nullptr), entry) != nullptr;
+  };
+  return std::ranges::any_of(database.volumes(), has_live_store) &&
+         !std::ranges::all_of(database.volumes(), is_listed);
 }
 
 // Erases the copies that the cell's own entries account for.

@@ -9,8 +9,8 @@ import time
 import pytest
 
 from support.cell import wait_until
-from support.volumes import (lose_database, retire_server, show_volume, wait_for_jobs,
-                             wait_for_state)
+from support.volumes import (lose_database, replace_disk, retire_server, show_volume,
+                             wait_for_jobs, wait_for_state)
 
 
 def advance_process(process):
@@ -137,6 +137,26 @@ def test_restore_cell_supersedes_no_volume_of_a_server_that_is_down(start_cell, 
     assert b"file-1 has not registered" in cell.run(*command, status=1).stderr
     cell.start_node("file-1")
     wait_until(lambda: len(cell.run_json("partition", "list")) == 2)
+    cell.run(*command)
+    assert cell.read_file(f"{name}:/file") == b"after the backup"
+
+
+def test_restore_cell_supersedes_no_volume_that_has_left_a_lost_store(start_cell, tmp_path):
+    cell = start_cell(file_servers=3, location_servers=1)
+    cell.create_volume("--server", "file-0")
+    name = cell.create_volume("--server", "file-1")
+    cell.run("backup", "run", "--repository", tmp_path)
+    cell.run("volume", "move", name, "file-2")
+    cell.write_file(f"{name}:/file", b"after the backup")
+    cell.kill_node("file-2")
+    replace_disk(cell, "file-1")
+    lose_database(cell)
+    cell.start_node("file-1")
+    wait_until(lambda: len(cell.run_json("partition", "list")) == 2)
+    command = ["backup", "restore-cell", "--repository", tmp_path]
+    assert b"file-2 has not registered" in cell.run(*command, status=1).stderr
+    cell.start_node("file-2")
+    wait_until(lambda: len(cell.run_json("partition", "list")) == 3)
     cell.run(*command)
     assert cell.read_file(f"{name}:/file") == b"after the backup"
 
