@@ -2,6 +2,7 @@
 
 import contextlib
 import datetime
+import json
 import os
 import random
 import shutil
@@ -14,6 +15,7 @@ import pytest
 
 from support.backup import BackedUpVolume
 from support.cell import BIN_DIRECTORY, run_cellfs, wait_until
+from support.known_issues import mark_known_issue
 from support.volumes import list_snapshot_names, lose_database, show_volume
 
 KEEP_LAST_DUMP = ["--keep-daily", 1, "--keep-weekly", 0, "--keep-monthly", 0]
@@ -257,6 +259,14 @@ def test_backup_is_refused_after_an_interrupted_import(start_cell, tmp_path):
     assert result.returncode == 1 and b"partly restored" in result.stderr
 
 
+def run_nightly_shard(cell, directory, shard_index):
+    """Of two shards, each with a repository in `directory`."""
+    config = cell.config_path.read_text().partition("\n[nightly]")[0]
+    cell.config_path.write_text(f'{config}\n[nightly]\nrepository = "{directory}/{shard_index}"\n'
+                                f"shard_count = 2\nshard_index = {shard_index}\n")
+    cell.run("nightly", "run")
+
+
 def test_recovery_takes_no_obsolete_dump_of_another_shard(start_cell, tmp_path):
     old_cell, cell = start_cell(location_servers=1), start_cell(location_servers=1)
     names = [old_cell.create_volume() for _ in range(2)]
@@ -264,15 +274,60 @@ def test_recovery_takes_no_obsolete_dump_of_another_shard(start_cell, tmp_path):
     old_cell.run("backup", "init", "--repository", tmp_path / "1")
     for name in names:
         old_cell.write_file(f"{name}:/file", b"last night")
-    config = old_cell.config_path.read_text()
     for index in range(2):
-        old_cell.config_path.write_text(f'{config}\n[nightly]\nrepository = "{tmp_path}/{index}"\n'
-                                        f"shard_count = 2\nshard_index = {index}\n")
-        old_cell.run("nightly", "run")
+        run_nightly_shard(old_cell, tmp_path, index)
     cell.run("backup", "restore-cell", "--repository", tmp_path / "0", status=3)
     cell.run("backup", "restore-cell", "--repository", tmp_path / "1")
     for name in names:
         assert cell.read_file(f"{name}:/file") == b"last night"
+
+
+def create_shards_with_manual_backup(cell, directory):
+    """Returns a volume of each shard. Only repository 0 has their current contents."""
+    names = [cell.create_volume() for _ in range(2)]
+    for name in names:
+        cell.write_file(f"{name}:/file", b"last night")
+    for index in range(2):
+        cell.run("backup", "init", "--repository", directory / str(index))
+        run_nightly_shard(cell, directory, index)
+    time.sleep(1)  # The resolution of the report's end_time_s.
+    for name in names:
+        cell.write_file(f"{name}:/file", b"today")
+    cell.run("backup", "run", "--repository", directory / "0")
+    return names
+
+
+def restore_shards(cell, directory, names):
+    """Returns the contents of the volumes."""
+    cell.run("backup", "restore-cell", "--repository", directory / "0", status=None)
+    cell.run("backup", "restore-cell", "--repository", directory / "1")
+    return [cell.read_file(f"{name}:/file") for name in names]
+
+
+def test_recovery_takes_a_newer_manual_dump_of_another_shard(start_cell, tmp_path):
+    names = create_shards_with_manual_backup(start_cell(location_servers=1), tmp_path)
+    assert restore_shards(start_cell(location_servers=1), tmp_path, names) == [b"today"] * 2
+
+
+def test_recovery_takes_no_manual_dump_of_a_host_that_missed_a_night(start_cell, tmp_path):
+    old_cell = start_cell(location_servers=1)
+    names = create_shards_with_manual_backup(old_cell, tmp_path)
+    report_path = tmp_path / "0" / "report.json"
+    report = json.loads(report_path.read_text())
+    report_path.write_text(json.dumps(report | {"end_time_s": report["end_time_s"] - 25 * 3600}))
+    for name in names:
+        old_cell.write_file(f"{name}:/file", b"tonight")
+    run_nightly_shard(old_cell, tmp_path, 1)
+    contents = restore_shards(start_cell(location_servers=1), tmp_path, names)
+    assert sorted(contents) == [b"today", b"tonight"]
+
+
+@mark_known_issue("a repository does not know when another host last dumped a volume")
+def test_recovery_takes_a_manual_dump_that_preceded_the_last_nightly_run(start_cell, tmp_path):
+    old_cell = start_cell(location_servers=1)
+    names = create_shards_with_manual_backup(old_cell, tmp_path)
+    run_nightly_shard(old_cell, tmp_path, 0)
+    assert restore_shards(start_cell(location_servers=1), tmp_path, names) == [b"today"] * 2
 
 
 def test_outdated_member_replaces_no_newer_export(start_cell, tmp_path):
