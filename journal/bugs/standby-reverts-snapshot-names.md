@@ -15,6 +15,8 @@ earlier version was deleted. Names at the restored version go to a snapshot of t
 epoch, which an eviction raises. A standby with a lower epoch predates the list. An idle volume gets one entry without data after each eviction.
 
 **Limits.** No surviving disk records a deletion after both the eviction and the last backup (`test_recovery_omits_a_snapshot_that_was_deleted_after_the_backup`, an expected failure).
+The database, the repository and the standby are then the same as without the deletion, so no recovery can tell. A fix needs a new record in the location database, and would
+make `delete-snapshot` depend on a majority. Dropping all of the standby's names instead would lose snapshots that were never deleted. Neither was built.
 Snapshots of the versions between the standby's and the backup's are lost with the disk, as without a standby.
 
 **Cost.** About 35 bytes for each snapshot in each entry of the repository. Earlier entries have no list, and keep all of the standby's names.
