@@ -38,7 +38,7 @@ class PlacementCommand : public ToolCommand {
     CO_TRY_ASSIGN(const auto reply,
                   co_await tool.call<pb::ListPartitions>(server, {}, kListingTimeout));
     for (const pb::LocalPartition& partition : reply.partitions()) {
-      if (!partition.problem().empty()) continue;
+      if (!partition.problem().empty() || partition.is_stuck()) continue;
       space.capacity_bytes += partition.capacity_bytes();
       space.available_bytes += partition.capacity_bytes() - partition.used_bytes();
     }

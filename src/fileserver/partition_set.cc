@@ -1,6 +1,7 @@
 #include "fileserver/partition_set.h"
 
 #include <thread>
+#include "fileserver/volumes/volume_status.h"
 
 #include "base/checksum.h"
 #include "base/log.h"
@@ -426,6 +427,7 @@ ReplyTask<pb::ListPartitions> PartitionSet::list_partitions(
     row.set_store_id(store.store_id());
     row.set_capacity_bytes(store.capacity_bytes());
     row.set_used_bytes(store.used_bytes());
+    row.set_is_stuck(is_partition_stuck(partition->get()));
     row.set_volume_count((*partition)->get_storage().list_volumes().size());
   }
   co_return reply;

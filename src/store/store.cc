@@ -244,7 +244,6 @@ void Store::collect_status(pb::ServerStatus& status) const {
                 "check the disk, then run `cellfs server restart`, or `cellfs partition retire` if "
                 "the disk is dead");
   }
-  constexpr Duration kMaxHealthyWriteWait = 10s;
   if (const Duration wait = get_write_wait(); wait > kMaxHealthyWriteWait) {
     add_problem(status,
                 fmt::format("partition {} has been waiting for one write for {} s",

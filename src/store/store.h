@@ -20,6 +20,8 @@
 
 namespace cellfs::store {
 
+inline constexpr Duration kMaxHealthyWriteWait = 10s;
+
 struct SegmentContents {
   std::vector<BlobDescription> blobs;
   bool is_complete = false;  // No frame is damaged or torn.

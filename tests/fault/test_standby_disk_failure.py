@@ -3,6 +3,7 @@
 import errno
 import itertools
 import random
+import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -66,5 +67,24 @@ def test_check_reports_no_failure_of_a_standby_that_it_evicts(disk):
     disk.write_settings(is_stuck=1)
     try:
         assert cell.run_json("check", "run", "--volume", name)["failures"] == []
+    finally:
+        disk.write_settings()
+
+
+def test_placement_avoids_a_server_whose_disk_is_stuck(disk):
+    cell = disk.cell
+    stuck_name = cell.create_volume("--server", FAULTY_SERVER)
+    for _ in range(4):
+        cell.write_file(f"{cell.create_volume('--server', HEALTHY_SERVER)}:/file",
+                        random.randbytes(1 << 20))
+    assert cell.run_json("balance", "--dry-run")
+    disk.write_settings(is_stuck=1)
+    try:
+        cell.run("file", "mkdir", f"{stuck_name}:/directory", "--timeout", 5, status=None)
+        # The server has then sent several load reports since the 10 s.
+        wait_until(lambda: any(int(seconds) >= 13 for seconds in re.findall(
+            r"one write for (\d+) s", str(cell.run_json("status", status=None)))))
+        assert show_volume(cell, cell.create_volume("--timeout", 20))["server"] == HEALTHY_SERVER
+        assert cell.run_json("balance", "--dry-run") == []
     finally:
         disk.write_settings()

@@ -5,6 +5,8 @@
 #include <string>
 #include <utility>
 
+#include "fileserver/volumes/volume_status.h"
+
 namespace cellfs::fileserver {
 namespace {
 
@@ -74,6 +76,8 @@ pb::ReportLoad::Request LoadReporter::make_report(bool is_saturated) const {
   pb::ReportLoad::Request report;
   report.set_load(total_load_);
   report.set_is_saturated(is_saturated);
+  report.set_has_stuck_partition(
+      std::ranges::any_of(context_.volumes.get_partitions(), is_partition_stuck));
   for (const auto& [local, is_release, load] : loads_) {
     if (!is_release || !local->replica) continue;
     pb::ReleaseLoad& release = *report.add_releases();

@@ -1,6 +1,7 @@
 #include "fileserver/volumes/volume_status.h"
 
 #include "fileserver/volumes/labels.h"
+#include "store/store.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -35,6 +36,10 @@ void add_volume_problem(pb::ServerStatus& status, const VolumeList& volumes,
       volumes.size() > 1 ? fmt::format(" and {} more", volumes.size() - 1) : "";
   add_problem(status, fmt::format("{}: {}{}", condition, volumes.front()->get_name(), others),
               std::move(remedy));
+}
+
+bool is_partition_stuck(const ServedPartition* partition) {
+  return partition->get_storage().get_write_wait() > store::kMaxHealthyWriteWait;
 }
 
 void collect_volume_status(Context& context, pb::ServerStatus& status) {

@@ -13,4 +13,7 @@ using VolumeList = std::vector<const LocalVolume*>;
 void add_volume_problem(pb::ServerStatus& status, const VolumeList& volumes,
                         std::string_view condition, std::string remedy);
 
+// Whether a write has been waiting for so long that `status` reports it.
+bool is_partition_stuck(const ServedPartition* partition);
+
 }  // namespace cellfs::fileserver

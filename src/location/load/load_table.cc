@@ -41,7 +41,8 @@ std::vector<std::string> LoadTable::list_busy_servers(TimePoint now) const {
   const double limit = std::max(kMinBusyLoad, kBusyLoadFactor * means[(means.size() - 1) / 2]);
   std::vector<std::string> servers;
   for (const auto& [server, load] : loads_) {
-    if (find_load(server, now) && (load.report.is_saturated() || load.mean_load > limit))
+    if (find_load(server, now) &&
+        (load.report.is_saturated() || load.report.has_stuck_partition() || load.mean_load > limit))
       servers.push_back(server);
   }
   return servers;

@@ -23,7 +23,8 @@ class LoadTable {
   void record_report(const std::string& server, pb::ReportLoad::Request report, TimePoint now);
   // Null unless the server has reported recently.
   const ServerLoad* find_load(const std::string& server, TimePoint now) const;
-  // Those that are saturated, or whose mean load is far above the median server's.
+  // Those that are saturated, have a stuck partition, or whose mean load is far above the median
+  // server's.
   std::vector<std::string> list_busy_servers(TimePoint now) const;
 
  private:

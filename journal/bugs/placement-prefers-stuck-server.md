@@ -1,0 +1,17 @@
+# New volumes were placed on a server whose disk hung
+
+Found by an independent test of the guarantee that volumes can be created while one file server stays broken.
+
+**Symptom.** Every `volume create` without `--server` timed out, and `balance` planned moves to that server.
+
+**Cause.** The server still called the database, and its failovers had left it with the fewest volumes. Nothing told the database or the tools of its disk.
+
+**Fix.** After 10 s, the server's load report and its list of partitions name the stuck partition. Members count the server as busy in their commands, and the tools omit the partition.
+
+**Rejected.** Counting it as unresponsive, which would also allow commands that need a stopped server.
+
+**Limits.** Being busy is the fourth criterion of placement. The server can still be chosen for a copy in a further zone, or if all others are busy or nearly full.
+
+**Cost.** One field in each of the two messages.
+
+**Test.** `test_standby_disk_failure.py::test_placement_avoids_a_server_whose_disk_is_stuck`.
