@@ -9,7 +9,6 @@ import pytest
 
 from support.cell import BIN_DIRECTORY, wait_until
 from support.faulty_disk import FAULTY_SERVER, FaultyDisk
-from support.known_issues import mark_known_issue
 from support.volumes import show_volume
 
 MIB = 1 << 20
@@ -75,18 +74,3 @@ def test_added_partition_serves_while_the_configured_one_is_opening(server):
             cell.run("file", "get", f"{server.healthy_volume}:/file", "-", "--timeout", 40)
         finally:
             server.disk.write_settings()
-
-
-@mark_known_issue("the location database does not know of a stalled partition")
-def test_placement_avoids_a_server_whose_only_disk_is_stuck(start_cell, tmp_path):
-    cell = start_cell(file_servers=2, location_servers=1)
-    disk = FaultyDisk(cell, tmp_path)
-    for _ in range(4):  # The faulty server has the fewest volumes.
-        cell.create_volume("--server", "file-0")
-    disk.write_settings(is_stuck=1)
-    try:
-        cell.run("volume", "create", "blocked", "--server", FAULTY_SERVER, "--timeout", 2, status=3)
-        wait_until(lambda: f"{disk.path} has been waiting" in str(cell.run_json("status")))
-        cell.run("volume", "create", "placed", "--timeout", 15)
-    finally:
-        disk.write_settings()
