@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 import time
+import tomllib
 
 import pytest
 
@@ -260,7 +261,7 @@ def test_volume_outlasts_a_rollback_while_its_file_server_is_down(start_cell, tm
     wait_until(lambda: "lost" in {row["name"] for row in cell.run_json("volume", "list")}, 10)
 
 
-def roll_back_enrolments(cell, tmp_path, restores_tokens=True):
+def roll_back_enrolments(cell, tmp_path, restores_tokens=True, before_rollback=lambda: None):
     """Enrols location-1 and location-2 again, then restores all members' disks and tokens."""
     nodes = [f"location-{index}" for index in range(3)]
     token_paths = [cell.get_node_config_path(node).with_name("server.token") for node in nodes]
@@ -275,6 +276,7 @@ def roll_back_enrolments(cell, tmp_path, restores_tokens=True):
         cell.run("server", "enrol", invitation_path, "--config", cell.get_node_config_path(node))
         cell.start_node(node)
         cell.run("status", "--wait")
+    before_rollback()
     create_saved_user(cell, "last-change")
     roll_back_members(cell, tmp_path, nodes)
     if restores_tokens:
@@ -312,3 +314,28 @@ def test_former_token_of_a_member_stays_revoked_after_a_rollback(start_cell, tmp
     former_token_path = shutil.copy(token_path, tmp_path)
     roll_back_enrolments(cell, tmp_path)
     cell.run("volume", "list", token_file=former_token_path, status=1)
+
+
+@mark_known_issue("a member's repeated revocation has the time of the repetition")
+def test_offline_token_from_after_a_lost_enrolment_stays_valid(start_cell, tmp_path):
+    cell = start_cell(location_servers=3)
+    former_token_path = shutil.copy(
+        cell.get_node_config_path("location-1").with_name("server.token"), tmp_path)
+    output_directory, inventory_path = tmp_path / "output", tmp_path / "inventory.toml"
+    shutil.copytree(cell.directory / "secrets", output_directory / "secrets")
+    inventory_path.write_text(f"""
+        name = "{tomllib.loads(cell.config_path.read_text())['cell']['name']}"
+        [[nodes]]
+        name = "location-1"
+        host = "127.0.0.1"
+        location_server = {{ data_directory = "data" }}
+        [[nodes]]
+        name = "file-0"
+        host = "127.0.0.2"
+        file_server = {{ data_directories = ["data"] }}
+        """)
+    roll_back_enrolments(cell, tmp_path, restores_tokens=False, before_rollback=lambda: cell.run(
+        "cell", "init", inventory_path, "--output", output_directory))
+    wait_until(lambda: b"is revoked" in cell.run(
+        "volume", "list", token_file=former_token_path, status=None).stderr, 30)
+    cell.run("volume", "list", token_file=output_directory / "nodes/location-1/server.token")
