@@ -269,3 +269,20 @@ def test_sendfile_returns_local_appends_while_another_mount_appends(cell, start_
             is_stopped.set()
     for task in tasks:
         task.result()
+
+
+@mark_known_issue("OPEN does not wait for the truncating thread to apply its reply", is_race=True)
+def test_file_opened_during_a_truncation_has_an_acknowledged_append(mount_pair):
+    local_path, remote_path = (root / "file" for root in mount_pair)
+    local_path.touch()
+    end_time = time.monotonic() + LOAD_DURATION_S
+    with ThreadPoolExecutor(1) as executor:
+        while time.monotonic() < end_time:
+            size = local_path.stat().st_size + 1
+            with remote_path.open("ab") as file:
+                file.write(b"x")
+            truncation = executor.submit(os.truncate, local_path, size + 1)
+            time.sleep(random.random() * random.choice([0.0003, 0.003]))
+            with open(os.open(local_path, os.O_RDONLY), "rb", 0) as file:
+                assert os.pread(file.fileno(), 1, size - 1) == b"x"
+            truncation.result()
