@@ -183,3 +183,21 @@ def test_append_after_a_late_open_is_not_lost(project_mounts, start_mount):
         assert [path.read_bytes() for path in saved_paths] == [b"new"]
     else:
         assert cell.read_file(f"{volume}:/file") == b"oldnew"
+
+
+def test_restored_file_accepts_writes_after_its_removal(project_mounts, start_mount, tmp_path):
+    cell, home, reader = project_mounts
+    volume = cell.run_json("mountpoint", "show", home / "project")["volume"]
+    cell.run("volume", "dump", volume, "--output", tmp_path / "dump")
+    for name in ("files", "info"):
+        (home / name).mkdir()
+    (home / "info/file.trashinfo").touch()
+    with open(reader.path / "file", "rb"):
+        os.rename(home / "project/file", home / "files/file")
+        cell.run("volume", "restore", volume, "--input", tmp_path / "dump")
+    path = start_mount(cell, volume).path / "file"
+    with open(path, "ab", buffering=0) as file:
+        path.unlink()
+        file.write(b"new")
+        os.fsync(file.fileno())
+        assert os.fstat(file.fileno()).st_size == len(b"oldnew")

@@ -57,6 +57,8 @@ bool begin_deletion(MutationContext& context, InodeId file) {
 // Whether the child must outlive its last name, because a client may have it open.
 Result<bool> needs_orphan(MutationContext& context, const Name& name) {
   if (name.child->type() != pb::FILE_TYPE_REGULAR || name.child->link_count() != 1) return false;
+  // A restore can give a marked orphan's number to a file with a name.
+  context.open_files.set_copied(context.make_key(name.get_child_id()), false);
   TRY_ASSIGN(const std::string locks,
              context.transaction.get_record(volume::RecordTable::kLocks, name.child->inode()));
   const bool is_held = context.effects.is_orphan_held;
@@ -268,7 +270,7 @@ Result<> execute_call(MutationContext& context, const pb::RemoveFile::Request& r
   // Last, because the body cannot fail after it. After the commit, a write could overtake it.
   if (request.expected_data_version() != 0 &&
       std::ranges::any_of(context.effects.changes, &pb::Invalidation::is_orphan)) {
-    context.open_files.mark_copied(context.make_key(name.get_child_id()));
+    context.open_files.set_copied(context.make_key(name.get_child_id()), true);
   }
   return {};
 }

@@ -366,8 +366,14 @@ bool OpenFileTable::may_hold_orphan(ObjectKey file, const SessionKey& session, T
   });
 }
 
-void OpenFileTable::mark_copied(ObjectKey file) {
-  access_volume(file.volume, [&](VolumeFiles& files) { files.copied_inodes.insert(file.inode); });
+void OpenFileTable::set_copied(ObjectKey file, bool is_copied) {
+  access_volume(file.volume, [&](VolumeFiles& files) {
+    if (is_copied) {
+      files.copied_inodes.insert(file.inode);
+    } else {
+      files.copied_inodes.erase(file.inode);
+    }
+  });
 }
 
 bool OpenFileTable::is_copied(ObjectKey file) {

@@ -76,7 +76,7 @@ class OpenFileTable {
 
   // The orphan was moved to another volume as a copy, which a later change would not reach. The
   // mark can precede add_orphan, and lasts until the orphan is forgotten.
-  void mark_copied(ObjectKey file);
+  void set_copied(ObjectKey file, bool is_copied);
   bool is_copied(ObjectKey file);
 
   // Starts or continues the FindWriters call of `requester`. apply_report collects its answers.
