@@ -3,8 +3,9 @@
 import pytest
 
 from support.backup import BackedUpVolume
-from support.volumes import (list_snapshot_names, replace_disk, retire_server, show_volume,
-                             wait_for_replicas, wait_for_state)
+from support.cell import wait_until
+from support.volumes import (list_snapshot_names, lose_database, replace_disk, retire_server,
+                             show_volume, wait_for_replicas, wait_for_state)
 
 
 @pytest.mark.parametrize("options", [[], ["--discard-current"]])
@@ -92,6 +93,28 @@ def test_release_outlasts_a_restore_and_the_loss_of_its_copy(start_cell, tmp_pat
     cell.run("server", "remove", "file-1")
     cell.run("backup", "restore-server", "file-0", "--repository", tmp_path)
     assert cell.read_file(f"{name}.readonly:/file") == b"released"
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_release_outlasts_the_loss_of_its_source_and_then_of_the_database(start_cell, tmp_path,
+                                                                          is_restarted):
+    cell = start_cell(file_servers=2, location_servers=1)
+    name = back_up_unreleased_change(cell, tmp_path)
+    replace_disk(cell, "file-0")
+    cell.get_data_directory("file-0").mkdir()
+    cell.start(file_servers=2, location_servers=1)
+    cell.run("backup", "restore-server", "file-0", "--repository", tmp_path)
+    cell.run("backup", "run", "--repository", tmp_path)
+    lose_database(cell)
+    for node in ("file-0", "file-1") if is_restarted else ():
+        cell.kill_node(node)
+        cell.start_node(node)
+    wait_until(lambda: len(cell.run_json("partition", "list")) == 2)
+    cell.run("backup", "restore-cell", "--repository", tmp_path)
+    assert cell.read_file(f"{name}.readonly:/file") == b"released"
+    cell.run("volume", "release", name)
+    wait_for_replicas(cell, name)
+    assert cell.read_file(f"{name}.readonly:/file") == b"not released"
 
 
 def test_release_stays_readable_through_a_restore_while_its_copy_is_down(start_cell, tmp_path):
