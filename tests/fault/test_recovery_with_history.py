@@ -209,6 +209,37 @@ def test_open_file_outlasts_the_loss_of_the_database(start_cell, start_mount, tm
     assert cell.read_file("home:/file") == b"next"
 
 
+def use_volume_before_restore_cell(start_cell, start_mount, tmp_path, is_restarted):
+    cell = start_cell(location_servers=1)
+    create_named_volumes(cell, "home")
+    cell.run("mountpoint", "create", "root.cell:/home", "home")
+    cell.run("backup", "run", "--repository", tmp_path)
+    path = start_mount(cell).path / "home" / "file"
+    assert path.read_bytes() == b"home"
+    lose_database(cell)
+    if is_restarted:
+        cell.kill_node("file-0")
+        cell.start_node("file-0")
+    deadline = time.monotonic() + 13  # A mount repeats its lookups every 10 s.
+    while time.monotonic() < deadline:
+        contents = os.urandom(8)
+        path.write_bytes(contents)
+        assert path.read_bytes() == contents
+        time.sleep(0.1)
+    wait_until(lambda: cell.run_json("partition", "list"))
+    cell.run("backup", "restore-cell", "--repository", tmp_path)
+    assert cell.read_file("home:/file") == contents
+
+
+def test_known_volume_serves_until_restore_cell(start_cell, start_mount, tmp_path):
+    use_volume_before_restore_cell(start_cell, start_mount, tmp_path, is_restarted=False)
+
+
+@mark_known_issue("a restarted server follows the empty database", is_race=True)
+def test_known_volume_serves_until_restore_cell_after_a_restart(start_cell, start_mount, tmp_path):
+    use_volume_before_restore_cell(start_cell, start_mount, tmp_path, is_restarted=True)
+
+
 def test_open_file_outlasts_a_restart_without_the_database(start_cell, start_mount, tmp_path):
     cell = start_cell(file_servers=2, location_servers=1)
     create_named_volumes(cell, "home")

@@ -53,6 +53,25 @@ def test_running_mount_serves_nothing_of_a_previous_installation(start_mount, tm
             assert (mount.path / "file").read_bytes() == contents
 
 
+def test_running_mount_finds_no_volume_that_only_the_previous_installation_had(start_mount,
+                                                                               tmp_path):
+    host = f"127.{random.randint(100, 254)}.{random.randint(1, 254)}.1"
+    with run_nodes(initialize_cell(tmp_path, NODES, host), "--new-cell") as cell:
+        cell.run("volume", "create", "data")
+        cell.run("mountpoint", "create", "root.cell:/data", "data")
+        cell.write_file("data:/file", b"pilot")
+        path = start_mount(cell).path / "data/file"
+        assert path.read_bytes() == b"pilot"
+    shutil.rmtree(tmp_path / "nodes")
+    with run_nodes(initialize_cell(tmp_path, NODES, host), "--new-cell") as cell:
+        cell.run("volume", "create", "data")
+        cell.run("mountpoint", "create", "root.cell:/data", "data")
+        cell.run("volume", "remove", "data")
+        time.sleep(7)  # The previous server's lease ends.
+        with expect_errno(errno.ENODEV):
+            path.read_bytes()
+
+
 def test_first_read_succeeds_if_only_the_previous_installation_had_a_release(start_mount, tmp_path):
     host = f"127.{random.randint(100, 254)}.{random.randint(1, 254)}.1"
     mount = None
