@@ -5,6 +5,7 @@
 #include "base/repeated_field.h"
 #include "cli/name_change.h"
 #include "cli/output.h"
+#include "proto/maintenance.pb.h"
 
 namespace cellfs::cli {
 namespace {
@@ -13,6 +14,7 @@ using client::Consistency;
 
 constexpr Duration kSwitchTimeout = 2s;
 constexpr Duration kSwitchPollInterval = 1ms;
+constexpr Duration kActivationTimeout = 4s;  // Covers an announcement and a standby's lease.
 constexpr Duration kProgressInterval = 500ms;
 
 // Returns whether the job can advance.
@@ -47,6 +49,29 @@ Task<> wait_for_switch(Context& context, const pb::JobCompletion& release) {
   }
 }
 
+// A promotion ends a move before the new server serves the volume.
+Task<> wait_for_activation(Context& context, VolumeId id) {
+  const TimePoint start_time = Clock::now();
+  const TimePoint deadline = start_time + kActivationTimeout;
+  const auto lookup =
+      co_await context.location.lookup_volume(id, Consistency::kLinearizable, deadline);
+  if (!lookup || !lookup->volume().has_standby()) co_return;
+  const auto* server =
+      find_element(lookup->servers(), lookup->volume().server(), &pb::ServerEntry::name);
+  if (server == nullptr) co_return;
+  const auto channel = context.open_channel({server->name(), server->address()});
+  pb::ListLocalVolumes::Request request;
+  request.add_volume_ids(std::to_underlying(id));
+  const auto has_contents = [](const pb::LocalVolume& copy) {
+    return !copy.is_replica() && copy.store_id() != 0;
+  };
+  while (Clock::now() < deadline) {
+    const auto reply = co_await channel->call<pb::ListLocalVolumes>(request, deadline);
+    if (!reply || std::ranges::any_of(reply->volumes(), has_contents)) co_return;
+    co_await context.loop.sleep_for(std::max(kSwitchPollInterval, (Clock::now() - start_time) / 8));
+  }
+}
+
 }  // namespace
 
 Task<Result<pb::Job>> start_job_in_turn(Context& context, const pb::StartJob::Request& request) {
@@ -74,6 +99,8 @@ Task<Result<pb::VolumeEntry>> find_volume(Context& context, std::string name) {
 Task<Result<pb::JobCompletion>> run_job(Context& context, pb::StartJob::Request request) {
   CO_TRY_ASSIGN(const pb::Job job, co_await start_job_in_turn(context, request));
   CO_TRY_ASSIGN(const pb::JobCompletion completion, co_await watch_job(context, job));
+  if (job.kind() == pb::JOB_KIND_MOVE)
+    co_await wait_for_activation(context, VolumeId{request.volume_id()});
   if (job.kind() == pb::JOB_KIND_RELEASE) co_await wait_for_switch(context, completion);
   if (job.kind() == pb::JOB_KIND_RELEASE && completion.release() == 1) {
     pb::VolumeEntry volume;

@@ -21,7 +21,7 @@ void set_request_volume(auto& request, const pb::VolumeEntry& volume) {
 Task<Result<pb::Job>> start_job_in_turn(Context& context, const pb::StartJob::Request& request);
 
 // Starts the job in turn, and runs it to its end. After a release, it also waits briefly for the
-// copies that hold the release to switch to it.
+// copies that hold the release to switch to it, and after a move for a promoted standby to serve.
 Task<Result<pb::JobCompletion>> run_job(Context& context, pb::StartJob::Request request);
 
 // Shows the job's progress until it ends. Without --timeout, it waits as long as the job's servers

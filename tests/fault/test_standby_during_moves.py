@@ -13,8 +13,8 @@ from support.cell import wait_until
 from support.faulty_disk import FAULTY_SERVER, FaultyDisk
 from support.known_issues import mark_known_issue
 from support.node_firewall import NodeFirewall
-from support.volumes import (count_stored_copies, get_tree, replace_disk, show_volume,
-                             wait_for_jobs, wait_for_standby)
+from support.volumes import (count_stored_copies, get_tree, list_snapshot_names, replace_disk,
+                             show_volume, wait_for_jobs, wait_for_standby)
 
 
 @pytest.fixture
@@ -208,6 +208,32 @@ def test_move_to_the_standby_keeps_the_lease_if_its_connections_are_cut(client_n
         cell.write_file(f"{name}:/file", b"after")
         assert show_volume(cell, other_name)["standby"]["is_in_sync"]
     assert cell.read_file(f"{name}:/file") == b"after"
+
+
+def test_restore_before_the_activation_of_a_standby_keeps_its_contents(client_network, cell,
+                                                                       tmp_path):
+    firewall = NodeFirewall(cell, "file-1")
+    name = create_volume_with_standby(cell, "file-0", "file-1")
+    cell.run("volume", "dump", name, "--output", tmp_path / "dump")
+    cell.write_file(f"{name}:/file", b"acknowledged")
+    cell.run("volume", "snapshot", name, "named")
+    time.sleep(6)  # After its start, a server delays the restore of a volume that it lacks.
+    # The cut delays the activation by the timeout of the standby's announcement.
+    with firewall.drop_packets("file-0"), cell.start_command("volume", "move", name, "file-1"):
+        wait_until(lambda: show_volume(cell, name)["server"] == "file-1")
+        report = cell.run_json("volume", "restore", name, "--input", tmp_path / "dump")
+    assert "named" in list_snapshot_names(cell, name)
+    cell.run("volume", "undelete", report["replaced_volume"])
+    assert cell.read_file(f"{report['replaced_volume']}:/file") == b"acknowledged"
+
+
+def test_move_to_the_standby_returns_when_it_serves(client_network, cell):
+    firewall = NodeFirewall(cell, "file-1")
+    name = create_volume_with_standby(cell, "file-0", "file-1")
+    cell.run("volume", "snapshot", name, "named")
+    with firewall.drop_packets("file-0"):
+        cell.run("volume", "move", name, "file-1")
+        assert "named" in list_snapshot_names(cell, name)
 
 
 @mark_known_issue("a mount with an open file confirms the handover too late", is_race=True)

@@ -82,14 +82,6 @@ Step plan_prerequisite_step(const pb::VolumeEntry& entry, const CopyFacts& copy,
                                                                     : Step::kNone;
 }
 
-// The standby is promoted, and its activation has yet to make it the read-write copy.
-bool awaits_activation(const pb::VolumeEntry& entry, const VolumeFacts& facts) {
-  const std::optional<CopyFacts>& copy = facts.standby;
-  if (!copy || !copy->partition_health || copy->store_id != entry.store_id()) return false;
-  return copy->state.phase() == pb::COPY_PHASE_ACTIVE ||
-         (entry.promoted_term() != 0 && copy->state.paired_term() == entry.promoted_term());
-}
-
 Step plan_job_step(const pb::Job& job, const VolumeFacts& facts) {
   const std::optional<CopyFacts>& copy = facts.read_write;
   const bool is_done = copy && is_published_by(copy->state, job.id());
@@ -128,6 +120,13 @@ bool awaits_standby_step(const std::string& server, const pb::VolumeEntry* entry
   if (entry == nullptr || entry->server() != server) return is_paired;
   return (is_paired || entry->standby().is_in_sync()) &&
          (!facts.is_mirrored || needs_single_copy(*entry));
+}
+
+bool awaits_activation(const pb::VolumeEntry& entry, const VolumeFacts& facts) {
+  const std::optional<CopyFacts>& copy = facts.standby;
+  if (!copy || !copy->partition_health || copy->store_id != entry.store_id()) return false;
+  return copy->state.phase() == pb::COPY_PHASE_ACTIVE ||
+         (entry.promoted_term() != 0 && copy->state.paired_term() == entry.promoted_term());
 }
 
 bool requires_current_entry(Step step) {

@@ -43,6 +43,9 @@ enum class Step {
 bool awaits_standby_step(const std::string& server, const pb::VolumeEntry* entry,
                          const VolumeFacts& facts);
 
+// The standby is promoted, and its activation has yet to make it the read-write copy.
+bool awaits_activation(const pb::VolumeEntry& entry, const VolumeFacts& facts);
+
 // Whether the step is safe only if `entry` is at least as new as the facts. Another server can
 // stage data here before this one has seen the job.
 bool requires_current_entry(Step step);

@@ -45,6 +45,7 @@ Result<> check_job(const Context& context, const LocalVolume& local, uint64_t jo
   if (local.is_job_active(job_id) && local.entry->job().kind() == pb::JOB_KIND_RESTORE &&
       local.entry->server() == context.self.name &&
       !awaits_standby_step(context.self.name, local.entry.get(), local.get_facts()) &&
+      !awaits_activation(*local.entry, local.get_facts()) &&
       !(local.read_write && local.read_write.get_state().job_id() == job_id)) {
     return {};
   }
