@@ -1,14 +1,16 @@
-"""One stuck partition of a file server delays no work on its others."""
+"""One stuck partition of a file server delays no work on its others, or on a standby."""
 
 import contextlib
 import random
 import shutil
 import subprocess
+import time
 
 import pytest
 
 from support.cell import BIN_DIRECTORY, wait_until
-from support.faulty_disk import FAULTY_SERVER, FaultyDisk
+from support.faulty_disk import FAULTY_SERVER, HEALTHY_SERVER, FaultyDisk
+from support.known_issues import mark_known_issue
 from support.volumes import show_volume
 
 MIB = 1 << 20
@@ -17,9 +19,9 @@ MIB = 1 << 20
 class Server:
     """FAULTY_SERVER with a volume on its configured, faulty partition and one on an added one."""
 
-    def __init__(self, cell, directory, added_directory):
-        self.cell = cell
-        self.disk = FaultyDisk(cell, directory)
+    def __init__(self, disk, added_directory):
+        cell = self.cell = disk.cell
+        self.disk = disk
         self.faulty_volume = cell.create_volume("--server", FAULTY_SERVER)
         added_directory.mkdir()
         cell.run("partition", "add", FAULTY_SERVER, added_directory)
@@ -31,8 +33,8 @@ class Server:
         return any(contents in path.read_bytes() for path in directory.glob("segments/*")) and name
 
 
-@pytest.fixture(name="server")
-def start_server(start_cell, tmp_path):
+@pytest.fixture(name="disk")
+def create_faulty_disk(start_cell, tmp_path):
     """The fault layer selects a file system, so the faulty partition has its own."""
     cell = start_cell(file_servers=2, location_servers=1)
     path = cell.get_data_directory(FAULTY_SERVER)
@@ -43,9 +45,14 @@ def start_server(start_cell, tmp_path):
     with contextlib.ExitStack() as stack:
         stack.callback(subprocess.run, ["umount", "--lazy", path], check=True)
         shutil.copytree(tmp_path / "data", path, dirs_exist_ok=True)
-        server = Server(cell, tmp_path, cell.directory / "added")
-        stack.callback(server.disk.write_settings)
-        yield server
+        disk = FaultyDisk(cell, tmp_path)
+        stack.callback(disk.write_settings)
+        yield disk
+
+
+@pytest.fixture(name="server")
+def create_server(disk):
+    return Server(disk, disk.cell.directory / "added")
 
 
 def abandon_upload(cell, name):
@@ -74,3 +81,34 @@ def test_added_partition_serves_while_the_configured_one_is_opening(server):
             cell.run("file", "get", f"{server.healthy_volume}:/file", "-", "--timeout", 40)
         finally:
             server.disk.write_settings()
+
+
+@pytest.fixture
+def stuck_volume(disk):
+    """A volume whose primary's disk is stuck, and has had no write since."""
+    name = disk.cell.create_volume("--server", FAULTY_SERVER)
+    disk.cell.run("volume", "add-standby", name, HEALTHY_SERVER)
+    disk.cell.write_file(f"{name}:/file", b"contents")
+    disk.write_settings(is_stuck=1)
+    return name
+
+
+@pytest.mark.parametrize("command", ["backup", "check"])
+def test_tool_follows_the_failover_that_it_causes(disk, stuck_volume, tmp_path, command):
+    repository = tmp_path / "repository"
+    disk.cell.run("backup", "init", "--repository", repository)
+    disk.cell.run(command, "run", "--volume", stuck_volume, "--repository", repository,
+                  timeout_s=45)
+
+
+def test_backup_skips_a_former_primary_whose_disk_stays_stuck(disk, stuck_volume, tmp_path):
+    cell = disk.cell
+    cell.write_file(f"{stuck_volume}:/file", b"after the failover")
+    time.sleep(61)  # The former primary then refuses maintenance on that disk.
+    for _ in range(20):  # The first server that lists the volume gets the clone.
+        cell.run("backup", "run", "--volume", stuck_volume, "--repository", tmp_path / "repository")
+
+
+@mark_known_issue("the outcome of the stuck commit is unknown", is_race=True)
+def test_snapshot_follows_the_failover_that_it_causes(disk, stuck_volume):
+    disk.cell.run("volume", "snapshot", stuck_volume, "named", "--timeout", 20)

@@ -43,6 +43,9 @@ inline Result<> check_not_stalled(const StoredCopy& copy) {
 inline Result<> check_not_isolated(const LocalVolume& local) {
   constexpr Duration kIsolationDelay = 3s;
   const auto& expiry = local.standby_lease_expiry;
+  // One that has resigned on a stalled disk keeps its copy and its pending commits.
+  if (!expiry && local.is_paired() && local.read_write.partition->is_stalled())
+    return make_failover_error(local.id);
   if (!expiry || expiry->load() > Clock::now() - kIsolationDelay) return {};
   return make_failover_error(local.id);
 }

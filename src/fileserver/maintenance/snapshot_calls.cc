@@ -52,8 +52,8 @@ Task<Result<>> commit_under_claim(Context& context, ClaimRequest request,
                                   volume::TransactionHook body) {
   const uint64_t volume_id = std::to_underlying(request.volume);
   CO_TRY_ASSIGN(const LocalVolume* const local, context.volumes.find_volume(volume_id));
+  CO_TRY(check_not_isolated(*local));  // First, so that the caller looks for a promoted standby.
   CO_TRY(check_not_stalled(local->read_write));
-  CO_TRY(check_not_isolated(*local));
   // A caller that only retried would starve behind holders that queue.
   request.wait_deadline = Clock::now() + kMaxClaimWait;
   CO_TRY_ASSIGN(const ScopedClaim claim,
