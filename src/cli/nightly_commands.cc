@@ -212,13 +212,33 @@ class RunNightly : public ToolCommand {
     return today - std::min<uint64_t>(today, *day);
   }
 
+  // Their dumps in `backup` lack ranges that `check` has repaired since.
+  static Task<Result<>> back_up_repaired_volumes(Tool& tool, const Repository& repository,
+                                                 const NightlyConfig& config,
+                                                 const CheckReport& check, BackupReport& backup) {
+    std::set<std::string> names;
+    for (const std::string& name : backup.damaged_volumes) {
+      const auto damaged = check.damaged_volumes.find(name);
+      if (damaged == check.damaged_volumes.end() || damaged->second.remaining_problems.empty())
+        names.insert(name);
+    }
+    if (names.empty()) co_return {};
+    const VolumeSelection selection{.names = std::move(names)};
+    CO_TRY_ASSIGN(const BackupReport repeated,
+                  co_await run_backup(tool, repository, {selection, config.snapshot_count},
+                                      make_progress_callback("Backup")));
+    backup.bytes_written += repeated.bytes_written;
+    std::ranges::copy(repeated.sweep.failures, std::back_inserter(backup.sweep.failures));
+    co_return {};
+  }
+
   Task<Result<>> run_tool(Context& context, Tool& tool) override {
     CO_TRY_ASSIGN(const NightlyConfig config, read_nightly_config(context.config.root));
     CO_TRY_ASSIGN(const std::jthread heartbeat, start_heartbeat(config.repository));
     CO_TRY_ASSIGN(const auto repository,
                   open_mounted_repository(context.options, config.repository));
     const VolumeSelection selection{.shard = config.shard};
-    CO_TRY_ASSIGN(const BackupReport backup,
+    CO_TRY_ASSIGN(BackupReport backup,
                   co_await run_backup(tool, *repository, {selection, config.snapshot_count},
                                       make_progress_callback("Backup")));
     const int64_t today = get_current_day();
@@ -232,6 +252,7 @@ class RunNightly : public ToolCommand {
                             {backup.damaged_volumes.begin(), backup.damaged_volumes.end()},
                             missed_day_count},
                            make_progress_callback("Check")));
+    CO_TRY(co_await back_up_repaired_volumes(tool, *repository, config, check, backup));
     CO_TRY_ASSIGN(RepositoryReport verified,
                   verify_repository(*repository, config.scrub_period_days,
                                     missed_day_count + (get_current_day() - today)));

@@ -394,3 +394,16 @@ def test_repair_reports_its_restore_although_it_cannot_release(cell, tmp_path):
     assert f"cellfs volume release {name}".encode() in result.stderr
     assert b"restored from the standby" in result.stdout
     assert get_tree(cell, f"{name}:/tree", tmp_path / "tree") == files
+
+
+def test_nightly_run_dumps_a_volume_again_after_its_repair(cell, tmp_path):
+    with cell.config_path.open("a") as config:
+        config.write(f'\n[nightly]\nrepository = "{tmp_path}"\n')
+    cell.run("backup", "init", "--repository", tmp_path)
+    name = create_pair(cell)
+    contents = random.randbytes(300_000)
+    cell.write_file(f"{name}:/file", contents)
+    cell.run("volume", "damage", name)
+    assert cell.run_json("nightly", "run")["backup"]["damaged"] == [name]
+    cell.run("backup", "restore", name, "--as", "copy", "--repository", tmp_path)
+    assert cell.read_file("copy:/file") == contents
