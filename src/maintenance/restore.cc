@@ -145,7 +145,8 @@ Task<Result<>> finish_restore(Tool& tool, const pb::VolumeEntry& entry) {
   const Result<> renewed = co_await renew_lost_release(tool, VolumeId{entry.id()});
   if (renewed) co_return {};
   co_return make_error(ErrorCode::kOutcomeUnknown,
-                       "volume {0} is restored, but may need `cellfs volume release {0}`: {1}",
+                       "volume {0} is restored, but may need `cellfs volume release {0}`, after "
+                       "`cellfs server remove` if a copy's server is dead: {1}",
                        entry.name(), renewed.error().message);
 }
 

@@ -117,6 +117,22 @@ def test_release_outlasts_the_loss_of_its_source_and_then_of_the_database(start_
     assert cell.read_file(f"{name}.readonly:/file") == b"not released"
 
 
+def test_release_of_a_dead_server_is_made_again_after_its_removal(start_cell, tmp_path):
+    cell = start_cell(file_servers=3, location_servers=1)
+    name = cell.create_volume("--server", "file-1")
+    cell.write_file(f"{name}:/file", b"released")
+    cell.run("volume", "add-replica", name, "file-1")
+    cell.run("volume", "release", name)
+    cell.run("backup", "run", "--repository", tmp_path)
+    retire_server(cell, "file-1")
+    result = cell.run("backup", "restore-server", "file-1", "--to", "file-2", "--repository",
+                      tmp_path, status=3)
+    assert b"cellfs server remove" in result.stdout
+    cell.run("server", "remove", "file-1")
+    cell.run("backup", "restore-server", "file-2", "--repository", tmp_path)
+    assert cell.read_file(f"{name}.readonly:/file") == b"released"
+
+
 def test_release_stays_readable_through_a_restore_while_its_copy_is_down(start_cell, tmp_path):
     cell = start_cell(file_servers=2, location_servers=1)
     name = back_up_unreleased_change(cell, tmp_path)
