@@ -17,3 +17,6 @@ A counter in `resolve_node` showed under eight retries for any node, so concurre
 **Test.** `test_slow_checks.py`.
 
 **Correction, by reading.** Its independent test saw that one check that hangs forever would make every later one fail at once, after 5 idle minutes. A check now also counts from its own start. `WorkersTest.StallOfAnEarlierCheckDoesNotCountForALaterOne` shows that.
+
+**Regression,** found by the independent test of the operator's tools. On a disk whose reads hung, each group of 16 volumes then waited its own 5 minutes. A check now counts from its own start only while
+a thread is free (`WorkersTest.StallOfAllThreadsCountsForALaterCheck`).

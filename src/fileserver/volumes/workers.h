@@ -29,7 +29,7 @@ class Workers {
   Task<T> run_work(const ServedPartition& partition, WorkKind kind, Work work) {
     const Completion<T> completion;
     Pool& pool = pools_[{partition.get_index(), kind}];
-    if (pool.pending_count++ == 0) pool.progress_time = Clock::now();
+    if (pool.pending_count++ < kThreadsPerPool) pool.progress_time = Clock::now();
     pool.threads.post([this, &partition, kind, &work, completion, &pool] {
       if (kind != WorkKind::kUrgent) {
         store::set_background_account(
@@ -47,13 +47,15 @@ class Workers {
     co_return co_await completion;
   }
 
-  // For how long pending dumps or checks of the partition have all been blocked since
-  // `start_time`. Earlier work can hang forever, and the other threads may have been idle since.
+  // For how long pending dumps or checks of the partition have all been blocked. While a thread
+  // is free, only the time since `start_time` counts, because earlier work can hang forever.
   Duration get_stall_duration(const ServedPartition& partition, WorkKind kind,
                               TimePoint start_time) const {
     const auto pool = pools_.find({partition.get_index(), kind});
     if (pool == pools_.end() || pool->second.pending_count == 0) return {};
-    return Clock::now() - std::max(start_time, pool->second.progress_time.load());
+    const TimePoint progress_time = pool->second.progress_time;
+    const bool has_free_thread = pool->second.pending_count < kThreadsPerPool;
+    return Clock::now() - (has_free_thread ? std::max(start_time, progress_time) : progress_time);
   }
 
  private:

@@ -8,27 +8,57 @@
 namespace cellfs::fileserver {
 namespace {
 
-TEST(WorkersTest, StallOfAnEarlierCheckDoesNotCountForALaterOne) {
-  const TemporaryDirectory directory;
-  const auto partition = get_value(ServedPartition::open(
-      {.directory = directory.get_path() / "data"}, 0, directory.get_path(), "key"));
-  EventLoop loop;
-  Workers workers(loop);
-  std::promise<bool> result;
+class WorkersTest : public ::testing::Test {
+ protected:
+  ~WorkersTest() override {
+    result_.set_value(true);
+    loop_.run();
+  }
+
+  void start_blocked_check() {
+    ++pending_count_;
+    spawn_task(workers_.run_work(*partition_, WorkKind::kCheck,
+                                 [future = future_] { return future.get(); }),
+               [this](bool /*result*/) {
+                 if (--pending_count_ == 0) loop_.stop();
+               });
+  }
+
+  Duration get_stall_duration(TimePoint start_time) const {
+    return workers_.get_stall_duration(*partition_, WorkKind::kCheck, start_time);
+  }
+
+  void expect_no_stall_before(TimePoint start_time) const {
+    const Duration duration = get_stall_duration(start_time);
+    EXPECT_LE(duration, Clock::now() - start_time);
+  }
+
+ private:
+  TemporaryDirectory directory_;
+  std::unique_ptr<ServedPartition> partition_ = get_value(ServedPartition::open(
+      {.directory = directory_.get_path() / "data"}, 0, directory_.get_path(), "key"));
+  EventLoop loop_;
+  Workers workers_{loop_};
+  std::promise<bool> result_;
+  std::shared_future<bool> future_ = result_.get_future().share();
+  int pending_count_ = 0;
+};
+
+TEST_F(WorkersTest, StallOfAnEarlierCheckDoesNotCountForALaterOne) {
   const TimePoint first_start_time = Clock::now();
-  spawn_task(workers.run_work(*partition, WorkKind::kCheck,
-                              [future = result.get_future().share()] { return future.get(); }),
-             [&loop](bool /*result*/) { loop.stop(); });
+  start_blocked_check();
   std::this_thread::sleep_for(50ms);
+  EXPECT_GE(get_stall_duration(first_start_time), 50ms);
+  const TimePoint start_time = Clock::now();
+  expect_no_stall_before(start_time);
+  for (int index = 0; index < 16; ++index) start_blocked_check();
+  expect_no_stall_before(start_time);
+}
 
-  const TimePoint second_start_time = Clock::now();
-  const Duration duration =
-      workers.get_stall_duration(*partition, WorkKind::kCheck, second_start_time);
-  EXPECT_LE(duration, Clock::now() - second_start_time);
-  EXPECT_GE(workers.get_stall_duration(*partition, WorkKind::kCheck, first_start_time), 50ms);
-
-  result.set_value(true);
-  loop.run();
+TEST_F(WorkersTest, StallOfAllThreadsCountsForALaterCheck) {
+  for (int index = 0; index < 16; ++index) start_blocked_check();
+  std::this_thread::sleep_for(50ms);
+  EXPECT_GE(get_stall_duration(Clock::now()), 50ms);
 }
 
 }  // namespace
