@@ -35,30 +35,11 @@ void print_restore(const RestoreTarget& target, const RestoreReport& report, boo
              escape_text(report.snapshot_problem));
 }
 
-Json read_nightly_report(const Repository& repository) {
-  return Json::parse(read_file(repository.get_directory() / kNightlyReportFile).value_or(""),
-                     nullptr,
-                     /*allow_exceptions=*/false);
-}
-
-// The end of the run of `report`. INT64_MAX if other hosts may have begun the next night's run.
-int64_t get_current_run_end_ns(const Json& report) {
-  const auto end_time_s = report.find("end_time_s");
-  const auto total_s = report.find("total_s");
-  if (end_time_s == report.end() || total_s == report.end() || !end_time_s->is_number_unsigned() ||
-      !total_s->is_number()) {
-    return INT64_MAX;
-  }
-  const int64_t now_s = Duration(get_wall_time_ns()) / 1s;
-  if (end_time_s->get<uint64_t>() > static_cast<uint64_t>(now_s)) return INT64_MAX;
-  const std::chrono::seconds end_time(end_time_s->get<int64_t>());
-  const double age_s = to_seconds(now_s * 1s - end_time) + total_s->get<double>();
-  return age_s < to_seconds(24h) ? Duration(end_time + 1s).count()
-                                 : INT64_MAX;  // It was rounded down.
-}
-
 // All volumes, unless the report of the last nightly run names a shard.
-Shard get_nightly_shard(const Json& report) {
+Shard read_nightly_shard(const Repository& repository) {
+  const Json report =
+      Json::parse(read_file(repository.get_directory() / kNightlyReportFile).value_or(""), nullptr,
+                  /*allow_exceptions=*/false);
   const auto index = report.find("shard_index");
   const auto count = report.find("shard_count");
   if (index == report.end() || count == report.end() || !index->is_number_unsigned() ||
@@ -216,11 +197,7 @@ class RestoreLostVolumes : public RepositoryRestoreCommand {
   Task<Result<>> run_restore(Context& context, Tool& tool, const Repository& repository,
                              int64_t time_ns) override {
     options_.shard.count = shard_count_.value_or(1);
-    if (!shard_count_) {
-      const Json nightly_report = read_nightly_report(repository);
-      options_.current_shard = get_nightly_shard(nightly_report);
-      options_.nightly_end_time_ns = get_current_run_end_ns(nightly_report);
-    }
+    if (!shard_count_) options_.current_shard = read_nightly_shard(repository);
     if (options_.shard.index >= options_.shard.count) {
       co_return make_error(ErrorCode::kInvalidArgument,
                            "--shard-index must be less than --shard-count");

@@ -276,11 +276,10 @@ class ServerRecovery {
     co_return true;
   }
 
-  // Blocks. A manual backup also dumps the volumes of other shards.
-  Result<> check_dump_is_current(uint64_t volume_id) const {
+  // Blocks. After a manual backup, either host can have the newer dump, so the error has its time.
+  Result<> refuse_other_shard(uint64_t volume_id) const {
     TRY_ASSIGN(const History history, repository_.get_catalog().list_volume_dumps(volume_id));
     const pb::DumpEntry* dump = find_dump_as_of(history, options_.time_ns);
-    if (dump != nullptr && dump->time_ns() >= options_.nightly_end_time_ns) return {};
     return make_error(
         ErrorCode::kNotFound,
         "the backup host of shard {} has its nightly dumps: run the command there{}",
@@ -293,7 +292,7 @@ class ServerRecovery {
 
   Task<Result<>> restore_entry(const pb::VolumeEntry& entry) {
     if (!options_.current_shard.contains(entry.id()))
-      CO_TRY(co_await tool_.run_on_worker([&] { return check_dump_is_current(entry.id()); }));
+      CO_TRY(co_await tool_.run_on_worker([&] { return refuse_other_shard(entry.id()); }));
     CO_TRY_ASSIGN(const auto standby, co_await find_standby_copy(tool_, entry));
     if (entry.standby().is_in_sync()) CO_TRY(co_await check_pair_is_lost(tool_, entry));
     auto chain = co_await tool_.run_on_worker(

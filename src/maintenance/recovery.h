@@ -22,7 +22,6 @@ struct RecoveryOptions {
   std::string target_server;
   Shard shard;
   Shard current_shard;  // The repository's dumps of other volumes may be obsolete.
-  int64_t nightly_end_time_ns = INT64_MAX;  // A later dump is current in any shard.
   int64_t time_ns = INT64_MAX;
   std::set<uint64_t> replicated_volume_ids;       // Get a release unless they have one.
   std::vector<pb::DumpEntry> unexported_volumes;  // Reported unless the cell has them.

@@ -2,7 +2,6 @@
 
 import contextlib
 import datetime
-import json
 import os
 import random
 import shutil
@@ -290,7 +289,6 @@ def create_shards_with_manual_backup(cell, directory):
     for index in range(2):
         cell.run("backup", "init", "--repository", directory / str(index))
         run_nightly_shard(cell, directory, index)
-    time.sleep(1)  # The resolution of the report's end_time_s.
     for name in names:
         cell.write_file(f"{name}:/file", b"today")
     cell.run("backup", "run", "--repository", directory / "0")
@@ -304,17 +302,15 @@ def restore_shards(cell, directory, names):
     return [cell.read_file(f"{name}:/file") for name in names]
 
 
+@mark_known_issue("a repository does not know when another host last dumped a volume")
 def test_recovery_takes_a_newer_manual_dump_of_another_shard(start_cell, tmp_path):
     names = create_shards_with_manual_backup(start_cell(location_servers=1), tmp_path)
     assert restore_shards(start_cell(location_servers=1), tmp_path, names) == [b"today"] * 2
 
 
-def test_recovery_takes_no_manual_dump_of_a_host_that_missed_a_night(start_cell, tmp_path):
+def test_recovery_takes_no_older_manual_dump_of_another_shard(start_cell, tmp_path):
     old_cell = start_cell(location_servers=1)
     names = create_shards_with_manual_backup(old_cell, tmp_path)
-    report_path = tmp_path / "0" / "report.json"
-    report = json.loads(report_path.read_text())
-    report_path.write_text(json.dumps(report | {"end_time_s": report["end_time_s"] - 25 * 3600}))
     for name in names:
         old_cell.write_file(f"{name}:/file", b"tonight")
     run_nightly_shard(old_cell, tmp_path, 1)
@@ -322,12 +318,14 @@ def test_recovery_takes_no_manual_dump_of_a_host_that_missed_a_night(start_cell,
     assert sorted(contents) == [b"today", b"tonight"]
 
 
-@mark_known_issue("a repository does not know when another host last dumped a volume")
-def test_recovery_takes_a_manual_dump_that_preceded_the_last_nightly_run(start_cell, tmp_path):
-    old_cell = start_cell(location_servers=1)
-    names = create_shards_with_manual_backup(old_cell, tmp_path)
-    run_nightly_shard(old_cell, tmp_path, 0)
-    assert restore_shards(start_cell(location_servers=1), tmp_path, names) == [b"today"] * 2
+def test_recovery_offers_the_manual_dump_of_another_shard(start_cell, tmp_path):
+    names = create_shards_with_manual_backup(start_cell(location_servers=1), tmp_path)
+    cell = start_cell(location_servers=1)
+    command = ["backup", "restore-cell", "--repository", tmp_path / "0"]
+    assert b"--shard-count 1 to restore this repository's dump of 2" in cell.run(
+        *command, status=3).stdout
+    cell.run(*command, "--shard-count", 1)
+    assert [cell.read_file(f"{name}:/file") for name in names] == [b"today"] * 2
 
 
 def test_outdated_member_replaces_no_newer_export(start_cell, tmp_path):
