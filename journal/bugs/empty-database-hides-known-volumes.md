@@ -1,16 +1,12 @@
-# Running mounts gave `ENODEV` between the start of an empty database and `restore-cell`
+# Open: running mounts give `ENODEV` between the start of an empty database and `restore-cell`
 
 Found by the independent record of clients' requests.
 
-**Symptom.** Every path into a known volume failed, although its server still served it.
+**Symptom.** Every path into a known volume fails, although its server still serves it.
 
-**Cause.** A periodic lookup got "no such volume" from the new database, and the mount dropped the name.
+**Cause.** A periodic lookup gets "no such volume" from the new database, and the mount drops the name. A file server that restarts in that interval follows the new database too.
 
-**Fix.** That error carries the ID of an unrestored database. The name stays if the ID is another than the entry's, until the volume's server reports that it follows another database.
+**Failed attempt.** Keeping the name until the volume's server reports another database. After a reinstallation without that server, its independent test read the previous cell's release
+for good, or waited. That is worse, so the attempt was undone.
 
-**Cost.** After a reinstallation without the volume and without its server, a path to it times out instead of giving `ENODEV`, as its open files did before.
-
-**Still open.** A server that restarts in that interval follows the new database, and the mount has no entry of a volume that it has not used. Neither can be told from a reinstalled cell, whose paths must not wait.
-
-**Test.** `test_recovery_with_history.py::test_known_volume_serves_until_restore_cell`, its expected failure after a restart, and
-`test_cell_identity.py::test_running_mount_finds_no_volume_that_only_the_previous_installation_had`.
+**Test.** The expected failures `test_recovery_with_history.py::test_known_volume_serves_until_restore_cell*`.

@@ -25,13 +25,6 @@ bool is_reinstalled(const VolumeLocation& location, const pb::LookupVolume::Repl
          (location.cell_incarnation <= 1 && reply.volume().name() != kRootVolumeName);
 }
 
-// Whether the kNoSuchVolume `error` is from a database that was initialized again and that the
-// volume's server does not follow, as before restore-cell.
-bool may_await_restore(const VolumeLocation& location, const Error& error) {
-  return location.database_id != 0 && location.reported_database_id == 0 && !error.detail.empty() &&
-         error.detail != std::to_string(location.database_id);
-}
-
 }  // namespace
 
 void VolumeLocation::fill_view(const View& view, pb::VolumeView& message) const {
@@ -110,8 +103,7 @@ void LocationCache::finish_lookup(const Key& key, Result<pb::LookupVolume::Reply
   }
   const VolumeLocation* known = find_location(key);
   if (reply.error().code == ErrorCode::kNoSuchVolume && known != nullptr) {
-    if (find_location(known->name) == known && !may_await_restore(*known, reply.error()))
-      ids_by_name_.erase(known->name);
+    if (find_location(known->name) == known) ids_by_name_.erase(known->name);
     if (std::holds_alternative<VolumeId>(key)) locations_.at(known->id).is_removed = true;
   }
   lookup->set_result(std::unexpected(std::move(reply).error()));

@@ -113,12 +113,8 @@ Task<Result<pb::LookupVolume::Reply>> LocationClient::send_lookup(pb::LookupVolu
     CO_TRY_ASSIGN(reply, co_await read<pb::LookupVolume>(request, deadline));
   }
   if (reply.has_volume()) co_return reply;
-  Error error = make_error(ErrorCode::kNoSuchVolume, "no such volume: {}",
-                           request.name().empty() ? std::to_string(request.id()) : request.name())
-                    .error();
-  if (reply.freshness().cell_incarnation() <= 1)
-    error.detail = std::to_string(reply.freshness().database_id());
-  co_return std::unexpected(std::move(error));
+  co_return make_error(ErrorCode::kNoSuchVolume, "no such volume: {}",
+                       request.name().empty() ? std::to_string(request.id()) : request.name());
 }
 
 Task<Result<std::vector<pb::VolumeEntry>>> LocationClient::list_volumes(std::string server,

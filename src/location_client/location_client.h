@@ -67,8 +67,7 @@ class LocationClient {
   }
 
   // A successful reply has `volume`. kNoSuchVolume is final: a miss is confirmed by a linearizable
-  // read, and is kNoMajority if that is impossible. Its detail is the ID of the database, unless
-  // that was restored.
+  // read, and is kNoMajority if that is impossible.
   Task<Result<pb::LookupVolume::Reply>> lookup_volume(std::string name, Consistency consistency,
                                                       TimePoint deadline);
   Task<Result<pb::LookupVolume::Reply>> lookup_volume(VolumeId id, Consistency consistency,

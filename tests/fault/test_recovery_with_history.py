@@ -231,6 +231,7 @@ def use_volume_before_restore_cell(start_cell, start_mount, tmp_path, is_restart
     assert cell.read_file("home:/file") == contents
 
 
+@mark_known_issue("a mount believes the empty database", is_race=True)
 def test_known_volume_serves_until_restore_cell(start_cell, start_mount, tmp_path):
     use_volume_before_restore_cell(start_cell, start_mount, tmp_path, is_restarted=False)
 
