@@ -9,6 +9,8 @@ No acknowledged write was lost: after `partition retire`, `volume promote` conti
 
 **Fix.** The move waits for a majority before that commit, which gets a failed standby evicted.
 
+**Regression,** found by the independent test of this fix. With a round trip of over 1 s to the location servers, no attempt succeeded. A late reply now counts for the next attempt. This was checked by hand.
+
 **Unchanged.** A target that fails after that commit has passed the handoff. As in any move, the volume waits for it, unless its new standby has caught up.
 
 **Cost.** One linearizable read for each exchange of roles.

@@ -85,7 +85,8 @@ class MoveSender {
   Task<Result<>> attempt_switchover() {
     CO_TRY(co_await prepare_departure());
     // A proposal cannot be withdrawn, and the standby may fail while it waits for a majority.
-    while (!co_await context_.standbys->confirm_majority()) {
+    const TimePoint start_time = Clock::now();
+    while (!co_await context_.standbys->confirm_majority(start_time)) {
       if (!local_.is_job_active(entry_.job().id())) co_return {};
     }
     // This commit waits for the standby, and so gets one evicted that has just failed.

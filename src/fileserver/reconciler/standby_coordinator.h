@@ -30,7 +30,7 @@ class StandbyCoordinator final : public StandbyControl {
 
   Task<Result<ScopeGuard>> impose_demand(VolumeId id, uint64_t job_id, JobDemand demand,
                                          TimePoint deadline) override;
-  Task<Result<>> confirm_majority() override;
+  Task<Result<>> confirm_majority(TimePoint start_time) override;
   void discard_standby(VolumeId id, uint64_t term) override;
 
  private:

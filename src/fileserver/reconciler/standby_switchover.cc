@@ -35,7 +35,7 @@ Task<Result<>> StandbyCoordinator::propose_promotion(Pair& pair, PairFacts facts
         }
         co_return {};
       }
-      CO_TRY(co_await confirm_majority());
+      CO_TRY(co_await confirm_majority(Clock::now()));
       if (plan_pair_step(context_.self.name, local.entry.get(), collect_facts(pair)) !=
           PairStep::kResign) {
         co_return {};
@@ -48,11 +48,11 @@ Task<Result<>> StandbyCoordinator::propose_promotion(Pair& pair, PairFacts facts
   co_return co_await propose_change(pair, pb::STANDBY_CHANGE_PROMOTE);
 }
 
-Task<Result<>> StandbyCoordinator::confirm_majority() {
-  const TimePoint start_time = Clock::now();
+Task<Result<>> StandbyCoordinator::confirm_majority(TimePoint start_time) {
+  const TimePoint deadline = Clock::now() + kConfirmationTimeout;
   location_.request_current_entries();
   while (location_.get_current_time() < start_time) {
-    if (Clock::now() >= start_time + kConfirmationTimeout)
+    if (Clock::now() >= deadline)
       co_return make_error(ErrorCode::kUnavailable, "the location database has no majority");
     co_await context_.loop.sleep_for(kPollInterval);
   }

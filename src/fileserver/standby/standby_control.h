@@ -19,8 +19,9 @@ class StandbyControl {
   // the guard exists. kCancelled once the job is not active, and kNoMajority at `deadline`.
   virtual Task<Result<ScopeGuard>> impose_demand(VolumeId id, uint64_t job_id, JobDemand demand,
                                                  TimePoint deadline) = 0;
-  // kUnavailable unless a majority of the location servers answers within a second.
-  virtual Task<Result<>> confirm_majority() = 0;
+  // kUnavailable unless a majority of the location servers answers, within a second, a call
+  // that began after `start_time`.
+  virtual Task<Result<>> confirm_majority(TimePoint start_time) = 0;
   // Evicts the standby of `term`, which is damaged, and fills it again with a full copy.
   virtual void discard_standby(VolumeId id, uint64_t term) = 0;
 };
