@@ -4,6 +4,7 @@ import pytest
 
 from support.backup import BackedUpVolume
 from support.cell import wait_until
+from support.known_issues import mark_known_issue
 from support.volumes import (list_snapshot_names, lose_database, replace_disk, retire_server,
                              show_volume, wait_for_replicas, wait_for_state)
 
@@ -115,6 +116,23 @@ def test_release_outlasts_the_loss_of_its_source_and_then_of_the_database(start_
     cell.run("volume", "release", name)
     wait_for_replicas(cell, name)
     assert cell.read_file(f"{name}.readonly:/file") == b"not released"
+
+
+@mark_known_issue("only the exported read-only copies are asked for the release", is_race=True)
+def test_release_of_a_rebuilt_volume_outlasts_the_database_on_a_new_copy(start_cell, tmp_path):
+    cell = start_cell(file_servers=3, location_servers=1)
+    name = back_up_unreleased_change(cell, tmp_path)
+    replace_disk(cell, "file-0")
+    cell.get_data_directory("file-0").mkdir()
+    cell.start(file_servers=3, location_servers=1)
+    cell.run("backup", "restore-server", "file-0", "--repository", tmp_path)
+    cell.run("volume", "add-replica", name, "file-2")
+    wait_for_replicas(cell, name)
+    cell.run("volume", "remove-replica", name, "file-1")
+    lose_database(cell)
+    wait_until(lambda: len(cell.run_json("partition", "list")) == 3)
+    cell.run("backup", "restore-cell", "--repository", tmp_path)
+    assert cell.read_file(f"{name}.readonly:/file") == b"released"
 
 
 def test_release_of_a_dead_server_is_made_again_after_its_removal(start_cell, tmp_path):
