@@ -150,6 +150,27 @@ def test_move_avoids_a_stuck_disk(small_disk_path, cell, tmp_path):
         disk.write_settings()
 
 
+def test_move_waits_for_the_only_disk_with_space(small_disk_path, cell, tmp_path):
+    disk = FaultyDisk(cell, tmp_path)
+    resident_name = create_volume_with_standby(cell, "file-0", FAULTY_SERVER)
+    cell.run("partition", "add", FAULTY_SERVER, small_disk_path)
+    names = [cell.create_volume("--server", "file-0") for _ in range(4)]
+    for name in names:
+        cell.write_file(f"{name}:/file", random.randbytes(1 << 20) * 130)
+    with ThreadPoolExecutor() as executor:
+        disk.write_settings(is_stuck=1)
+        try:
+            cell.write_file(f"{resident_name}:/file", b"evicts the standby")
+            wait_until(lambda: f"{disk.path} has been waiting" in str(cell.run_json("status")))
+            moves = [executor.submit(cell.run, "volume", "move", name, FAULTY_SERVER)
+                     for name in names]
+            time.sleep(2)  # The moves choose their partitions. Only the failure depends on it.
+        finally:
+            disk.write_settings()
+    for move in moves:
+        move.result()
+
+
 def test_former_standby_on_a_stuck_disk_does_not_block_the_next_fill(
         large_disk_path, cell, tmp_path):
     disk = FaultyDisk(cell, tmp_path)

@@ -186,12 +186,16 @@ Result<ServedPartition*> LocalVolumes::choose_partition(uint64_t store_id,
                                                         uint64_t required_bytes) const {
   ServedPartition* chosen = nullptr;
   uint64_t total_weight = 0;
+  std::pair best_rank(false, false);
   for (ServedPartition* partition : partitions_) {
     if (store_id != 0 && partition->get_store_id() != store_id) continue;
     if (!partition->check_usable()) continue;
     const uint64_t available_bytes = partition->get_storage().get_space_usage().available_bytes;
-    const bool is_suitable = available_bytes >= required_bytes && !partition->is_stalled();
-    const uint64_t weight = is_suitable ? available_bytes + 1 : 1;
+    // A stall may end, while a lack of space fails the copy.
+    const std::pair rank(available_bytes >= required_bytes, !partition->is_stalled());
+    if (rank < best_rank) continue;
+    if (std::exchange(best_rank, rank) < rank) total_weight = 0;
+    const uint64_t weight = available_bytes + 1;
     total_weight += weight;
     if (generate_random_id() % total_weight < weight) chosen = partition;
   }
