@@ -6,7 +6,9 @@ Found by an independent test of the guarantee that volumes can be created while 
 
 **Cause.** The server still called the database, and its failovers had left it with the fewest volumes. Nothing told the database or the tools of its disk.
 
-**Fix.** After 10 s, the server's load report and its list of partitions name the stuck partition. Members count the server as busy in their commands, and the tools omit the partition.
+**Fix.** After 10 s, the server's load report and its list of partitions name the stuck partition. Members count the server as busy in their commands, and the tools omit the server.
+
+**Failed attempt.** Omitting only that partition's capacity made the server seem fuller. In the independent test, `balance` then started moves from the stuck disk, and waited for them.
 
 **Rejected.** Counting it as unresponsive, which would also allow commands that need a stopped server.
 
@@ -14,4 +16,4 @@ Found by an independent test of the guarantee that volumes can be created while 
 
 **Cost.** One field in each of the two messages.
 
-**Test.** `test_standby_disk_failure.py::test_placement_avoids_a_server_whose_disk_is_stuck`.
+**Test.** `test_standby_disk_failure.py::test_placement_avoids_a_server_whose_disk_is_stuck`, and `test_stuck_partitions.py::test_balance_omits_a_server_with_a_stuck_partition`.

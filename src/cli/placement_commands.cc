@@ -38,10 +38,13 @@ class PlacementCommand : public ToolCommand {
     CO_TRY_ASSIGN(const auto reply,
                   co_await tool.call<pb::ListPartitions>(server, {}, kListingTimeout));
     for (const pb::LocalPartition& partition : reply.partitions()) {
-      if (!partition.problem().empty() || partition.is_stuck()) continue;
+      if (!partition.problem().empty()) continue;
       space.capacity_bytes += partition.capacity_bytes();
       space.available_bytes += partition.capacity_bytes() - partition.used_bytes();
     }
+    // The whole server is no target, and balance moves none of its volumes: they may be stuck too.
+    if (std::ranges::any_of(reply.partitions(), &pb::LocalPartition::is_stuck))
+      space.capacity_bytes = 0;
     CO_TRY_ASSIGN(const auto volumes, co_await tool.list_volumes(server, {}));
     for (const pb::LocalVolume& volume : volumes) {
       if (volume.state() == pb::VOLUME_STATE_HANDED_OFF) continue;

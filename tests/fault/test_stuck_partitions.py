@@ -112,3 +112,14 @@ def test_backup_skips_a_former_primary_whose_disk_stays_stuck(disk, stuck_volume
 @mark_known_issue("the outcome of the stuck commit is unknown", is_race=True)
 def test_snapshot_follows_the_failover_that_it_causes(disk, stuck_volume):
     disk.cell.run("volume", "snapshot", stuck_volume, "named", "--timeout", 20)
+
+
+def test_balance_omits_a_server_with_a_stuck_partition(server):
+    cell = server.cell
+    for _ in range(4):
+        cell.write_file(f"{cell.create_volume('--server', 'file-0')}:/file", random.randbytes(MIB))
+    assert cell.run_json("balance", "--dry-run")
+    server.disk.write_settings(is_stuck=1)
+    cell.run("file", "mkdir", f"{server.faulty_volume}:/directory", "--timeout", 5, status=None)
+    wait_until(lambda: "one write for" in str(cell.run_json("status", status=None)))
+    assert cell.run_json("balance", "--dry-run") == []
