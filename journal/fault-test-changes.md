@@ -178,3 +178,17 @@ Each had a second reader.
 | `UploadWaitsAmongThousandsOfReaders` | The admission counts as the first response | No longer an expected failure, but nothing bounds the completion |
 | `test_user_outlasts_the_rollback_of_the_database` | Waits until a file server has saved the user | No longer an expected failure, but a rollback directly after the acknowledgement is untested |
 | `LocationDatabaseStoresNoUnknownFields` | Omits the time that the database adds | As strict |
+
+## Changes since 0.4.0
+
+Each had a second reader.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_crossing_moves_do_not_wait_for_a_timeout` | 100 moves instead of 20, since the median failed by chance, and a limit on the 90th percentile | Stricter overall, but a slowdown in under about 5 of its 50 rounds passes |
+| `test_refused_writes.py` | The quota and the writes are 16 times smaller, so that they fit into the mount's 1 s quota interval | As strict: all three cases still fail on 0.3.0 |
+| `test_kill_ends_a_creation_that_waits_behind_another` | Waits for the shell to start | As strict |
+| The symlink to a hard link in `test_release_visibility.py` | Holds one path walk instead of racing eight threads | Deterministic, but no longer concurrent |
+| The copy that is added again in `test_cell_identity.py` | Requires `ETIMEDOUT`, and then recovery | Stricter |
+| `undelete` after a loss of the database | Requires a request for an ID, instead of the newest volume | As strict against a wrong volume, but the promise is narrower |
+| `ReservationFailsWhenTheServerStaysSilent`, `test_sendfile_reaches_the_size_from_fstat_*` | A shared fixture; a split by the kind of mount | The same assertions |

@@ -6,5 +6,5 @@
 - **Cause:** [without a record](release-on-failed-cache-disk.md), the client asked each copy once, and all within 2 s. A busy reply counted as a missing release.
   A user's cap causes one, and so does a handshake that waits for 60 ms. A later switch is repeated every second, but the first has no release to fall back on.
 - **Fix:** the query is repeated after a busy reply, and the first switch waits 10 s.
-- **Cost:** while the cache disk has failed and a copy is silent, that read fails after 10 s instead of 2 s.
+- **Cost:** while the cache disk has failed and a copy is silent, that read fails after up to 10 s instead of 2 s: 5 s with a paused copy.
 - **Test:** `test_failed_cache_disk.py`.

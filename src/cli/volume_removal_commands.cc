@@ -77,7 +77,7 @@ std::unexpected<Error> make_ambiguity_error(const std::string& name, size_t volu
 class UndeleteVolume : public CellCommand {
   void add_arguments(Arguments& arguments) override {
     arguments.add_required("NAME", name_,
-                           "An ID, or a name: the last volume that was removed with it");
+                           "An ID, or a name: the last volume removed with it, if that is known");
     arguments.add_optional("--as", new_name_, "Another name");
   }
 
