@@ -14,6 +14,7 @@ import pytest
 
 from support.backup import BackedUpVolume
 from support.cell import BIN_DIRECTORY, run_cellfs, wait_until
+from support.checkpoints import wait_for_checkpoint
 from support.known_issues import mark_known_issue
 from support.volumes import list_snapshot_names, lose_database, show_volume
 
@@ -428,12 +429,10 @@ def back_up_and_lose_metadata(volume):
     cell.run("file", "put", tmp_path / "links", f"{volume.name}:/links")
     volume.back_up()
     directory = cell.get_data_directory("file-0") / "tables"
-    wait_until(lambda: any(path.suffix != ".tmp" and path.stat().st_size > 100_000
-                           for path in directory.glob("mirror/*.sst*")),
-               description="a checkpoint with the links")
+    wait_for_checkpoint(cell, "file-0")
     cell.run("server", "stop", "file-0")
     table = max(directory.glob("*.sst"), key=os.path.getsize)
-    for path in (table, *directory.glob(f"mirror/*{table.name}*")):
+    for path in (table, directory / "mirror" / f"{table.name}.copy"):
         flip_bit(path, path.stat().st_size // 2)
     cell.run("server", "start", "file-0")
     cell.run("check", "run", "--timeout", 5, status=None)  # Reads the damaged block.

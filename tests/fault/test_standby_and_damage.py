@@ -6,6 +6,7 @@ import pytest
 
 from support.backup import read_tree
 from support.cell import wait_until
+from support.checkpoints import wait_for_checkpoint
 from support.identity import create_user
 from support.known_issues import mark_known_issue
 from support.volumes import (
@@ -35,20 +36,9 @@ def list_user_snapshots(cell, name):
                   if row["kind"] in ("named", "backup"))
 
 
-def wait_for_checkpoint(cell):
-    def get_replay_bytes():
-        return sum(metric.get("value", 0)
-                   for metric in cell.run_json("server", "status", "file-1")["metrics"]
-                   if metric["name"].startswith("cellfs_partition_replay_bytes"))
-
-    tables = cell.get_data_directory("file-1") / "tables"
-    wait_until(lambda: any(path.stat().st_size > 50_000 for path in tables.glob("mirror/*.copy")))
-    wait_until(lambda: get_replay_bytes() == 0)
-
-
 def put_checkpointed_tree(cell, name, directory):
     files = put_random_tree(cell, directory, f"{name}:/tree", 2000, max_bytes=10)
-    wait_for_checkpoint(cell)
+    wait_for_checkpoint(cell, "file-1")
     return files
 
 
@@ -296,7 +286,7 @@ def test_repair_gives_no_name_the_older_contents_of_the_standby(cell, tmp_path, 
     for file_name in older_files:
         with (mount.path / "tree" / file_name).open("r+b") as file:
             file.write(b"newer contents")
-    wait_for_checkpoint(cell)
+    wait_for_checkpoint(cell, "file-1")
     lose_metadata(cell)
     start_file_server(cell, "file-2")
     cell.run("check", "run", status=None)

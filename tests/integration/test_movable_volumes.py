@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from support.cell import wait_until
+from support.checkpoints import wait_for_checkpoint
 from support.volumes import (
     damage_largest_table, get_tree, list_snapshot_names, put_random_tree, show_volume,
 )
@@ -36,8 +36,7 @@ def test_snapshots_from_before_a_repair_of_lost_metadata_follow_their_volume(sta
     cell.write_file(f"{name}:/file", b"current")
     put_random_tree(cell, tmp_path / "tree", f"{name}:/tree", 2000, max_bytes=10)
     cell.run("volume", "snapshot", name, "damaged")
-    tables = cell.get_data_directory("file-0") / "tables"
-    wait_until(lambda: any(path.stat().st_size > 50_000 for path in tables.glob("mirror/*.copy")))
+    wait_for_checkpoint(cell, "file-0")
     cell.run("server", "stop", "file-0")
     damage_largest_table(cell, "file-0")
     for command in ("start", "restart"):
