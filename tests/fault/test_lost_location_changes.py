@@ -2,10 +2,12 @@
 
 import itertools
 import shutil
+import time
 
 import pytest
 
 from support.cell import wait_until
+from support.known_issues import mark_known_issue
 from support.monitoring import fetch_metrics
 from support.volumes import (replace_disk, save_disk, show_volume, wait_for_jobs, wait_for_replicas,
                              wait_for_standby)
@@ -127,6 +129,26 @@ def test_job_completion_after_a_vouch_undoes_no_lost_change(start_cell):
     wait_for_jobs(cell)
     assert list_volume_servers(cell).get("renamed") == "file-1"
     assert cell.read_file("renamed:/file") == b"contents"
+
+
+@mark_known_issue("the database purges an obsolete entry before the lost one returns")
+def test_undeleted_volume_is_not_purged_while_its_server_is_down_after_a_vouch(start_cell):
+    retention_s = 15
+    cell = start_cell(file_servers=2, location_servers=3)
+    cell.run("volume", "create", "home", "--server", "file-1")
+    cell.run("volume", "remove", "home", "--retain", f"{retention_s}s")
+    stop_current_member(cell)
+    cell.wait_for_sync_site()
+    cell.run("volume", "undelete", "home")
+    cell.write_file("home:/file", b"acknowledged")
+    cell.kill_node("file-1")
+    lose_current_members(cell)
+    vouch_for_remaining_members(cell)
+    cell.create_volume("--server", "file-0")  # The database's time advances from this commit on.
+    time.sleep(retention_s + 2)
+    cell.start_node("file-1")
+    wait_until(lambda: not cell.run_json("volume", "list", "--removed"), timeout_s=30)
+    assert cell.read_file("home:/file") == b"acknowledged"
 
 
 @pytest.mark.parametrize("are_down_during_vouch", [False, True])
