@@ -192,3 +192,4 @@ Each had a second reader.
 | The copy that is added again in `test_cell_identity.py` | Requires `ETIMEDOUT`, and then recovery | Stricter |
 | `undelete` after a loss of the database | Requires a request for an ID, instead of the newest volume | As strict against a wrong volume, but the promise is narrower |
 | `ReservationFailsWhenTheServerStaysSilent`, `test_sendfile_reaches_the_size_from_fstat_*` | A shared fixture; a split by the kind of mount | The same assertions |
+| Tests that damage a table, through `wait_for_checkpoint` | Wait for a checkpoint at the end of the log. A stop could interrupt one, whose redundant table was then damaged (1 of 12 runs) | The same damage and assertions |

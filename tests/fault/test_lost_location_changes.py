@@ -131,7 +131,7 @@ def test_job_completion_after_a_vouch_undoes_no_lost_change(start_cell):
     assert cell.read_file("renamed:/file") == b"contents"
 
 
-@mark_known_issue("the database purges an obsolete entry before the lost one returns")
+@mark_known_issue("the database purges an obsolete entry before the lost one returns", is_race=True)
 def test_undeleted_volume_is_not_purged_while_its_server_is_down_after_a_vouch(start_cell):
     retention_s = 15
     cell = start_cell(file_servers=2, location_servers=3)
