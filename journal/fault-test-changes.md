@@ -193,3 +193,6 @@ Each had a second reader.
 | `undelete` after a loss of the database | Requires a request for an ID, instead of the newest volume | As strict against a wrong volume, but the promise is narrower |
 | `ReservationFailsWhenTheServerStaysSilent`, `test_sendfile_reaches_the_size_from_fstat_*` | A shared fixture; a split by the kind of mount | The same assertions |
 | Tests that damage a table, through `wait_for_checkpoint` | Wait for a checkpoint at the end of the log. A stop could interrupt one, whose redundant table was then damaged (1 of 12 runs) | The same damage and assertions |
+
+`test_token_is_removed_at_a_logout_after_the_daemon_has_ended` waited only for the end of the mount, so it logged out while the daemon still ran: 4 of 4 runs failed under TSan.
+It now waits for the daemon, and also requires the token to exist before the logout: 0 of 20 failed. This change had no second reader.

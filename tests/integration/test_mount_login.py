@@ -48,6 +48,11 @@ def has_mount(machine, user):
     return f" /run/cellfs-users/{user}/mount " in machine.run("cat", "/proc/self/mounts")
 
 
+def has_daemon(machine, user):
+    rows = machine.run("ps", "--User", user, "--format", "state=,nlwp=,comm=").splitlines()
+    return any("cellfs" in row and row.split()[:2] != ["Z", "1"] for row in rows)
+
+
 def create_home(cell, user, token_path):
     """Returns a shell command that stores the user's token, as `cellfs login` does."""
     cell.run("user", "create", user)
@@ -128,7 +133,9 @@ def test_token_is_removed_at_a_logout_after_the_daemon_has_ended(cell, machine, 
         source = machine.run("findmnt", "--noheadings", "--output=SOURCE",
                              f"/run/cellfs-users/{user}/mount")
         machine.run("kill", source.strip().split(":")[-1])
-        wait_until(lambda: not has_mount(machine, user))
+        # The daemon outlives its mount, and keeps the token meanwhile.
+        wait_until(lambda: not has_mount(machine, user) and not has_daemon(machine, user))
+        assert token_path.exists()
     wait_until(lambda: not token_path.exists(), 10)
 
 
