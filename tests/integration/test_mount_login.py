@@ -130,6 +130,8 @@ def test_token_is_removed_at_a_logout_after_the_daemon_has_ended(cell, machine, 
     command = machine.make_login_command(user, f"{store_token}; echo ready; cat")
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as login:
         assert login.stdout.readline() == b"ready\n" and token_path.read_text()
+        # The hook's background task would replace the daemon.
+        wait_until(lambda: "pam-hook" not in machine.run("ps", "-eo", "args"))
         source = machine.run("findmnt", "--noheadings", "--output=SOURCE",
                              f"/run/cellfs-users/{user}/mount")
         machine.run("kill", source.strip().split(":")[-1])
