@@ -1,5 +1,6 @@
 """A change of rights applies to the cached pages of an open file."""
 
+import contextlib
 import errno
 import os
 import shutil
@@ -81,7 +82,9 @@ def test_running_program_gets_sigbus_only_without_the_read_right(cell, start_mou
     with subprocess.Popen([path], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
                           bufsize=0) as program:
         def echo_byte():
-            program.stdin.write(b"x")
+            # The program can fault before it waits for its next input.
+            with contextlib.suppress(BrokenPipeError):
+                program.stdin.write(b"x")
             return program.stdout.read(1)
 
         assert echo_byte() == b"x"
