@@ -196,3 +196,14 @@ Each had a second reader.
 
 `test_token_is_removed_at_a_logout_after_the_daemon_has_ended` waited only for the end of the mount, so it logged out while the daemon still ran: 4 of 4 runs failed under TSan.
 It now waits for the daemon, and also requires the token to exist before the logout: 0 of 20 failed. This change had no second reader.
+
+### Races in tests of the mount
+
+Each was found by reading, and shown with a temporary delay, with which the old test failed and the new one passed.
+
+| Test | Wrong assumption | Change |
+|---|---|---|
+| `test_abandoned_calls.py`, `test_fchmod_that_accompanies_a_queued_write_gets_no_eintr`, `test_data_outlasts_the_outage_timeout_and_is_appended_once` | An outage starts within 1 s of the mount's last quota check. Otherwise the next write waits for the server, and the test hangs | They renew the check directly before the outage, and repeat an outage that took 0.5 s to start. The same assertions |
+| The two expected failures of interrupted synchronous appends | The same. An append that is interrupted in the quota check stores nothing, so they passed | The same, and a pass is no longer an error |
+| `test_token_is_removed_at_a_logout_after_the_daemon_has_ended` | The login hook's background task has ended. It replaces a dead daemon | Waits for that task |
+| `test_running_program_gets_sigbus_only_without_the_read_right` | The program waits for input when its pages are purged. If it faults earlier, its pipe is closed | Accepts `EPIPE`, and still requires no output and `SIGBUS` |

@@ -19,13 +19,14 @@ import pytest
 from support.cell import BIN_DIRECTORY, wait_until
 from support.known_issues import mark_known_issue
 from support.mount import expect_errno, run_program, start_blocked_call
+from support.outages import start_outage_after_quota_check
 
 # Exits with the errno of its statement, which it runs after a line of input.
 CALLER_WITH_HANDLER = """
 import fcntl, os, signal, sys
 signal.signal(signal.SIGHUP, lambda *_: None)
 log = os.open("log", os.O_WRONLY | os.O_APPEND | os.O_SYNC)
-os.write(log, b"-")  # Refreshes the quota, so that the statement's first call is its mutation.
+os.write(log, b"-")
 exec(sys.argv[2])
 os.listdir()
 print(flush=True)
@@ -140,6 +141,7 @@ def interrupt_call(start_cell, start_mount):
     cell = start_cell(location_servers=1)
     volume = cell.create_volume()
     cell.write_file(f"{volume}:/log", b"old")
+    cell.write_file(f"{volume}:/quota", b"")  # Its creation would outdate the caller's listing.
     path = start_mount(cell, volume).path
 
     @contextlib.contextmanager
@@ -148,7 +150,7 @@ def interrupt_call(start_cell, start_mount):
                                   cwd=path, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         with caller.stdin, caller.stdout:
             caller.stdout.readline()
-            with pause_file_server(cell):
+            with start_outage_after_quota_check(path, pause_file_server, cell):
                 caller.stdin.write(b"\n")
                 caller.stdin.flush()
                 wait_until(lambda: count_unread_bytes(cell) > 0
@@ -166,7 +168,7 @@ def test_abandoned_mkdir_is_not_executed_later(interrupt_call, signal_number):
     interrupt, path = interrupt_call
     with interrupt("os.mkdir('new')", signal_number) as caller:
         assert caller.wait(timeout=60) in (errno.EINTR, errno.ETIMEDOUT, -signal.SIGKILL)
-    assert sorted(os.listdir(path)) == ["barrier", "log"]
+    assert sorted(os.listdir(path)) == ["barrier", "log", "quota"]
 
 
 def test_mkdir_that_returns_eintr_has_no_effect(interrupt_call):
@@ -212,7 +214,8 @@ def test_synchronous_append_behind_a_queued_write_is_not_stored_after_its_error(
     assert (caller.returncode, (path / "log").read_bytes()) == (0, b"old-first")
 
 
-@mark_known_issue("an append through the page cache has succeeded before its FSYNC arrives")
+@mark_known_issue("an append through the page cache has succeeded before its FSYNC arrives",
+                  is_race=True)
 def test_cached_synchronous_append_is_not_stored_after_its_error(interrupt_call):
     interrupt, path = interrupt_call
     setup = ("import ctypes, fcntl; cached = os.open('log', os.O_RDWR | os.O_SYNC);"
@@ -244,7 +247,7 @@ def test_large_synchronous_append_is_not_stored_after_its_error(interrupt_call, 
     check_large_synchronous_append(interrupt_call, byte_count, 1)
 
 
-@mark_known_issue("the parts stay whole, and the kernel reports the first as written")
+@mark_known_issue("the parts stay whole, and the kernel reports the first as written", is_race=True)
 def test_synchronous_append_of_two_parts_is_not_stored_after_its_error(interrupt_call):
     check_large_synchronous_append(interrupt_call, 1, 300)
 
@@ -305,7 +308,7 @@ def test_write_of_a_killed_program_does_not_replace_a_later_one(client_network, 
     with subprocess.Popen([sys.executable, "-c", QUEUING_WRITER, path, "os.write(file, b'bad')"],
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as writer:
         writer.stdout.readline()
-        with client_network.drop_packets():
+        with start_outage_after_quota_check(path.parent, client_network.drop_packets):
             writer.stdin.write(b"\n")
             writer.stdout.readline()
             wait_until(lambda: "request_wait" in Path(f"/proc/{writer.pid}/wchan").read_text())
@@ -333,7 +336,7 @@ def kill_writer(client_network, start_cell, start_mount):
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
                               bufsize=0) as writer:
             writer.stdout.readline()
-            with client_network.drop_packets():
+            with start_outage_after_quota_check(mount.path, client_network.drop_packets):
                 writer.stdin.write(b"\n")
                 writer.stdout.readline()
                 if is_reconnecting:
@@ -379,7 +382,7 @@ def test_killed_program_does_not_fail_the_writes_of_another(client_network, star
 
     with (start_writer("os.pwrite(file, b'own', 3)") as running_writer,
           start_writer("os.pwrite(file, b'bad', 0)") as killed_writer):
-        with client_network.drop_packets():
+        with start_outage_after_quota_check(path.parent, client_network.drop_packets):
             for writer in (killed_writer, running_writer):
                 writer.stdin.write(b"\n")
                 writer.stdout.readline()
@@ -414,7 +417,7 @@ def abandon_write(client_network, start_cell, start_mount):
                               stdin=subprocess.PIPE, stdout=subprocess.PIPE,
                               pass_fds=[descriptor]) as writer:
             writer.stdout.readline()
-            with client_network.drop_packets():
+            with start_outage_after_quota_check(path.parent, client_network.drop_packets):
                 writer.stdin.write(b"\n")
                 writer.stdout.readline()
                 yield

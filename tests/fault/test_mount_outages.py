@@ -17,6 +17,7 @@ import pytest
 from support.cell import wait_until
 from support.identity import create_user, issue_token
 from support.mount import expect_errno, read_with_sendfile, run_program, try_lock
+from support.outages import pause_server, start_outage_after_quota_check
 
 
 @pytest.fixture
@@ -68,13 +69,12 @@ def test_data_outlasts_the_outage_timeout_and_is_appended_once(cell, volume, sta
     with open(mount.path / "file", "ab", buffering=0) as file:
         file.write(b" before")
         os.fsync(file.fileno())
-        cell.pause_node("file-1")
-        file.write(b" during")
-        # Three timeouts outlast the connection, so the append is sent again.
-        for _ in range(3):
-            with expect_errno(errno.ETIMEDOUT):
-                os.fsync(file.fileno())
-        cell.resume_node("file-1")
+        with start_outage_after_quota_check(mount.path, pause_server, cell, "file-1"):
+            file.write(b" during")
+            # Three timeouts outlast the connection, so the append is sent again.
+            for _ in range(3):
+                with expect_errno(errno.ETIMEDOUT):
+                    os.fsync(file.fileno())
         wait_for_server(mount)
         file.write(b" after")
     assert cell.read_file(f"{volume}:/file") == b"old before during after"
