@@ -10,6 +10,9 @@ Found by the independent test of [an earlier fix](stuck-former-standby-blocks-fi
 
 **Failed attempt.** The first fix gave it the same minimal weight as a partition without space. In its independent test, 4 of 12 moves during a 5 s stall then chose a disk that was too small.
 
+**Second find.** The independent test of the operator's tools created, restored and released volumes during such a stall. They need an unknown number of bytes, so a full partition counted as large enough.
+One with under 16 MiB to spare now ranks below a stalled one. A larger restore or release can still choose a partition that is too small during a stall. It fails with a clear error, and can be repeated.
+
 **Cost.** None.
 
-**Test.** `test_standby_during_moves.py::test_move_avoids_a_stuck_disk`, and `test_move_waits_for_the_only_disk_with_space`.
+**Test.** `test_standby_during_moves.py::test_move_avoids_a_stuck_disk`, and `test_move_waits_for_the_only_disk_with_space`; `test_stuck_partitions.py::test_new_volume_waits_for_a_stalled_partition_if_the_other_is_full`.

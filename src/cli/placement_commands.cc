@@ -43,8 +43,10 @@ class PlacementCommand : public ToolCommand {
       space.available_bytes += partition.capacity_bytes() - partition.used_bytes();
     }
     // The whole server is no target, and balance moves none of its volumes: they may be stuck too.
-    if (std::ranges::any_of(reply.partitions(), &pb::LocalPartition::is_stuck))
+    if (std::ranges::any_of(reply.partitions(), &pb::LocalPartition::is_stuck)) {
+      fmt::print(stderr, "warning: a partition of {} is stuck\n", escape_text(server));
       space.capacity_bytes = 0;
+    }
     CO_TRY_ASSIGN(const auto volumes, co_await tool.list_volumes(server, {}));
     for (const pb::LocalVolume& volume : volumes) {
       if (volume.state() == pb::VOLUME_STATE_HANDED_OFF) continue;

@@ -5,6 +5,7 @@ import random
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -33,6 +34,17 @@ class Server:
         return any(contents in path.read_bytes() for path in directory.glob("segments/*")) and name
 
 
+@contextlib.contextmanager
+def mount_small_disk(path):
+    path.mkdir(exist_ok=True)
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=128m", "cellfs-test", path]).returncode:
+        pytest.skip("requires the right to mount a tmpfs")
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", path], check=True)
+
+
 @pytest.fixture(name="disk")
 def create_faulty_disk(start_cell, tmp_path):
     """The fault layer selects a file system, so the faulty partition has its own."""
@@ -40,10 +52,7 @@ def create_faulty_disk(start_cell, tmp_path):
     path = cell.get_data_directory(FAULTY_SERVER)
     cell.kill_node(FAULTY_SERVER)
     shutil.copytree(path, tmp_path / "data")
-    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=128m", "cellfs-test", path]).returncode:
-        pytest.skip("requires the right to mount a tmpfs")
-    with contextlib.ExitStack() as stack:
-        stack.callback(subprocess.run, ["umount", "--lazy", path], check=True)
+    with mount_small_disk(path), contextlib.ExitStack() as stack:
         shutil.copytree(tmp_path / "data", path, dirs_exist_ok=True)
         disk = FaultyDisk(cell, tmp_path)
         stack.callback(disk.write_settings)
@@ -114,8 +123,10 @@ def test_snapshot_follows_the_failover_that_it_causes(disk, stuck_volume):
     disk.cell.run("volume", "snapshot", stuck_volume, "named", "--timeout", 20)
 
 
-def test_balance_omits_a_server_with_a_stuck_partition(server):
+def test_balance_omits_a_server_until_its_stuck_partition_is_retired(server):
     cell = server.cell
+    store_id = next(row["store"] for row in cell.run_json("partition", "list", FAULTY_SERVER)
+                    if row["directory"] == str(server.disk.path))
     for _ in range(4):
         cell.write_file(f"{cell.create_volume('--server', 'file-0')}:/file", random.randbytes(MIB))
     assert cell.run_json("balance", "--dry-run")
@@ -123,3 +134,24 @@ def test_balance_omits_a_server_with_a_stuck_partition(server):
     cell.run("file", "mkdir", f"{server.faulty_volume}:/directory", "--timeout", 5, status=None)
     wait_until(lambda: "one write for" in str(cell.run_json("status", status=None)))
     assert cell.run_json("balance", "--dry-run") == []
+    cell.run("partition", "retire", FAULTY_SERVER, store_id, "--force")
+    wait_until(lambda: cell.run_json("balance", "--dry-run"), description="a plan")
+
+
+def test_new_volume_waits_for_a_stalled_partition_if_the_other_is_full(disk, tmp_path):
+    cell, full_path = disk.cell, tmp_path / "full"
+    resident_name = cell.create_volume("--server", FAULTY_SERVER)
+    with mount_small_disk(full_path), ThreadPoolExecutor() as executor:
+        cell.run("partition", "add", FAULTY_SERVER, full_path)
+        (full_path / "ballast").write_bytes(bytes(shutil.disk_usage(full_path).free - MIB))
+        wait_until(lambda: any(row["used_bytes"] == row["capacity_bytes"]
+                               for row in cell.run_json("partition", "list", FAULTY_SERVER)))
+        disk.write_settings(is_stuck=1)
+        try:
+            cell.run("file", "mkdir", f"{resident_name}:/directory", "--timeout", 5, status=None)
+            wait_until(lambda: "one write for" in str(cell.run_json("status", status=None)))
+            creation = executor.submit(cell.create_volume, "--server", FAULTY_SERVER)
+            wait([creation], timeout=2)  # It chooses its partition. Only the failure depends on it.
+        finally:
+            disk.write_settings()
+        cell.write_file(f"{creation.result()}:/file", random.randbytes(4 * MIB))

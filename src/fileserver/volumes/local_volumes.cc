@@ -1,5 +1,7 @@
 #include "fileserver/volumes/local_volumes.h"
 
+#include <tuple>
+
 #include "base/log.h"
 #include "base/random.h"
 #include "fileserver/jobs/plan.h"
@@ -184,15 +186,19 @@ void LocalVolumes::publish_replicas(ServedPartition& partition) {
 // Weighted by free space, so that a burst of new volumes spreads over the disks.
 Result<ServedPartition*> LocalVolumes::choose_partition(uint64_t store_id,
                                                         uint64_t required_bytes) const {
+  // The caller passes 0 for `required_bytes` if the copy's size is unknown.
+  constexpr uint64_t kMinSpareBytes = 16 * kMiB;
   ServedPartition* chosen = nullptr;
   uint64_t total_weight = 0;
-  std::pair best_rank(false, false);
+  std::tuple best_rank(false, false, false);
   for (ServedPartition* partition : partitions_) {
     if (store_id != 0 && partition->get_store_id() != store_id) continue;
     if (!partition->check_usable()) continue;
     const uint64_t available_bytes = partition->get_storage().get_space_usage().available_bytes;
     // A stall may end, while a lack of space fails the copy.
-    const std::pair rank(available_bytes >= required_bytes, !partition->is_stalled());
+    const std::tuple rank(available_bytes >= required_bytes,
+                          available_bytes >= required_bytes + kMinSpareBytes,
+                          !partition->is_stalled());
     if (rank < best_rank) continue;
     if (std::exchange(best_rank, rank) < rank) total_weight = 0;
     const uint64_t weight = available_bytes + 1;

@@ -39,7 +39,8 @@ void add_volume_problem(pb::ServerStatus& status, const VolumeList& volumes,
 }
 
 bool is_partition_stuck(const ServedPartition* partition) {
-  return partition->get_storage().get_write_wait() > store::kMaxHealthyWriteWait;
+  return !partition->is_retired() &&
+         partition->get_storage().get_write_wait() > store::kMaxHealthyWriteWait;
 }
 
 void collect_volume_status(Context& context, pb::ServerStatus& status) {
