@@ -16,7 +16,7 @@ from pathlib import Path
 
 import pytest
 
-from support.cell import BIN_DIRECTORY, wait_until
+from support.cell import BIN_DIRECTORY, stop_process, wait_until
 from support.known_issues import mark_known_issue
 from support.mount import expect_errno, run_program, start_blocked_call
 from support.outages import start_outage_after_quota_check
@@ -55,10 +55,8 @@ os.close(file)
 @contextlib.contextmanager
 def pause_file_server(cell):
     pid = cell.get_pid("file-0")
-    os.kill(pid, signal.SIGSTOP)
+    stop_process(pid)
     try:
-        wait_until(lambda: all("\nState:\tT" in path.read_text()
-                               for path in Path(f"/proc/{pid}/task").glob("*/status")))
         yield
     finally:
         os.kill(pid, signal.SIGCONT)
@@ -123,11 +121,8 @@ def test_location_change_is_not_proposed_after_its_timeout(start_cell):
 
         first_id = wait_until(lambda: allocate_id(1))
         for pid in follower_pids:
-            os.kill(pid, signal.SIGSTOP)
+            stop_process(pid)
         try:
-            for pid in follower_pids:
-                wait_until(lambda: all(path.read_text().rsplit(") ")[-1].startswith("T")
-                                       for path in Path(f"/proc/{pid}").glob("task/*/stat")))
             assert not allocate_id(2, timeout_ms=50)
         finally:
             for pid in follower_pids:

@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from support.cell import wait_until
+from support.cell import stop_process, wait_until
 from support.identity import create_user, issue_token
 from support.mount import expect_errno, read_with_sendfile, run_program, try_lock
 from support.outages import pause_server, start_outage_after_quota_check
@@ -250,7 +250,7 @@ def test_write_that_waits_for_a_login_outlasts_a_server_crash(cell, volume, user
         wait_until(lambda: is_denied(os.listdir, user_mount.path))
         file.write(b" during")
         server_pid = cell.get_pid("file-1")
-        os.kill(server_pid, signal.SIGSTOP)
+        stop_process(server_pid)
         sync = executor.submit(os.fsync, file.fileno())
         is_paused = not wait([sync], timeout=2).done
         os.kill(server_pid, signal.SIGKILL)  # Its supervisor restarts it.

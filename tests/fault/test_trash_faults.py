@@ -3,7 +3,6 @@
 import contextlib
 import errno
 import os
-import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -33,12 +32,12 @@ def test_file_of_a_remote_writer_stays(start_cell, start_mount, fault):
             cell.kill_node("file-0")
             cell.start_node("file-0")
         else:
-            os.kill(remote.process.pid, signal.SIGSTOP)
+            remote.pause()
         try:
             status = subprocess.call(["gio", "trash", home / "project/file"],
                                      env={"HOME": str(home)})
         finally:
-            os.kill(remote.process.pid, signal.SIGCONT)
+            remote.resume()
         writer.communicate(b" new")
     assert status != 0
     assert cell.read_file(f"{project_volume}:/file") == b"old new"

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from support.cell import wait_until
+from support.cell import stop_process, wait_until
 from support.known_issues import mark_known_issue
 from support.mount import (CHANGE_COUNT, call_libc, expect_errno, get_kernel_size,
                            read_with_sendfile, start_blocked_call)
@@ -45,7 +45,7 @@ def open_descriptor(path, flags):
 
 @contextlib.contextmanager
 def pause_process(process_id):
-    os.kill(process_id, signal.SIGSTOP)
+    stop_process(process_id)
     try:
         yield
     finally:

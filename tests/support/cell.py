@@ -15,13 +15,29 @@ REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 BIN_DIRECTORY = Path(os.environ.get("CELLFS_BIN_DIRECTORY", REPOSITORY_ROOT / "build/release/bin"))
 
 
-def wait_until(get_value, timeout_s=60, description="the condition"):
+def wait_until(get_value, timeout_s=60, description="the condition", interval_s=0.05):
     """Returns the first true result of get_value()."""
     deadline = time.monotonic() + timeout_s
     while not (value := get_value()):
         assert time.monotonic() < deadline, f"timed out after {timeout_s} s on {description}"
-        time.sleep(0.05)
+        time.sleep(interval_s)
     return value
+
+
+def stop_process(pid):
+    """Returns once no thread runs. SIGSTOP stops the others only after one thread has handled it.
+
+    A thread in state D counts as stopped, because it may wait for a frozen disk or its own mount.
+    """
+    def is_stopped():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A thread has exited.
+            states = {path.read_text().rpartition(") ")[2][0]
+                      for path in Path(f"/proc/{pid}/task").glob("*/stat")}
+            return states - {"D"} == {"T"}
+        return False
+
+    os.kill(pid, signal.SIGSTOP)
+    wait_until(is_stopped, description=f"the stop of process {pid}", interval_s=0.001)
 
 
 def run_cellfs(*arguments, status=0, stdin=b"", environment=None, timeout_s=300):
@@ -121,7 +137,7 @@ class Cell:
         os.close(supervisor)
 
     def pause_node(self, node):
-        os.kill(self.get_pid(node), signal.SIGSTOP)
+        stop_process(self.get_pid(node))
 
     def resume_node(self, node):
         os.kill(self.get_pid(node), signal.SIGCONT)
