@@ -1,18 +1,28 @@
 """Readers of the end of a file to which another mount appends."""
 
+import contextlib
 import fcntl
 import os
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support.known_issues import mark_known_issue
-from support.mount import call_libc, get_kernel_size, read_with_sendfile
+from support.mount import call_libc, get_kernel_size, read_with_sendfile, read_without_padding
 
 LOAD_DURATION_S = 5
 RECORD = b"y" * 100
 MNT_DETACH = 2
+# Exits at the first zero, or after argv[2] seconds.
+READER_SCRIPT = """
+import os, sys, time
+descriptor, end_time = os.open(sys.argv[1], os.O_RDONLY), time.monotonic() + float(sys.argv[2])
+while time.monotonic() < end_time:
+    assert 0 not in os.pread(descriptor, 4096, 0)
+"""
 
 
 def append_record(path):
@@ -46,7 +56,7 @@ def test_local_change_causes_no_zeros_and_no_wait_for_a_lease(start_cell, start_
         offset = 0
         with local_path.open("rb") as file:
             while time.monotonic() < end_time:
-                data = read_with_sendfile(file.fileno(), 16384, offset)
+                data = read_without_padding(read_with_sendfile, file.fileno(), 16384, offset)
                 assert set(data) == set(RECORD)
                 offset += len(data) - 1
 
@@ -56,6 +66,19 @@ def test_local_change_causes_no_zeros_and_no_wait_for_a_lease(start_cell, start_
                  executor.submit(follow_file), executor.submit(follow_file)]
     for call in calls:
         call.result()
+
+
+@mark_known_issue("the kernel reads the size after it has found the page", is_race=True)
+def test_descheduled_reader_gets_no_zeros(mount_pair):
+    local_path, remote_path = (root / "log" for root in mount_pair)
+    command = [sys.executable, "-c", READER_SCRIPT, local_path, str(2 * LOAD_DURATION_S)]
+    with remote_path.open("wb", 0) as writer, contextlib.ExitStack() as stack:
+        readers = [stack.enter_context(subprocess.Popen(command)) for _ in range(4)]
+        while all(reader.poll() is None for reader in readers):
+            writer.write(b"x")
+            os.fsync(writer)
+            time.sleep(0.01)
+    assert [reader.returncode for reader in readers] == [0] * len(readers)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="requires root")

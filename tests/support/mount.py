@@ -10,17 +10,20 @@ import signal
 import subprocess
 import tempfile
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from support.cell import wait_until
+from support.cell import stop_process, wait_until
 
 RENAME_NOREPLACE = 1
 RENAME_EXCHANGE = 2
 # scripts/test_kernel.sh shortens the stress tests, because its CPUs are emulated.
 CHANGE_COUNT = int(os.environ.get("CELLFS_MOUNT_CHANGE_COUNT", 300))
+# From the purge of a file's pages to its new size, the daemon switches threads four times.
+MIN_EXTENSION_DURATION_S = 100e-6
 LIBC = ctypes.CDLL(None, use_errno=True)
 
 
@@ -47,6 +50,21 @@ def read_with_sendfile(descriptor, length, offset):
     read_end, write_end = os.pipe()
     with open(read_end, "rb") as reader, open(write_end, "wb"):
         return reader.read(os.sendfile(write_end, descriptor, offset, length))
+
+
+def read_without_padding(read_range, descriptor, length, offset):
+    """Reads a file that has no zeros, and asserts that the result has none.
+
+    A call that is descheduled throughout a remote append can end in the padding of the former last
+    page (a known issue), which is removed. A short call cannot, so it still detects any other page
+    that has zeros within the kernel's size.
+    """
+    start_time = time.monotonic()
+    data = read_range(descriptor, length, offset)
+    if time.monotonic() - start_time >= MIN_EXTENSION_DURATION_S:
+        data = data.rstrip(b"\0")
+    assert b"\0" not in data
+    return data
 
 
 def get_kernel_size(descriptor):
@@ -79,8 +97,7 @@ def follow_file(path):
     def read_until_stopped(descriptor):
         offset = 0
         while not is_stopped.is_set():
-            data = read_with_sendfile(descriptor, 16384, offset)
-            assert b"\0" not in data
+            data = read_without_padding(read_with_sendfile, descriptor, 16384, offset)
             offset += max(len(data) - 1, 0)
 
     with path.open("rb") as file, ThreadPoolExecutor() as executor:
@@ -162,16 +179,7 @@ class Mount:
         return sum(map(int, re.findall(rf"pid={self.process.pid},.*bytes_received:(\d+)", sockets)))
 
     def pause(self):
-        """waitid would hang if a thread of the daemon waits in state D for its own mount."""
-        def is_stopped():
-            with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A thread has exited.
-                states = {path.read_text().rpartition(") ")[2][0]
-                          for path in Path(f"/proc/{self.process.pid}/task").glob("*/stat")}
-                return states - {"D"} == {"T"}
-            return False
-
-        self.process.send_signal(signal.SIGSTOP)
-        wait_until(is_stopped, description="the daemon's stop")
+        stop_process(self.process.pid)
 
     def resume(self):
         self.process.send_signal(signal.SIGCONT)
