@@ -13,7 +13,7 @@ No rule of the state machine has changed.
 **Failed attempt.** Waiting only for the caller's own entries failed in 3 of 12 runs: a move's target reports the completion too, and can lack the lost entry.
 Waiting only for the servers that had reported to the member still failed once in about 40 runs: a server can reconnect later than the target.
 
-**Limits.** A server that is down during the recovery returns its entries too late for a change that the database makes meanwhile, as the known issues say. That includes [a purge that falls due](purge-after-lost-undelete.md).
+**Limits.** A server that is down during the recovery returns its entries too late for a change that the database makes meanwhile, as the known issues say. [A purge that falls due](purge-after-lost-undelete.md) was fixed later.
 
 **Cost.** One confirmation of the majority for each batch of completions. After a vouch, jobs end up to 5 s later.
 

@@ -256,7 +256,9 @@ Task<> DatabaseService::run_periodic_work(NodeConfig node, auth::Identity identi
     if (consensus_.get_status().role == raft::Role::kLeader &&
         ((has_expiring_records && idle_time > 1min) ||
          database.volumes.find_purgeable(database.counters.elapsed_ns() + idle_time.count()))) {
-      co_await replica_.execute({}, Clock::now());  // Advances the database's time.
+      pb::Command command;  // Only advances the database's time.
+      command.set_rule_version(kRuleVersion);
+      co_await replica_.execute(std::move(command), Clock::now());
     }
     co_await replica_.get_loop().sleep_for(kPeriodicWorkInterval);
   }

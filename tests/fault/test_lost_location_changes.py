@@ -2,12 +2,10 @@
 
 import itertools
 import shutil
-import time
 
 import pytest
 
 from support.cell import wait_until
-from support.known_issues import mark_known_issue
 from support.monitoring import fetch_metrics
 from support.volumes import (replace_disk, save_disk, show_volume, wait_for_jobs, wait_for_replicas,
                              wait_for_standby)
@@ -131,7 +129,6 @@ def test_job_completion_after_a_vouch_undoes_no_lost_change(start_cell):
     assert cell.read_file("renamed:/file") == b"contents"
 
 
-@mark_known_issue("the database purges an obsolete entry before the lost one returns", is_race=True)
 def test_undeleted_volume_is_not_purged_while_its_server_is_down_after_a_vouch(start_cell):
     retention_s = 15
     cell = start_cell(file_servers=2, location_servers=3)
@@ -144,11 +141,34 @@ def test_undeleted_volume_is_not_purged_while_its_server_is_down_after_a_vouch(s
     cell.kill_node("file-1")
     lose_current_members(cell)
     vouch_for_remaining_members(cell)
-    cell.create_volume("--server", "file-0")  # The database's time advances from this commit on.
-    time.sleep(retention_s + 2)
+    wait_until(lambda: cell.run_json("job", "list"), description="the purge job")
     cell.start_node("file-1")
     wait_until(lambda: not cell.run_json("volume", "list", "--removed"), timeout_s=30)
     assert cell.read_file("home:/file") == b"acknowledged"
+    assert cell.run_json("job", "list") == []
+
+
+@pytest.mark.parametrize("has_received_removal", [False, True])
+def test_removed_volume_is_purged_when_its_server_starts_after_a_vouch(start_cell,
+                                                                       has_received_removal):
+    cell = start_cell(file_servers=2, location_servers=3)
+    cell.run("volume", "create", "home", "--server", "file-1")
+    if not has_received_removal:
+        cell.kill_node("file-1")
+    with cell.start_command("volume", "remove", "home", "--retain", "15s") as removal:
+        wait_until(lambda: cell.run_json("volume", "list", "--removed"))
+        removal.kill()  # It waits for file-1.
+    if has_received_removal:
+        cell.create_volume("--server", "file-1")  # Waits until the server has stored the entry.
+        cell.kill_node("file-1")
+    stop_current_member(cell)
+    lose_current_members(cell)
+    vouch_for_remaining_members(cell)
+    wait_until(lambda: cell.run_json("job", "list"), description="the purge job")
+    cell.start_node("file-1")
+    wait_for_jobs(cell)
+    assert cell.run_json("volume", "list", "--removed") == []
+    assert "home" not in list_volume_ids(cell)
 
 
 @pytest.mark.parametrize("are_down_during_vouch", [False, True])

@@ -9,7 +9,7 @@
 namespace cellfs::location {
 
 // See Command.rule_version.
-inline constexpr uint32_t kRuleVersion = 3;
+inline constexpr uint32_t kRuleVersion = 4;
 
 struct Transaction {
   Database& database;
@@ -17,9 +17,10 @@ struct Transaction {
 
   bool has_legacy_rules() const { return command.rule_version() == 0; }
   bool awaits_lost_entries() const { return command.rule_version() >= 2; }
-  // A member of 0.3.0 applies every command under version 2, so the others must do so too.
+  // A member applies every command under at most its own version, so the others must do so too.
   bool has_rule_version(uint32_t version) const {
-    return command.rule_version() >= version && (version <= 2 || !has_outdated_member(database));
+    return command.rule_version() >= version &&
+           (version <= 2 || !has_outdated_member(database, version));
   }
   bool has_role(pb::Role role) const { return (command.role_mask() >> role & 1U) != 0; }
   // Whether the caller is the user `id` or in the group `id`.

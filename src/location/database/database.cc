@@ -65,7 +65,7 @@ void advance_time(const Transaction& transaction) {
   for (size_t count = 0; count < kMaxPurgeCount; ++count) {
     const pb::VolumeEntry* entry = database.volumes.find_purgeable(counters.elapsed_ns());
     if (!entry) break;
-    start_removal(transaction, *entry);
+    start_removal(transaction, *entry, /*is_automatic=*/transaction.has_rule_version(4));
   }
 }
 
@@ -120,10 +120,10 @@ Database create_database(const pb::RaftConfiguration& members) {
   return database;
 }
 
-bool has_outdated_member(const Database& database) {
-  return std::ranges::any_of(database.servers, [](const auto& item) {
+bool has_outdated_member(const Database& database, uint32_t rule_version) {
+  return std::ranges::any_of(database.servers, [&](const auto& item) {
     const pb::ServerEntry& server = item.second;
-    return server.kind() == pb::SERVER_KIND_LOCATION && server.rule_version() < 3;
+    return server.kind() == pb::SERVER_KIND_LOCATION && server.rule_version() < rule_version;
   });
 }
 

@@ -32,8 +32,8 @@ struct Database {
   AuditLog audit_log;
 };
 
-// Whether a member is registered whose program lacks rule version 3 and ReturnPrincipals.
-bool has_outdated_member(const Database& database);
+// Whether a member is registered whose program lacks `rule_version`. ReturnPrincipals needs 3.
+bool has_outdated_member(const Database& database, uint32_t rule_version = 3);
 
 // The state of a new cell, which holds the system users and groups.
 Database create_database(const pb::RaftConfiguration& members);

@@ -73,14 +73,15 @@ const pb::VolumeEntry& store_volume(Database& database, pb::VolumeEntry entry) {
   return database.volumes.put(std::move(entry));
 }
 
-void store_automatic_change(const Transaction& transaction, pb::VolumeEntry entry) {
+const pb::VolumeEntry& store_automatic_change(const Transaction& transaction,
+                                              pb::VolumeEntry entry) {
   Database& database = transaction.database;
   const uint64_t generation = client::get_original_generation(entry);
   const bool may_be_obsolete =
       transaction.awaits_lost_entries() && generation < database.counters.vouch_generation();
   entry.set_lost_generation(may_be_obsolete ? generation : 0);
   entry.set_generation(database.allocate_generation());
-  database.volumes.put(std::move(entry));
+  return database.volumes.put(std::move(entry));
 }
 
 void add_configured_replica(pb::VolumeEntry& entry, const std::string& server) {
@@ -201,12 +202,14 @@ void schedule_purge(const Database& database, pb::VolumeEntry& entry, Duration r
   entry.set_purge_elapsed_ns(database.counters.elapsed_ns() + retention.count());
 }
 
-pb::VolumeEntry start_removal(const Transaction& transaction, pb::VolumeEntry entry) {
+pb::VolumeEntry start_removal(const Transaction& transaction, pb::VolumeEntry entry,
+                              bool is_automatic) {
   Database& database = transaction.database;
   const bool has_contents = !has_lost_store(database, entry);
   schedule_purge(database, entry, 0s);
   attach_job(transaction, entry, pb::JOB_KIND_REMOVE);
-  pb::VolumeEntry stored = store_volume(database, std::move(entry));
+  pb::VolumeEntry stored = is_automatic ? store_automatic_change(transaction, std::move(entry))
+                                        : store_volume(database, std::move(entry));
   if (!has_contents) end_job(database, stored, {});
   return stored;
 }

@@ -20,7 +20,8 @@ Result<pb::VolumeEntry> copy_volume(const Database& database, uint64_t id);
 Result<> check_expected_name(const pb::VolumeEntry& entry, const std::string& expected_name);
 const pb::VolumeEntry& store_volume(Database& database, pb::VolumeEntry entry);
 // Stores a change that nobody has requested. An entry that a vouch has lost still replaces it.
-void store_automatic_change(const Transaction& transaction, pb::VolumeEntry entry);
+const pb::VolumeEntry& store_automatic_change(const Transaction& transaction,
+                                              pb::VolumeEntry entry);
 // Does nothing if `server` has a configured copy. A temporary one becomes configured.
 void add_configured_replica(pb::VolumeEntry& entry, const std::string& server);
 Result<> add_automatic_replicas(const Transaction& transaction, pb::VolumeEntry& entry,
@@ -54,7 +55,8 @@ void fail_job(Database& database, pb::VolumeEntry entry, const std::unexpected<E
 void schedule_purge(const Database& database, pb::VolumeEntry& entry, Duration retention);
 // Gives the calling server's copy an entry, as CopyReport describes. Null if it has none.
 const pb::VolumeEntry* register_copy(const Transaction& transaction, const pb::CopyReport& report);
-// Stores `entry` with a remove job, and returns it.
-pb::VolumeEntry start_removal(const Transaction& transaction, pb::VolumeEntry entry);
+// Stores `entry` with a remove job, and returns it. For `is_automatic`, see store_automatic_change.
+pb::VolumeEntry start_removal(const Transaction& transaction, pb::VolumeEntry entry,
+                              bool is_automatic = false);
 
 }  // namespace cellfs::location

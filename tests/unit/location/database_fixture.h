@@ -63,6 +63,7 @@ class DatabaseTest : public testing::Test {
     time_ += duration;
     pb::Command command;
     command.set_elapsed_ns(duration.count());
+    command.set_rule_version(command_.rule_version());
     apply_command(command);
   }
 
