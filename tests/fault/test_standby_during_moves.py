@@ -248,6 +248,31 @@ def test_restore_before_the_activation_of_a_standby_keeps_its_contents(client_ne
     assert cell.read_file(f"{report['replaced_volume']}:/file") == b"acknowledged"
 
 
+def test_restore_of_a_promoted_standby_that_has_rebooted_names_the_remedy(cell, tmp_path):
+    disk = FaultyDisk(cell, tmp_path)
+    name = create_volume_with_standby(cell, "file-0", FAULTY_SERVER)
+    cell.run("volume", "dump", name, "--output", tmp_path / "dump")
+    cell.write_file(f"{name}:/file", b"acknowledged")
+    wait_for_standby(cell, name)
+    (partition,) = cell.run_json("partition", "list", "file-0")
+    cell.pause_node("file-0")
+    disk.write_settings(is_stuck=1)  # Blocks the commit of the activation.
+    try:
+        cell.kill_node("file-0")
+        wait_until(lambda: show_volume(cell, name)["server"] == FAULTY_SERVER)
+        cell.pause_node(FAULTY_SERVER)
+    finally:
+        disk.kill_server()
+    for path in (cell.directory / "nodes" / FAULTY_SERVER / "run").glob("*position*"):
+        path.unlink()  # As a reboot does.
+    disk.restart_server()
+    command = ["volume", "restore", name, "--input", tmp_path / "dump"]
+    assert b"partition retire" in cell.run(*command, status=1).stderr
+    cell.run("partition", "retire", "file-0", partition["store"])
+    assert cell.read_file(f"{name}:/file") == b"acknowledged"
+    cell.run(*command)
+
+
 def test_move_to_the_standby_returns_when_it_serves(client_network, cell):
     firewall = NodeFirewall(cell, "file-1")
     name = create_volume_with_standby(cell, "file-0", "file-1")

@@ -71,6 +71,13 @@ Task<Result<LocalVolume*>> wait_for_job(Context& context, uint64_t volume_id, ui
       co_return local;
     }
     if (Clock::now() >= deadline) {
+      if (local && (*local)->entry && awaits_activation(*(*local)->entry, (*local)->get_facts())) {
+        co_return make_error(ErrorCode::kUnavailable,
+                             "volume {} has failed over, but its copy is not active yet: start the "
+                             "former primary's server, or run `cellfs partition retire` if its "
+                             "disk is lost",
+                             (*local)->get_name());
+      }
       co_return make_error(ErrorCode::kUnavailable, "{} does not know restore job {}",
                            context.self.name, job_id);
     }
