@@ -10,6 +10,6 @@ Found by the independent test of [the rule versions](mixed-members-diverge-after
 
 **Rejected.** Replying busy for as long as a member is outdated: the file servers would get no new revocation meanwhile.
 
-**Cost.** After a vouch with a member of 0.3.0, the file servers follow the directory up to 3 s later. Deferred records are in one member's memory: they take effect only when the last member has registered, and a restart before that drops them.
+**Cost.** After a vouch with a member of 0.3.0, the file servers follow the directory up to 3 s later. Deferred records are in one member's memory: they take effect only when the last member has registered, and [a restart before that drops them](restart-drops-deferred-users.md).
 
 **Test.** `test_rollback_without_evidence.py::test_users_outlast_a_rollback_to_before_the_upgrade_of_a_member`.

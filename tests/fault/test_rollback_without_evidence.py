@@ -171,8 +171,11 @@ def test_revocations_outlast_the_rollback_of_all_members(start_cell, tmp_path):
         cell.run("volume", "list", token_file=token, status=1)
 
 
-def test_users_outlast_a_rollback_to_before_the_upgrade_of_a_member(start_cell, tmp_path):
-    cell = start_cell(location_servers=3)
+def defer_returned_users(cell, tmp_path):
+    """Loses the user carol and a revocation, and leaves location-2 down and registered as 0.3.0.
+
+    Returns the revoked token.
+    """
     nodes = [f"location-{index}" for index in range(3)]
     token = create_user(cell, "disabled")
     cell.kill_node("location-2")
@@ -191,8 +194,27 @@ def test_users_outlast_a_rollback_to_before_the_upgrade_of_a_member(start_cell, 
     for node in nodes[:2]:
         cell.run("location", "vouch", node)
     wait_until(lambda: any("keys that file-0 returns" in line for line in cell.read_log_lines()))
+    return token
+
+
+def test_users_outlast_a_rollback_to_before_the_upgrade_of_a_member(start_cell, tmp_path):
+    cell = start_cell(location_servers=3)
+    token = defer_returned_users(cell, tmp_path)
     cell.start_node("location-2")
     wait_until(lambda: cell.run("user", "show", "carol", status=None).returncode == 0, 30)
+    cell.run("volume", "list", token_file=token, status=1)
+
+
+@mark_known_issue("a member keeps the deferred users only in memory")
+def test_deferred_users_outlast_the_restart_of_a_member(start_cell, tmp_path):
+    cell = start_cell(location_servers=3)
+    token = defer_returned_users(cell, tmp_path)
+    create_saved_user(cell, "later-user")  # file-0 does not repeat its return after this.
+    for node in ("location-0", "location-1"):
+        cell.kill_node(node)
+    for node in ("location-0", "location-1", "location-2"):
+        cell.start_node(node)
+    wait_until(lambda: cell.run("user", "show", "carol", status=None).returncode == 0, 15)
     cell.run("volume", "list", token_file=token, status=1)
 
 
