@@ -11,7 +11,7 @@ import pytest
 from support.cell import run_cellfs, wait_until
 from support.deployment import initialize_cell, run_nodes
 from support.mount import Mount, expect_errno, try_lock
-from support.stored_cell import (CACHED_VOLUMES, NODES, describe_cell, describe_entries,
+from support.stored_cell import (CACHED_VOLUMES, HOST, NODES, describe_cell, describe_entries,
                                  describe_tree, describe_volume, get_cache_options, mount_volume,
                                  prepare_cell)
 
@@ -134,3 +134,15 @@ def test_upgrade_step_finds_no_conflict_with_imported_users(stored_cell):
         assert {"id": 1001, "holder": "student", "volumes": ["imported"]} in conflicts
         cell.run("user", "import-afs", DIRECTORY.parent / "data/openafs/protection.txt")
         assert cell.run_json("cell", "reserve-afs-ids")["conflicts"] == []
+
+
+def test_upgrade_step_charges_the_hard_links_of_an_early_volume(tmp_path):
+    """The first builds of 0.1.0 did not count hard links and long ACLs as usage."""
+    initialize_cell(tmp_path, NODES, HOST)  # The archive has no secrets.
+    with prepare_cell(tmp_path, DIRECTORY / "early/0.1.0.tar.xz") as cell, run_nodes(cell):
+        assert b"the recorded usage differs" in cell.run("check", "run", status=3).stdout
+        wait_until(lambda: cell.run("check", "run", status=None).returncode == 0)
+        for name in cell.run("file", "ls", "user.ada:/").stdout.decode().splitlines():
+            cell.run("file", "rm", "--recursive", f"user.ada:/{name}")
+        wait_until(lambda: cell.run_json("volume", "show", "user.ada")["used_bytes"] == 0, 120)
+        cell.write_file("user.ada:/new", b"new")

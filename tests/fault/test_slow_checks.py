@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from support.faulty_disk import FAULTY_SERVER, FaultyDisk
+from support.faulty_disk import FAULTY_SERVER, HEALTHY_SERVER, FaultyDisk
 
 FILE_COUNT = 260
 FILE_SIZE = 8192
@@ -42,3 +42,16 @@ def test_check_fails_if_its_disk_gets_stuck(disk):
     finally:
         disk.write_settings()
     assert result.returncode != 0 and b"has not completed a write" in result.stdout
+
+
+def test_check_fails_if_the_reads_of_a_standby_hang(disk):
+    name = disk.cell.create_volume("--server", HEALTHY_SERVER)
+    disk.cell.write_file(f"{name}:/file", os.urandom(FILE_SIZE))
+    disk.cell.run("volume", "add-standby", name, FAULTY_SERVER)
+    disk.write_settings(read_delay_us=4_000_000_000)
+    try:
+        result = disk.cell.run("check", "run", "--volume", name, "--json", status=3, timeout_s=480)
+    finally:
+        disk.kill_server()
+    assert f"{name}.standby@{FAULTY_SERVER}" in result.stdout.decode()
+    assert b"made no progress" in result.stdout

@@ -91,7 +91,10 @@ Task<Result<pb::CheckResult>> check_copies(Context& context, uint64_t volume_id,
       check_term));
   CO_TRY_ASSIGN(pb::CheckResult result, co_await check_copy(context, volume_id, request));
   const auto reply = co_await pending;
-  if (!reply && (is_transient(reply.error()) || !check_term())) co_return result;
+  // A disk whose reads hang gives kTimeout. It still confirms commits, so nothing evicts it.
+  const bool may_recover =
+      !reply && is_transient(reply.error()) && reply.error().code != ErrorCode::kTimeout;
+  if (may_recover || (!reply && !check_term())) co_return result;
   result.set_standby_server(entry->standby().server());
   if (reply) *result.mutable_standby() = reply->result();
   if (!reply) *result.mutable_standby()->mutable_error() = to_proto(reply.error());
