@@ -7,6 +7,18 @@
 namespace cellfs::cli {
 namespace {
 
+// The database completes a `volume remove --purge` that has ended after its first step.
+constexpr Duration kInterruptedPurgeDelay = 10min;
+
+Task<Result<>> purge_volume(Context& context, pb::VolumeEntry volume) {
+  pb::StartJob::Request request;
+  set_request_volume(request, volume);
+  request.set_kind(pb::JOB_KIND_REMOVE);
+  request.set_requires_removed(true);
+  CO_TRY(co_await run_job(context, request));
+  co_return {};
+}
+
 class RemoveVolume : public VolumeCommand {
   void add_volume_arguments(Arguments& arguments) override {
     arguments.add_optional("--retain", retention_, "How long `volume undelete` works; default 7d");
@@ -22,17 +34,22 @@ class RemoveVolume : public VolumeCommand {
     }
     pb::RemoveVolume::Request request;
     set_request_volume(request, volume);
-    if (!purges_)
-      request.set_retention_s(
-          saturate_count(std::chrono::ceil<std::chrono::seconds>(retention_).count()));
+    // Only a server that still has the volume's entry can await the mounts, so the purge is last.
+    const bool purges = purges_ || retention_ == 0s;
+    const Duration retention = purges ? kInterruptedPurgeDelay : retention_;
+    request.set_retention_s(
+        saturate_count(std::chrono::ceil<std::chrono::seconds>(retention).count()));
     CO_TRY_ASSIGN(const auto reply, co_await context.location.write<pb::RemoveVolume>(
                                         request, context.get_deadline()));
-    if (reply.volume().has_job()) {
-      CO_TRY(co_await watch_job(context, reply.volume().job()));
-    } else {
-      CO_TRY(co_await await_name_change(context, reply.volume(), NameChange::kNameRemoved));
+    CO_TRY(co_await await_name_change(context, reply.volume(), NameChange::kNameRemoved));
+    int64_t purge_time_ns = reply.volume().purge_time_ns();
+    if (purges) {
+      const Result<> result = co_await purge_volume(context, reply.volume());
+      // The backup role may remove a volume but not start its purge, which the database then does.
+      if (!result && result.error().code != ErrorCode::kAccessDenied) CO_TRY(result);
+      if (result) purge_time_ns = get_wall_time_ns();
     }
-    co_return Json{{"retained_until", format_wall_time(reply.volume().purge_time_ns())}};
+    co_return Json{{"retained_until", format_wall_time(purge_time_ns)}};
   }
 
   Duration retention_ = kRemovedVolumeRetention;
@@ -106,12 +123,7 @@ class PurgeVolume : public CellCommand {
   Task<Result<>> run(Context& context) override {
     CO_TRY_ASSIGN(const auto volumes, co_await find_removed_volumes(context, name_));
     if (volumes.size() > 1) co_return make_ambiguity_error(name_, volumes.size());
-    pb::StartJob::Request request;
-    set_request_volume(request, volumes.front());
-    request.set_kind(pb::JOB_KIND_REMOVE);
-    request.set_requires_removed(true);
-    CO_TRY(co_await run_job(context, request));
-    co_return {};
+    co_return co_await purge_volume(context, volumes.front());
   }
 
   std::string name_;

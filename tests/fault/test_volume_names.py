@@ -89,6 +89,19 @@ def test_released_volumes_swap_names(cell, start_mount):
     assert (root / "directory/marker").read_bytes() == b"new"
 
 
+@pytest.mark.parametrize("is_released", [False, True])
+def test_read_reaches_the_successor_of_a_purged_volume(cell, start_mount, is_released):
+    name, successor = create_marked_volumes(cell)
+    if is_released:
+        cell.run("volume", "add-replica", name, "file-2")
+        cell.run("volume", "release", name)
+    _, root = mount_below_parent(cell, start_mount, name)
+    cell.run("volume", "remove", name, "--purge")
+    cell.run("volume", "rename", successor, name)
+    assert (root / "directory/marker").read_bytes() == b"new"
+    assert name not in str(cell.run_json("volume", "list", "--removed"))
+
+
 def test_write_reaches_the_restored_volume(cell, start_mount, tmp_path):
     name, _ = create_marked_volumes(cell)
     cell.run("volume", "dump", name, "--output", tmp_path / "dump")
