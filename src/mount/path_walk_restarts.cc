@@ -16,6 +16,31 @@ bool may_have_changed(const std::optional<std::vector<InodeId>>& changed_inodes,
   return !changed_inodes || std::ranges::binary_search(*changed_inodes, inode);
 }
 
+// A symlink's target can lead through directories and further symlinks. Call this before last_node
+// and activity_time are updated.
+void PathWalkRestarts::Walk::track_symlink(const Node& child, uint64_t switch_count,
+                                           TimePoint now) {
+  const mode_t mode = child.attributes.st_mode;
+  // After an ESTALE, last_node is 0 and a successful lookup begins the repeated walk.
+  const bool may_continue_target =
+      last_node != 0 && now < activity_time + kMaxPathWalkDuration &&
+      (S_ISDIR(mode) || (S_ISLNK(mode) && state == WalkState::kSpansSwitch));
+  if (!may_continue_target) symlink_switch_count.reset();
+  if (S_ISLNK(mode) && !symlink_switch_count) symlink_switch_count = switch_count;
+  last_directory = S_ISDIR(mode) ? std::optional(child.weak_from_this()) : std::nullopt;
+}
+
+bool PathWalkRestarts::Walk::may_follow_old_symlink(const Node& directory, uint64_t switch_count,
+                                                    TimePoint now) const {
+  if (symlink_switch_count.value_or(switch_count) == switch_count ||
+      now >= activity_time + kMaxPathWalkDuration) {
+    return false;
+  }
+  if (!last_directory) return true;
+  const auto ancestor = last_directory->lock();
+  return ancestor && directory.link && find_distance(directory, *ancestor);
+}
+
 void PathWalkRestarts::RecentSwitch::add_entry(const Node& node) {
   kernel_entries[{node.parent_inode_number, node.name}].nodes.push_back(node.weak_from_this());
   for (const EntryName& entry : node.hard_link_names)
@@ -62,11 +87,10 @@ bool PathWalkRestarts::record_lookup(const Node& child, pid_t thread_id, uint64_
     }
   }
   Walk& walk = get_walk(thread_id, now);
+  walk.track_symlink(child, switch_count, now);
   walk.last_node = child.id;
   walk.activity_time = now;
   walk.remaining_restart_count.reset();
-  walk.symlink_switch_count =
-      S_ISLNK(child.attributes.st_mode) ? std::optional(switch_count) : std::nullopt;
   if (walk.state != WalkState::kStarted) return true;
   if (spans_switch) walk.state = WalkState::kSpansSwitch;
   walk.end_time = now + kMaxStallDuration;
@@ -171,8 +195,7 @@ bool PathWalkRestarts::should_restart(const Node& directory, const std::string& 
   }
   if (const auto item = walks_.find(thread_id); item != walks_.end()) {
     Walk& walk = item->second;
-    if (is_changed && walk.symlink_switch_count.value_or(switch_count_) != switch_count_ &&
-        now < walk.activity_time + kMaxPathWalkDuration) {
+    if (is_changed && walk.may_follow_old_symlink(directory, switch_count_, now)) {
       if (!walk.remaining_restart_count)
         walk.remaining_restart_count = may_be_revalidation(entry) ? 2 : 1;
       if (--*walk.remaining_restart_count >= 0) return true;

@@ -53,12 +53,18 @@ class PathWalkRestarts {
   enum class WalkState { kStarted, kSpansSwitch, kRestarted };
 
   struct Walk {
+    void track_symlink(const Node& child, uint64_t switch_count, TimePoint now);
+    // Whether a lookup in `directory` may continue a symlink from before `switch_count`.
+    bool may_follow_old_symlink(const Node& directory, uint64_t switch_count, TimePoint now) const;
+
     WalkState state = WalkState::kStarted;
     TimePoint end_time;
     NodeId last_node = 0;
-    // If last_node is a symlink, the switch count when its lookup began. It outlasts an ESTALE,
-    // because a walk that is really repeated looks the symlink up again.
+    // The switch count when the lookup began of a symlink that the walk may be following. It
+    // outlasts an ESTALE, because a walk that is really repeated looks the symlink up again.
     std::optional<uint64_t> symlink_switch_count;
+    // The last result, if that is a directory. The walk can only continue below it.
+    std::optional<std::weak_ptr<const Node>> last_directory;
     // When the walk was last known to be in progress. A call can end without a further request.
     TimePoint activity_time;
     TimePoint repetition_end_time;  // Until then, the kernel may be repeating the walk.

@@ -22,14 +22,20 @@ class PathWalkRestartsTest : public ::testing::Test {
     return node;
   }
 
+  void look_up_node(const Node& node, pid_t thread_id, TimePoint time = kNow) {
+    restarts_.record_lookup(node, thread_id, restarts_.get_switch_count(), time);
+  }
+
   void look_up_symlink(pid_t thread_id, TimePoint time = kNow) {
-    restarts_.record_lookup(*symlink_, thread_id, restarts_.get_switch_count(), time);
+    look_up_node(*symlink_, thread_id, time);
   }
 
   void switch_release() { restarts_.record_switch({root_->view, root_->view, {}}, nodes_, kNow); }
 
-  bool is_lookup_stale(pid_t thread_id) {
-    const bool is_stale = restarts_.should_restart(*root_, kRemovedName, thread_id, kNow);
+  bool is_lookup_stale(pid_t thread_id) { return is_lookup_stale(thread_id, *root_); }
+
+  bool is_lookup_stale(pid_t thread_id, const Node& directory) {
+    const bool is_stale = restarts_.should_restart(directory, kRemovedName, thread_id, kNow);
     if (is_stale) restarts_.record_restart(thread_id, kNow);
     return is_stale;
   }
@@ -104,6 +110,96 @@ TEST_F(PathWalkRestartsTest, RepeatedWalkDelaysTheNextSwitchUntilItEnds) {
   EXPECT_TRUE(restarts_.has_repeated_walk(kVolume, kNow));
   EXPECT_FALSE(restarts_.finish_walk(*add_node(4, S_IFREG, "program"), 10, kNow));
   EXPECT_FALSE(restarts_.has_repeated_walk(kVolume, kNow));
+}
+
+// The symlink's target is software/versions/v1. Its node stays in the kernel after the switch.
+class NestedTargetTest : public PathWalkRestartsTest {
+ protected:
+  NodePointer add_directory(uint64_t inode, Node& parent, const std::string& name) {
+    const NodePointer node = add_node(inode, S_IFDIR, name);
+    node->parent_inode_number = compute_inode_number(parent.key);
+    for (Node* directory : {&parent, node.get()}) {
+      if (!directory->link) directory->link = std::make_unique<DirectoryLink>();
+    }
+    set_link(*node, &parent, name);
+    return node;
+  }
+
+  // Thread 11 sends the first revalidation, so that of thread 10 is not recognizable as one.
+  int count_stale_lookups(const Node& directory) {
+    std::ignore = is_lookup_stale(11, directory);
+    int stale_count = 0;
+    while (stale_count < 3 && is_lookup_stale(10, directory)) ++stale_count;
+    return stale_count;
+  }
+
+  NodePointer software_ = add_directory(4, *root_, "software");
+  NodePointer versions_ = add_directory(5, *software_, "versions");
+  NodePointer target_ = add_directory(6, *versions_, kRemovedName);
+};
+
+TEST_F(NestedTargetTest, RevalidationLeavesTheRestartAfterDirectoriesAroundTheSwitch) {
+  look_up_symlink(10);
+  look_up_node(*software_, 10);
+  switch_release();
+  look_up_node(*versions_, 10);
+  EXPECT_EQ(count_stale_lookups(*versions_), 2);
+}
+
+TEST_F(NestedTargetTest, RevalidationLeavesTheRestartAfterACachedDirectory) {
+  look_up_symlink(10);
+  look_up_node(*software_, 10);
+  switch_release();
+  EXPECT_EQ(count_stale_lookups(*versions_), 2);
+}
+
+TEST_F(NestedTargetTest, RevalidationLeavesTheRestartAfterASecondSymlink) {
+  look_up_symlink(10);
+  switch_release();
+  look_up_node(*add_node(7, S_IFLNK, "alias"), 10);
+  look_up_node(*versions_, 10);
+  EXPECT_EQ(count_stale_lookups(*versions_), 2);
+}
+
+TEST_F(NestedTargetTest, RepeatedWalkOfADanglingSymlinkFindsTheNameMissing) {
+  look_up_symlink(10);
+  switch_release();
+  look_up_node(*versions_, 10);
+  ASSERT_TRUE(is_lookup_stale(10, *versions_));
+  look_up_symlink(10);
+  look_up_node(*versions_, 10);
+  EXPECT_EQ(count_stale_lookups(*versions_), 0);
+}
+
+TEST_F(NestedTargetTest, RepeatedWalkWithoutTheSymlinkFindsTheNameMissing) {
+  look_up_symlink(10);
+  switch_release();
+  look_up_node(*versions_, 10);
+  ASSERT_TRUE(is_lookup_stale(10, *versions_));
+  look_up_node(*versions_, 10);
+  EXPECT_EQ(count_stale_lookups(*versions_), 0);
+}
+
+TEST_F(NestedTargetTest, CallThatEndedAtTheTargetCausesNoSecondRestart) {
+  look_up_symlink(10);
+  look_up_node(*target_, 10);
+  switch_release();
+  EXPECT_EQ(count_stale_lookups(*versions_), 1);
+}
+
+TEST_F(NestedTargetTest, CallThatEndedAtAFileCausesNoSecondRestart) {
+  look_up_symlink(10);
+  look_up_node(*add_node(7, S_IFREG, "program"), 10);
+  switch_release();
+  look_up_node(*versions_, 10);
+  EXPECT_EQ(count_stale_lookups(*versions_), 1);
+}
+
+TEST_F(NestedTargetTest, EarlierCallOnTheSymlinkCausesNoSecondRestart) {
+  look_up_symlink(10, kNow - 2s);
+  switch_release();
+  look_up_node(*versions_, 10);
+  EXPECT_EQ(count_stale_lookups(*versions_), 1);
 }
 
 }  // namespace
