@@ -195,7 +195,9 @@ Each had a second reader.
 | Tests that damage a table, through `wait_for_checkpoint` | Wait for a checkpoint at the end of the log. A stop could interrupt one, whose redundant table was then damaged (1 of 12 runs) | The same damage and assertions |
 
 `test_token_is_removed_at_a_logout_after_the_daemon_has_ended` waited only for the end of the mount, so it logged out while the daemon still ran: 4 of 4 runs failed under TSan.
-It now waits for the daemon, and also requires the token to exist before the logout: 0 of 20 failed. This change had no second reader.
+It now waits for the daemon, and also requires the token to exist before the logout: 0 of 20 failed.
+Its second reader found it stricter: the logout still meets no mount, which is the case of the bug, and `has_daemon` also matches the watchdog.
+The test does not cover a logout between the end of the mount and that of the daemon. The token then stays until the next login, logout or cleanup timer.
 
 ### Races in tests of the mount
 
@@ -207,3 +209,12 @@ Each was found by reading, and shown with a temporary delay, with which the old 
 | The two expected failures of interrupted synchronous appends | The same. An append that is interrupted in the quota check stores nothing, so they passed | The same, and a pass is no longer an error |
 | `test_token_is_removed_at_a_logout_after_the_daemon_has_ended` | The login hook's background task has ended. It replaces a dead daemon | Waits for that task |
 | `test_running_program_gets_sigbus_only_without_the_read_right` | The program waits for input when its pages are purged. If it faults earlier, its pipe is closed | Accepts `EPIPE`, and still requires no output and `SIGBUS` |
+
+### Races in tests of the servers
+
+Each was found by reading. None was seen to fail.
+
+| Test | Wrong assumption | Change |
+|---|---|---|
+| `test_offline_token_from_after_a_lost_enrolment_stays_valid` | All members have applied the revocation once one has. A member checks the token before it catches up, so the expected failure can pass | A pass is no longer an error |
+| The `stuck_volume` fixture, `test_move_to_the_standby_keeps_the_lease_if_its_connections_are_cut` | The setup's writes evict no standby. A commit of over 1.6 s does | Wait for the standby before the fault. The same assertions |

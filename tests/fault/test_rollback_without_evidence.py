@@ -338,7 +338,7 @@ def test_former_token_of_a_member_stays_revoked_after_a_rollback(start_cell, tmp
     cell.run("volume", "list", token_file=former_token_path, status=1)
 
 
-@mark_known_issue("a member's repeated revocation has the time of the repetition")
+@mark_known_issue("a member's repeated revocation has the time of the repetition", is_race=True)
 def test_offline_token_from_after_a_lost_enrolment_stays_valid(start_cell, tmp_path):
     cell = start_cell(location_servers=3)
     former_token_path = shutil.copy(

@@ -223,6 +223,8 @@ def test_move_to_the_standby_keeps_the_lease_if_its_connections_are_cut(client_n
     name, other_name = (create_volume_with_standby(cell, "file-0", "file-1") for _ in range(2))
     cell.write_file(f"{name}:/file", b"before")
     cell.write_file(f"{other_name}:/file", b"a catch-up cannot fetch this during the cut")
+    for volume in (name, other_name):  # A slow write can evict a standby.
+        wait_for_standby(cell, volume)
     with firewall.drop_packets("file-0"):
         cell.run("volume", "move", name, "file-1")
         assert cell.read_file(f"{name}:/file") == b"before"

@@ -12,7 +12,7 @@ import pytest
 from support.cell import BIN_DIRECTORY, wait_until
 from support.faulty_disk import FAULTY_SERVER, HEALTHY_SERVER, FaultyDisk
 from support.known_issues import mark_known_issue
-from support.volumes import show_volume
+from support.volumes import show_volume, wait_for_standby
 
 MIB = 1 << 20
 
@@ -98,6 +98,7 @@ def stuck_volume(disk):
     name = disk.cell.create_volume("--server", FAULTY_SERVER)
     disk.cell.run("volume", "add-standby", name, HEALTHY_SERVER)
     disk.cell.write_file(f"{name}:/file", b"contents")
+    wait_for_standby(disk.cell, name)  # A slow write can evict it.
     disk.write_settings(is_stuck=1)
     return name
 
