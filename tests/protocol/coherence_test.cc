@@ -119,6 +119,23 @@ TEST_F(CoherenceTest, ADuplicateIsRecognizedAfterARestartAndAMove) {
   EXPECT_EQ(read_file(), "contents!");
 }
 
+TEST_F(CoherenceTest, AMountCanLinkAnUnnamedFileWhoseCreationItRetriedAfterAMove) {
+  const auto create_unnamed_file = [&] {
+    return owner_
+        .call<pb::CreateFile>(
+            "directory: 1 name: 'unnamed' type: 1 mode: CREATE_MODE_UNNAMED "
+            "header <sequence: 99 reports_open_files: true>")
+        .child()
+        .attributes()
+        .inode();
+  };
+  const uint64_t file = create_unnamed_file();
+  move_volume();
+  ASSERT_EQ(create_unnamed_file(), file);
+  EXPECT_EQ(owner_.get_error<pb::LinkFile>("directory: 1 name: 'named' inode: {}", file),
+            std::nullopt);
+}
+
 TEST_F(CoherenceTest, AFileThatAMountFindsDuringItsRemovalStaysReadable) {
   for (int round = 0; round < 300; ++round) {
     const uint64_t file =

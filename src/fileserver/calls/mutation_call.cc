@@ -62,6 +62,8 @@ class MutationCall : public std::enable_shared_from_this<MutationCall> {
   virtual rpc::Message& get_reply() = 0;
   virtual pb::MutationReplyHeader& get_reply_header() = 0;
   virtual void release_request() = 0;
+  // According to the reply, because a duplicate does not run the method.
+  virtual bool has_created_unnamed_file() const = 0;
 
   ObjectKey make_key(InodeId inode) const { return {VolumeId{header_.view().volume_id()}, inode}; }
   VolumeId get_volume() const { return VolumeId{header_.view().volume_id()}; }
@@ -313,7 +315,7 @@ Result<> MutationCall::restore_result(const std::string& stored_result) {
                       header_.sequence());
   }
   effects_ = {.changes = std::move(*result.mutable_changes()),
-              .is_orphan_held = !header_.reports_open_files()};
+              .is_orphan_held = !header_.reports_open_files() || has_created_unnamed_file()};
   return {};
 }
 
@@ -463,6 +465,13 @@ class MethodCall final : public MutationCall {
   rpc::Message& get_reply() override { return reply_; }
   pb::MutationReplyHeader& get_reply_header() override { return *reply_.mutable_header(); }
   void release_request() override { request_.reset(); }
+  bool has_created_unnamed_file() const override {
+    if constexpr (std::is_same_v<Method, pb::CreateFile>) {
+      const pb::Attributes& child = reply_.child().attributes();
+      return child.type() == pb::FILE_TYPE_REGULAR && child.link_count() == 0;
+    }
+    return false;
+  }
 
   std::optional<typename Method::Request> request_;
   Method::Reply reply_;
