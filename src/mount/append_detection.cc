@@ -15,7 +15,6 @@
 #include "base/limits.h"
 #include "base/resource_errors.h"
 #include "client/waiter.h"
-#include "mount/byte_range.h"
 
 namespace cellfs::mount {
 namespace {
@@ -33,24 +32,47 @@ bool read_memory(pid_t thread, uint64_t address, void* data, size_t length) {
   return std::cmp_equal(process_vm_readv(thread, &local, 1, &remote, 1, 0), length);
 }
 
+// Empty if the iovec array cannot be read.
+std::vector<ByteRange> read_buffer_addresses(pid_t thread, const WriteCall& call) {
+  if (call.byte_count) return {{call.address, call.address + *call.byte_count}};
+  std::vector<iovec> iovecs(call.buffer_count);
+  if (!read_memory(thread, call.address, iovecs.data(), iovecs.size() * sizeof(iovec))) return {};
+  std::vector<ByteRange> buffers;
+  for (const iovec& buffer : iovecs) {
+    const auto address = std::bit_cast<uint64_t>(buffer.iov_base);
+    buffers.push_back({address, address + buffer.iov_len});
+  }
+  return buffers;
+}
+
+std::optional<std::string> read_buffer_part(pid_t thread, const std::vector<ByteRange>& buffers,
+                                            ByteRange part) {
+  std::string data(part.end - part.start, '\0');
+  uint64_t position = 0;
+  for (const ByteRange buffer : buffers) {
+    const uint64_t buffer_position = position;
+    position += buffer.end - buffer.start;
+    const uint64_t start = std::max(part.start, buffer_position);
+    const uint64_t end = std::min(part.end, position);
+    if (start < end && !read_memory(thread, buffer.start + (start - buffer_position),
+                                    &data[start - part.start], end - start)) {
+      return std::nullopt;
+    }
+  }
+  return data;
+}
+
 // A WRITE has a maximum count of pages, and each buffer starts a new one. The kernel shortens the
 // call at the caller's limit of file sizes, and at memory that it cannot read.
 std::vector<uint64_t> compute_split_offsets(pid_t thread, const WriteCall& call, uint64_t offset) {
-  std::vector<iovec> buffers(call.buffer_count,
-                             {std::bit_cast<void*>(call.address), call.byte_count.value_or(0)});
-  if (!call.byte_count &&
-      !read_memory(thread, call.address, buffers.data(), buffers.size() * sizeof(iovec))) {
-    return {};
-  }
   rlimit size_limit{};
   if (prlimit(thread, RLIMIT_FSIZE, nullptr, &size_limit) != 0) return {};
   const uint64_t max_end = offset + kMaxIoBytes;
   std::vector<uint64_t> offsets;
   uint64_t page_count = 0;
-  for (const iovec& buffer : buffers) {
-    if (buffer.iov_len > max_end - offset) return {};
-    auto address = std::bit_cast<uint64_t>(buffer.iov_base);
-    for (const uint64_t end = offset + buffer.iov_len; offset < end; ++page_count) {
+  for (auto [address, end_address] : read_buffer_addresses(thread, call)) {
+    if (end_address - address > max_end - offset) return {};
+    for (const uint64_t end = offset + (end_address - address); offset < end; ++page_count) {
       if (page_count > 0 && page_count % (kMaxIoBytes / get_page_size()) == 0) {
         char byte = 0;
         if (offset >= size_limit.rlim_cur || !read_memory(thread, address, &byte, 1))
@@ -110,21 +132,45 @@ Task<std::optional<WriteCall>> AppendDetector::read_write_call(pid_t thread,
     write.buffer_count = std::min<uint64_t>(call->arguments[2], IOV_MAX);
   }
   write.address = call->arguments[1];
+  write.system_call = *call;
   co_return write;
+}
+
+template <typename Value>
+Task<Value> AppendDetector::run_memory_read(std::function<Value()> read,
+                                            client::CallOptions options) {
+  const client::SharedResult done;
+  const auto value = std::make_shared<Value>();
+  threads_.post([this, read, done, value] {
+    *value = read();
+    loop_.post([done] { done.set_result({}); });
+  });
+  if (!co_await done.wait(loop_, options)) co_return Value();
+  co_return std::move(*value);
 }
 
 Task<std::vector<uint64_t>> AppendDetector::list_split_offsets(pid_t thread, WriteCall call,
                                                                uint64_t offset,
                                                                client::CallOptions options) {
   if (call.buffer_count == 0 || call.byte_count > kMaxIoBytes) co_return {};
-  const client::SharedResult done;
-  const auto offsets = std::make_shared<std::vector<uint64_t>>();
-  threads_.post([this, thread, call, offset, done, offsets] {
-    *offsets = compute_split_offsets(thread, call, offset);
-    loop_.post([done] { done.set_result({}); });
-  });
-  if (!co_await done.wait(loop_, options)) co_return {};
-  co_return std::move(*offsets);
+  const auto read = [=] { return compute_split_offsets(thread, call, offset); };
+  co_return co_await run_memory_read<std::vector<uint64_t>>(read, options);
+}
+
+Task<std::vector<ByteRange>> AppendDetector::list_buffers(pid_t thread, WriteCall call,
+                                                          client::CallOptions options) {
+  if (call.buffer_count == 0) co_return {};
+  const auto read = [=] { return read_buffer_addresses(thread, call); };
+  if (call.byte_count) co_return read();  // It reads no memory.
+  co_return co_await run_memory_read<std::vector<ByteRange>>(read, options);
+}
+
+Task<std::optional<std::string>> AppendDetector::read_buffers(pid_t thread,
+                                                              std::vector<ByteRange> buffers,
+                                                              ByteRange part,
+                                                              client::CallOptions options) {
+  return run_memory_read<std::optional<std::string>>(
+      [=] { return read_buffer_part(thread, buffers, part); }, options);
 }
 
 }  // namespace cellfs::mount

@@ -5,6 +5,7 @@
 
 #include <sys/types.h>
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,6 +13,7 @@
 #include "base/file.h"
 #include "base/task.h"
 #include "client/types.h"
+#include "mount/byte_range.h"
 #include "mount/elastic_thread_pool.h"
 #include "mount/thread_state.h"
 #include "runtime/event_loop.h"
@@ -23,6 +25,7 @@ struct WriteCall {
   std::optional<uint64_t> byte_count;  // Of write and pwrite.
   uint64_t address = 0;                // Of their buffer, or of the iovec array of writev.
   uint64_t buffer_count = 0;           // 0 for a call without buffers, such as splice.
+  SystemCall system_call{};
 };
 
 class AppendDetector {
@@ -39,8 +42,17 @@ class AppendDetector {
   // thread's memory cannot be read in time.
   Task<std::vector<uint64_t>> list_split_offsets(pid_t thread, WriteCall call, uint64_t offset,
                                                  client::CallOptions options);
+  // The addresses of the call's buffers. Empty if the thread's memory cannot be read in time.
+  Task<std::vector<ByteRange>> list_buffers(pid_t thread, WriteCall call,
+                                            client::CallOptions options);
+  // Reads `part` of the concatenation of `buffers`. Empty in the same case.
+  Task<std::optional<std::string>> read_buffers(pid_t thread, std::vector<ByteRange> buffers,
+                                                ByteRange part, client::CallOptions options);
 
  private:
+  // Calls `read` on another thread. The result is a default value if `options` end the wait.
+  template <typename Value>
+  Task<Value> run_memory_read(std::function<Value()> read, client::CallOptions options);
   // Empty if /proc refuses.
   std::string read_system_call(pid_t thread);
 

@@ -79,6 +79,8 @@ void KernelFile::keep_unapplied_sizes() {
 }
 
 void KernelFile::record_offered_size(uint64_t size) {
+  if (open_ && (may_be_revoked_ || min_size_ != size || max_size_ != size))
+    open_->has_offered_new_size = true;
   min_size_ = std::min(min_size_, size);
   max_size_ = std::max(max_size_, size);
   probed_size_ = std::min(probed_size_, size);

@@ -121,6 +121,8 @@ class KernelFile {
   void record_append() { open_->has_appended = true; }
   bool has_appended() const { return open_->has_appended; }
   bool may_append() const { return open_->appender_count > 0 || (has_appended() && has_writers()); }
+  // Whether a reply may have changed the kernel's size without the inode's lock, since the open.
+  bool may_zero_cached_writes() const { return open_->has_offered_new_size || may_append(); }
   EndOffsets& get_end_offsets() { return open_->end_offsets; }
   // Call it before the functions that plan a step or prepare a READ.
   using ProgressReader = std::function<ThreadProgress(ProgressCheck&, pid_t)>;
@@ -264,6 +266,7 @@ class KernelFile {
     uint64_t size_change_count = 0;     // Of last_size.
     int extension_count = 0;            // Of writes between start_extension and their reply.
     uint64_t offer_count = 0;           // Of calls of record_offered_size.
+    bool has_offered_new_size = false;
     // The size that each running thread of a probe offers, by its size_change_count.
     std::multimap<uint64_t, uint64_t> probe_thread_sizes;
     std::optional<std::pair<uint64_t, uint64_t>> former_size_bounds;  // See start_stat_probe.

@@ -85,6 +85,7 @@ struct FileHandle {
   Result<> abandonment_result;       // The conflict, if any, after WriteBack::abandon_writes.
   std::optional<client::SharedResult> last_direct_append;  // Ends once that WRITE is queued.
   UnfinishedWrite unfinished_write;
+  CachedCall cached_call;  // Unless it is known to be complete.
   bool omits_flush = false;
   // If it does: by owner, the descriptor of the last fcntl lock, and whether a task checks them.
   std::map<uint64_t, ProcessDescriptor> locking_descriptors;

@@ -46,6 +46,8 @@ struct ProcessDescriptor {
 bool may_be_open(ProcessDescriptor descriptor, uint64_t inode_number);
 
 struct SystemCall {
+  bool operator==(const SystemCall&) const = default;
+
   uint64_t number = 0;
   std::array<uint64_t, 6> arguments{};
 };

@@ -71,6 +71,8 @@ bool WriteBack::can_queue(size_t byte_count) const {
 
 Task<Result<>> WriteBack::write_data(std::optional<uint64_t> offset, std::string data,
                                      WriteMode mode, client::CallOptions options) {
+  resume_append();
+  unfinished_append_.reset();
   const bool is_later_part = writes.has_partial_write();
   if (!is_later_part) {
     while (is_full()) CO_TRY(co_await await_progress(options));
@@ -103,6 +105,8 @@ bool WriteBack::is_full() const {
 }
 
 void WriteBack::queue_write(std::optional<uint64_t> offset, std::string data, WriteMode mode) {
+  // The write-back of a mapping can arrive between two parts.
+  if (mode.handle_id == 0) try_suspend_append();
   const size_t call_count = writes.get_call_count();
   writes.add_write(offset, std::move(data), mode);
   expect_next_part(mode.next_part, !offset);
@@ -130,8 +134,13 @@ void WriteBack::await_next_part(ProgressCheck writer, Duration delay) {
     if (writer.read_progress(last_writer_) == ThreadProgress::kPreempted)
       return await_next_part(writer, delay);
     // This last delay lets the loop read a part that the writer has just queued.
-    next_part_timer_.start_at(Clock::now() + delay,
-                              [this] { release_partial_write(last_writer_); });
+    next_part_timer_.start_at(Clock::now() + delay, [this, writer, delay]() mutable {
+      if (is_append_blocked() && try_suspend_append()) return;
+      if (unfinished_append_ && writer.read_progress(last_writer_) == ThreadProgress::kPreempted)
+        return await_next_part(writer, delay);
+      if (writes.has_partial_write()) unfinished_append_.reset();
+      release_partial_write(last_writer_);
+    });
   });
 }
 
@@ -139,8 +148,58 @@ void WriteBack::hold_partial_write() { await_next_part({}, kNextPartTimeout); }
 
 void WriteBack::release_partial_write(pid_t thread_id) {
   if (!writes.has_partial_write() || thread_id != last_writer_) return;
+  if (unfinished_append_) {
+    if (is_append_blocked()) try_suspend_append();
+    return;
+  }
   writes.release_partial_write();
   start_calls();
+}
+
+void WriteBack::record_unfinished_append(CachedCall call, uint64_t handle_id) {
+  unfinished_append_ = UnfinishedAppend{std::move(call), handle_id};
+}
+
+// A shutdown accepts no further part.
+bool WriteBack::is_append_blocked() const {
+  if (!unfinished_append_ || mount_.shutdown.is_cancelled()) return false;
+  const CachedCall& call = unfinished_append_->call;
+  return parse_system_call(read_system_call_text(call.thread)) == call.system_call;
+}
+
+// The call has not returned, so nothing that waits for the queue has to see its data.
+bool WriteBack::try_suspend_append() {
+  if (!unfinished_append_ || !writes.has_partial_write()) return false;
+  unfinished_append_->suspended_data =
+      writes.take_partial_write(unfinished_append_->call.sent_byte_count);
+  if (!unfinished_append_->suspended_data) return false;
+  poll_suspended_append();
+  update_budget();
+  start_calls();
+  std::exchange(progress_, {}).set_result({});
+  return true;
+}
+
+void WriteBack::poll_suspended_append() {
+  next_part_timer_.start_at(Clock::now() + kWriteBackDelay, [this] {
+    is_append_blocked() ? poll_suspended_append() : resume_append();
+  });
+}
+
+void WriteBack::check_suspended_append() {
+  if (unfinished_append_ && unfinished_append_->suspended_data && !is_append_blocked())
+    resume_append();
+}
+
+// READs and size probes have ignored the part meanwhile.
+void WriteBack::resume_append() {
+  if (!unfinished_append_ || !unfinished_append_->suspended_data) return;
+  auto& [call, handle_id, data] = *unfinished_append_;
+  file_.kernel.record_page_mismatch();
+  file_.kernel.record_extension(call.next_offset, call.thread, Clock::now());
+  add_writer(call.thread);
+  queue_write(std::nullopt, *std::exchange(data, std::nullopt),
+              {.next_part = NextPart::kCertain, .handle_id = handle_id});
 }
 
 // An interrupt or a timeout leaves the write in the queue, and is no error: a program would repeat
@@ -261,6 +320,7 @@ Task<> WriteBack::fail_abandoned_writes(WriteQueue::Call call, Error error) {
 Task<> WriteBack::fail_writes(WriteQueue::Call call, Error error) {
   ++failure_count;
   last_failure_ = error;
+  resume_append();
   WriteRequests requests = writes.take_unsent_writes();
   requests.emplace(call.sequence, *call.request);
   return save_writes(std::move(requests), std::move(error));
@@ -361,6 +421,7 @@ Task<Result<>> WriteBack::flush_handle(const FileHandle& handle, client::CallOpt
 }
 
 Task<Result<>> WriteBack::flush_writes(uint64_t known_failure_count, client::CallOptions options) {
+  check_suspended_append();
   CO_TRY(co_await drain_writes(options));
   CO_TRY(check_failures(known_failure_count));
   if (const uint64_t durable_count = durable_count_; durable_count > acknowledged_count_) {

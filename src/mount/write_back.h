@@ -7,6 +7,7 @@
 
 #include "client/client.h"
 #include "client/waiter.h"
+#include "mount/byte_range.h"
 #include "mount/thread_state.h"
 #include "mount/write_queue.h"
 
@@ -30,6 +31,18 @@ struct WriteBudget {
   std::map<VolumeId, Volume> volumes;
 };
 
+// A system call, as of one of its cached WRITEs. See cached_calls.h.
+struct CachedCall {
+  bool has_next_part() const { return sent_byte_count < byte_count; }
+
+  pid_t thread = 0;
+  uint64_t next_offset = 0;  // The end of that WRITE.
+  uint64_t sent_byte_count = 0;
+  uint64_t byte_count = 0;
+  std::vector<ByteRange> buffers{};  // Empty if the call is unknown.
+  SystemCall system_call{};
+};
+
 // A member of `file`. Each call in flight shares the ownership of `file`.
 //
 // A write stays queued until the server has stored it or has refused it for good, in which case it
@@ -49,9 +62,15 @@ class WriteBack {
   void expect_next_part(WriteMode::NextPart next_part, bool is_append);
   // A WRITE has arrived that may be the next part.
   void hold_partial_write();
-  // A request other than WRITE shows that the thread's write has no further part.
+  // A request other than WRITE shows that the thread's write has no further part. The exception is
+  // an unfinished append, whose page faults send READs.
   void release_partial_write(pid_t thread_id);
   void release_partial_write() { release_partial_write(last_writer_); }
+  // The held part is the start of the append `call`. While that call is blocked, its part leaves
+  // the queue instead of being sent, because it may wait for a READ that waits for the queue.
+  void record_unfinished_append(CachedCall call, uint64_t handle_id);
+  // Queues that part again, unless its call is still blocked. Call it before each request.
+  void check_suspended_append();
   // Gives FailedWrites data that cannot be queued, and that no program could write again.
   Task<> refuse_write(uint64_t offset, std::string data, Error error);
   bool is_full() const;
@@ -81,6 +100,17 @@ class WriteBack {
   uint64_t abandoned_conflict_count = 0;  // These are not in failure_count.
 
  private:
+  struct UnfinishedAppend {
+    CachedCall call;
+    uint64_t handle_id = 0;
+    std::optional<std::string> suspended_data{};  // While it is not in the queue.
+  };
+
+  bool is_append_blocked() const;
+  // False if the queue holds no part of unfinished_append_.
+  bool try_suspend_append();
+  void poll_suspended_append();
+  void resume_append();
   // Call it after the last suspension before a write enters the queue. A write that followed a
   // refused one into the file would be overwritten or reordered by the recovery of the latter.
   Result<> check_handle_failures(uint64_t handle_id) const;
@@ -112,6 +142,7 @@ class WriteBack {
   std::map<uint64_t, Result<>> awaited_results_;
   uint64_t budgeted_byte_count_ = 0;
   pid_t last_writer_ = 0;
+  std::optional<UnfinishedAppend> unfinished_append_;
   Error last_failure_;
   Path failure_directory_;
   boost::container::flat_set<pid_t> writers_;  // Of the unacknowledged writes.

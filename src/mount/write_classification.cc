@@ -6,6 +6,8 @@
 #include <climits>
 #include <utility>
 
+#include "mount/cached_calls.h"
+
 namespace cellfs::mount {
 namespace {
 
@@ -71,7 +73,9 @@ Task<WriteClass> classify_write(Request& request, FileHandle& handle, KernelWrit
   options.deadline =
       Clock::now() + (is_synchronous ? kSynchronousSleepTimeout : kAsynchronousSleepTimeout);
   std::optional<WriteCall> call;
-  if (!is_kind_known || may_be_first_part)
+  const bool is_buffered = !write.is_direct && (write.flags & O_DIRECT) == 0;
+  const bool may_be_zeroed = handle.state->kernel.may_zero_cached_writes();
+  if (!is_kind_known || may_be_first_part || (is_buffered && (has_append_flag || may_be_zeroed)))
     call = co_await request.mount.append_detector.read_write_call(thread, options);
 
   WriteClass result;
@@ -82,6 +86,11 @@ Task<WriteClass> classify_write(Request& request, FileHandle& handle, KernelWrit
         has_append_flag ? (call->flags & kNoAppendFlag) == 0 : (call->flags & RWF_APPEND) != 0;
   } else {
     result.mode.forbids_overwrite = true;
+  }
+
+  if (is_buffered) {
+    result.cached_call = co_await track_cached_call(
+        request, handle, range, result.is_append || may_be_zeroed ? call : std::nullopt);
   }
 
   if (write.is_direct) {
@@ -103,6 +112,10 @@ Task<WriteClass> classify_write(Request& request, FileHandle& handle, KernelWrit
       result.mode.is_synchronous =
           handle.is_direct && !is_later_part && (write.flags & O_DSYNC) != 0;
     }
+  } else if (result.is_append && result.cached_call &&
+             result.cached_call->byte_count <= kMaxIoBytes) {
+    // Newer kernels also end a WRITE at a page of the caller's memory that is not resident.
+    if (result.cached_call->has_next_part()) result.mode.next_part = NextPart::kCertain;
   } else if (may_be_first_part && !(call && call->byte_count)) {
     result.mode.next_part = NextPart::kPossible;
   } else if (may_be_first_part && call->byte_count > range.end - range.start) {

@@ -17,6 +17,7 @@ struct KernelWrite {
 struct WriteClass {
   bool is_append = false;
   WriteMode mode;
+  std::optional<CachedCall> cached_call;  // Only if the WRITE may have been zeroed.
 };
 
 // Call it for the parts of an append in their order.

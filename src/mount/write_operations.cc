@@ -1,5 +1,6 @@
 #include "base/log.h"
 #include "mount/attribute_changes.h"
+#include "mount/cached_calls.h"
 #include "mount/mapped_writes.h"
 #include "mount/operations.h"
 #include "mount/write_classification.h"
@@ -32,13 +33,21 @@ Task<Result<WriteClass>> queue_data(Request& request, uint64_t handle_id, Kernel
   WriteClass write_class = co_await classify_write(request, handle, write);
   write_class.mode.handle_id = handle_id;
   if (write_class.is_append) file.kernel.record_append();
+  const std::optional<CachedCall>& call = write_class.cached_call;
+  const bool was_zeroed = call && co_await restore_zeroed_bytes(request, *call, data);
   if (write_class.mode.next_part == WriteMode::NextPart::kUnlikely)
     co_await await_page_users(request, file, write.range);
   const Result<> result = co_await file.write_back.write_data(
       write_class.is_append ? std::nullopt : std::optional(write.range.start), std::move(data),
       write_class.mode, request.get_call_options());
-  if (!result) handle.unfinished_write = {};
+  if (was_zeroed) file.handle_discarded_writes();
+  if (!result) {
+    handle.unfinished_write = {};
+    handle.cached_call = {};
+  }
   CO_TRY(result);
+  if (call && write_class.is_append && write_class.mode.next_part == WriteMode::NextPart::kCertain)
+    file.write_back.record_unfinished_append(*call, handle_id);
   co_return write_class;
 }
 

@@ -78,6 +78,18 @@ void WriteQueue::add_write(std::optional<uint64_t> offset, std::string data, Wri
   if (mode.next_part == WriteMode::NextPart::kNone) release_partial_write();
 }
 
+std::optional<std::string> WriteQueue::take_partial_write(size_t byte_count) {
+  Write* last = find_extensible_write();
+  if (last == nullptr || byte_count > partial_byte_count_) return std::nullopt;
+  const size_t remaining_byte_count = last->get_length() - byte_count;
+  std::string data = last->request.data().substr(remaining_byte_count);
+  last->request.mutable_data()->resize(remaining_byte_count);
+  if (remaining_byte_count == 0) writes_.pop_back();
+  byte_count_ -= byte_count;
+  release_partial_write();
+  return data;
+}
+
 bool WriteQueue::attach_changes(const pb::AttributeChanges& changes) {
   Write* last = find_extensible_write();
   if (last != nullptr) *last->request.mutable_attributes() = changes;

@@ -62,6 +62,9 @@ class WriteQueue {
   void add_write(std::optional<uint64_t> offset, std::string data, WriteMode mode = {});
   bool has_partial_write() const { return partial_byte_count_ > 0; }
   void release_partial_write() { partial_byte_count_ = 0; }
+  // Removes the last `byte_count` bytes of the partial write, and releases its earlier ones. Empty
+  // if it has fewer, or has attribute changes.
+  std::optional<std::string> take_partial_write(size_t byte_count);
   // For a write that is refused without being queued.
   uint64_t allocate_sequence() { return ++last_sequence_; }
   // Applies `changes` with the last write. False if that was already sent.

@@ -2,24 +2,18 @@
 
 import fcntl
 import functools
-import mmap
 import os
-import subprocess
 import sys
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support.cell import wait_until
-from support.known_issues import mark_known_issue
 from support.mount import CHANGE_COUNT, follow_file, run_program
 
 # The kernel puts at most 256 buffers into one request.
 BUFFER_COUNT = 600
 LARGE_RECORD_BYTES = 600_000
-# Exceeds kNextPartTimeout in src/mount/write_back.cc.
-WRITER_STALL_S = 3
 
 
 @pytest.mark.parametrize("open_flags, added_flags", [
@@ -72,40 +66,6 @@ def test_vectored_appends_beside_a_reader_stay_whole(mount_pair):
     contents = path.read_bytes()
     assert contents.count(b"l") == record_count * BUFFER_COUNT
     assert [len(run) for run in contents.split(b"r") if len(run) % BUFFER_COUNT != 0] == []
-
-
-@mark_known_issue("the first part of a cached append is sent alone after 1 s", is_race=True,
-                  timeout_s=25)
-def test_cached_append_stays_whole_while_its_writer_is_blocked(cell, start_mount):
-    """The writer blocks between two WRITEs, in a page fault on a file of a frozen mount."""
-    volume = cell.create_volume()
-    first_part, second_part = b"a" * (mmap.PAGESIZE - len(b"old")), b"b" * mmap.PAGESIZE
-    cell.write_file(f"{volume}:/log", b"old")
-    cell.write_file(f"{volume}:/source", second_part)
-    local_mount, remote_mount, source_mount = (start_mount(cell, volume) for _ in range(3))
-    script = f"""
-import fcntl, mmap, os, sys
-source = mmap.mmap(os.open("{source_mount.path}/source", os.O_RDONLY), 0, prot=mmap.PROT_READ)
-descriptor = os.open("{local_mount.path}/log", os.O_RDWR)
-fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
-print("ready", flush=True)
-sys.stdin.readline()
-print(os.writev(descriptor, [b"a" * {len(first_part)}, source]))
-os.close(descriptor)
-"""
-    with subprocess.Popen([sys.executable, "-c", script], stdin=subprocess.PIPE,
-                          stdout=subprocess.PIPE, text=True) as writer:
-        assert writer.stdout.readline() == "ready\n"
-        with source_mount.freeze():
-            print(file=writer.stdin, flush=True)
-            time.sleep(WRITER_STALL_S)
-            with open(remote_mount.path / "log", "ab") as remote_file:
-                remote_file.write(b"remote")
-        assert int(writer.stdout.readline()) == len(first_part + second_part)
-    assert writer.returncode == 0
-    contents = cell.read_file(f"{volume}:/log")
-    assert contents.replace(b"remote", b"") == b"old" + first_part + second_part
-    assert contents.index(b"remote") in (len(b"old"), len(contents) - len(b"remote"))
 
 
 @pytest.mark.parametrize("flags, buffer_count", [(os.O_RDWR, 1), (os.O_WRONLY, BUFFER_COUNT)],

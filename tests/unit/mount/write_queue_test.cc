@@ -31,6 +31,26 @@ TEST(WriteQueue, KeepsThePartsOfAWriteInOneCallThatAnEarlierSealCovers) {
   EXPECT_EQ(second.request->data(), "bcd");
 }
 
+TEST(WriteQueue, SendsEarlierAppendsOnceThePartialOneIsTaken) {
+  WriteQueue queue;
+  queue.add_write(std::nullopt, "ab", {.next_part = WriteMode::NextPart::kPossible});
+  queue.add_write(std::nullopt, "cd", {.next_part = WriteMode::NextPart::kCertain});
+  queue.seal_writes();
+  EXPECT_FALSE(queue.take_partial_write(5));
+  EXPECT_FALSE(queue.take_next_call());
+  EXPECT_EQ(queue.take_partial_write(2), "cd");
+  EXPECT_EQ(queue.get_byte_count(), 2);
+  EXPECT_EQ(queue.take_next_call().value().request->data(), "ab");
+}
+
+TEST(WriteQueue, IsEmptyOnceItsOnlyPartIsTaken) {
+  WriteQueue queue;
+  queue.add_write(std::nullopt, "ab", {.next_part = WriteMode::NextPart::kCertain});
+  EXPECT_EQ(queue.take_partial_write(2), "ab");
+  EXPECT_TRUE(queue.is_empty());
+  EXPECT_FALSE(queue.has_partial_write());
+}
+
 TEST(WriteQueue, MergesConsecutiveWritesAndAttributeChanges) {
   WriteQueue queue;
   queue.add_write(10, "ab");
