@@ -29,7 +29,7 @@ A trace of the load showed the cycle: the writer waited for the next page's lock
 The READ could reach that page because a probe had raised the size after the append had taken its offset.
 
 Two more causes appeared in the tests. Newer kernels also end a WRITE at a page of the caller's memory that is not resident, and that part was not held at all.
-And the write-back of a mapping released a held part.
+And the write-back of a mapping released a held part. The same timeout also split a direct `writev` of over 256 buffers, with `O_APPEND` from the `open`, whose caller blocked in a page fault.
 
 **Fix.** `track_cached_call` follows each WRITE's position in its call, so the mount knows exactly whether another part follows. If the writer is still in that call at the timeout,
 or a write-back arrives, the part leaves the queue. Nothing has to see the data of a call that has not returned, so the READ and everything else proceed. The part returns

@@ -72,6 +72,20 @@ struct UnfinishedWrite {
   std::vector<uint64_t> split_offsets;  // See AppendDetector.
   // For an append whose arguments are unknown: KernelFile::get_offer_count at its last WRITE.
   std::optional<uint64_t> offer_count;
+  uint64_t start_offset = 0;
+  SystemCall system_call{};
+};
+
+// A system call, as of one of its cached WRITEs. See cached_calls.h.
+struct CachedCall {
+  bool has_next_part() const { return sent_byte_count < byte_count; }
+
+  pid_t thread = 0;
+  uint64_t next_offset = 0;  // The end of that WRITE.
+  uint64_t sent_byte_count = 0;
+  uint64_t byte_count = 0;
+  std::vector<ByteRange> buffers{};  // Empty if the call is unknown.
+  SystemCall system_call{};
 };
 
 struct FileHandle {

@@ -156,22 +156,18 @@ void WriteBack::release_partial_write(pid_t thread_id) {
   start_calls();
 }
 
-void WriteBack::record_unfinished_append(CachedCall call, uint64_t handle_id) {
-  unfinished_append_ = UnfinishedAppend{std::move(call), handle_id};
-}
-
 // A shutdown accepts no further part.
 bool WriteBack::is_append_blocked() const {
   if (!unfinished_append_ || mount_.shutdown.is_cancelled()) return false;
-  const CachedCall& call = unfinished_append_->call;
-  return parse_system_call(read_system_call_text(call.thread)) == call.system_call;
+  return parse_system_call(read_system_call_text(unfinished_append_->thread)) ==
+         unfinished_append_->system_call;
 }
 
 // The call has not returned, so nothing that waits for the queue has to see its data.
 bool WriteBack::try_suspend_append() {
   if (!unfinished_append_ || !writes.has_partial_write()) return false;
-  unfinished_append_->suspended_data =
-      writes.take_partial_write(unfinished_append_->call.sent_byte_count);
+  const ByteRange range = unfinished_append_->sent_range;
+  unfinished_append_->suspended_data = writes.take_partial_write(range.end - range.start);
   if (!unfinished_append_->suspended_data) return false;
   poll_suspended_append();
   update_budget();
@@ -194,12 +190,12 @@ void WriteBack::check_suspended_append() {
 // READs and size probes have ignored the part meanwhile.
 void WriteBack::resume_append() {
   if (!unfinished_append_ || !unfinished_append_->suspended_data) return;
-  auto& [call, handle_id, data] = *unfinished_append_;
+  UnfinishedAppend& append = *unfinished_append_;
   file_.kernel.record_page_mismatch();
-  file_.kernel.record_extension(call.next_offset, call.thread, Clock::now());
-  add_writer(call.thread);
-  queue_write(std::nullopt, *std::exchange(data, std::nullopt),
-              {.next_part = NextPart::kCertain, .handle_id = handle_id});
+  file_.kernel.record_extension(append.sent_range.end, append.thread, Clock::now());
+  add_writer(append.thread);
+  queue_write(std::nullopt, *std::exchange(append.suspended_data, std::nullopt),
+              {.next_part = NextPart::kCertain, .handle_id = append.handle_id});
 }
 
 // An interrupt or a timeout leaves the write in the queue, and is no error: a program would repeat

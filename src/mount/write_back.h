@@ -31,16 +31,13 @@ struct WriteBudget {
   std::map<VolumeId, Volume> volumes;
 };
 
-// A system call, as of one of its cached WRITEs. See cached_calls.h.
-struct CachedCall {
-  bool has_next_part() const { return sent_byte_count < byte_count; }
-
+// An append of which the kernel is certain to send another WRITE.
+struct UnfinishedAppend {
   pid_t thread = 0;
-  uint64_t next_offset = 0;  // The end of that WRITE.
-  uint64_t sent_byte_count = 0;
-  uint64_t byte_count = 0;
-  std::vector<ByteRange> buffers{};  // Empty if the call is unknown.
-  SystemCall system_call{};
+  SystemCall system_call;
+  ByteRange sent_range;  // Of its WRITEs until now.
+  uint64_t handle_id = 0;
+  std::optional<std::string> suspended_data{};  // While it is not in the queue.
 };
 
 // A member of `file`. Each call in flight shares the ownership of `file`.
@@ -66,9 +63,9 @@ class WriteBack {
   // an unfinished append, whose page faults send READs.
   void release_partial_write(pid_t thread_id);
   void release_partial_write() { release_partial_write(last_writer_); }
-  // The held part is the start of the append `call`. While that call is blocked, its part leaves
+  // The held part is the start of `append`. While its call is blocked, the part leaves
   // the queue instead of being sent, because it may wait for a READ that waits for the queue.
-  void record_unfinished_append(CachedCall call, uint64_t handle_id);
+  void record_unfinished_append(UnfinishedAppend append) { unfinished_append_ = std::move(append); }
   // Queues that part again, unless its call is still blocked. Call it before each request.
   void check_suspended_append();
   // Gives FailedWrites data that cannot be queued, and that no program could write again.
@@ -100,12 +97,6 @@ class WriteBack {
   uint64_t abandoned_conflict_count = 0;  // These are not in failure_count.
 
  private:
-  struct UnfinishedAppend {
-    CachedCall call;
-    uint64_t handle_id = 0;
-    std::optional<std::string> suspended_data{};  // While it is not in the queue.
-  };
-
   bool is_append_blocked() const;
   // False if the queue holds no part of unfinished_append_.
   bool try_suspend_append();

@@ -99,9 +99,15 @@ Task<WriteClass> classify_write(Request& request, FileHandle& handle, KernelWrit
         may_reach_page_limit(length, call->buffer_count)) {
       unfinished.split_offsets = co_await request.mount.append_detector.list_split_offsets(
           thread, *call, range.start, options);
+      unfinished.start_offset = range.start;
+      unfinished.system_call = call->system_call;
     }
     if (std::ranges::count(unfinished.split_offsets, range.end) > 0) {
       result.mode.next_part = NextPart::kCertain;
+      if (result.is_append) {
+        result.unfinished_append = {
+            thread, unfinished.system_call, {unfinished.start_offset, range.end}};
+      }
       unfinished.next_offset = range.end;
       handle.unfinished_write = std::move(unfinished);
     } else if (may_be_first_part && !call && result.is_append && (write.flags & O_DSYNC) == 0) {
@@ -115,7 +121,11 @@ Task<WriteClass> classify_write(Request& request, FileHandle& handle, KernelWrit
   } else if (result.is_append && result.cached_call &&
              result.cached_call->byte_count <= kMaxIoBytes) {
     // Newer kernels also end a WRITE at a page of the caller's memory that is not resident.
-    if (result.cached_call->has_next_part()) result.mode.next_part = NextPart::kCertain;
+    if (const CachedCall& cached = *result.cached_call; cached.has_next_part()) {
+      result.mode.next_part = NextPart::kCertain;
+      result.unfinished_append = {
+          thread, cached.system_call, {range.end - cached.sent_byte_count, range.end}};
+    }
   } else if (may_be_first_part && !(call && call->byte_count)) {
     result.mode.next_part = NextPart::kPossible;
   } else if (may_be_first_part && call->byte_count > range.end - range.start) {

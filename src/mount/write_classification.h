@@ -17,7 +17,8 @@ struct KernelWrite {
 struct WriteClass {
   bool is_append = false;
   WriteMode mode;
-  std::optional<CachedCall> cached_call;  // Only if the WRITE may have been zeroed.
+  std::optional<CachedCall> cached_call;              // Only if the WRITE may have been zeroed.
+  std::optional<UnfinishedAppend> unfinished_append;  // Without its handle_id.
 };
 
 // Call it for the parts of an append in their order.

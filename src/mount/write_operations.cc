@@ -46,8 +46,10 @@ Task<Result<WriteClass>> queue_data(Request& request, uint64_t handle_id, Kernel
     handle.cached_call = {};
   }
   CO_TRY(result);
-  if (call && write_class.is_append && write_class.mode.next_part == WriteMode::NextPart::kCertain)
-    file.write_back.record_unfinished_append(*call, handle_id);
+  if (write_class.unfinished_append) {
+    write_class.unfinished_append->handle_id = handle_id;
+    file.write_back.record_unfinished_append(*write_class.unfinished_append);
+  }
   co_return write_class;
 }
 

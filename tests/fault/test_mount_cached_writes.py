@@ -22,6 +22,8 @@ SOURCE_DATA = b"b" * mmap.PAGESIZE
 FIRST_PART = b"a" * (mmap.PAGESIZE - len(OLD_DATA))
 # Exceeds kNextPartTimeout in src/mount/write_back.cc.
 WRITER_STALL_S = 3
+# The kernel puts at most 256 buffers into one direct WRITE.
+BUFFER_COUNT = 600
 REVOKED_SIZE = 1 << 51
 WRITER_SCRIPT = """
 import fcntl, mmap, os, sys
@@ -34,6 +36,9 @@ os.fsync(descriptor)
 if "mapping" in options:
     mapping = mmap.mmap(descriptor, 0)
     mapping[:1] = b"O"
+if "direct" in options:
+    descriptor = os.open(path, os.O_RDWR | os.O_APPEND)
+    buffers = [byte.encode() for byte in prefix] + [source]
 if "F_SETFL" in options:
     fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
 print("ready", flush=True)
@@ -123,8 +128,8 @@ def check_write_during_size_change(write):
 
 
 @pytest.mark.parametrize("prefix, options", [
-    (FIRST_PART, "F_SETFL"), (FIRST_PART, "RWF_APPEND"), (b"a", "F_SETFL")],
-    ids=["F_SETFL", "RWF_APPEND", "within_page"])
+    (FIRST_PART, "F_SETFL"), (FIRST_PART, "RWF_APPEND"), (b"a", "F_SETFL"),
+    (b"a" * BUFFER_COUNT, "direct")], ids=["F_SETFL", "RWF_APPEND", "within_page", "direct"])
 def test_append_stays_whole_while_its_writer_is_blocked(write, prefix, options):
     check_blocked_append(write, prefix, options)
 
