@@ -11,7 +11,7 @@ Found by the independent test of [an earlier fix](stuck-former-standby-blocks-fi
 **Failed attempt.** The first fix gave it the same minimal weight as a partition without space. In its independent test, 4 of 12 moves during a 5 s stall then chose a disk that was too small.
 
 **Second find.** The independent test of the operator's tools created, restored and released volumes during such a stall. They need an unknown number of bytes, so a full partition counted as large enough.
-One with under 16 MiB to spare now ranks below a stalled one. A larger restore or release can still choose a partition that is too small during a stall. It fails with a clear error, and can be repeated.
+Such a copy now counts as 16 MiB. Requiring that much to spare of every copy sent small moves to the stuck disk, as the test of this fix showed. A larger restore or release can still choose a partition that is too small during a stall. It fails with a clear error, and can be repeated.
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.known_issues import mark_known_issue
-from support.mount import call_libc, get_kernel_size, read_with_sendfile, read_without_padding
+from support.mount import GrowingFileReader, call_libc, get_kernel_size, read_with_sendfile
 
 LOAD_DURATION_S = 5
 RECORD = b"y" * 100
@@ -55,8 +55,9 @@ def test_local_change_causes_no_zeros_and_no_wait_for_a_lease(start_cell, start_
     def follow_file():
         offset = 0
         with local_path.open("rb") as file:
+            reader = GrowingFileReader(read_with_sendfile, file.fileno())
             while time.monotonic() < end_time:
-                data = read_without_padding(read_with_sendfile, file.fileno(), 16384, offset)
+                data = reader.read(16384, offset)
                 assert set(data) == set(RECORD)
                 offset += len(data) - 1
 

@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from support.cell import wait_until
+from support.cell import stop_process, wait_until
 from support.volumes import (lose_database, replace_disk, retire_server, show_volume,
                              wait_for_jobs, wait_for_state)
 
@@ -192,7 +192,7 @@ def test_restore_server_resumes_and_skips_volumes_that_are_in_use_again(start_ce
         cell.pause_node("file-0")
         process = cell.start_command(*command)
         wait_until(lambda: cell.run_json("job", "list"))
-        process.send_signal(signal.SIGSTOP)
+        stop_process(process.pid)
         cell.resume_node("file-0")
         return process
 

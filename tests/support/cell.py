@@ -33,7 +33,7 @@ def stop_process(pid):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A thread has exited.
             states = {path.read_text().rpartition(") ")[2][0]
                       for path in Path(f"/proc/{pid}/task").glob("*/stat")}
-            return states - {"D"} == {"T"}
+            return states != {"D"} and states <= {"T", "D", "Z"}
         return False
 
     os.kill(pid, signal.SIGSTOP)

@@ -22,8 +22,6 @@ RENAME_NOREPLACE = 1
 RENAME_EXCHANGE = 2
 # scripts/test_kernel.sh shortens the stress tests, because its CPUs are emulated.
 CHANGE_COUNT = int(os.environ.get("CELLFS_MOUNT_CHANGE_COUNT", 300))
-# From the purge of a file's pages to its new size, the daemon switches threads four times.
-MIN_EXTENSION_DURATION_S = 100e-6
 LIBC = ctypes.CDLL(None, use_errno=True)
 
 
@@ -52,19 +50,31 @@ def read_with_sendfile(descriptor, length, offset):
         return reader.read(os.sendfile(write_end, descriptor, offset, length))
 
 
-def read_without_padding(read_range, descriptor, length, offset):
-    """Reads a file that has no zeros, and asserts that the result has none.
+class GrowingFileReader:
+    """Reads a file that has no zeros while another mount extends it, and asserts that it gets none.
 
-    A call that is descheduled throughout a remote append can end in the padding of the former last
-    page (a known issue), which is removed. A short call cannot, so it still detects any other page
-    that has zeros within the kernel's size.
+    A call that is descheduled throughout an extension can get the padding of the former last page,
+    which is a known issue. So a few long calls may have zeros, and their result ends before those.
     """
-    start_time = time.monotonic()
-    data = read_range(descriptor, length, offset)
-    if time.monotonic() - start_time >= MIN_EXTENSION_DURATION_S:
-        data = data.rstrip(b"\0")
-    assert b"\0" not in data
-    return data
+
+    # From the purge of a file's pages to its new size, the daemon switches threads four times.
+    MIN_EXTENSION_DURATION_S = 100e-6
+    MAX_PADDED_READ_COUNT = 15
+
+    def __init__(self, read_range, descriptor):
+        self.read_range = read_range
+        self.descriptor = descriptor
+        self.padded_read_count = 0
+
+    def read(self, length, offset):
+        start_time = time.monotonic()
+        data = self.read_range(self.descriptor, length, offset)
+        duration_s = time.monotonic() - start_time
+        if b"\0" in data:
+            self.padded_read_count += 1
+            assert duration_s >= self.MIN_EXTENSION_DURATION_S
+            assert self.padded_read_count <= self.MAX_PADDED_READ_COUNT
+        return data.partition(b"\0")[0]
 
 
 def get_kernel_size(descriptor):
@@ -95,9 +105,9 @@ def follow_file(path):
     is_stopped = threading.Event()
 
     def read_until_stopped(descriptor):
-        offset = 0
+        reader, offset = GrowingFileReader(read_with_sendfile, descriptor), 0
         while not is_stopped.is_set():
-            data = read_without_padding(read_with_sendfile, descriptor, 16384, offset)
+            data = reader.read(16384, offset)
             offset += max(len(data) - 1, 0)
 
     with path.open("rb") as file, ThreadPoolExecutor() as executor:

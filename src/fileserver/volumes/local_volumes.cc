@@ -186,8 +186,8 @@ void LocalVolumes::publish_replicas(ServedPartition& partition) {
 // Weighted by free space, so that a burst of new volumes spreads over the disks.
 Result<ServedPartition*> LocalVolumes::choose_partition(uint64_t store_id,
                                                         uint64_t required_bytes) const {
-  // The caller passes 0 for `required_bytes` if the copy's size is unknown.
-  constexpr uint64_t kMinSpareBytes = 16 * kMiB;
+  constexpr uint64_t kMinBytesOfUnknownCopy = 16 * kMiB;
+  if (required_bytes == 0) required_bytes = kMinBytesOfUnknownCopy;
   ServedPartition* chosen = nullptr;
   uint64_t total_weight = 0;
   std::tuple best_rank(false, false, false);
@@ -196,8 +196,7 @@ Result<ServedPartition*> LocalVolumes::choose_partition(uint64_t store_id,
     if (!partition->check_usable()) continue;
     const uint64_t available_bytes = partition->get_storage().get_space_usage().available_bytes;
     // A stall may end, while a lack of space fails the copy.
-    const std::tuple rank(available_bytes >= required_bytes,
-                          available_bytes >= required_bytes + kMinSpareBytes,
+    const std::tuple rank(available_bytes >= required_bytes, available_bytes > 0,
                           !partition->is_stalled());
     if (rank < best_rank) continue;
     if (std::exchange(best_rank, rank) < rank) total_weight = 0;
