@@ -19,5 +19,6 @@ The daemon meanwhile purges that page and raises the size. A purge does not wait
 | Delay the new size | Not built: no delay bounds the stall, and each remote append would wait |
 | Open every file for direct I/O | Not built: Linux 6.1 then refuses shared mappings, and `sendfile` still uses the pages |
 
-**Test.** `test_mount_growing_files.py::test_descheduled_reader_gets_no_zeros`, an expected failure that needs such a stall. Other tests of growing files read through `read_without_padding`.
-It removes trailing zeros only from a call that lasted long enough to span a purge and a size probe. They still require every acknowledged byte.
+**Test.** `test_mount_growing_files.py::test_descheduled_reader_gets_no_zeros`, an expected failure that needs such a stall. Other tests of growing files read through `GrowingFileReader`.
+It accepts zeros in up to 15 calls that lasted long enough to span a purge and a size probe. They still require every acknowledged byte.
+The independent check of this change confirmed the cause from the kernel's source, but saw no zeros in 63,000 appends.

@@ -141,6 +141,12 @@ Task<Result<>> handle_read(Request& request, fuse_file_info info, uint64_t offse
   // Only a READ that bypasses the page cache names a lock owner.
   if (info.lock_owner == 0) request.poll_reader_signals();
   if (info.lock_owner != 0 || !request.node->is_read_write()) {
+    // A purge must omit these pages: it would block an unmount while the READ waits for a login.
+    std::optional<RequestScope> read;
+    if (info.lock_owner == 0 && request.node->view.kind == pb::VIEW_KIND_SNAPSHOT) {
+      read.emplace(file.kernel, KernelFile::RequestState::kParkedRead,
+                   ByteRange{offset, offset + length});
+    }
     CO_TRY_ASSIGN(const auto result, co_await fetch_data(request, file, offset, length));
     co_return co_await request.send_data(result.slices);
   }

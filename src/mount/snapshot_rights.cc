@@ -30,7 +30,7 @@ Task<> check_rights(std::shared_ptr<OpenState> file) {
   const auto status =
       co_await mount.client->get_status(file->node->view, file->node->inode, options);
   if (is_unreadable(status)) {
-    // Without a deadline, so that a READ that waits for a login blocks only one purge.
+    // It omits the pages of pending READs, which the next check purges.
     std::ignore =
         co_await mount.file_coherence.purge_pages(*file, {}, {.cancellation = &mount.shutdown});
   }

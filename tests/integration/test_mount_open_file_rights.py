@@ -3,9 +3,11 @@
 import contextlib
 import errno
 import os
+import select
 import shutil
 import signal
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -18,6 +20,14 @@ from support.mount import expect_errno, read_with_sendfile
 
 SNAPSHOT_RIGHTS_TIMEOUT_S = 5
 REVOCATION_TIMEOUT_S = 10  # Includes the delivery of the change to the file servers.
+# Writes a byte after each access to a mapping of argv[1].
+MAPPING_READER_SCRIPT = """
+import mmap, os, sys, time
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
+while mapping[0] == mapping[-1]:
+    os.write(1, b"x")
+    time.sleep(0.3)
+"""
 
 
 @pytest.mark.parametrize("change", ["acl", "mode"])
@@ -96,6 +106,45 @@ def test_running_program_gets_sigbus_only_without_the_read_right(cell, start_mou
             time.sleep(SNAPSHOT_RIGHTS_TIMEOUT_S + 1)
         assert echo_byte() == b""
         assert program.wait() == -signal.SIGBUS
+
+
+def test_unmount_returns_while_read_ahead_of_a_snapshot_waits_for_a_login(cell, start_mount):
+    user = "snapshot-owner"
+    token_file = create_user(cell, user)
+    volume = cell.create_volume("--owner", user)
+    cell.write_file(f"{volume}:/file", b"x" * 400_000)
+    cell.run("volume", "snapshot", volume, "monday")
+    mount = start_mount(cell, volume, token_file=token_file)
+    command = [sys.executable, "-c", MAPPING_READER_SCRIPT, mount.path / "OldFiles/monday/file"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, bufsize=0) as reader:
+        try:
+            assert reader.stdout.read(1) == b"x"
+            issue_token(cell, user, "--lifetime", "3s").replace(token_file)
+            # One check of the rights purges the pages. The next one finds the reader's READ.
+            while select.select([reader.stdout], [], [], 2 * SNAPSHOT_RIGHTS_TIMEOUT_S)[0]:
+                assert reader.stdout.read(1) == b"x"
+        finally:
+            reader.kill()
+    with cell.start_command("unmount", mount.path) as unmount:
+        try:
+            assert unmount.wait(timeout=60) == 0
+        except subprocess.TimeoutExpired:
+            mount.process.terminate()  # After SIGKILL, neither process could end.
+            raise
+
+
+@mark_known_issue("only an expired or removed token lets a mount read anonymously", is_race=True)
+def test_public_file_is_readable_between_the_steps_of_a_logout(cell, start_mount):
+    """`cellfs logout` revokes the token, and then removes its file."""
+    volume, token_file = cell.create_volume(), create_user(cell, "leaving")
+    cell.run("acl", "set", f"{volume}:/", "system:anyuser", "read")
+    cell.run("acl", "set", f"{volume}:/", "leaving", "write")
+    cell.write_file(f"{volume}:/public", b"data")
+    root = start_mount(cell, volume, token_file=token_file).path
+    assert os.access(root, os.W_OK)
+    cell.run("logout", token_file=shutil.copy(token_file, cell.directory / "copy.token"))
+    wait_until(lambda: not os.access(root, os.W_OK))
+    assert (root / "public").read_bytes() == b"data"
 
 
 def open_release_file(cell, start_mount):
