@@ -200,3 +200,31 @@ def test_restored_file_accepts_writes_after_its_removal(project_mounts, start_mo
         file.write(b"new")
         os.fsync(file.fileno())
         assert os.fstat(file.fileno()).st_size == len(b"oldnew")
+
+
+@mark_known_issue("the copy's removal is abandoned after 5 s", is_race=True)
+def test_refused_move_removes_its_copy_after_an_outage(start_cell, start_mount):
+    cell = start_cell(file_servers=2, location_servers=1)
+    home_volume, project_volume = (cell.create_volume("--server", f"file-{index}")
+                                   for index in range(2))
+    cell.run("mountpoint", "create", f"{home_volume}:/project", project_volume)
+    home, remote = (start_mount(cell, volume).path for volume in (home_volume, project_volume))
+    for name in ("files", "info"):
+        (home / "Trash" / name).mkdir(parents=True)
+    (home / "Trash/info/file.trashinfo").touch()
+    (home / "project/file").write_bytes(b"old")
+
+    def has_copy():
+        return cell.run("file", "get", f"{home_volume}:/Trash/files/file", "-",
+                        status=None).stdout == b"old"
+
+    with (remote / "file").open("ab"), ThreadPoolExecutor() as executor:
+        move = executor.submit(os.rename, home / "project/file", home / "Trash/files/file")
+        wait_until(lambda: move.done() or has_copy())
+        time.sleep(0.1)
+        cell.pause_node("file-0")
+        time.sleep(2 * LEASE_DURATION_S)
+        cell.resume_node("file-0")
+        with expect_errno(errno.EXDEV):
+            move.result()
+    wait_until(lambda: not has_copy(), timeout_s=10)
