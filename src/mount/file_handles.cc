@@ -12,6 +12,7 @@ namespace cellfs::mount {
 namespace {
 
 constexpr int kExecuteFlag = 040;  // The kernel's FMODE_EXEC.
+constexpr Duration kResizeReplyPollInterval = 500us;
 
 int get_required_access(int flags) {
   if ((flags & kExecuteFlag) != 0) return X_OK;
@@ -77,6 +78,20 @@ void finish_open(Request& request, const fuse_file_info& info) {
   request.mount.file_coherence.check_file(*get_file_handle(request.mount, info.fh).state);
 }
 
+// KernelFile takes a truncation's size for the kernel's as soon as it is sent. A file that was
+// closed until now may have an older one until the truncating thread has run.
+Task<> await_resize_reply(Request& request, KernelFile& kernel) {
+  const pid_t thread = kernel.get_resizing_thread();
+  const uint32_t resize_count = kernel.get_started_resize_count();
+  ProgressCheck progress;
+  while (thread != 0 && kernel.get_resizing_thread() == thread && !kernel.is_resizing() &&
+         kernel.get_started_resize_count() == resize_count) {
+    if (progress.read_progress(thread) != ThreadProgress::kPreempted)
+      co_return kernel.record_request(thread);
+    co_await request.mount.loop.sleep_for(kResizeReplyPollInterval);
+  }
+}
+
 // sendfile, mappings and RWF_APPEND use the kernel's size and pages without a request.
 Task<Result<>> update_kernel_file(Request& request, OpenState& file, int flags) {
   FileCoherence& coherence = request.mount.file_coherence;
@@ -84,6 +99,9 @@ Task<Result<>> update_kernel_file(Request& request, OpenState& file, int flags) 
     CO_TRY(co_await coherence.fetch_status(file, request.get_call_options()));
   }
   if (needs_mapping_lock(flags)) CO_TRY(co_await prepare_mapping(file, request.get_call_options()));
+  CO_TRY(co_await coherence.update_file(file, request.get_call_options()));
+  if (file.kernel.get_resizing_thread() == 0 || file.kernel.is_resizing()) co_return {};
+  co_await await_resize_reply(request, file.kernel);
   co_return co_await coherence.update_file(file, request.get_call_options());
 }
 

@@ -271,7 +271,6 @@ def test_sendfile_returns_local_appends_while_another_mount_appends(cell, start_
         task.result()
 
 
-@mark_known_issue("OPEN does not wait for the truncating thread to apply its reply", is_race=True)
 def test_file_opened_during_a_truncation_has_an_acknowledged_append(mount_pair):
     local_path, remote_path = (root / "file" for root in mount_pair)
     local_path.touch()
