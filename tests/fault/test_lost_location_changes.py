@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from support.cell import wait_until
+from support.known_issues import mark_known_issue
 from support.monitoring import fetch_metrics
 from support.volumes import (replace_disk, save_disk, show_volume, wait_for_jobs, wait_for_replicas,
                              wait_for_standby)
@@ -169,6 +170,26 @@ def test_removed_volume_is_purged_when_its_server_starts_after_a_vouch(start_cel
     wait_for_jobs(cell)
     assert cell.run_json("volume", "list", "--removed") == []
     assert "home" not in list_volume_ids(cell)
+
+
+@mark_known_issue("the primary awaits its standby although it has no copy", is_race=True)
+def test_purge_of_a_pair_ends_although_a_vouch_has_lost_an_earlier_one(start_cell):
+    cell = start_cell(file_servers=3, location_servers=3)
+    cell.run("volume", "create", "home", "--server", "file-1")
+    cell.run("volume", "add-standby", "home", "file-2")
+    cell.run("volume", "remove", "home")
+    stop_current_member(cell)
+    cell.wait_for_sync_site()
+    cell.run("volume", "purge", "home")
+    for node in ("file-1", "file-2"):
+        cell.create_volume("--server", node)  # Waits until the server has stored the purge.
+        cell.kill_node(node)
+    lose_current_members(cell)
+    vouch_for_remaining_members(cell)
+    cell.run("volume", "purge", "home", "--timeout", 3, status=3)
+    for node in ("file-1", "file-2"):
+        cell.start_node(node)
+    wait_until(lambda: not cell.run_json("job", "list"), timeout_s=20)
 
 
 @pytest.mark.parametrize("are_down_during_vouch", [False, True])
