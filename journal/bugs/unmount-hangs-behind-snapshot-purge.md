@@ -5,10 +5,11 @@ Found by the independent test of the mount. It was a regression of the [purge of
 **Symptom.** A program mapped a file in `OldFiles`, and its token expired. After its end, every unmount blocked in state D. A new login then made the daemon unkillable too.
 
 **Cause.** The program's read-ahead waited for a login, and outlived the program. The next purge waited for that READ's pages, while the kernel held a lock for it that an unmount needs.
-Purges omit the pages of waiting READs, but only those of read-write volumes were recorded.
 
-**Fix.** A snapshot's READs are recorded too. The next check purges the pages that they fill.
+**Failed attempt.** Letting the purge omit the pages of a snapshot's waiting READs, as it does in read-write volumes. Its independent test still hung in 8 of 9 runs with a prefetcher, whose READs start during the purge.
 
-**Cost.** None measured.
+**Fix.** That, and no purge while a READ would wait for a login.
+
+**Cost.** After a token's expiry, `sendfile` and mappings can use the cached pages of a snapshot's open file, as in 0.4.0.
 
 **Test.** `test_mount_open_file_rights.py::test_unmount_returns_while_read_ahead_of_a_snapshot_waits_for_a_login`.

@@ -212,8 +212,8 @@ std::vector<rpc::Channel*> Client::list_channels() const {
   return channels;
 }
 
-bool Client::needs_login(const Error& error) const {
-  return state_->needs_login(error, LoginWait::kAfterExpiryOrLogout);
+bool Client::needs_login(const Error& error, LoginWait wait) const {
+  return state_->needs_login(error, wait);
 }
 
 bool Client::has_expired_token() {

@@ -119,7 +119,7 @@ class Client {
   // Waits for background operations on `view` as long as an operation with `options` would.
   Task<Result<>> await_result(View view, SharedResult result, CallOptions options);
   // Whether `error` is due to an expired token or a logout, so that a login would end it.
-  bool needs_login(const Error& error) const;
+  bool needs_login(const Error& error, LoginWait wait = LoginWait::kAfterExpiryOrLogout) const;
   // Whether a server has refused the token in options.token_file as expired.
   bool has_expired_token();
 

@@ -141,7 +141,7 @@ Task<Result<>> handle_read(Request& request, fuse_file_info info, uint64_t offse
   // Only a READ that bypasses the page cache names a lock owner.
   if (info.lock_owner == 0) request.poll_reader_signals();
   if (info.lock_owner != 0 || !request.node->is_read_write()) {
-    // A purge must omit these pages: it would block an unmount while the READ waits for a login.
+    // A purge must omit these pages: it would block an unmount while the READ waits.
     std::optional<RequestScope> read;
     if (info.lock_owner == 0 && request.node->view.kind == pb::VIEW_KIND_SNAPSHOT) {
       read.emplace(file.kernel, KernelFile::RequestState::kParkedRead,

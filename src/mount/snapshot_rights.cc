@@ -8,10 +8,13 @@ namespace {
 constexpr Duration kStatusTimeout = 5s;
 constexpr Duration kRetryDelay = 4s;  // After an error, or a status that was not cached.
 
-bool is_unreadable(const Result<client::Status>& status) {
-  if (status) return is_unreadable_immutable_file(*status);
-  return status.error().code == ErrorCode::kAccessDenied ||
-         status.error().code == ErrorCode::kUnauthenticated;
+// False if a READ would wait for a login instead. One that starts during a purge would block it,
+// and that purge would block an unmount.
+bool is_read_refused(const client::Client& client, const Result<client::Status>& status) {
+  if (status && !is_unreadable_immutable_file(*status)) return false;
+  const Error error = status ? Error{.code = ErrorCode::kAccessDenied} : status.error();
+  return (error.code == ErrorCode::kAccessDenied || error.code == ErrorCode::kUnauthenticated) &&
+         !client.needs_login(error, client::LoginWait::kAfterExpiry);
 }
 
 Task<> check_rights(std::shared_ptr<OpenState> file);
@@ -29,7 +32,7 @@ Task<> check_rights(std::shared_ptr<OpenState> file) {
                                     .cancellation = &mount.shutdown};
   const auto status =
       co_await mount.client->get_status(file->node->view, file->node->inode, options);
-  if (is_unreadable(status)) {
+  if (is_read_refused(*mount.client, status)) {
     // It omits the pages of pending READs, which the next check purges.
     std::ignore =
         co_await mount.file_coherence.purge_pages(*file, {}, {.cancellation = &mount.shutdown});

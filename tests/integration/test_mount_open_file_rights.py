@@ -3,7 +3,6 @@
 import contextlib
 import errno
 import os
-import select
 import shutil
 import signal
 import subprocess
@@ -20,13 +19,15 @@ from support.mount import expect_errno, read_with_sendfile
 
 SNAPSHOT_RIGHTS_TIMEOUT_S = 5
 REVOCATION_TIMEOUT_S = 10  # Includes the delivery of the change to the file servers.
-# Writes a byte after each access to a mapping of argv[1].
-MAPPING_READER_SCRIPT = """
-import mmap, os, sys, time
-mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
-while mapping[0] == mapping[-1]:
-    os.write(1, b"x")
-    time.sleep(0.3)
+# Starts read-ahead of argv[1] continually, so that some starts during any purge.
+PREFETCH_SCRIPT = """
+import itertools, os, sys, time
+descriptor = os.open(sys.argv[1], os.O_RDONLY)
+offsets = range(0, os.fstat(descriptor).st_size, 4096)
+print(flush=True)
+for offset in itertools.cycle(offsets):
+    os.posix_fadvise(descriptor, offset, 4096, os.POSIX_FADV_WILLNEED)
+    time.sleep(0.003)
 """
 
 
@@ -112,17 +113,15 @@ def test_unmount_returns_while_read_ahead_of_a_snapshot_waits_for_a_login(cell, 
     user = "snapshot-owner"
     token_file = create_user(cell, user)
     volume = cell.create_volume("--owner", user)
-    cell.write_file(f"{volume}:/file", b"x" * 400_000)
+    cell.write_file(f"{volume}:/file", b"x" * (64 << 20))
     cell.run("volume", "snapshot", volume, "monday")
     mount = start_mount(cell, volume, token_file=token_file)
-    command = [sys.executable, "-c", MAPPING_READER_SCRIPT, mount.path / "OldFiles/monday/file"]
+    command = [sys.executable, "-c", PREFETCH_SCRIPT, mount.path / "OldFiles/monday/file"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, bufsize=0) as reader:
         try:
-            assert reader.stdout.read(1) == b"x"
+            assert reader.stdout.readline() == b"\n"
             issue_token(cell, user, "--lifetime", "3s").replace(token_file)
-            # One check of the rights purges the pages. The next one finds the reader's READ.
-            while select.select([reader.stdout], [], [], 2 * SNAPSHOT_RIGHTS_TIMEOUT_S)[0]:
-                assert reader.stdout.read(1) == b"x"
+            time.sleep(3 + 3 * SNAPSHOT_RIGHTS_TIMEOUT_S)  # Several checks of the rights follow.
         finally:
             reader.kill()
     with cell.start_command("unmount", mount.path) as unmount:
