@@ -35,6 +35,12 @@ And the write-back of a mapping released a held part. The same timeout also spli
 or a write-back arrives, the part leaves the queue. Nothing has to see the data of a call that has not returned, so the READ and everything else proceed. The part returns
 with the next WRITE, or once the thread is no longer blocked in the call. The cycle still stalls the append for 1.1 s.
 
+## Regressions
+
+The independent test of the fix found that written zeros were replaced if the buffer mapped the written file, or if the call repeated one that `RLIMIT_FSIZE` had shortened.
+After such a short append, a mapping's write-back also let `fsync` return early. Buffers that map the file are now left alone, and a call ends at that limit.
+By reading, an append that unreadable memory shortens can still cause the early `fsync`. With partly mapped buffers, that test's records were damaged in 16 of 20 seeds before the fix, and in none after.
+
 ## Cost
 
 Medians in µs of two alternating runs, at a load average of 80. Descriptors that are write-only or were opened with `O_APPEND` are not affected.

@@ -10,6 +10,8 @@
 #include <array>
 #include <bit>
 #include <climits>
+#include <fstream>
+#include <sstream>
 #include <utility>
 
 #include "base/limits.h"
@@ -60,6 +62,21 @@ std::optional<std::string> read_buffer_part(pid_t thread, const std::vector<Byte
     }
   }
   return data;
+}
+
+bool may_map_file(pid_t thread, const std::vector<ByteRange>& buffers, uint64_t inode_number) {
+  std::ifstream maps(fmt::format("/proc/{}/maps", thread));
+  for (std::string line; std::getline(maps, line);) {
+    ByteRange addresses;
+    uint64_t mapped_inode_number = 0;
+    char dash = 0;
+    std::string ignored;  // The permissions, the offset and the device.
+    std::istringstream(line) >> std::hex >> addresses.start >> dash >> addresses.end >> ignored >>
+        ignored >> ignored >> std::dec >> mapped_inode_number;
+    const auto is_mapped = [&](ByteRange buffer) { return buffer.overlaps(addresses); };
+    if (mapped_inode_number == inode_number && std::ranges::any_of(buffers, is_mapped)) return true;
+  }
+  return !maps.eof();
 }
 
 // A WRITE has a maximum count of pages, and each buffer starts a new one. The kernel shortens the
@@ -171,6 +188,12 @@ Task<std::optional<std::string>> AppendDetector::read_buffers(pid_t thread,
                                                               client::CallOptions options) {
   return run_memory_read<std::optional<std::string>>(
       [=] { return read_buffer_part(thread, buffers, part); }, options);
+}
+
+Task<bool> AppendDetector::are_outside_file(pid_t thread, std::vector<ByteRange> buffers,
+                                            uint64_t inode_number, client::CallOptions options) {
+  return run_memory_read<bool>([=] { return !may_map_file(thread, buffers, inode_number); },
+                               options);
 }
 
 }  // namespace cellfs::mount

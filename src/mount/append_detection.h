@@ -48,6 +48,9 @@ class AppendDetector {
   // Reads `part` of the concatenation of `buffers`. Empty in the same case.
   Task<std::optional<std::string>> read_buffers(pid_t thread, std::vector<ByteRange> buffers,
                                                 ByteRange part, client::CallOptions options);
+  // Whether no buffer lies in a mapping of that file. False in the same case.
+  Task<bool> are_outside_file(pid_t thread, std::vector<ByteRange> buffers, uint64_t inode_number,
+                              client::CallOptions options);
 
  private:
   // Calls `read` on another thread. The result is a default value if `options` end the wait.

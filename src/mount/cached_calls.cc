@@ -1,5 +1,7 @@
 #include "mount/cached_calls.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 
 namespace cellfs::mount {
@@ -33,6 +35,12 @@ Task<std::optional<CachedCall>> track_cached_call(Request& request, FileHandle& 
     if (previous.buffers == current.buffers) current.sent_byte_count += previous.sent_byte_count;
   }
   if (current.sent_byte_count > current.byte_count) co_return std::nullopt;
+  // The kernel shortens the call at the caller's limit of file sizes.
+  if (rlimit limit{}; current.has_next_part() &&
+                      prlimit(thread, RLIMIT_FSIZE, nullptr, &limit) == 0 &&
+                      limit.rlim_cur == range.end) {
+    current.byte_count = current.sent_byte_count;
+  }
   handle.cached_call = current.has_next_part() ? current : CachedCall{};
   co_return current;
 }
@@ -51,6 +59,12 @@ Task<bool> restore_zeroed_bytes(Request& request, const CachedCall& call, std::s
   if (!std::ranges::equal(data, *source, is_equal_or_zeroed) ||
       !may_be_open({call.thread, static_cast<int>(call.system_call.arguments[0])},
                    request.node->attributes.st_ino)) {
+    co_return false;
+  }
+  // Buffers that map the written file can have been changed by this call itself.
+  if (!co_await request.mount.append_detector.are_outside_file(call.thread, call.buffers,
+                                                               request.node->attributes.st_ino,
+                                                               get_memory_read_options(request))) {
     co_return false;
   }
   data = *std::move(source);

@@ -13,6 +13,8 @@ namespace {
 
 constexpr int kExecuteFlag = 040;  // The kernel's FMODE_EXEC.
 constexpr Duration kResizeReplyPollInterval = 500us;
+// A thread that has returned, and gets little CPU time, looks like one that has not run.
+constexpr Duration kResizeReplyTimeout = 1s;
 
 int get_required_access(int flags) {
   if ((flags & kExecuteFlag) != 0) return X_OK;
@@ -83,10 +85,11 @@ void finish_open(Request& request, const fuse_file_info& info) {
 Task<> await_resize_reply(Request& request, KernelFile& kernel) {
   const pid_t thread = kernel.get_resizing_thread();
   const uint32_t resize_count = kernel.get_started_resize_count();
+  const TimePoint deadline = Clock::now() + kResizeReplyTimeout;
   ProgressCheck progress;
   while (thread != 0 && kernel.get_resizing_thread() == thread && !kernel.is_resizing() &&
          kernel.get_started_resize_count() == resize_count) {
-    if (progress.read_progress(thread) != ThreadProgress::kPreempted)
+    if (progress.read_progress(thread) != ThreadProgress::kPreempted || Clock::now() >= deadline)
       co_return kernel.record_request(thread);
     co_await request.mount.loop.sleep_for(kResizeReplyPollInterval);
   }

@@ -48,6 +48,19 @@ sys.stdin.readline()
 os.close(descriptor)
 """
 
+# Its second write has the address and the length of the first, which the limit has shortened.
+LIMITED_WRITER_SCRIPT = """
+import mmap, os, resource, sys
+descriptor, data = int(sys.argv[1]), bytes(5000) + b"b" * 5000
+os.lseek(descriptor, 2 * mmap.PAGESIZE, os.SEEK_SET)
+resource.setrlimit(resource.RLIMIT_FSIZE, (2 * mmap.PAGESIZE + 5000, -1))
+assert os.write(descriptor, data) == 5000
+resource.setrlimit(resource.RLIMIT_FSIZE, (-1, -1))
+os.fsync(descriptor)
+os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+assert os.write(descriptor, data) == len(data)
+"""
+
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
 
 
@@ -204,3 +217,24 @@ def test_written_zeros_are_stored(mount_pair, added_flags):
             assert byte_count == len(data)
             expected_data += data
     assert remote_path.read_bytes() == expected_data
+
+
+def test_zeros_from_a_mapping_of_the_written_file_are_stored(mount_pair):
+    path, remote_path = (root / "file" for root in mount_pair)
+    data = bytes(3 * mmap.PAGESIZE) + SOURCE_DATA
+    with path.open("w+b", 0) as file:
+        remote_path.write_bytes(b"h" * mmap.PAGESIZE + data)
+        with (mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping,
+              memoryview(mapping) as view):
+            assert bytes(view).endswith(data)
+            assert os.pwrite(file.fileno(), view[mmap.PAGESIZE:], 0) == len(data)
+    assert remote_path.read_bytes() == data + SOURCE_DATA
+
+
+def test_zeros_are_stored_after_a_write_that_the_size_limit_has_shortened(mount_pair):
+    path, remote_path = (root / "file" for root in mount_pair)
+    with path.open("w+b", 0) as file:
+        remote_path.write_bytes(OLD_DATA)
+        subprocess.run([sys.executable, "-c", LIMITED_WRITER_SCRIPT, str(file.fileno())],
+                       pass_fds=[file.fileno()], check=True)
+    assert remote_path.read_bytes()[2 * mmap.PAGESIZE:] == bytes(10_000) + b"b" * 5000
