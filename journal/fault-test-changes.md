@@ -201,7 +201,7 @@ The test does not cover a logout between the end of the mount and that of the da
 
 ### Races in tests of the mount
 
-Each was found by reading, and shown with a temporary delay, with which the old test failed and the new one passed.
+Each was found by reading, and shown with a temporary delay, with which the old test failed and the new one passed. A second reader found the same assertions in the changes to the outage and login tests.
 
 | Test | Wrong assumption | Change |
 |---|---|---|
@@ -212,7 +212,7 @@ Each was found by reading, and shown with a temporary delay, with which the old 
 
 ### Races in tests of the servers
 
-Each was found by reading. None was seen to fail.
+Each was found by reading, and had a second reader. None was seen to fail.
 
 | Test | Wrong assumption | Change |
 |---|---|---|

@@ -39,7 +39,8 @@ with the next WRITE, or once the thread is no longer blocked in the call. The cy
 
 The independent test of the fix found that written zeros were replaced if the buffer mapped the written file, or if the call repeated one that `RLIMIT_FSIZE` had shortened.
 After such a short append, a mapping's write-back also let `fsync` return early. Buffers that map the file are now left alone, and a call ends at that limit.
-By reading, an append that unreadable memory shortens can still cause the early `fsync`. With partly mapped buffers, that test's records were damaged in 16 of 20 seeds before the fix, and in none after.
+A write that unreadable memory shortens still causes both: a later test had up to 1 MiB of zeros replaced when it repeated the whole call, and the early `fsync` follows by reading.
+The fix stays, because the old bug needs no such program. With partly mapped buffers, that test's records were damaged in 16 of 20 seeds before the fix, and in none after.
 
 ## Cost
 

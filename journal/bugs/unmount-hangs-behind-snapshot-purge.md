@@ -10,6 +10,9 @@ Found by the independent test of the mount. It was a regression of the [purge of
 
 **Fix.** That, and no purge while a READ would wait for a login.
 
-**Cost.** After a token's expiry, `sendfile` and mappings can use the cached pages of a snapshot's open file, as in 0.4.0.
+**Cost.** After a token's expiry, `sendfile` and mappings can use the cached pages of a snapshot's open file, as in 0.4.0. So they can after a revocation in the token's last 5 minutes, which counts as an expiry.
+
+**Still open.** The independent test of this fix hung an unmount by starting an outage or an expiry during the purge that follows the loss of `r`, timed with `mincore`: 6 of 6 runs with 64 to 512 MiB cached, and 1 of 4 with 4 MiB.
+All 69 unmounts with untimed events returned. The purge stays, since the file would otherwise remain readable. Failing READs during a purge was not tried.
 
 **Test.** `test_mount_open_file_rights.py::test_unmount_returns_while_read_ahead_of_a_snapshot_waits_for_a_login`.

@@ -1,6 +1,7 @@
 """A write through the page cache stores the caller's bytes, and an append stays whole."""
 
 import contextlib
+import ctypes
 import fcntl
 import mmap
 import os
@@ -14,7 +15,7 @@ import pytest
 
 from support.cell import wait_until
 from support.known_issues import mark_known_issue
-from support.mount import get_kernel_size
+from support.mount import call_libc, get_kernel_size
 
 OLD_DATA = b"old"
 SOURCE_DATA = b"b" * mmap.PAGESIZE
@@ -238,3 +239,18 @@ def test_zeros_are_stored_after_a_write_that_the_size_limit_has_shortened(mount_
         subprocess.run([sys.executable, "-c", LIMITED_WRITER_SCRIPT, str(file.fileno())],
                        pass_fds=[file.fileno()], check=True)
     assert remote_path.read_bytes()[2 * mmap.PAGESIZE:] == bytes(10_000) + b"b" * 5000
+
+
+@mark_known_issue("the repeated call is taken for the rest of the short one", is_race=True)
+def test_zeros_are_stored_after_a_write_that_unreadable_memory_has_shortened(mount_pair):
+    path, remote_path = (root / "file" for root in mount_pair)
+    part_bytes = 1 << 20
+    with path.open("w+b", 0) as file, mmap.mmap(-1, 2 * part_bytes) as data:
+        remote_path.write_bytes(OLD_DATA)
+        data[:] = bytes(part_bytes) + b"b" * part_bytes
+        address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(data)) + part_bytes)
+        call_libc("mprotect", address, part_bytes, 0)
+        assert file.write(data) == part_bytes
+        call_libc("mprotect", address, part_bytes, mmap.PROT_READ)
+        assert file.write(data) == len(data)
+    assert remote_path.read_bytes().count(0) == 2 * part_bytes

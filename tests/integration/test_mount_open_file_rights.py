@@ -122,6 +122,7 @@ def test_unmount_returns_while_read_ahead_of_a_snapshot_waits_for_a_login(cell, 
             assert reader.stdout.readline() == b"\n"
             issue_token(cell, user, "--lifetime", "3s").replace(token_file)
             time.sleep(3 + 3 * SNAPSHOT_RIGHTS_TIMEOUT_S)  # Several checks of the rights follow.
+            assert reader.poll() is None
         finally:
             reader.kill()
     with cell.start_command("unmount", mount.path) as unmount:
@@ -130,6 +131,23 @@ def test_unmount_returns_while_read_ahead_of_a_snapshot_waits_for_a_login(cell, 
         except subprocess.TimeoutExpired:
             mount.process.terminate()  # After SIGKILL, neither process could end.
             raise
+
+
+@mark_known_issue("a purge could block an unmount while READs wait for a login", is_race=True)
+def test_sendfile_of_an_open_snapshot_file_fails_after_a_late_revocation(cell, start_mount):
+    token_file = create_user(cell, "revoked", "--lifetime", "200s")
+    volume = cell.create_volume("--owner", "revoked")
+    cell.write_file(f"{volume}:/file", b"data")
+    cell.run("volume", "snapshot", volume, "monday")
+    root = start_mount(cell, volume, token_file=token_file).path
+    with (root / "OldFiles/monday/file").open("rb") as file, ThreadPoolExecutor() as executor:
+        assert read_with_sendfile(file.fileno(), 4, 0) == b"data"
+        cell.run("user", "revoke", "revoked")
+        time.sleep(REVOCATION_TIMEOUT_S + SNAPSHOT_RIGHTS_TIMEOUT_S)
+        read = executor.submit(read_with_sendfile, file.fileno(), 4, 0)
+        has_data = wait([read], timeout=3).done and read.exception() is None
+        issue_token(cell, "revoked").replace(token_file)
+    assert not has_data
 
 
 @mark_known_issue("only an expired or removed token lets a mount read anonymously", is_race=True)
