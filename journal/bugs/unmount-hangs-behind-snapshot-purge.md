@@ -10,6 +10,9 @@ Found by the independent test of the mount. It was a regression of the [purge of
 
 **Fix.** That, and no purge while a READ would wait for a login.
 
+**Crash,** found by the full test suite. The record of a READ outlived its reply, which another thread sends if it is large, and so could outlive the file's state. It now ends before the reply.
+`test_snapshot_file_is_closed_directly_after_a_large_reply` shows it.
+
 **Cost.** After a token's expiry, `sendfile` and mappings can use the cached pages of a snapshot's open file, as in 0.4.0. So they can after a revocation in the token's last 5 minutes, which counts as an expiry.
 
 **Still open.** The independent test of this fix hung an unmount by starting an outage or an expiry during the purge that follows the loss of `r`, timed with `mincore`: 6 of 6 runs with 64 to 512 MiB cached, and 1 of 4 with 4 MiB.

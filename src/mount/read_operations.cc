@@ -148,6 +148,7 @@ Task<Result<>> handle_read(Request& request, fuse_file_info info, uint64_t offse
                    ByteRange{offset, offset + length});
     }
     CO_TRY_ASSIGN(const auto result, co_await fetch_data(request, file, offset, length));
+    read.reset();  // The file can be released as soon as the kernel has the reply.
     co_return co_await request.send_data(result.slices);
   }
   CO_TRY_ASSIGN(const auto slices, co_await fetch_pages(request, file, offset, length));

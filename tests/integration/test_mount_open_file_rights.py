@@ -109,6 +109,18 @@ def test_running_program_gets_sigbus_only_without_the_read_right(cell, start_mou
         assert program.wait() == -signal.SIGBUS
 
 
+def test_snapshot_file_is_closed_directly_after_a_large_reply(cell, start_mount):
+    """Another thread sends such a reply, so the RELEASE can overtake the end of the READ."""
+    volume, data = cell.create_volume(), b"x" * 200_000
+    cell.write_file(f"{volume}:/file", data)
+    cell.run("volume", "snapshot", volume, "monday")
+    path = start_mount(cell, volume).path / "OldFiles/monday/file"
+    for _ in range(1000):
+        with path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            assert file.read() == data
+
+
 def test_unmount_returns_while_read_ahead_of_a_snapshot_waits_for_a_login(cell, start_mount):
     user = "snapshot-owner"
     token_file = create_user(cell, user)
