@@ -10,10 +10,15 @@ import pytest
 
 from support.cell import Cell
 from support.client_network import client_network  # noqa: F401
+from support.known_issues import expand_known_issue_marker
 from support.load_process import start_load  # noqa: F401
 from support.mount import mount_pair, start_mount  # noqa: F401
 
 LOCATION_SERVER_COUNT = int(os.environ.get("CELLFS_LOCATION_SERVER_COUNT", 3))
+
+
+def pytest_itemcollected(item):
+    expand_known_issue_marker(item)
 
 
 @pytest.hookimpl(hookwrapper=True)
