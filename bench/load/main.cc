@@ -2,6 +2,7 @@
 #include <csignal>
 
 #include "base/daemon.h"
+#include "base/version.h"
 #include "load/clients/worker.h"
 #include "load/commands.h"
 #include "load/testbed/network.h"
@@ -125,7 +126,7 @@ int run_command_line(int argc, char** argv) {
   Path output_file;
   double precision = 0.05;
   CLI::App app("Runs simulated clients against a cell and checks every result.", "cellfs-load");
-  app.set_version_flag("--version", CELLFS_VERSION);
+  app.set_version_flag("--version", cellfs::get_version());
   app.require_subcommand(1)->footer(kExamples);
   CLI::App* run = app.add_subcommand("run", "Run a workload");
   add_run_options(*run, options, output_file);

@@ -10,6 +10,7 @@
 #include <map>
 
 #include "base/units.h"
+#include "base/version.h"
 #include "cli/output.h"
 
 namespace cellfs::cli {
@@ -186,7 +187,7 @@ std::vector<ArgumentDescription> describe_arguments(const CommandDescription& de
 
 int run_command_line(int argc, char** argv) {
   CLI::App root("The cellfs command for users and operators", "cellfs");
-  root.set_version_flag("--version", CELLFS_VERSION);
+  root.set_version_flag("--version", get_version());
   root.require_subcommand(1);
   root.failure_message(format_usage_error);
 

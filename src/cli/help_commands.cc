@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "base/version.h"
 #include "cli/command.h"
 
 namespace cellfs::cli {
@@ -44,7 +45,7 @@ std::string get_page_name(const CommandDescription& command) {
 std::string format_page_start(const std::string& name, const std::string& summary,
                               const std::string& synopsis) {
   return fmt::format(".TH {} 1 \"\" \"cellfs {}\"\n.SH NAME\n{} \\- {}\n.SH SYNOPSIS\n{}\n",
-                     boost::to_upper_copy(name), CELLFS_VERSION, escape_roff(name),
+                     boost::to_upper_copy(name), get_version(), escape_roff(name),
                      escape_roff(summary), escape_roff(synopsis));
 }
 

@@ -3,6 +3,7 @@
 
 #include "base/daemon.h"
 #include "base/log_output.h"
+#include "base/version.h"
 #include "fileserver/file_server.h"
 #include "rpc/server/audit_file.h"
 
@@ -24,7 +25,7 @@ Result<> run_server(const Path& config_path, bool initializes) {
 int main(int argc, char** argv) {
   CLI::App parser("A cell's file server", "cellfs-fileserver");
   std::string config_path;
-  parser.set_version_flag("--version", CELLFS_VERSION);
+  parser.set_version_flag("--version", cellfs::get_version());
   parser.add_option("--config", config_path, "The node's configuration file")->required();
   bool initializes = false;
   parser.add_flag("--initialize", initializes, "Format the empty data directories, and exit");

@@ -3,6 +3,7 @@
 
 #include "auth/certificate.h"
 #include "base/log_output.h"
+#include "base/version.h"
 #include "location/credential_service.h"
 #include "location/fatal_error.h"
 #include "location/load/replica_controller.h"
@@ -102,7 +103,7 @@ int main(int argc, char** argv) {
   CLI::App parser("One member of a cell's location database", "cellfs-locationd");
   std::string config_path;
   bool initializes = false;
-  parser.set_version_flag("--version", CELLFS_VERSION);
+  parser.set_version_flag("--version", cellfs::get_version());
   parser.add_option("--config", config_path, "The node's configuration file")->required();
   parser.add_flag("--initialize", initializes, "Create a new cell's database and exit");
   CLI11_PARSE(parser, argc, argv);

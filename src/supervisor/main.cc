@@ -2,13 +2,14 @@
 
 #include "base/daemon.h"
 #include "base/log_output.h"
+#include "base/version.h"
 #include "supervisor/supervisor.h"
 
 int main(int argc, char** argv) {
   using namespace cellfs;
 
   CLI::App parser("Starts, watches and restarts a node's server, and runs the nightly job");
-  parser.set_version_flag("--version", CELLFS_VERSION);
+  parser.set_version_flag("--version", cellfs::get_version());
   Path config_file;
   bool is_new_cell = false;
   pid_t owner_pid = 0;

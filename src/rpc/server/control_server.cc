@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "base/log_output.h"
 #include "base/thread_pool.h"
+#include "base/version.h"
 #include "rpc/server/cap_file.h"
 
 namespace cellfs::rpc {
@@ -47,7 +48,7 @@ class ControlService {
     pb::GetServerStatus::Reply reply;
     pb::ServerStatus& status = *reply.mutable_status();
     status.set_name(node_name_);
-    status.set_version(CELLFS_VERSION);
+    status.set_version(get_version());
     status.set_pid(getpid());
     status.set_uptime_s(to_seconds(Clock::now() - start_time_));
     add_process_metrics(status);
