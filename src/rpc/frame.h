@@ -14,8 +14,9 @@
 
 namespace cellfs::rpc {
 
+// 0.2.0 to 0.4.1 announce version 3. Version 4 has the same frames, and identifies 0.5.0.
 inline constexpr uint32_t kMinimumProtocolVersion = 3;
-inline constexpr uint32_t kMaximumProtocolVersion = 3;
+inline constexpr uint32_t kMaximumProtocolVersion = 4;
 inline constexpr size_t kMaxSmallMessageBytes = kKiB;   // These need no credit in bytes.
 inline constexpr size_t kMaxFragmentBytes = 64 * kKiB;  // Larger messages yield to all others.
 
