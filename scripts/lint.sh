@@ -13,10 +13,11 @@ scripts/install_packages.sh build lint
 # clang-tidy needs the generated headers.
 scripts/build.sh release cellfs_proto cellfs_load_proto
 
-list_files '\.(cc|h)$' | xargs -r clang-format-19 --dry-run --Werror
-list_files '\.py$' | xargs -r /usr/bin/python3 -m flake8
-list_files '\.py$' | sed '/^tests\//d' | xargs -r /usr/bin/python3 -m mypy
-list_files '\.sh$|^\.ci/run$|^tests/kernels/init$' | xargs -r shellcheck --external-sources
-list_files '\.cc$' | xargs -r -n 1 -P "$(nproc)" clang-tidy-19 -p build/release --quiet 2>&1 |
-  sed '/ warnings\? generated\.$/d'
-echo "lint passed"
+status=0
+list_files '\.(cc|h)$' | xargs -r clang-format-19 --dry-run --Werror || status=1
+list_files '\.py$' | xargs -r /usr/bin/python3 -m flake8 || status=1
+list_files '\.py$' | sed '/^tests\//d' | xargs -r /usr/bin/python3 -m mypy || status=1
+list_files '\.sh$|^\.ci/run$|^tests/kernels/init$' | xargs -r shellcheck --external-sources ||
+  status=1
+list_files '\.cc$' | xargs -r /usr/bin/python3 scripts/run_clang_tidy.py build/release || status=1
+((status == 0)) && echo "lint passed"
