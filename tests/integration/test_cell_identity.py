@@ -9,8 +9,9 @@ import time
 
 import pytest
 
-from support.cell import BIN_DIRECTORY, wait_until
+from support.cell import BIN_DIRECTORY, poll_until, wait_until
 from support.deployment import initialize_cell, run_nodes
+from support.known_issues import check_known_issue
 from support.mount import Mount, expect_errno
 from support.volumes import wait_for_replicas
 
@@ -160,9 +161,8 @@ def test_releases_are_visible_while_the_cache_disk_can_create_no_file(cell, star
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
 @pytest.mark.timeout(180, func_only=True)
-@pytest.mark.parametrize("is_copy_down", [False, pytest.param(True, marks=pytest.mark.xfail(
-    reason="without a record, a later mount could get an older release from that copy",
-    strict=True))])
+@pytest.mark.parametrize("is_copy_down", [False, pytest.param(True, marks=pytest.mark.known_issue(
+    "without a record, a later mount could get an older release from that copy"))])
 def test_releases_are_visible_after_the_cache_disk_has_failed(start_cell, start_mount, tmp_path,
                                                               is_copy_down):
     cell = start_cell(file_servers=3, location_servers=1)
@@ -188,7 +188,9 @@ def test_releases_are_visible_after_the_cache_disk_has_failed(start_cell, start_
             cell.kill_node("file-2")
         cell.write_file("used:/version", b"2")
         cell.run("volume", "release", "used")
-        wait_until(lambda: (mount.path / "used/version").read_bytes() == b"2", 15)
+        is_visible = poll_until(lambda: (mount.path / "used/version").read_bytes() == b"2", 15)
+        with check_known_issue():
+            assert is_visible
         assert (mount.path / "unused/version").read_bytes() == b"1"
     finally:
         mount.stop()

@@ -15,12 +15,18 @@ REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 BIN_DIRECTORY = Path(os.environ.get("CELLFS_BIN_DIRECTORY", REPOSITORY_ROOT / "build/release/bin"))
 
 
+def poll_until(get_value, timeout_s, interval_s=0.05):
+    """Returns the first true result of get_value(), or its last result after timeout_s."""
+    deadline = time.monotonic() + timeout_s
+    while not (value := get_value()) and time.monotonic() < deadline:
+        time.sleep(interval_s)
+    return value
+
+
 def wait_until(get_value, timeout_s=60, description="the condition", interval_s=0.05):
     """Returns the first true result of get_value()."""
-    deadline = time.monotonic() + timeout_s
-    while not (value := get_value()):
-        assert time.monotonic() < deadline, f"timed out after {timeout_s} s on {description}"
-        time.sleep(interval_s)
+    value = poll_until(get_value, timeout_s, interval_s)
+    assert value, f"timed out after {timeout_s} s on {description}"
     return value
 
 
