@@ -2,6 +2,7 @@
 #include <csignal>
 
 #include "base/daemon.h"
+#include "base/openssl_setup.h"
 #include "base/version.h"
 #include "load/clients/worker.h"
 #include "load/commands.h"
@@ -122,6 +123,7 @@ Result<> publish_result(const Result<Json>& result, const Path& output_file) {
 }
 
 int run_command_line(int argc, char** argv) {
+  initialize_openssl();
   RunOptions options;
   Path output_file;
   double precision = 0.05;

@@ -2,6 +2,8 @@
 
 #include <charconv>
 
+#include "base/input_checks.h"
+
 namespace cellfs {
 namespace {
 
@@ -41,6 +43,9 @@ Result<NodeConfig> read_node(const ConfigTable& table) {
                   .supervisor_address = read_address(table, "supervisor_address"),
                   .metrics_address = read_address(table, "metrics_address"),
                   .listen_host = table.get_string("listen_host", "")};
+  if (const Result<> valid = check_host(node.listen_host); !valid && !node.listen_host.empty()) {
+    table.reject_value("listen_host", valid.error().message);
+  }
   TRY(table.check_keys());
   return node;
 }
@@ -87,7 +92,10 @@ Result<HostAndPort> parse_address(std::string_view address) {
     if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
     uint16_t port = 0;
     const auto [end, error] = std::from_chars(address.begin() + colon + 1, address.end(), port);
-    if (error == std::errc() && end == address.end()) return HostAndPort{std::string(host), port};
+    if (error == std::errc() && end == address.end()) {
+      TRY(check_host(std::string(host)));
+      return HostAndPort{std::string(host), port};
+    }
   }
   return make_error(ErrorCode::kInvalidArgument, "invalid address '{}': expected HOST:PORT",
                     address);

@@ -6,6 +6,7 @@
 #include <set>
 #include <sstream>
 
+#include "base/input_checks.h"
 #include "base/units.h"
 
 namespace cellfs {
@@ -84,15 +85,19 @@ struct ConfigTable::State {
   T read_quantity(std::string_view key, std::optional<T> fallback, std::string_view expected,
                   Result<T> (*parse)(std::string_view)) const {
     return read_value(key, fallback, expected, [&](const toml::node& node) {
-      const Result<T> value = parse(node.is_number() ? fmt::format("{:f}", node.value_or(-1.0))
+      const Result<T> value = parse(node.is_number() ? fmt::format("{}", node.value_or(-1.0))
                                                      : node.value_or(std::string()));
+      if (!value && (node.is_number() || node.is_string()))
+        record_error(key, value.error().message);
       return value ? std::optional(*value) : std::nullopt;
     });
   }
 
-  std::optional<Path> convert_path(const toml::node& node) const {
+  std::optional<Path> convert_path(std::string_view key, const toml::node& node) const {
     const std::string text = node.value_or(std::string());
     if (text.empty()) return std::nullopt;
+    if (const Result<> local = check_local_path(text); !local)
+      record_error(key, local.error().message);
     return (document->path.parent_path() / text).lexically_normal();
   }
 
@@ -189,8 +194,9 @@ Duration ConfigTable::get_duration(std::string_view key, std::optional<Duration>
 }
 
 Path ConfigTable::get_path(std::string_view key, std::optional<Path> fallback) const {
-  return state_->read_value(key, std::move(fallback), "a path",
-                            [&](const toml::node& node) { return state_->convert_path(node); });
+  return state_->read_value(key, std::move(fallback), "a path", [&](const toml::node& node) {
+    return state_->convert_path(key, node);
+  });
 }
 
 std::vector<std::string> ConfigTable::get_strings(std::string_view key) const {
@@ -205,8 +211,9 @@ std::vector<int64_t> ConfigTable::get_integers(std::string_view key, int64_t min
 }
 
 std::vector<Path> ConfigTable::get_paths(std::string_view key) const {
-  return state_->read_array<Path>(
-      key, "an array of paths", [&](const toml::node& node) { return state_->convert_path(node); });
+  return state_->read_array<Path>(key, "an array of paths", [&](const toml::node& node) {
+    return state_->convert_path(key, node);
+  });
 }
 
 std::vector<std::vector<double>> ConfigTable::get_number_rows(std::string_view key) const {

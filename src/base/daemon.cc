@@ -10,6 +10,7 @@
 #include "base/limits.h"
 #include "base/log.h"
 #include "base/log_output.h"
+#include "base/openssl_setup.h"
 #include "base/thread_priority.h"
 
 namespace cellfs {
@@ -27,6 +28,7 @@ void prepare_daemon() {
   CHECK(pthread_sigmask(SIG_BLOCK, &signals, nullptr) == 0);
   CHECK(std::signal(SIGPIPE, SIG_IGN) != SIG_ERR);
   umask(0077);
+  initialize_openssl();
   set_time_slice(300us);  // A call passes through several threads that compete for the CPUs.
   // Otherwise any caller could fill the log, by sending invalid UTF-8.
   google::protobuf::SetLogHandler(nullptr);

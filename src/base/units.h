@@ -9,10 +9,14 @@
 
 namespace cellfs {
 
-// "4096", "10G", "1.5 TiB", "500mb". Every unit is a power of 1024.
+// "4096B", "10G", "1.5 TiB", "500mb". Every unit is a power of 1024. Only 0 needs no unit.
 Result<uint64_t> parse_size(std::string_view text);
-// "250ms", "10s", "5m", "12h", "30d". A bare number is seconds.
+// "250ms", "10s", "5m", "5min", "12h", "30d". Only 0 needs no unit.
 Result<Duration> parse_duration(std::string_view text);
+// For periods that people also count in months: refuses the unit "m".
+Result<Duration> parse_retention(std::string_view text);
+// For a command's timeout, where a bare number is seconds, as for timeout(1).
+Result<Duration> parse_timeout(std::string_view text);
 
 // The last nanosecond of the local day, minute or second in "YYYY-MM-DD [HH:MM[:SS]]". Empty text
 // means no limit.

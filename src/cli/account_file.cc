@@ -16,13 +16,14 @@ namespace {
 constexpr size_t kMaxCellCount = 5'000'000;  // An empty row counts as one.
 constexpr std::string_view kNoBreakSpace = "\xc2\xa0";
 
-enum class Column { kUser, kId, kQuota, kServer, kVolume, kGroups };
+// kUid is the ID beside a user column, and the user's name in an LDAP export.
+enum class Column { kUser, kUid, kId, kQuota, kServer, kVolume, kGroups, kGroupDns };
 
 constexpr std::pair<std::string_view, Column> kColumnsByHeading[] = {
-    {"user", Column::kUser},     {"username", Column::kUser}, {"login", Column::kUser},
-    {"uid", Column::kId},        {"uidnumber", Column::kId},  {"quota", Column::kQuota},
-    {"server", Column::kServer}, {"volume", Column::kVolume}, {"groups", Column::kGroups},
-    {"group", Column::kGroups}};
+    {"user", Column::kUser},           {"username", Column::kUser}, {"login", Column::kUser},
+    {"samaccountname", Column::kUser}, {"uid", Column::kUid},       {"memberof", Column::kGroupDns},
+    {"uidnumber", Column::kId},        {"quota", Column::kQuota},   {"server", Column::kServer},
+    {"volume", Column::kVolume},       {"groups", Column::kGroups}, {"group", Column::kGroups}};
 
 using Row = std::vector<std::string>;
 
@@ -72,8 +73,23 @@ std::optional<Column> find_column(std::string heading) {
 
 // 0 if `row` has no user column, and so cannot be the header.
 size_t count_known_columns(const Row& row) {
-  if (std::ranges::count(row, Column::kUser, find_column) == 0) return 0;
+  const auto can_name_user = [](const std::string& cell) {
+    const std::optional<Column> column = find_column(cell);
+    return column == Column::kUser || column == Column::kUid;
+  };
+  if (std::ranges::none_of(row, can_name_user)) return 0;
   return std::ranges::count_if(row, [](const auto& cell) { return find_column(cell).has_value(); });
+}
+
+std::optional<Column> resolve_column(const std::string& heading, const Row& header) {
+  const auto has_column = [&](Column column) {
+    return std::ranges::count(header, column, find_column) > 0;
+  };
+  const std::optional<Column> column = find_column(heading);
+  if (column == Column::kGroupDns && has_column(Column::kGroups)) return std::nullopt;
+  if (column != Column::kUid) return column;
+  if (!has_column(Column::kUser)) return Column::kUser;
+  return has_column(Column::kId) ? std::nullopt : std::optional(Column::kId);
 }
 
 // A title or a data row can contain the word "user" too, so the row with the most headings wins.
@@ -108,12 +124,6 @@ Result<int32_t> parse_id(const std::string& cell) {
                     INT32_MAX);
 }
 
-Result<uint64_t> parse_quota(const std::string& cell) {
-  TRY_ASSIGN(const uint64_t bytes, parse_size(cell));
-  if (bytes == 0 || std::isalpha(static_cast<unsigned char>(cell.back())) != 0) return bytes;
-  return make_error(ErrorCode::kInvalidArgument, "quota '{}' needs a unit: B, K, M, G or T", cell);
-}
-
 Result<std::vector<std::string>> parse_groups(const std::string& cell, bool splits_at_spaces) {
   std::vector<std::string> groups;
   boost::split(groups, cell, [&](char character) {
@@ -132,26 +142,62 @@ Result<std::vector<std::string>> parse_groups(const std::string& cell, bool spli
   return groups;
 }
 
-Result<> read_cell(Column column, const std::string& cell, bool splits_groups_at_spaces,
+// What applies to all rows of a file.
+struct GroupReader {
+  bool splits_at_spaces = false;
+  std::map<std::string, std::string> dns_by_group;  // Both in lower case.
+
+  // "CN=Domain Users,OU=Groups,DC=example,DC=edu" is the group Domain-Users.
+  Result<std::vector<std::string>> parse_dns(const std::string& cell) {
+    std::vector<std::string> dns;
+    boost::split(dns, cell, boost::is_any_of(";|\r\n"));
+    std::vector<std::string> groups;
+    for (std::string& dn : dns) {
+      boost::trim(dn);
+      if (dn.empty()) continue;
+      const std::string lower_dn = boost::to_lower_copy(dn);
+      // A CN below the domain's components begins another DN.
+      if (!lower_dn.starts_with("cn=") ||
+          lower_dn.find("cn=", lower_dn.find("dc=")) != std::string::npos) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "memberOf '{}': expected DNs that begin with CN=, separated by ';'", dn);
+      }
+      const std::string group = boost::replace_all_copy(dn.substr(3, dn.find(',') - 3), " ", "-");
+      const auto [earlier, _] = dns_by_group.try_emplace(boost::to_lower_copy(group), lower_dn);
+      if (earlier->second != lower_dn) {
+        return make_error(ErrorCode::kInvalidArgument, "'{}' and '{}' would both be the group {}",
+                          earlier->second, lower_dn, group);
+      }
+      groups.push_back(group);
+    }
+    return groups;
+  }
+};
+
+Result<> read_cell(Column column, const std::string& cell, GroupReader& group_reader,
                    Account& account) {
   if (column == Column::kUser) {
     account.user = cell;
   } else if (column == Column::kId) {
     TRY_ASSIGN(account.id, parse_id(cell));
   } else if (column == Column::kQuota) {
-    TRY_ASSIGN(account.quota_bytes, parse_quota(cell));
+    const Result<uint64_t> bytes = parse_size(cell);
+    if (!bytes) return add_context(bytes.error(), "quota");
+    account.quota_bytes = *bytes;
   } else if (column == Column::kServer) {
     account.server = cell;
   } else if (column == Column::kVolume) {
     account.volume = cell;
+  } else if (column == Column::kGroupDns) {
+    TRY_ASSIGN(account.groups, group_reader.parse_dns(cell));
   } else {
-    TRY_ASSIGN(account.groups, parse_groups(cell, splits_groups_at_spaces));
+    TRY_ASSIGN(account.groups, parse_groups(cell, group_reader.splits_at_spaces));
   }
   return {};
 }
 
 Result<Account> read_account(const std::vector<std::optional<Column>>& columns, const Row& row,
-                             bool splits_groups_at_spaces) {
+                             GroupReader& group_reader) {
   Account account;
   for (size_t index = 0; index < row.size(); ++index) {
     if (row[index].empty()) continue;
@@ -160,7 +206,7 @@ Result<Account> read_account(const std::vector<std::optional<Column>>& columns, 
                         row[index], index + 1, columns.size());
     }
     if (const std::optional<Column> column = columns[index])
-      TRY(read_cell(*column, row[index], splits_groups_at_spaces, account));
+      TRY(read_cell(*column, row[index], group_reader, account));
   }
   if (boost::iequals(account.user, "total")) {
     return make_error(ErrorCode::kInvalidArgument, "'{}' looks like a row of sums: delete it",
@@ -169,9 +215,47 @@ Result<Account> read_account(const std::vector<std::optional<Column>>& columns, 
   if (account.volume.empty()) account.volume = "user." + account.user;
   TRY(validate_user_name(account.user));
   TRY(validate_volume_name(account.volume));
-  for (const std::string& group : account.groups) TRY(validate_group_name(group));
+  for (const std::string& group : account.groups) {
+    TRY(validate_group_name(group));
+    TRY(check_roster_group(group));
+  }
   return account;
 }
+
+// Finds values that only one row may have, and names that differ only in case.
+class ItemIndex {
+ public:
+  Result<> add_account(const Account& account) {
+    TRY(add_item("user " + account.user, account.row_number, /*is_unique=*/true));
+    TRY(add_item("volume " + account.volume, account.row_number, /*is_unique=*/true));
+    if (account.id != 0)
+      TRY(add_item(fmt::format("uid {}", account.id), account.row_number, /*is_unique=*/true));
+    for (const std::string& group : account.groups)
+      TRY(add_item("group " + group, account.row_number, /*is_unique=*/false));
+    return {};
+  }
+
+ private:
+  struct Occurrence {
+    std::string item;
+    size_t row_number = 0;
+  };
+
+  Result<> add_item(const std::string& item, size_t row_number, bool is_unique) {
+    const auto [position, is_new] =
+        occurrences_.try_emplace(boost::to_lower_copy(item), item, row_number);
+    const Occurrence& earlier = position->second;
+    if (earlier.item != item) {
+      return make_error(ErrorCode::kInvalidArgument, "{} differs only in case from {} in row {}",
+                        item, earlier.item, earlier.row_number);
+    }
+    if (is_new || !is_unique) return {};
+    return make_error(ErrorCode::kInvalidArgument, "{} is also in row {}", item,
+                      earlier.row_number);
+  }
+
+  std::map<std::string, Occurrence> occurrences_;  // By the item in lower case.
+};
 
 Result<AccountFile> read_accounts(const std::vector<Row>& rows, size_t header_index,
                                   bool splits_groups_at_spaces) {
@@ -183,7 +267,7 @@ Result<AccountFile> read_accounts(const std::vector<Row>& rows, size_t header_in
   }
   std::vector<std::optional<Column>> columns;
   for (const std::string& heading : rows[header_index]) {
-    const std::optional<Column> column = find_column(heading);
+    const std::optional<Column> column = resolve_column(heading, rows[header_index]);
     if (column && std::ranges::count(columns, column) > 0) {
       return make_error(ErrorCode::kInvalidArgument, "row {}: column '{}' repeats an earlier one",
                         header_index + 1, heading);
@@ -195,27 +279,28 @@ Result<AccountFile> read_accounts(const std::vector<Row>& rows, size_t header_in
   }
   // A spreadsheet that has split a cell pads the header.
   while (rows[header_index][columns.size() - 1].empty()) columns.pop_back();
-  std::map<std::string, size_t> row_numbers_by_item;
+  GroupReader group_reader{.splits_at_spaces = splits_groups_at_spaces};
+  ItemIndex items;
   for (size_t index = header_index + 1; index < rows.size(); ++index) {
     const Row& row = rows[index];
     if (std::ranges::all_of(row, &std::string::empty) || row == rows[header_index]) continue;
-    Result<Account> account = read_account(columns, row, splits_groups_at_spaces);
+    Result<Account> account = read_account(columns, row, group_reader);
     if (!account) return add_context(account.error(), fmt::format("row {}", index + 1));
     account->row_number = index + 1;
-    std::vector items{"user " + account->user, "volume " + account->volume};
-    if (account->id != 0) items.push_back(fmt::format("uid {}", account->id));
-    for (const std::string& item : items) {
-      const auto [earlier, is_new] = row_numbers_by_item.try_emplace(item, index + 1);
-      if (is_new) continue;
-      return make_error(ErrorCode::kInvalidArgument, "row {}: {} is also in row {}", index + 1,
-                        item, earlier->second);
-    }
+    if (const Result<> added = items.add_account(*account); !added)
+      return add_context(added.error(), fmt::format("row {}", index + 1));
     file.accounts.push_back(*std::move(account));
   }
   return file;
 }
 
 }  // namespace
+
+Result<> check_roster_group(const std::string& group) {
+  if (!boost::istarts_with(group, "system:")) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "a roster cannot change {}: use `cellfs group add` and `remove`", group);
+}
 
 Result<AccountFile> parse_account_file(std::string_view text, bool splits_groups_at_spaces) {
   if (text.contains('\0')) {
@@ -232,7 +317,8 @@ Result<AccountFile> parse_account_file(std::string_view text, bool splits_groups
   }
   if (header.column_count == 0) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "no header row: expected a column named user, username or login");
+                      "no header row: expected a column named user, username, login, "
+                      "sAMAccountName or uid");
   }
   if (header.table.is_malformed) {
     return make_error(ErrorCode::kInvalidArgument, "row {}: misplaced or unclosed quotation mark",

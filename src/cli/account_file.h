@@ -24,6 +24,9 @@ struct AccountFile {
   std::vector<std::string> ignored_columns;
 };
 
+// Refuses system groups, so that a roster neither grants a role nor locks the administrators out.
+Result<> check_roster_group(const std::string& group);
+
 // The header is the first row with a user column. An error names its row.
 Result<AccountFile> parse_account_file(std::string_view text, bool splits_groups_at_spaces = false);
 

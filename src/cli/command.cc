@@ -9,6 +9,8 @@
 #include <list>
 #include <map>
 
+#include "base/input_checks.h"
+#include "base/openssl_setup.h"
 #include "base/units.h"
 #include "base/version.h"
 #include "cli/output.h"
@@ -47,17 +49,30 @@ std::string reject_empty_value(const std::string& text) {
   return text.empty() ? "the value is empty" : "";
 }
 
+std::string get_message(const Result<>& result) { return result ? "" : result.error().message; }
+
+// Paths can hold any bytes. Other text is sent as a protobuf string.
+bool is_path_argument(const std::string& name) {
+  return name.ends_with("PATH") || name == "--path" || name == "DUMP";
+}
+
 template <typename T>
 CLI::Option* add_value(CLI::App& parser, const std::string& name, T& value,
                        const std::string& help) {
   if constexpr (kHolds<T, Duration>) {
-    return add_quantity(parser, name, value, help, parse_duration)->type_name("DURATION");
+    const auto parse = name.ends_with("timeout") ? parse_timeout : parse_duration;
+    return add_quantity(parser, name, value, help, parse)->type_name("DURATION");
   } else if constexpr (kHolds<T, uint64_t>) {
     return add_quantity(parser, name, value, help, parse_decimal<uint64_t>)->type_name("UINT");
   } else if constexpr (kHolds<T, int64_t>) {
     return add_quantity(parser, name, value, help, parse_decimal<int64_t>)->type_name("INT");
   } else {
     CLI::Option* option = parser.add_option(name, value, help);
+    if (kHolds<T, Path>) {
+      option->check([](const std::string& text) { return get_message(check_local_path(text)); });
+    } else if (!is_path_argument(name)) {
+      option->check([](const std::string& text) { return get_message(check_utf8(text)); });
+    }
     return option->nonpositional() ? option->check(reject_empty_value) : option;
   }
 }
@@ -158,6 +173,11 @@ void Arguments::add_size(const std::string& name, std::optional<uint64_t>& bytes
   add_quantity(parser_, name, bytes, help, parse_size)->type_name("SIZE");
 }
 
+void Arguments::add_retention(const std::string& name, Duration& retention,
+                              const std::string& help) {
+  add_quantity(parser_, name, retention, help, parse_retention)->type_name("DURATION");
+}
+
 void Arguments::add_flag(const std::string& name, bool& value, const std::string& help) {
   parser_.add_flag(name, value, help);
 }
@@ -186,6 +206,7 @@ std::vector<ArgumentDescription> describe_arguments(const CommandDescription& de
 }
 
 int run_command_line(int argc, char** argv) {
+  initialize_openssl();
   CLI::App root("The cellfs command for users and operators", "cellfs");
   root.set_version_flag("--version", get_version());
   root.require_subcommand(1);

@@ -21,7 +21,9 @@ namespace cellfs::cli {
 // Declares arguments. It keeps CLI11, which is slow to compile, out of the commands' files.
 //
 // `name` is "--option" or a positional's "NAME". T is std::string, Path, int64_t, uint64_t, double,
-// Duration ("30s"), a std::optional of these, or std::vector<std::string>.
+// Duration ("30s"), a std::optional of these, or std::vector<std::string>. A Path is local. Text
+// must be UTF-8, unless `name` ends with "PATH". A Duration needs a unit, unless `name` ends with
+// "timeout".
 class Arguments {
  public:
   explicit Arguments(CLI::App& parser) : parser_(parser) {}
@@ -31,6 +33,7 @@ class Arguments {
   template <typename T>
   void add_optional(const std::string& name, T& value, const std::string& help);
   void add_size(const std::string& name, std::optional<uint64_t>& bytes, const std::string& help);
+  void add_retention(const std::string& name, Duration& retention, const std::string& help);
   void add_flag(const std::string& name, bool& value, const std::string& help);
 
  private:

@@ -252,6 +252,9 @@ class ImportUsers : public FileCommand {
                        "Also remove from the file's groups the users that it does not list");
     arguments.add_optional("--group", other_groups_,
                            "With --sync-groups: also this group, even if no row names it");
+    arguments.add_optional(
+        "--max-removals", max_removal_count_,
+        "With --sync-groups: how many memberships may end; default a fifth of each group");
     arguments.add_flag("--dry-run", is_dry_run_,
                        "Only show how the file is read, or what --sync-groups would change");
   }
@@ -301,14 +304,17 @@ class ImportUsers : public FileCommand {
     RosterChanges changes;
     if (syncs_groups_) {
       CO_TRY_ASSIGN(changes, co_await compare_roster(context.cell, accounts, other_groups_));
-    } else if (!other_groups_.empty()) {
-      co_return make_error(ErrorCode::kInvalidArgument, "--group needs --sync-groups");
+    } else if (!other_groups_.empty() || max_removal_count_) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "--group and --max-removals need --sync-groups");
     }
     if (is_dry_run_) {
       print_result(syncs_groups_ ? describe_changes(changes) : describe_accounts(accounts),
                    context.cell.options.prints_json);
       co_return {};
     }
+    CO_TRY(check_removal_count(changes, max_removal_count_));
+    CO_TRY(co_await check_no_role_is_granted(context.cell, accounts));
     CO_TRY_ASSIGN(const CellPath path, co_await context.parse_path(home_directory_));
     CO_TRY(
         name_argument(co_await resolve_path(context.client, path.root, path.path, context.options,
@@ -326,6 +332,7 @@ class ImportUsers : public FileCommand {
   std::optional<uint64_t> default_quota_bytes_;
   bool splits_groups_at_spaces_ = false;
   std::vector<std::string> other_groups_;
+  std::optional<uint64_t> max_removal_count_;
   bool syncs_groups_ = false;
   bool is_dry_run_ = false;
 };

@@ -21,7 +21,7 @@ Task<Result<>> purge_volume(Context& context, pb::VolumeEntry volume) {
 
 class RemoveVolume : public VolumeCommand {
   void add_volume_arguments(Arguments& arguments) override {
-    arguments.add_optional("--retain", retention_, "How long `volume undelete` works; default 7d");
+    arguments.add_retention("--retain", retention_, "How long `volume undelete` works; default 7d");
     arguments.add_flag("--purge", purges_, "Free the space now; this cannot be undone");
     arguments.add_flag("--force", is_forced_, "Remove the volume even if it is the cell's root");
   }

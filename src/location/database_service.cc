@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "location/database/operations.h"
 #include "location/database/queries.h"
+#include "location/name_conflicts.h"
 
 namespace cellfs::location {
 namespace {
@@ -220,6 +221,7 @@ Task<Result<std::string>> DatabaseService::execute_command(const auth::Identity&
   if (replica_.get_database().counters.database_id() == 0)
     command.set_new_database_id(generate_random_id());
   CO_TRY(check_command_limits(replica_.get_database(), caller, command));
+  CO_TRY(check_name_conflicts(replica_.get_database(), command));
   for (std::string& name : list_unresponsive_servers()) {
     command.add_unresponsive_servers(std::move(name));
   }

@@ -1,8 +1,11 @@
 #include "supervisor/inventory.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/trim.hpp>
 
 #include "auth/certificate.h"
+#include "base/input_checks.h"
 #include "base/server_config.h"
 
 namespace cellfs::supervisor {
@@ -16,11 +19,35 @@ std::string read_name(const ConfigTable& table) {
   return name;
 }
 
+std::string read_host(const ConfigTable& table, std::string_view key,
+                      std::optional<std::string> fallback = {}) {
+  std::string host = table.get_string(key, std::move(fallback));
+  if (const Result<> valid = check_host(host); !valid) {
+    table.reject_value(key, valid.error().message);
+  }
+  return host;
+}
+
+void check_conflicts(const ConfigTable& table, const InventoryNode& node,
+                     const InventoryNode& earlier) {
+  if (earlier.name == node.name) table.reject_value("name", "an earlier node has this name");
+  if (boost::iequals(earlier.host, node.host) &&
+      std::abs(earlier.port - node.port) < kPortsPerNode) {
+    table.reject_value("port", "the node's four ports overlap those of " + earlier.name);
+  }
+  // Placement would put both copies of a volume into that one room.
+  if (earlier.zone != node.zone &&
+      boost::iequals(boost::trim_copy(earlier.zone), boost::trim_copy(node.zone))) {
+    table.reject_value("zone", fmt::format("'{}' differs from '{}' of {} only in case or spaces",
+                                           node.zone, earlier.zone, earlier.name));
+  }
+}
+
 InventoryNode read_node(const ConfigTable& table) {
   InventoryNode node{.name = read_name(table),
-                     .host = table.get_string("host"),
+                     .host = read_host(table, "host"),
                      .zone = table.get_string("zone", "")};
-  node.listen_host = table.get_string("listen_host", node.host.contains(':') ? "::" : "0.0.0.0");
+  node.listen_host = read_host(table, "listen_host", node.host.contains(':') ? "::" : "0.0.0.0");
   node.runtime_directory = table.get_string("runtime_directory", "/run/cellfs/" + node.name);
   for (const char* section : {"file_server", "location_server", "nightly", "supervisor"}) {
     if (table.has_key(section)) node.sections[section] = table.get_table(section).format_toml();
@@ -45,12 +72,7 @@ Result<Inventory> load_inventory(const Path& path) {
   for (const ConfigTable& table : root.get_tables("nodes")) {
     TRY(check_node_sections(table));
     InventoryNode node = read_node(table);
-    for (const InventoryNode& other : inventory.nodes) {
-      if (other.name == node.name) table.reject_value("name", "an earlier node has this name");
-      if (other.host == node.host && std::abs(other.port - node.port) < kPortsPerNode) {
-        table.reject_value("port", "the node's four ports overlap those of " + other.name);
-      }
-    }
+    for (const InventoryNode& earlier : inventory.nodes) check_conflicts(table, node, earlier);
     TRY(table.check_keys());
     inventory.nodes.push_back(std::move(node));
   }

@@ -1,6 +1,7 @@
 # The parsers are compiled again with coverage feedback, and take precedence over the libraries'.
 set(parser_sources
-    auth/acl.cc auth/token.cc base/cell_config.cc base/record_format.cc base/units.cc
+    auth/acl.cc auth/token.cc base/cell_config.cc base/input_checks.cc base/record_format.cc
+    base/units.cc
     cli/account_file.cc client/disk_cache.cc store/checkpoint_file.cc
     maintenance/afs/converter.cc maintenance/afs/directory.cc
     maintenance/afs/dump_reader.cc maintenance/afs/protection.cc maintenance/pack.cc

@@ -43,7 +43,7 @@ def test_transfer_outlasts_a_cap_delay_over_its_timeout(start_cell, tmp_path, ve
         local_path.write_bytes(contents)
     else:
         cell.write_file(remote_path, contents)
-    cell.run("user", "cap", "alice", "--bandwidth", cap)
+    cell.run("user", "cap", "alice", "--bandwidth", f"{cap}B")
     paths = (local_path, remote_path) if verb == "put" else (remote_path, local_path)
     cell.run("file", verb, *paths, "--timeout", 5, token_file=token_file)
     assert local_path.read_bytes() == cell.read_file(remote_path) == contents

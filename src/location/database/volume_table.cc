@@ -1,8 +1,8 @@
 #include "location/database/volume_table.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 
-#include "base/checksum.h"
 #include "base/result.h"
 
 namespace cellfs::location {
@@ -40,8 +40,24 @@ void VolumeTable::put_dropped(const std::string& server, uint64_t id, uint64_t g
   feed.drop_generations_by_id[id] = generation;
 }
 
+size_t VolumeTable::NameHash::operator()(std::string_view name) const {
+  size_t hash = 0;
+  for (const char character : name) hash = hash * 131 + (character | 0x20);  // ASCII's case bit.
+  return hash;
+}
+
+bool VolumeTable::NameEqual::operator()(AnyCaseName left, std::string_view right) const {
+  return boost::iequals(left.text, right);
+}
+
 size_t VolumeTable::get_name_shard(std::string_view name) {
-  return compute_checksum(name) % kNameShardCount;
+  return NameHash()(name) % kNameShardCount;
+}
+
+const pb::VolumeEntry* VolumeTable::find_by_name_in_any_case(std::string_view name) const {
+  const NameIndex& entries = entries_by_name_[get_name_shard(name)];
+  const auto position = entries.find(AnyCaseName{name});
+  return position == entries.end() ? nullptr : position->second;
 }
 
 void VolumeTable::add_to_indexes(const pb::VolumeEntry& entry) {

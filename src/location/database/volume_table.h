@@ -40,6 +40,7 @@ class VolumeTable {
 
   const pb::VolumeEntry* find_by_id(uint64_t id) const;  // Also a removed one.
   const pb::VolumeEntry* find_by_name(std::string_view name) const;
+  const pb::VolumeEntry* find_by_name_in_any_case(std::string_view name) const;
   const pb::VolumeEntry* find_by_pending_name(const std::string& name) const;
   bool has_ever_held(uint64_t id) const;
   const ServerFeed& get_feed(std::string_view server) const;
@@ -70,7 +71,22 @@ class VolumeTable {
     std::vector<pb::VolumeEntry> replaced_entries;  // Changed before the scan reached them.
   };
 
-  using NameIndex = boost::unordered_flat_map<std::string_view, const pb::VolumeEntry*>;
+  // The hash ignores case, so that one index serves both kinds of lookup.
+  struct AnyCaseName {
+    std::string_view text;
+  };
+  struct NameHash {
+    using is_transparent = void;
+    size_t operator()(std::string_view name) const;
+    size_t operator()(AnyCaseName name) const { return (*this)(name.text); }
+  };
+  struct NameEqual {
+    using is_transparent = void;
+    bool operator()(std::string_view left, std::string_view right) const { return left == right; }
+    bool operator()(AnyCaseName left, std::string_view right) const;
+  };
+  using NameIndex =
+      boost::unordered_flat_map<std::string_view, const pb::VolumeEntry*, NameHash, NameEqual>;
   static constexpr size_t kNameShardCount = 256;
 
   static size_t get_name_shard(std::string_view name);

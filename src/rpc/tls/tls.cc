@@ -81,7 +81,7 @@ int add_client_digests(SSL* ssl, unsigned, unsigned, const unsigned char** data,
   return 1;
 }
 
-// Sets everything that the host's OpenSSL configuration could otherwise change.
+// RecordCipher implements only this version and cipher suite.
 std::shared_ptr<SSL_CTX> create_context(const SSL_METHOD* method) {
   SSL_CTX* context = SSL_CTX_new(method);
   CHECK(context != nullptr);

@@ -37,8 +37,8 @@ class LocationActor(Actor):
     def run_command(self, generator, name, verb):
         server, quota = generator.choice(FILE_SERVERS), generator.randrange(1 << 30, 1 << 40)
         argument, options = {
-            "create": ((server, quota), ["--server", server, "--quota", quota]),
-            "set": (quota, ["--quota", quota]),
+            "create": ((server, quota), ["--server", server, "--quota", f"{quota}B"]),
+            "set": (quota, ["--quota", f"{quota}B"]),
             "move": (server, [server]),
         }.get(verb, (None, []))
         begin = time.monotonic()

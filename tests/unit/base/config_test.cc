@@ -47,9 +47,15 @@ TEST_F(ConfigTest, NamesLineOfSyntaxError) {
 TEST(UnitsTest, ParsesSizesAndDurations) {
   EXPECT_EQ(get_value(parse_size(" 1.5 GiB ")), 3U << 29);
   EXPECT_EQ(get_value(parse_duration("250ms")), 250ms);
-  for (const char* text : {"", "-1", "G", "1X", "1,5G", "nan", "99999999P"}) {
+  for (const char* text : {"", "-1", "G", "1X", "1,5G", "nan", "99999999P", "500", "1.000M"}) {
     EXPECT_EQ(get_error_code(parse_size(text)), ErrorCode::kInvalidArgument) << text;
   }
+  EXPECT_EQ(get_value(parse_size("0")), 0U);
+  EXPECT_EQ(get_value(parse_size("0.125K")), 128U);
+  EXPECT_EQ(get_value(parse_duration("5m")), 5min);
+  EXPECT_EQ(get_value(parse_retention("5min")), 5min);
+  EXPECT_EQ(get_value(parse_timeout("1.125")), 1125ms);
+  EXPECT_EQ(get_value(parse_timeout("2m")), 2min);
 }
 
 }  // namespace

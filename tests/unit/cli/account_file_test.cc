@@ -31,6 +31,24 @@ TEST(AccountFile, SpacesSeparateGroupsOnRequest) {
   EXPECT_THAT(file.accounts.at(0).groups, testing::ElementsAre("a", "b"));
 }
 
+TEST(AccountFile, DirectoryExportsGiveTheSameAccount) {
+  for (const char* text : {
+           "#TYPE Selected.Microsoft.ActiveDirectory.Management.ADUser\r\n"
+           "\"SamAccountName\",\"uid\",\"uidNumber\",\"MemberOf\"\r\n"
+           "\"ana\",\"ana\",\"7001\",\"CN=Art Club,CN=Users,DC=edu;CN=law,OU=Groups,DC=edu\"\r\n",
+           "dn,uid,uidNumber,memberOf\n"
+           "\"uid=ana,dc=edu\",ana,7001,\"cn=Art Club,dc=edu | cn=law,dc=edu\"\n",
+           "user,uid,groups,memberOf\nana,7001,Art-Club;law,\"cn=other,dc=edu\"\n",
+       }) {
+    SCOPED_TRACE(text);
+    const AccountFile file = get_value(parse_account_file(text));
+    ASSERT_EQ(file.accounts.size(), 1U);
+    EXPECT_EQ(file.accounts[0].user, "ana");
+    EXPECT_EQ(file.accounts[0].id, 7001);
+    EXPECT_THAT(file.accounts[0].groups, testing::ElementsAre("Art-Club", "law"));
+  }
+}
+
 TEST(AccountFile, ValuesWithoutAHeadingAreReported) {
   EXPECT_THAT(get_value(parse_account_file(",user,,notes\n1,ana,,\n")).ignored_columns,
               testing::ElementsAre("#1", "notes"));
@@ -44,7 +62,16 @@ TEST(AccountFile, ErrorNamesTheRowAndTheCause) {
       {"user,groups\nana,Political Science\n", "row 2: 'Political Science' could be one group"},
       {"User,registrar\nlogin,name\nana,Ana\n", "rows 1 and 2 could both be the header"},
       {"user,login\n", "row 1: column 'login'"},
-      {"user,quota\r\n\r\nana,5000\r\n", "row 3: quota '5000' needs a unit"},
+      {"user,quota\r\n\r\nana,5000\r\n", "row 3: quota: invalid size '5000'"},
+      {"user;quota\nana;1.000 MB\n", "could separate thousands"},
+      {"user\nJSmith\njsmith\n",
+       "row 3: user jsmith differs only in case from user JSmith in row 2"},
+      {"user,groups\nana,Art\nben,art\n", "row 3: group art differs only in case"},
+      {"user,groups\nana,art;system:administrators\n", "row 2: a roster cannot change system:adm"},
+      {"uid\tmemberOf\nana\tMicrosoft.ActiveDirectory.Management\n", "expected DNs"},
+      {"uid\tmemberOf\nana\tcn=a,dc=edu,cn=b,dc=edu\n", "expected DNs"},
+      {"uid\tmemberOf\nana\tcn=staff,ou=art\nben\tcn=staff,ou=law\n", "both be the group staff"},
+      {"uid,quota\n5001,2G\n", "row 2: invalid user name '5001'"},
       {"user,quota\nana,1,5G\n", "row 2"},
       {"user;groups;\nana;a;b\n", "row 2: 'b' is in column 3"},
       {"user,uid\nana,5001\nben,5001\n", "row 3: uid 5001 is also in row 2"},
