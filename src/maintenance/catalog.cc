@@ -16,6 +16,14 @@ Result<History> sort_dumps(Result<History> dumps) {
   return dumps;
 }
 
+// `row` begins with the entry and its checksum, because SQLite has no checksums of its own.
+bool parse_row(sqlite3_stmt* row, pb::DumpEntry& dump) {
+  const auto* data = static_cast<const char*>(sqlite3_column_blob(row, 0));
+  const size_t size = sqlite3_column_bytes(row, 0);
+  const uint64_t checksum = sqlite3_column_int64(row, 1);
+  return compute_checksum({data, size}) == checksum && dump.ParseFromArray(data, size);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Catalog>> Catalog::open(const Path& path) {
@@ -97,23 +105,46 @@ Result<> Catalog::restore_missing_pack(uint64_t pack_id) {
   });
 }
 
+Result<std::vector<uint64_t>> Catalog::find_positions(const pb::DumpEntry& dump) {
+  std::vector<uint64_t> positions;
+  bool is_intact = true;
+  TRY(
+      execute("SELECT entry, checksum, position FROM dumps INDEXED BY dumps_by_volume "
+              "WHERE volume_id = ? AND time_ns = ?",
+              {dump.volume_id(), static_cast<uint64_t>(dump.time_ns())}, [&](sqlite3_stmt* row) {
+                pb::DumpEntry stored;
+                is_intact &= parse_row(row, stored);
+                if (get_dump_key(stored) == get_dump_key(dump))
+                  positions.push_back(sqlite3_column_int64(row, 2));
+              }));
+  if (!is_intact) return make_sqlite_error(SQLITE_CORRUPT);
+  return positions;
+}
+
 Result<> Catalog::remove_dumps(std::span<const pb::DumpEntry> dumps) {
   if (dumps.empty()) return {};
   return run_transaction("BEGIN IMMEDIATE", [&]() -> Result<> {
     for (const pb::DumpEntry& dump : dumps) {
-      TRY(execute("DELETE FROM dumps WHERE volume_id = ? AND entry = ?",
-                  {dump.volume_id(), dump.SerializeAsString()}));
+      TRY_ASSIGN(const auto positions, find_positions(dump));
+      for (const uint64_t position : positions)
+        TRY(execute("DELETE FROM dumps WHERE pack_id = ? AND position = ?",
+                    {dump.pack_id(), position}));
     }
     return {};
   });
 }
 
 Result<> Catalog::set_is_unreadable(pb::DumpEntry dump, bool is_unreadable) {
-  const std::string old_entry = dump.SerializeAsString();
   dump.set_is_unreadable(is_unreadable);
   const std::string entry = dump.SerializeAsString();
-  return execute("UPDATE dumps SET entry = ?, checksum = ? WHERE pack_id = ? AND entry = ?",
-                 {entry, compute_checksum(entry), dump.pack_id(), old_entry});
+  return run_transaction("BEGIN IMMEDIATE", [&]() -> Result<> {
+    TRY_ASSIGN(const auto positions, find_positions(dump));
+    for (const uint64_t position : positions) {
+      TRY(execute("UPDATE dumps SET entry = ?, checksum = ? WHERE pack_id = ? AND position = ?",
+                  {entry, compute_checksum(entry), dump.pack_id(), position}));
+    }
+    return {};
+  });
 }
 
 Result<uint64_t> Catalog::get_last_run_number() {
@@ -171,14 +202,9 @@ Result<std::vector<uint64_t>> Catalog::select_ids(const char* sql) {
 Result<std::vector<pb::DumpEntry>> Catalog::select_dumps(
     const char* sql, std::initializer_list<Parameter> parameters) {
   std::vector<pb::DumpEntry> dumps;
-  bool is_intact = true;  // SQLite has no checksums of its own.
-  TRY(execute(sql, parameters, [&](sqlite3_stmt* row) {
-    const auto* data = static_cast<const char*>(sqlite3_column_blob(row, 0));
-    const size_t size = sqlite3_column_bytes(row, 0);
-    const uint64_t checksum = sqlite3_column_int64(row, 1);
-    is_intact &= compute_checksum({data, size}) == checksum &&
-                 dumps.emplace_back().ParseFromArray(data, size);
-  }));
+  bool is_intact = true;
+  TRY(execute(sql, parameters,
+              [&](sqlite3_stmt* row) { is_intact &= parse_row(row, dumps.emplace_back()); }));
   if (!is_intact) return make_sqlite_error(SQLITE_CORRUPT);
   return dumps;
 }

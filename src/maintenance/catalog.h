@@ -17,7 +17,8 @@ struct sqlite3_stmt;
 
 namespace cellfs::maintenance {
 
-// Blocking and thread-safe; several processes may share the file. A damaged file gives kCorrupt.
+// Blocking and thread-safe; the processes of one host may share the file (catalog_lock.h). A
+// damaged file gives kCorrupt.
 class Catalog {
  public:
   static Result<std::unique_ptr<Catalog>> open(const Path& path);
@@ -58,6 +59,8 @@ class Catalog {
   Result<std::vector<uint64_t>> select_ids(const char* sql);
   Result<std::vector<pb::DumpEntry>> select_dumps(const char* sql,
                                                   std::initializer_list<Parameter> parameters);
+  // Of the rows in the pack of `dump` that have its DumpKey.
+  Result<std::vector<uint64_t>> find_positions(const pb::DumpEntry& dump);
   Result<> run_transaction(const char* begin_sql, const std::function<Result<>()>& body);
   Result<> insert_dumps(const pb::PackIndex& index);
   std::unexpected<Error> make_sqlite_error(int status) const;

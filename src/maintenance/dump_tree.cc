@@ -115,7 +115,8 @@ std::vector<const DumpNode*> assign_paths(DumpTree& tree, uint64_t top_inode,
     const bool is_directory = node.inode.attributes().type() == pb::FILE_TYPE_DIRECTORY;
     if (is_directory && !node.paths.empty()) continue;  // A damaged volume may have a cycle.
     node.paths.push_back(path);
-    if (is_directory) directories.push_back(&node);
+    if (!is_directory) continue;  // A path below a symlink would lead out of the tree.
+    directories.push_back(&node);
     for (const auto& [name, child] : node.children) queue.emplace_back(child, path + "/" + name);
   }
   return directories;

@@ -24,6 +24,7 @@ namespace fs = std::filesystem;
 constexpr int64_t kFormatVersion = 1;
 constexpr char kDescriptionFile[] = "repository.toml";
 constexpr char kCatalogFile[] = "catalog.sqlite";
+constexpr char kCatalogLockFile[] = "catalog.lock";
 constexpr char kTombstoneFile[] = "tombstones";
 constexpr uint64_t kMinCatalogBytes = 256 * kKiB;
 
@@ -147,23 +148,33 @@ Result<std::unique_ptr<Repository>> Repository::open(const Path& directory, bool
   // SQLite cannot open a database in WAL mode without creating files beside it.
   SpaceReserve reserve(directory);
   if (reserve.get_available_bytes() < kMinCatalogBytes) reserve.release_space(kMinCatalogBytes);
-  const bool is_stored =
-      is_writable(directory) && reserve.get_available_bytes() >= kMinCatalogBytes;
-  Result<> loaded = repository->load_catalog(is_stored);
+  if (is_writable(directory) && reserve.get_available_bytes() >= kMinCatalogBytes) {
+    TRY_ASSIGN(repository->catalog_lock_,
+               CatalogLock::acquire(directory / kCatalogLockFile, lock_timeout));
+  }
+  Result<> loaded = repository->load_catalog();
   // A backup that misses a row only chooses an older base.
   if (loaded && !may_create) loaded = repository->catalog_->check_integrity();
-  if (!loaded && loaded.error().code == ErrorCode::kCorrupt) {
-    repository->catalog_.reset();
-    for (const std::string suffix : {"", "-wal", "-shm"})
-      ::unlink((directory / (kCatalogFile + suffix)).c_str());
-    loaded = repository->load_catalog(is_stored);
-  }
+  if (!loaded && loaded.error().code == ErrorCode::kCorrupt && repository->has_stored_catalog())
+    loaded = repository->rebuild_catalog();
   TRY(loaded);
   return repository;
 }
 
-Result<> Repository::load_catalog(bool is_stored) {
-  has_stored_catalog_ = is_stored;
+// While another process has the damaged file open, a later one replaces it.
+Result<> Repository::rebuild_catalog() {
+  catalog_.reset();
+  const auto remove_files = [this] {
+    for (const std::string suffix : {"", "-wal", "-shm"})
+      ::unlink((directory_ / (kCatalogFile + suffix)).c_str());
+  };
+  TRY_ASSIGN(const bool is_removed, catalog_lock_->run_exclusively(remove_files));
+  if (!is_removed) catalog_lock_.reset();
+  return load_catalog();
+}
+
+Result<> Repository::load_catalog() {
+  const bool is_stored = has_stored_catalog();
   // SQLite gives its other files the owner of this one.
   if (is_stored && !fs::exists(directory_ / kCatalogFile))
     TRY(write_repository_file(directory_ / kCatalogFile, ""));

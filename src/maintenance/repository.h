@@ -6,6 +6,7 @@
 #include <span>
 
 #include "maintenance/catalog.h"
+#include "maintenance/catalog_lock.h"
 #include "maintenance/history.h"
 #include "maintenance/pack.h"
 #include "stream/stream.h"
@@ -40,8 +41,9 @@ class Repository {
   const std::string& get_id() const { return id_; }
   Path get_pack_directory() const { return directory_ / "packs"; }
   Catalog& get_catalog() const { return *catalog_; }
-  // On a full or read-only disk, the catalog is rebuilt in memory, without verification's marks.
-  bool has_stored_catalog() const { return has_stored_catalog_; }
+  // On a full or read-only disk, and while another host uses the stored catalog, it is rebuilt in
+  // memory, without verification's marks.
+  bool has_stored_catalog() const { return catalog_lock_.has_value(); }
 
   Result<std::unique_ptr<PackWriter>> create_pack() const;
   [[nodiscard]] Result<> commit_pack(PackWriter& pack) const;
@@ -71,14 +73,15 @@ class Repository {
   Result<std::vector<uint64_t>> list_pack_files() const;
 
  private:
-  Result<> load_catalog(bool is_stored);
+  Result<> load_catalog();
+  Result<> rebuild_catalog();
   Result<> update_catalog() const;
 
   Path directory_;
   std::string id_;
   File lock_file_;
   Duration lock_timeout_;
-  bool has_stored_catalog_ = false;
+  std::optional<CatalogLock> catalog_lock_;  // Outlives `catalog_`.
   std::unique_ptr<Catalog> catalog_;
   mutable std::atomic<uint64_t> skipped_pack_id_ = 0;  // One of those that the catalog lacks.
 };
