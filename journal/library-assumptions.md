@@ -78,6 +78,18 @@ that the login hook now uses a keytab. The mount's page and size coherence was n
 | | `allow_other` admits every process of the mount's user namespace and its descendants | `fuse_allow_current_process` |
 | | A stored byte extends the file. An unknown notification is refused. `FUSE_NOTIFY_PRUNE` takes any number of IDs, if the size matches | `fs/fuse/dev.c`; the patch that added pruning |
 
+## SQLite, protobuf and libarchive
+
+The design review found these by reading. No failure had been seen, and none of the fixes was run on NFS.
+
+| We assumed | The documentation says | Consequence | Fix |
+|---|---|---|---|
+| Any processes can share a database in WAL mode | They must be on one host, because they share memory | Two hosts could corrupt the catalog of a repository on NFS | `catalog.lock` gives it to one host at a time. Others build a catalog in memory, as on a full disk. A rollback journal would let a frozen reader block the backup |
+| A damaged database can be unlinked | Not while it is open: the old and the new one then share the names of their journals | The same | Only under the exclusive lock. Reproduced: the file was replaced under a running backup |
+| Equal messages have equal bytes | Serialization is not canonical across builds | A returned revocation would be dropped as forged | A record carries the bytes that its MAC covers. The MAC itself is unchanged, so records and members of 0.4.1 still verify. It doubles the size of a server's copy of the directory |
+| The same, for catalog rows | The same | A pruned dump would stay listed | Rows are found by pack, offset, volume and time |
+| The stream's decoder makes every extracted path safe | It refuses empty names, `.`, `..`, `/`, NUL and duplicates. But an unordered stream may repeat an inode | A directory that is repeated as a symlink would keep its entries, and libarchive follows symlinks without `ARCHIVE_EXTRACT_SECURE_SYMLINKS` | Only directories have paths below them. That flag would refuse an output path through a symlink |
+
 ## The linker
 
 A clean build once failed because lld 19 aborted in `realloc`. Its set of CPUs was being changed at the time. With the

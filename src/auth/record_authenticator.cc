@@ -26,10 +26,10 @@ RecordAuthenticator::RecordAuthenticator(const std::vector<std::string>& secrets
 }
 
 std::string RecordAuthenticator::compute_mac(const pb::Freshness& database,
-                                             const google::protobuf::MessageLite& record) const {
-  std::string input = fmt::format("{} {} {} ", database.database_id(), database.cell_incarnation(),
-                                  record.GetTypeName());
-  record.AppendToString(&input);
+                                             std::string_view type_name,
+                                             std::string_view bytes) const {
+  const std::string input = fmt::format("{} {} {} {}", database.database_id(),
+                                        database.cell_incarnation(), type_name, bytes);
   std::string mac(keys_.size() * kMacBytes, '\0');
   for (size_t index = 0; index < keys_.size(); ++index) {
     crypto_generichash(reinterpret_cast<unsigned char*>(&mac[index * kMacBytes]), kMacBytes,
@@ -41,8 +41,11 @@ std::string RecordAuthenticator::compute_mac(const pb::Freshness& database,
 
 void RecordAuthenticator::add_macs(pb::FollowPrincipals::Reply& reply) const {
   const auto add_mac = [&](auto& record) {
-    record.clear_mac();  // An imported record can have one.
-    record.set_mac(compute_mac(reply.freshness(), record));
+    clear_mac(record);  // An imported record can have one.
+    // Another build of protobuf may serialize the same record differently.
+    record.set_authenticated_bytes(record.SerializeAsString());
+    record.set_mac(
+        compute_mac(reply.freshness(), record.GetTypeName(), record.authenticated_bytes()));
   };
   for (pb::Principal& principal : *reply.mutable_principals()) add_mac(principal);
   if (reply.has_token_keys()) add_mac(*reply.mutable_token_keys());
@@ -52,10 +55,14 @@ void RecordAuthenticator::remove_invalid_records(const pb::Freshness& database,
                                                  pb::ReturnPrincipals::Request& request) const {
   const auto verify_mac = [&](auto& record) {
     const std::string mac = std::exchange(*record.mutable_mac(), {});
-    const std::string expected = compute_mac(database, record);
+    // A record from a member of 0.4 has only its fields.
+    const std::string bytes = record.authenticated_bytes().empty() ? record.SerializeAsString()
+                                                                   : record.authenticated_bytes();
+    const std::string expected = compute_mac(database, record.GetTypeName(), bytes);
     const size_t byte_count = std::min(mac.size(), expected.size());
     for (size_t offset = 0; offset + kMacBytes <= byte_count; offset += kMacBytes) {
-      if (sodium_memcmp(&mac[offset], &expected[offset], kMacBytes) == 0) return true;
+      if (sodium_memcmp(&mac[offset], &expected[offset], kMacBytes) == 0)
+        return record.ParseFromString(bytes);
     }
     return false;
   };

@@ -9,6 +9,12 @@
 
 namespace cellfs::auth {
 
+// For pb::Principal and pb::TokenKeys.
+void clear_mac(auto& record) {
+  record.clear_mac();
+  record.clear_authenticated_bytes();
+}
+
 // Computes and checks the MACs of directory records, so that a server can return a record to the
 // location database but cannot forge one. A MAC is valid for one database ID and cell incarnation.
 // Thread-safe.
@@ -19,14 +25,15 @@ class RecordAuthenticator {
   explicit RecordAuthenticator(const std::vector<std::string>& secrets);
 
   void add_macs(pb::FollowPrincipals::Reply& reply) const;
-  // Removes the records whose MAC is invalid for `database`, and the MACs of the others.
+  // Removes the records whose MAC is invalid for `database`, and replaces the others by the
+  // contents that their MAC covers.
   void remove_invalid_records(const pb::Freshness& database,
                               pb::ReturnPrincipals::Request& request) const;
 
  private:
   // The concatenation of the MACs, in the order of keys_.
-  std::string compute_mac(const pb::Freshness& database,
-                          const google::protobuf::MessageLite& record) const;
+  std::string compute_mac(const pb::Freshness& database, std::string_view type_name,
+                          std::string_view bytes) const;
 
   std::vector<std::array<unsigned char, 32>> keys_;
 };

@@ -13,7 +13,6 @@ namespace {
 constexpr Duration kPeriodicWorkInterval = 1s;
 constexpr Duration kMaxPollDuration = 30s;
 constexpr auto kReadRetryDelay = 100ms;
-constexpr Duration kMaxRegistrationDelay = 3s;
 constexpr size_t kCallOverheadBytes = 256;
 constexpr size_t kMaxWaitingBytesPerUser = 256 * kKiB;
 constexpr size_t kMaxCommandBytes = 2 * kMiB;
@@ -60,6 +59,13 @@ bool can_start_recovery(const auth::Identity& caller, const pb::Command& command
 
 }  // namespace
 
+Error make_old_release_error(const auth::Identity& server) {
+  return make_error(ErrorCode::kUnsupportedVersion,
+                    "{} runs a release before 0.4, which this cell does not support: upgrade it",
+                    server.name)
+      .error();
+}
+
 void DatabaseService::add_handlers(rpc::Server& server) {
   ReadMethods::visit_each([&]<typename Method> {
     server.add_handler<Method>([this](rpc::Call call, Method::Request request) {
@@ -80,6 +86,8 @@ void DatabaseService::add_handlers(rpc::Server& server) {
     call.send_reply(pb::ReportLoad::Reply());
   });
   server.add_handler<pb::ReportPositions>([this](rpc::Call call, const auto& report) {
+    if (!report.has_returned_generation())
+      return call.send_error(make_old_release_error(call.get_identity()));
     positions_.record_report(call.get_identity().name, report);
     if (consensus_.get_status().disk_state != raft::DiskState::kCurrent) {
       consensus_.set_known_commit(replica_.read_database([&](const Database& database) {
@@ -110,6 +118,13 @@ Task<Reply<Method>> DatabaseService::wait_and_answer(rpc::Call& call, Method::Re
     CO_TRY(co_await replica_.synchronize(call.get_deadline()));
     if (!call.get_identity().has_role(pb::ROLE_SERVER))
       CO_TRY(co_await rollback_guard_.check_call(call.get_identity(), call.get_deadline()));
+  }
+  if constexpr (requires { request.after_index(); })
+    CO_TRY(rollback_guard_.check_follower(request.cell_incarnation(), request.after_index()));
+  if constexpr (std::is_same_v<Method, pb::FollowVolumes>) {
+    const pb::Freshness& stored = request.last_position();
+    if (stored.database_id() == replica_.get_database().counters.database_id())
+      CO_TRY(rollback_guard_.check_follower(stored.cell_incarnation(), stored.applied_index()));
   }
   if constexpr (LongPoll<typename Method::Request>) {
     call.mark_parked();
@@ -161,37 +176,6 @@ Reply<Method> DatabaseService::answer_now(const auth::Identity& caller,
   });
 }
 
-Result<bool> DatabaseService::verify_or_defer_return(const auth::Identity& caller,
-                                                     pb::ReturnPrincipals::Request& request) {
-  pb::ReturnPrincipals::Request original_request = request;
-  pb::Freshness position;
-  replica_.fill_freshness(position);
-  record_authenticator_.remove_invalid_records(position, request);
-  // An outdated member would exit at this command. An empty one does not know the members.
-  if (request.principals().empty() && !request.has_token_keys()) return false;
-  if (!has_outdated_member(replica_.get_database())) return true;
-  // A database from before an upgrade lists a member as outdated until it registers again.
-  if (Clock::now() < replica_.get_vouch_time() + kMaxRegistrationDelay)
-    return make_busy_error(kReadRetryDelay, "the member is waiting for the others to register");
-  // A refusal would keep the caller from following the directory, and so from new revocations.
-  log_warning("deferring the users and keys that {} returns: a member is registered with 0.3.0",
-              caller.name);
-  deferred_returns_.push_back(std::move(original_request));
-  return false;
-}
-
-Task<> DatabaseService::write_deferred_returns(const auth::Identity& identity) {
-  if (has_outdated_member(replica_.get_database())) co_return;
-  auto requests = std::exchange(deferred_returns_, {});
-  for (pb::ReturnPrincipals::Request& request : requests) {
-    request.clear_request_id();
-    request.mutable_request_id()->set_client_id(generate_random_id());
-    const auto reply = co_await write<pb::ReturnPrincipals>(identity, request,
-                                                            Clock::now() + kPeriodicWorkInterval);
-    if (!reply) deferred_returns_.push_back(std::move(request));
-  }
-}
-
 Result<> DatabaseService::admit_call(PrincipalId user, size_t request_bytes) {
   TRY(replica_.check_is_serving());
   size_t& waiting_bytes = waiting_bytes_by_user_[user];
@@ -212,10 +196,10 @@ Task<Result<std::string>> DatabaseService::execute_command(const auth::Identity&
                                                            pb::Command command,
                                                            TimePoint deadline) {
   if (!can_start_recovery(caller, command))
-    CO_TRY(co_await rollback_guard_.check_call(caller, deadline));
+    CO_TRY(co_await rollback_guard_.prepare_change(caller, deadline));
   command.set_user(std::to_underlying(caller.user));
   command.set_user_name(caller.name);
-  command.set_rule_version(kRuleVersion);
+  command.set_rule_version(choose_rule_version(replica_.get_database()));
   command.set_role_mask(caller.role_mask);
   command.set_token_key_id(caller.token_key_id);
   if (replica_.get_database().counters.database_id() == 0)
@@ -243,23 +227,24 @@ std::vector<std::string> DatabaseService::list_unresponsive_servers() {
 }
 
 Task<> DatabaseService::run_periodic_work(NodeConfig node, auth::Identity identity,
-                                          uint32_t token_epoch) {
+                                          pb::TokenClaims claims) {
   while (true) {
     co_await replica_.wait_until([this] { return !replica_.is_isolated(); }, TimePoint::max());
     list_unresponsive_servers();  // Starts the timeouts of servers that have never polled.
     co_await publish_addresses(node, identity);
-    co_await write_deferred_returns(identity);
-    co_await revoke_former_tokens(identity, token_epoch);
+    co_await revoke_former_tokens(identity, claims);
+    const Result<> may_change =
+        co_await rollback_guard_.prepare_change(identity, Clock::now() + kPeriodicWorkInterval);
     const Database& database = replica_.get_database();
     // An estimate, because the wall clock can jump. The command carries the exact value.
     const Duration idle_time(std::abs(get_wall_time_ns() - database.counters.last_time_ns()));
     const bool has_expiring_records = !database.requests.get_records().empty() ||
                                       !database.volumes.get_retained_entries().empty();
-    if (consensus_.get_status().role == raft::Role::kLeader &&
+    if (may_change && consensus_.get_status().role == raft::Role::kLeader &&
         ((has_expiring_records && idle_time > 1min) ||
          database.volumes.find_purgeable(database.counters.elapsed_ns() + idle_time.count()))) {
       pb::Command command;  // Only advances the database's time.
-      command.set_rule_version(kRuleVersion);
+      command.set_rule_version(choose_rule_version(database));
       co_await replica_.execute(std::move(command), Clock::now());
     }
     co_await replica_.get_loop().sleep_for(kPeriodicWorkInterval);
@@ -268,15 +253,18 @@ Task<> DatabaseService::run_periodic_work(NodeConfig node, auth::Identity identi
 
 // The database takes no returned epoch of a voter, which might revoke the token that the voter has.
 // The member's own token proves a lost enrolment, and stays valid.
-Task<> DatabaseService::revoke_former_tokens(const auth::Identity& identity, uint32_t token_epoch) {
+Task<> DatabaseService::revoke_former_tokens(const auth::Identity& identity,
+                                             const pb::TokenClaims& claims) {
   const Database& database = replica_.get_database();
   while (database.counters.vouch_generation() != 0) {
     const uint32_t stored_epoch = database.directory.get_server_epoch(identity.name);
-    if (stored_epoch >= token_epoch) break;
+    if (stored_epoch >= claims.epoch()) break;
     pb::RevokeServer::Request request;
     request.mutable_request_id()->set_client_id(generate_random_id());
     request.set_server(identity.name);
     request.set_expected_epoch(stored_epoch);
+    request.mutable_lost_enrolment()->set_token_epoch(claims.epoch());
+    request.mutable_lost_enrolment()->set_revocation_time_ns(claims.issue_time_ns());
     const auto reply =
         co_await write<pb::RevokeServer>(identity, request, Clock::now() + kPeriodicWorkInterval);
     if (!reply) break;
@@ -296,7 +284,7 @@ Task<> DatabaseService::publish_addresses(const NodeConfig& node, const auth::Id
   entry.set_token_key_id(identity.token_key_id);
   entry.set_rule_version(kRuleVersion);
   const Database& database = replica_.get_database();
-  const pb::Freshness position = positions_.find_latest_position(database.counters);
+  const pb::Freshness position = rollback_guard_.find_seen_position();
   if (has_lost_changes(database.counters, position) &&
       co_await replica_.synchronize(Clock::now() + kPeriodicWorkInterval) &&
       has_lost_changes(database.counters, position)) {

@@ -12,35 +12,41 @@
 
 namespace cellfs::location {
 
+// For a server whose request shows that it runs a release before 0.4.
+Error make_old_release_error(const auth::Identity& server);
+
 // Its coroutines run on the replica's loop.
 class DatabaseService {
  public:
   DatabaseService(Consensus& consensus, Replica& replica, ServerActivity& activity,
-                  auth::RecordAuthenticator record_authenticator, bool is_disk_unproven)
+                  auth::RecordAuthenticator record_authenticator, raft::DiskState disk_state)
       : consensus_(consensus),
         replica_(replica),
         activity_(activity),
         record_authenticator_(std::move(record_authenticator)),
-        rollback_guard_(replica, positions_, is_disk_unproven) {}
+        rollback_guard_(replica, positions_, disk_state) {}
 
   // Adds every read and write except those that CredentialService wraps.
   void add_handlers(rpc::Server& server);
   // Publishes the member's addresses, exposes a rollback and purges removed volumes. Never returns.
-  // `token_epoch` is that of the member's own token.
-  Task<> run_periodic_work(NodeConfig node, auth::Identity identity, uint32_t token_epoch);
+  // `claims` are those of the member's own token.
+  Task<> run_periodic_work(NodeConfig node, auth::Identity identity, pb::TokenClaims claims);
+  RollbackGuard& get_rollback_guard() { return rollback_guard_; }
   const LoadTable& get_loads() const { return loads_; }
 
   template <typename Method>
   Task<Reply<Method>> write(const auth::Identity& caller, Method::Request request,
                             TimePoint deadline) {
+    if constexpr (std::is_same_v<Method, pb::ReturnPrincipals>) {
+      pb::Freshness position;
+      replica_.fill_freshness(position);
+      record_authenticator_.remove_invalid_records(position, request);
+      if (request.principals().empty() && !request.has_token_keys()) co_return {};
+    }
     // Unknown fields would be stored with their message, outside every limit on its size.
     request.DiscardUnknownFields();
-    if constexpr (std::is_same_v<Method, pb::ReturnPrincipals>) {
-      CO_TRY_ASSIGN(const bool is_executable, verify_or_defer_return(caller, request));
-      if (!is_executable) co_return {};
-    }
     if constexpr (std::is_same_v<Method, pb::ReportProgress>) {
-      if (request.has_vouch_generation() && !request.completions().empty()) {
+      if (!request.completions().empty()) {
         CO_TRY(co_await rollback_guard_.check_completions(caller, request.vouch_generation(),
                                                           deadline));
       }
@@ -85,16 +91,12 @@ class DatabaseService {
   template <typename Method>
   Reply<Method> answer_now(const auth::Identity& caller, const Method::Request& request);
 
-  // Removes the invalid records of `request`. False if none is left, or if it was deferred.
-  Result<bool> verify_or_defer_return(const auth::Identity& caller,
-                                      pb::ReturnPrincipals::Request& request);
-  Task<> write_deferred_returns(const auth::Identity& identity);
   Result<> admit_call(PrincipalId user, size_t request_bytes);
   void release_call(PrincipalId user, size_t request_bytes);
   Task<Result<std::string>> execute_command(const auth::Identity& caller, pb::Command command,
                                             TimePoint deadline);
   std::vector<std::string> list_unresponsive_servers();
-  Task<> revoke_former_tokens(const auth::Identity& identity, uint32_t token_epoch);
+  Task<> revoke_former_tokens(const auth::Identity& identity, const pb::TokenClaims& claims);
   Task<> publish_addresses(const NodeConfig& node, const auth::Identity& identity);
 
   Consensus& consensus_;
@@ -104,7 +106,6 @@ class DatabaseService {
   ReportedPositions positions_;
   const auth::RecordAuthenticator record_authenticator_;
   RollbackGuard rollback_guard_;
-  std::vector<pb::ReturnPrincipals::Request> deferred_returns_;
   ReadBudget read_budget_;
   std::map<PrincipalId, size_t> waiting_bytes_by_user_;
 };

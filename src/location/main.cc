@@ -53,9 +53,8 @@ Result<> serve(const Config& config, const LocationServerConfig& settings,
   }
   TRY_ASSIGN(StoredState state, directory.load());
   // A new cell's log has nothing that a rollback could have lost.
-  const bool is_disk_unproven =
-      state.disk_state == raft::DiskState::kStale ||
-      (state.disk_state == raft::DiskState::kUnproven && state.log.hard_state().commit_index() > 1);
+  const bool is_new =
+      state.disk_state == raft::DiskState::kUnproven && state.log.hard_state().commit_index() <= 1;
 
   ServerActivity activity;
   Consensus consensus(config, credentials, directory, activity, std::move(state.log),
@@ -63,7 +62,8 @@ Result<> serve(const Config& config, const LocationServerConfig& settings,
   Replica replica(consensus, directory, credentials, *authenticator, std::move(state.database),
                   state.snapshot_bytes);
   DatabaseService database_service(consensus, replica, activity,
-                                   auth::RecordAuthenticator(record_secrets), is_disk_unproven);
+                                   auth::RecordAuthenticator(record_secrets),
+                                   is_new ? raft::DiskState::kCurrent : state.disk_state);
   CredentialService credential_service(config.cell, settings, *authenticator, replica,
                                        database_service);
   MemberService member_service(config.node.name, credentials, consensus, replica, database_service,
@@ -75,7 +75,7 @@ Result<> serve(const Config& config, const LocationServerConfig& settings,
 
   replica.start();
   replica.get_loop().post([&] {
-    spawn_task(database_service.run_periodic_work(config.node, *identity, claims.epoch()));
+    spawn_task(database_service.run_periodic_work(config.node, *identity, claims));
     spawn_task(create_root_volume(consensus, replica, database_service, settings.root_server));
     spawn_task(control_temporary_replicas(
         consensus, replica, database_service, *identity,

@@ -12,14 +12,35 @@ constexpr Duration kMaxLeaderContactAge = 2s;
 constexpr Duration kAttemptTimeout = 2s;
 constexpr Duration kRetryDelay = 10ms;
 
+void add_enrolment_problems(const Database& database, pb::ServerStatus& status) {
+  const pb::Principal* user = database.directory.find_by_id(std::to_underlying(auth::kServerUser));
+  if (user == nullptr) return;
+  for (const pb::ServerEpoch& epoch : user->server_epochs()) {
+    if (epoch.lost_token_epoch() <= epoch.token_epoch()) continue;
+    add_problem(
+        status, fmt::format("a rollback has made revoked tokens of {} valid again", epoch.server()),
+        fmt::format("run `cellfs server invite` and `cellfs server enrol` for it, or `cellfs "
+                    "server revoke {}` if it is gone",
+                    epoch.server()));
+  }
+}
+
 }  // namespace
 
 void MemberService::add_handlers(rpc::Server& server) {
   server.add_handler<pb::DeliverRaftMessages>([this](rpc::Call call, auto request) {
+    if (std::ranges::any_of(request.messages(), &pb::RaftMessage::has_recovery_request) &&
+        consensus_.get_leader_contact_age() >= kMaxLeaderContactAge) {
+      replica_.get_loop().post([this, name = call.get_identity().name] {
+        database_service_.get_rollback_guard().record_recovering_member(name);
+      });
+    }
     consensus_.deliver_messages(call.get_identity().name, std::move(request));
     call.send_reply(pb::DeliverRaftMessages::Reply());
   });
   server.add_handler<pb::ForwardCommand>([this](rpc::Call call, auto request) {
+    if (request.has_command() && request.command().rule_version() < kMinMemberRuleVersion)
+      return call.send_error(make_old_release_error(call.get_identity()));
     const TimePoint deadline = call.get_deadline();
     consensus_.submit(std::move(request), /*may_forward=*/false, deadline,
                       [call = std::move(call)](const Result<uint64_t>& index) mutable {
@@ -59,7 +80,7 @@ void MemberService::vouch_for_disk(const auth::Identity& administrator) {
   command.set_user(std::to_underlying(administrator.user));
   command.set_user_name(administrator.name);
   command.set_role_mask(administrator.role_mask);
-  command.set_rule_version(kRuleVersion);
+  command.set_rule_version(replica_.read_database(choose_rule_version));
   command.set_new_database_id(generate_random_id());
   if (consensus_.get_status().disk_state != raft::DiskState::kCurrent &&
       !is_skip_pending_.exchange(true)) {
@@ -118,6 +139,8 @@ void MemberService::collect_status(pb::ServerStatus& status) const {
   add_metric(status, "cellfs_location_commit_index", consensus.commit_index);
   add_metric(status, "cellfs_location_last_index", consensus.last_index);
   replica_.collect_status(status);
+  replica_.read_database(
+      [&](const Database& database) { add_enrolment_problems(database, status); });
 
   if (!is_current) {
     add_problem(

@@ -10,10 +10,7 @@ constexpr Duration kMaxReportAge = 1500ms;
 void ReportedPositions::record_report(const std::string& server,
                                       const pb::ReportPositions::Request& report) {
   const std::scoped_lock lock(mutex_);
-  // A server of 0.3.0 sends no returned_generation.
-  reports_[server] = {report.last_position(),
-                      report.has_returned_generation() ? report.returned_generation() : UINT64_MAX,
-                      Clock::now()};
+  reports_[server] = {report.last_position(), report.returned_generation(), Clock::now()};
   for (const pb::StoreEntry& store : report.stores()) {
     auto& position = store_positions_[store.store_id()];
     position = std::max(position, {store.incarnation(), store.durable_position()});
@@ -46,9 +43,10 @@ raft::Position ReportedPositions::find_known_commit(const pb::DatabaseCounters& 
   return latest;
 }
 
-bool ReportedPositions::has_report(const std::string& server) const {
+bool ReportedPositions::has_recent_report(const std::string& server) const {
   const std::scoped_lock lock(mutex_);
-  return reports_.contains(server);
+  const auto report = reports_.find(server);
+  return report != reports_.end() && Clock::now() < report->second.time + kMaxReportAge;
 }
 
 pb::Freshness ReportedPositions::find_latest_position(const pb::DatabaseCounters& counters) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "location/replica.h"
 #include "location/reported_positions.h"
 
@@ -10,23 +12,40 @@ namespace cellfs::location {
 // replica's loop.
 class RollbackGuard {
  public:
-  // With `is_disk_unproven`, it first waits for a report from each file server.
-  RollbackGuard(Replica& replica, const ReportedPositions& positions, bool is_disk_unproven);
+  // Unless the disk was current at the start, it first waits for a report from each file server.
+  RollbackGuard(Replica& replica, const ReportedPositions& positions, raft::DiskState disk_state);
 
   // kBusy if `caller` must retry.
   Task<Result<>> check_call(const auth::Identity& caller, TimePoint deadline);
+  // As check_call. If the members' disks may be rolled back and a file server has stayed silent, it
+  // first makes the database skip the numbers that the server may have seen.
+  Task<Result<>> prepare_change(const auth::Identity& caller, TimePoint deadline);
   // As check_call, and kStale if the last vouch follows `vouch_generation` or returns are pending.
   // A retry of the same request, as after kBusy, would delay the caller's own returns.
   Task<Result<>> check_completions(const auth::Identity& caller, uint64_t vouch_generation,
                                    TimePoint deadline);
+  // Call it for a member that recovers while there is no sync site. Two of them can hide a change
+  // from this member too.
+  void record_recovering_member(const std::string& name);
+  // kUnavailable if a follower has seen a skipped generation, until the database has proceeded as
+  // after a vouch. A reply would overwrite the follower's evidence.
+  Result<> check_follower(uint64_t cell_incarnation, uint64_t generation);
+  // One that the database has lost, if any server has shown such a position.
+  pb::Freshness find_seen_position() const;
 
  private:
+  bool has_silent_server() const;
+  Task<Result<>> take_precaution(TimePoint deadline);
   bool awaits_first_reports() const;
   bool awaits_all_returns() const;
 
   Replica& replica_;
   const ReportedPositions& positions_;
   const TimePoint report_deadline_;
+  bool needs_precaution_;
+  const uint64_t precaution_client_id_;  // Concurrent calls share one command.
+  std::set<std::string> recovering_members_;
+  pb::Freshness follower_position_;
 };
 
 }  // namespace cellfs::location

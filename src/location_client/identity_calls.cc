@@ -2,6 +2,7 @@
 
 #include <charconv>
 #include <set>
+#include "auth/record_authenticator.h"
 
 #include "auth/directory.h"
 
@@ -155,6 +156,9 @@ Task<Result<pb::DatabaseExport>> export_database(LocationClient& location, TimeP
   database.set_cell_incarnation(directory.freshness().cell_incarnation());
   database.mutable_principals()->Swap(directory.mutable_principals());
   *database.mutable_token_keys() = directory.token_keys();
+  // A backup host that is also a file server gets them.
+  for (pb::Principal& principal : *database.mutable_principals()) auth::clear_mac(principal);
+  auth::clear_mac(*database.mutable_token_keys());
   CO_TRY_ASSIGN(const auto listing,
                 co_await location.list_servers(Consistency::kAnyMember, deadline));
   database.set_adds_standbys(listing.adds_standbys());
@@ -168,6 +172,7 @@ Task<Result<>> import_database(LocationClient& location, pb::DatabaseExport data
                                TimePoint deadline) {
   pb::ImportDatabase::Request request;
   request.set_keeps_existing(true);
+  request.set_keeps_releases(true);
   pb::DatabaseExport& part = *request.mutable_part();
   part.set_cell_incarnation(std::max<uint64_t>(1, database.cell_incarnation()));
   *part.mutable_token_keys() = database.token_keys();

@@ -6,7 +6,6 @@ import shutil
 import pytest
 
 from support.cell import wait_until
-from support.known_issues import mark_known_issue
 from support.monitoring import fetch_metrics
 from support.volumes import (replace_disk, save_disk, show_volume, wait_for_jobs, wait_for_replicas,
                              wait_for_standby)
@@ -172,7 +171,6 @@ def test_removed_volume_is_purged_when_its_server_starts_after_a_vouch(start_cel
     assert "home" not in list_volume_ids(cell)
 
 
-@mark_known_issue("the primary awaits its standby although it has no copy", is_race=True)
 def test_purge_of_a_pair_ends_although_a_vouch_has_lost_an_earlier_one(start_cell):
     cell = start_cell(file_servers=3, location_servers=3)
     cell.run("volume", "create", "home", "--server", "file-1")

@@ -1,6 +1,7 @@
 """Recovery of a cell whose names have changed."""
 
 import contextlib
+import errno
 import fcntl
 import os
 import signal
@@ -10,7 +11,7 @@ import time
 import pytest
 
 from support.cell import wait_until
-from support.known_issues import mark_known_issue
+from support.known_issues import check_known_issue
 from support.node_firewall import NodeFirewall
 from support.volumes import (list_snapshot_names, lose_database, replace_disk, show_volume,
                              wait_for_jobs, wait_for_standby)
@@ -223,20 +224,21 @@ def use_volume_before_restore_cell(start_cell, start_mount, tmp_path, is_restart
     deadline = time.monotonic() + 13  # A mount repeats its lookups every 10 s.
     while time.monotonic() < deadline:
         contents = os.urandom(8)
-        path.write_bytes(contents)
-        assert path.read_bytes() == contents
+        with check_known_issue(errno.ENODEV):
+            path.write_bytes(contents)
+            assert path.read_bytes() == contents
         time.sleep(0.1)
     wait_until(lambda: cell.run_json("partition", "list"))
     cell.run("backup", "restore-cell", "--repository", tmp_path)
     assert cell.read_file("home:/file") == contents
 
 
-@mark_known_issue("a mount believes the empty database", is_race=True)
+@pytest.mark.known_issue("a mount believes the empty database", is_race=True)
 def test_known_volume_serves_until_restore_cell(start_cell, start_mount, tmp_path):
     use_volume_before_restore_cell(start_cell, start_mount, tmp_path, is_restarted=False)
 
 
-@mark_known_issue("a restarted server follows the empty database", is_race=True)
+@pytest.mark.known_issue("a restarted server follows the empty database", is_race=True)
 def test_known_volume_serves_until_restore_cell_after_a_restart(start_cell, start_mount, tmp_path):
     use_volume_before_restore_cell(start_cell, start_mount, tmp_path, is_restarted=True)
 
@@ -351,7 +353,7 @@ def test_release_that_only_the_lost_database_committed_keeps_its_number(client_n
     assert cell.read_file(f"{name}.readonly:/file") == b"later"
 
 
-@mark_known_issue("nothing proves that the disk is current")
+@pytest.mark.known_issue("nothing proves that the disk is current")
 def test_open_file_outlasts_a_reboot_without_the_database(start_cell, start_mount, tmp_path):
     cell = start_cell(location_servers=1)
     create_named_volumes(cell, "home")
@@ -366,8 +368,9 @@ def test_open_file_outlasts_a_reboot_without_the_database(start_cell, start_moun
         wait_until(lambda: cell.run_json("partition", "list"))
         cell.run("backup", "restore-cell", "--repository", tmp_path)
         wait_for_jobs(cell)
-        file.write(b"next")
-        os.fsync(file.fileno())
+        with check_known_issue(errno.ESTALE):
+            file.write(b"next")
+            os.fsync(file.fileno())
 
 
 def test_retention_and_placement_settings_outlast_the_database(start_cell, tmp_path):

@@ -1,16 +1,17 @@
 """Machines that are rolled back as a whole, such as restored virtual machines."""
 
+import contextlib
+import re
 import shutil
-import subprocess
 import time
 import tomllib
+import uuid
 
 import pytest
 
-from support.cell import BIN_DIRECTORY, wait_until
+from support.cell import wait_until
 from support.identity import create_user
-from support.known_issues import mark_known_issue
-from support.volumes import replace_disk
+from support.volumes import replace_disk, show_volume, wait_for_state
 
 
 def remove_position_files(cell, node):
@@ -43,18 +44,22 @@ def test_location_member_exposes_the_rollback_of_a_file_server(start_cell, tmp_p
     assert b"offline" in result.stderr
 
 
-@mark_known_issue("a file server reports its position only every 20 ms", is_race=True)
-def test_file_server_never_serves_contents_from_before_its_last_write(start_cell, tmp_path):
+def test_mount_exposes_the_rollback_of_a_write_that_no_member_knows(start_cell, start_mount,
+                                                                    tmp_path):
     cell = start_cell(location_servers=1)
     name = cell.create_volume()
-    cell.write_file(f"{name}:/file", b"old")
+    path = start_mount(cell, name, "--outage-timeout", "3s").path / "file"
+    path.write_bytes(b"old")
     copy_disk(cell, "file-0", tmp_path / "disk")
-    cell.write_file(f"{name}:/file", b"new")
+    cell.kill_node("location-0")
+    path.write_bytes(b"new")
     replace_disk(cell, "file-0", tmp_path / "disk")
     remove_position_files(cell, "file-0")
-    cell.start_node("file-0")
-    assert cell.run("file", "get", f"{name}:/file", "-", "--timeout", 5,
-                    status=None).stdout != b"old"
+    for node in ("location-0", "file-0"):
+        cell.start_node(node)
+    with contextlib.suppress(OSError):
+        assert path.read_bytes() == b"new"
+    wait_for_state(cell, name, "offline")
 
 
 @pytest.mark.parametrize("restarts_file_server", [False, True])
@@ -124,10 +129,10 @@ def roll_back_members(cell, directory, nodes=("location-0",)):
         remove_position_files(cell, node)
 
 
-def create_saved_user(cell, name):
-    """Returns when file-0 has saved the user, and so all earlier changes of users."""
+def create_saved_user(cell, name, server="file-0"):
+    """Returns when `server` has saved the user, and so all earlier changes of users."""
     cell.run("user", "create", name)
-    path = cell.get_data_directory("file-0") / "principals"
+    path = cell.get_data_directory(server) / "principals"
     wait_until(lambda: path.exists() and name.encode() in path.read_bytes())
 
 
@@ -169,53 +174,6 @@ def test_revocations_outlast_the_rollback_of_all_members(start_cell, tmp_path):
     cell.run("user", "create", "ben", token_file=successor_token)
     for token in tokens.values():
         cell.run("volume", "list", token_file=token, status=1)
-
-
-def defer_returned_users(cell, tmp_path):
-    """Loses the user carol and a revocation, and leaves location-2 down and registered as 0.3.0.
-
-    Returns the revoked token.
-    """
-    nodes = [f"location-{index}" for index in range(3)]
-    token = create_user(cell, "disabled")
-    cell.kill_node("location-2")
-    cell.wait_for_sync_site()
-    subprocess.run([BIN_DIRECTORY / "cellfs-register-outdated-member",
-                    cell.get_node_config_path("location-2")], check=True)
-    for node in nodes[:2]:
-        copy_disk(cell, node, tmp_path / node)
-    shutil.copytree(cell.get_data_directory("location-2"), tmp_path / "location-2")
-    cell.start_node("location-2")
-    cell.run("user", "disable", "disabled")
-    create_saved_user(cell, "carol")
-    roll_back_members(cell, tmp_path, nodes)
-    for node in nodes[:2]:
-        cell.start_node(node)
-    for node in nodes[:2]:
-        cell.run("location", "vouch", node)
-    wait_until(lambda: any("keys that file-0 returns" in line for line in cell.read_log_lines()))
-    return token
-
-
-def test_users_outlast_a_rollback_to_before_the_upgrade_of_a_member(start_cell, tmp_path):
-    cell = start_cell(location_servers=3)
-    token = defer_returned_users(cell, tmp_path)
-    cell.start_node("location-2")
-    wait_until(lambda: cell.run("user", "show", "carol", status=None).returncode == 0, 30)
-    cell.run("volume", "list", token_file=token, status=1)
-
-
-@mark_known_issue("a member keeps the deferred users only in memory")
-def test_deferred_users_outlast_the_restart_of_a_member(start_cell, tmp_path):
-    cell = start_cell(location_servers=3)
-    token = defer_returned_users(cell, tmp_path)
-    create_saved_user(cell, "later-user")  # file-0 does not repeat its return after this.
-    for node in ("location-0", "location-1"):
-        cell.kill_node(node)
-    for node in ("location-0", "location-1", "location-2"):
-        cell.start_node(node)
-    wait_until(lambda: cell.run("user", "show", "carol", status=None).returncode == 0, 15)
-    cell.run("volume", "list", token_file=token, status=1)
 
 
 def test_changes_directly_after_a_rollback_reuse_no_lost_id(start_cell, tmp_path):
@@ -269,18 +227,118 @@ def test_revocation_outlasts_a_rollback_during_a_key_rotation(start_cell, tmp_pa
     cell.run("volume", "list", token_file=token, status=1)
 
 
-@mark_known_issue("no running machine knows of the lost change")
-def test_volume_outlasts_a_rollback_while_its_file_server_is_down(start_cell, tmp_path):
-    cell = start_cell(location_servers=1)
-    copy_disk(cell, "location-0", tmp_path / "location-0")
-    cell.run("volume", "create", "lost")
-    roll_back_members(cell, tmp_path)
+def stop_supervisor_without_evidence(cell, node):
+    """Deletes its copy of the directory, whose position can also expose a rollback."""
+    cell.stop_supervisor(node)
+    (cell.directory / "nodes" / node / "log" / f"{node}-directory").unlink(missing_ok=True)
+
+
+def roll_back_with_silent_file_server(cell, directory):
+    """Only the disk of file-1, which stays down, knows of the changes since copy_disk."""
+    cell.create_volume("--server", "file-1")  # Waits until the server has stored the entries.
+    for node in ("file-0", "file-1", "location-0"):
+        stop_supervisor_without_evidence(cell, node)
+    shutil.rmtree(cell.get_data_directory("location-0"))
+    shutil.move(directory / "location-0", cell.get_data_directory("location-0"))
+    remove_position_files(cell, "location-0")
+    for node in ("location-0", "file-0"):
+        cell.start_node(node)
+
+
+def start_cell_before_lost_changes(start_cell, directory, prepare=lambda cell: None):
+    cell = start_cell(file_servers=2, location_servers=1)
+    prepare(cell)
     cell.kill_node("file-0")
-    cell.start_node("location-0")
+    copy_disk(cell, "location-0", directory / "location-0")
+    return cell
+
+
+def test_changes_outlast_a_rollback_while_their_file_server_is_down(start_cell, tmp_path):
+    def get_ids():
+        return show_volume(cell, "lost")["id"], cell.run_json("user", "show", "carol")["id"]
+
+    cell = start_cell_before_lost_changes(start_cell, tmp_path)
+    cell.run("volume", "create", "lost", "--server", "file-1")
+    cell.write_file("lost:/file", b"contents")
+    create_saved_user(cell, "carol", "file-1")
+    lost_ids = get_ids()
+    roll_back_with_silent_file_server(cell, tmp_path)
+    names = [f"later-{index}" for index in range(10)]
+    for name in names:
+        cell.run("user", "create", name)
+    cell.run("volume", "create", *names, "--server", "file-0")
+    cell.start_node("file-1")
+    wait_until(lambda: cell.run("volume", "show", "lost", status=None).returncode == 0, 30)
+    wait_until(lambda: cell.run("user", "show", "carol", status=None).returncode == 0, 30)
+    assert get_ids() == lost_ids
+    assert cell.read_file("lost:/file") == b"contents"
+    assert set(names) < {row["name"] for row in cell.run_json("volume", "list")}
+
+
+def test_undelete_outlasts_a_rollback_and_the_purge_time_while_its_server_is_down(start_cell,
+                                                                                  tmp_path):
+    def remove_volume(cell):
+        cell.run("volume", "create", "home", "--server", "file-1")
+        cell.run("volume", "remove", "home", "--retain", "15s")
+
+    cell = start_cell_before_lost_changes(start_cell, tmp_path, remove_volume)
+    cell.run("volume", "undelete", "home")
+    cell.write_file("home:/file", b"acknowledged")
+    roll_back_with_silent_file_server(cell, tmp_path)
     for index in range(10):
         cell.run("user", "create", f"later-{index}")
+    wait_until(lambda: cell.run_json("job", "list"), description="the purge job")
+    cell.start_node("file-1")
+    wait_until(lambda: not cell.run_json("volume", "list", "--removed"), timeout_s=30)
+    assert cell.read_file("home:/file") == b"acknowledged"
+
+
+def test_outdated_members_hide_no_change_of_two_rolled_back_ones(start_cell, tmp_path):
+    cell = start_cell(location_servers=5)
+    rolled_back_nodes, outdated_nodes = ["location-0", "location-1"], ["location-2", "location-3"]
+    for node in rolled_back_nodes:
+        copy_disk(cell, node, tmp_path / node)
+    for node in outdated_nodes:
+        cell.kill_node(node)
+    cell.wait_for_sync_site()
+    name = cell.create_volume()
+    cell.write_file(f"{name}:/file", b"contents")
+    for node in ("file-0", "location-4"):
+        cell.kill_node(node)
+    roll_back_members(cell, tmp_path, rolled_back_nodes)
+    for node in cell.get_nodes():
+        stop_supervisor_without_evidence(cell, node)
+    for node in outdated_nodes + rolled_back_nodes:
+        cell.start_node(node)
+    wait_until(lambda: cell.run("user", "create", *(f"u{uuid.uuid4().hex[:8]}" for _ in range(10)),
+                                status=None).returncode == 0)
     cell.start_node("file-0")
-    wait_until(lambda: "lost" in {row["name"] for row in cell.run_json("volume", "list")}, 10)
+    wait_until(lambda: cell.run("volume", "show", name, status=None).returncode == 0, 30)
+    assert cell.read_file(f"{name}:/file") == b"contents"
+
+
+def test_reboot_beside_a_stopped_file_server_does_not_count_as_a_loss(start_cell):
+    cell = start_cell(file_servers=2, location_servers=1)
+    name = cell.create_volume("--server", "file-1")
+    for node in ("file-1", "location-0"):
+        cell.kill_node(node)
+    remove_position_files(cell, "location-0")
+    cell.start_node("location-0")
+    cell.create_volume("--server", "file-0")
+    cell.start_node("file-1")
+    cell.write_file(f"{name}:/file", b"contents")
+    cell.create_volume("--server", "file-1")
+    assert not any("was rolled back" in line for line in cell.read_log_lines())
+
+
+def enrol_member(cell, node, directory):
+    cell.stop_supervisor(node)
+    cell.wait_for_sync_site()
+    invitation_path = directory / f"{node}.{uuid.uuid4().hex}.invitation"
+    cell.run("server", "invite", node, "--kind", "location", "--output", invitation_path)
+    cell.run("server", "enrol", invitation_path, "--config", cell.get_node_config_path(node))
+    cell.start_node(node)
+    cell.run("status", "--wait")
 
 
 def roll_back_enrolments(cell, tmp_path, restores_tokens=True, before_rollback=lambda: None):
@@ -291,13 +349,7 @@ def roll_back_enrolments(cell, tmp_path, restores_tokens=True, before_rollback=l
     for node in nodes:
         copy_disk(cell, node, tmp_path / node)
     for node in nodes[1:]:
-        cell.stop_supervisor(node)
-        cell.wait_for_sync_site()
-        invitation_path = tmp_path / f"{node}.invitation"
-        cell.run("server", "invite", node, "--kind", "location", "--output", invitation_path)
-        cell.run("server", "enrol", invitation_path, "--config", cell.get_node_config_path(node))
-        cell.start_node(node)
-        cell.run("status", "--wait")
+        enrol_member(cell, node, tmp_path)
     before_rollback()
     create_saved_user(cell, "last-change")
     roll_back_members(cell, tmp_path, nodes)
@@ -329,16 +381,29 @@ def test_member_with_its_new_token_revokes_the_former_one_after_a_rollback(start
     cell.create_volume()
 
 
-@mark_known_issue("the database omits the returned revocations of its voters' tokens")
-def test_former_token_of_a_member_stays_revoked_after_a_rollback(start_cell, tmp_path):
+def test_cell_is_unhealthy_until_members_with_former_tokens_are_enrolled_again(start_cell,
+                                                                               tmp_path):
     cell = start_cell(location_servers=3)
     token_path = cell.get_node_config_path("location-1").with_name("server.token")
-    former_token_path = shutil.copy(token_path, tmp_path)
-    roll_back_enrolments(cell, tmp_path)
-    cell.run("volume", "list", token_file=former_token_path, status=1)
+    former_paths = [shutil.copy(token_path, tmp_path / "first.token")]
+
+    def enrol_again():
+        former_paths.append(shutil.copy(token_path, tmp_path / "second.token"))
+        enrol_member(cell, "location-1", tmp_path)
+
+    def list_affected_members():
+        problems = cell.run_json("status", "--wait")["problems"]
+        return re.findall(r"revoked tokens of (\S+) valid again", str(problems))
+
+    roll_back_enrolments(cell, tmp_path, before_rollback=enrol_again)
+    wait_until(lambda: sorted(list_affected_members()) == ["location-1", "location-2"], 30)
+    for node in ("location-1", "location-2"):
+        enrol_member(cell, node, tmp_path)
+    wait_until(lambda: not list_affected_members(), 30)
+    for path in former_paths:
+        cell.run("volume", "list", token_file=path, status=1)
 
 
-@mark_known_issue("a member's repeated revocation has the time of the repetition", is_race=True)
 def test_offline_token_from_after_a_lost_enrolment_stays_valid(start_cell, tmp_path):
     cell = start_cell(location_servers=3)
     former_token_path = shutil.copy(

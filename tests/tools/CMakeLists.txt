@@ -1,5 +1,4 @@
 cellfs_add_program(cellfs-call-methods cellfs_rpc)
-add_subdirectory(register_outdated_member)
 
 foreach(layer suspend_layer wall_clock_layer)
   add_library(cellfs_${layer} MODULE ${layer}.cc)

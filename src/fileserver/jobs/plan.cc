@@ -118,6 +118,8 @@ bool awaits_standby_step(const std::string& server, const pb::VolumeEntry* entry
   const std::optional<CopyFacts>& copy = facts.read_write;
   const bool is_paired = copy && copy->partition_health && copy->state.paired_term() != 0;
   if (entry == nullptr || entry->server() != server) return is_paired;
+  // Without a copy there is no pair to end, and a purge needs no contents.
+  if (!copy && !facts.standby && entry->job().kind() == pb::JOB_KIND_REMOVE) return false;
   return (is_paired || entry->standby().is_in_sync()) &&
          (!facts.is_mirrored || needs_single_copy(*entry));
 }

@@ -196,6 +196,7 @@ Task<Result<>> LocationLink::fetch_entries(Duration max_wait) {
   request.set_server(node_.name);
   request.set_cell_incarnation(position_.first);
   request.set_after_index(position_.second);
+  *request.mutable_last_position() = cache_.get_position();
   request.set_max_wait_ms(to_milliseconds(max_wait));
   const TimePoint send_time = Clock::now();
   CO_TRY_ASSIGN(const auto reply,

@@ -8,19 +8,17 @@
 
 namespace cellfs::location {
 
-// See Command.rule_version.
-inline constexpr uint32_t kRuleVersion = 4;
-
 struct Transaction {
   Database& database;
   const pb::Command& command;
 
   bool has_legacy_rules() const { return command.rule_version() == 0; }
   bool awaits_lost_entries() const { return command.rule_version() >= 2; }
-  // A member applies every command under at most its own version, so the others must do so too.
+  // Up to 0.4.1, a command could be logged with a higher version than some member's, and all then
+  // applied the lower one. A replay must do so too.
   bool has_rule_version(uint32_t version) const {
     return command.rule_version() >= version &&
-           (version <= 2 || !has_outdated_member(database, version));
+           (version <= 2 || get_common_rule_version(database) >= version);
   }
   bool has_role(pb::Role role) const { return (command.role_mask() >> role & 1U) != 0; }
   // Whether the caller is the user `id` or in the group `id`.

@@ -61,8 +61,12 @@ const pb::VolumeEntry* adopt_copy(const Transaction& transaction, const pb::Copy
   entry.set_server(transaction.command.user_name());
   entry.set_store_id(copy.store_id());
   *entry.mutable_settings() = copy.settings();
+  // A copy that was rebuilt after its last release does not know it, but the import may have kept
+  // it.
+  const bool keeps_release = copy.release() == 0 && entry.release() != 0 &&
+                             entry.release_incarnation() < copy.incarnation();
   // Commands that an earlier release logged have no release_incarnation.
-  if (!entry.replicas().empty() || copy.release_incarnation() != 0) {
+  if (!keeps_release && (!entry.replicas().empty() || copy.release_incarnation() != 0)) {
     entry.set_release(copy.release());
     entry.set_release_snapshot_id(copy.release_snapshot_id());
     entry.set_release_incarnation(copy.release_incarnation() != 0 ? copy.release_incarnation()

@@ -60,15 +60,24 @@ Reply<pb::RevokeServer> execute(const Transaction& transaction,
                       request.server());
   }
   pb::Principal user = *directory.find_by_id(std::to_underlying(auth::kServerUser));
-  erase_elements(*user.mutable_server_epochs(),
-                 [&](const auto& entry) { return entry.server() == request.server(); });
-  pb::ServerEpoch& entry = *user.add_server_epochs();
+  const auto* stored =
+      find_element(user.server_epochs(), request.server(), &pb::ServerEpoch::server);
+  pb::ServerEpoch entry = stored ? *stored : pb::ServerEpoch();
   entry.set_server(request.server());
-  entry.set_token_epoch(epoch + 1);
-  entry.set_revocation_time_ns(transaction.command.time_ns());
+  if (request.has_lost_enrolment() && transaction.has_rule_version(5)) {
+    entry.set_token_epoch(std::max(epoch, request.lost_enrolment().token_epoch()));
+    entry.set_revocation_time_ns(
+        std::max(entry.revocation_time_ns(), request.lost_enrolment().revocation_time_ns()));
+  } else {
+    entry.set_token_epoch(std::max(epoch, entry.lost_token_epoch()) + 1);
+    entry.set_revocation_time_ns(transaction.command.time_ns());
+  }
+  erase_elements(*user.mutable_server_epochs(),
+                 [&](const auto& other) { return other.server() == request.server(); });
+  *user.add_server_epochs() = entry;
   store_principal(transaction.database, std::move(user));
   pb::RevokeServer::Reply reply;
-  reply.set_token_epoch(epoch + 1);
+  reply.set_token_epoch(entry.token_epoch());
   return reply;
 }
 

@@ -62,8 +62,12 @@ void advance_time(const Transaction& transaction) {
   counters.set_elapsed_ns(counters.elapsed_ns() + transaction.command.elapsed_ns());
   counters.set_last_time_ns(transaction.command.time_ns());
   database.requests.drop_expired(counters.elapsed_ns());
+}
+
+void start_due_purges(const Transaction& transaction) {
+  const Database& database = transaction.database;
   for (size_t count = 0; count < kMaxPurgeCount; ++count) {
-    const pb::VolumeEntry* entry = database.volumes.find_purgeable(counters.elapsed_ns());
+    const pb::VolumeEntry* entry = database.volumes.find_purgeable(database.counters.elapsed_ns());
     if (!entry) break;
     start_removal(transaction, *entry, /*is_automatic=*/transaction.has_rule_version(4));
   }
@@ -120,11 +124,17 @@ Database create_database(const pb::RaftConfiguration& members) {
   return database;
 }
 
-bool has_outdated_member(const Database& database, uint32_t rule_version) {
-  return std::ranges::any_of(database.servers, [&](const auto& item) {
-    const pb::ServerEntry& server = item.second;
-    return server.kind() == pb::SERVER_KIND_LOCATION && server.rule_version() < rule_version;
-  });
+uint32_t get_common_rule_version(const Database& database) {
+  uint32_t version = kRuleVersion;
+  for (const auto& [name, server] : database.servers) {
+    if (server.kind() == pb::SERVER_KIND_LOCATION)
+      version = std::min(version, server.rule_version());
+  }
+  return version;
+}
+
+uint32_t choose_rule_version(const Database& database) {
+  return std::max(get_common_rule_version(database), kMinMemberRuleVersion);
 }
 
 Result<> apply_entry(Database& database, const pb::LogEntry& entry) {
@@ -136,6 +146,11 @@ Result<> apply_entry(Database& database, const pb::LogEntry& entry) {
                       "log entry {} has the unknown method {}: upgrade this member",
                       position.index() + 1, command.method_id());
   }
+  if (command.rule_version() > kRuleVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "log entry {} has rule version {}, and this program {}: upgrade this member",
+                      position.index() + 1, command.rule_version(), kRuleVersion);
+  }
   position.set_term(entry.term());
   position.set_index(position.index() + 1);
   if (entry.has_configuration()) {
@@ -145,8 +160,13 @@ Result<> apply_entry(Database& database, const pb::LogEntry& entry) {
   if (database.counters.database_id() == 0)
     database.counters.set_database_id(command.new_database_id());
   const Transaction transaction{database, command};
-  if (command.time_ns() != 0) advance_time(transaction);
+  const bool has_time = command.time_ns() != 0;
+  // The command may reveal that the database has lost changes, such as an undelete.
+  const bool purges_last = transaction.has_rule_version(5);
+  if (has_time) advance_time(transaction);
+  if (has_time && !purges_last) start_due_purges(transaction);
   if (command.method_id() != 0) execute_once(transaction, get_handlers().at(command.method_id()));
+  if (has_time && purges_last) start_due_purges(transaction);
   return {};
 }
 

@@ -8,6 +8,10 @@
 
 namespace cellfs::location {
 
+// See Command.rule_version.
+inline constexpr uint32_t kRuleVersion = 5;
+inline constexpr uint32_t kMinMemberRuleVersion = 3;  // That of release 0.4.0.
+
 struct Database {
   uint64_t allocate_generation() {
     counters.set_generation(counters.generation() + 1);
@@ -32,8 +36,10 @@ struct Database {
   AuditLog audit_log;
 };
 
-// Whether a member is registered whose program lacks `rule_version`. ReturnPrincipals needs 3.
-bool has_outdated_member(const Database& database, uint32_t rule_version = 3);
+// The highest version that this program and every registered member have.
+uint32_t get_common_rule_version(const Database& database);
+// The version for a new command. Members of an earlier release can apply it during an upgrade.
+uint32_t choose_rule_version(const Database& database);
 
 // The state of a new cell, which holds the system users and groups.
 Database create_database(const pb::RaftConfiguration& members);

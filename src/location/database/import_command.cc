@@ -51,6 +51,7 @@ void start_incarnation(const Transaction& transaction, const pb::DatabaseExport&
       std::max<uint64_t>({counters.cell_incarnation() + 1, part.cell_incarnation() + 1,
                           static_cast<uint64_t>(time / 1s)}));
   advance_counters(transaction);
+  counters.clear_generation_gaps();
   // The ACLs of surviving volumes can have the IDs that followed an earlier import.
   for (const int32_t id : {counters.reported_user_id(), counters.reported_group_id()}) {
     if (id != 0 && transaction.has_rule_version(3)) skip_principal_ids(counters, id);
@@ -89,8 +90,10 @@ bool is_imported(const pb::VolumeEntry& existing, const pb::VolumeEntry& exporte
 
 // A volume that the new cell already has, such as its root, stays where it is, unless the lost
 // cell's copy has survived on another store.
-Result<> import_volume(const Transaction& transaction, pb::VolumeEntry entry, bool keeps_existing) {
+Result<> import_volume(const Transaction& transaction, pb::VolumeEntry entry,
+                       const pb::ImportDatabase::Request& request) {
   Database& database = transaction.database;
+  const bool keeps_existing = request.keeps_existing();
   const pb::VolumeEntry* existing = database.volumes.find_by_id(entry.id());
   if (existing && is_imported(*existing, entry)) return {};
   if (const auto* holder = database.volumes.find_by_name(entry.name());
@@ -110,9 +113,11 @@ Result<> import_volume(const Transaction& transaction, pb::VolumeEntry entry, bo
   entry.clear_pending_name();
   entry.set_store_id(existing ? existing->store_id() : 0);
   entry.clear_job();
-  entry.clear_release();
-  entry.clear_release_incarnation();
-  entry.clear_release_snapshot_id();
+  if (!request.keeps_releases() || !transaction.has_rule_version(5)) {
+    entry.clear_release();
+    entry.clear_release_incarnation();
+    entry.clear_release_snapshot_id();
+  }
   erase_elements(*entry.mutable_replicas(), std::mem_fn(&pb::ReplicaEntry::is_temporary));
   const auto replicas = std::exchange(*entry.mutable_replicas(), {});
   if (existing) {
@@ -235,14 +240,14 @@ pb::DatabaseExport select_unknown_records(const Database& database, pb::Database
 }
 
 Result<> import_part(const Transaction& transaction, const pb::DatabaseExport& part,
-                     bool keeps_existing, bool is_complete) {
-  TRY(check_import(transaction, part, keeps_existing));
+                     const pb::ImportDatabase::Request& request, bool is_complete) {
+  TRY(check_import(transaction, part, request.keeps_existing()));
   if (part.cell_incarnation() != 0) start_incarnation(transaction, part);
   for (const pb::Principal& principal : part.principals()) {
     import_principal(transaction.database, principal);
   }
   for (const pb::VolumeEntry& entry : part.volumes())
-    TRY(import_volume(transaction, entry, keeps_existing));
+    TRY(import_volume(transaction, entry, request));
   transaction.database.counters.set_is_import_complete(is_complete);
   transaction.database.allocate_generation();  // File servers ignore a reply without a new index.
   return {};
@@ -255,23 +260,31 @@ Reply<pb::ImportDatabase> execute(const Transaction& transaction,
   Database& database = transaction.database;
   pb::DatabaseCounters& counters = database.counters;
   if (request.keeps_existing() && counters.cell_incarnation() > 1) {
-    TRY(import_part(transaction, select_unknown_records(database, request.part()),
-                    /*keeps_existing=*/true, counters.is_import_complete() || !request.has_more()));
+    TRY(import_part(transaction, select_unknown_records(database, request.part()), request,
+                    counters.is_import_complete() || !request.has_more()));
     return {};
   }
   const uint64_t generation = counters.generation();
   if (request.keeps_existing()) TRY(check_cell_is_new(database, request.part()));
-  TRY(import_part(transaction, request.part(), request.keeps_existing(), !request.has_more()));
+  TRY(import_part(transaction, request.part(), request, !request.has_more()));
   if (request.keeps_existing()) counters.set_import_generation(generation);
   return {};
 }
 
 Reply<pb::SkipLostNumbers> execute(const Transaction& transaction,
-                                   const pb::SkipLostNumbers::Request& /*request*/) {
-  advance_counters(transaction);
-  refuse_tokens_of_lost_users(transaction);
+                                   const pb::SkipLostNumbers::Request& request) {
   pb::DatabaseCounters& counters = transaction.database.counters;
-  counters.set_vouch_generation(counters.generation());
+  const uint64_t previous_generation = counters.generation();
+  advance_counters(transaction);
+  if (request.is_precaution()) {
+    pb::GenerationGap& gap = *counters.add_generation_gaps();
+    gap.set_previous_generation(previous_generation);
+    gap.set_next_generation(counters.generation());
+  } else {
+    refuse_tokens_of_lost_users(transaction);
+    counters.set_vouch_generation(counters.generation());
+    counters.clear_generation_gaps();
+  }
   if (counters.last_volume_id() != 0)  // Otherwise the root volume is still to be created.
     skip_volume_ids(transaction, counters.last_volume_id());
   counters.set_last_user_id(counters.last_user_id() + kSkippedIdCount);

@@ -76,9 +76,23 @@ Result<> prepare_move(const Transaction& transaction, const pb::StartJob::Reques
   return {};
 }
 
+// The nightly check restores a damaged volume from its standby, which the file server verifies.
+// Anything else changes which copy counts, and so can cost the last one.
+Result<> check_restore_role(const Transaction& transaction, const pb::StartJob::Request& request,
+                            const pb::VolumeEntry& entry) {
+  const bool can_be_repair = !has_lost_store(transaction.database, entry) &&
+                             entry.exported_incarnation() == 0 && !entry.standby().is_in_sync() &&
+                             request.lost_standby_term() == 0;
+  if (can_be_repair || transaction.has_role(pb::ROLE_OPERATOR) || !transaction.has_rule_version(5))
+    return {};
+  return make_error(ErrorCode::kAccessDenied, "replacing volume {} needs the operator role",
+                    entry.name());
+}
+
 Result<> prepare_restore(const Transaction& transaction, const pb::StartJob::Request& request,
                          pb::VolumeEntry& entry) {
   Database& database = transaction.database;
+  TRY(check_restore_role(transaction, request, entry));
   if (request.lost_standby_term() != 0 && request.lost_standby_term() == entry.standby_term())
     end_standby_term(entry, database.allocate_generation());
   TRY(check_standby_is_redundant(transaction, entry));

@@ -77,8 +77,11 @@ const pb::VolumeEntry& store_automatic_change(const Transaction& transaction,
                                               pb::VolumeEntry entry) {
   Database& database = transaction.database;
   const uint64_t generation = client::get_original_generation(entry);
+  const auto& gaps = database.counters.generation_gaps();
+  const uint64_t min_current_generation =
+      gaps.empty() ? database.counters.vouch_generation() : gaps.rbegin()->next_generation();
   const bool may_be_obsolete =
-      transaction.awaits_lost_entries() && generation < database.counters.vouch_generation();
+      transaction.awaits_lost_entries() && generation < min_current_generation;
   entry.set_lost_generation(may_be_obsolete ? generation : 0);
   entry.set_generation(database.allocate_generation());
   return database.volumes.put(std::move(entry));

@@ -11,7 +11,9 @@ inline constexpr size_t kMaxBatchSize = 10'000;
 Result<> check_batch_size(size_t item_count);
 // Whether a server that sent `database_id` still follows a lost database.
 bool is_other_database(const Database& database, uint64_t database_id);
-// Whether a server that has seen the position `seen` is ahead of the database.
+// Whether `generation` lies in one of counters.generation_gaps.
+bool is_skipped_generation(const pb::DatabaseCounters& counters, uint64_t generation);
+// Whether a server that has seen the position `seen` knows changes that the database lacks.
 bool has_lost_changes(const pb::DatabaseCounters& counters, const pb::Freshness& seen);
 
 // A copy of the entry of a volume that is not removed, to change and pass to store_volume.

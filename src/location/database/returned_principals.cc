@@ -10,8 +10,10 @@ namespace cellfs::location {
 namespace {
 
 // A rolled-back member can have its former token. Any voter may be needed for the majority, without
-// which no command could enrol it again, so the voters' epochs stay as they are.
-void keep_voter_tokens(const Database& database, pb::Principal& server_user) {
+// which no command could enrol it again, so the voters' epochs stay as they are, and the
+// members ask for that enrolment.
+void keep_voter_tokens(const Transaction& transaction, pb::Principal& server_user) {
+  const Database& database = transaction.database;
   for (const pb::RaftMember& member : database.applied.configuration().members()) {
     auto* epoch =
         find_element(*server_user.mutable_server_epochs(), member.name(), &pb::ServerEpoch::server);
@@ -19,12 +21,17 @@ void keep_voter_tokens(const Database& database, pb::Principal& server_user) {
     const auto* stored =
         find_element(database.directory.find_by_id(server_user.id())->server_epochs(),
                      member.name(), &pb::ServerEpoch::server);
+    if (transaction.has_rule_version(5)) {
+      epoch->set_lost_token_epoch(std::max({epoch->token_epoch(), epoch->lost_token_epoch(),
+                                            stored ? stored->lost_token_epoch() : 0}));
+    }
     epoch->set_token_epoch(stored ? stored->token_epoch() : 0);
     epoch->set_revocation_time_ns(stored ? stored->revocation_time_ns() : 0);
   }
 }
 
-void restore_principal(Database& database, const pb::Principal& returned) {
+void restore_principal(const Transaction& transaction, const pb::Principal& returned) {
+  Database& database = transaction.database;
   auth::Directory& directory = database.directory;
   std::optional<pb::Principal> merged =
       client::merge_principal(directory.find_by_id(returned.id()), returned);
@@ -35,7 +42,7 @@ void restore_principal(Database& database, const pb::Principal& returned) {
   };
   if (is_name_taken()) merged->set_name(make_recovered_name(merged->id()));
   if (is_name_taken()) return;
-  if (PrincipalId{merged->id()} == auth::kServerUser) keep_voter_tokens(database, *merged);
+  if (PrincipalId{merged->id()} == auth::kServerUser) keep_voter_tokens(transaction, *merged);
   // Another server can return a later lost state.
   merged->set_lost_generation(client::get_original_generation(*merged));
   merged->set_generation(database.allocate_generation());
@@ -90,7 +97,7 @@ Reply<pb::ReturnPrincipals> execute(const Transaction& transaction,
     return record.generation() < database.counters.vouch_generation();
   };
   for (const pb::Principal& principal : request.principals()) {
-    if (precedes_vouch(principal)) restore_principal(database, principal);
+    if (precedes_vouch(principal)) restore_principal(transaction, principal);
   }
   if (precedes_vouch(request.token_keys())) restore_token_keys(database, request.token_keys());
   return {};

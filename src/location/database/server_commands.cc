@@ -101,10 +101,17 @@ Result<> check_server_is_stopped(const Transaction& transaction, const std::stri
 
 }  // namespace
 
+bool is_skipped_generation(const pb::DatabaseCounters& counters, uint64_t generation) {
+  return std::ranges::any_of(counters.generation_gaps(), [&](const pb::GenerationGap& gap) {
+    return gap.previous_generation() < generation && generation < gap.next_generation();
+  });
+}
+
 bool has_lost_changes(const pb::DatabaseCounters& counters, const pb::Freshness& seen) {
   return seen.database_id() == counters.database_id() &&
          seen.cell_incarnation() == counters.cell_incarnation() &&
-         seen.applied_index() > counters.generation();
+         (seen.applied_index() > counters.generation() ||
+          is_skipped_generation(counters, seen.applied_index()));
 }
 
 void merge_store(pb::ServerEntry& server, const pb::StoreEntry& reported) {
@@ -148,7 +155,8 @@ Reply<pb::RegisterServer> execute(const Transaction& transaction,
     if (find_element(counters.retired_store_ids(), store.store_id())) store.set_is_retired(true);
   }
   if (has_lost_changes(counters, request.last_position())) {
-    counters.set_generation(request.last_position().applied_index() + 1);
+    counters.set_generation(
+        std::max(counters.generation(), request.last_position().applied_index() + 1));
     TRY(execute(transaction, pb::SkipLostNumbers::Request()));
   }
   erase_elements(*counters.mutable_removed_servers(),

@@ -108,7 +108,8 @@ TEST_F(DatabaseTest, ImportSkipsPrincipalIdsAsAnOutdatedMemberDoes) {
 
 TEST(RecordAuthenticatorTest, AcceptsOnlyUnchangedRecordsOfTheSameDatabase) {
   auto reply = parse_text<pb::FollowPrincipals::Reply>(
-      "freshness {database_id: 1} principals {id: 1000} principals {id: 1001} token_keys {}");
+      "freshness {database_id: 1} principals {id: 1000} principals {id: 1001} "
+      "token_keys {generation: 1}");
   const auth::RecordAuthenticator authenticator({std::string("secret")});
   authenticator.add_macs(reply);
   pb::ReturnPrincipals::Request request;
@@ -119,13 +120,41 @@ TEST(RecordAuthenticatorTest, AcceptsOnlyUnchangedRecordsOfTheSameDatabase) {
 
   pb::ReturnPrincipals::Request checked = request;
   authenticator.remove_invalid_records(reply.freshness(), checked);
-  EXPECT_EQ(checked.ShortDebugString(), "principals { id: 1001 }");
+  EXPECT_EQ(checked.ShortDebugString(),
+            "principals { id: 1000 } principals { id: 1001 } token_keys { generation: 1 }");
   authenticator.remove_invalid_records(parse_text<pb::Freshness>("database_id: 2"),
                                        checked = request);
   EXPECT_EQ(checked.ByteSizeLong(), 0U);
   auth::RecordAuthenticator({std::string("other")})
       .remove_invalid_records(reply.freshness(), checked = request);
   EXPECT_EQ(checked.ByteSizeLong(), 0U);
+
+  request.mutable_principals(0)->clear_authenticated_bytes();
+  request.mutable_principals(1)->mutable_authenticated_bytes()->back() ^= 1;
+  request.mutable_token_keys()->clear_authenticated_bytes();
+  authenticator.remove_invalid_records(reply.freshness(), request);
+  EXPECT_EQ(request.ByteSizeLong(), 0U);
+}
+
+TEST(RecordAuthenticatorTest, AcceptsRecordsOfAnotherSerializationAndOfRelease04) {
+  auto reply =
+      parse_text<pb::FollowPrincipals::Reply>("principals {id: 1000} principals {id: 1001}");
+  // A known field that is stored as an unknown one is serialized last, and parsed into its place.
+  pb::Principal& reordered = *reply.mutable_principals(0);
+  reordered.set_token_epoch(3);
+  pb::Principal::GetReflection()
+      ->MutableUnknownFields(&reordered)
+      ->AddVarint(pb::Principal::kGenerationFieldNumber, 7);
+  const auth::RecordAuthenticator authenticator({std::string("secret")});
+  authenticator.add_macs(reply);
+  reply.mutable_principals(1)->clear_authenticated_bytes();
+
+  pb::ReturnPrincipals::Request request;
+  for (const pb::Principal& principal : reply.principals())
+    ASSERT_TRUE(request.add_principals()->ParseFromString(principal.SerializeAsString()));
+  authenticator.remove_invalid_records(reply.freshness(), request);
+  EXPECT_EQ(request.ShortDebugString(),
+            "principals { id: 1000 generation: 7 token_epoch: 3 } principals { id: 1001 }");
 }
 
 }  // namespace

@@ -1,0 +1,39 @@
+# Which rollbacks leave evidence
+
+The review of the known issues judged the rollback of whole machines impossible to fix, because "the inputs equal those after a power loss". A model that had not written that verdict
+checked it against each case of `test_rollback_without_evidence.py`. **It holds for two of seven cases.**
+
+| Case | Who holds evidence | Judgment |
+|---|---|---|
+| A file server loses its last 20 ms, and the writer has exited | Nobody. The disk and runtime directory are those of an earlier moment, and no report has left the machine | An assumption. Its expected failure is deleted |
+| The same, with the writer's mount still running | The mount's receipts | It was detected already, and now has a test |
+| The same, with an in-sync standby | The standby | A bug of the standby's protocol, and fixed there |
+| All members are rolled back, and new changes precede the start of the file server that saw the lost ones | That server's disk | **A bug.** Fixed, below |
+| The same, and the purge of a volume whose `undelete` was lost falls due first | That server's disk | **A bug.** Fixed with it |
+| Members are rolled back together with their token files | The file servers' copies of the directory | **A bug,** in that nothing said so. The database records the lost epochs, and the cell is unhealthy until those members are enrolled again. Revoking at once [ends the majority](bugs/returned-epochs-end-majority.md) |
+| A snapshot is deleted after the standby's eviction and the last backup, and the disk is lost | Nobody | The recovery point, and an assumption |
+
+## The late file server
+
+A rollback was detected by a server's generation being above the database's. New changes took the same generations and IDs, which hid it.
+
+| Option | Why not |
+|---|---|
+| Refuse changes until every file server has reported | One dead server would block all failovers after each power cut |
+| Proceed as after a vouch whenever one is silent | Every standby would start a new term after a power cut, with nothing lost |
+| Compare Raft terms | A rolled-back member uses the same terms again, and IDs would still be reused |
+| Let the votes carry the command, as for a vouch | Raft does not know which file servers are silent |
+
+**Decision.** A member whose disk is unproven waits 3 s for the file servers, as before. If one is still silent, it commits a *precaution* before any change. So does a member that has seen two others recover without a sync site, since it may be outdated. The database skips IDs and generations,
+and records the gap. Nothing else happens, unless some follower shows a generation inside the gap. That proves a loss, and starts the existing recovery. Until then the follower gets no reply, which
+would overwrite its position. Automatic changes and due purges keep their former generation from the precaution on, and a command now precedes the purges that fall due with it.
+
+**Cost.** IDs skip 100,000, and volume IDs get 13 digits, if a member reboots while a file server is down. A member does not know whether the others' disks are proven, so that includes harmless reboots.
+
+**Wrong guess.** At first only the unproven members took the precaution. With two rolled back and two outdated, a change through an outdated one could still come first.
+
+**What remains an assumption.** If no file server has seen the lost changes, the only evidence can be the log of an intact member that is down. Raft cannot merge that log with a later one, and waiting
+for it would let one dead member stop the database after each power cut. It needs two rolled-back members, and every file server down while the changes are made.
+
+**Test.** In `test_rollback_without_evidence.py`: `test_changes_outlast_a_rollback_while_their_file_server_is_down`, `test_undelete_outlasts_a_rollback_and_the_purge_time_while_its_server_is_down`,
+`test_outdated_members_hide_no_change_of_two_rolled_back_ones`, `test_reboot_beside_a_stopped_file_server_does_not_count_as_a_loss` and `test_cell_is_unhealthy_until_members_with_former_tokens_are_enrolled_again`.

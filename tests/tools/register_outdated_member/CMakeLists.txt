@@ -1,1 +1,0 @@
-cellfs_add_program(cellfs-register-outdated-member cellfs_location_client)
