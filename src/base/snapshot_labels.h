@@ -12,6 +12,7 @@ inline constexpr char kReceivedLabel[] = "received";
 inline constexpr std::string_view kUserLabelPrefix = "user/";
 inline constexpr char kNightlyLabelPrefix[] = "user/nightly-";
 inline constexpr std::string_view kReleaseLabelPrefix = "release/";
+inline constexpr char kRepositoryLabelPrefix[] = "repository/";
 
 // Whether users see the snapshot, as NAME.backup or in OldFiles.
 inline bool is_user_label(std::string_view label) {

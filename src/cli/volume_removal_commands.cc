@@ -44,10 +44,8 @@ class RemoveVolume : public VolumeCommand {
     CO_TRY(co_await await_name_change(context, reply.volume(), NameChange::kNameRemoved));
     int64_t purge_time_ns = reply.volume().purge_time_ns();
     if (purges) {
-      const Result<> result = co_await purge_volume(context, reply.volume());
-      // The backup role may remove a volume but not start its purge, which the database then does.
-      if (!result && result.error().code != ErrorCode::kAccessDenied) CO_TRY(result);
-      if (result) purge_time_ns = get_wall_time_ns();
+      CO_TRY(co_await purge_volume(context, reply.volume()));
+      purge_time_ns = get_wall_time_ns();
     }
     co_return Json{{"retained_until", format_wall_time(purge_time_ns)}};
   }

@@ -25,6 +25,7 @@ struct Restore {
   bool is_full = false;
   bool keeps_replaced = true;
   bool requires_lost = false;
+  bool is_open_to_backup_role = false;
   std::string standby_server;  // Not empty: the snapshots come from `standby` on that server.
   pb::StoredCopyInfo standby;
   google::protobuf::RepeatedPtrField<std::string> content_labels;
@@ -100,6 +101,14 @@ Result<> check_contents_are_lost(const LocalVolume& local) {
                     local.get_name());
 }
 
+// Without the operator role, a caller can fill a new volume, and replace one that this server has
+// found damaged, as the nightly check does from a standby.
+Result<> check_restore_role(const auth::Identity& caller, const Restore& restore) {
+  if (caller.has_role(pb::ROLE_OPERATOR) || restore.is_open_to_backup_role) return {};
+  return make_error(ErrorCode::kAccessDenied, "replacing volume {} needs the operator role",
+                    restore.local->get_name());
+}
+
 uint64_t get_next_incarnation(const LocalVolume& local) {
   const uint64_t stored = local.read_write ? local.read_write.get_facts().get_incarnation() : 0;
   return std::max(stored, client::get_highest_incarnation(*local.entry)) + 1;
@@ -143,6 +152,11 @@ ReplyTask<pb::BeginRestore> begin_restore(std::shared_ptr<Restores> restores, Co
   restore->keeps_replaced = !request.discards_replaced();
   CO_TRY_ASSIGN(restore->local,
                 co_await wait_for_job(context, request.volume_id(), request.job_id()));
+  const StoredCopy& current = restore->local->read_write;
+  restore->is_open_to_backup_role =
+      restore->local->entry->job().creates_volume() ||
+      (restore->keeps_replaced && current.is_usable() && current.get_state().needs_repair());
+  CO_TRY(check_restore_role(call.get_identity(), *restore));
   restore->requires_lost = request.requires_lost();
   restore->standby_server = request.standby_server();
   restore->standby = request.standby();
@@ -161,11 +175,13 @@ ReplyTask<pb::BeginRestore> begin_restore(std::shared_ptr<Restores> restores, Co
 }
 
 Result<std::shared_ptr<Restore>> find_restore(Restores& restores, Context& context,
-                                              const auto& request) {
+                                              const rpc::Call& call, const auto& request) {
   TRY(context.claims.renew_claim(VolumeId{request.volume_id()}, request.fencing_number()));
   const auto found = restores.find(request.fencing_number());
-  if (found != restores.end()) return found->second;
-  return make_error(ErrorCode::kFenced, "claim {} is not a restore's", request.fencing_number());
+  if (found == restores.end())
+    return make_error(ErrorCode::kFenced, "claim {} is not a restore's", request.fencing_number());
+  TRY(check_restore_role(call.get_identity(), *found->second));
+  return found->second;
 }
 
 Result<StoredCopy> create_temporary_copy(Context& context, const LocalVolume& local) {
@@ -302,8 +318,8 @@ Task<Result<>> store_chunk(Context& context, Restore& restore, std::string chunk
 // Replies before the chunk is stored, so that the next one travels meanwhile. The next call
 // reports a failure.
 ReplyTask<pb::WriteRestore> write_restore(std::shared_ptr<Restores> restores, Context& context,
-                                          rpc::Call& /*call*/, pb::WriteRestore::Request request) {
-  CO_TRY_ASSIGN(const auto restore, find_restore(*restores, context, request));
+                                          rpc::Call& call, pb::WriteRestore::Request request) {
+  CO_TRY_ASSIGN(const auto restore, find_restore(*restores, context, call, request));
   if (restore->is_copying_snapshots) co_return make_busy_error(50ms, "snapshots are being copied");
   const ScopeGuard lock = co_await restore->lock.acquire_permit(context.loop);
   CO_TRY(restore->status);
@@ -347,7 +363,7 @@ Task<Result<>> publish_restore(Context& context, Restore& restore) {
 ReplyTask<pb::CommitRestore> commit_restore(std::shared_ptr<Restores> restores, Context& context,
                                             rpc::Call& call, pb::CommitRestore::Request request) {
   call.mark_parked();
-  CO_TRY_ASSIGN(const auto restore, find_restore(*restores, context, request));
+  CO_TRY_ASSIGN(const auto restore, find_restore(*restores, context, call, request));
   const ScopeGuard lock = co_await restore->lock.acquire_permit(context.loop);
   const Result<> published = co_await publish_restore(context, *restore);
   context.claims.release_claim(restore->local->id, request.fencing_number());

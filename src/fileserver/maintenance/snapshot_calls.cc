@@ -23,6 +23,25 @@ Result<> validate_label(std::string_view label) {
   return {};
 }
 
+// Without the operator role, a caller moves or removes only the labels that backups set.
+Result<> check_label_role(const auth::Identity& caller, std::string_view label) {
+  if (caller.has_role(pb::ROLE_OPERATOR) || label.starts_with(kRepositoryLabelPrefix)) return {};
+  return make_error(ErrorCode::kAccessDenied, "changing snapshot '{:.64}' needs the operator role",
+                    label);
+}
+
+Result<> check_clone_role(const auth::Identity& caller, const pb::CloneVolumes::Request& request) {
+  const std::string& prefix = request.pruned_label_prefix();
+  const bool prunes_nightly = prefix == kNightlyLabelPrefix && request.retained_label_count() > 0;
+  if (!prefix.empty() && !prunes_nightly) TRY(check_label_role(caller, prefix));
+  if (request.requires_new_labels()) return {};
+  for (const std::string& label : request.labels()) {
+    if (label != kBackupLabel && !(prunes_nightly && label.starts_with(prefix)))
+      TRY(check_label_role(caller, label));
+  }
+  return {};
+}
+
 Result<> apply_tool_labels(volume::Transaction& transaction, const LabelChanges& changes) {
   for (const auto& [label, snapshot] : changes) TRY(validate_label(label));
   TRY(apply_label_changes(transaction, changes));
@@ -135,6 +154,7 @@ Task<> clone_volume(Context& context, const std::string& holder, CloneRequestPtr
 ReplyTask<pb::CloneVolumes> clone_volumes(Context& context, rpc::Call& call,
                                           pb::CloneVolumes::Request request) {
   CO_TRY(check_batch_size(request.volume_ids_size()));
+  CO_TRY(check_clone_role(call.get_identity(), request));
   pb::CloneVolumes::Reply reply;
   for (const uint64_t volume_id : request.volume_ids())
     reply.add_results()->set_volume_id(volume_id);
@@ -164,6 +184,8 @@ Task<> set_label(Context& context, const std::string& holder, const pb::Snapshot
 ReplyTask<pb::SetSnapshotLabels> set_labels(Context& context, rpc::Call& call,
                                             pb::SetSnapshotLabels::Request request) {
   CO_TRY(check_batch_size(request.labels_size()));
+  for (const pb::SnapshotLabel& label : request.labels())
+    CO_TRY(check_label_role(call.get_identity(), label.label()));
   pb::SetSnapshotLabels::Reply reply;
   while (reply.errors_size() < request.labels_size()) reply.add_errors();
   co_await run_concurrently(request.labels_size(), kCommitConcurrency, [&](size_t index) {
