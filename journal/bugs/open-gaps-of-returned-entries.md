@@ -24,4 +24,4 @@ Server registrations, the member set and audit records are not returned.
 
 **Cost.** 18 bytes for each record of the directory. After a power cut with one file server down, changes start up to 3 s later. One full read of the directory by each node after a vouch.
 
-**Test.** `test_rollback_without_evidence.py` and `returned_principals_test.cc`. The expected failure is `test_volume_outlasts_a_rollback_while_its_file_server_is_down`.
+**Test.** `test_rollback_without_evidence.py` and `returned_principals_test.cc`. The case of a file server that is down was [fixed later](../rollback-evidence.md).

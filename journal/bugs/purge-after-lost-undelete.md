@@ -13,7 +13,7 @@ Commands of earlier versions replay as before, and all members apply the former 
 
 **Rejected.** The file server could recognize the job by `removal_generation` and fail it. But the database repeats a failed purge after an hour, and a file server may not undelete.
 
-**Limits.** An undelete that no server of the volume has received is lost with the members that held it. A rollback is not covered if the purge falls due before a member has detected it.
+**Limits.** An undelete that no server of the volume has received is lost with the members that held it. A rollback is [covered since rule version 5](../rollback-evidence.md).
 
 **Cost.** A new rule version. After a vouch, a purge waits while the volume's server holds a later entry that names an unregistered server, or has handed the volume to a server that is down.
 By reading, `job cancel` then makes the purge proceed.

@@ -1,4 +1,4 @@
-# A member's restart drops the deferred users (open)
+# A member's restart drops the deferred users
 
 Found by reading, as a cost of [an earlier fix](returned-users-dropped-before-members-register.md), and then reproduced on a cell.
 
@@ -7,7 +7,7 @@ The user stays missing, and the revoked token is valid. Without the restart, bot
 
 **Cause.** The member acknowledges the returned records, but keeps them only in memory. The file server then follows the database, and does not return them again.
 
-**No fix was tried.** The log cannot hold the records, because a member of 0.3.0 exits at that command. So a fix needs a new file on the member, or a protocol in which
-the file server keeps the lost records apart from its copy until they are logged. Both change a stored format.
+**Fix.** The deferral is deleted, and [members from before 0.4 are refused](../oldest-supported-release.md). Returned records are logged at once. Keeping them for an old member would have
+needed a new stored format, because it exits at that command.
 
-**Test.** `test_rollback_without_evidence.py::test_deferred_users_outlast_the_restart_of_a_member`, expected to fail.
+**Test.** Its test imitated a member of 0.3.0, and was deleted with the mechanism. `test_revocations_outlast_the_rollback_of_all_members` covers the one path that is left.

@@ -13,7 +13,7 @@ which the read-only copies still held, with the current contents.
 
 **Cost.** One call to each read-only copy, for at most 5 s. If none answers, the contents are released as before, so all file servers must run, as the manual says.
 
-**Still open.** The independent test of this fix found that a copy on a server that the export does not name is not asked (an expected failure). If only a lagging copy answers,
-the entry gets its older release, and the newer copy keeps serving its own until the next release. The fix stays, since both cases released the drafts before.
+**Second fix.** A copy on a server that the export did not name was not asked, and a lagging one could answer alone. [The tool now asks every registered server](../restores-and-releases.md#after-the-loss-of-the-database)
+before the import, which replaces the first fix.
 
 **Test.** `test_restored_releases.py::test_release_outlasts_the_loss_of_its_source_and_then_of_the_database`.

@@ -11,9 +11,10 @@ That also revived the former token of a member that still had its new one, as a 
 
 **Failed attempt.** Omitting them only if the other voters were no majority. Its independent test lost the majority with two reports of one epoch each, and with a voter that was down.
 
-**Still open.** The former token of a member that is down, or was rolled back with its token file, stays valid until the member is enrolled again. The latter uses that very token, and would have to replace it in its running processes first. `test_former_token_of_a_member_stays_revoked_after_a_rollback` is an expected failure.
+**Second fix.** The former token of a member that is down, or was rolled back with its token file, stays valid until the member is enrolled again: the latter uses that very token. Under rule version 5
+the database records the returned epoch, the members report a problem until that enrolment, and the enrolment exceeds the recorded epoch.
 
-**Also open.** The test of the members' own revocation showed its cost: it has the current time, so it also covers a token that `cell init` wrote after the lost enrolment.
-An earlier time would need a new rule of the state machine. The fix stays, since a revoked token that works is worse. `test_offline_token_from_after_a_lost_enrolment_stays_valid` is an expected failure.
+**Third fix.** A member's own revocation had the current time, so it also covered a token that `cell init` had written after the lost enrolment. It now has the time of the member's token
+(`test_offline_token_from_after_a_lost_enrolment_stays_valid`).
 
 **Test.** `test_rollback_without_evidence.py::test_lost_enrolments_of_members_do_not_end_the_majority` and `test_member_with_its_new_token_revokes_the_former_one_after_a_rollback`, `ReturnedPrincipalsTest.ReturnedEpochsRevokeNoTokenOfAVoter`.

@@ -12,4 +12,4 @@ Found by the independent test of [the rule versions](mixed-members-diverge-after
 
 **Cost.** After a vouch with a member of 0.3.0, the file servers follow the directory up to 3 s later. Deferred records are in one member's memory: they take effect only when the last member has registered, and [a restart before that drops them](restart-drops-deferred-users.md).
 
-**Test.** `test_rollback_without_evidence.py::test_users_outlast_a_rollback_to_before_the_upgrade_of_a_member`.
+**Since 0.5.0** no record is deferred, and the test is [deleted with that mechanism](restart-drops-deferred-users.md).

@@ -1,4 +1,4 @@
-# A machine that was rolled back as a whole went unnoticed (partly fixed)
+# A machine that was rolled back as a whole went unnoticed
 
 Found by a review of the project's own records.
 
@@ -21,4 +21,4 @@ likewise equal four members that lost power. Only other machines can tell the di
 
 **Cost.** Up to 50 small calls a second from each file server to each member. After a power cut with one member down, the others recover in 3 s instead of 1 s.
 
-**Test.** `test_rollback_without_evidence.py`. Its expected failure is the last 20 ms.
+**Test.** `test_rollback_without_evidence.py`. [A later check](../rollback-evidence.md) fixed the case of a late file server, and made the last 20 ms an assumption.

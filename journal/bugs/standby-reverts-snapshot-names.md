@@ -14,7 +14,7 @@ earlier version was deleted. Names at the restored version go to a snapshot of t
 **Second fix.** If no file had changed between a snapshot and the backup, its deletion could not be told from its creation after that backup, and it came back. The entry now also records the volume's
 epoch, which an eviction raises. A standby with a lower epoch predates the list. An idle volume gets one entry without data after each eviction.
 
-**Limits.** No surviving disk records a deletion after both the eviction and the last backup (`test_recovery_omits_a_snapshot_that_was_deleted_after_the_backup`, an expected failure).
+**Limits.** No surviving disk records a deletion after both the eviction and the last backup (`test_recovery_has_the_snapshots_of_its_recovery_point`).
 The database, the repository and the standby are then the same as without the deletion, so no recovery can tell. A fix needs a new record in the location database, and would
 make `delete-snapshot` depend on a majority. Dropping all of the standby's names instead would lose snapshots that were never deleted. Neither was built.
 Snapshots of the versions between the standby's and the backup's are lost with the disk, as without a standby.

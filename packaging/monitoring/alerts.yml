@@ -112,6 +112,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The nightly run of {{ $labels.node }} left volumes out"
+      - alert: CellfsVolumesWithoutBackup
+        expr: |
+          min by (cell) (sum by (cell, shard_count) (
+            min by (cell, shard_count, shard_index) (cellfs_nightly_omitted_volumes))) > 0
+        for: 2h
+        labels: {severity: critical}
+        annotations:
+          summary: "No backup host's last nightly run has backed up {{ $value }} volumes"
       - alert: CellfsUnrepairedDamage
         expr: cellfs_nightly_damaged_volumes > 0
         labels: {severity: critical}

@@ -8,6 +8,7 @@
 #include "location_client/identity_calls.h"
 #include "maintenance/export_update.h"
 #include "maintenance/partitions.h"
+#include "maintenance/release_copies.h"
 
 namespace cellfs::cli {
 namespace {
@@ -103,6 +104,7 @@ Task<Result<>> import_updated_database(Context& context, Tool& tool, pb::Databas
                     "retired",
                     uncertain_names.front()));
   }
+  CO_TRY(co_await apply_surviving_releases(tool, database));
   CO_TRY(co_await client::import_database(context.location, std::move(database),
                                           tool.get_deadline(1h)));
   CO_TRY_ASSIGN(const auto entries,

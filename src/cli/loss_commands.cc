@@ -6,6 +6,8 @@
 #include "cli/file_server_calls.h"
 #include "cli/volume_calls.h"
 #include "maintenance/promotion.h"
+#include "maintenance/release_copies.h"
+#include "maintenance/released_mount_points.h"
 #include "maintenance/stored_copies.h"
 
 namespace cellfs::cli {
@@ -27,7 +29,7 @@ class PromoteVolume : public ToolCommand {
   Task<Result<>> run_tool(Context& context, Tool& tool) override {
     CO_TRY_ASSIGN(const pb::VolumeEntry entry, co_await find_volume(context, name_));
     CO_TRY(co_await find_newest_copy(tool, entry));
-    if (server_.empty()) server_ = sources_.front();
+    if (server_.empty()) server_ = source_.servers.front();
     // On another server, the database requires that the old store is retired.
     if (server_ == entry.server()) {
       CO_TRY_ASSIGN(const auto current, co_await fetch_local_volume(tool, server_, entry));
@@ -35,75 +37,43 @@ class PromoteVolume : public ToolCommand {
         co_return make_error(ErrorCode::kExists, "volume {} is not offline on {}", name_, server_);
       }
     }
-    const auto request = make_dump_request(entry, /*is_standby=*/release_ == 0);
-    CO_TRY_ASSIGN(const auto report, co_await maintenance::promote_volume(
-                                         tool, entry, server_, sources_, request, standby_));
+    CO_TRY_ASSIGN(const auto report,
+                  co_await maintenance::promote_volume(tool, entry, server_, source_.servers,
+                                                       source_.request, standby_));
     print_result({{"name", name_},
                   {"server", server_},
-                  {"source_release", release_},
+                  {"source_release", source_.release},
                   {"replaced_volume", report.replaced_volume_name}},
                  context.options.prints_json);
     co_return maintenance::check_no_damage(report.damaged_bytes);
   }
 
-  static pb::OpenDump::Request make_dump_request(const pb::VolumeEntry& entry, bool is_standby) {
-    pb::OpenDump::Request request;
-    request.set_volume_id(entry.id());
-    request.set_is_replica(!is_standby);
-    request.set_is_standby(is_standby);
-    return request;
-  }
-
-  static Task<Result<pb::StreamHeader>> fetch_release_header(Tool& tool,
-                                                             const pb::VolumeEntry& entry,
-                                                             std::string server) {
-    CO_TRY_ASSIGN(const auto opened,
-                  co_await tool.call<pb::OpenDump>(
-                      server, make_dump_request(entry, /*is_standby=*/false), kProbeTimeout));
-    stream::Decoder decoder;
-    decoder.add_bytes(opened.chunk());
-    const auto record = decoder.read_record().value_or(std::nullopt).value_or(pb::StreamRecord());
-    co_return record.header();
-  }
-
   Task<Result<>> find_newest_copy(Tool& tool, const pb::VolumeEntry& entry) {
-    for (const pb::ReplicaEntry& replica : entry.replicas()) {
-      const auto copy = co_await fetch_local_volume(tool, replica.server(), entry, true);
-      if (!copy || copy->state() != pb::VOLUME_STATE_ONLINE ||
-          copy->release() < std::max<uint64_t>(release_, 1))
-        continue;
-      if (copy->release() > release_) sources_.clear();
-      sources_.push_back(replica.server());
-      release_ = copy->release();
+    // The database protects a standby that is in sync.
+    if ((entry.has_standby() || entry.has_former_standby()) && !entry.standby().is_in_sync()) {
+      CO_TRY_ASSIGN(standby_, co_await maintenance::find_standby_copy(tool, entry));
     }
-    if (entry.has_standby() || entry.has_former_standby())
-      CO_TRY(co_await prefer_newer_standby(tool, entry));
-    if (!sources_.empty()) co_return {};
-    co_return make_error(ErrorCode::kUnavailable,
-                         "no read-only copy or out-of-sync standby of volume {} answers", name_);
-  }
-
-  Task<Result<>> prefer_newer_standby(Tool& tool, const pb::VolumeEntry& entry) {
-    if (entry.standby().is_in_sync()) co_return {};  // The database protects it.
-    CO_TRY_ASSIGN(const auto standby, co_await maintenance::find_standby_copy(tool, entry));
-    if (!standby) co_return {};
-    standby_ = standby;
-    if (release_ != 0) {
-      CO_TRY_ASSIGN(const auto released,
-                    co_await fetch_release_header(tool, entry, sources_.front()));
-      if (std::is_lt(maintenance::compare_with_stream(standby->copy, released))) co_return {};
+    const auto position =
+        standby_ ? maintenance::get_position(standby_->copy) : maintenance::VolumePosition();
+    CO_TRY_ASSIGN(const auto release,
+                  co_await maintenance::find_newer_release(tool, entry, position));
+    if (release) {
+      source_ = *release;
+    } else if (standby_) {
+      source_.servers = {standby_->server};
+      source_.request.set_volume_id(entry.id());
+      source_.request.set_is_standby(true);
+    } else {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "no read-only copy or out-of-sync standby of volume {} answers", name_);
     }
-    sources_ = {standby->server};
-    release_ = 0;
     co_return {};
   }
 
-  static constexpr Duration kProbeTimeout = 5s;
   std::string name_;
   std::string server_;
-  std::vector<std::string> sources_;  // The servers that have the newest contents.
+  maintenance::ReleaseSource source_;  // With release 0, the standby.
   std::optional<maintenance::ServerCopy> standby_;
-  uint64_t release_ = 0;  // 0: the source is a standby.
 };
 
 class AcceptLoss : public ToolCommand {
@@ -118,7 +88,8 @@ class AcceptLoss : public ToolCommand {
 
   Task<Result<>> run_tool(Context& context, Tool& tool) override {
     CO_TRY_ASSIGN(const pb::VolumeEntry entry, co_await find_volume(context, name_));
-    CO_TRY(co_await check_has_loss(tool, entry));
+    CO_TRY_ASSIGN(const auto volume, co_await fetch_local_volume(tool, entry.server(), entry));
+    CO_TRY(co_await check_has_loss(tool, entry, volume));
     CO_TRY_ASSIGN(const auto started,
                   co_await maintenance::start_restore_job(tool, entry, entry.server()));
     pb::AcceptLoss::Request request;
@@ -144,11 +115,13 @@ class AcceptLoss : public ToolCommand {
       log_warning("the log of {} lists {} further ranges", entry.server(),
                   reply->omitted_range_count());
     }
-    co_return co_await maintenance::finish_restore(tool, started);
+    CO_TRY(co_await maintenance::finish_restore(tool, started));
+    co_return co_await maintenance::restore_released_mount_points(
+        tool, started, {.incarnation = volume.incarnation(), .snapshot_id = volume.epoch() - 1});
   }
 
-  Task<Result<>> check_has_loss(Tool& tool, const pb::VolumeEntry& entry) const {
-    CO_TRY_ASSIGN(const auto volume, co_await fetch_local_volume(tool, entry.server(), entry));
+  Task<Result<>> check_has_loss(Tool& tool, const pb::VolumeEntry& entry,
+                                const pb::LocalVolume& volume) const {
     if (volume.state() == pb::VOLUME_STATE_OFFLINE)
       co_return co_await check_keeps_standby(tool, entry, volume);
     pb::CheckVolumes::Request request;

@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "base/log.h"
 #include "base/periodic_thread.h"
 #include "cli/tool_command.h"
 #include "maintenance/abandon.h"
@@ -48,6 +49,13 @@ Json to_json(const CheckReport& report) {
       }
     }
   }
+  return json;
+}
+
+Json to_json(const std::vector<ShardOmissions>& shards) {
+  Json json = Json::array();
+  for (const ShardOmissions& shard : shards)
+    json.push_back({{"count", shard.count}, {"first_volumes", shard.first_names}});
   return json;
 }
 
@@ -99,9 +107,17 @@ class RunBackup : public ToolCommand {
   }
 
   Task<Result<>> run_tool(Context& context, Tool& tool) override {
-    CO_TRY_ASSIGN(const VolumeSelection selection, selection_.load_selection());
+    CO_TRY_ASSIGN(VolumeSelection selection, selection_.load_selection());
     CO_TRY_ASSIGN(const auto repository,
                   open_repository(context.options, directory_, /*may_create=*/true));
+    // A recovery looks for each volume's newest dump only in the repository of its shard.
+    selection.shard = read_nightly_shard(*repository);
+    if (selection.shard.count > 1 && !selection.names) {
+      log_warning(
+          "this repository holds only shard {} of {}: run the command on the other backup hosts "
+          "too",
+          selection.shard.index, selection.shard.count);
+    }
     CO_TRY_ASSIGN(const BackupReport report,
                   co_await run_backup(tool, *repository, {.selection = selection},
                                       make_progress_callback("Volumes")));
@@ -272,6 +288,7 @@ class RunNightly : public ToolCommand {
                          {kNextScrubDayKey, today + (check.sweep.failures.empty() ? 1 : 0)},
                          {"shard_index", config.shard.index},
                          {"shard_count", config.shard.count},
+                         {"omitted_by_shard", to_json(backup.sweep.omissions)},
                          {"pruned_count", pruned.dump_count},
                          {"repository_problems", problems}};
     CO_TRY(write_repository_file(config.repository / kNightlyReportFile, format_json(report)));

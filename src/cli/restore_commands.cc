@@ -8,6 +8,7 @@
 #include "base/units.h"
 #include "cli/database_import.h"
 #include "cli/tool_command.h"
+#include "maintenance/backup.h"
 #include "maintenance/database_backup.h"
 #include "maintenance/recovery.h"
 
@@ -33,20 +34,6 @@ void print_restore(const RestoreTarget& target, const RestoreReport& report, boo
   if (report.snapshot_problem.empty()) return;
   fmt::print("Only that volume has the earlier snapshots that could not be copied: {}\n",
              escape_text(report.snapshot_problem));
-}
-
-// All volumes, unless the report of the last nightly run names a shard.
-Shard read_nightly_shard(const Repository& repository) {
-  const Json report =
-      Json::parse(read_file(repository.get_directory() / kNightlyReportFile).value_or(""), nullptr,
-                  /*allow_exceptions=*/false);
-  const auto index = report.find("shard_index");
-  const auto count = report.find("shard_count");
-  if (index == report.end() || count == report.end() || !index->is_number_unsigned() ||
-      !count->is_number_unsigned() || *index >= *count) {
-    return {};
-  }
-  return {.index = *index, .count = *count};
 }
 
 class RestoreCommand : public ToolCommand {
@@ -215,7 +202,7 @@ class RestoreLostVolumes : public RepositoryRestoreCommand {
                   {"failed_count", report.failures.size()},
                   {"failures", to_json(report.failures)}},
                  context.options.prints_json);
-    co_return check_no_problems(report.failures.size(), "volumes that are not restored");
+    co_return check_no_problems(report.failures.size(), "volumes that are not completely restored");
   }
 
   Task<Result<>> restore_database(Context& context, Tool& tool, const Repository& repository) {
@@ -223,7 +210,7 @@ class RestoreLostVolumes : public RepositoryRestoreCommand {
     CO_TRY_ASSIGN(options_.unexported_volumes,
                   list_unexported_volumes(repository, database, options_.time_ns));
     CO_TRY_ASSIGN(purged_entries_, co_await erase_purged_volumes(tool, repository, database));
-    options_.replicated_volume_ids = list_released_volumes(repository, database, options_.time_ns);
+    options_.released_volumes = list_released_volumes(repository, database, options_.time_ns);
     co_return co_await import_updated_database(context, tool, std::move(database));
   }
 

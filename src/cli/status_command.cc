@@ -9,6 +9,7 @@
 #include "cli/cell_survey.h"
 #include "cli/output.h"
 #include "cli/volume_calls.h"
+#include "supervisor/backup_coverage.h"
 
 namespace cellfs::cli {
 namespace {
@@ -118,6 +119,25 @@ void add_stalled_jobs(const pb::ListJobs::Reply& jobs, const auto& add_problem) 
               "see `cellfs job list`");
 }
 
+void add_uncovered_volumes(const CellSurvey& survey, const auto& add_problem) {
+  std::vector<pb::NightlyReport> reports;
+  reports.reserve(survey.nodes.size());
+  for (const auto& [name, node] : survey.nodes)
+    reports.push_back(node.supervisor.nightly().report());
+  for (const pb::ShardCoverage& shard : supervisor::find_uncovered_shards(reports)) {
+    const bool has_more = std::cmp_greater(shard.omitted_count(), shard.omitted_volumes_size());
+    add_problem(
+        fmt::format("volumes that no host's last nightly run backed up ({}): {}{}",
+                    shard.omitted_count(), fmt::join(shard.omitted_volumes(), ", "),
+                    has_more ? " ..." : ""),
+        shard.shard_count() == 1
+            ? "find the reasons in the repository's report.json, and repeat the run"
+            : fmt::format("complete a nightly run on a backup host with shard_index = {} and "
+                          "shard_count = {}",
+                          shard.shard_index(), shard.shard_count()));
+  }
+}
+
 // A problem that several nodes report appears once.
 Json describe_problems(const CellSurvey& survey) {
   Json problems = Json::array();
@@ -136,6 +156,7 @@ Json describe_problems(const CellSurvey& survey) {
                 "start a new cell's first file server, or run `cellfs volume create root.cell`");
   }
   if (survey.jobs) add_stalled_jobs(*survey.jobs, find_or_add);
+  add_uncovered_volumes(survey, find_or_add);
   for (const auto& [name, node] : survey.nodes) {
     for (const pb::Problem& problem : node.status.problems()) {
       find_or_add(problem.description(), problem.remedy())["nodes"].push_back(name);

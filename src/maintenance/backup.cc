@@ -1,5 +1,6 @@
 #include "maintenance/backup.h"
 
+#include <nlohmann/json.hpp>
 #include <ranges>
 
 #include "base/checksum.h"
@@ -341,6 +342,19 @@ class Backup : public VolumeVisitor {
 };
 
 }  // namespace
+
+Shard read_nightly_shard(const Repository& repository) {
+  const auto report = nlohmann::json::parse(
+      read_file(repository.get_directory() / kNightlyReportFile).value_or(""), nullptr,
+      /*allow_exceptions=*/false);
+  const auto index = report.find("shard_index");
+  const auto count = report.find("shard_count");
+  if (index == report.end() || count == report.end() || !index->is_number_unsigned() ||
+      !count->is_number_unsigned() || *index >= *count) {
+    return {};
+  }
+  return {.index = *index, .count = *count};
+}
 
 Task<Result<BackupReport>> run_backup(Tool& tool, const Repository& repository,
                                       BackupOptions options, ProgressCallback on_progress) {

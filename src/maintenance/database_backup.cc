@@ -1,6 +1,7 @@
 #include "maintenance/database_backup.h"
 
 #include <ranges>
+#include <set>
 
 #include "base/checksum.h"
 #include "base/log.h"
@@ -103,21 +104,25 @@ Result<pb::DatabaseExport> read_database(const Repository& repository, int64_t t
   return database;
 }
 
-std::set<uint64_t> list_released_volumes(const Repository& repository,
-                                         const pb::DatabaseExport& database, int64_t time_ns) {
+std::map<uint64_t, pb::VolumeEntry> list_released_volumes(const Repository& repository,
+                                                          const pb::DatabaseExport& database,
+                                                          int64_t time_ns) {
   // An export that precedes the end of a cell's restore lacks the releases that are still to come.
   const auto lost = read_lost_database(repository, time_ns).value_or(pb::DatabaseExport());
-  std::set<uint64_t> earlier_ids;
+  std::map<uint64_t, const pb::VolumeEntry*> earlier_entries;
   for (const pb::VolumeEntry& entry : lost.volumes()) {
-    if (!entry.replicas().empty() && entry.release() != 0) earlier_ids.insert(entry.id());
+    if (!entry.replicas().empty() && entry.release() != 0) earlier_entries[entry.id()] = &entry;
   }
-  std::set<uint64_t> ids;
+  std::map<uint64_t, pb::VolumeEntry> entries;
   for (const pb::VolumeEntry& entry : database.volumes()) {
-    const bool is_released = entry.release() != 0 || entry.exported_incarnation() != 0 ||
-                             earlier_ids.contains(entry.id());
-    if (is_released && !entry.replicas().empty()) ids.insert(entry.id());
+    if (entry.replicas().empty()) continue;
+    if (entry.release() == 0 && earlier_entries.contains(entry.id())) {
+      entries[entry.id()] = *earlier_entries.at(entry.id());
+    } else if (entry.release() != 0 || entry.exported_incarnation() != 0) {
+      entries[entry.id()] = entry;
+    }
   }
-  return ids;
+  return entries;
 }
 
 Result<std::vector<pb::DumpEntry>> list_unexported_volumes(const Repository& repository,

@@ -1,7 +1,7 @@
 // Exports of the location database in a repository.
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "maintenance/repository.h"
 #include "maintenance/tool.h"
@@ -22,10 +22,11 @@ Task<Result<uint64_t>> check_not_awaiting_restore(Tool& tool, const Repository& 
 // The newest export that was made no later than `time_ns`. Blocks.
 Result<pb::DatabaseExport> read_database(const Repository& repository, int64_t time_ns);
 
-// The volumes of `database`, the export as of `time_ns`, whose read-only copies need a release.
-// Blocks.
-std::set<uint64_t> list_released_volumes(const Repository& repository,
-                                         const pb::DatabaseExport& database, int64_t time_ns);
+// The volumes of `database`, the export as of `time_ns`, whose read-only copies need a release,
+// each with the last entry that has recorded one. Blocks.
+std::map<uint64_t, pb::VolumeEntry> list_released_volumes(const Repository& repository,
+                                                          const pb::DatabaseExport& database,
+                                                          int64_t time_ns);
 
 // The dumps, as of `time_ns`, of the volumes that were created after `database`, the export of that
 // time. Blocks.

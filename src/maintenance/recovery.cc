@@ -5,6 +5,9 @@
 #include "base/repeated_field.h"
 #include "base/units.h"
 #include "maintenance/partitions.h"
+#include "maintenance/promotion.h"
+#include "maintenance/release_copies.h"
+#include "maintenance/released_mount_points.h"
 #include "maintenance/snapshot_names.h"
 #include "maintenance/stored_copies.h"
 
@@ -122,6 +125,23 @@ bool is_newer_than_chain(const pb::StoredCopyInfo& copy, const Repository& repos
   return std::is_gt(compare_with_stream(copy, record.header()));
 }
 
+// The volume's version in the release of `exported`, if its last dump of that incarnation has
+// exactly those contents. Blocks.
+Result<std::optional<uint64_t>> find_released_version(const Repository& repository,
+                                                      const pb::VolumeEntry& exported,
+                                                      int64_t time_ns) {
+  TRY_ASSIGN(History history, repository.get_catalog().list_volume_dumps(exported.id()));
+  std::erase_if(history, [&](const pb::DumpEntry& dump) {
+    return dump.incarnation() != exported.release_incarnation();
+  });
+  const pb::DumpEntry* dump = find_dump_as_of(history, time_ns);
+  if (dump == nullptr || dump->snapshot_id() != exported.release_snapshot_id()) return std::nullopt;
+  TRY_ASSIGN(const Chain chain, find_any_chain(history, dump->state_id()));
+  TRY_ASSIGN(const auto source, repository.open_chain(chain));
+  TRY_ASSIGN(const auto record, source->read_record());
+  return record.value_or(pb::StreamRecord()).header().snapshot().volume_version();
+}
+
 Task<Result<RestoreReport>> restore_from_standby(Tool& tool, RestoreTarget target) {
   const std::string& server = target.standby->server;
   const pb::VolumeEntry& entry = *target.expected_entry;
@@ -188,7 +208,7 @@ class ServerRecovery {
   }
 
   bool needs_release(const pb::VolumeEntry& entry) const {
-    return entry.release() == 0 && options_.replicated_volume_ids.contains(entry.id());
+    return entry.release() == 0 && options_.released_volumes.contains(entry.id());
   }
 
   // An earlier run may have stopped between the restore and the release.
@@ -256,8 +276,28 @@ class ServerRecovery {
     } else if (may_have_lost_release(entry)) {
       CO_TRY(co_await renew_lost_release(tool_, id));
     }
-    if (needs_release(entry)) CO_TRY(co_await tool_.release_volume(id));
+    if (needs_release(entry)) CO_TRY(co_await repeat_exported_release(id));
     co_return {};
+  }
+
+  // No copy has the release. Any contents but its own may be drafts.
+  Task<Result<>> repeat_exported_release(VolumeId id) {
+    CO_TRY_ASSIGN(const auto lookup,
+                  co_await tool_.get_location().lookup_volume(
+                      id, client::Consistency::kLinearizable, tool_.get_deadline()));
+    const pb::VolumeEntry& entry = lookup.volume();
+    CO_TRY_ASSIGN(auto volumes,
+                  co_await list_read_write_volumes(tool_, entry.server(), {entry.id()}));
+    CO_TRY_ASSIGN(const auto released_version, co_await tool_.run_on_worker([&] {
+      return find_released_version(repository_, options_.released_volumes.at(entry.id()),
+                                   options_.time_ns);
+    }));
+    if (volumes[entry.id()].volume_version() == released_version)
+      co_return co_await tool_.release_volume(id);
+    co_return make_error(ErrorCode::kNotFound,
+                         "it is restored, but its release is lost and it may have unreleased "
+                         "changes: check it, and run `cellfs volume release {}`",
+                         entry.name());
   }
 
   // False if the volume serves. An error if it does not, but its contents may still exist.
@@ -290,6 +330,20 @@ class ServerRecovery {
                           format_wall_time(dump->time_ns())));
   }
 
+  // False if no release is newer than `position`, or the operator has asked for an older state.
+  Task<Result<bool>> restore_from_newer_release(const RestoreTarget& target,
+                                                VolumePosition position) {
+    if (options_.time_ns != INT64_MAX) co_return false;
+    const pb::VolumeEntry& entry = *target.expected_entry;
+    CO_TRY_ASSIGN(const auto source, co_await find_newer_release(tool_, entry, position));
+    if (!source) co_return false;
+    CO_TRY_ASSIGN(const RestoreReport report,
+                  co_await promote_volume(tool_, entry, target.server, source->servers,
+                                          source->request, target.standby));
+    CO_TRY(check_no_damage(report.damaged_bytes));
+    co_return true;
+  }
+
   Task<Result<>> restore_entry(const pb::VolumeEntry& entry) {
     if (!options_.current_shard.contains(entry.id()))
       CO_TRY(co_await tool_.run_on_worker([&] { return refuse_other_shard(entry.id()); }));
@@ -304,6 +358,13 @@ class ServerRecovery {
     const bool prefers_standby = co_await tool_.run_on_worker([&] {
       return standby && (!chain || is_newer_than_chain(standby->copy, repository_, *chain));
     });
+    VolumePosition position;
+    if (chain)
+      position = {chain->back().incarnation(), chain->back().snapshot_id(),
+                  chain->back().time_ns()};
+    if (prefers_standby) position = get_position(standby->copy);
+    CO_TRY_ASSIGN(const bool is_promoted, co_await restore_from_newer_release(target, position));
+    if (is_promoted) co_return {};
     if (!prefers_standby) CO_TRY(chain);
     if (!prefers_standby && standby) {
       CO_TRY_ASSIGN(const History history, co_await tool_.run_on_worker([&] {
@@ -317,6 +378,7 @@ class ServerRecovery {
     auto restore = prefers_standby ? restore_from_standby(tool_, target)
                                    : restore_chain(tool_, repository_, *chain, target);
     CO_TRY_ASSIGN(const RestoreReport report, co_await std::move(restore));
+    if (prefers_standby) CO_TRY(co_await restore_released_mount_points(tool_, entry, position));
     co_return check_no_damage(report.damaged_bytes);
   }
 

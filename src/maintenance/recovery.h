@@ -1,7 +1,7 @@
 // Recovery of a lost disk, server or cell from a repository.
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "maintenance/repository.h"
 #include "maintenance/restore.h"
@@ -23,7 +23,9 @@ struct RecoveryOptions {
   Shard shard;
   Shard current_shard;  // The repository's dumps of other volumes may be obsolete.
   int64_t time_ns = INT64_MAX;
-  std::set<uint64_t> replicated_volume_ids;       // Get a release unless they have one.
+  // Their exported entries, by ID. Those that have lost their release get it again, or are
+  // reported.
+  std::map<uint64_t, pb::VolumeEntry> released_volumes;
   std::vector<pb::DumpEntry> unexported_volumes;  // Reported unless the cell has them.
 };
 
@@ -33,9 +35,9 @@ struct RecoveryReport {
 };
 
 // Restores the volumes whose contents are lost, first those that users are asking for, each from
-// its dump or a newer standby. A restore commits only if its volume is still lost, so runs may
-// repeat and overlap. Every selected volume that remains offline, for example on a disk that is not
-// mounted, is reported as a failure.
+// its dump, or a newer standby or release. A restore commits only if its volume is still lost, so
+// runs may repeat and overlap. Every selected volume that remains offline, for example on a disk
+// that is not mounted, is reported as a failure.
 Task<Result<RecoveryReport>> restore_lost_volumes(Tool& tool, const Repository& repository,
                                                   RecoveryOptions options,
                                                   ProgressCallback on_progress);

@@ -4,6 +4,7 @@
 #include "location_client/identity_calls.h"
 #include "maintenance/held_claim.h"
 #include "maintenance/partitions.h"
+#include "maintenance/released_mount_points.h"
 
 namespace cellfs::maintenance {
 namespace {
@@ -268,6 +269,12 @@ Task<Result<RestoreReport>> restore_volume(Tool& tool, RestoreTarget target,
   CO_TRY_ASSIGN(RestoreReport report,
                 co_await run_restore_job(tool, entry, target, produce_chunks));
   report.damaged_bytes = counting_source.get_damaged_bytes();
+  if (target.keeps_released_mount_points) {
+    const pb::StreamHeader& restored = header->header();
+    const VolumePosition position{restored.volume_incarnation(), restored.snapshot().id()};
+    CO_TRY(co_await restore_released_mount_points(
+        tool, entry, restored.volume_id() == entry.id() ? position : VolumePosition()));
+  }
   co_return report;
 }
 

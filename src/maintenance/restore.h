@@ -20,6 +20,7 @@ struct RestoreTarget {
   bool requires_lost = false;  // kExists if the volume's server has its current contents.
   std::optional<ServerCopy> standby = {};        // The volume gets its snapshots.
   std::vector<std::string> content_labels = {};  // For a snapshot of the restored contents.
+  bool keeps_released_mount_points = true;       // See restore_released_mount_points.
 };
 
 struct RestoreReport {

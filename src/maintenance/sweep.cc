@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kFirstRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kRetryTimeout = 25s;
+constexpr size_t kMaxOmittedNameCount = 3;
 
 // A volume is marked as needing repair while another tool repairs it.
 bool is_transient(const Error& error) {
@@ -147,7 +148,9 @@ class Sweep {
                       std::string(), client::Consistency::kAnyMember, tool_.get_deadline()));
     std::set<uint64_t> existing_ids;
     unlisted_replicas_.clear();
+    cell_volumes_.clear();
     for (const pb::VolumeEntry& entry : entries) {
+      if (!entry.job().creates_volume()) cell_volumes_.emplace_back(entry.id(), entry.name());
       add_unlisted_replicas(entry);
       // Without a store, the volume is still being created.
       if (entry.store_id() == 0 || !is_selected(entry.id(), entry.name(), entry.server())) continue;
@@ -189,8 +192,19 @@ class Sweep {
     return ids_by_server;
   }
 
+  std::vector<ShardOmissions> count_omissions() const {
+    std::vector<ShardOmissions> shards(selection_.shard.count);
+    for (const auto& [id, name] : cell_volumes_) {
+      const auto progress = volumes_.find(id);
+      if (progress != volumes_.end() && progress->second.result) continue;
+      ShardOmissions& shard = shards[id % shards.size()];
+      if (++shard.count <= kMaxOmittedNameCount) shard.first_names.push_back(name);
+    }
+    return shards;
+  }
+
   Task<SweepReport> make_report() {
-    SweepReport report;
+    SweepReport report{.omissions = count_omissions()};
     for (const auto& [server, names] : unlisted_replicas_) {
       const Result<> result = co_await check_listing_was_complete(server);
       if (result) continue;
@@ -202,6 +216,11 @@ class Sweep {
     for (const auto& [id, progress] : volumes_) {
       unknown_names.erase(progress.name);
       if (!progress.result) report.failures.push_back({progress.name, get_error(progress).message});
+    }
+    for (const auto& [id, name] : cell_volumes_) {
+      if (selection_.shard.contains(id) || !unknown_names.erase(name)) continue;
+      report.failures.push_back({name, fmt::format("it belongs to the backup host of shard {}",
+                                                   id % selection_.shard.count)});
     }
     for (const std::string& name : unknown_names) {
       report.failures.push_back({name, "no such volume on the selected servers"});
@@ -215,6 +234,7 @@ class Sweep {
   VolumeVisitor& visitor_;
   ProgressCallback on_progress_;
   std::map<uint64_t, VolumeProgress> volumes_;
+  std::vector<std::pair<uint64_t, std::string>> cell_volumes_;  // As the database lists them.
   std::map<std::string, Error> server_errors_;
   std::map<std::string, Error> failed_listings_;  // A retry lists only some of the volumes.
   std::set<std::pair<std::string, uint64_t>> listed_replicas_;

@@ -38,11 +38,18 @@ inline std::string make_replica_name(const std::string& volume_name, const std::
   return volume_name + ".readonly@" + server;
 }
 
+// The volumes of one shard that the cell has, and that a sweep has not completed.
+struct ShardOmissions {
+  uint64_t count = 0;
+  std::vector<std::string> first_names;
+};
+
 struct SweepReport {
   uint64_t volume_count = 0;  // Including the failures.
   std::vector<VolumeFailure> failures;
   // The read-only copies on servers that did not answer or that lack a partition.
   std::vector<VolumeFailure> unvisited_replicas;
+  std::vector<ShardOmissions> omissions;  // By index, for the selection's shard count.
 };
 
 Task<Result<SweepReport>> sweep_volumes(Tool& tool, VolumeSelection selection,

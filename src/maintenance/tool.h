@@ -56,6 +56,7 @@ class Tool {
   // Unique to this run, because two runs of one tool are two claim holders.
   const std::string& get_holder_name() const { return holder_name_; }
   client::LocationClient& get_location() const { return location_; }
+  const rpc::Credentials& get_credentials() const { return credentials_; }
   EventLoop& get_loop() const { return location_.get_loop(); }
 
  private:

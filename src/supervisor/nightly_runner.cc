@@ -17,6 +17,26 @@ constexpr int kMaxAttemptCount = 13;
 constexpr int kMaxListedVolumeCount = 5;
 constexpr char kHeartbeatFile[] = "nightly-heartbeat";
 
+void read_shards(const nlohmann::json& json, pb::NightlyReport& report) {
+  const auto add_shard = [&](uint64_t index, uint64_t omitted_count) -> pb::ShardCoverage& {
+    pb::ShardCoverage& shard = *report.add_shards();
+    shard.set_shard_index(index);
+    shard.set_shard_count(json.value("shard_count", 1));
+    shard.set_omitted_count(omitted_count);
+    return shard;
+  };
+  // A report of 0.4 describes only the host's own shard.
+  if (!json.contains("omitted_by_shard")) {
+    add_shard(json.value("shard_index", 0), json.at("backup").at("failures").size());
+    return;
+  }
+  for (const auto& omitted : json.at("omitted_by_shard")) {
+    pb::ShardCoverage& shard = add_shard(report.shards_size(), omitted.at("count"));
+    for (const auto& name : omitted.at("first_volumes"))
+      shard.add_omitted_volumes(name.get<std::string>());
+  }
+}
+
 std::optional<pb::NightlyReport> read_report(const Path& path) try {
   const auto json = nlohmann::json::parse(read_file(path).value_or(""));
   const auto& backup = json.at("backup");
@@ -36,6 +56,7 @@ std::optional<pb::NightlyReport> read_report(const Path& path) try {
     report.set_damaged_count(report.damaged_count() + 1);
     if (report.damaged_volumes_size() < kMaxListedVolumeCount) report.add_damaged_volumes(name);
   }
+  read_shards(json, report);
   return report;
 } catch (const nlohmann::json::exception&) {
   return std::nullopt;

@@ -59,6 +59,11 @@ void add_nightly_metrics(pb::ServerStatus& node, const pb::NightlyStatus& nightl
   add_metric(node, "cellfs_nightly_failures", report.failed_count());
   add_metric(node, "cellfs_nightly_damaged_volumes", report.damaged_count());
   add_metric(node, "cellfs_nightly_repository_problems", report.repository_problem_count());
+  for (const pb::ShardCoverage& shard : report.shards()) {
+    add_metric(node, "cellfs_nightly_omitted_volumes", shard.omitted_count(),
+               {{"shard_index", std::to_string(shard.shard_index())},
+                {"shard_count", std::to_string(shard.shard_count())}});
+  }
 }
 
 void add_nightly_problems(pb::ServerStatus& node, const pb::NightlyStatus& nightly) {

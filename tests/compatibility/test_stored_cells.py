@@ -76,6 +76,12 @@ def test_repository_rebuilds_the_cell(stored_cell, expected, tmp_path):
     repository = ("--repository", stored_cell.directory / "repository")
     with run_nodes(initialize_cell(tmp_path / "new", NODES), "--new-cell") as cell:
         cell.run("backup", "verify", *repository)
+        # These have changed since their last release, which no disk has.
+        drafts = {"user.ada", "snapshot.software", "log.software"}
+        report = cell.run_json("backup", "restore-cell", *repository, status=3)
+        assert {failure["volume"] for failure in report["failures"]} == drafts
+        for name in drafts:
+            cell.run("volume", "release", name)
         cell.run("backup", "restore-cell", *repository)
         assert describe_volume(cell, "user.ada") == expected["volumes"]["user.ada.backup"]
         for noun in ("user", "group"):

@@ -2,20 +2,20 @@
 
 import contextlib
 import datetime
+import fcntl
 import os
 import random
 import shutil
 import signal
 import sqlite3
 import subprocess
-import time
+import uuid
 
 import pytest
 
 from support.backup import BackedUpVolume
 from support.cell import BIN_DIRECTORY, run_cellfs, wait_until
 from support.checkpoints import wait_for_checkpoint
-from support.known_issues import mark_known_issue
 from support.volumes import list_snapshot_names, lose_database, show_volume
 
 KEEP_LAST_DUMP = ["--keep-daily", 1, "--keep-weekly", 0, "--keep-monthly", 0]
@@ -238,25 +238,15 @@ def test_backup_during_restore_cell_loses_no_release(start_cell, tmp_path):
 def test_backup_is_refused_after_an_interrupted_import(start_cell, tmp_path):
     old_cell, cell = start_cell(location_servers=1), start_cell(location_servers=1)
     options = ["--repository", tmp_path]
-    names = [f"home.{index}" for index in range(3000)]  # The import has four batches.
-    old_cell.run("volume", "create", *names)
+    names = [f"user-{index}" for index in range(1500)]  # The import has two batches.
+    old_cell.run("user", "create", *names)
     old_cell.run("backup", "run", *options)
-
-    def try_interrupt_import():
-        """Runs the command in steps of 2 ms. It fails if a call times out between two of them."""
-        with cell.start_command("backup", "restore-cell", *options) as recovery:
-            while recovery.poll() is None and len(cell.run_json("volume", "list")) == 1:
-                recovery.send_signal(signal.SIGCONT)
-                time.sleep(0.002)
-                recovery.send_signal(signal.SIGSTOP)
-            recovery.kill()
-        return len(cell.run_json("volume", "list")) > 1
-
-    wait_until(try_interrupt_import, timeout_s=240)
-    result = cell.run("backup", "run", *options, "--timeout", 20, status=None)
-    if len(cell.run_json("volume", "list")) > len(names):
-        pytest.skip("the import ended before the signal")
-    assert result.returncode == 1 and b"partly restored" in result.stderr
+    # The conflict of this ID ends the import at its second batch.
+    cell.run("user", "create", "other", "--id", old_cell.run_json("user", "show", names[-1])["id"])
+    cell.run("backup", "restore-cell", *options, status=None)
+    cell.run("user", "show", names[0])
+    cell.run("user", "show", names[-2], status=1)
+    assert b"partly restored" in cell.run("backup", "run", *options, status=1).stderr
 
 
 def run_nightly_shard(cell, directory, shard_index):
@@ -282,9 +272,10 @@ def test_recovery_takes_no_obsolete_dump_of_another_shard(start_cell, tmp_path):
         assert cell.read_file(f"{name}:/file") == b"last night"
 
 
-def create_shards_with_manual_backup(cell, directory):
-    """Returns a volume of each shard. Only repository 0 has their current contents."""
-    names = [cell.create_volume() for _ in range(2)]
+def create_shards(cell, directory):
+    """Returns a volume of each shard, by index. Both have changed since their nightly dump."""
+    names = sorted((cell.create_volume() for _ in range(2)),
+                   key=lambda name: show_volume(cell, name)["id"] % 2)
     for name in names:
         cell.write_file(f"{name}:/file", b"last night")
     for index in range(2):
@@ -292,41 +283,41 @@ def create_shards_with_manual_backup(cell, directory):
         run_nightly_shard(cell, directory, index)
     for name in names:
         cell.write_file(f"{name}:/file", b"today")
-    cell.run("backup", "run", "--repository", directory / "0")
     return names
 
 
-def restore_shards(cell, directory, names):
-    """Returns the contents of the volumes."""
-    cell.run("backup", "restore-cell", "--repository", directory / "0", status=None)
-    cell.run("backup", "restore-cell", "--repository", directory / "1")
-    return [cell.read_file(f"{name}:/file") for name in names]
-
-
-@mark_known_issue("a repository does not know when another host last dumped a volume")
-def test_recovery_takes_a_newer_manual_dump_of_another_shard(start_cell, tmp_path):
-    names = create_shards_with_manual_backup(start_cell(location_servers=1), tmp_path)
-    assert restore_shards(start_cell(location_servers=1), tmp_path, names) == [b"today"] * 2
-
-
-def test_recovery_takes_no_older_manual_dump_of_another_shard(start_cell, tmp_path):
-    old_cell = start_cell(location_servers=1)
-    names = create_shards_with_manual_backup(old_cell, tmp_path)
-    for name in names:
-        old_cell.write_file(f"{name}:/file", b"tonight")
-    run_nightly_shard(old_cell, tmp_path, 1)
-    contents = restore_shards(start_cell(location_servers=1), tmp_path, names)
-    assert sorted(contents) == [b"today", b"tonight"]
-
-
-def test_recovery_offers_the_manual_dump_of_another_shard(start_cell, tmp_path):
-    names = create_shards_with_manual_backup(start_cell(location_servers=1), tmp_path)
+def test_sharded_repository_takes_no_manual_dump_of_another_shard(start_cell, tmp_path):
     cell = start_cell(location_servers=1)
+    names = create_shards(cell, tmp_path)
+    options = ["--repository", tmp_path / "0"]
+    assert b"only shard 0 of 2" in cell.run("backup", "run", *options).stderr
+    assert cell.run_json("backup", "run", *options, "--volume", names[1], status=3)["failures"] == [
+        {"volume": names[1], "reason": "it belongs to the backup host of shard 1"}]
+    assert [row["name"] for row in cell.run_json("backup", "list", *options)] == names[:1]
+
+
+def test_recovery_takes_the_manual_dump_of_each_shard(start_cell, tmp_path):
+    old_cell, cell = start_cell(location_servers=1), start_cell(location_servers=1)
+    names = create_shards(old_cell, tmp_path)
+    for index in range(2):
+        old_cell.run("backup", "run", "--repository", tmp_path / str(index))
+    cell.run("backup", "restore-cell", "--repository", tmp_path / "0", status=3)
+    cell.run("backup", "restore-cell", "--repository", tmp_path / "1")
+    assert [cell.read_file(f"{name}:/file") for name in names] == [b"today"] * 2
+
+
+def test_recovery_offers_a_dump_from_before_the_repository_had_a_shard(start_cell, tmp_path):
+    old_cell, cell = start_cell(location_servers=1), start_cell(location_servers=1)
+    names = [old_cell.create_volume() for _ in range(2)]
+    for name in names:
+        old_cell.write_file(f"{name}:/file", b"contents")
+    old_cell.run("backup", "run", "--repository", tmp_path / "0")
+    run_nightly_shard(old_cell, tmp_path, 0)
     command = ["backup", "restore-cell", "--repository", tmp_path / "0"]
     assert b"--shard-count 1 to restore this repository's dump of 2" in cell.run(
         *command, status=3).stdout
     cell.run(*command, "--shard-count", 1)
-    assert [cell.read_file(f"{name}:/file") for name in names] == [b"today"] * 2
+    assert [cell.read_file(f"{name}:/file") for name in names] == [b"contents"] * 2
 
 
 def test_outdated_member_replaces_no_newer_export(start_cell, tmp_path):
@@ -523,6 +514,43 @@ def test_damaged_index_of_the_catalog_hides_no_dump(volume):
     contents[contents.index(time_ns.to_bytes(8, "big"), offset) - 1] += 1
     path.write_bytes(contents)
     assert extract_small_file(volume) == b"version 2"
+
+
+def test_damaged_catalog_is_not_replaced_while_another_process_uses_it(start_cell, tmp_path):
+    cell = start_cell(location_servers=1)
+    volume = BackedUpVolume(cell, tmp_path)
+    volume.back_up()
+    path = volume.repository / "catalog.sqlite"
+    cell.pause_node("file-0")
+    with cell.start_command("backup", "run", "--repository", volume.repository,
+                            "--volume", volume.name) as backup:
+        try:
+            wait_until(path.with_name("catalog.sqlite-shm").exists)
+            volume.run_backup("list")  # Returns once the backup has opened the repository.
+            with path.open("r+b", buffering=0) as catalog:
+                catalog.write(b"damaged header")
+                assert extract_small_file(volume) == b"small file"
+                assert os.fstat(catalog.fileno()).st_nlink == 1
+        finally:
+            backup.kill()
+            cell.resume_node("file-0")
+    assert extract_small_file(volume) == b"small file"
+    assert path.read_bytes().startswith(b"SQLite")
+
+
+def test_catalog_stays_closed_while_another_host_uses_it(volume):
+    volume.back_up()
+    path = volume.repository / "catalog.sqlite"
+    contents = path.read_bytes()
+    volume.write_file("small", b"newest")
+    with (volume.repository / "catalog.lock").open("w") as lock_file:
+        print(uuid.uuid4(), file=lock_file, flush=True)
+        fcntl.flock(lock_file, fcntl.LOCK_SH)
+        volume.back_up()
+        assert extract_small_file(volume) == b"newest"
+        assert path.read_bytes() == contents
+    assert extract_small_file(volume) == b"newest"
+    assert path.read_bytes() != contents
 
 
 @pytest.mark.parametrize("is_changed", [True, False], ids=["changed", "idle"])

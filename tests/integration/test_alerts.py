@@ -38,6 +38,11 @@ CASES = {
     "FailoverBlocked": [('cellfs_volumes{state="awaiting_failover"}', "1", "0")],
     "NightlyOverdue": [("cellfs_nightly_end_timestamp_seconds", "0", "21600")],
     "NightlyFailures": [("cellfs_nightly_failures", "1", "0")],
+    "VolumesWithoutBackup": [
+        (f'cellfs_nightly_omitted_volumes{{node="{node}",shard_count="2",shard_index="{index}"}}',
+         firing, normal)
+        for node, index, firing, normal in [("a", 0, "0", "0"), ("a", 1, "5", "5"),
+                                            ("b", 0, "0", "5"), ("b", 1, "5", "0")]],
     "UnrepairedDamage": [("cellfs_nightly_damaged_volumes", "1", "0")],
     "RepositoryDamaged": [("cellfs_nightly_repository_problems", "1", "0")],
     "NodeProblem": [("cellfs_node_problems", "1", "0")],

@@ -1,10 +1,11 @@
 """A volume's release stays readable when its contents are restored."""
 
+import subprocess
+
 import pytest
 
 from support.backup import BackedUpVolume
-from support.cell import wait_until
-from support.known_issues import mark_known_issue
+from support.cell import BIN_DIRECTORY, wait_until
 from support.volumes import (list_snapshot_names, lose_database, replace_disk, retire_server,
                              show_volume, wait_for_replicas, wait_for_state)
 
@@ -118,7 +119,6 @@ def test_release_outlasts_the_loss_of_its_source_and_then_of_the_database(start_
     assert cell.read_file(f"{name}.readonly:/file") == b"not released"
 
 
-@mark_known_issue("only the exported read-only copies are asked for the release", is_race=True)
 def test_release_of_a_rebuilt_volume_outlasts_the_database_on_a_new_copy(start_cell, tmp_path):
     cell = start_cell(file_servers=3, location_servers=1)
     name = back_up_unreleased_change(cell, tmp_path)
@@ -133,6 +133,51 @@ def test_release_of_a_rebuilt_volume_outlasts_the_database_on_a_new_copy(start_c
     wait_until(lambda: len(cell.run_json("partition", "list")) == 3)
     cell.run("backup", "restore-cell", "--repository", tmp_path)
     assert cell.read_file(f"{name}.readonly:/file") == b"released"
+
+
+def test_restore_cell_waits_for_a_registered_server_that_is_silent(start_cell, tmp_path):
+    cell = start_cell(file_servers=2, location_servers=1)
+    name = back_up_unreleased_change(cell, tmp_path)
+    replace_disk(cell, "file-0")
+    cell.get_data_directory("file-0").mkdir()
+    cell.start(file_servers=2, location_servers=1)
+    cell.run("backup", "restore-server", "file-0", "--repository", tmp_path)
+    lose_database(cell)
+    wait_until(lambda: len(cell.run_json("partition", "list")) == 2)
+    cell.kill_node("file-1")
+    result = cell.run("backup", "restore-cell", "--repository", tmp_path, status=1)
+    assert b"a release may survive" in result.stderr and b"file-1" in result.stderr
+    cell.start_node("file-1")
+    cell.run("backup", "restore-cell", "--repository", tmp_path)
+    assert cell.read_file(f"{name}.readonly:/file") == b"released"
+
+
+def test_release_outlasts_the_loss_of_its_source_together_with_the_database(start_cell, tmp_path):
+    cell = start_cell(file_servers=2, location_servers=1)
+    name = back_up_unreleased_change(cell, tmp_path)
+    replace_disk(cell, "file-0")
+    cell.get_data_directory("file-0").mkdir()
+    lose_database(cell)
+    subprocess.run([BIN_DIRECTORY / "cellfs-fileserver", "--initialize", "--config",
+                    cell.get_node_config_path("file-0")], check=True)
+    cell.start_node("file-0")
+    wait_until(lambda: len(cell.run_json("partition", "list")) == 2)
+    cell.run("backup", "restore-cell", "--repository", tmp_path)
+    assert cell.read_file(f"{name}:/file") == b"not released"
+    assert cell.read_file(f"{name}.readonly:/file") == b"released"
+
+
+def test_restore_cell_releases_no_draft_in_place_of_a_lost_release(start_cell, tmp_path):
+    name = back_up_unreleased_change(start_cell(file_servers=2, location_servers=1), tmp_path)
+    cell = start_cell(file_servers=2, location_servers=1)
+    for _ in range(2):
+        report = cell.run_json("backup", "restore-cell", "--repository", tmp_path, status=3)
+        (failure,) = report["failures"]
+        assert f"cellfs volume release {name}" in failure["reason"]
+    assert show_volume(cell, name)["release"] == 0
+    cell.run("volume", "release", name)
+    cell.run("backup", "restore-cell", "--repository", tmp_path)
+    assert cell.read_file(f"{name}.readonly:/file") == b"not released"
 
 
 def test_release_of_a_dead_server_is_made_again_after_its_removal(start_cell, tmp_path):

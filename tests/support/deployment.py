@@ -10,6 +10,9 @@ SECTIONS = {
     "file-0": 'file_server = { data_directories = ["data"], allow_damage_injection = true }',
     "file-1": 'port = 7130\nfile_server = { data_directories = ["data"] }',
     "backup-0": 'nightly = { repository = "data", scrub_period_days = 1 }',
+    "shard-0": 'port = 7140\nnightly = { repository = "data", shard_count = 2 }',
+    "shard-1": 'port = 7150\nnightly = { repository = "data", shard_count = 2, shard_index = 1 }',
+    "shard-0-again": 'port = 7160\nnightly = { repository = "data", shard_count = 2 }',
 }
 DEFAULT_NODES = ("location-0", "file-0", "backup-0")
 

@@ -1,7 +1,6 @@
 #include "fileserver/reconciler/reconciler.h"
 
 #include "base/log.h"
-#include "fileserver/reconciler/surviving_release.h"
 #include "fileserver/volumes/last_use.h"
 #include "location_client/new_replica.h"
 #include "location_client/surviving_copy.h"
@@ -411,8 +410,6 @@ Task<Result<>> Reconciler::offer_copy(LocalVolume& local) {
     volume.set_release_snapshot_id(std::to_underlying(snapshot));
     volume.set_release_incarnation(volume.incarnation());
   }
-  if (report.volume().release() == 0 && local.entry)
-    co_await set_surviving_release(context_, local.entry, *report.mutable_volume());
   const pb::VolumeResult result = co_await link_.report_copy(std::move(report));
   apply_entry(local.id, result.has_volume() ? &result.volume() : nullptr);
   co_return {};

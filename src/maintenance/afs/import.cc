@@ -185,6 +185,7 @@ Task<Result<>> apply_section(Tool& tool, const ImportTarget& target, DumpReader&
     restore_target.expected_entry = volume.entry;
     restore_target.expected_version = volume.local.volume_version();
   }
+  restore_target.keeps_released_mount_points = false;  // The dump is newer than any release.
   CO_TRY(co_await restore_volume(tool, restore_target, converter));
   ++report.applied_count;
   report.access_changes = converter.get_access_changes();

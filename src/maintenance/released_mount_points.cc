@@ -1,0 +1,140 @@
+#include "maintenance/released_mount_points.h"
+
+#include "base/log.h"
+#include "tree_copy/transfer.h"
+#include "tree_copy/tree_builder.h"
+
+namespace cellfs::maintenance {
+namespace {
+
+using client::InodeAddress;
+using client::TreeEntry;
+
+constexpr size_t kConcurrency = 32;
+constexpr Duration kCallTimeout = 30s;
+
+// A mount point of the release, or a directory with one below it.
+struct ReleasedNode {
+  TreeEntry entry;
+  std::vector<ReleasedNode> children;
+};
+
+void append_entries(const ReleasedNode& node, std::vector<TreeEntry>& entries) {
+  entries.push_back(node.entry);
+  for (const ReleasedNode& child : node.children) append_entries(child, entries);
+}
+
+class MountPointCopier {
+ public:
+  explicit MountPointCopier(client::Client& client) : client_(client) {}
+
+  // Returns the number of mount points that it has added.
+  Task<Result<uint64_t>> run(VolumeId volume) {
+    CO_TRY_ASSIGN(const client::Status root,
+                  co_await client_.get_status({volume, pb::VIEW_KIND_RELEASE}, kRootInode));
+    release_ = root.view;
+    std::vector<ReleasedNode> nodes;
+    CO_TRY(co_await read_directory(kRootInode, nodes));
+    CO_TRY(co_await merge_directory({{volume}, kRootInode}, "", nodes));
+    co_return added_count_;
+  }
+
+ private:
+  Task<Result<>> read_directory(InodeId directory, std::vector<ReleasedNode>& nodes) {
+    CO_TRY_ASSIGN(const client::Listing listing,
+                  co_await client_.list_directory(release_, directory));
+    std::vector<InodeId> inodes;
+    for (const client::DirectoryEntry& entry : *listing.entries) {
+      ReleasedNode node{.entry = {std::to_underlying(directory), entry.name, {}}};
+      if (entry.type == pb::FILE_TYPE_DIRECTORY)
+        CO_TRY(co_await read_directory(entry.inode, node.children));
+      if (entry.type != pb::FILE_TYPE_MOUNT_POINT && node.children.empty()) continue;
+      nodes.push_back(std::move(node));
+      inodes.push_back(entry.inode);
+    }
+    co_return co_await client::run_until_error(nodes.size(), kConcurrency, [&](size_t index) {
+      return read_inode(inodes[index], nodes[index].entry);
+    });
+  }
+
+  Task<Result<>> read_inode(InodeId inode, TreeEntry& entry) {
+    CO_TRY_ASSIGN(const client::Status status, co_await client_.get_status(release_, inode));
+    *entry.inode.mutable_attributes() = status.attributes;
+    if (!entry.is_directory()) co_return {};
+    pb::GetAcl::Request request;
+    request.set_directory(std::to_underlying(inode));
+    CO_TRY_ASSIGN(const auto reply, co_await client_.read<pb::GetAcl>(release_, request));
+    *entry.inode.mutable_acl() = reply.acl();
+    co_return {};
+  }
+
+  // Continues after a failure, so that one taken name costs no other mount point.
+  Task<Result<>> merge_directory(InodeAddress directory, std::string path,
+                                 const std::vector<ReleasedNode>& nodes) {
+    Result<> result;
+    const auto merge_child = [&](size_t index) -> Task<> {
+      const Result<> merged =
+          co_await merge_node(directory, path + "/" + nodes[index].entry.name, nodes[index]);
+      if (result) result = merged;
+    };
+    // Concurrency at every level would multiply with the depth.
+    const bool has_directory =
+        std::ranges::any_of(nodes, &TreeEntry::is_directory, &ReleasedNode::entry);
+    co_await run_concurrently(nodes.size(), has_directory ? 1 : kConcurrency, merge_child);
+    co_return result;
+  }
+
+  Task<Result<>> merge_node(InodeAddress directory, std::string path, const ReleasedNode& node) {
+    const client::EntryAddress address{directory, node.entry.name};
+    const pb::Attributes& released = node.entry.get_attributes();
+    const auto existing = co_await client::get_entry_status(client_, address, {});
+    if (!existing && existing.error().code != ErrorCode::kNotFound)
+      co_return add_context(existing.error(), path);
+    if (existing) {
+      if (existing->attributes.type() != released.type())
+        co_return make_error(ErrorCode::kExists, "{} is another kind of file in the release", path);
+      if (node.entry.is_directory())
+        co_return co_await merge_directory(get_address(*existing), path, node.children);
+      if (existing->attributes.target() == released.target()) co_return {};
+      CO_TRY(co_await client::remove_entry(client_, address, released.type(), {},
+                                           {.inode = existing->get_inode()}));
+    }
+    std::vector<TreeEntry> entries;
+    append_entries(node, entries);
+    added_count_ += std::ranges::count(entries, false, &TreeEntry::is_directory);
+    client::TreeBuilder builder(client_, std::move(entries), address, {});
+    const Result<> created = co_await builder.create_entries();
+    co_return created ? created : add_context(created.error(), path);
+  }
+
+  client::Client& client_;
+  client::View release_;
+  uint64_t added_count_ = 0;
+};
+
+}  // namespace
+
+Task<Result<>> restore_released_mount_points(Tool& tool, pb::VolumeEntry entry,
+                                             VolumePosition restored) {
+  if (!may_have_newer_release(entry, restored)) co_return {};
+  client::Client client(
+      tool.get_loop(), tool.get_credentials(),
+      std::make_shared<client::LocationCache>(tool.get_loop(), tool.get_credentials(),
+                                              tool.get_location().get_members()),
+      {.timeout = tool.get_deadline(kCallTimeout) - Clock::now(), .cache_bytes = 0});
+  MountPointCopier copier(client);
+  const Result<uint64_t> added_count = co_await copier.run(VolumeId{entry.id()});
+  // Leaves the callback of the last reply, so that its channel can be destroyed.
+  co_await tool.get_loop().sleep_for(0s);
+  if (!added_count) {
+    co_return make_error(ErrorCode::kOutcomeUnknown,
+                         "volume {0} is restored, but may lack mount points of {0}.readonly; add "
+                         "them before the next release: {1}",
+                         entry.name(), added_count.error().message);
+  }
+  if (*added_count > 0)
+    log_warning("volume {} has got {} mount points from its release", entry.name(), *added_count);
+  co_return {};
+}
+
+}  // namespace cellfs::maintenance

@@ -1,0 +1,92 @@
+"""A restored volume keeps the mount points of a release that is newer than its contents."""
+
+import pytest
+
+from support.volumes import (replace_disk, retire_server, save_disk, wait_for_replicas,
+                             wait_for_state)
+
+NEW_PATHS = ["users/new", "courses/2027/algebra"]
+
+
+@pytest.fixture
+def cell(start_cell, tmp_path):
+    """The volume `tree` is on file-1, with a copy on file-2. Its backup lacks NEW_PATHS."""
+    cell = start_cell(file_servers=3, location_servers=1)
+    cell.run("volume", "create", "tree", "--server", "file-1")
+    cell.run("volume", "create", "home", "--server", "file-0")
+    cell.run("volume", "add-replica", "tree", "file-2")
+    cell.run("file", "mkdir", "tree:/users")
+    cell.run("mountpoint", "create", "tree:/users/old", "home")
+    cell.write_file("tree:/file", b"backed up")
+    cell.run("backup", "run", "--repository", tmp_path / "repository")
+    cell.run("volume", "dump", "tree", "--output", tmp_path / "dump")
+    save_disk(cell, "file-1", tmp_path / "disk")
+    for path in ("courses", "courses/2027"):
+        cell.run("file", "mkdir", f"tree:/{path}")
+    cell.run("acl", "set", "tree:/courses/2027", "system:authuser", "read")
+    for path in NEW_PATHS:
+        cell.run("mountpoint", "create", f"tree:/{path}", "home")
+    cell.write_file("tree:/file", b"released")
+    cell.run("volume", "release", "tree")
+    wait_for_replicas(cell, "tree")
+    return cell
+
+
+def check_next_release(cell, expected_contents):
+    expected_acl = cell.run_json("acl", "show", "tree.readonly:/courses/2027")
+    cell.run("volume", "release", "tree")
+    for path in ("users/old", *NEW_PATHS):
+        assert cell.run_json("mountpoint", "show", f"tree.readonly:/{path}")["volume"] == "home"
+    assert cell.run_json("acl", "show", "tree.readonly:/courses/2027") == expected_acl
+    assert cell.read_file("tree.readonly:/file") == expected_contents
+
+
+@pytest.mark.parametrize("options, expected_contents",
+                         [([], b"released"), (["--date", "2099-01-01"], b"backed up")])
+def test_recovery_of_a_server_keeps_mount_points(cell, tmp_path, options, expected_contents):
+    retire_server(cell, "file-1")
+    cell.run("backup", "restore-server", "file-1", "--to", "file-0",
+             "--repository", tmp_path / "repository", *options)
+    check_next_release(cell, expected_contents)
+
+
+def test_recovery_waits_for_the_only_copy_of_a_newer_release(cell, tmp_path):
+    retire_server(cell, "file-1")
+    cell.kill_node("file-2")
+    command = ["backup", "restore-server", "file-1", "--to", "file-0",
+               "--repository", tmp_path / "repository"]
+    assert b"may be the newest state of volume tree" in cell.run(*command, status=3).stdout
+    cell.start_node("file-2")
+    cell.run(*command)
+    check_next_release(cell, b"released")
+
+
+@pytest.mark.parametrize("command", ["backup restore tree --repository {}/repository",
+                                     "volume restore tree --input {}/dump --discard-current"])
+def test_restore_in_place_keeps_mount_points(cell, tmp_path, command):
+    cell.run(*command.format(tmp_path).split())
+    check_next_release(cell, b"backed up")
+
+
+def test_accepted_loss_keeps_mount_points(cell, tmp_path):
+    replace_disk(cell, "file-1", tmp_path / "disk")
+    cell.start_node("file-1")
+    wait_for_state(cell, "tree", "offline")
+    cell.run("volume", "accept-loss", "tree")
+    check_next_release(cell, b"backed up")
+
+
+def test_restore_reports_a_taken_name_and_adds_the_other_mount_points(cell, tmp_path):
+    cell.run("volume", "create", "other")
+    cell.write_file("other:/courses", b"a regular file")
+    cell.run("volume", "dump", "other", "--output", tmp_path / "other.dump")
+    result = cell.run("volume", "restore", "tree", "--input", tmp_path / "other.dump", status=3)
+    assert b"/courses is another kind of file" in result.stderr
+    cell.run("mountpoint", "show", "tree:/users/new")
+
+
+def test_restore_adds_no_mount_point_that_was_removed_after_the_release(cell, tmp_path):
+    cell.run("mountpoint", "remove", "tree:/users/new")
+    cell.run("backup", "run", "--repository", tmp_path / "repository")
+    cell.run("backup", "restore", "tree", "--repository", tmp_path / "repository")
+    cell.run("mountpoint", "show", "tree:/users/new", status=1)
