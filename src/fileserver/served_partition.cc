@@ -44,13 +44,19 @@ Result<pb::PartitionState> read_state(const Path& path) {
   return state;
 }
 
+// Its version is compared with the other copy's, so it must not change alone.
+bool is_paired_copy(const pb::VolumeDescriptor& descriptor) {
+  pb::CopyState state;
+  return state.ParseFromString(descriptor.server_state()) && state.paired_term() != 0;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<ServedPartition>> ServedPartition::open(
     const volume::PartitionOptions& options, size_t index, const Path& runtime_directory,
     std::string receipt_key) {
   std::unique_ptr<ServedPartition> partition(new ServedPartition);
-  TRY_ASSIGN(partition->storage_, volume::Partition::open(options));
+  TRY_ASSIGN(partition->storage_, volume::Partition::open(options, is_paired_copy));
   const volume::StoreIdentity identity = partition->storage_->get_identity();
   partition->directory_ = options.directory;
   partition->index_ = index;

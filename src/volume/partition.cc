@@ -14,11 +14,12 @@ struct Partition::Implementation {
   Reclaimer reclaimer{context, catalog};
 };
 
-Result<std::unique_ptr<Partition>> Partition::open(const PartitionOptions& options) {
+Result<std::unique_ptr<Partition>> Partition::open(const PartitionOptions& options,
+                                                   DescriptorPredicate requires_mirror) {
   TRY_ASSIGN(auto store, store::Store::open(options));
   auto implementation = std::make_unique<Implementation>(options, std::move(store));
   TRY(implementation->catalog.load());
-  implementation->reclaimer.start();
+  implementation->reclaimer.start(std::move(requires_mirror));
   return std::unique_ptr<Partition>(new Partition(std::move(implementation)));
 }
 

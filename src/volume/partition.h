@@ -15,12 +15,16 @@ using PartitionOptions = store::StoreOptions;
 using store::SpaceUsage;
 using store::StoreIdentity;
 
+using DescriptorPredicate = std::function<bool(const pb::VolumeDescriptor&)>;
+
 // The volumes on one disk, with the threads that commit their mutations and reclaim their space.
 // Thread-safe. Calls do not block unless they say so.
 class Partition {
  public:
-  // Blocks. Recovers from a crash. kLocked if another process has the directory open.
-  static Result<std::unique_ptr<Partition>> open(const PartitionOptions& options);
+  // Blocks. Recovers from a crash. kLocked if another process has the directory open. The
+  // version of a volume that `requires_mirror` rises in the background only while it has one.
+  static Result<std::unique_ptr<Partition>> open(const PartitionOptions& options,
+                                                 DescriptorPredicate requires_mirror = {});
   ~Partition();  // Completes the submitted mutations.
 
   std::vector<VolumePtr> list_volumes() const;

@@ -137,6 +137,13 @@ Task<> LocationLink::report_positions() {
   }
 }
 
+Task<Result<>> LocationLink::register_positions() {
+  const Completion<> registered = registration_waiters_.emplace_back();
+  context_.loop.defer([this] { registration_requested_.notify(); });
+  co_await registered;
+  co_return {};
+}
+
 void LocationLink::request_current_entries() {
   requested_time_ = Clock::now();
   confirmation_requested_.notify();
@@ -247,6 +254,7 @@ Task<Result<>> LocationLink::fetch_committed_entries() {
   CO_TRY_ASSIGN(const auto reply, co_await client_.list_servers(Consistency::kLinearizable,
                                                                 Clock::now() + kCallTimeout));
   CO_TRY(check_database(reply.freshness()));
+  observe_servers(reply);  // No step may precede the detection of a rollback.
   const std::pair committed(reply.freshness().cell_incarnation(),
                             reply.freshness().applied_index());
   while (position_ < committed) CO_TRY(co_await fetch_entries(5ms));
@@ -263,7 +271,9 @@ Task<> LocationLink::register_server() {
     if (std::exchange(is_unregistered_, false) ||
         Clock::now() >= std::max(next_time, contact_time_ + kRegistrationInterval))
       registered.reset();
-    const bool is_due = !registered || summarize_stores(entry) != summarize_stores(*registered) ||
+    const size_t waiter_count = registration_waiters_.size();
+    const bool is_due = !registered || waiter_count > 0 ||
+                        summarize_stores(entry) != summarize_stores(*registered) ||
                         (Clock::now() >= next_time && has_usage_changed(entry, *registered));
     if (is_due) {
       request.set_last_volume_id(find_last_volume_id(context_.volumes));
@@ -278,11 +288,17 @@ Task<> LocationLink::register_server() {
         observe_server(reply->previous());
         registered = entry;
         next_time = Clock::now() + kRegistrationInterval;
+        for (size_t index = 0; index < waiter_count; ++index) {
+          const Completion<> waiter = registration_waiters_.front();
+          registration_waiters_.pop_front();
+          waiter.set_value();
+        }
+        if (!registration_waiters_.empty()) continue;
       } else {
         log_debug("cannot register: {}", reply.error().message);
       }
     }
-    co_await context_.loop.sleep_for(kRegistrationCheckInterval);
+    co_await registration_requested_.wait_for(context_.loop, kRegistrationCheckInterval);
   }
 }
 

@@ -36,6 +36,9 @@ class LocationLink {
   // Keeps every member informed with pb::ReportPositions. Needs no `start`, and never returns.
   Task<> report_positions();
 
+  // Returns once a majority has the positions that this server's stores have now. Never fails.
+  Task<Result<>> register_positions();
+
   // The entries received include every change that was committed before this time.
   TimePoint get_current_time() const { return current_time_; }
   // Advances get_current_time, once a majority answers.
@@ -90,6 +93,8 @@ class LocationLink {
   TimePoint current_time_{};
   TimePoint requested_time_ = Clock::now();
   Signal confirmation_requested_;
+  std::deque<Completion<>> registration_waiters_;
+  Signal registration_requested_;
 
   std::deque<Pending<pb::JobCompletion>> completions_;
   std::deque<Pending<pb::CopyReport>> copies_;

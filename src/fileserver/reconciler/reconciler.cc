@@ -78,7 +78,16 @@ void Reconciler::start() {
       schedule_volume(found->second);
     }
   });
+  for (const auto& [id, record] : link_.get_cache().get_records()) {
+    if (!record.entry || !record.entry->has_standby()) continue;
+    LocalVolume& local = context_.volumes.get_volume(id);
+    local.awaits_current_entry = true;
+    context_.volumes.publish_volume(local);
+  }
   const auto schedule_all = [this] {
+    for (auto& [id, local] : context_.volumes.get_volumes()) {
+      if (std::exchange(local.awaits_current_entry, false)) context_.volumes.publish_volume(local);
+    }
     context_.table.mark_complete();
     for (auto& [id, tracked] : tracked_) schedule_volume(tracked);
   };

@@ -123,6 +123,8 @@ Task<> StandbyCoordinator::run_steps(Pair& pair) {
     const PairFacts facts = collect_facts(pair);
     if (facts.standby && !facts.standby->is_intact) copies_.detach_copy(local.id);
     const PairStep step = plan_pair_step(context_.self.name, local.entry.get(), facts);
+    pair.promotion_time =
+        is_promotion_step(step) ? std::min(pair.promotion_time, Clock::now()) : TimePoint::max();
     if (step != PairStep::kFill && !pair.mirrored && !pair.is_copying) pair.link.reset();
     if (step == PairStep::kFill) start_fill(pair);
     if (step == PairStep::kNone && facts.attachment == Attachment::kInSync)
@@ -139,8 +141,7 @@ Task<> StandbyCoordinator::run_steps(Pair& pair) {
       continue;
     }
     if (std::exchange(previous, step) == step) {
-      const bool is_urgent = step == PairStep::kConfirmMajority || step == PairStep::kTakeOver ||
-                             step == PairStep::kProposeEviction;
+      const bool is_urgent = is_promotion_step(step) || step == PairStep::kProposeEviction;
       co_await pair.changed.wait_for(context_.loop, retry_delay);
       retry_delay = std::min(2 * retry_delay, is_urgent ? kMaxUrgentRetryDelay : kMaxRetryDelay);
       previous = PairStep::kNone;
@@ -159,8 +160,6 @@ Task<> StandbyCoordinator::run_steps(Pair& pair) {
 PairFacts StandbyCoordinator::collect_facts(Pair& pair) {
   const LocalVolume& local = *pair.local;
   const TimePoint now = Clock::now();
-  const bool is_silent = is_primary_silent(pair, now);
-  pair.silence_time = is_silent ? std::min(pair.silence_time, now) : TimePoint::max();
   return {
       .primary = describe_copy(pair, local.read_write),
       .standby = describe_copy(pair, local.standby),
@@ -173,8 +172,8 @@ PairFacts StandbyCoordinator::collect_facts(Pair& pair) {
           pair.link->get_stall_duration(pair.mirrored->standby_store.store_id()) == 0s,
       .is_standby_disk_stalled = copies_.has_stalled_copy(local),
       .demand = *pair.demands.rbegin(),
-      .is_primary_silent = is_silent,
-      .reaches_majority = location_.get_current_time() >= pair.silence_time,
+      .is_primary_silent = is_primary_silent(pair, now),
+      .reaches_majority = location_.get_current_time() >= pair.promotion_time,
       .may_evict_itself = local.standby.is_usable() && local.entry &&
                           context_.peers.is_retired(local.entry->store_id())};
 }
@@ -184,26 +183,44 @@ std::optional<PairFacts::Copy> StandbyCoordinator::describe_copy(const Pair& pai
   if (!copy) return std::nullopt;
   const CopyFacts facts = copy.get_facts();
   PairFacts::Copy result{facts.state.paired_term(), facts.store_id, is_pairable(facts)};
-  if (pair.comparison.first == result.paired_term) result.currency = pair.comparison.second;
-  if (const auto& entry = pair.local->entry) {
-    // By retiring the other store or removing the standby, an operator accepts this copy as it is.
-    const uint64_t other_store_id =
-        entry->server() == context_.self.name ? entry->standby().store_id() : entry->store_id();
-    // A vouch can have lost the end of an earlier term, after which the other copy served alone.
-    const bool may_be_superseded = result.paired_term < reconciler_.get_vouch_generation() &&
-                                   !(pair.mirrored && pair.link->has_lease());
-    if (!entry->has_standby() || context_.peers.is_retired(other_store_id) ||
-        (!may_be_superseded &&
-         copy.partition->is_proven_current_since(facts.state.paired_start_position()))) {
-      result.currency = Currency::kCurrent;
-    }
+  const auto& entry = pair.local->entry;
+  if (!entry) return result;
+  if (result.paired_term != 0) {
+    result.currency = judge_currency(pair, copy, facts.state);
+  } else if (&copy == &pair.local->read_write) {
     // The reconciler is about to take a superseded copy offline, or to discard a failed restore.
-    if (&copy == &pair.local->read_write && result.paired_term == 0) {
-      result.is_intact &= facts.get_incarnation() == entry->incarnation() &&
-                          facts.store_id == entry->store_id() && !facts.metadata->has_staging();
-    }
+    result.is_intact &= facts.get_incarnation() == entry->incarnation() &&
+                        facts.store_id == entry->store_id() && !facts.metadata->has_staging();
   }
   return result;
+}
+
+Currency StandbyCoordinator::judge_currency(const Pair& pair, const StoredCopy& copy,
+                                            const pb::CopyState& state) const {
+  const pb::VolumeEntry& entry = *pair.local->entry;
+  const uint64_t term = state.paired_term();
+  CurrencyEvidence evidence{
+      .comparison = pair.comparison.first == term ? pair.comparison.second : Currency::kUnknown,
+      .is_paired_by_this_process = pair.paired_term == term,
+      .is_proven_by_runtime_directory =
+          copy.partition->is_proven_current_since(state.paired_start_position()),
+      .may_be_superseded = may_be_superseded(pair, term)};
+  if (&copy == &pair.local->read_write) {
+    const pb::StandbyEntry* const standby = find_paired_standby(entry, state);
+    evidence.is_peer_lost = standby == nullptr || context_.peers.is_retired(standby->store_id());
+    return judge_primary_currency(evidence);
+  }
+  const bool is_promoted = entry.server() == context_.self.name;
+  evidence.is_peer_lost =
+      !entry.has_standby() ||
+      context_.peers.is_retired(is_promoted ? entry.standby().store_id() : entry.store_id());
+  return judge_standby_currency(evidence);
+}
+
+// Whether a vouch can have lost the end of `term`, after which the other copy served alone.
+bool StandbyCoordinator::may_be_superseded(const Pair& pair, uint64_t term) const {
+  if (pair.local->is_paired() && !pair.local->entry->standby().is_in_sync()) return false;
+  return term < reconciler_.get_vouch_generation() && !(pair.mirrored && pair.link->has_lease());
 }
 
 Attachment StandbyCoordinator::describe_attachment(const Pair& pair) const {
@@ -231,11 +248,12 @@ bool StandbyCoordinator::is_primary_silent(const Pair& pair, TimePoint now) {
 Task<Result<>> StandbyCoordinator::propose_change(Pair& pair, pb::StandbyChange change) {
   pb::StandbyProposal proposal = make_proposal(*pair.local->entry, change);
   if (change == pb::STANDBY_CHANGE_IN_SYNC) {
-    *proposal.mutable_standby_store() = pair.mirrored->standby_store;
-    *proposal.mutable_primary_store() = pair.mirrored->copy.partition->make_store_entry();
+    if (pair.peer_store.store_id() == 0)
+      co_return make_error(ErrorCode::kUnavailable, "the standby has not named its store");
+    *proposal.mutable_standby_store() = pair.peer_store;
+    *proposal.mutable_primary_store() = pair.local->read_write.partition->make_store_entry();
   }
   proposal.set_vouch_generation(reconciler_.get_vouch_generation());
-  proposal.set_has_ended_callbacks(pair.has_resigned && pair.service_end->has_ended_callbacks);
   const Completion<Result<>> result;
   proposals_.emplace_back(std::move(proposal), result);
   if (proposals_.size() == 1) context_.loop.defer([this] { spawn_task(send_proposals()); });

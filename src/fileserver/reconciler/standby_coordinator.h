@@ -31,6 +31,7 @@ class StandbyCoordinator final : public StandbyControl {
   Task<Result<ScopeGuard>> impose_demand(VolumeId id, uint64_t job_id, JobDemand demand,
                                          TimePoint deadline) override;
   Task<Result<>> confirm_majority(TimePoint start_time) override;
+  Task<Result<>> register_positions() override { return location_.register_positions(); }
   void discard_standby(VolumeId id, uint64_t term) override;
 
  private:
@@ -47,13 +48,15 @@ class StandbyCoordinator final : public StandbyControl {
     bool is_unlisted = false;
     bool is_running = false;
     Signal changed;
-    std::pair<uint64_t, Currency> comparison;   // The last one, with its term.
-    TimePoint silence_time = TimePoint::max();  // When the primary was found silent.
+    std::pair<uint64_t, Currency> comparison;     // The last one, with its term.
+    pb::StoreEntry peer_store;                    // From the last fill or comparison.
+    TimePoint promotion_time = TimePoint::max();  // Of the first of consecutive promotion steps.
 
     std::shared_ptr<StandbyLink> link;
     std::shared_ptr<MirroredVolume> mirrored;
+    uint64_t paired_term = 0;  // The last one in which this process paired the primary.
     bool has_resigned = false;
-    bool is_proposing = false;  // The promotion, without having resigned.
+    bool is_proposing = false;  // The promotion.
     std::shared_ptr<const ServiceEnd> service_end = std::make_shared<ServiceEnd>();
     // The term whose primary has stopped serving, and whether it has ended all callbacks.
     std::pair<uint64_t, bool> peer_service_end;
@@ -74,6 +77,9 @@ class StandbyCoordinator final : public StandbyControl {
   Task<> run_steps(Pair& pair);
   PairFacts collect_facts(Pair& pair);
   std::optional<PairFacts::Copy> describe_copy(const Pair& pair, const StoredCopy& copy) const;
+  Currency judge_currency(const Pair& pair, const StoredCopy& copy,
+                          const pb::CopyState& state) const;
+  bool may_be_superseded(const Pair& pair, uint64_t term) const;
   Attachment describe_attachment(const Pair& pair) const;
   bool is_primary_silent(const Pair& pair, TimePoint now);
   Task<Result<>> run_step(Pair& pair, PairStep step, PairFacts facts);
@@ -86,6 +92,7 @@ class StandbyCoordinator final : public StandbyControl {
   Task<> replace_standby(Pair& pair);
   void advance_base_if_due(Pair& pair);
   Task<Result<>> pair_copy(Pair& pair);
+  Task<> start_mirroring(Pair& pair, std::weak_ptr<MirroredVolume> attachment);
   void stop_serving(Pair& pair);
   void detach_mirror(Pair& pair, bool is_acknowledgeable);
   Task<Result<>> unpair_copy(Pair& pair);
@@ -96,7 +103,7 @@ class StandbyCoordinator final : public StandbyControl {
   Task<Result<>> propose_change(Pair& pair, pb::StandbyChange change);
   Task<> send_proposals();
 
-  Task<Result<>> propose_promotion(Pair& pair, PairFacts facts);
+  void propose_promotion(Pair& pair);
   void resign_copy(Pair& pair);
   Task<bool> await_callback_end(std::shared_ptr<const ServiceEnd> end);
   ReplyTask<pb::AnnouncePromotion> announce_promotion(std::string server,

@@ -52,8 +52,9 @@ Task<Result<>> StandbyCoordinator::run_step(Pair& pair, PairStep step, PairFacts
       co_return co_await propose_change(pair, pb::STANDBY_CHANGE_DROP_FORMER);
     case PairStep::kUnpair:
       co_return co_await unpair_copy(pair);
-    case PairStep::kResign:
-      co_return co_await propose_promotion(pair, facts);
+    case PairStep::kProposePromotion:
+      propose_promotion(pair);
+      co_return {};
     case PairStep::kDemote:
       co_return co_await demote_copy(pair);
     case PairStep::kMarkRolledBack:
@@ -164,8 +165,8 @@ Task<Result<>> StandbyCoordinator::transfer_copy(Pair& pair) {
                                            {pair.link->get_server(), std::move(address)})});
   const auto check_status = [&]() -> Result<> {
     if (local.entry && local.entry->standby_term() == mirrored->term &&
-        local.read_write.volume == mirrored->copy.volume && !needs_single_copy(*local.entry) &&
-        !pair.demands.contains(JobDemand::kSingleCopy)) {
+        local.read_write.volume == mirrored->copy.volume && mirrored->copy.is_usable() &&
+        !needs_single_copy(*local.entry) && !pair.demands.contains(JobDemand::kSingleCopy)) {
       return {};
     }
     return make_error(ErrorCode::kCancelled, "a job or a later term has superseded the fill");
@@ -176,7 +177,7 @@ Task<Result<>> StandbyCoordinator::transfer_copy(Pair& pair) {
                                check_status));
   pair.needs_full_copy = false;
   pair.mirrored = mirrored;
-  shipper_.start_shipment(mirrored->shipment);
+  pair.peer_store = mirrored->standby_store;
   co_return {};
 }
 
@@ -199,11 +200,22 @@ Task<Result<>> StandbyCoordinator::pair_copy(Pair& pair) {
   LocalVolume& local = *pair.local;
   const MirroredVolume& mirrored = *pair.mirrored;
   local.standby_lease_expiry = pair.link->get_lease_expiry();
+  pair.paired_term = mirrored.term;
   CO_TRY(co_await context_.volumes.commit_state(local, mirrored.copy, [&](pb::CopyState& state) {
     mark_paired(state, mirrored.term, *mirrored.copy.partition);
+    state.mutable_paired_standby()->set_server(mirrored.shipment->standby.name);
+    state.mutable_paired_standby()->set_store_id(mirrored.standby_store.store_id());
   }));
-  mirrored.get_mirror().make_synchronous();
+  spawn_task(start_mirroring(pair, pair.mirrored));
   co_return {};
+}
+
+// The registration exposes a rollback to before the pairing, after which nothing would be compared.
+Task<> StandbyCoordinator::start_mirroring(Pair& pair, std::weak_ptr<MirroredVolume> attachment) {
+  std::ignore = co_await location_.register_positions();
+  if (!pair.mirrored || pair.mirrored != attachment.lock()) co_return;
+  pair.mirrored->get_mirror().make_synchronous();
+  shipper_.start_shipment(pair.mirrored->shipment);
 }
 
 void StandbyCoordinator::stop_serving(Pair& pair) {
@@ -289,16 +301,24 @@ Task<Result<>> StandbyCoordinator::compare_with_peer(Pair& pair) {
   const LocalVolume& local = *pair.local;
   const pb::VolumeEntry& entry = *local.entry;
   const StoredCopy copy = local.is_paired() ? local.read_write : local.standby;
-  const bool is_primary = entry.server() == context_.self.name;
-  CO_TRY_ASSIGN(rpc::Channel* const peer,
-                context_.peers.get_channel(is_primary ? entry.standby().server() : entry.server()));
+  const pb::CopyState state = copy.get_state();
   pb::GetPairPosition::Request request;
   request.set_volume_id(entry.id());
-  request.set_term(copy.get_state().paired_term());
+  request.set_term(state.paired_term());
+  std::string server =
+      entry.server() == context_.self.name ? entry.standby().server() : entry.server();
+  if (local.is_paired()) {
+    const pb::StandbyEntry& standby = *find_paired_standby(entry, state);
+    server = standby.server();
+    // A standby also lacks the term if it was promoted.
+    if (!may_be_superseded(pair, state.paired_term())) request.set_store_id(standby.store_id());
+  }
+  CO_TRY_ASSIGN(rpc::Channel* const peer, context_.peers.get_channel(server));
   CO_TRY_ASSIGN(const auto reply, co_await peer->call_until_admitted<pb::GetPairPosition>(
                                       request, Clock::now() + kComparisonTimeout));
   pair.comparison = {request.term(),
                      compare_positions(get_pair_position(copy), {reply.version(), reply.epoch()})};
+  pair.peer_store = reply.store();
   co_return {};
 }
 

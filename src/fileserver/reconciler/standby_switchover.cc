@@ -21,31 +21,11 @@ void StandbyCoordinator::add_handlers(rpc::Server& server) {
       });
 }
 
-Task<Result<>> StandbyCoordinator::propose_promotion(Pair& pair, PairFacts facts) {
-  const LocalVolume& local = *pair.local;
-  if (const auto entry = local.entry; !pair.has_resigned) {
-    // Without a majority, nothing would replace a primary that can still serve.
-    if (facts.demand == JobDemand::kSwitchover && facts.primary->is_intact &&
-        !facts.is_disk_stalled) {
-      if (pair.link->announces_promotions()) {
-        // Does not wait for the reply, because the standby's announcement can precede it.
-        if (!std::exchange(pair.is_proposing, true)) {
-          spawn_task(propose_change(pair, pb::STANDBY_CHANGE_PROMOTE),
-                     [&pair](const Result<>&) { pair.is_proposing = false; });
-        }
-        co_return {};
-      }
-      CO_TRY(co_await confirm_majority(Clock::now()));
-      if (plan_pair_step(context_.self.name, local.entry.get(), collect_facts(pair)) !=
-          PairStep::kResign) {
-        co_return {};
-      }
-    }
-    resign_copy(pair);
-    co_await await_callback_end(pair.service_end);
-    if (local.entry != entry) co_return {};
-  }
-  co_return co_await propose_change(pair, pb::STANDBY_CHANGE_PROMOTE);
+// Does not wait for the reply, because the standby's announcement can precede it.
+void StandbyCoordinator::propose_promotion(Pair& pair) {
+  if (std::exchange(pair.is_proposing, true)) return;
+  spawn_task(propose_change(pair, pb::STANDBY_CHANGE_PROMOTE),
+             [&pair](const Result<>&) { pair.is_proposing = false; });
 }
 
 Task<Result<>> StandbyCoordinator::confirm_majority(TimePoint start_time) {
@@ -114,9 +94,7 @@ Task<> StandbyCoordinator::await_former_primary(Pair& pair) {
   if (Clock::now() < copies_.get_grantor(id).get_expiry()) {
     const auto reply = co_await announce_promotion(entry->standby().server(), entry,
                                                    /*has_stopped_serving=*/false);
-    // A primary without this method has stopped serving before it proposed the promotion.
-    if (reply || reply.error().code == ErrorCode::kUnsupported ||
-        pair.peer_stopped_term == entry->promoted_term()) {
+    if (reply || pair.peer_stopped_term == entry->promoted_term()) {
       pair.peer_service_end = {entry->promoted_term(), reply && reply->has_ended_callbacks()};
       co_return;
     }
@@ -130,7 +108,6 @@ Task<> StandbyCoordinator::await_former_primary(Pair& pair) {
 Task<Result<>> StandbyCoordinator::activate_copy(Pair& pair, PairFacts facts) {
   LocalVolume& local = *pair.local;
   const auto entry = local.entry;
-  if (entry->inherits_no_leases()) pair.peer_service_end = {entry->promoted_term(), true};
   if (pair.peer_service_end.first != entry->promoted_term()) {
     co_await await_former_primary(pair);
     facts = collect_facts(pair);

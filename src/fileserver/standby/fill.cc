@@ -7,6 +7,7 @@
 #include "fileserver/jobs/move.h"
 #include "fileserver/jobs/move_protocol.h"
 #include "fileserver/jobs/pull.h"
+#include "fileserver/standby/standby_control.h"
 #include "volume/mirrored_commit.h"
 #include "volume/size_estimate.h"
 
@@ -120,6 +121,8 @@ class StandbyFiller {
           TRY_ASSIGN(newest, transaction.create_snapshot());
           return volume::run_hook(hook, transaction);
         }));
+    CO_TRY(co_await run_interruptible(context_.loop, context_.standbys->register_positions(),
+                                      check_status_));
     uint64_t sent_bytes = 0;
     for (const volume::SnapshotPin& pin : pin_snapshots(base_ ? base_->id() : 0, newest->id())) {
       if (pin->id() != newest->id() && has_only_eviction_label(pin)) continue;

@@ -8,26 +8,42 @@ bool allows_standby(const pb::VolumeEntry& entry, const PairFacts& facts) {
          !needs_single_copy(entry);
 }
 
+PairStep plan_promotion_step(const PairFacts& facts, PairStep proposal_step) {
+  return facts.reaches_majority ? proposal_step : PairStep::kConfirmMajority;
+}
+
+// The primary is intact, and can serve alone only if the standby has no commit that it lacks.
+PairStep plan_comparison_step(const PairFacts::Copy& copy, PairStep current_step,
+                              PairStep behind_step) {
+  if (copy.currency == Currency::kUnknown) return PairStep::kComparePositions;
+  return copy.currency == Currency::kCurrent ? current_step : behind_step;
+}
+
 // The copy is paired in the entry's term.
 PairStep plan_paired_step(const pb::VolumeEntry& entry, const PairFacts& facts) {
+  const PairFacts::Copy& copy = *facts.primary;
   const bool is_mirroring =
       allows_standby(entry, facts) && facts.has_lease &&
       (facts.attachment == Attachment::kCatchingUp || facts.attachment == Attachment::kInSync);
   if (!entry.standby().is_in_sync()) {
+    if (is_mirroring)
+      return facts.attachment == Attachment::kInSync ? PairStep::kProposeInSync : PairStep::kNone;
     // The eviction fails if an earlier proposal of "in sync" commits first.
-    if (!is_mirroring) return PairStep::kProposeEviction;
-    return facts.attachment == Attachment::kInSync ? PairStep::kProposeInSync : PairStep::kNone;
+    if (!copy.is_intact) return PairStep::kProposeEviction;
+    // A standby that is ahead has all of the primary's commits, so it may take over.
+    return plan_comparison_step(copy, PairStep::kProposeEviction, PairStep::kProposeInSync);
   }
-  if (facts.has_resigned) return PairStep::kResign;
+  if (facts.has_resigned) return PairStep::kProposePromotion;
   if (is_mirroring) {
     const bool yields = facts.is_disk_stalled || facts.demand == JobDemand::kSwitchover;
-    return yields ? PairStep::kResign : PairStep::kNone;
+    return yields ? plan_promotion_step(facts, PairStep::kProposePromotion) : PairStep::kNone;
   }
   // The standby may be the only good copy. Without a lease, it takes over by itself.
-  if (!facts.primary->is_intact) return facts.has_lease ? PairStep::kResign : PairStep::kNone;
-  if (facts.primary->currency == Currency::kUnknown) return PairStep::kComparePositions;
-  return facts.primary->currency == Currency::kCurrent ? PairStep::kProposeEviction
-                                                       : PairStep::kNone;
+  // One that is ahead can still lose its disk, so the comparison is repeated.
+  if (copy.is_intact)
+    return plan_comparison_step(copy, PairStep::kProposeEviction, PairStep::kComparePositions);
+  return facts.has_lease ? plan_promotion_step(facts, PairStep::kProposePromotion)
+                         : PairStep::kNone;
 }
 
 PairStep plan_primary_step(const pb::VolumeEntry& entry, const PairFacts& facts) {
@@ -38,9 +54,10 @@ PairStep plan_primary_step(const pb::VolumeEntry& entry, const PairFacts& facts)
   if (entry.standby().is_in_sync())
     return copy.is_intact ? PairStep::kMarkRolledBack : PairStep::kNone;
   if (copy.paired_term != 0) {
+    if (!copy.is_intact) return PairStep::kUnpair;
     // This server was promoted as the standby of a later term, which the disk has lost.
-    const bool is_rolled_back = copy.paired_term < entry.promoted_term();
-    return is_rolled_back && copy.is_intact ? PairStep::kMarkRolledBack : PairStep::kUnpair;
+    if (copy.paired_term < entry.promoted_term()) return PairStep::kMarkRolledBack;
+    return plan_comparison_step(copy, PairStep::kUnpair, PairStep::kMarkRolledBack);
   }
   if (facts.attachment == Attachment::kNone && !entry.has_standby() && entry.has_former_standby())
     return copy.is_intact ? PairStep::kProposeDropFormer : PairStep::kNone;
@@ -59,7 +76,7 @@ PairStep plan_standby_step(const pb::VolumeEntry& entry, const PairFacts& facts)
     return facts.may_evict_itself ? PairStep::kProposeEviction : PairStep::kNone;
   if (!facts.is_primary_silent || copy.currency == Currency::kBehind) return PairStep::kNone;
   if (copy.currency == Currency::kUnknown) return PairStep::kComparePositions;
-  return facts.reaches_majority ? PairStep::kTakeOver : PairStep::kConfirmMajority;
+  return plan_promotion_step(facts, PairStep::kTakeOver);
 }
 
 // The disk can also be rolled back between the promotion and the activation.
@@ -73,6 +90,29 @@ PairStep plan_promoted_step(const pb::VolumeEntry& entry, const PairFacts::Copy&
 }
 
 }  // namespace
+
+Currency judge_primary_currency(const CurrencyEvidence& evidence) {
+  const bool is_proven = evidence.is_paired_by_this_process && !evidence.may_be_superseded;
+  return is_proven || evidence.is_peer_lost ? Currency::kCurrent : evidence.comparison;
+}
+
+Currency judge_standby_currency(const CurrencyEvidence& evidence) {
+  const bool is_proven = evidence.is_proven_by_runtime_directory && !evidence.may_be_superseded;
+  return is_proven || evidence.is_peer_lost ? Currency::kCurrent : evidence.comparison;
+}
+
+const pb::StandbyEntry* find_paired_standby(const pb::VolumeEntry& entry,
+                                            const pb::CopyState& primary) {
+  const std::string& server = primary.paired_standby().server();
+  if (server.empty()) {
+    const bool is_known =
+        entry.standby_term() == primary.paired_term() && entry.standby().is_in_sync();
+    return is_known ? &entry.standby() : nullptr;
+  }
+  const bool is_named =
+      server == entry.standby().server() || server == entry.former_standby().server();
+  return is_named ? &primary.paired_standby() : nullptr;
+}
 
 bool is_moving_to_standby(const pb::VolumeEntry& entry) {
   return entry.has_standby() && entry.job().target_server() == entry.standby().server();

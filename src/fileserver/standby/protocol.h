@@ -6,6 +6,11 @@
 // ends with an eviction or a promotion, which the database orders. Commits flow only between the
 // two processes that paired, so after a restart of either the term can only end. A promoted
 // standby serves once the primary has stopped, or the lease is revoked and has expired.
+//
+// A fill overwrites the standby, so the primary must never have less than it. The database has the
+// primary's position before the standby receives a snapshot, which exposes a rollback to before
+// that. Commits flow only once it has the position of the pairing, and a later process compares
+// those.
 #pragma once
 
 #include <algorithm>
@@ -15,6 +20,7 @@
 #include <utility>
 
 #include "base/clock.h"
+#include "proto/server_state.pb.h"
 #include "proto/standby.pb.h"
 
 namespace cellfs::fileserver {
@@ -56,6 +62,21 @@ inline Currency compare_positions(PairPosition own, PairPosition peer) {
   return own >= peer ? Currency::kCurrent : Currency::kBehind;
 }
 
+// What a server knows about the currency of a paired copy.
+struct CurrencyEvidence {
+  Currency comparison = Currency::kUnknown;
+  bool is_paired_by_this_process = false;
+  bool is_proven_by_runtime_directory = false;  // A restored virtual machine has an old one too.
+  bool may_be_superseded = false;               // A vouch can have lost the end of the term.
+  bool is_peer_lost = false;  // The other copy's store is retired, or no entry names it.
+};
+
+Currency judge_primary_currency(const CurrencyEvidence& evidence);
+Currency judge_standby_currency(const CurrencyEvidence& evidence);
+// The standby that received the commits of a paired primary. Null if `entry` no longer names it.
+const pb::StandbyEntry* find_paired_standby(const pb::VolumeEntry& entry,
+                                            const pb::CopyState& primary);
+
 // The primary's mirror to the standby, in this process.
 enum class Attachment { kNone, kAsynchronous, kCatchingUp, kInSync, kFailed };
 
@@ -81,13 +102,13 @@ struct PairFacts {
 
   Attachment attachment = Attachment::kNone;
   bool has_lease = false;
-  bool has_resigned = false;
+  bool has_resigned = false;             // The standby has announced its promotion.
   bool is_disk_stalled = false;          // The primary's, and not the standby's.
   bool is_standby_disk_stalled = false;  // Of `standby` or its replacement, on this server.
   JobDemand demand = JobDemand::kNone;
 
   bool is_primary_silent = false;  // The lease that this server granted has expired.
-  bool reaches_majority = false;   // Since then.
+  bool reaches_majority = false;   // Since the first of consecutive promotion steps.
   bool may_evict_itself = false;   // The primary's store is retired, and the standby's is usable.
 };
 
@@ -98,19 +119,26 @@ enum class PairStep {
   kPair,
   kProposeInSync,
   kProposeDropFormer,
-  kUnpair,  // Serves alone again.
-  kResign,  // Proposes the promotion. Stops serving first, unless it is for a move.
+  kUnpair,            // Serves alone again.
+  kProposePromotion,  // Serves until it is committed.
   kDemote,
   kMarkRolledBack,
   // Both.
   kComparePositions,
   kProposeEviction,
+  // Neither a proposal nor a revocation can be withdrawn, and its reason may end before a majority
+  // returns.
+  kConfirmMajority,
   // The standby.
-  kConfirmMajority,  // Revoking the lease without one would prolong a short outage.
-  kTakeOver,         // Revokes the lease, and proposes the promotion.
-  kActivate,         // Offline, unless the copy is intact and current.
+  kTakeOver,  // Revokes the lease, and proposes the promotion.
+  kActivate,  // Offline, unless the copy is intact and current.
   kDropStandby,
 };
+
+inline bool is_promotion_step(PairStep step) {
+  return step == PairStep::kConfirmMajority || step == PairStep::kProposePromotion ||
+         step == PairStep::kTakeOver;
+}
 
 // Whether the entry's job is a move to the standby's server.
 bool is_moving_to_standby(const pb::VolumeEntry& entry);

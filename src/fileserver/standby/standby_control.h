@@ -22,6 +22,8 @@ class StandbyControl {
   // kUnavailable unless a majority of the location servers answers, within a second, a call
   // that began after `start_time`.
   virtual Task<Result<>> confirm_majority(TimePoint start_time) = 0;
+  // Returns once a majority has this server's current positions. It may wait indefinitely.
+  virtual Task<Result<>> register_positions() = 0;
   // Evicts the standby of `term`, which is damaged, and fills it again with a full copy.
   virtual void discard_standby(VolumeId id, uint64_t term) = 0;
 };

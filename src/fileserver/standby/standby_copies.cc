@@ -79,7 +79,10 @@ void mark_paired(pb::CopyState& state, uint64_t term, const ServedPartition& par
 }
 
 void mark_unpaired(volume::Transaction& transaction) {
-  edit_state(transaction, &pb::CopyState::clear_paired_term);
+  edit_state(transaction, [](pb::CopyState& state) {
+    state.clear_paired_term();
+    state.clear_paired_standby();
+  });
   // The other copy may have snapshots that this one lacks. It can catch up by difference only if
   // their IDs are not used again.
   transaction.raise_epoch(transaction.get_metadata().epoch() + volume::kMaxSnapshotCount);
@@ -412,7 +415,6 @@ ReplyTask<pb::RenewStandbyLease> StandbyCopies::handle_call(
   pb::RenewStandbyLease::Reply reply;
   reply.set_link_id(request.link_id());
   reply.set_last_attachment_id(last_attachment_id_);
-  reply.set_announces_promotions(true);
   peer_fencing_number_ = std::max(peer_fencing_number_, request.last_fencing_number());
   for (const ServedPartition* partition : context_.volumes.get_partitions()) {
     const Duration wait = partition->get_storage().get_write_wait();
@@ -451,16 +453,21 @@ ReplyTask<pb::CheckStandby> StandbyCopies::handle_call(pb::CheckStandby::Request
 }
 
 ReplyTask<pb::GetPairPosition> StandbyCopies::handle_call(pb::GetPairPosition::Request request) {
-  CO_TRY_ASSIGN(const LocalVolume* const local, context_.volumes.find_volume(request.volume_id()));
+  const LocalVolume& local = context_.volumes.get_volume(VolumeId{request.volume_id()});
   // A commit that the caller has confirmed may be acknowledged once it is durable here too.
-  if (local->standby_lease_expiry)
+  if (local.standby_lease_expiry)
     co_return make_error(ErrorCode::kUnavailable, "{} is still mirroring", context_.self.name);
-  for (const StoredCopy* copy : {&local->read_write, &local->standby}) {
+  pb::GetPairPosition::Reply reply;
+  for (const StoredCopy* copy : {&local.read_write, &local.standby}) {
     if (!*copy || copy->get_state().paired_term() != request.term()) continue;
     const auto [version, epoch] = get_pair_position(*copy);
-    pb::GetPairPosition::Reply reply;
     reply.set_version(version);
     reply.set_epoch(epoch);
+    *reply.mutable_store() = copy->partition->make_store_entry();
+    co_return reply;
+  }
+  if (std::ranges::count(context_.volumes.get_partitions(), request.store_id(),
+                         &ServedPartition::get_store_id) > 0) {
     co_return reply;
   }
   co_return make_error(ErrorCode::kNotFound, "{} has no copy of term {}", context_.self.name,

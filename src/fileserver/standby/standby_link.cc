@@ -39,7 +39,6 @@ Task<> StandbyLink::renew_lease() {
     }
     id_ = reply->link_id();
     last_attachment_id_ = std::max(last_attachment_id_, reply->last_attachment_id());
-    announces_promotions_ = reply->announces_promotions();
     stall_ms_by_store_ = {reply->stall_ms_by_store().begin(), reply->stall_ms_by_store().end()};
     renewal_deadline_ = expiry;
     observer_.on_deadline_change();

@@ -48,7 +48,6 @@ class StandbyLink : public std::enable_shared_from_this<StandbyLink> {
   uint64_t get_id() const { return id_; }
   bool has_lease() const { return !is_revoked_ && Clock::now() < lease_expiry_->load(); }
   bool is_revoked() const { return is_revoked_; }
-  bool announces_promotions() const { return announces_promotions_; }
   std::shared_ptr<const std::atomic<TimePoint>> get_lease_expiry() const { return lease_expiry_; }
   // Until when this server may renew its clients' leases.
   TimePoint get_renewal_deadline() const;
@@ -76,7 +75,6 @@ class StandbyLink : public std::enable_shared_from_this<StandbyLink> {
       std::make_shared<std::atomic<TimePoint>>();
   TimePoint renewal_deadline_ = TimePoint::max();  // The maximum while the callbacks are withdrawn.
   bool is_revoked_ = false;
-  bool announces_promotions_ = false;
   std::set<VolumeId> awaiting_ids_;
   std::set<MirroredPtr> volumes_;
   std::map<uint64_t, uint32_t> stall_ms_by_store_;

@@ -243,6 +243,8 @@ Result<StoredCopy> LocalVolumes::get_online_copy(const LocalVolume& local, bool 
   const StoredCopy& copy = is_replica ? local.replica : local.read_write;
   if (!copy) return make_absence_error(local);
   const CopyFacts facts = copy.get_facts();
+  if (!is_replica && local.awaits_current_entry && check_online(facts))
+    return make_failover_error(local.id);
   if (facts.state.paired_term() != 0 && (!local.standby_lease_expiry || !check_movable(facts)))
     return make_failover_error(local.id);
   // A client ignores a redirect that is not newer than its entry, which can change during the move.

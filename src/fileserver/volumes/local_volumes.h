@@ -71,6 +71,9 @@ struct LocalVolume {
   uint64_t read_write_call_cost = 0;  // Sums of the LoadMeter's costs.
   uint64_t release_call_cost = 0;
   size_t write_block_count = 0;
+  // It had a standby before this process started, which a rolled-back disk may not know to be in
+  // sync or promoted.
+  bool awaits_current_entry = false;
   bool is_withheld = false;  // The read-write copy was last published as not served.
   std::shared_ptr<const pb::VolumeEntry> announced_entry;  // By the last AwaitNameChange.
   // When a copy stopped serving a release as its current one, by (is_replica, release).

@@ -77,9 +77,11 @@ void collect_volume_status(Context& context, pb::ServerStatus& status) {
       "volume accept-loss`.");
   const VolumeList& undecided = refusing[ErrorCode::kUnavailable];
   add_metric(status, "cellfs_volumes", undecided.size(), {{"state", "awaiting_failover"}});
-  add_volume_problem(status, undecided, "volumes that wait for their other copy",
-                     "Start the location servers and the other server that `cellfs volume show` "
-                     "names. If its disk is lost, run `cellfs partition retire`.");
+  add_volume_problem(
+      status, undecided, "volumes that wait for their other copy",
+      "Start the location servers, and the other server that `cellfs volume show` "
+      "names, with its disk: the two must compare their copies. If that disk is "
+      "lost for good, find it with `cellfs partition list`, and run `cellfs partition retire`.");
   add_volume_problem(status, unreleased, "volumes whose release is lost",
                      "Run `cellfs volume release`.");
   add_volume_problem(status, damaged, "volumes that need repair", "Run `cellfs check run`.");

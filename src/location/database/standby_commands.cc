@@ -126,7 +126,7 @@ Reply<pb::ProposeStandbyChanges> execute(const Transaction& transaction,
   for (const pb::StandbyProposal& proposal : request.proposals()) {
     const pb::VolumeEntry* entry = volumes.find_by_id(proposal.volume_id());
     const bool precedes_vouch =
-        proposal.has_vouch_generation() &&
+        transaction.awaits_lost_entries() &&
         proposal.vouch_generation() < transaction.database.counters.vouch_generation();
     if (entry && !precedes_vouch &&
         accepts_proposal(*entry, transaction.command.user_name(), proposal,

@@ -56,7 +56,8 @@ Result<> discard_abandoned_stream(const Volume& volume) {
 
 }  // namespace
 
-void Reclaimer::start() {
+void Reclaimer::start(DescriptorPredicate requires_mirror) {
+  requires_mirror_ = std::move(requires_mirror);
   thread_ = start_periodic_thread(
       "volume-reclaim", kSpaceCheckInterval, [this](const std::stop_token& stop_token) {
         const std::lock_guard lock(pass_mutex_);
@@ -178,8 +179,13 @@ Result<bool> Reclaimer::collect_volumes() {
 Result<> Reclaimer::run_deferred_erasures(const Volume& volume) {
   const TimePoint deadline = Clock::now() + kMaxTaskTime;
   while (!volume.get_info().metadata->erasing_inodes().empty() && Clock::now() < deadline) {
-    TRY(volume.mutate_and_wait(
-        [](Transaction& transaction) { return run_erasure_step(transaction.get_change_set()); }));
+    TRY(volume.mutate_and_wait([&](Transaction& transaction) -> Result<> {
+      if (requires_mirror_ && requires_mirror_(transaction.get_metadata().volume()) &&
+          !volume.get_state().has_mirror()) {
+        return make_error(ErrorCode::kConflict, "the volume has no mirror");
+      }
+      return run_erasure_step(transaction.get_change_set());
+    }));
     TRY(finish_collection_step());
   }
   return {};

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "volume/catalog.h"
+#include "volume/partition.h"
 
 namespace cellfs::volume {
 
@@ -15,7 +16,7 @@ class Reclaimer {
  public:
   Reclaimer(PartitionContext& context, Catalog& catalog) : context_(context), catalog_(catalog) {}
 
-  void start();
+  void start(DescriptorPredicate requires_mirror);  // See Partition::open.
   // Blocks until nothing more can be reclaimed, without pausing.
   Result<> reclaim_all();
   // Blocks for one pass over the volumes, without pausing or cleaning segments.
@@ -68,6 +69,7 @@ class Reclaimer {
 
   PartitionContext& context_;
   Catalog& catalog_;
+  DescriptorPredicate requires_mirror_;
   std::atomic<int> waiting_caller_count_ = 0;
 
   std::mutex pass_mutex_;  // Guards the rest.

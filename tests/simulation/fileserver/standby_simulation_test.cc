@@ -1,8 +1,9 @@
 // Runs one volume with a standby under writes and reads, with lagging entries, delayed and lost
 // messages, one-way partitions, pauses, restarts, reboots, and failed, stalled, wiped or
-// rolled-back disks, while jobs evict or promote the standby. Every decision is made by
-// standby/protocol.h, standby_rules.h and CommitMirror; this file supplies the disks, the network
-// and the clock. A list of write IDs stands for a copy's contents.
+// rolled-back disks (a primary's also with its runtime directory), while jobs evict or promote the
+// standby. Every decision is made by standby/protocol.h, standby_rules.h and CommitMirror; this
+// file supplies the disks, the network and the clock. A list of write IDs stands for a copy's
+// contents.
 #include <array>
 #include <deque>
 #include <map>
@@ -24,7 +25,10 @@ enum class Defect {
   kAcknowledgesEarly,
   kPromotesStaleStandby,
   kServesPastLease,
-  kIgnoresClientLeases
+  kIgnoresClientLeases,
+  kTrustsRuntimeDirectory,
+  kFillsWithoutRegistration,
+  kServesBeforeFirstEntry,
 };
 
 using Writes = std::vector<uint64_t>;
@@ -36,7 +40,7 @@ struct Copy {
   bool is_rolled_back = false;
   uint64_t paired_term = 0;
   uint64_t paired_boot = 0;
-  uint64_t position = 0;  // Of its last pairing.
+  uint64_t position = 0;  // Of its last pairing, or its last write as the primary.
 };
 
 // What a restart loses.
@@ -50,8 +54,10 @@ struct Process {
   // As the primary.
   std::shared_ptr<volume::CommitMirror> mirror;
   uint64_t mirror_term = 0;
+  uint64_t paired_term = 0;
   uint64_t standby_position = 0;
   bool is_paired = false;
+  bool is_shipping = false;
   bool has_resigned = false;
   bool has_ended_callbacks = false;
   JobDemand demand = JobDemand::kNone;
@@ -138,6 +144,7 @@ class StandbySimulation {
   bool is_serving(const Server& server) const {
     if (!is_intact(server) || !server.disk->is_primary) return false;
     const Process& process = *server.process;
+    if (!process.entry_index && defect_ != Defect::kServesBeforeFirstEntry) return false;
     const bool has_lease = now_ < process.lease_expiry || defect_ == Defect::kServesPastLease;
     return server.disk->paired_term == 0 ||
            (process.is_paired && !process.has_resigned && has_lease);
@@ -200,26 +207,32 @@ class StandbySimulation {
 
   void restart_process(Server& server) const { server.process = std::make_shared<Process>(now_); }
 
-  // Spares a disk while a majority has recorded, or is about to record, that it is the only one.
   void damage_disk(Server& server) {
     if (random_() % 3 == 0) {
       server.process->has_failed_disk = true;
       return;
     }
     const pb::VolumeEntry& entry = entries_.back();
-    if (entry.server() == server.name && !entry.standby().is_in_sync()) {
-      if (server.disk && server.disk->is_primary) return;
-      needs_operator_ = true;  // Between the promotion and the activation.
-    }
+    const bool is_only_current_copy =
+        entry.server() == server.name && !entry.standby().is_in_sync();
     std::erase_if(network_, [&](const Message& message) {
       return message.sender == server.index && entry.server() == server.name;
     });
     damage_term_ = entry.standby_term();
     server.disk = random_() % 4 == 0 ? std::nullopt : server.old_disk;
-    if (server.disk && server.disk->position < server.registered_position)
-      server.disk->is_rolled_back = true;
-    ++server.boot;
+    // The promotion of a standby relies on its runtime directory.
+    if (!server.disk || !server.disk->is_primary || random_() % 2 == 0) ++server.boot;
     restart_process(server);
+    if (!is_only_current_copy) return;
+    needs_operator_ = true;
+    // The writes that neither disk has are lost.
+    acknowledged_.resize(
+        std::max(count_acknowledged_writes(server), count_acknowledged_writes(get_peer(server))));
+  }
+
+  size_t count_acknowledged_writes(const Server& server) const {
+    if (!server.disk) return 0;
+    return std::ranges::mismatch(acknowledged_, server.disk->writes).in1 - acknowledged_.begin();
   }
 
   void send_message(size_t sender, size_t receiver, std::shared_ptr<Process> process,
@@ -238,9 +251,11 @@ class StandbySimulation {
     if (receiver == kDatabase || message.process == servers_[receiver].process) message.deliver();
   }
 
-  void follow_entries(const Server& server) {
+  void follow_entries(Server& server) {
     if (!is_connected(server.index, kDatabase)) return;
     std::optional<size_t>& index = server.process->entry_index;
+    if (!index && server.disk && server.disk->position < server.registered_position)
+      server.disk->is_rolled_back = true;
     index = index ? *index + random_() % (entries_.size() - *index) : entries_.size() - 1;
   }
 
@@ -266,10 +281,11 @@ class StandbySimulation {
     server.process->unsynced_writes.emplace_back(id, std::move(on_done));
   }
 
-  static bool sync_write(Server& server) {
+  bool sync_write(Server& server) {
     auto& writes = server.process->unsynced_writes;
     if (writes.empty() || server.process->has_failed_disk) return false;
     server.disk->writes.push_back(writes.front().first);
+    server.disk->position = ++counter_;
     writes.front().second(0);
     writes.pop_front();
     return true;
@@ -279,7 +295,12 @@ class StandbySimulation {
   void ship_commits(Server& server) {
     const auto process = server.process;
     const auto mirror = process->mirror;
-    if (!mirror) return;
+    if (!mirror || !process->is_paired) return;
+    if (!process->is_shipping) {
+      if (!try_register_position(server)) return;
+      mirror->make_synchronous();
+      process->is_shipping = true;
+    }
     Server& peer = get_peer(server);
     send_message(server.index, peer.index, peer.process,
                  [=, this, &server, &peer, backlog = mirror->copy_backlog(random_() % 20),
@@ -294,7 +315,6 @@ class StandbySimulation {
                      peer.disk->writes.push_back(std::stoull(record));
                    }
                    const bool is_renewed = standby.grantor.try_renew(now_);
-                   standby.reaches_majority &= !is_renewed;
                    send_message(peer.index, server.index, process, [=] {
                      if (process->mirror != mirror) return;
                      if (is_renewed)
@@ -314,10 +334,16 @@ class StandbySimulation {
                     .reaches_majority = process.reaches_majority};
     if (const auto& disk = server.disk) {
       PairFacts::Copy copy{disk->paired_term, server.index, is_intact(server)};
-      if (process.comparison.first == disk->paired_term) copy.currency = process.comparison.second;
-      if (disk->paired_boot == server.boot ||
-          (defect_ == Defect::kPromotesStaleStandby && !disk->is_primary))
-        copy.currency = Currency::kCurrent;
+      CurrencyEvidence evidence{
+          .is_paired_by_this_process = process.paired_term == disk->paired_term,
+          .is_proven_by_runtime_directory =
+              disk->paired_boot == server.boot || defect_ == Defect::kPromotesStaleStandby};
+      if (process.comparison.first == disk->paired_term)
+        evidence.comparison = process.comparison.second;
+      const bool is_judged_as_primary =
+          disk->is_primary && defect_ != Defect::kTrustsRuntimeDirectory;
+      copy.currency = is_judged_as_primary ? judge_primary_currency(evidence)
+                                           : judge_standby_currency(evidence);
       (disk->is_primary ? facts.primary : facts.standby) = copy;
     }
     if (!process.mirror) return facts;
@@ -334,6 +360,7 @@ class StandbySimulation {
     const PairFacts facts = collect_facts(server, entry);
     const PairStep step = plan_pair_step(server.name, &entry, facts);
     ++step_counts_[step];
+    process.reaches_majority &= is_promotion_step(step);
     switch (step) {
       case PairStep::kFill:
         return fill_standby(server, entry.standby_term());
@@ -341,8 +368,7 @@ class StandbySimulation {
         return propose_change(server, make_proposal(entry, pb::STANDBY_CHANGE_IN_SYNC));
       case PairStep::kProposeEviction:
         return propose_change(server, make_proposal(entry, pb::STANDBY_CHANGE_EVICT));
-      case PairStep::kResign:
-        if (!process.has_resigned) resign_copy(server);
+      case PairStep::kProposePromotion:
         return propose_change(server, make_proposal(entry, pb::STANDBY_CHANGE_PROMOTE));
       case PairStep::kTakeOver:
         process.grantor.revoke();
@@ -361,8 +387,8 @@ class StandbySimulation {
     Process& process = *server.process;
     if (step == PairStep::kPair) {
       mark_paired(server, process.mirror_term);
+      process.paired_term = process.mirror_term;
       process.is_paired = true;
-      process.mirror->make_synchronous();
     } else if (step == PairStep::kUnpair || step == PairStep::kDemote) {
       detach_mirror(process, step == PairStep::kUnpair);
       while (sync_write(server)) {
@@ -372,9 +398,14 @@ class StandbySimulation {
       if (step == PairStep::kUnpair) server.disk->paired_term = 0;
     } else if (step == PairStep::kMarkRolledBack) {
       server.disk->is_rolled_back = true;
+      // The standby of an ended term is ahead, if only by commits that were not acknowledged.
+      needs_operator_ |= facts.primary->currency == Currency::kBehind;
     } else if (step == PairStep::kActivate) {
+      const bool has_resigned = try_announce_promotion(server);
+      if (!has_resigned) process.grantor.revoke();
+      if (!has_resigned && now_ < process.grantor.get_expiry()) return;
       process.source = nullptr;
-      if (!entries_[*process.entry_index].inherits_no_leases())
+      if (!has_resigned || !get_peer(server).process->has_ended_callbacks)
         server.inherited_lease_end = process.grantor.get_service_end(now_) + kClientLeaseDuration;
       server.disk->is_primary = true;
       server.disk->paired_term = 0;
@@ -382,6 +413,16 @@ class StandbySimulation {
       // A reboot followed the promotion, and the old primary has unconfirmed commits.
       needs_operator_ |= facts.standby->currency == Currency::kBehind;
     }
+  }
+
+  bool try_announce_promotion(const Server& server) {
+    Server& peer = get_peer(server);
+    if (!is_connected(server.index, peer.index) || now_ < peer.pause_end || !peer.process->mirror ||
+        peer.process->mirror_term != server.disk->paired_term) {
+      return false;
+    }
+    resign_copy(peer);
+    return true;
   }
 
   // The clients may or may not confirm in time. Those of an earlier primary cannot.
@@ -395,7 +436,7 @@ class StandbySimulation {
   }
 
   static void detach_mirror(Process& process, bool is_acknowledgeable) {
-    process.is_paired = process.has_resigned = false;
+    process.is_paired = process.is_shipping = process.has_resigned = false;
     if (const auto mirror = std::move(process.mirror)) mirror->detach(is_acknowledgeable);
   }
 
@@ -403,6 +444,13 @@ class StandbySimulation {
     server.disk->paired_term = term;
     server.disk->paired_boot = server.boot;
     server.disk->position = ++counter_;
+  }
+
+  bool try_register_position(Server& server) {
+    if (defect_ == Defect::kFillsWithoutRegistration) return true;
+    if (!is_connected(server.index, kDatabase)) return false;
+    server.registered_position = server.disk->position;
+    return true;
   }
 
   void fill_standby(Server& server, uint64_t term) {
@@ -417,13 +465,15 @@ class StandbySimulation {
     if (entry.standby_term() != term || entry.standby().is_in_sync()) return;
     while (sync_write(server)) {
     }
+    if (!try_register_position(server)) return;
+    check(count_acknowledged_writes(server) >= count_acknowledged_writes(peer),
+          "an acknowledged write is lost");
     Process& process = *server.process;
     peer.disk = Copy{.writes = server.disk->writes};
     mark_paired(peer, term);
     standby.source = process.mirror = std::make_shared<volume::CommitMirror>([] {});
     standby.applied_sequence = 0;
     standby.grantor = LeaseGrantor(now_);
-    standby.reaches_majority = false;
     process.mirror_term = term;
     process.standby_position = peer.disk->position;
     process.lease_expiry = compute_lease_expiry(now_);
@@ -433,22 +483,26 @@ class StandbySimulation {
     Server& peer = get_peer(server);
     const uint64_t term = server.disk->paired_term;
     send_message(server.index, peer.index, peer.process,
-                 [this, &server, &peer, term, process = server.process] {
-                   if (!peer.disk || peer.disk->paired_term != term || peer.process->is_paired)
-                     return;
+                 [this, &server, &peer, term, process = server.process,
+                  is_primary = server.disk->is_primary] {
+                   // An empty disk is another store, so the primary waits for a retirement.
+                   needs_operator_ |= is_primary && !peer.disk;
+                   if (!peer.disk || peer.process->is_paired) return;
+                   const bool has_term = peer.disk->paired_term == term;
+                   if (!has_term && !is_primary) return;
                    send_message(peer.index, server.index, process,
-                                [&server, term, version = peer.disk->writes.size()] {
+                                [&server, term, version = has_term ? peer.disk->writes.size() : 0,
+                                 position = peer.disk->position] {
                                   server.process->comparison = {
                                       term, compare_positions({server.disk->writes.size(), 0},
                                                               {version, 0})};
+                                  server.process->standby_position = position;
                                 });
                  });
   }
 
   void propose_change(Server& server, const pb::StandbyProposal& unsent) {
     pb::StandbyProposal proposal = unsent;
-    proposal.set_has_ended_callbacks(server.process->has_resigned &&
-                                     server.process->has_ended_callbacks);
     proposal.mutable_standby_store()->set_store_id(get_peer(server).index);
     proposal.mutable_standby_store()->set_durable_position(server.process->standby_position);
     send_message(server.index, kDatabase, nullptr,
@@ -457,7 +511,7 @@ class StandbySimulation {
                    entries_.push_back(entries_.back());
                    location::apply_proposal(entries_.back(), proposal, ++counter_);
                    if (proposal.change() == pb::STANDBY_CHANGE_IN_SYNC) {
-                     server.registered_position = position;
+                     server.registered_position = std::max(server.registered_position, position);
                      get_peer(server).registered_position =
                          proposal.standby_store().durable_position();
                    }
@@ -490,8 +544,8 @@ TEST(StandbySimulation, KeepsAcknowledgedWritesOnOneServingServer) {
     EXPECT_EQ(StandbySimulation(seed, Defect::kNone, step_counts).run(), "");
   });
   using enum PairStep;
-  for (const PairStep step : {kPair, kProposeEviction, kUnpair, kResign, kDemote, kComparePositions,
-                              kTakeOver, kActivate})
+  for (const PairStep step : {kPair, kProposeEviction, kUnpair, kProposePromotion, kDemote,
+                              kComparePositions, kTakeOver, kActivate})
     EXPECT_GT(step_counts[step], 0) << std::to_underlying(step);
   RecordProperty("failover_count", std::to_string(step_counts[kActivate]));
 }
@@ -505,21 +559,26 @@ TEST(StandbySimulation, PromotedDiskThatWasRolledBackToAnEarlierPrimaryGoesOffli
   entry.set_standby_term(4);
   EXPECT_EQ(plan_pair_step("a", &entry, {.primary = {{.paired_term = 1}}}),
             PairStep::kMarkRolledBack);
-  EXPECT_EQ(plan_pair_step("a", &entry, {.primary = {{.paired_term = 3}}}), PairStep::kUnpair);
+  EXPECT_EQ(plan_pair_step("a", &entry,
+                           {.primary = {{.paired_term = 3, .currency = Currency::kCurrent}}}),
+            PairStep::kUnpair);
 }
 
 TEST(StandbySimulation, FindsPlantedDefects) {
+  constexpr uint64_t kMaxSeedCount = 2000;
   for (const auto& [defect, expected] :
        {std::pair(Defect::kAcknowledgesEarly, "an acknowledged write is lost"),
         std::pair(Defect::kPromotesStaleStandby, "an acknowledged write is lost"),
+        std::pair(Defect::kTrustsRuntimeDirectory, "an acknowledged write is lost"),
+        std::pair(Defect::kFillsWithoutRegistration, "an acknowledged write is lost"),
+        std::pair(Defect::kServesBeforeFirstEntry, "an acknowledged write is lost"),
         std::pair(Defect::kServesPastLease, "two servers serve"),
         std::pair(Defect::kIgnoresClientLeases, "a client's cache is stale")}) {
     StepCounts step_counts;
-    int detection_count = 0;
-    for (uint64_t seed = 0; seed < 2000; ++seed)
-      detection_count += StandbySimulation(seed, defect, step_counts).run() == expected;
-    EXPECT_GT(detection_count, 0) << expected;
-    RecordProperty("defect_" + std::to_string(std::to_underlying(defect)), detection_count);
+    uint64_t seed = 0;
+    while (seed < kMaxSeedCount && StandbySimulation(seed, defect, step_counts).run() != expected)
+      ++seed;
+    EXPECT_LT(seed, kMaxSeedCount) << "defect " << std::to_underlying(defect);
   }
 }
 

@@ -63,6 +63,20 @@ TEST_F(DeferredErasureTest, RemovalIsOneSmallCommit) {
   EXPECT_EQ(volume_->get_info().usage.file_count, 1);
 }
 
+TEST_F(DeferredErasureTest, VersionOfAVolumeWithoutItsMirrorStays) {
+  close_partition();
+  partition_ = get_value(Partition::open(options_, [](const auto&) { return true; }));
+  volume_ = find_volume(kVolumeId);
+  mutate([](Transaction& transaction) {
+    return transaction.remove_entry(kRootInode, "file", /*is_directory=*/false);
+  });
+  const uint64_t version = volume_->get_info().usage.version;
+  ASSERT_OK(partition_->reclaim_space());
+  EXPECT_EQ(volume_->get_info().usage.version, version);
+  expect_remaining_bytes(0);
+  EXPECT_GT(volume_->get_info().usage.version, version);
+}
+
 TEST_F(DeferredErasureTest, TruncatedDataStaysAHoleWhenTheFileGrows) {
   EXPECT_LT(measure_logged_bytes([this](Transaction& transaction) -> Result<> {
               TRY(set_size(transaction, 0));
