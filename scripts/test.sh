@@ -1,24 +1,83 @@
 #!/usr/bin/env bash
-# Installs what is missing, builds, and runs the tests.
-# Usage: scripts/test.sh [release|debug [COMMAND...]]
-# COMMAND gets the CPU time that the tests without time limits leave idle, and must succeed.
+# Installs what is missing, builds, and runs the tests. Each phase's output is in build/logs/.
+# Usage: scripts/test.sh [--full] [release|debug]
+# --full adds the linters, the sanitizers and the emulated kernels.
 set -euo pipefail
 cd "$(dirname "$0")/.."
+source scripts/phases.sh
 
+is_full=false
+if [[ ${1-} == --full ]]; then
+  is_full=true
+  shift
+fi
 preset=${1:-release}
-scripts/install_packages.sh build test
-scripts/build.sh "$preset" all
-ctest --test-dir "build/$preset" --parallel "$(nproc)" --output-on-failure
-
-background_command=("${@:2}")
-chrt --idle 0 "${background_command[@]:-true}" &
-background_pid=$!
-trap wait EXIT
-
 export CELLFS_BIN_DIRECTORY=$PWD/build/$preset/bin
-# Each test runs a whole cell, so it gets several cores. Those with time limits get them all.
-/usr/bin/python3 -m pytest --numprocesses "$((($(nproc) + 3) / 4))" -m 'not time_limit' \
-  --dist loadgroup # The default gives one worker a run of consecutive tests, such as all long rounds.
-wait "$background_pid"
+
+run_idle_phases() {
+  $is_full || return 0
+  run_phase asan-build chrt --idle 0 scripts/test_sanitized.sh asan --build-only
+  run_phase tsan-build chrt --idle 0 scripts/test_sanitized.sh tsan --build-only
+  run_phase lint chrt --idle 0 scripts/lint.sh
+}
+
+# Usage: run_sanitizer_phase asan|tsan
+run_sanitizer_phase() {
+  $is_full || return 0
+  wait_for_phase "$1-build"
+  run_phase "$1" scripts/test_sanitized.sh "$1"
+}
+
+# A test mostly waits. A server starts a thread for each CPU, so a large set only adds work.
+run_cell_phases() {
+  run_phase pytest scripts/run_pytest.sh $((2 * $(nproc))) 8 -m 'not time_limit' \
+    --ignore tests/fault/test_campaign.py
+  run_sanitizer_phase tsan
+}
+
+# A round's load is open loop and needs two CPUs, so it must not compete with other tests.
+run_campaign_phases() {
+  run_phase ctest ctest --test-dir "build/$preset" --parallel "$(nproc)" --output-on-failure \
+    --timeout 1800
+  run_phase campaign scripts/run_pytest.sh $((($(nproc) + 2) / 3)) "$(nproc)" \
+    -m 'not time_limit' tests/fault/test_campaign.py
+  run_sanitizer_phase asan
+}
+
+run_kernel_phases() {
+  $is_full || return 0
+  run_phase linux-6.1 scripts/test_kernel.sh --short
+}
+
+rm -rf "$log_directory"
+mkdir -p "$log_directory"
+package_lists=(build test)
+! $is_full || package_lists+=(lint kernel-test)
+run_phase packages scripts/install_packages.sh "${package_lists[@]}"
+run_phase build scripts/build.sh "$preset" all
+# This also compiles the test modules, which every worker would otherwise do at once.
+run_phase collection /usr/bin/python3 -m pytest --collect-only -qqq
+grep --quiet 'passed$' "$log_directory/build.result" || summarize_phases
+
+cpu_count=${#allowed_cpus[@]}
+start_phases 0 "$cpu_count" run_idle_phases
+if ((cpu_count >= 24)); then
+  kernel_cpu_count=0
+  ! $is_full || kernel_cpu_count=$((cpu_count / 8))
+  campaign_cpu_count=$((cpu_count * 3 / 8))
+  cell_cpu_count=$((cpu_count - campaign_cpu_count - kernel_cpu_count))
+  start_phases 0 "$cell_cpu_count" run_cell_phases
+  start_phases "$cell_cpu_count" "$campaign_cpu_count" run_campaign_phases
+  ! $is_full || start_phases $((cpu_count - kernel_cpu_count)) "$kernel_cpu_count" run_kernel_phases
+else
+  run_campaign_phases
+  run_cell_phases
+  run_kernel_phases
+fi
+wait_for_background_phases
+
 sync # Otherwise the writeback of the earlier tests' files would delay the servers' commits.
-/usr/bin/python3 -m pytest -m time_limit
+run_phase time-limits scripts/run_pytest.sh $((cpu_count < 8 ? 1 : cpu_count / 8)) 8 \
+  -m time_limit -k 'not overload'
+run_phase overload scripts/run_pytest.sh 1 "$cpu_count" -m time_limit -k overload
+summarize_phases

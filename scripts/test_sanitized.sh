@@ -14,8 +14,9 @@ scripts/install_packages.sh build test
 scripts/build.sh "$preset" fault_campaign cellfs-call-methods pam_cellfs
 [[ $preset != asan ]] || scripts/build.sh asan parser_fuzzer
 [[ $1 != --build-only ]] || exit 0
+status=0
 if [[ $preset == asan ]]; then
-  ctest --test-dir build/asan --parallel "$(nproc)" --output-on-failure -R '^fuzz_'
+  ctest --test-dir build/asan --parallel "$(nproc)" --output-on-failure -R '^fuzz_' || status=$?
 fi
 
 # Reports go to files, because tests kill some programs and expect others to fail.
@@ -29,8 +30,6 @@ export LSAN_OPTIONS=suppressions=$report_directory/suppressions:print_suppressio
 export UBSAN_OPTIONS=$ASAN_OPTIONS:print_stacktrace=1
 export TSAN_OPTIONS=$ASAN_OPTIONS:exitcode=0:suppressions=$PWD/tests/tsan_suppressions.txt
 
-status=0
-CELLFS_BIN_DIRECTORY=$PWD/build/$preset/bin /usr/bin/python3 -m pytest --dist loadgroup \
-  --numprocesses "$((($(nproc) + 3) / 4))" "$@" || status=$?
+CELLFS_BIN_DIRECTORY=$PWD/build/$preset/bin scripts/run_pytest.sh "$(nproc)" 8 "$@" || status=$?
 awk -f tests/sanitizer_reports.awk "$report_directory"/* || status=1
 exit "$status"

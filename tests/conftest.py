@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 import tempfile
 from pathlib import Path
@@ -15,10 +16,22 @@ from support.load_process import start_load  # noqa: F401
 from support.mount import mount_pair, start_mount  # noqa: F401
 
 LOCATION_SERVER_COUNT = int(os.environ.get("CELLFS_LOCATION_SERVER_COUNT", 3))
+CRASH_SIGNALS = (signal.SIGABRT, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV)
+CRASH_MARKERS = ("invariant failed", "Sanitizer", "runtime error:", "terminate called",
+                 *(f"exited with status {128 + number}" for number in CRASH_SIGNALS))
 
 
 def pytest_itemcollected(item):
     expand_known_issue_marker(item)
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config, items):
+    """Parallel runs start the longest tests first, so that all workers end together."""
+    if hasattr(config, "workerinput"):
+        lines = Path(__file__).with_name("durations.txt").read_text().splitlines()
+        ranks = {line.split(maxsplit=1)[1]: index for index, line in enumerate(lines)}
+        items.sort(key=lambda item: ranks.get(item.nodeid, len(ranks)))
 
 
 @pytest.hookimpl(hookwrapper=True)
@@ -50,7 +63,7 @@ def manage_cells(parent_directory=None):
     log_lines.sort(key=lambda line: line.partition(" time=")[2])
     warnings = [line for line in log_lines[:-100] if "level=info" not in line]
     print("\n".join(warnings[-200:] + log_lines[-100:]))
-    for marker in ("invariant failed", "Sanitizer", "runtime error:", "terminate called"):
+    for marker in CRASH_MARKERS:
         assert not any(marker in line for line in log_lines), f"a server log contains '{marker}'"
 
 
