@@ -39,13 +39,13 @@ wait_for_phase() {
 }
 
 # Runs FUNCTION in the background, on the given CPUs.
-# Usage: start_phases FIRST_CPU_INDEX CPU_COUNT FUNCTION
+# Usage: start_phases FIRST_CPU_INDEX CPU_COUNT FUNCTION [ARGUMENT...]
 start_phases() {
   (
     trap 'exit 130' INT
     is_concurrent=true
     taskset --cpu-list --pid "$(format_cpus "$1" "$2")" "$BASHPID" >/dev/null
-    "$3"
+    "${@:3}"
   ) &
   background_pids+=($!)
 }

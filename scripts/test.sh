@@ -44,9 +44,10 @@ run_campaign_phases() {
   run_sanitizer_phase asan
 }
 
-run_kernel_phases() {
+# Usage: run_kernel_phase VERSION PACKAGE
+run_kernel_phase() {
   $is_full || return 0
-  run_phase linux-6.1 scripts/test_kernel.sh --short
+  CELLFS_KERNEL=$2 run_phase "linux-$1" scripts/test_kernel.sh --short
 }
 
 rm -rf "$log_directory"
@@ -62,17 +63,18 @@ grep --quiet 'passed$' "$log_directory/build.result" || summarize_phases
 cpu_count=${#allowed_cpus[@]}
 start_phases 0 "$cpu_count" run_idle_phases
 if ((cpu_count >= 24)); then
-  kernel_cpu_count=0
-  ! $is_full || kernel_cpu_count=$((cpu_count / 8))
   campaign_cpu_count=$((cpu_count * 3 / 8))
-  cell_cpu_count=$((cpu_count - campaign_cpu_count - kernel_cpu_count))
+  cell_cpu_count=$((cpu_count - campaign_cpu_count))
+  ! $is_full || cell_cpu_count=$((cell_cpu_count - 4))
   start_phases 0 "$cell_cpu_count" run_cell_phases
   start_phases "$cell_cpu_count" "$campaign_cpu_count" run_campaign_phases
-  ! $is_full || start_phases $((cpu_count - kernel_cpu_count)) "$kernel_cpu_count" run_kernel_phases
+  start_phases $((cpu_count - 4)) 2 run_kernel_phase 6.1 linux-image-amd64
+  start_phases $((cpu_count - 2)) 2 run_kernel_phase 6.12 linux-image-6.12-amd64
 else
   run_campaign_phases
   run_cell_phases
-  run_kernel_phases
+  run_kernel_phase 6.1 linux-image-amd64
+  run_kernel_phase 6.12 linux-image-6.12-amd64
 fi
 wait_for_background_phases
 
