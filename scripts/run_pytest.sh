@@ -6,6 +6,7 @@ cd "$(dirname "$0")/.."
 source scripts/phases.sh
 
 worker_count=${1:?expected WORKER_COUNT}
+((worker_count > 0)) || worker_count=1
 cpu_count=${#allowed_cpus[@]}
 set_count=$((cpu_count / ${2:?expected MIN_CPU_COUNT}))
 ((set_count > 0)) || set_count=1

@@ -39,7 +39,7 @@ run_cell_phases() {
 run_campaign_phases() {
   run_phase ctest ctest --test-dir "build/$preset" --parallel "$(nproc)" --output-on-failure \
     --timeout 1800
-  run_phase campaign scripts/run_pytest.sh $((($(nproc) + 2) / 3)) "$(nproc)" \
+  run_phase campaign scripts/run_pytest.sh $(($(nproc) / 3)) "$(nproc)" \
     -m 'not time_limit' tests/fault/test_campaign.py
   run_sanitizer_phase asan
 }
@@ -79,7 +79,6 @@ fi
 wait_for_background_phases
 
 sync # Otherwise the writeback of the earlier tests' files would delay the servers' commits.
-run_phase time-limits scripts/run_pytest.sh $((cpu_count < 8 ? 1 : cpu_count / 8)) 8 \
-  -m time_limit -k 'not overload'
+run_phase time-limits scripts/run_pytest.sh $((cpu_count / 8)) 8 -m time_limit -k 'not overload'
 run_phase overload scripts/run_pytest.sh 1 "$cpu_count" -m time_limit -k overload
 summarize_phases
