@@ -14,6 +14,7 @@ from support.client_network import client_network  # noqa: F401
 from support.known_issues import expand_known_issue_marker
 from support.load_process import start_load  # noqa: F401
 from support.mount import mount_pair, start_mount  # noqa: F401
+from support.project import project, project_tokens  # noqa: F401
 
 LOCATION_SERVER_COUNT = int(os.environ.get("CELLFS_LOCATION_SERVER_COUNT", 3))
 CRASH_SIGNALS = (signal.SIGABRT, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV)

@@ -5,9 +5,9 @@
 namespace cellfs::auth {
 namespace {
 
-constexpr std::string_view kLetters = "rlidwka";
-constexpr Rights kRightsByLetter[] = {kReadRight,  kLookupRight, kInsertRight,    kDeleteRight,
-                                      kWriteRight, kLockRight,   kAdministerRight};
+constexpr std::string_view kLetters = "rlidwkat";
+constexpr Rights kRightsByLetter[] = {kReadRight,  kLookupRight, kInsertRight,     kDeleteRight,
+                                      kWriteRight, kLockRight,   kAdministerRight, kTraverseRight};
 
 }  // namespace
 

@@ -19,6 +19,18 @@ inline constexpr Rights kDeleteRight = 16;
 inline constexpr Rights kLockRight = 32;
 inline constexpr Rights kAdministerRight = 64;
 inline constexpr Rights kAllRights = 127;
+// Not in AFS. It is the part of kLookupRight that leads to accessible subdirectories, so a caller's
+// effective rights include at most one of the two.
+inline constexpr Rights kTraverseRight = 128;
+inline constexpr Rights kLookupOrTraverse = kLookupRight | kTraverseRight;
+
+inline Rights drop_implied_rights(Rights rights) {
+  return (rights & kLookupRight) != 0 ? rights & ~kTraverseRight : rights;
+}
+
+inline Rights add_implied_rights(Rights rights) {
+  return (rights & kLookupRight) != 0 ? rights | kTraverseRight : rights;
+}
 
 // Whether only its owner may use the file's data, whatever the ACL says.
 inline bool is_private_file(const pb::Attributes& file) {
@@ -30,7 +42,7 @@ inline bool is_private_directory(const pb::Attributes& directory) {
   return directory.type() == pb::FILE_TYPE_DIRECTORY && (directory.mode() & 0077) == 0;
 }
 
-// Accepts letters of "rlidwka", or read, write, all or none.
+// Accepts letters of "rlidwkat", or read, write, all or none.
 Result<Rights> parse_rights(std::string_view text);
 std::string format_rights(Rights rights);
 

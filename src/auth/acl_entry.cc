@@ -14,9 +14,9 @@ Rights evaluate_acl(const AclEntries& entries, const Identity& identity) {
   Rights denied = 0;
   for (const AclEntry& entry : entries) {
     if (identity.matches_principal(entry.principal))
-      (entry.is_negative ? denied : granted) |= entry.rights;
+      (entry.is_negative ? denied : granted) |= get_affected_rights(entry);
   }
-  return granted & ~denied & kAllRights;
+  return drop_implied_rights(granted & ~denied & (kAllRights | kTraverseRight));
 }
 
 }  // namespace cellfs::auth

@@ -19,6 +19,12 @@ using AclEntries = boost::container::small_vector<AclEntry, 4>;
 
 AclEntries get_acl_entries(const pb::Acl& acl);
 
+// The rights that `entry` grants or denies, with those that they imply.
+inline Rights get_affected_rights(const AclEntry& entry) {
+  const bool denies_passage = entry.is_negative && (entry.rights & kLookupOrTraverse) != 0;
+  return denies_passage ? entry.rights | kLookupOrTraverse : add_implied_rights(entry.rights);
+}
+
 // The union of the matching positive entries, less the matching negative ones.
 Rights evaluate_acl(const AclEntries& entries, const Identity& identity);
 

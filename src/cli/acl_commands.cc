@@ -1,8 +1,8 @@
 // cellfs acl: who may do what in a directory.
 #include <nlohmann/json.hpp>
 
-#include "auth/acl.h"
-#include "cli/file_context.h"
+#include "auth/acl_operations.h"
+#include "cli/acl_tree.h"
 #include "cli/output.h"
 #include "location_client/identity_calls.h"
 #include "tree_copy/transfer.h"
@@ -12,31 +12,20 @@ namespace {
 
 constexpr char kPathHelp[] = "A directory inside a mount, or VOLUME:/PATH";
 
-struct Directory {
-  client::InodeAddress address;
-  Path path;
-  size_t depth = 0;  // Below the command's PATH.
-};
+constexpr Duration kReleaseCheckTimeout = 2s;
 
-Task<Result<pb::Acl>> read_acl(FileContext& context, const Directory& directory) {
+// kConflict if `change` would take a right to read from `directory` in the release.
+Task<Result<>> compare_with_release(FileContext& context, const Directory& directory,
+                                    const std::function<pb::Acl(const pb::Acl&)>& change) {
   pb::GetAcl::Request request;
   request.set_directory(std::to_underlying(directory.address.inode));
-  auto reply =
-      co_await context.client.read<pb::GetAcl>(directory.address.view, request, context.options);
-  if (!reply) co_return add_context(std::move(reply).error(), directory.path.native());
-  co_return reply->acl();
-}
-
-Task<Result<>> add_subdirectories(FileContext& context, Directory parent,
-                                  std::vector<Directory>& directories) {
-  const auto [view, inode] = parent.address;
-  auto listing = co_await context.client.list_directory(view, inode, context.options);
-  if (!listing) co_return add_context(std::move(listing).error(), parent.path.native());
-  for (const client::DirectoryEntry& entry : *listing->entries) {
-    if (entry.type != pb::FILE_TYPE_DIRECTORY) continue;
-    directories.push_back({{view, entry.inode}, parent.path / entry.name, parent.depth + 1});
-  }
-  co_return {};
+  const auto reply = co_await context.client.read<pb::GetAcl>(
+      {directory.address.view.volume, pb::VIEW_KIND_RELEASE}, request,
+      {.deadline = Clock::now() + kReleaseCheckTimeout});
+  if (!reply && reply.error().code == ErrorCode::kStale) co_return {};
+  CO_TRY(reply);
+  if (auth::is_acl_subset(reply->acl(), change(reply->acl()), auth::kReadingRights)) co_return {};
+  co_return make_error(ErrorCode::kConflict, "{}", directory.path.native());
 }
 
 class AclCommand : public FileCommand {
@@ -47,62 +36,58 @@ class AclCommand : public FileCommand {
                        "Include the directories below PATH in the same volume");
   }
 
-  Task<Result<std::vector<Directory>>> list_directories(FileContext& context) const {
-    CO_TRY_ASSIGN(const client::InodeAddress root, co_await context.resolve_directory(path_));
-    std::vector<Directory> directories = {{root, path_}};
-    for (size_t first = 0; is_recursive_ && first < directories.size();) {
-      const size_t count = directories.size() - first;
-      CO_TRY(
-          co_await client::run_until_error(count, client::kConcurrentSmallFiles, [&](size_t index) {
-            return add_subdirectories(context, directories[first + index], directories);
-          }));
-      first += count;
-    }
-    co_return directories;
+  Task<Result<Directory>> resolve_top(FileContext& context) const {
+    CO_TRY_ASSIGN(const client::InodeAddress address, co_await context.resolve_directory(path_));
+    co_return Directory{address, path_};
   }
 
-  // Lists first and starts with the deepest level, because the change may take away the caller's
-  // right to list or to look up.
-  Task<Result<>> change_acls(FileContext& context, const pb::SetAcl::Request& request) {
-    CO_TRY_ASSIGN(const std::vector<Directory> directories, co_await list_directories(context));
-    for (auto end = directories.end(); end != directories.begin();) {
-      const auto first =
-          std::ranges::lower_bound(directories, end[-1].depth, {}, &Directory::depth);
-      const std::span level(first, std::exchange(end, first));
-      Result<> result = co_await client::run_until_error(
-          level.size(), client::kConcurrentSmallFiles,
-          [&](size_t index) { return change_acl(context, level[index], request); });
-      if (!result) co_return client::mark_partly_done(std::move(result).error(), changed_count_);
-    }
-    co_return {};
-  }
-
- private:
-  Task<Result<>> change_acl(FileContext& context, const Directory& directory,
-                            pb::SetAcl::Request request) {
-    request.set_directory(std::to_underlying(directory.address.inode));
-    CO_TRY(name_argument(co_await context.client.mutate<pb::SetAcl>(directory.address.view, request,
-                                                                    context.options),
-                         directory.path.native()));
-    ++changed_count_;
-    co_return {};
+  Task<Result<>> change_acls(FileContext& context, const Directory& top, const pb::Acl& changes,
+                             bool replaces_all) const {
+    AclTree tree(context, top, is_recursive_);
+    CO_TRY(co_await tree.change_acls(changes, replaces_all));
+    co_await warn_of_release(context, tree.get_changed_directories(), [&](const pb::Acl& acl) {
+      return auth::merge_acl(replaces_all ? pb::Acl() : acl, changes);
+    });
+    co_return tree.report_denials();
   }
 
   std::string path_;
   bool is_recursive_ = false;
-  uint64_t changed_count_ = 0;
+
+ private:
+  static Task<> warn_of_release(FileContext& context, const std::vector<Directory>& directories,
+                                std::function<pb::Acl(const pb::Acl&)> change) {
+    const client::VolumeLocation location =
+        *context.client.get_locations().find_location(directories.front().address.view.volume);
+    if (location.release == 0) co_return;
+    const Result<> result = co_await client::run_until_error(
+        directories.size(), client::kConcurrentSmallFiles,
+        [&](size_t index) { return compare_with_release(context, directories[index], change); });
+    if (result) co_return;
+    const bool is_certain = result.error().code == ErrorCode::kConflict;
+    fmt::print(stderr, "{}.readonly {} the former access until `cellfs volume release {}` ({})\n",
+               location.name, is_certain ? "still gives" : "may still give", location.name,
+               escape_text(result.error().message));
+  }
 };
 
 class ShowAcl : public AclCommand {
   void add_arguments(Arguments& arguments) override { add_directory_arguments(arguments); }
 
   Task<Result<>> run_on_files(FileContext& context) override {
-    CO_TRY_ASSIGN(const std::vector<Directory> directories, co_await list_directories(context));
+    CO_TRY_ASSIGN(const Directory top, co_await resolve_top(context));
+    AclTree tree(context, top, is_recursive_);
+    CO_TRY_ASSIGN(const auto directories,
+                  co_await tree.list_directories(/*includes_hidden=*/false));
     Json rows = Json::array();
     std::vector<int32_t> principals;
     for (const Directory& directory : directories) {
-      CO_TRY_ASSIGN(const pb::Acl acl, co_await read_acl(context, directory));
-      for (const pb::AclEntry& entry : acl.entries()) {
+      const Result<pb::Acl> acl = co_await read_acl(context, directory);
+      if (!acl) {
+        CO_TRY(tree.record_failure(directory, acl.error()));
+        continue;
+      }
+      for (const pb::AclEntry& entry : acl->entries()) {
         principals.push_back(entry.principal());
         rows.push_back({{"path", directory.path.native()},
                         {"principal", ""},
@@ -114,7 +99,7 @@ class ShowAcl : public AclCommand {
         context.cell.location, principals, context.cell.get_deadline(kUnlimitedTimeout));
     for (size_t index = 0; index < names.size(); ++index) rows[index]["principal"] = names[index];
     print_result(rows, context.cell.options.prints_json);
-    co_return {};
+    co_return tree.report_denials();
   }
 };
 
@@ -122,8 +107,10 @@ class SetAcl : public AclCommand {
   void add_arguments(Arguments& arguments) override {
     add_directory_arguments(arguments);
     arguments.add_required("USER_OR_GROUP", principal_name_, "Whose entry to set");
-    arguments.add_required("RIGHTS", rights_, "Letters of rlidwka, or read, write, all or none");
+    arguments.add_required("RIGHTS", rights_, "Letters of rlidwkat, or read, write, all or none");
     arguments.add_flag("--negative", is_negative_, "Deny RIGHTS, whatever other entries allow");
+    arguments.add_flag("-p,--parents", includes_parents_,
+                       "Also give the right t on the directories above PATH that need it");
   }
 
   Task<Result<>> run_on_files(FileContext& context) override {
@@ -131,17 +118,28 @@ class SetAcl : public AclCommand {
     CO_TRY_ASSIGN(const pb::Principal principal,
                   co_await client::find_principal(context.cell.location, principal_name_,
                                                   context.cell.get_deadline()));
-    pb::SetAcl::Request request;
-    pb::AclEntry& entry = *request.mutable_changes()->add_entries();
-    entry.set_principal(principal.id());
-    entry.set_rights(rights);
-    entry.set_is_negative(is_negative_);
-    co_return co_await change_acls(context, request);
+    if (includes_parents_ && (is_negative_ || rights == 0)) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "--parents only gives rights, so it excludes --negative and none");
+    }
+    const PrincipalId id{principal.id()};
+    CO_TRY_ASSIGN(const Directory top, co_await resolve_top(context));
+    AclChanges passage;
+    if (includes_parents_) {
+      CO_TRY_ASSIGN(passage, co_await plan_passage(context, top, id));
+    }
+    const Result<> changed =
+        co_await change_acls(context, top, auth::make_acl({{id, rights, is_negative_}}),
+                             /*replaces_all=*/false);
+    if (changed || changed.error().code == ErrorCode::kOutcomeUnknown)
+      CO_TRY(co_await open_passage(context, passage));
+    co_return changed;
   }
 
   std::string principal_name_;
   std::string rights_;
   bool is_negative_ = false;
+  bool includes_parents_ = false;
 };
 
 class CopyAcl : public AclCommand {
@@ -154,10 +152,9 @@ class CopyAcl : public AclCommand {
   Task<Result<>> run_on_files(FileContext& context) override {
     Directory source{.path = source_path_};
     CO_TRY_ASSIGN(source.address, co_await context.resolve_directory(source_path_));
-    pb::SetAcl::Request request;
-    CO_TRY_ASSIGN(*request.mutable_changes(), co_await read_acl(context, source));
-    request.set_replaces_all(!merges_);
-    co_return co_await change_acls(context, request);
+    CO_TRY_ASSIGN(const pb::Acl acl, co_await read_acl(context, source));
+    CO_TRY_ASSIGN(const Directory top, co_await resolve_top(context));
+    co_return co_await change_acls(context, top, acl, /*replaces_all=*/!merges_);
   }
 
   std::string source_path_;

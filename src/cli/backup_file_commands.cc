@@ -115,6 +115,7 @@ class RestoreFiles : public FileCommand {
     selection_.add_arguments(arguments);
     arguments.add_optional("--to", target_,
                            "VOLUME:/PATH, or a path inside a mount; default: where it was");
+    arguments.add_flag("--restore-access", restores_access_, kRestoreAccessHelp);
   }
 
   Task<Result<>> run_on_files(FileContext& context) override {
@@ -133,21 +134,28 @@ class RestoreFiles : public FileCommand {
       entry.error().message += "; give --path or --to, or run `cellfs backup restore`";
     }
     CO_TRY_ASSIGN(const client::EntryAddress target, std::move(entry));
-    CO_TRY_ASSIGN(const FileRestoreReport report,
-                  name_argument(co_await restore_files(context.client, open_source, selection_.path,
-                                                       target, context.options),
-                                target_));
+    Tool tool("restore", context.cell.location, context.cell.credentials,
+              context.cell.get_deadline(kUnlimitedTimeout));
+    CO_TRY(co_await tool.load_servers());
+    CO_TRY_ASSIGN(
+        const FileRestoreReport report,
+        name_argument(co_await restore_files(context.client, restores_access_ ? nullptr : &tool,
+                                             open_source, selection_.path, target, context.options),
+                      target_));
     print_result(
         {{"path", target_},
          {"file_count", report.entry_count},
+         {"restricted_count", report.restricted_count},
          {"replaced_name", report.replaced_name.empty() ? Json() : Json(report.replaced_name)}},
         context.cell.options.prints_json);
+    report_restrictions(report.restricted_count);
     CO_TRY(report_damage(report.damaged_paths));
     co_return selection_.completeness;
   }
 
   BackupSelection selection_;
   std::string target_;
+  bool restores_access_ = false;
 };
 
 const Registration<ListFiles> kList(

@@ -10,12 +10,14 @@
 #include "cli/file_context.h"
 #include "cli/output.h"
 #include "location_client/identity_calls.h"
+#include "proto/access.pb.h"
 #include "tree_copy/transfer.h"
 
 namespace cellfs::cli {
 namespace {
 
 constexpr char kPathHelp[] = "VOLUME:/PATH, where VOLUME is NAME, NAME.readonly or NAME.backup";
+constexpr size_t kConcurrentHiddenRemovals = 32;  // For each private directory.
 
 // A table names the owners of the results of describe_file. Scripts get their IDs.
 Task<> name_owners(Context& context, std::span<Json> files) {
@@ -235,7 +237,8 @@ class RemoveFile : public FileCommand {
     client::EntryAddress address;
     InodeId inode;
     pb::FileType type;
-    InodeId tree_root{};  // 0 for the root itself.
+    InodeId tree_root{};     // 0 for the root itself.
+    bool is_closed = false;  // Another user's private directory, in the caller's volume.
   };
 
   void add_arguments(Arguments& arguments) override {
@@ -271,12 +274,20 @@ class RemoveFile : public FileCommand {
     co_return {};
   }
 
-  static Task<Result<>> list_children(FileContext& context, const Entry& entry,
+  static Task<Result<>> list_children(FileContext& context, Entry& entry,
                                       std::vector<Entry>& children) {
     if (entry.type != pb::FILE_TYPE_DIRECTORY) co_return {};
     const client::View view = entry.address.directory.view;
-    CO_TRY_ASSIGN(const client::Listing listing,
-                  co_await context.client.list_directory(view, entry.inode, context.options));
+    const auto result = co_await context.client.list_directory(view, entry.inode, context.options);
+    if (!result && result.error().code == ErrorCode::kAccessDenied) {
+      pb::ListSubdirectories::Request request;  // Only the volume's owner may call it.
+      request.set_directory(std::to_underlying(entry.inode));
+      entry.is_closed =
+          (co_await context.client.read<pb::ListSubdirectories>(view, request, context.options))
+              .has_value();
+      if (entry.is_closed) co_return {};
+    }
+    CO_TRY_ASSIGN(const client::Listing listing, result);
     const InodeId tree_root = entry.tree_root == InodeId{} ? entry.inode : entry.tree_root;
     for (const client::DirectoryEntry& child : *listing.entries) {
       children.push_back({{{view, entry.inode}, child.name}, child.inode, child.type, tree_root});
@@ -284,7 +295,31 @@ class RemoveFile : public FileCommand {
     co_return {};
   }
 
+  // Each call removes another descendant, and the last the directory, so several can run at once.
+  Task<Result<>> remove_closed_directory(FileContext& context, const Entry& entry) {
+    pb::RemoveFile::Request request;
+    request.set_directory(std::to_underlying(entry.address.directory.inode));
+    request.set_name(entry.address.name);
+    request.set_is_directory(true);
+    request.set_expected_inode(std::to_underlying(entry.inode));
+    request.set_expected_ancestor(std::to_underlying(entry.tree_root));
+    request.set_removes_descendant(true);
+    while (true) {
+      const auto reply = co_await context.client.mutate<pb::RemoveFile>(
+          entry.address.directory.view, request, context.options);
+      if (!reply && reply.error().code == ErrorCode::kNotFound) co_return {};
+      CO_TRY(reply);
+      ++removed_count_;
+      if (!reply->has_removed_descendant()) co_return {};
+    }
+  }
+
   Task<Result<>> remove_counted_entry(FileContext& context, const Entry& entry) {
+    if (entry.is_closed) {
+      co_return co_await client::run_until_error(
+          kConcurrentHiddenRemovals, kConcurrentHiddenRemovals,
+          [&](size_t) { return remove_closed_directory(context, entry); });
+    }
     CO_TRY(co_await remove_entry(context.client, entry.address, entry.type, context.options,
                                  {entry.inode, entry.tree_root}));
     ++removed_count_;

@@ -1,6 +1,7 @@
 // cellfs quota: the space that a volume uses and may use.
 #include <nlohmann/json.hpp>
 
+#include "base/quota.h"
 #include "cli/file_context.h"
 #include "cli/output.h"
 
@@ -31,7 +32,7 @@ class ShowQuota : public FileCommand {
          {"used_bytes", info.used_bytes()},
          {"quota_bytes", describe_limit(info.settings().quota_bytes())},
          {"file_count", info.file_count()},
-         {"quota_files", describe_limit(info.settings().quota_files())}},
+         {"quota_files", describe_limit(get_file_quota(info.settings()))}},
         prints_json);
     co_return {};
   }

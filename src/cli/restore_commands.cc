@@ -11,6 +11,7 @@
 #include "maintenance/backup.h"
 #include "maintenance/database_backup.h"
 #include "maintenance/recovery.h"
+#include "maintenance/revocations.h"
 
 namespace cellfs::cli {
 namespace {
@@ -21,10 +22,12 @@ constexpr char kServerHelp[] = "The file server for the volume";
 constexpr char kDiscardHelp[] = "Do not keep the contents and snapshots that the restore replaces";
 
 void print_restore(const RestoreTarget& target, const RestoreReport& report, bool prints_json) {
+  report_restrictions(report.restricted_count);
   if (prints_json) {
     return print_json({{"name", target.name},
                        {"server", report.server},
                        {"replaced_volume", report.replaced_volume_name},
+                       {"restricted_count", report.restricted_count},
                        {"snapshot_problem", report.snapshot_problem}});
   }
   fmt::print("Restored {} on {}.\n", target.name, report.server);
@@ -101,10 +104,12 @@ class RestoreDump : public RestoreCommand {
     arguments.add_required("--input", input_path_, "A file from `volume dump`, or -");
     arguments.add_optional("--server", target_.server, kServerHelp);
     arguments.add_flag("--discard-current", target_.discards_current, kDiscardHelp);
+    arguments.add_flag("--restore-access", restores_access_, kRestoreAccessHelp);
   }
 
   Task<Result<>> run_tool(Context& context, Tool& tool) override {
     CO_TRY_ASSIGN(const File file, open_input(input_path_));
+    target_.keeps_revocations = !restores_access_;
     const auto source = stream::decode_chunks(stream::make_file_reader(file));
     CO_TRY_ASSIGN(const RestoreReport report, co_await restore_volume(tool, target_, *source));
     print_restore(target_, report, context.options.prints_json);
@@ -112,6 +117,7 @@ class RestoreDump : public RestoreCommand {
   }
 
   RestoreTarget target_;
+  bool restores_access_ = false;
   Path input_path_;
 };
 
@@ -144,6 +150,7 @@ class RestoreBackup : public RepositoryRestoreCommand {
     arguments.add_optional("--as", target_.name, "Restore into a new volume of this name");
     arguments.add_optional("--server", target_.server, kServerHelp);
     arguments.add_flag("--discard-current", target_.discards_current, kDiscardHelp);
+    arguments.add_flag("--restore-access", restores_access_, kRestoreAccessHelp);
   }
 
   Task<Result<>> run_restore(Context& context, Tool& tool, const Repository& repository,
@@ -157,14 +164,37 @@ class RestoreBackup : public RepositoryRestoreCommand {
       if (!target_.discards_current)
         CO_TRY(co_await check_no_newer_standby(tool, repository, chain, name_));
     }
+    target_.keeps_revocations = !restores_access_ && !target_.must_be_new;
     CO_TRY_ASSIGN(const RestoreReport report,
-                  co_await restore_chain(tool, repository, chain, target_));
+                  co_await (target_.must_be_new && !restores_access_
+                                ? restore_restricted_copy(tool, repository, chain)
+                                : restore_chain(tool, repository, chain, target_)));
     print_restore(target_, report, context.options.prints_json);
     co_return check_no_damage(report.damaged_bytes);
   }
 
+  Task<Result<RestoreReport>> restore_restricted_copy(Tool& tool, const Repository& repository,
+                                                      const Chain& chain) const {
+    const SourceOpener open_source = [&] { return repository.open_chain(chain); };
+    CO_TRY_ASSIGN(const auto header_source, open_source());
+    CO_TRY_ASSIGN(const auto first_record, header_source->read_record());
+    const pb::StreamHeader dump = first_record.value_or(pb::StreamRecord()).header();
+    CO_TRY_ASSIGN(const auto volume, co_await find_dumped_volume(tool, dump));
+    if (!volume) co_return co_await restore_chain(tool, repository, chain, target_);
+    CO_TRY_ASSIGN(const DumpTree tree,
+                  co_await tool.run_on_worker([&] { return read_dump_tree(open_source, "/"); }));
+    CO_TRY_ASSIGN(const Restrictions restrictions,
+                  co_await fetch_restrictions(tool, *volume, dump, tree, "/"));
+    CO_TRY_ASSIGN(const auto source, open_source());
+    const auto restricted_source = restrict_stream(*source, *volume, restrictions);
+    CO_TRY_ASSIGN(RestoreReport report, co_await restore_volume(tool, target_, *restricted_source));
+    report.restricted_count = restrictions.size();
+    co_return report;
+  }
+
   std::string name_;
   RestoreTarget target_;
+  bool restores_access_ = false;
 };
 
 template <bool kRestoresCell>

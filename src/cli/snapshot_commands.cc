@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/snapshot_labels.h"
@@ -5,6 +7,7 @@
 #include "cli/file_server_calls.h"
 #include "cli/volume_calls.h"
 #include "maintenance/release_diff.h"
+#include "proto/access.pb.h"
 #include "proto/file.pb.h"
 
 namespace cellfs::cli {
@@ -205,10 +208,29 @@ class DiffVolume : public SnapshotCommand {
   std::optional<std::string> snapshot_;
 };
 
+// A release is immutable, so it returns with all the access that it gave, or not at all.
+Task<Result<>> check_no_revoked_access(Context& context, const pb::VolumeEntry& entry,
+                                       uint64_t release) {
+  Tool tool("rollback", context.location, context.credentials,
+            context.get_deadline(kUnlimitedTimeout));
+  CO_TRY(co_await tool.load_servers());
+  pb::FindRevokedAccess::Request request;
+  request.set_volume_id(entry.id());
+  request.set_release(release);
+  CO_TRY_ASSIGN(const auto reply,
+                co_await tool.call<pb::FindRevokedAccess>(entry.server(), request, 1h));
+  if (reply.paths().empty()) co_return {};
+  co_return make_error(ErrorCode::kConflict,
+                       "release {} of volume {} gives access that has been revoked since, at {}. "
+                       "Correct the volume and release it, or pass --restore-access",
+                       release, entry.name(), fmt::join(reply.paths(), ", "));
+}
+
 class RollBackVolume : public CellCommand {
   void add_arguments(Arguments& arguments) override {
     arguments.add_required("NAME", name_, "The volume");
     arguments.add_optional("RELEASE", release_, "A retained release; default: the previous one");
+    arguments.add_flag("--restore-access", restores_access_, kRestoreAccessHelp);
   }
 
   Task<Result<>> run(Context& context) override {
@@ -218,11 +240,13 @@ class RollBackVolume : public CellCommand {
       co_return make_error(ErrorCode::kNotFound, "volume {} has no release before release 1",
                            name_);
     }
+    if (!restores_access_ && release < entry.release())
+      CO_TRY(co_await check_no_revoked_access(context, entry, release));
     pb::StartJob::Request request;
     set_request_volume(request, entry);
     request.set_kind(pb::JOB_KIND_RELEASE);
     request.set_source_release(release);
-    if (!release_) request.set_expected_release(entry.release());
+    request.set_expected_release(entry.release());
     CO_TRY_ASSIGN(const pb::JobCompletion completion, co_await run_job(context, request));
     print_result({{"name", name_}, {"release", completion.release()}, {"source_release", release}},
                  context.options.prints_json);
@@ -231,6 +255,7 @@ class RollBackVolume : public CellCommand {
 
   std::string name_;
   std::optional<uint64_t> release_;
+  bool restores_access_ = false;
 };
 
 const Registration<TakeSnapshot> kSnapshot("volume snapshot",

@@ -49,4 +49,12 @@ Result<> check_no_problems(size_t count, std::string_view description) {
   return make_error(ErrorCode::kOutcomeUnknown, "{}: {}", description, count);
 }
 
+void report_restrictions(uint64_t inode_count) {
+  if (inode_count == 0) return;
+  fmt::print(stderr,
+             "{} files or directories keep restrictions that are newer than the backup; "
+             "--restore-access would undo those\n",
+             inode_count);
+}
+
 }  // namespace cellfs::cli

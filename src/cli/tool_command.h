@@ -40,4 +40,8 @@ Result<> check_no_problems(size_t count, std::string_view description);
 inline constexpr char kDateHelp[] =
     "Use the last backup up to this local time: YYYY-MM-DD [HH:MM[:SS]]";
 
+inline constexpr char kRestoreAccessHelp[] = "Also bring back access that has been revoked since";
+// Tells of the files that a restore without --restore-access has restricted.
+void report_restrictions(uint64_t inode_count);
+
 }  // namespace cellfs::cli

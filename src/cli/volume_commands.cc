@@ -1,6 +1,8 @@
 // The commands that change a volume's entry or start its jobs.
 #include <nlohmann/json.hpp>
 
+#include "auth/identity.h"
+#include "base/quota.h"
 #include "cli/bulk_outcome.h"
 #include "cli/name_change.h"
 #include "cli/standby_calls.h"
@@ -17,7 +19,7 @@ class SettingsOptions {
   void add_arguments(Arguments& arguments) {
     arguments.add_size("--quota", quota_bytes_, "Size limit, such as 10G; 0 is unlimited");
     arguments.add_optional("--file-quota", quota_files_, "Limit on the number of files");
-    arguments.add_optional("--owner", owner_, "The user who owns the volume");
+    arguments.add_optional("--owner", owner_, "The user or group that owns the volume");
   }
 
   bool has_values() const { return quota_bytes_ || quota_files_ || !owner_.empty(); }
@@ -123,13 +125,25 @@ class SetVolume : public VolumeCommand {
     pb::UpdateVolume::Request request;
     request.set_expected_generation(volume.generation());
     CO_TRY(co_await settings_.apply_to(context, *request.mutable_settings() = volume.settings()));
+    const int32_t previous_owner = volume.settings().owner();
+    const bool changes_owner = request.settings().owner() != previous_owner;
+    if (changes_owner) {
+      // A volume without an owner was created with the administrators in that role.
+      request.mutable_settings()->set_former_owner(
+          previous_owner != 0 ? previous_owner : std::to_underlying(auth::kAdministratorsGroup));
+    }
     CO_TRY(co_await resolve_names(context, added_, *request.mutable_added_maintainers()));
     CO_TRY(co_await resolve_names(context, removed_, *request.mutable_removed_maintainers()));
     CO_TRY_ASSIGN(const pb::VolumeEntry updated, co_await update_volume(context, volume, request));
     if (settings_.has_values())
       CO_TRY(co_await await_name_change(context, updated, NameChange::kSettingsOnly));
+    if (changes_owner && updated.release() != 0) {
+      fmt::print(stderr,
+                 "release {} keeps the former owner's rights until `cellfs volume release {}`\n",
+                 updated.release(), updated.name());
+    }
     co_return Json{{"quota_bytes", request.settings().quota_bytes()},
-                   {"quota_files", request.settings().quota_files()}};
+                   {"quota_files", get_file_quota(request.settings())}};
   }
 
   SettingsOptions settings_;

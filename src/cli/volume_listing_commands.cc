@@ -1,6 +1,7 @@
 // The commands that show volumes.
 #include <nlohmann/json.hpp>
 
+#include "base/quota.h"
 #include "base/repeated_field.h"
 #include "base/units.h"
 #include "cli/file_server_calls.h"
@@ -94,7 +95,7 @@ class ShowVolume : public CellCommand {
     names.pop_back();
     result["maintainers"] = names;
     result["quota_bytes"] = entry.settings().quota_bytes();
-    result["quota_files"] = entry.settings().quota_files();
+    result["quota_files"] = get_file_quota(entry.settings());
     result["used_bytes"] = local ? Json(local->used_bytes()) : Json();
     result["file_count"] = local ? Json(local->file_count()) : Json();
     result["job"] = entry.has_job() ? Json(entry.job().id()) : Json();
@@ -144,6 +145,7 @@ class UsageColumns {
            {"used_bytes", is_known ? Json(local->second.used_bytes()) : Json()},
            {"quota_bytes", entry.settings().quota_bytes()},
            {"file_count", is_known ? Json(local->second.file_count()) : Json()},
+           {"quota_files", get_file_quota(entry.settings())},
            {"last_use",
             is_known && use_time_ns != 0 ? Json(format_wall_time(use_time_ns)) : Json()}});
     }

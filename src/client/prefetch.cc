@@ -5,6 +5,7 @@
 #include <ranges>
 #include <span>
 
+#include "auth/acl.h"
 #include "client/disk_cache.h"
 #include "client/reads.h"
 
@@ -249,7 +250,8 @@ Task<> prefetch_for_lookup(ClientState& client, VolumeState& volume, InodeId dir
                            std::string_view name, const CallOptions& options) {
   const PrefetchKey key{directory, 0};
   if (CachedInode* cached = find_valid_inode(client, volume, directory);
-      cached != nullptr && !volume.prefetches.contains(key)) {
+      cached != nullptr && (cached->rights & auth::kLookupRight) != 0 &&
+      !volume.prefetches.contains(key)) {
     ++cached->lookup_miss_count;
     cached->entries.is_complete() ? start_status_prefetch(client, volume, *cached, name)
                                   : start_listing_prefetch(client, volume, *cached);

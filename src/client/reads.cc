@@ -10,6 +10,7 @@
 #include "client/prefetch.h"
 #include "client/shared_miss.h"
 #include "client/views.h"
+#include "proto/access.pb.h"
 
 namespace cellfs::client {
 namespace {
@@ -90,9 +91,10 @@ CachedInode* find_permitted_inode(ClientState& client, const VolumeState& volume
 std::optional<LookupResult> find_cached_name(ClientState& client, const VolumeState& volume,
                                              const View& view, InodeId directory_id,
                                              std::string_view name) {
-  const CachedInode* directory =
-      find_permitted_inode(client, volume, view, directory_id, auth::kLookupRight);
-  const auto child_id = directory != nullptr ? directory->entries.find_name(name) : std::nullopt;
+  const CachedInode* directory = find_permitted_inode(client, volume, view, directory_id, 0);
+  if (directory == nullptr || (directory->rights & auth::kLookupOrTraverse) == 0)
+    return std::nullopt;
+  const auto child_id = directory->entries.find_name(name);
   if (!child_id) return std::nullopt;
   LookupResult result{.view = volume.view, .cache_expiry = compute_cache_expiry(volume, directory)};
   if (*child_id == InodeId{}) return result;
@@ -543,6 +545,7 @@ INSTANTIATE_READ(GetManyAttributes);
 INSTANTIATE_READ(GetVolumeInfo);
 INSTANTIATE_READ(ListChanges);
 INSTANTIATE_READ(ListDirectory);
+INSTANTIATE_READ(ListSubdirectories);
 INSTANTIATE_READ(Lookup);
 INSTANTIATE_READ(ReadFile);
 INSTANTIATE_READ(RenewHolds);

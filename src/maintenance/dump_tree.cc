@@ -12,14 +12,6 @@ namespace {
 using InodeSet = boost::unordered_flat_set<uint64_t>;
 using ChildTable = std::map<uint64_t, std::vector<uint64_t>>;  // By directory.
 
-std::vector<std::string> split_path(const std::string& volume_path) {
-  std::vector<std::string> names;
-  for (const Path& name : ("/" / Path(volume_path)).lexically_normal().relative_path()) {
-    if (!name.empty()) names.push_back(name);
-  }
-  return names;
-}
-
 void add_record(DumpNode& node, pb::StreamRecord& record) {
   const pb::StreamRange& range = record.range();
   if (record.has_inode()) {
@@ -63,6 +55,14 @@ InodeSet list_unloaded_inodes(const DumpTree& tree, ChildTable children, uint64_
 
 }  // namespace
 
+std::vector<std::string> split_path(const std::string& volume_path) {
+  std::vector<std::string> names;
+  for (const Path& name : ("/" / Path(volume_path)).lexically_normal().relative_path()) {
+    if (!name.empty()) names.push_back(name);
+  }
+  return names;
+}
+
 // An inode usually follows its entry, so the first pass loads those whose entry may lie in the
 // subtree. Only files that are older than their directory need a second pass.
 Result<DumpTree> read_dump_tree(const SourceOpener& open_source, const std::string& volume_path) {
@@ -70,6 +70,7 @@ Result<DumpTree> read_dump_tree(const SourceOpener& open_source, const std::stri
   DumpTree tree;
   ChildTable children;
   InodeSet selected;
+  pb::StreamInode last_inode;
   TRY(visit_inode_records(open_source, [&](uint64_t inode, pb::StreamRecord& record) {
     if (names.empty()) return add_record(tree[inode], record);
     const bool is_selected = selected.contains(inode);
@@ -78,7 +79,10 @@ Result<DumpTree> read_dump_tree(const SourceOpener& open_source, const std::stri
       children[inode].push_back(entry.inode());
       if (is_selected || entry.name() == names.back()) selected.insert(entry.inode());
     }
-    if (is_selected || std::ranges::count(names, entry.name()) > 0) add_record(tree[inode], record);
+    if (record.has_inode()) last_inode = record.inode();
+    if (!is_selected && std::ranges::count(names, entry.name()) == 0) return;
+    if (record.has_entry() && !tree[inode].inode.has_attributes()) tree[inode].inode = last_inode;
+    add_record(tree[inode], record);
   }));
   TRY_ASSIGN(const uint64_t top_inode, find_dump_inode(tree, volume_path));
   selected = list_unloaded_inodes(tree, std::move(children), top_inode);

@@ -25,7 +25,8 @@ using SourceOpener = std::function<Result<std::unique_ptr<stream::RecordSource>>
 
 inline constexpr size_t kMaxTreePassCount = 2;  // How often read_dump_tree may open the stream.
 
-// Returns the nodes at and below `volume_path`, and the entries that lead to it.
+std::vector<std::string> split_path(const std::string& volume_path);
+// Returns the nodes at and below `volume_path`, and its ancestors with the entries that lead to it.
 Result<DumpTree> read_dump_tree(const SourceOpener& open_source, const std::string& volume_path);
 // Returns an empty node if `tree` lacks `inode`.
 const DumpNode& get_dump_node(const DumpTree& tree, uint64_t inode);

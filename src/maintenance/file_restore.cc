@@ -2,9 +2,11 @@
 
 #include <sys/stat.h>
 
+#include "auth/acl_operations.h"
 #include "base/random.h"
 #include "base/repeated_field.h"
 #include "maintenance/dump_tree.h"
+#include "maintenance/revocations.h"
 #include "tree_copy/transfer.h"
 #include "tree_copy/tree_builder.h"
 
@@ -19,6 +21,7 @@ bool is_server_attribute(const pb::ExtendedAttribute& attribute) {
 }
 
 std::vector<TreeEntry> list_entries(DumpTree& tree, uint64_t top_inode, const std::string& top_path,
+                                    const Restrictions& restrictions,
                                     std::vector<std::string>& damaged_paths) {
   std::vector<TreeEntry> entries = {{.inode = tree[top_inode].inode}};
   std::vector<TreeEntry> other_links;  // They follow the name in the file's own directory.
@@ -38,6 +41,7 @@ std::vector<TreeEntry> list_entries(DumpTree& tree, uint64_t top_inode, const st
   const uint64_t top_directory = find_dump_inode(tree, top_path + "/..").value_or(0);
   for (TreeEntry& entry : entries) {
     erase_elements(*entry.inode.mutable_extended_attributes(), is_server_attribute);
+    apply_restrictions(restrictions, entry.inode);
     pb::Attributes& attributes = *entry.inode.mutable_attributes();
     const bool is_governed_here = &entry == &entries.front()
                                       ? attributes.parent() == top_directory
@@ -50,6 +54,60 @@ std::vector<TreeEntry> list_entries(DumpTree& tree, uint64_t top_inode, const st
     }
   }
   return entries;
+}
+
+// In another directory than its own, no ancestor of `top_inode` enforces a revocation.
+void restrict_by_ancestors(const DumpTree& tree, uint64_t top_inode,
+                           const std::vector<uint64_t>& ancestors, Restrictions& restrictions) {
+  for (const uint64_t ancestor : ancestors) {
+    if (!restrictions.contains(ancestor)) continue;
+    const pb::StreamInode& before = get_dump_node(tree, ancestor).inode;
+    const pb::StreamInode& after = restrictions.at(ancestor);
+    pb::StreamInode top = get_dump_node(tree, top_inode).inode;
+    apply_restrictions(restrictions, top);
+    const pb::Acl acl = auth::apply_revocations(top.acl(), before.acl(), after.acl());
+    const bool has_narrower_acl = !auth::is_acl_subset(top.acl(), acl, auth::kEveryRight);
+    const bool becomes_private =
+        before.attributes().mode() != after.attributes().mode() ||
+        (top.attributes().type() == pb::FILE_TYPE_REGULAR &&
+         !auth::is_acl_subset(before.acl(), after.acl(), auth::kReadingRights));
+    if (has_narrower_acl) *top.mutable_acl() = acl;
+    if (becomes_private) top.mutable_attributes()->set_mode(top.attributes().mode() & S_IRWXU);
+    if (has_narrower_acl || becomes_private) restrictions[top_inode] = std::move(top);
+  }
+}
+
+// Of the inodes that are restored.
+Task<Result<Restrictions>> find_restrictions(Tool* tool, const pb::StreamHeader& dump,
+                                             const DumpTree& tree, const std::string& volume_path,
+                                             client::InodeAddress target_directory) {
+  if (tool == nullptr) co_return Restrictions();
+  CO_TRY_ASSIGN(const auto volume, co_await find_dumped_volume(*tool, dump));
+  if (!volume) co_return Restrictions();
+  CO_TRY_ASSIGN(Restrictions restrictions,
+                co_await fetch_restrictions(*tool, *volume, dump, tree, volume_path));
+  std::vector<uint64_t> ancestors;
+  uint64_t top_inode = std::to_underlying(kRootInode);
+  for (const std::string& name : split_path(volume_path)) {
+    ancestors.push_back(top_inode);
+    top_inode = tree.at(top_inode).children.at(name);
+  }
+  const bool keeps_directory = !ancestors.empty() &&
+                               target_directory.view.volume == VolumeId{dump.volume_id()} &&
+                               target_directory.inode == InodeId{ancestors.back()};
+  if (!keeps_directory) restrict_by_ancestors(tree, top_inode, ancestors, restrictions);
+  for (const uint64_t ancestor : ancestors) restrictions.erase(ancestor);
+  co_return restrictions;
+}
+
+Result<> check_same_restrictions(const Restrictions& applied, Result<Restrictions> current) {
+  TRY(current);
+  const auto is_same = [](const auto& first, const auto& second) {
+    return first.second.SerializeAsString() == second.second.SerializeAsString();
+  };
+  if (std::ranges::equal(applied, *current, is_same)) return {};
+  return make_error(ErrorCode::kConflict,
+                    "access to the files changed during the restore: repeat it");
 }
 
 Task<Result<>> write_tree(client::TreeBuilder& builder, DumpTree& tree,
@@ -114,8 +172,9 @@ Task<Result<std::string>> publish_tree(client::Client& client, std::string stagi
 
 }  // namespace
 
-Task<Result<FileRestoreReport>> restore_files(client::Client& client, SourceOpener open_source,
-                                              std::string volume_path, client::EntryAddress target,
+Task<Result<FileRestoreReport>> restore_files(client::Client& client, Tool* tool,
+                                              SourceOpener open_source, std::string volume_path,
+                                              client::EntryAddress target,
                                               client::CallOptions options) {
   CO_TRY_ASSIGN(DumpTree tree, read_dump_tree(open_source, volume_path));
   CO_TRY_ASSIGN(const uint64_t top_inode, find_dump_inode(tree, volume_path));
@@ -125,14 +184,24 @@ Task<Result<FileRestoreReport>> restore_files(client::Client& client, SourceOpen
   }
   CO_TRY(co_await check_target(client, target, tree[top_inode].inode.attributes().type(), options));
   CO_TRY_ASSIGN(const auto source, open_source());
-  FileRestoreReport report;
-  std::vector<TreeEntry> entries = list_entries(tree, top_inode, volume_path, report.damaged_paths);
+  CO_TRY_ASSIGN(const auto first_record, source->read_record());
+  const pb::StreamHeader dump = first_record.value_or(pb::StreamRecord()).header();
+  const auto fetch_current_restrictions = [&] {
+    return find_restrictions(tool, dump, tree, volume_path, target.directory);
+  };
+  CO_TRY_ASSIGN(const Restrictions restrictions, co_await fetch_current_restrictions());
+  FileRestoreReport report{.restricted_count = restrictions.size()};
+  std::vector<TreeEntry> entries =
+      list_entries(tree, top_inode, volume_path, restrictions, report.damaged_paths);
   report.entry_count = entries.size();
 
   const std::string staging_name = client::make_temporary_name();
   client::TreeBuilder builder(client, std::move(entries), {target.directory, staging_name},
                               options);
-  if (const Result<> written = co_await write_tree(builder, tree, *source); !written) {
+  Result<> written = co_await write_tree(builder, tree, *source);
+  if (written)
+    written = check_same_restrictions(restrictions, co_await fetch_current_restrictions());
+  if (!written) {
     co_await builder.remove_entries();
     co_return std::unexpected(written.error());
   }

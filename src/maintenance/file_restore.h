@@ -3,6 +3,7 @@
 
 #include "client/path.h"
 #include "maintenance/extract.h"
+#include "maintenance/tool.h"
 
 namespace cellfs::maintenance {
 
@@ -10,12 +11,15 @@ struct FileRestoreReport {
   size_t entry_count = 0;
   std::string replaced_name;               // The new name of what `target` was, if it existed.
   std::vector<std::string> damaged_paths;  // They were left out.
+  size_t restricted_count = 0;             // Of the inodes that came back with less access.
 };
 
 // Recreates `volume_path` of the dump as `target`, with owners, ACLs, modes, times, extended
 // attributes and hard links. It appears whole. Blocks the client's loop while it reads the dump.
-Task<Result<FileRestoreReport>> restore_files(client::Client& client, SourceOpener open_source,
-                                              std::string volume_path, client::EntryAddress target,
+// Unless `tool` is null, it is used to keep revoked what the dump's volume has revoked since.
+Task<Result<FileRestoreReport>> restore_files(client::Client& client, Tool* tool,
+                                              SourceOpener open_source, std::string volume_path,
+                                              client::EntryAddress target,
                                               client::CallOptions options);
 
 }  // namespace cellfs::maintenance

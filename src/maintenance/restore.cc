@@ -19,6 +19,12 @@ Task<Result<>> send_chunk(Tool& tool, std::string server, pb::WriteRestore::Requ
   co_return {};
 }
 
+Task<Result<>> refuse_old_server(std::string server) {
+  co_return make_error(
+      ErrorCode::kUnsupported,
+      "{} cannot keep revoked access revoked: upgrade it, or pass --restore-access", server);
+}
+
 // The claim blocks writes, so the result holds until the commit.
 Task<Result<>> check_version(Tool& tool, std::string server, pb::Claim claim,
                              uint64_t expected_version) {
@@ -46,6 +52,7 @@ Task<Result<>> send_stream(Tool& tool, std::string server, pb::Claim claim,
                 co_await tool.call<pb::CommitRestore>(
                     server, make_claimed_request<pb::CommitRestore>(claim), kRestoreCallTimeout));
   report.snapshot_problem = reply.snapshot_problem();
+  report.restricted_count = reply.restricted_inode_count();
   co_return {};
 }
 
@@ -201,6 +208,7 @@ Task<Result<RestoreReport>> run_restore_job(Tool& tool, pb::VolumeEntry entry, R
   request.set_holder(tool.get_holder_name());
   request.set_discards_replaced(target.discards_current);
   request.set_requires_lost(target.requires_lost);
+  request.set_keeps_revocations(target.keeps_revocations);
   request.mutable_content_labels()->Assign(target.content_labels.begin(),
                                            target.content_labels.end());
   if (target.standby) {
@@ -210,6 +218,9 @@ Task<Result<RestoreReport>> run_restore_job(Tool& tool, pb::VolumeEntry entry, R
   const auto begun = co_await tool.call<pb::BeginRestore>(job.server(), request);
   Result<> result = begun ? Result<>() : std::unexpected(begun.error());
   RestoreReport report{.server = job.server()};
+  if (begun && target.keeps_revocations && !begun->keeps_revocations()) {
+    produce_chunks = [server = job.server()](ChunkSink) { return refuse_old_server(server); };
+  }
   if (begun) {
     result = co_await run_under_claim(
         tool, job.server(), begun->claim(),

@@ -21,14 +21,16 @@ struct RestoreTarget {
   std::optional<ServerCopy> standby = {};        // The volume gets its snapshots.
   std::vector<std::string> content_labels = {};  // For a snapshot of the restored contents.
   bool keeps_released_mount_points = true;       // See restore_released_mount_points.
+  bool keeps_revocations = false;                // As in pb::BeginRestore.
 };
 
 struct RestoreReport {
   std::string server;
   // The removed volume that holds the replaced contents and snapshots, if there were any.
   std::string replaced_volume_name;
-  std::string snapshot_problem;  // Why the volume lacks its earlier snapshots, if it does.
-  uint64_t damaged_bytes = 0;    // They were unreadable when the stream was made, and remain so.
+  std::string snapshot_problem;   // Why the volume lacks its earlier snapshots, if it does.
+  uint64_t damaged_bytes = 0;     // They were unreadable when the stream was made, and remain so.
+  uint64_t restricted_count = 0;  // Of the inodes that lost access because of keeps_revocations.
 };
 
 // kOutcomeUnknown, meaning partly done, unless a dump's `damaged_bytes` is 0.

@@ -36,6 +36,7 @@ int get_access_by_rights(auth::Rights rights, bool is_directory) {
   const auth::Rights write_rights =
       is_directory ? auth::kInsertRight | auth::kDeleteRight : auth::kWriteRight;
   return ((rights & read_rights) != 0 ? R_OK | X_OK : 0) |
+         ((rights & auth::kTraverseRight) != 0 ? X_OK : 0) |
          ((rights & write_rights) != 0 ? W_OK : 0);
 }
 

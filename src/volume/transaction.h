@@ -56,6 +56,7 @@ class Transaction {
   // True also if the snapshot is not yet durable.
   Result<bool> may_be_in_snapshot(InodeId inode, SnapshotId snapshot);
   Result<LookupResult> lookup(InodeId directory, std::string_view name);
+  Result<std::optional<Entry>> find_first_entry(InodeId directory);
 
   // Creates the root directory of a new volume.
   Result<> create_root(const NewInode& root, const pb::Acl& acl);
@@ -78,6 +79,9 @@ class Transaction {
   Result<> set_attributes(InodeId inode, const pb::AttributeChanges& changes);
   Result<> set_parent(InodeId file, InodeId directory);
   Result<> set_acl(InodeId directory, const pb::Acl& acl);
+  // For a change of the volume's owner. It ignores the quota, and keeps the change time, from which
+  // an import learns whether users have changed the volume.
+  Result<> replace_access(InodeId directory, const pb::Acl& acl, int32_t owner);
   // Without `value`, removes the attribute (kNoAttribute if it does not exist).
   Result<> set_extended_attribute(InodeId inode, std::string_view name,
                                   std::optional<std::string_view> value);

@@ -1,4 +1,6 @@
 // The operations of a Transaction on names.
+#include "auth/acl_operations.h"
+#include "base/quota.h"
 #include "volume/deferred_erasure.h"
 #include "volume/entry_tree.h"
 #include "volume/inode_changes.h"
@@ -9,13 +11,6 @@ namespace {
 
 // Bounds the walk that keeps a directory from being moved into itself.
 constexpr size_t kMaxRenameDepth = 65'536;
-
-// Empty files use disk space too, so a quota on bytes implies one on files. 0 is unlimited.
-uint64_t get_file_quota(const pb::VolumeSettings& settings) {
-  constexpr uint64_t kMinImpliedFileCount = 100'000;
-  if (settings.quota_files() != 0 || settings.quota_bytes() == 0) return settings.quota_files();
-  return std::max(kMinImpliedFileCount, settings.quota_bytes() / kKiB);
-}
 
 Result<> validate_name(std::string_view name) {
   if (name.empty() || name == "." || name == ".." || name.contains('/') || name.contains('\0')) {
@@ -134,6 +129,12 @@ Result<LookupResult> Transaction::lookup(InodeId directory, std::string_view nam
   return LookupResult{std::move(inode), std::move(child)};
 }
 
+Result<std::optional<Entry>> Transaction::find_first_entry(InodeId directory) {
+  TRY_ASSIGN(const InodePtr inode, changes_.get_directory(directory));
+  TRY_ASSIGN(std::vector<Entry> entries, list_entries(changes_, inode, "", 1));
+  return entries.empty() ? std::nullopt : std::optional(std::move(entries.front()));
+}
+
 Result<bool> Transaction::is_within_tree(InodeId directory, InodeId ancestor) {
   for (size_t depth = 0; directory != ancestor; ++depth) {
     if (directory == kRootInode) return false;
@@ -169,7 +170,7 @@ Result<InodeId> Transaction::create_inode(InodeId directory, std::string_view na
   const uint64_t previous_bytes = get_usage().used_bytes;
   const InodeId id{get_usage().next_inode};
   TRY_ASSIGN(pb::Node* const child, add_inode(changes_, id, directory, inode));
-  if (is_directory(*child)) assign_acl(changes_, *child, parent->acl());
+  if (is_directory(*child)) assign_acl(changes_, *child, auth::inherit_acl(parent->acl()));
   TRY(check_byte_quota(changes_, previous_bytes, get_usage().used_bytes, credit_.byte_count));
   TRY(add_name(changes_, directory, name, *child));
   return id;

@@ -162,6 +162,16 @@ Result<> Transaction::set_acl(InodeId directory, const pb::Acl& acl) {
   return check_byte_quota(changes_, previous_bytes, get_usage().used_bytes, credit_.byte_count);
 }
 
+Result<> Transaction::replace_access(InodeId directory, const pb::Acl& acl, int32_t owner) {
+  TRY_ASSIGN(const InodePtr current, changes_.get_directory(directory));
+  const int64_t change_time_ns = current->attributes().change_time_ns();
+  TRY_ASSIGN(pb::Node* const node, touch_inode(changes_, directory));
+  node->mutable_attributes()->set_change_time_ns(change_time_ns);
+  node->mutable_attributes()->set_owner(owner);
+  assign_acl(changes_, *node, acl);
+  return {};
+}
+
 Result<> Transaction::set_extended_attribute(InodeId inode, std::string_view name,
                                              std::optional<std::string_view> value) {
   TRY_ASSIGN(pb::Node* const node, touch_inode(changes_, inode));

@@ -29,7 +29,12 @@ def stored_cell(request, tmp_path, start_mount):
 
 @pytest.fixture
 def expected(stored_cell):
-    return json.loads((stored_cell.directory / "expected.json").read_text())
+    description = json.loads((stored_cell.directory / "expected.json").read_text())
+    # Before 0.5.0, `volume show` printed 0 for the limit on files that a quota on bytes implies.
+    for volume in description["entries"]["volume"]:
+        if volume["quota_bytes"] and not volume["quota_files"]:
+            volume["quota_files"] = max(100_000, volume["quota_bytes"] // 1024)
+    return description
 
 
 def drop_new_keys(actual, expected):

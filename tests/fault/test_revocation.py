@@ -190,4 +190,4 @@ def test_maintainer_cannot_bring_back_an_earlier_acl(cell):
         cell.run("acl", "set", f"{volume}:/", "maintainer", "read")
         cell.run("volume", "release", volume, token_file=token)
     assert b"operator" in cell.run("volume", "rollback", volume, token_file=token, status=1).stderr
-    cell.run("volume", "rollback", volume)
+    cell.run("volume", "rollback", volume, "--restore-access")

@@ -99,7 +99,8 @@ def test_files_are_listed_and_restored_with_owners_and_acls(cell, start_mount, t
     (course / "box/essay").unlink()
     (course / "newer").write_text("newer")
     cell.run("acl", "set", f"{volume}:/course/box", "pupil", "none")
-    replaced_name = run_backup("restore-files", volume, "--path", "/course")["replaced_name"]
+    replaced_name = run_backup("restore-files", volume, "--path", "/course",
+                               "--restore-access")["replaced_name"]
     assert describe_tree(course) == expected_tree
     assert cell.run_json("acl", "show", f"{volume}:/course/box") == expected_acl
     assert (course.with_name(replaced_name) / "newer").read_text() == "newer"

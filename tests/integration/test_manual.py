@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import subprocess
+import zipfile
 
 import pytest
 
@@ -82,28 +83,64 @@ def test_home(run_page, start_cell, create_users):
 
     run_page("docs/user/user-guide.md", cell.directory / "client.toml")
     assert cell.read_file("user.ada:/thesis-yesterday.tex") == b"draft"
-    cell.write_file("user.ada:/paper/section", b"text", token_file=ben_token)
+    home = "root.cell:/users/ada"
+    cell.write_file(f"{home}/work/paper/figures/plot", b"text", token_file=ben_token)
+    cell.write_file(f"{home}/public_html/index.html", b"page")
+    assert cell.read_file("user.ada:/public_html/index.html", token_file="/dev/null") == b"page"
+    for token in ben_token, "/dev/null":
+        for path in "user.ada:/", "user.ada:/work":
+            cell.run("file", "ls", path, token_file=token, status=1)
 
 
-def test_course_with_drop_box(run_page, start_cell, create_users, tmp_path):
+@pytest.mark.parametrize("has_administrator", [True, False])
+def test_course_with_drop_box(run_page, start_cell, start_mount, create_users, tmp_path,
+                              has_administrator):
     cell = start_cell(location_servers=1)
-    _, ben_token, cleo_token = create_users(cell, "ada", "ben", "cleo")
+    ada_token, *student_tokens = create_users(cell, "ada", "ben", "cleo")
     run_block = functools.partial(run_page, "docs/operator/course.md", cell.config_path)
-    run_block(block_index=0)
-    run_block(block_index=1, user="ada", setup="echo exercise > sheet1.pdf")
+    if has_administrator:
+        course_path = "courses/algebra"
+        run_block(block_index=0)
+    else:
+        course_path = "users/ada/algebra"
+        cell.run("group", "create", "ada:algebra", token_file=ada_token)
+        run_block = functools.partial(run_block, replacements=[
+            ("course.algebra:", "user.ada:/algebra"), ("algebra.students", "ada:algebra")])
+    run_block(block_index=1, user="ada",
+              setup="echo exercise > sheet1.pdf; printf 'ben\\ncleo\\n' > students.txt")
 
-    course_path = "root.cell:/courses/algebra"
-    handout_path, answer_path = f"{course_path}/handouts/sheet1.pdf", f"{course_path}/submit/ben"
-    assert cell.read_file(handout_path, token_file=ben_token) == b"exercise\n"
-    cell.write_file(answer_path, b"answer", token_file=ben_token)
-    assert cell.read_file(answer_path, token_file=ben_token) == b"answer"
-    cell.read_file(answer_path, token_file=cleo_token, status=1)
-    cell.write_file(answer_path, b"forged", token_file=cleo_token, status=1)
-    cell.run("file", "rm", answer_path, token_file=ben_token, status=1)
+    courses = {name: start_mount(cell, token_file=token).path / course_path
+               for name, token in zip(["ben", "cleo"], student_tokens)}
+    for name, course in courses.items():
+        wait_until((course / "handouts/sheet1.pdf").exists)
+        work = tmp_path / name / "homework"
+        work.mkdir(mode=0o700, parents=True)
+        (work / f"{name}.txt").write_text(name)
+        (work / f"{name}.txt").chmod(0o600)
+        run_program("bash", "-euc", 'cp -a homework "$0"; zip -r "$0/all.zip" homework;'
+                    'rsync -a homework/ "$0/homework"; echo > "$0/unreadable";'
+                    'chmod 0 "$0/unreadable"; echo > "$0/withdrawn"; rm "$0/withdrawn"',
+                    course / "submit/sheet1" / name, cwd=work.parent)
+    assert not (courses["ben"] / "submit/sheet1/cleo").exists()
+    with pytest.raises(PermissionError):
+        os.listdir(courses["ben"] / "submit/sheet1")
 
     run_block(block_index=2, user="ada")
-    assert (tmp_path / "submissions/ben").read_bytes() == b"answer"
-    cell.write_file(f"{course_path}/submit/cleo", b"late", token_file=cleo_token, status=1)
+    for name, course in courses.items():
+        collected = tmp_path / "submissions" / name
+        assert sorted(os.listdir(collected)) == ["all.zip", "homework", "unreadable"]
+        assert os.listdir(collected / "homework") == [f"{name}.txt"]
+        assert zipfile.ZipFile(collected / "all.zip").read(f"homework/{name}.txt") == name.encode()
+        with pytest.raises((PermissionError, FileNotFoundError)):
+            (course / "submit/sheet1" / name / "late").write_text("late")
+
+    run_block(block_index=3, user="ada", setup="echo good > submissions/ben/grade")
+    feedback = courses["ben"] / "feedback/sheet1/ben"
+    assert (feedback / "grade").read_text() == "good\n"
+    assert (feedback / "homework/ben.txt").read_text() == "ben"
+    assert not (courses["cleo"] / "feedback/sheet1/ben").exists()
+    with pytest.raises(PermissionError):
+        (feedback / "grade").write_text("excellent")
 
 
 def test_publishing_software(run_page, start_cell, create_users):

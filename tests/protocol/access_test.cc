@@ -1,3 +1,4 @@
+#include "proto/access.pb.h"
 #include "protocol/fixture.h"
 
 namespace cellfs {
@@ -27,7 +28,8 @@ class AccessTest : public ProtocolTest {
   const uint64_t public_ = owner_.create_directory(kRoot, "public");
 };
 
-void expect_no_mutation(RawClient& client, uint64_t directory, uint64_t file) {
+void expect_no_mutation(RawClient& client, uint64_t directory, uint64_t file,
+                        bool may_set_acl = false) {
   EXPECT_EQ(client.get_error<pb::CreateFile>("directory: {} name: 'new' type: 1", directory),
             kDenied);
   EXPECT_EQ(
@@ -41,7 +43,7 @@ void expect_no_mutation(RawClient& client, uint64_t directory, uint64_t file) {
       kDenied);
   EXPECT_EQ(client.get_error<pb::LinkFile>("inode: {} directory: {} name: 'new'", file, directory),
             kDenied);
-  EXPECT_EQ(client.get_error<pb::SetAcl>("directory: {}", directory), kDenied);
+  if (!may_set_acl) EXPECT_EQ(client.get_error<pb::SetAcl>("directory: {}", directory), kDenied);
   EXPECT_EQ(client.get_error<pb::WriteFile>("inode: {} data: 'x'", file), kDenied);
   EXPECT_EQ(client.get_error<pb::SetAttributes>("inode: {} changes <size: 0>", file), kDenied);
   EXPECT_EQ(client.get_error<pb::PunchHole>("inode: {} length: 1", file), kDenied);
@@ -134,13 +136,63 @@ TEST_F(AccessTest, APrivateDirectoryClosesItsTreeInCachesAndSnapshots) {
     EXPECT_FALSE(client->can_read(file));
     EXPECT_EQ(client->get_error<pb::ListDirectory>("directory: {}", directory), kDenied);
   }
-  expect_no_mutation(owner_, inner, file);
+  expect_no_mutation(outsider_, inner, file);
+  expect_no_mutation(owner_, inner, file, /*may_set_acl=*/true);
   EXPECT_TRUE(member_.can_read(file));
 
   member_.call<pb::RemoveFile>("directory: {} name: 'file'", inner);
   member_.call<pb::RemoveFile>("directory: {} name: 'inner' is_directory: true", directory);
   member_.call<pb::RemoveFile>("directory: {} name: 'directory' is_directory: true", public_);
   EXPECT_FALSE(owner_elsewhere_.can_read(file));
+}
+
+TEST_F(AccessTest, TheRightToTraverseRevealsNothingByInodeNumber) {
+  const uint64_t shared = owner_.create_directory(private_, "shared");
+  const uint64_t closed = owner_.create_directory(private_, "closed");
+  const uint64_t file = owner_.create_file(private_, "file");
+  set_rights("/private", "outsider", "rwidt");
+  set_rights("/private/shared", "outsider", "read");
+  EXPECT_TRUE(outsider_.can_read(owner_.create_file(shared, "file")));
+  for (const uint64_t inode : {closed, file})
+    EXPECT_EQ(outsider_.get_error<pb::GetAttributes>("inode: {}", inode), kDenied);
+  EXPECT_EQ(outsider_.get_error<pb::ListDirectory>("directory: {}", private_), kDenied);
+  EXPECT_EQ(outsider_.get_error<pb::ListSubdirectories>("directory: {}", private_), kDenied);
+  expect_no_mutation(outsider_, private_, file);
+
+  outsider_.is_mount = true;
+  for (const char* name : {"closed", "file", "missing"}) {
+    const auto reply = outsider_.call<pb::Lookup>("directory: {} name: '{}'", private_, name);
+    EXPECT_FALSE(reply.has_child() || reply.has_directory());
+  }
+  outsider_.call<pb::Lookup>("directory: {} name: 'shared'", private_);
+  const auto creation =
+      owner_.start_call<pb::CreateFile>("directory: {} name: 'secret' type: 1", private_);
+  EXPECT_EQ(outsider_.wait_for_invalidation().names_size(), 0);
+  outsider_.confirm_invalidations();
+  EXPECT_OK(creation.wait_for_reply());
+}
+
+TEST_F(AccessTest, TheVolumesOwnerControlsAPrivateDirectoryWithoutSeeingIntoIt) {
+  const uint64_t directory = member_.create_directory(public_, "directory");
+  const uint64_t inner = member_.create_directory(directory, "inner");
+  const uint64_t file = member_.create_file(inner, "file");
+  member_.call<pb::SetAttributes>("inode: {} changes <mode: 0700>", directory);
+  EXPECT_EQ(owner_.call<pb::ListSubdirectories>("directory: {}", directory).inodes(0), inner);
+  EXPECT_EQ(owner_.get_error<pb::ListSubdirectories>("directory: {} cursor: 'inner'", directory),
+            ErrorCode::kConflict);
+  EXPECT_FALSE(owner_.call<pb::SetAcl>("directory: {}", inner).has_status());
+  EXPECT_FALSE(owner_.can_read(file));
+
+  const auto start_removal = [&](RawClient& client) {
+    return client.start_call<pb::RemoveFile>(
+        "directory: {} name: 'directory' is_directory: true removes_descendant: true", public_);
+  };
+  EXPECT_EQ(get_error_code(start_removal(member_).wait_for_reply()), kDenied);
+  for (const bool has_descendant : {true, true, false}) {
+    const auto reply = get_value(start_removal(owner_).wait_for_reply());
+    EXPECT_EQ(reply.has_removed_descendant(), has_descendant);
+    EXPECT_EQ(reply.has_child(), !has_descendant);
+  }
 }
 
 TEST_F(AccessTest, APrivateSubmissionIsOpenToThoseWhoAdministerTheDropBox) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "auth/acl_operations.h"
 #include "fileserver/calls/access_history.h"
 #include "fileserver/calls/hard_links.h"
 #include "fileserver/calls/removed_directories.h"
@@ -12,7 +13,6 @@
 namespace cellfs::fileserver {
 namespace {
 
-using auth::AclEntries;
 using auth::Rights;
 using volume::DirectoryAccess;
 using volume::Inode;
@@ -34,37 +34,17 @@ Rights get_owner_rights(const auth::Identity& identity) {
 
 bool is_stale(const auto& result) { return !result && result.error().code == ErrorCode::kStale; }
 
-// The rights that `acl` grants, or denies, to every member of `principal`.
-Rights get_entry_rights(const AclEntries& acl, PrincipalId principal, bool is_negative) {
-  Rights rights = 0;
-  for (const auth::AclEntry& entry : acl) {
-    if (entry.is_negative == is_negative &&
-        (entry.principal == principal || entry.principal == auth::kAnyUserGroup)) {
-      rights |= entry.rights;
-    }
-  }
-  return rights;
+// What a directory's own rights give on its entries.
+Rights get_content_rights(Rights rights) {
+  return (rights & auth::kLookupRight) != 0 ? rights : rights & auth::kTraverseRight;
 }
-
-// Whether `acl` gives nobody a right of `mask` that `other` does not, whoever is in which group.
-bool is_acl_subset(const AclEntries& acl, const AclEntries& other, Rights mask) {
-  const auto are_covered = [mask](const AclEntries& entries, const AclEntries& cover,
-                                  bool is_negative) {
-    return std::ranges::all_of(entries, [&](const auth::AclEntry& entry) {
-      return entry.is_negative != is_negative ||
-             (entry.rights & mask & ~get_entry_rights(cover, entry.principal, is_negative)) == 0;
-    });
-  };
-  return are_covered(acl, other, false) && are_covered(other, acl, true);
-}
-
-AclEntries get_acl(const Inode& directory) { return auth::get_acl_entries(directory.acl()); }
 
 std::unexpected<Error> make_denial(const auth::Identity& identity, const Inode& inode,
                                    Rights alternatives) {
   return make_error(ErrorCode::kAccessDenied,
                     "permission denied: {} lacks the right '{}' on the {}", identity.name,
-                    auth::format_rights(alternatives), is_directory(inode) ? "directory" : "file");
+                    auth::format_rights(auth::drop_implied_rights(alternatives)),
+                    is_directory(inode) ? "directory" : "file");
 }
 
 }  // namespace
@@ -80,9 +60,9 @@ Result<Rights> AccessChecker::get_rights(const Inode& inode) {
   TRY_ASSIGN(Rights rights, get_own_view_rights(inode));
   if (live_ != nullptr && rights != 0) {
     TRY_ASSIGN(const Rights live_rights, get_live_rights(inode));
-    rights &= live_rights;
+    rights = auth::add_implied_rights(rights) & auth::add_implied_rights(live_rights);
   }
-  return rights | role_rights;
+  return auth::drop_implied_rights(rights | role_rights);
 }
 
 Result<Rights> AccessChecker::require_rights(const Inode& inode, Rights alternatives) {
@@ -110,6 +90,12 @@ Result<> AccessChecker::require_volume_access() {
   return {};
 }
 
+Result<> AccessChecker::require_volume_owner() {
+  if (is_volume_owner()) return {};
+  return make_error(ErrorCode::kAccessDenied, "permission denied: {} does not own the volume",
+                    identity_.name);
+}
+
 Error AccessChecker::redact_error(Error error) {
   if (error.code == ErrorCode::kWouldBlock) return error;
   const Result<> access = require_volume_access();
@@ -128,9 +114,9 @@ Result<> AccessChecker::require_transfer(const Inode& inode, const Inode& direct
   TRY_ASSIGN(const Rights parent_rights, get_rights(*parent));
   if ((parent_rights & auth::kAdministerRight) != 0) return {};
   TRY_ASSIGN(const bool is_subset,
-             is_lookup_subset(get_inode_id(directory), get_inode_id(*parent)));
+             is_traversal_subset(get_inode_id(directory), get_inode_id(*parent)));
   if (is_subset && (is_directory(inode) ||
-                    is_acl_subset(get_acl(directory), get_acl(*parent), auth::kAllRights))) {
+                    auth::is_acl_subset(directory.acl(), parent->acl(), auth::kAllRights))) {
     return {};
   }
   return make_error(
@@ -139,14 +125,14 @@ Result<> AccessChecker::require_transfer(const Inode& inode, const Inode& direct
       identity_.name);
 }
 
-Result<bool> AccessChecker::is_lookup_subset(InodeId directory, InodeId other) {
+Result<bool> AccessChecker::is_traversal_subset(InodeId directory, InodeId other) {
   TRY_ASSIGN(const volume::AclPath path, source_.get_acl_path(directory));
   TRY_ASSIGN(const volume::AclPath other_path, source_.get_acl_path(other));
   return std::ranges::all_of(other_path, [&](const DirectoryAccess& other_access) {
     return std::ranges::any_of(path, [&](const DirectoryAccess& access) {
       return other_access.is_private
                  ? access == other_access
-                 : is_acl_subset(access.acl, other_access.acl, auth::kLookupRight);
+                 : auth::is_acl_subset(access.acl, other_access.acl, auth::kTraverseRight);
     });
   });
 }
@@ -162,15 +148,17 @@ Rights AccessChecker::evaluate_directory(const DirectoryAccess& directory) {
       !(directory.is_submission && (rights & auth::kAdministerRight) != 0)) {
     return 0;
   }
-  return (rights & auth::kLookupRight) != 0 ? rights : rights & auth::kAdministerRight;
+  return (rights & auth::kLookupRight) != 0
+             ? auth::drop_implied_rights(rights)
+             : rights & (auth::kAdministerRight | auth::kTraverseRight);
 }
 
 Rights AccessChecker::evaluate_path(const volume::AclPath& path) {
   Rights rights = 0;
   for (const DirectoryAccess& access : path) {
     const Rights own_rights = evaluate_directory(access);
-    if (&access == &path.front()) rights = own_rights;
-    if ((own_rights & auth::kLookupRight) == 0) rights = 0;
+    if (&access == &path.front()) rights = get_content_rights(own_rights);
+    if ((own_rights & auth::kLookupOrTraverse) == 0) rights = 0;
   }
   return rights;
 }
@@ -199,7 +187,7 @@ Result<Rights> AccessChecker::get_own_view_rights(const Inode& inode) {
     }
     const Rights rights = evaluate_directory(volume::get_directory_access(inode));
     memoized_directory_ = get_inode_id(inode);
-    memoized_rights_ = (rights & auth::kLookupRight) != 0 ? rights : 0;
+    memoized_rights_ = get_content_rights(rights);
     return rights;
   }
   const Result<Rights> directory_rights = get_directory_rights(get_parent(inode));
@@ -266,15 +254,15 @@ Result<InodePtr> AccessChecker::find_deleted_inode(InodeId inode) {
 }
 
 Rights AccessChecker::derive_file_rights(const Inode& file, Rights directory_rights) const {
+  directory_rights &= ~auth::kTraverseRight;
   if (PrincipalId{file.attributes().owner()} == identity_.user) {
     return (directory_rights & auth::kInsertRight) != 0
                ? directory_rights | get_owner_rights(identity_)
                : directory_rights;
   }
-  const bool is_private =
-      auth::is_private_file(file.attributes()) &&
-      !((directory_rights & auth::kAdministerRight) != 0 && volume::is_submission(file));
-  if (is_private) return directory_rights & ~kDataRights;
+  if ((directory_rights & auth::kAdministerRight) != 0 && volume::is_submission(file))
+    return directory_rights;
+  if (auth::is_private_file(file.attributes())) return directory_rights & ~kDataRights;
   // As in OpenAFS, others cannot read what the owner bits deny to the owner.
   return (file.attributes().mode() & (S_IRUSR | S_IXUSR)) == 0
              ? directory_rights & ~auth::kReadRight

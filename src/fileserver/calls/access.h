@@ -32,16 +32,18 @@ class AccessChecker {
   // Returns the caller's rights, or kAccessDenied unless the caller may see the attributes.
   Result<auth::Rights> require_visibility(const volume::Inode& inode);
   Result<> require_volume_access();
+  Result<> require_volume_owner();
   // Replaces `error` for a caller without any access, to whom it would reveal which inodes exist.
   Error redact_error(Error error);
 
   // Checks that the caller may give `inode` a name in `directory`, which may widen access to it.
   Result<> require_transfer(const volume::Inode& inode, const volume::Inode& directory);
-  // Whether everyone who can look up in `directory` can certainly also do so in `other`.
-  Result<bool> is_lookup_subset(InodeId directory, InodeId other);
+  // Whether everyone who can pass through `directory` can certainly also pass through `other`.
+  Result<bool> is_traversal_subset(InodeId directory, InodeId other);
   // Whether the caller is the inode's owner, or in the group that is. The volume's owner also owns
   // its root.
   bool is_owner(const pb::Attributes& attributes);
+  bool is_volume_owner();
 
  private:
   auth::Rights evaluate_directory(const volume::DirectoryAccess& directory);
@@ -53,7 +55,6 @@ class AccessChecker {
   Result<auth::Rights> get_deleted_inode_rights(InodeId inode);
   Result<volume::InodePtr> find_deleted_inode(InodeId inode);
   auth::Rights derive_file_rights(const volume::Inode& file, auth::Rights directory_rights) const;
-  bool is_volume_owner();
 
   const auth::Identity& identity_;
   InodeSource& source_;

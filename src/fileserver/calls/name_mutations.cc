@@ -1,5 +1,8 @@
 // Mutations that add, remove or move names.
+#include <sys/stat.h>
+
 #include "base/file_types.h"
+#include "fileserver/calls/access_history.h"
 #include "fileserver/calls/hard_links.h"
 #include "fileserver/calls/mutations.h"
 #include "fileserver/calls/ownership.h"
@@ -18,14 +21,23 @@ struct Name {
   InodeId get_child_id() const { return InodeId{child->inode()}; }
 };
 
-Result<Name> find_name(MutationContext& context, uint64_t directory, std::string_view text,
-                       auth::Rights right) {
-  TRY(context.get_authorized_inode(InodeId{directory}, right));
+Result<Name> read_name(MutationContext& context, uint64_t directory, std::string_view text) {
   TRY_ASSIGN(const volume::LookupResult found,
              context.transaction.lookup(InodeId{directory}, text));
   Name name{text, found.directory->attributes(), std::nullopt};
   if (found.child) name.child = found.child->attributes();
   return name;
+}
+
+Result<Name> find_name(MutationContext& context, uint64_t directory, std::string_view text,
+                       auth::Rights right) {
+  TRY(context.get_authorized_inode(InodeId{directory}, right));
+  return read_name(context, directory, text);
+}
+
+Result<Name> find_new_name(MutationContext& context, uint64_t directory, std::string_view text) {
+  TRY(authorize_insertion(context, InodeId{directory}));
+  return read_name(context, directory, text);
 }
 
 Result<Name> find_removable_name(MutationContext& context, uint64_t directory,
@@ -37,8 +49,7 @@ Result<Name> find_removable_name(MutationContext& context, uint64_t directory,
 
 Result<> require_transfer(MutationContext& context, InodeId inode, InodeId directory) {
   TRY_ASSIGN(const volume::InodePtr moved, context.transaction.get_inode(inode));
-  TRY_ASSIGN(const volume::InodePtr target,
-             context.get_authorized_inode(directory, auth::kInsertRight));
+  TRY_ASSIGN(const volume::InodePtr target, authorize_insertion(context, directory));
   return context.access.require_transfer(*moved, *target);
 }
 
@@ -73,6 +84,7 @@ Result<bool> prepare_removal(MutationContext& context, const Name& name) {
   if (name.child->type() != pb::FILE_TYPE_DIRECTORY) return needs_orphan(context, name);
   TRY_ASSIGN(const volume::InodePtr directory, context.transaction.get_inode(name.get_child_id()));
   TRY(record_removed_directory(context.transaction, *directory));
+  TRY(record_last_acl(context.transaction, *directory));
   context.effects.removes_directory = true;
   return false;
 }
@@ -160,8 +172,8 @@ Result<> create_child(MutationContext& context, const Name& name,
 
 // Rights depend on every ancestor, so moving a directory can change them throughout its tree.
 Result<> invalidate_inherited_rights(MutationContext& context, InodeId source, InodeId target) {
-  TRY_ASSIGN(const bool is_subset, context.access.is_lookup_subset(source, target));
-  TRY_ASSIGN(const bool is_superset, context.access.is_lookup_subset(target, source));
+  TRY_ASSIGN(const bool is_subset, context.access.is_traversal_subset(source, target));
+  TRY_ASSIGN(const bool is_superset, context.access.is_traversal_subset(target, source));
   if (!is_subset || !is_superset)
     context.effects.changes.Add()->set_inode(std::to_underlying(kWholeVolume));
   return {};
@@ -223,6 +235,54 @@ Result<> remove_replaced_name(MutationContext& context, const Name& name, pb::Fi
   return remove_name(context, name, false, child_status);
 }
 
+// The first file or empty directory below `name`, or nothing if that has no entries.
+Result<std::optional<Name>> find_first_leaf(MutationContext& context, const Name& name,
+                                            std::string& text) {
+  std::optional<Name> leaf;
+  for (const Name* current = &name; current->child->type() == pb::FILE_TYPE_DIRECTORY;
+       current = &*leaf) {
+    TRY_ASSIGN(const auto entry, context.transaction.find_first_entry(current->get_child_id()));
+    if (!entry) break;
+    text = entry->name;
+    TRY_ASSIGN(leaf, read_name(context, current->child->inode(), text));
+  }
+  return leaf;
+}
+
+// A file that has lost its governing name follows another, which must not open it to the remover,
+// unless the file's owner made that link.
+Result<> keep_file_private(MutationContext& context, const pb::Attributes& previous,
+                           const std::vector<InodeId>& sharing_directories) {
+  TRY_ASSIGN(const volume::InodePtr file, context.transaction.get_inode(InodeId{previous.inode()}));
+  if (get_parent(*file) == InodeId{previous.parent()} ||
+      std::ranges::count(sharing_directories, get_parent(*file)) > 0) {
+    return {};
+  }
+  pb::AttributeChanges changes;
+  changes.set_mode(previous.mode() & S_IRWXU);
+  TRY(context.transaction.set_attributes(get_inode_id(*file), changes));
+  TRY_ASSIGN(const volume::InodePtr changed, context.transaction.get_inode(get_inode_id(*file)));
+  return record_access_change(context.transaction, changed->attributes());
+}
+
+// Returns false if there is none.
+Result<bool> remove_descendant(MutationContext& context, const Name& name) {
+  TRY(context.access.require_volume_owner());
+  std::string text;
+  TRY_ASSIGN(const std::optional<Name> leaf, find_first_leaf(context, name, text));
+  if (!leaf) return false;
+  const pb::Attributes& child = *leaf->child;
+  TRY_ASSIGN(const volume::InodePtr inode, context.transaction.get_inode(leaf->get_child_id()));
+  TRY_ASSIGN(const auto sharing_directories, list_sharing_directories(*inode));
+  pb::FileStatus hidden_status;
+  TRY(remove_name(context, *leaf, child.type() == pb::FILE_TYPE_DIRECTORY, hidden_status));
+  TRY(report_directory(context, {&*leaf}, hidden_status));
+  context.effects.statuses.clear();
+  if (child.type() == pb::FILE_TYPE_REGULAR && child.link_count() > 1)
+    TRY(keep_file_private(context, child, sharing_directories));
+  return true;
+}
+
 Result<> require_unnamed_file(const MutationContext& context, const pb::Attributes& file,
                               const Name& name) {
   if (file.link_count() == 0 && file.parent() == name.directory.inode() &&
@@ -249,7 +309,7 @@ Result<> execute_call(MutationContext& context, const pb::CreateFile::Request& r
   if (name.child && request.mode() != pb::CREATE_MODE_REPLACE) {
     return make_error(ErrorCode::kExists, "'{}' already exists", name.text);
   }
-  TRY(context.get_authorized_inode(name.get_directory_id(), auth::kInsertRight));
+  TRY(authorize_insertion(context, name.get_directory_id()));
   if (name.child)
     TRY(remove_replaced_name(context, name, request.type(), *reply.mutable_replaced()));
   TRY(create_child(context, name, request, reply));
@@ -265,6 +325,11 @@ Result<> execute_call(MutationContext& context, const pb::RemoveFile::Request& r
                       pb::RemoveFile::Reply& reply) {
   TRY_ASSIGN(const Name name, find_removable_name(context, request.directory(), request.name()));
   TRY(check_removal_conditions(context, name, request));
+  if (request.removes_descendant()) {
+    TRY_ASSIGN(const bool has_removed_descendant, remove_descendant(context, name));
+    reply.set_has_removed_descendant(has_removed_descendant);
+    if (has_removed_descendant) return {};
+  }
   TRY(remove_name(context, name, request.is_directory(), *reply.mutable_child()));
   TRY(report_directory(context, {&name}, *reply.mutable_directory()));
   // Last, because the body cannot fail after it. After the commit, a write could overtake it.
@@ -279,8 +344,8 @@ Result<> execute_call(MutationContext& context, const pb::RenameFile::Request& r
                       pb::RenameFile::Reply& reply) {
   TRY_ASSIGN(const Name source,
              find_removable_name(context, request.source_directory(), request.source_name()));
-  TRY_ASSIGN(const Name target, find_name(context, request.target_directory(),
-                                          request.target_name(), auth::kInsertRight));
+  TRY_ASSIGN(const Name target,
+             find_new_name(context, request.target_directory(), request.target_name()));
   const InodeId source_directory = source.get_directory_id();
   const InodeId target_directory = target.get_directory_id();
   const bool is_exchange = target.child && request.mode() == pb::RENAME_MODE_EXCHANGE;
@@ -328,8 +393,7 @@ Result<> execute_call(MutationContext& context, const pb::RenameFile::Request& r
 Result<> execute_call(MutationContext& context, const pb::LinkFile::Request& request,
                       pb::LinkFile::Reply& reply) {
   const InodeId file{request.inode()};
-  TRY_ASSIGN(const Name name,
-             find_name(context, request.directory(), request.name(), auth::kInsertRight));
+  TRY_ASSIGN(const Name name, find_new_name(context, request.directory(), request.name()));
   if (!request.publishes_unnamed()) TRY(require_transfer(context, file, name.get_directory_id()));
   TRY_ASSIGN(const volume::InodePtr inode, context.transaction.get_inode(file));
   const pb::Attributes previous = inode->attributes();

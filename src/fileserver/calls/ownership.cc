@@ -43,6 +43,21 @@ Result<> record_submission(MutationContext& context, InodeId inode, InodeId dire
       is_drop_box ? std::optional<std::string_view>("") : std::nullopt);
 }
 
+Result<volume::InodePtr> authorize_insertion(MutationContext& context, InodeId directory) {
+  TRY_ASSIGN(volume::InodePtr inode, context.transaction.get_inode(directory));
+  TRY_ASSIGN(const auth::Rights rights, context.access.require_rights(*inode, auth::kInsertRight));
+  if (!volume::is_submission(*inode) ||
+      (rights & (auth::kReadRight | auth::kWriteRight | auth::kAdministerRight)) != 0) {
+    return inode;
+  }
+  if (PrincipalId{inode->attributes().owner()} != context.identity.user) {
+    return make_error(ErrorCode::kAccessDenied,
+                      "permission denied: the directory is another user's submission");
+  }
+  TRY(check_anonymous_change(context, *inode));
+  return inode;
+}
+
 Result<> record_anonymous_creator(MutationContext& context, InodeId inode) {
   if (context.identity.user != auth::kAnonymousUser) return {};
   return context.transaction.set_extended_attribute(inode, kCreatorAttribute,

@@ -14,6 +14,10 @@ Result<PrincipalId> choose_owner(MutationContext& context, InodeId directory,
 // caller, if the owner, has thereby put it in a drop box.
 Result<> record_submission(MutationContext& context, InodeId inode, InodeId directory);
 
+// Returns `directory` if the caller may add a name to it. In a drop box, `i` alone does not extend
+// to a directory that another user has submitted.
+Result<volume::InodePtr> authorize_insertion(MutationContext& context, InodeId directory);
+
 // All anonymous clients are one owner. So what `i` allows on one's own inodes, it allows only to
 // the session that created them.
 Result<> record_anonymous_creator(MutationContext& context, InodeId inode);

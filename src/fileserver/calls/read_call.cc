@@ -137,7 +137,7 @@ void add_handlers(ServiceState& state, rpc::Server& server) {
 void register_read_handlers(ServiceState& state, rpc::Server& server) {
   add_handlers<pb::GetAttributes, pb::GetManyAttributes, pb::Lookup, pb::ListDirectory,
                pb::ReadFile, pb::GetAcl, pb::GetExtendedAttributes, pb::SeekFile, pb::ListChanges,
-               pb::TestLock, pb::FindWriters>(state, server);
+               pb::TestLock, pb::FindWriters, pb::ListSubdirectories>(state, server);
   server.add_handler<pb::RenewHolds>([&state](rpc::Call call, pb::RenewHolds::Request request) {
     answer_for_previous_sessions(state, call, request);
     ReadCall<pb::RenewHolds>(state, std::move(call), std::move(request)).run();

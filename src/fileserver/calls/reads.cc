@@ -1,6 +1,7 @@
 #include "fileserver/calls/reads.h"
 
 #include "fileserver/calls/hard_links.h"
+#include "fileserver/calls/listing_cursor.h"
 #include "fileserver/calls/lock_record.h"
 
 namespace cellfs::fileserver {
@@ -153,11 +154,14 @@ Result<> execute_call(ReadContext& context, const pb::Lookup::Request& request,
   TRY_ASSIGN(const volume::LookupResult found,
              context.get_reader().lookup(InodeId{request.directory()}, request.name()));
   TRY_ASSIGN(const Rights rights,
-             context.access.require_rights(*found.directory, auth::kLookupRight));
+             context.access.require_rights(*found.directory, auth::kLookupOrTraverse));
+  TRY_ASSIGN(const Rights child_rights,
+             found.child ? context.access.get_rights(*found.child) : Result<Rights>(0));
+  if ((rights & auth::kLookupRight) == 0 && (child_rights == 0 || !is_directory(*found.child)))
+    return {};
   if (request.header().requests_callback())
     context.fill_status(*found.directory, rights, *reply.mutable_directory());
   if (!found.child) return {};
-  TRY_ASSIGN(const Rights child_rights, context.access.get_rights(*found.child));
   context.fill_status(*found.child, child_rights, *reply.mutable_child());
   context.await_deletion(reply.child());
   return context.inline_data(request.max_data_bytes(), *reply.mutable_child());
@@ -188,6 +192,20 @@ Result<> execute_call(ReadContext& context, const pb::ListDirectory::Request& re
   return {};
 }
 
+Result<> execute_call(ReadContext& context, const pb::ListSubdirectories::Request& request,
+                      pb::ListSubdirectories::Reply& reply) {
+  TRY(context.access.require_volume_owner());
+  TRY_ASSIGN(const std::string after_name, decrypt_cursor(request.cursor()));
+  TRY_ASSIGN(const volume::Listing listing,
+             context.get_reader().list_directory(InodeId{request.directory()}, after_name,
+                                                 kMaxEntryCount));
+  for (const volume::Entry& entry : listing.entries) {
+    if (entry.type == pb::FILE_TYPE_DIRECTORY) reply.add_inodes(std::to_underlying(entry.inode));
+  }
+  if (!listing.is_complete) reply.set_cursor(encrypt_cursor(listing.entries.back().name));
+  return {};
+}
+
 Result<> execute_call(ReadContext& context, const pb::ReadFile::Request& request,
                       pb::ReadFile::Reply& reply) {
   if (request.length() > kMaxIoBytes) {
@@ -205,7 +223,8 @@ Result<> execute_call(ReadContext& context, const pb::ReadFile::Request& request
 Result<> execute_call(ReadContext& context, const pb::GetAcl::Request& request,
                       pb::GetAcl::Reply& reply) {
   TRY_ASSIGN(const InodePtr inode, context.get_reader().get_inode(InodeId{request.directory()}));
-  TRY(context.access.require_rights(*inode, auth::kLookupRight | auth::kAdministerRight));
+  if (!context.access.is_volume_owner())
+    TRY(context.access.require_rights(*inode, auth::kLookupRight | auth::kAdministerRight));
   if (!is_directory(*inode))
     return make_error(ErrorCode::kNotDirectory, "only a directory has an ACL");
   *reply.mutable_acl() = inode->acl();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "fileserver/calls/service_state.h"
+#include "proto/access.pb.h"
 
 namespace cellfs::fileserver {
 
@@ -53,6 +54,8 @@ Result<> execute_call(ReadContext&, const pb::GetManyAttributes::Request&,
                       pb::GetManyAttributes::Reply&);
 Result<> execute_call(ReadContext&, const pb::Lookup::Request&, pb::Lookup::Reply&);
 Result<> execute_call(ReadContext&, const pb::ListDirectory::Request&, pb::ListDirectory::Reply&);
+Result<> execute_call(ReadContext&, const pb::ListSubdirectories::Request&,
+                      pb::ListSubdirectories::Reply&);
 Result<> execute_call(ReadContext&, const pb::ReadFile::Request&, pb::ReadFile::Reply&);
 Result<> execute_call(ReadContext&, const pb::GetAcl::Request&, pb::GetAcl::Reply&);
 Result<> execute_call(ReadContext&, const pb::GetExtendedAttributes::Request&,

@@ -3,6 +3,7 @@
 #include "auth/acl.h"
 #include "base/log.h"
 #include "fileserver/jobs/move.h"
+#include "fileserver/jobs/owner_transfer.h"
 #include "fileserver/jobs/release.h"
 #include "volume/receiver.h"
 
@@ -43,7 +44,8 @@ Task<Result<>> update_copy(Context& context, LocalVolume& local, const pb::Volum
           if (is_replica) state.set_is_rolled_back(false);  // It has the current release.
         });
         if (!is_replica && !has_settings_of(entry, facts))
-          transaction.set_settings(entry.settings());
+          transaction.set_settings(
+              get_immediate_settings(facts.metadata->settings(), entry.settings()));
         return apply_label_changes(transaction, labels);
       }));
   context.volumes.publish_volume(local);
@@ -54,7 +56,10 @@ Task<Result<>> update_copy(Context& context, LocalVolume& local, const pb::Volum
   if (loses_name || changes_owner || (adds_release && get_current_release(*facts.metadata) == 0)) {
     context.files.break_volume_callbacks(local.id, [] {});
   }
-  co_return {};
+  const pb::VolumeSettings& previous = facts.metadata->settings();
+  if (is_replica || !needs_owner_transfer(previous, entry.settings())) co_return {};
+  co_return co_await transfer_ownership(context, local, PrincipalId{previous.owner()},
+                                        entry.settings());
 }
 
 Task<Result<>> discard_staging(Context& context, LocalVolume& local, StoredCopy copy) {

@@ -17,6 +17,7 @@ void add_snapshot_handlers(rpc::Server& server, Context& context);
 void add_diff_handlers(rpc::Server& server, Context& context);
 void add_dump_handlers(rpc::Server& server, Context& context);
 void add_restore_handlers(rpc::Server& server, Context& context);
+void add_revocation_handlers(rpc::Server& server, Context& context);
 void add_check_handlers(rpc::Server& server, Context& context, bool allows_damage_injection);
 
 // Acquires a claim that blocks mutations and ends with the caller's connection.

@@ -1,5 +1,6 @@
 // Lets a command wait until a change of what a volume's name means has reached the clients.
 #include "fileserver/calls/callback_table.h"
+#include "fileserver/jobs/owner_transfer.h"
 #include "fileserver/jobs/plan.h"
 #include "fileserver/maintenance/handlers.h"
 
@@ -34,14 +35,18 @@ Task<Result<>> store_settings(Context& context, LocalVolume& local) {
       copy.get_metadata()->has_staging()) {
     co_return make_busy_error(kEntryRetryDelay, fmt::format("volume {} is claimed", entry->name()));
   }
+  const pb::VolumeSettings settings =
+      get_immediate_settings(copy.get_metadata()->settings(), entry->settings());
   const bool changes_owner = copy.get_metadata()->settings().owner() != entry->settings().owner();
   CO_TRY(co_await context.volumes.commit(copy, [&](volume::Transaction& transaction) {
-    transaction.set_settings(entry->settings());
+    transaction.set_settings(settings);
     return Result<>{};
   }));
   context.volumes.publish_volume(local);
   if (changes_owner) context.files.break_volume_callbacks(local.id, [] {});
-  co_return {};
+  if (has_settings_of(*entry, copy.get_facts())) co_return {};
+  co_return make_busy_error(kEntryRetryDelay,
+                            fmt::format("volume {} is passing to its new owner", entry->name()));
 }
 
 // A client confirms the end of a release's callback before its kernel's entries have expired.

@@ -26,6 +26,7 @@ struct Restore {
   bool keeps_replaced = true;
   bool requires_lost = false;
   bool is_open_to_backup_role = false;
+  bool keeps_revocations = false;
   std::string standby_server;  // Not empty: the snapshots come from `standby` on that server.
   pb::StoredCopyInfo standby;
   google::protobuf::RepeatedPtrField<std::string> content_labels;
@@ -158,6 +159,7 @@ ReplyTask<pb::BeginRestore> begin_restore(std::shared_ptr<Restores> restores, Co
       (restore->keeps_replaced && current.is_usable() && current.get_state().needs_repair());
   CO_TRY(check_restore_role(call.get_identity(), *restore));
   restore->requires_lost = request.requires_lost();
+  restore->keeps_revocations = request.keeps_revocations();
   restore->standby_server = request.standby_server();
   restore->standby = request.standby();
   restore->content_labels = request.content_labels();
@@ -171,6 +173,7 @@ ReplyTask<pb::BeginRestore> begin_restore(std::shared_ptr<Restores> restores, Co
   restores->emplace(restore->grant.fencing_number, restore);
   pb::BeginRestore::Reply reply;
   *reply.mutable_claim() = describe_claim(context, restore->grant);
+  reply.set_keeps_revocations(restore->keeps_revocations);
   co_return reply;
 }
 
@@ -303,6 +306,9 @@ Task<Result<>> store_chunk(Context& context, Restore& restore, std::string chunk
   restore.is_full = header->base_snapshot_id() == 0;
   if (restore.is_full) {
     CO_TRY(co_await prepare_full_restore(context, restore, header->volume_bytes()));
+    // Lost contents are no evidence: a rolled-back copy may be older than the stream.
+    if (restore.keeps_revocations && !check_contents_are_lost(*restore.local))
+      restore.sink.keep_revocations(restore.local->read_write.volume, *header);
   } else {
     CO_TRY_ASSIGN(restore.single_copy,
                   co_await evict_standby(context, *restore.local, restore.job_id));
@@ -373,6 +379,7 @@ ReplyTask<pb::CommitRestore> commit_restore(std::shared_ptr<Restores> restores, 
   log_info("restored volume {}", restore->local->get_name());
   co_await break_callbacks(context, restore->local->id);
   pb::CommitRestore::Reply reply;
+  reply.set_restricted_inode_count(restore->sink.get_restricted_count());
   if (!restore->snapshot_status)
     reply.set_snapshot_problem(restore->snapshot_status.error().message);
   co_return reply;

@@ -1,6 +1,7 @@
 #include "fileserver/maintenance/restore_sink.h"
 
 #include "base/snapshot_labels.h"
+#include "fileserver/maintenance/revocation_filter.h"
 #include "volume/size_estimate.h"
 
 namespace cellfs::fileserver {
@@ -9,6 +10,11 @@ Result<std::optional<pb::StreamHeader>> RestoreSink::read_header(std::string_vie
   decoder_.add_bytes(bytes);
   TRY_ASSIGN(const auto record, decoder_.read_record());
   return record ? std::optional(record->header()) : std::nullopt;
+}
+
+void RestoreSink::keep_revocations(volume::VolumePtr current, const pb::StreamHeader& header) {
+  filter_ = std::make_shared<RevocationFilter>(std::move(current), header);
+  if (!filter_->is_related()) filter_.reset();
 }
 
 Result<> RestoreSink::open(const volume::VolumePtr& volume, pb::StreamHeader header,
@@ -47,6 +53,7 @@ Result<> RestoreSink::open(const volume::VolumePtr& volume, pb::StreamHeader hea
 
 Result<> RestoreSink::add_bytes(std::string_view bytes) {
   return decoder_.visit_chunk(bytes, [this](pb::StreamRecord& record) {
+    if (filter_) filter_record(record);
     if (version_ && record.has_inode()) {
       pb::Attributes& attributes = *record.mutable_inode()->mutable_attributes();
       attributes.set_version(*version_);
@@ -60,6 +67,14 @@ Result<> RestoreSink::seal() {
   TRY(decoder_.check_complete());
   if (rebaser_) TRY(rebaser_->finish_stream());
   return receiver_->seal();
+}
+
+void RestoreSink::filter_record(pb::StreamRecord& record) {
+  if (record.has_entry())
+    filter_->add_entry(inode_, record.entry().name(), InodeId{record.entry().inode()});
+  if (!record.has_inode()) return;
+  inode_ = InodeId{record.inode().attributes().inode()};
+  if (filter_->restrict_inode(*record.mutable_inode())) ++restricted_count_;
 }
 
 Result<> RestoreSink::stage_record(pb::StreamRecord& record) {

@@ -1,0 +1,63 @@
+// Reading and changing the ACLs of a directory, of its tree, and of the path to it.
+#pragma once
+
+#include <map>
+
+#include "auth/acl.h"
+#include "cli/file_context.h"
+
+namespace cellfs::cli {
+
+struct Directory {
+  client::InodeAddress address;
+  Path path;         // Inside another user's private directory, the path of that.
+  size_t depth = 0;  // Below the top of the tree.
+};
+
+Task<Result<pb::Acl>> read_acl(FileContext& context, const Directory& directory);
+// Merges `changes` into the ACL, or with `replaces_all` into an empty one.
+Task<Result<>> write_acl(FileContext& context, const Directory& directory, pb::Acl changes,
+                         bool replaces_all = false);
+
+// The directories at and below `top` in its volume. A directory that denies the caller does not
+// stop the work on the others.
+class AclTree {
+ public:
+  AclTree(FileContext& context, Directory top, bool is_recursive)
+      : context_(context), top_(std::move(top)), is_recursive_(is_recursive) {}
+
+  // By depth. For the volume's owner, `includes_hidden` adds those inside private directories.
+  Task<Result<std::vector<Directory>>> list_directories(bool includes_hidden);
+  // Also reaches the directories that appear meanwhile. As write_acl otherwise.
+  Task<Result<>> change_acls(const pb::Acl& changes, bool replaces_all);
+  // Returns `error` unless the work can go on without `directory`.
+  Result<> record_failure(const Directory& directory, Error error);
+  // Prints the directories that denied the caller, and is kOutcomeUnknown if there are any.
+  Result<> report_denials() const;
+
+  const std::vector<Directory>& get_changed_directories() const { return changed_; }
+
+ private:
+  Task<Result<>> add_subdirectories(Directory parent, bool includes_hidden,
+                                    std::vector<Directory>& directories);
+  Task<Result<>> add_hidden_subdirectories(const Directory& parent,
+                                           std::vector<Directory>& directories);
+  Task<Result<>> change_acl(const Directory& directory, const pb::Acl& changes, bool replaces_all);
+
+  FileContext& context_;
+  Directory top_;
+  bool is_recursive_;
+  bool is_first_pass_ = true;
+  std::vector<Directory> changed_;
+  std::map<Path, Error> denials_;
+};
+
+// The ancestors of `directory` in its volume that may not let `principal` pass, each with the
+// change that would. Fails if one is private, which no ACL overrides.
+using AclChanges = std::vector<std::pair<Directory, pb::Acl>>;
+Task<Result<AclChanges>> plan_passage(FileContext& context, Directory directory,
+                                      PrincipalId principal);
+// For the last step of a command, so a failure is kOutcomeUnknown, meaning partly done.
+Task<Result<>> open_passage(FileContext& context, const AclChanges& changes);
+
+}  // namespace cellfs::cli

@@ -1,0 +1,142 @@
+// cellfs drop-box: a directory for each member of a group, which no other member can see.
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "auth/acl_operations.h"
+#include "base/repeated_field.h"
+#include "cli/acl_tree.h"
+#include "location_client/identity_calls.h"
+#include "tree_copy/transfer.h"
+
+namespace cellfs::cli {
+namespace {
+
+// Without r, members still read their own files, and the server marks those as submissions, which
+// the staff can read whatever their modes.
+constexpr auth::Rights kSubmitRights =
+    auth::kAllRights & ~auth::kReadRight & ~auth::kAdministerRight;
+
+// By name. Includes the members of nested groups.
+Task<Result<std::map<std::string, PrincipalId>>> list_users(Context& context, int32_t group) {
+  std::map<std::string, PrincipalId> users;
+  std::set visited = {group};
+  for (std::vector pending = {group}; !pending.empty();) {
+    CO_TRY_ASSIGN(const auto members,
+                  co_await client::list_principals(context.location, pending.back(),
+                                                   client::Consistency::kLinearizable,
+                                                   context.get_deadline()));
+    pending.pop_back();
+    for (const pb::Principal& member : members) {
+      if (member.is_removed() || !visited.insert(member.id()).second) continue;
+      member.id() < 0 ? pending.push_back(member.id())
+                      : void(users.emplace(member.name(), PrincipalId{member.id()}));
+    }
+  }
+  co_return users;
+}
+
+// An existing directory will do.
+Task<Result<Directory>> create_directory(FileContext& context, client::EntryAddress entry,
+                                         Path path) {
+  pb::CreateFile::Request request = make_create_request(entry, pb::FILE_TYPE_DIRECTORY, 0755);
+  request.set_mode(pb::CREATE_MODE_OPEN);
+  CO_TRY_ASSIGN(const auto reply, name_argument(co_await context.client.mutate<pb::CreateFile>(
+                                                    entry.directory.view, request, context.options),
+                                                path.native()));
+  const pb::Attributes& attributes = reply.child().attributes();
+  if (attributes.type() != pb::FILE_TYPE_DIRECTORY)
+    co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", path.native());
+  co_return Directory{{entry.directory.view, InodeId{attributes.inode()}}, std::move(path)};
+}
+
+class OpenDropBox : public FileCommand {
+  void add_arguments(Arguments& arguments) override {
+    arguments.add_required("PATH", path_,
+                           "A new directory or a drop box, in a mount or as VOLUME:/PATH");
+    arguments.add_required("GROUP", group_name_, "Each member gets PATH/USER");
+    arguments.add_flag("--read-only", is_read_only_, "For returning work: members can only read");
+  }
+
+  Task<Result<>> run_on_files(FileContext& context) override {
+    CO_TRY_ASSIGN(const pb::Principal group,
+                  co_await client::find_principal(context.cell.location, group_name_,
+                                                  context.cell.get_deadline()));
+    const PrincipalId group_id{group.id()};
+    if (group.id() > 0)
+      co_return make_error(ErrorCode::kInvalidArgument, "{} is a user, not a group", group_name_);
+    CO_TRY_ASSIGN(const auto users, co_await list_users(context.cell, group.id()));
+    if (users.empty())
+      co_return make_error(ErrorCode::kInvalidArgument, "group {} has no members", group_name_);
+    CO_TRY_ASSIGN(const Directory top, co_await prepare_top(context, users));
+    CO_TRY_ASSIGN(AclChanges passage, co_await plan_passage(context, top, group_id));
+
+    CO_TRY_ASSIGN(staff_acl_, co_await read_acl(context, top));
+    erase_elements(*staff_acl_.mutable_entries(), [](const pb::AclEntry& entry) {
+      return !entry.is_negative() && (entry.rights() & auth::kAdministerRight) == 0;
+    });
+    if (auth::get_granted_rights(auth::get_acl_entries(staff_acl_), group_id) != 0) {
+      co_return make_error(ErrorCode::kConflict,
+                           "{} has the right a on {}, so its members could "
+                           "read each other's files",
+                           group_name_, path_);
+    }
+    const pb::Acl passage_entry = auth::make_acl({{group_id, auth::kTraverseRight}});
+    CO_TRY(co_await write_acl(context, top, auth::merge_acl(staff_acl_, passage_entry),
+                              /*replaces_all=*/true));
+    const std::vector members(users.begin(), users.end());
+    Result<> result = co_await client::run_until_error(
+        members.size(), client::kConcurrentSmallFiles, [&](size_t index) {
+          return add_member(context, top, members[index].first, members[index].second);
+        });
+    if (!result) co_return client::mark_partly_done(std::move(result).error(), 1);
+    CO_TRY(co_await open_passage(context, passage));
+    print_result({{"path", path_}, {"member_count", users.size()}},
+                 context.cell.options.prints_json);
+    co_return {};
+  }
+
+  // The command replaces the directory's ACL, so a mistyped PATH must not close other work.
+  Task<Result<Directory>> prepare_top(FileContext& context,
+                                      const std::map<std::string, PrincipalId>& users) const {
+    CO_TRY_ASSIGN(const CellPath path, co_await context.parse_path(path_));
+    CO_TRY_ASSIGN(
+        const client::Status status,
+        name_argument(co_await resolve_path(context.client, path.root, path.path, context.options,
+                                            client::MissingDirectories::kCreate),
+                      path_));
+    CO_TRY_ASSIGN(const client::Listing listing,
+                  name_argument(co_await context.client.list_directory(
+                                    status.view, status.get_inode(), context.options),
+                                path_));
+    const auto is_member_directory = [&](const client::DirectoryEntry& entry) {
+      return entry.type == pb::FILE_TYPE_DIRECTORY && users.contains(entry.name);
+    };
+    if (listing.entries->empty() || std::ranges::any_of(*listing.entries, is_member_directory))
+      co_return Directory{get_address(status), path_};
+    co_return make_error(ErrorCode::kNotEmpty, "{} is neither empty nor a drop box of {}", path_,
+                         group_name_);
+  }
+
+  Task<Result<>> add_member(FileContext& context, const Directory& top, std::string name,
+                            PrincipalId user) const {
+    CO_TRY_ASSIGN(const Directory directory,
+                  co_await create_directory(context, {top.address, name}, top.path / name));
+    const auth::Rights rights =
+        is_read_only_ ? auth::kReadRight | auth::kLookupRight : kSubmitRights;
+    // A member who is also among the staff keeps that entry.
+    const pb::Acl acl = auth::merge_acl(auth::make_acl({{user, rights}}), staff_acl_);
+    co_return co_await write_acl(context, directory, acl, /*replaces_all=*/true);
+  }
+
+  std::string path_;
+  std::string group_name_;
+  bool is_read_only_ = false;
+  pb::Acl staff_acl_;  // The entries with the right a, and the negative ones.
+};
+
+const Registration<OpenDropBox> kOpen(
+    "drop-box open", "Give each member of a group a directory that no other member can see",
+    "cellfs drop-box open course.algebra:/submit/sheet1 algebra.students");
+
+}  // namespace
+}  // namespace cellfs::cli

@@ -1,0 +1,137 @@
+"""Sharing a directory reveals nothing else, and submissions to a drop box do not mix."""
+
+import json
+import os
+
+import pytest
+
+from support.cell import wait_until
+from support.mount import run_program
+
+
+def share_paper(project):
+    for path in "/work/paper/.git/HEAD", "/work/notes", "/diary/entry", "/letter":
+        project.write_file(path)
+    project.set_rights("/work/paper", "ben", "write", "--recursive", "--parents")
+
+
+def test_passage_reveals_only_the_shared_directory(project, start_mount):
+    share_paper(project)
+    project.write_file("/later/offer")
+    project.write_file("/work/later/offer")
+    assert project.get_acl("/work") == {"ada": "rlidwka", "ben": "t"}
+    assert project.get_acl("/later") == project.get_acl("/work/later") == {"ada": "rlidwka"}
+
+    home = project.mount(start_mount, "ben")
+    run_program("bash", "-euc", "cat .git/HEAD; mkdir -p $PWD/new/inner; /bin/pwd",
+                cwd=home / "work/paper")
+    assert os.access(home / "work", os.X_OK) and not os.access(home / "work", os.R_OK)
+    for _ in range(3):  # Repeated misses would prefetch the listing.
+        for path in "letter", "diary", "later", "missing", "work/notes", "work/later":
+            with pytest.raises(FileNotFoundError):
+                (home / path).lstat()
+    for directory in home, home / "work":
+        with pytest.raises(PermissionError):
+            os.listdir(directory)
+        with pytest.raises(PermissionError):
+            (directory / "new").touch()
+    project.run("acl", "show", ":/work", user="ben", status=1)
+
+
+def test_mount_follows_changes_between_listing_and_passage(project, start_mount):
+    share_paper(project)
+    home = project.mount(start_mount, "ben")
+    for _ in range(2):
+        assert not (home / "letter").exists() and not (home / "diary").exists()
+        project.set_rights("/", "ben", "read")
+        assert sorted(os.listdir(home)) == ["diary", "letter", "work"]
+        assert (home / "letter").read_text() == "data"
+        project.set_rights("/", "ben", "t")
+        with pytest.raises(PermissionError):
+            os.listdir(home)
+    project.set_rights("/diary", "ben", "read")
+    assert (home / "diary/entry").read_text() == "data"
+    project.set_rights("/diary", "ben", "none")
+    assert not (home / "diary").exists()
+    assert (home / "work/paper/.git/HEAD").read_text() == "data"
+    project.set_rights("/work", "ben", "none")
+    assert not (home / "work/paper/.git/HEAD").exists()
+
+
+def test_passage_works_in_releases_and_snapshots(project, start_mount):
+    project.write_file("/public_html/index.html")
+    project.write_file("/letter")
+    project.set_rights("/", "ben", "l")
+    project.set_rights("/public_html", "system:anyuser", "read", "--recursive", "--parents")
+    project.run("volume", "add-replica", project.name, user="admin")
+    for verb in "release", "snapshot":
+        project.run("volume", verb, project.name, user="admin")
+    project.set_rights("/", "ben", "none")
+    release = project.mount(start_mount, "anonymous", ".readonly")
+    assert (release / "public_html/index.html").read_text() == "data"
+    assert not (release / "letter").exists()
+    for user in "ben", "anonymous":
+        assert project.can_read("/public_html/index.html", user, f"{project.name}.backup")
+        project.run("file", "ls", f"{project.name}.backup:/", user=user, status=1)
+
+
+@pytest.mark.parametrize("denied_right", ["l", "t"])
+def test_negative_entry_denies_passage(project, denied_right):
+    project.write_file("/public/file")
+    project.set_rights("/public", "system:authuser", "read", "--parents")
+    project.set_rights("/", "ben", denied_right, "--negative")
+    assert project.can_read("/public/file", "cleo")
+    assert not project.can_read("/public/file", "ben")
+
+
+def test_sharing_below_a_private_directory_is_refused(project, start_mount):
+    project.write_file("/work/paper/file")
+    (project.mount(start_mount, "ada") / "work").chmod(0o700)
+    result = project.set_rights("/work/paper", "ben", "read", "--parents", status=1)
+    assert b"0711" in result.stderr
+    assert project.get_acl("/work/paper") == project.get_acl("/") == {"ada": "rlidwka"}
+
+
+def test_member_cannot_move_a_directory_to_where_others_can_pass(project):
+    project.set_rights("/", "cleo", "write")
+    project.write_file("/closed/report/file")
+    project.run("file", "mkdir", ":/open")
+    project.set_rights("/closed/report", "ben", "read")
+    project.set_rights("/", "ben", "t")
+    project.set_rights("/open", "ben", "t")
+    project.run("file", "mv", ":/closed/report", ":/open/report", user="cleo", status=1)
+
+
+@pytest.mark.parametrize("first, second", [("ben", "cleo"), ("anonymous", "anonymous")])
+def test_nobody_adds_to_anothers_submission(project, first, second):
+    project.run("file", "mkdir", ":/submit")
+    project.set_rights("/submit", "system:anyuser", "li", "--parents")
+    project.write_file("/submit/homework/first", first)
+    result = project.write_file("/submit/homework/second", second, status=1)
+    assert b"permission denied" in result.stderr
+    project.write_file("/submit/homework/comment")
+
+
+def test_drop_box_for_300_students_admits_those_who_join_later(project):
+    names = [f"student{index}" for index in range(300)]
+    project.run("user", "create", *names, user="admin")
+    project.run("group", "create", "ada:course")
+    project.run("group", "add", "ada:course", *names)
+    project.set_rights("/", "system:authuser", "read")
+    project.run("drop-box", "open", ":/submit", "ada:course")
+    assert project.get_acl("/submit/student7") == {"ada": "rlidwka", "student7": "lidwk"}
+
+    project.run("group", "add", "ada:course", "ben")
+    result = project.run("drop-box", "open", ":/submit", "ada:course", "--json")
+    assert json.loads(result.stdout)["member_count"] == 301
+    wait_until(lambda: project.can_write("/submit/ben", "ben"))
+    assert not project.can_write("/submit/student7", "ben")
+
+
+def test_drop_box_replaces_no_other_directorys_acl(project):
+    project.run("group", "create", "ada:seminar")
+    project.run("group", "add", "ada:seminar", "ben")
+    project.set_rights("/", "cleo", "read")
+    project.write_file("/handouts/sheet")
+    project.run("drop-box", "open", ":/handouts", "ada:seminar", status=1)
+    assert project.can_read("/handouts/sheet", "cleo")
