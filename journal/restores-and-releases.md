@@ -6,7 +6,7 @@ A restore in place and `accept-loss` did the same. And `restore-cell` [released 
 | Option | Decision |
 |---|---|
 | Recovery continues from the release if that is newer than the dump | **Chosen** for `restore-server` and `restore-cell`. A release is a later snapshot of the same volume, so its files and ACLs are kept too, in one commit. `volume promote` shares the selection |
-| Add the release's mount points after the restore | **Chosen** where the operator asks for old contents: a restore in place, `--date`, `accept-loss` |
+| Add the release's mount points after the restore | **Chosen** where the operator asks for old contents: a restore in place, `restore-files`, `--date`, `accept-loss` |
 | Refuse a restore that lacks them | `accept-loss` cannot read the offline volume first, and the operator would have no way to restore `root.cell` at all |
 | Refuse the first release after a restore | It covers every route in one place, but blocks `user import` until someone has recreated the mount points by hand |
 | Merge them into the restored stream | Atomic, but it must invent inode numbers and link counts, and does not apply to `accept-loss` |
@@ -15,7 +15,8 @@ Mount points are added only if the release is newer than the restored state. Oth
 older contents, so across incarnations the choice of the source also compares the snapshots' times.
 
 **Cost.** A restore in place of an older state lists the release's directories. The addition is a second step: a command that is killed before it must be repeated.
-A recovery waits while the only copies of a newer release are silent and not retired, as it does for a standby. `backup restore-files` replaces a directory as asked, and keeps the old one beside it.
+A recovery waits while the only copies of a newer release are silent and not retired, as it does for a standby.
+A directory that is added for a mount point has the release's ACL, also if the replaced volume had narrowed it since. `volume rollback` still publishes the older mount points, which is its purpose; the read-write volume keeps the newer ones.
 
 ## After the loss of the database
 

@@ -4,8 +4,10 @@
 #include "base/units.h"
 #include "cli/file_context.h"
 #include "cli/tool_command.h"
+#include "cli/volume_calls.h"
 #include "maintenance/dump_tree.h"
 #include "maintenance/file_restore.h"
+#include "maintenance/released_mount_points.h"
 #include "maintenance/repository.h"
 #include "maintenance/restore.h"
 
@@ -120,7 +122,10 @@ class RestoreFiles : public FileCommand {
 
   Task<Result<>> run_on_files(FileContext& context) override {
     CO_TRY_ASSIGN(const SourceOpener open_source,
-                  selection_.open_dump(context.cell.options, maintenance::kMaxTreePassCount + 2));
+                  selection_.open_dump(context.cell.options, maintenance::kMaxTreePassCount + 3));
+    CO_TRY_ASSIGN(const auto header_source, open_source());
+    CO_TRY_ASSIGN(const auto first_record, header_source->read_record());
+    const pb::StreamHeader dump = first_record.value_or(pb::StreamRecord()).header();
     if (target_.empty()) {
       target_ = selection_.volume_name + ":" + selection_.path;
       CO_TRY_ASSIGN(const auto source, open_source());
@@ -149,8 +154,20 @@ class RestoreFiles : public FileCommand {
          {"replaced_name", report.replaced_name.empty() ? Json() : Json(report.replaced_name)}},
         context.cell.options.prints_json);
     report_restrictions(report.restricted_count);
+    if (!report.replaced_name.empty()) CO_TRY(co_await keep_mount_points(tool, dump, target));
     CO_TRY(report_damage(report.damaged_paths));
     co_return selection_.completeness;
+  }
+
+  static Task<Result<>> keep_mount_points(Tool& tool, const pb::StreamHeader& dump,
+                                          client::EntryAddress target) {
+    CO_TRY_ASSIGN(const auto lookup,
+                  co_await read_with_fallback([&](client::Consistency consistency) {
+                    return tool.get_location().lookup_volume(target.directory.view.volume,
+                                                             consistency, tool.get_deadline());
+                  }));
+    co_return co_await restore_released_mount_points(
+        tool, lookup.volume(), get_position(dump, lookup.volume().id()), target);
   }
 
   BackupSelection selection_;

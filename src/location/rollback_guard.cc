@@ -92,7 +92,9 @@ void RollbackGuard::record_recovering_member(const std::string& name) {
   recovering_members_.insert(name);
   if (recovering_members_.size() < 2) return;
   recovering_members_.clear();
-  needs_precaution_ |= has_silent_server();
+  if (needs_precaution_ || !has_silent_server()) return;
+  needs_precaution_ = true;
+  precaution_client_id_ = generate_random_id();
 }
 
 Result<> RollbackGuard::check_follower(uint64_t cell_incarnation, uint64_t generation) {

@@ -43,7 +43,7 @@ class RollbackGuard {
   const ReportedPositions& positions_;
   const TimePoint report_deadline_;
   bool needs_precaution_;
-  const uint64_t precaution_client_id_;  // Concurrent calls share one command.
+  uint64_t precaution_client_id_;  // Concurrent calls share one command.
   std::set<std::string> recovering_members_;
   pb::Freshness follower_position_;
 };

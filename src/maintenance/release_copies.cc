@@ -101,6 +101,9 @@ Task<Result<std::optional<ReleaseSource>>> find_newer_release(Tool& tool, pb::Vo
       continue;
     }
     for (const pb::LocalVolume& copy : reply->volumes()) newest.add_copy(replica.server(), copy);
+    // The volume's own server has a lost partition in any case.
+    if (completeness && !newest.reaches_entry(entry) && replica.server() != entry.server())
+      completeness = co_await check_partitions_serve(tool, **server);
   }
   if (!completeness && !newest.reaches_entry(entry)) {
     co_return make_error(ErrorCode::kUnavailable,

@@ -1,4 +1,4 @@
-// The read-only copies of volumes, as what is left after a loss.
+// Finds the releases that read-only copies still have after a loss.
 #pragma once
 
 #include <optional>
@@ -27,7 +27,7 @@ struct ReleaseSource {
 };
 
 // The copies with the newest release, if that is newer than `position`. Fails if such a release is
-// only on servers that are silent and not retired.
+// only on partitions that are unavailable and not retired.
 Task<Result<std::optional<ReleaseSource>>> find_newer_release(Tool& tool, pb::VolumeEntry entry,
                                                               VolumePosition position);
 

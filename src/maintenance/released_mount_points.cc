@@ -29,17 +29,36 @@ class MountPointCopier {
   explicit MountPointCopier(client::Client& client) : client_(client) {}
 
   // Returns the number of mount points that it has added.
-  Task<Result<uint64_t>> run(VolumeId volume) {
+  Task<Result<uint64_t>> run(VolumeId volume, client::EntryAddress top) {
     CO_TRY_ASSIGN(const client::Status root,
                   co_await client_.get_status({volume, pb::VIEW_KIND_RELEASE}, kRootInode));
     release_ = root.view;
     std::vector<ReleasedNode> nodes;
-    CO_TRY(co_await read_directory(kRootInode, nodes));
-    CO_TRY(co_await merge_directory({{volume}, kRootInode}, "", nodes));
+    if (top.name.empty()) {
+      CO_TRY(co_await read_directory(kRootInode, nodes));
+    } else {
+      CO_TRY(co_await read_subtree(top, nodes));
+    }
+    CO_TRY(co_await merge_directory({{volume}, top.directory.inode}, "", nodes));
     co_return added_count_;
   }
 
  private:
+  Task<Result<>> read_subtree(client::EntryAddress top, std::vector<ReleasedNode>& nodes) {
+    top.directory.view = release_;
+    const auto status = co_await client::get_entry_status(client_, top, {});
+    // kStale: the release lacks the parent too.
+    if (!status && status.error().code != ErrorCode::kNotFound &&
+        status.error().code != ErrorCode::kStale)
+      co_return std::unexpected(status.error());
+    if (!status || status->attributes.type() != pb::FILE_TYPE_DIRECTORY) co_return {};
+    ReleasedNode node{.entry = {std::to_underlying(top.directory.inode), top.name, {}}};
+    CO_TRY(co_await read_directory(status->get_inode(), node.children));
+    CO_TRY(co_await read_inode(status->get_inode(), node.entry));
+    if (!node.children.empty()) nodes.push_back(std::move(node));
+    co_return {};
+  }
+
   Task<Result<>> read_directory(InodeId directory, std::vector<ReleasedNode>& nodes) {
     CO_TRY_ASSIGN(const client::Listing listing,
                   co_await client_.list_directory(release_, directory));
@@ -114,8 +133,13 @@ class MountPointCopier {
 
 }  // namespace
 
+VolumePosition get_position(const pb::StreamHeader& dump, uint64_t volume_id) {
+  if (dump.volume_id() != volume_id) return {};
+  return {.incarnation = dump.volume_incarnation(), .snapshot_id = dump.snapshot().id()};
+}
+
 Task<Result<>> restore_released_mount_points(Tool& tool, pb::VolumeEntry entry,
-                                             VolumePosition restored) {
+                                             VolumePosition restored, client::EntryAddress top) {
   if (!may_have_newer_release(entry, restored)) co_return {};
   client::Client client(
       tool.get_loop(), tool.get_credentials(),
@@ -123,7 +147,7 @@ Task<Result<>> restore_released_mount_points(Tool& tool, pb::VolumeEntry entry,
                                               tool.get_location().get_members()),
       {.timeout = tool.get_deadline(kCallTimeout) - Clock::now(), .cache_bytes = 0});
   MountPointCopier copier(client);
-  const Result<uint64_t> added_count = co_await copier.run(VolumeId{entry.id()});
+  const Result<uint64_t> added_count = co_await copier.run(VolumeId{entry.id()}, std::move(top));
   // Leaves the callback of the last reply, so that its channel can be destroyed.
   co_await tool.get_loop().sleep_for(0s);
   if (!added_count) {

@@ -281,10 +281,8 @@ Task<Result<RestoreReport>> restore_volume(Tool& tool, RestoreTarget target,
                 co_await run_restore_job(tool, entry, target, produce_chunks));
   report.damaged_bytes = counting_source.get_damaged_bytes();
   if (target.keeps_released_mount_points) {
-    const pb::StreamHeader& restored = header->header();
-    const VolumePosition position{restored.volume_incarnation(), restored.snapshot().id()};
-    CO_TRY(co_await restore_released_mount_points(
-        tool, entry, restored.volume_id() == entry.id() ? position : VolumePosition()));
+    CO_TRY(co_await restore_released_mount_points(tool, entry,
+                                                  get_position(header->header(), entry.id())));
   }
   co_return report;
 }

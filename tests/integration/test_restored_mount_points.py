@@ -50,12 +50,19 @@ def test_recovery_of_a_server_keeps_mount_points(cell, tmp_path, options, expect
     check_next_release(cell, expected_contents)
 
 
-def test_recovery_waits_for_the_only_copy_of_a_newer_release(cell, tmp_path):
+@pytest.mark.parametrize("lacks_disk", [False, True])
+def test_recovery_waits_for_the_only_copy_of_a_newer_release(cell, tmp_path, lacks_disk):
     retire_server(cell, "file-1")
     cell.kill_node("file-2")
+    data_directory = cell.get_data_directory("file-2")
+    detached_directory = data_directory.rename(data_directory.with_name("detached"))
+    if lacks_disk:
+        cell.run("server", "start", "file-2")  # Unlike start_node, it formats no disk.
     command = ["backup", "restore-server", "file-1", "--to", "file-0",
                "--repository", tmp_path / "repository"]
     assert b"may be the newest state of volume tree" in cell.run(*command, status=3).stdout
+    cell.kill_node("file-2")
+    detached_directory.rename(data_directory)
     cell.start_node("file-2")
     cell.run(*command)
     check_next_release(cell, b"released")
@@ -66,6 +73,14 @@ def test_recovery_waits_for_the_only_copy_of_a_newer_release(cell, tmp_path):
 def test_restore_in_place_keeps_mount_points(cell, tmp_path, command):
     cell.run(*command.format(tmp_path).split())
     check_next_release(cell, b"backed up")
+
+
+def test_restore_of_a_directory_keeps_only_its_mount_points(cell, tmp_path):
+    cell.run("mountpoint", "remove", "tree:/courses/2027/algebra")
+    cell.run("backup", "restore-files", "tree", "--path", "/users",
+             "--repository", tmp_path / "repository")
+    cell.run("mountpoint", "show", "tree:/users/new")
+    cell.run("mountpoint", "show", "tree:/courses/2027/algebra", status=1)
 
 
 def test_accepted_loss_keeps_mount_points(cell, tmp_path):
