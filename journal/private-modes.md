@@ -24,7 +24,7 @@ walk. Becoming private invalidates the whole volume in clients, as an ACL change
 | Record a change of privacy, owner or parent, if a snapshot has the inode | Chosen |
 
 Temporary files, which make up most renames, are in no snapshot and cost no record. Records are in 256 buckets of 32, so a
-move's record set grows by at most about 200 KiB and no collector is needed: a write drops what precedes the oldest snapshot.
+move's record set grows by at most about 200 KiB and no collector is needed. [Restores](kept-revocations.md) later added removed directories' ACLs, of up to 32 entries each.
 An overflowing bucket fails closed. Changes made under version 0.1.0 are not recorded.
 
 ## Drop boxes

@@ -14,6 +14,11 @@ constexpr char kPathHelp[] = "A directory inside a mount, or VOLUME:/PATH";
 
 constexpr Duration kReleaseCheckTimeout = 2s;
 
+bool may_deny_reading(const auth::AclEntry& change) {
+  const auth::Rights rights = auth::get_affected_rights(change) & auth::kReadingRights;
+  return rights != (change.is_negative ? 0 : auth::kReadingRights);
+}
+
 // kConflict if `change` would take a right to read from `directory` in the release.
 Task<Result<>> compare_with_release(FileContext& context, const Directory& directory,
                                     const std::function<pb::Acl(const pb::Acl&)>& change) {
@@ -45,9 +50,11 @@ class AclCommand : public FileCommand {
                              bool replaces_all) const {
     AclTree tree(context, top, is_recursive_);
     CO_TRY(co_await tree.change_acls(changes, replaces_all));
-    co_await warn_of_release(context, tree.get_changed_directories(), [&](const pb::Acl& acl) {
-      return auth::merge_acl(replaces_all ? pb::Acl() : acl, changes);
-    });
+    if (replaces_all || std::ranges::any_of(auth::get_acl_entries(changes), may_deny_reading)) {
+      co_await warn_of_release(context, tree.get_changed_directories(), [&](const pb::Acl& acl) {
+        return auth::merge_acl(replaces_all ? pb::Acl() : acl, changes);
+      });
+    }
     co_return tree.report_denials();
   }
 

@@ -1,6 +1,7 @@
 #include "fileserver/jobs/owner_transfer.h"
 
 #include <deque>
+#include <set>
 
 #include "auth/acl_operations.h"
 
@@ -32,17 +33,23 @@ struct OwnerTransfer {
 };
 
 // Parents first. Blocks. A removed or damaged directory must not hold up the volume's jobs.
-std::vector<InodeId> list_pending_directories(const volume::Reader& reader,
-                                              const OwnerTransfer& transfer) {
+Result<std::vector<InodeId>> list_pending_directories(const volume::Reader& reader,
+                                                      const OwnerTransfer& transfer) {
   std::vector<InodeId> pending;
+  std::set<InodeId> visited;  // A damaged volume may have a cycle.
   for (std::deque queue = {kRootInode}; !queue.empty(); queue.pop_front()) {
     for (std::string after_name;;) {
       const auto listing = reader.list_directory(queue.front(), after_name, kPageSize);
-      if (!listing) break;
+      if (!listing && (listing.error().code == ErrorCode::kStale ||
+                       listing.error().code == ErrorCode::kCorrupt)) {
+        break;
+      }
+      TRY(listing);
       if (after_name.empty() && !transfer.is_applied(*listing->directory))
         pending.push_back(queue.front());
       for (const volume::Entry& entry : listing->entries) {
-        if (entry.type == pb::FILE_TYPE_DIRECTORY) queue.push_back(entry.inode);
+        if (entry.type == pb::FILE_TYPE_DIRECTORY && visited.insert(entry.inode).second)
+          queue.push_back(entry.inode);
       }
       if (listing->is_complete) break;
       after_name = listing->entries.back().name;
@@ -83,11 +90,12 @@ Task<Result<>> transfer_ownership(Context& context, LocalVolume& local, Principa
   const OwnerTransfer transfer{{previous_owner, PrincipalId{target.former_owner()}},
                                PrincipalId{target.owner()}};
   for (int pass = 0; pass < kMaxPassCount; ++pass) {
-    const std::vector<InodeId> pending =
+    const auto listed =
         co_await context.workers.run_work(*copy.partition, WorkKind::kTransfer, [&] {
           return list_pending_directories(copy.volume->get_reader(volume::ReadMode::kBlocking),
                                           transfer);
         });
+    CO_TRY_ASSIGN(const std::vector<InodeId> pending, listed);
     if (pending.empty()) break;
     for (size_t first = 0; first < pending.size(); first += kDirectoriesPerCommit) {
       const auto ids = std::span(pending).subspan(

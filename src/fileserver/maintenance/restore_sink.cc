@@ -38,6 +38,8 @@ Result<> RestoreSink::open(const volume::VolumePtr& volume, pb::StreamHeader hea
     // The eviction of a standby raises the epoch, which the stream's author cannot know.
     header.mutable_snapshot()->set_id(std::max(header.snapshot().id(), metadata->epoch()));
   }
+  if (filter_)
+    header.mutable_settings()->set_owner(std::to_underlying(filter_->get_volume_owner()));
   pb::StreamRecord record;
   *record.mutable_header() = std::move(header);
   TRY(receiver_.emplace(volume, std::move(guard)).add_record(std::move(record)));

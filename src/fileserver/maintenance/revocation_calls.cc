@@ -1,4 +1,5 @@
 #include <deque>
+#include <set>
 
 #include "fileserver/maintenance/handlers.h"
 #include "fileserver/maintenance/revocation_filter.h"
@@ -36,13 +37,14 @@ Result<pb::FindRevokedAccess::Reply> list_revoked_paths(const volume::Reader& re
                                                         RevocationFilter& filter) {
   pb::FindRevokedAccess::Reply reply;
   std::deque<std::pair<InodeId, std::string>> directories;
+  std::set<InodeId> visited;  // A damaged volume may have a cycle.
   const auto visit_inode = [&](InodeId id, const std::string& path) -> Result<> {
     TRY_ASSIGN(const volume::InodePtr node, release.get_inode(id));
     pb::StreamInode inode;
     *inode.mutable_attributes() = node->attributes();
     *inode.mutable_acl() = node->acl();
     if (!filter.restrict_inode(inode)) {
-      if (is_directory(*node)) directories.emplace_back(id, path);
+      if (is_directory(*node) && visited.insert(id).second) directories.emplace_back(id, path);
     } else if (reply.paths_size() < kMaxPathCount) {
       reply.add_paths(path.empty() ? "/" : path);
     }

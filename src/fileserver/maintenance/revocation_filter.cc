@@ -34,12 +34,12 @@ RevocationFilter::RevocationFilter(volume::VolumePtr volume, const pb::StreamHea
     : copy_{.volume = volume,
             .owner = PrincipalId{volume->get_info().metadata->settings().owner()}},
       source_(copy_, volume::ReadMode::kBlocking, volume::kLiveView),
-      snapshot_(SnapshotId{origin.snapshot().id()}),
       mask_(mask) {
   const pb::VolumeDescriptor descriptor = volume->get_info().metadata->volume();
   is_same_volume_ = descriptor.id() == origin.volume_id();
   has_same_name_ = descriptor.name() == origin.volume_name();
   is_same_incarnation_ = is_same_volume_ && descriptor.incarnation() == origin.volume_incarnation();
+  if (is_same_incarnation_) snapshot_ = SnapshotId{origin.snapshot().id()};
 }
 
 void RevocationFilter::add_entry(InodeId directory, std::string_view name, InodeId child) {
@@ -83,7 +83,7 @@ volume::InodePtr RevocationFilter::find_inode(InodeId id, pb::FileType type) {
   return inode && (*inode)->attributes().type() == type ? *inode : nullptr;
 }
 
-// Nothing if the volume has no evidence.
+// Nothing for an inode of another volume.
 std::optional<RevocationFilter::LaterState> RevocationFilter::find_last_state(
     const pb::Attributes& former) {
   if (!is_same_volume_) return std::nullopt;
@@ -91,11 +91,11 @@ std::optional<RevocationFilter::LaterState> RevocationFilter::find_last_state(
   const Result<volume::InodePtr> inode = source_.get_inode(id);
   if (inode && (*inode)->attributes().type() == former.type())
     return LaterState{(*inode)->attributes(), (*inode)->acl()};
-  if (!inode && inode.error().code != ErrorCode::kStale) return std::nullopt;
-  const Result<AccessChange> change = find_access_change(source_, id, snapshot_);
-  if (!change) return std::nullopt;
-  LaterState state{change->attributes.value_or(former), change->acl};
-  if (change->may_be_dropped) {
+  AccessChange change{.may_be_dropped = true};
+  if (inode || inode.error().code == ErrorCode::kStale)
+    change = find_access_change(source_, id, snapshot_).value_or(change);
+  LaterState state{change.attributes.value_or(former), change.acl};
+  if (change.may_be_dropped) {
     if (former.type() == pb::FILE_TYPE_DIRECTORY) {
       state.acl = pb::Acl();
     } else {

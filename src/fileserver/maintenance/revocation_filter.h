@@ -11,7 +11,7 @@
 
 namespace cellfs::fileserver {
 
-// Blocks. Damaged metadata of the volume revokes nothing, because a restore is its remedy.
+// Blocks. An inode whose later state is forgotten or unreadable is closed to all but its owner.
 class RevocationFilter {
  public:
   // `origin` describes the earlier contents. Only a loss of the rights in `mask` counts.
@@ -20,6 +20,7 @@ class RevocationFilter {
 
   // Whether the contents are this volume's, or those of one whose name it has taken.
   bool is_related() const { return is_same_volume_ || has_same_name_; }
+  PrincipalId get_volume_owner() const { return copy_.owner; }
   // Call it after restrict_inode for `directory`, and before that for `child`.
   void add_entry(InodeId directory, std::string_view name, InodeId child);
   // Returns whether it changed `inode`. A deleted inode that precedes its parent keeps less access.
@@ -52,7 +53,7 @@ class RevocationFilter {
 
   const ServedCopy copy_;
   ReaderSource source_;
-  const SnapshotId snapshot_;
+  SnapshotId snapshot_{};  // The access history before it is irrelevant.
   const auth::Rights mask_;
   bool is_same_volume_;
   bool has_same_name_;
