@@ -17,7 +17,8 @@ Memberships are unknown to the comparison, so it errs toward less: if a user's e
 The volume's owner keeps their rights.
 
 Comparing inodes is not enough. `restore-files` and editors create new inodes for the same path, so whatever has the path now limits too. A move into a
-closed directory is a revocation, and so is `chmod 600`.
+closed directory is a revocation, and so is `chmod 600`. Such a file can only come back private. The first version left it with its owner, who may be the very
+user it was taken from; it now passes to the volume's owner in that case.
 
 A deleted directory was the hard case, because its last ACL was gone. The [access history](private-modes.md) now records it, but only if it differs from what a new directory would
 inherit. So `rm -r` of an ordinary tree writes nothing, and the absence of a record means "as the parent". The history no longer drops records that precede the oldest snapshot, since

@@ -1,5 +1,7 @@
 #include "auth/acl_operations.h"
 
+#include <sys/stat.h>
+
 #include <map>
 
 namespace cellfs::auth {
@@ -125,6 +127,18 @@ pb::Acl apply_revocations(const pb::Acl& acl, const pb::Acl& before, const pb::A
       table[{true, entry.principal}] |= get_uncovered_rights(entry, former_entries);
   }
   return convert_table(table);
+}
+
+void make_private(pb::Attributes& attributes, const pb::Acl& limit, PrincipalId volume_owner) {
+  const PrincipalId owner{attributes.owner()};
+  const AclEntries entries = get_acl_entries(limit);
+  const bool may_be_denied = std::ranges::any_of(entries, [&](const AclEntry& entry) {
+    return entry.is_negative && (entry.rights & kReadingRights) != 0 &&
+           (entry.principal == owner || entry.principal < PrincipalId{});
+  });
+  if (may_be_denied || (get_granted_rights(entries, owner) & kReadingRights) != kReadingRights)
+    attributes.set_owner(std::to_underlying(volume_owner));
+  attributes.set_mode(attributes.mode() & S_IRWXU);
 }
 
 pb::Acl transfer_acl(const pb::Acl& acl, std::span<const PrincipalId> former_owners,

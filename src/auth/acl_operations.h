@@ -33,6 +33,10 @@ pb::Acl intersect_acls(const pb::Acl& acl, const pb::Acl& limit);
 // Takes from `acl` what the change of another ACL from `before` to `after` took.
 pb::Acl apply_revocations(const pb::Acl& acl, const pb::Acl& before, const pb::Acl& after);
 
+// Closes an inode that was not private to all but its owner. Unless `limit` lets that owner read,
+// it passes to `volume_owner`, who could read it before.
+void make_private(pb::Attributes& attributes, const pb::Acl& limit, PrincipalId volume_owner);
+
 // Gives `owner` all rights, and removes the positive entries of `former_owners`.
 pb::Acl transfer_acl(const pb::Acl& acl, std::span<const PrincipalId> former_owners,
                      PrincipalId owner);

@@ -58,7 +58,8 @@ std::vector<TreeEntry> list_entries(DumpTree& tree, uint64_t top_inode, const st
 
 // In another directory than its own, no ancestor of `top_inode` enforces a revocation.
 void restrict_by_ancestors(const DumpTree& tree, uint64_t top_inode,
-                           const std::vector<uint64_t>& ancestors, Restrictions& restrictions) {
+                           const std::vector<uint64_t>& ancestors, PrincipalId volume_owner,
+                           Restrictions& restrictions) {
   for (const uint64_t ancestor : ancestors) {
     if (!restrictions.contains(ancestor)) continue;
     const pb::StreamInode& before = get_dump_node(tree, ancestor).inode;
@@ -67,12 +68,19 @@ void restrict_by_ancestors(const DumpTree& tree, uint64_t top_inode,
     apply_restrictions(restrictions, top);
     const pb::Acl acl = auth::apply_revocations(top.acl(), before.acl(), after.acl());
     const bool has_narrower_acl = !auth::is_acl_subset(top.acl(), acl, auth::kEveryRight);
+    const bool has_private_ancestor = before.attributes().mode() != after.attributes().mode();
     const bool becomes_private =
-        before.attributes().mode() != after.attributes().mode() ||
-        (top.attributes().type() == pb::FILE_TYPE_REGULAR &&
-         !auth::is_acl_subset(before.acl(), after.acl(), auth::kReadingRights));
+        !auth::is_private_file(top.attributes()) && !auth::is_private_directory(top.attributes()) &&
+        (has_private_ancestor ||
+         (top.attributes().type() == pb::FILE_TYPE_REGULAR &&
+          !auth::is_acl_subset(before.acl(), after.acl(), auth::kReadingRights)));
     if (has_narrower_acl) *top.mutable_acl() = acl;
-    if (becomes_private) top.mutable_attributes()->set_mode(top.attributes().mode() & S_IRWXU);
+    if (becomes_private) {
+      const pb::Acl exclusive_acl =
+          auth::make_acl({{PrincipalId{after.attributes().owner()}, auth::kAllRights}});
+      auth::make_private(*top.mutable_attributes(),
+                         has_private_ancestor ? exclusive_acl : after.acl(), volume_owner);
+    }
     if (has_narrower_acl || becomes_private) restrictions[top_inode] = std::move(top);
   }
 }
@@ -95,7 +103,9 @@ Task<Result<Restrictions>> find_restrictions(Tool* tool, const pb::StreamHeader&
   const bool keeps_directory = !ancestors.empty() &&
                                target_directory.view.volume == VolumeId{dump.volume_id()} &&
                                target_directory.inode == InodeId{ancestors.back()};
-  if (!keeps_directory) restrict_by_ancestors(tree, top_inode, ancestors, restrictions);
+  if (!keeps_directory)
+    restrict_by_ancestors(tree, top_inode, ancestors, PrincipalId{volume->settings().owner()},
+                          restrictions);
   for (const uint64_t ancestor : ancestors) restrictions.erase(ancestor);
   co_return restrictions;
 }

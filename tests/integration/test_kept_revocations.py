@@ -15,16 +15,17 @@ FILE = "/exam/2027/answers"
 class Backup:
     """A backup of a project in which ben and cleo can read everything, and write in /exam."""
 
-    def __init__(self, project, directory):
+    def __init__(self, project, directory, author="ada"):
         self.project = project
         self.directory = directory
         self.repository = ("--repository", directory / "repository")
         project.set_rights("/", "ben", "read")
         project.set_rights("/", "cleo", "read")
-        for path in FILE, "/exam/2027/questions", "/other/file":
+        for path in "/exam/2027/questions", "/other/file":
             project.write_file(path)
         for user in "ben", "cleo":
             project.set_rights("/exam", user, "write", "--recursive")
+        project.write_file(FILE, author)
         project.run("backup", "run", "--volume", project.name, *self.repository, user="admin")
         project.run("volume", "dump", project.name, "--output", directory / "dump", user="admin")
 
@@ -133,6 +134,14 @@ def test_deleted_directory_returns_with_the_access_that_it_last_gave(project, ba
     volume, messages = backup.restore(method)
     assert messages == b""
     project.run("file", "put", "-", f"{volume}:{FILE}", user="ben")
+
+
+@pytest.mark.parametrize("revoke", [move_file_out_of_reach, replace_file_by_private_one])
+def test_file_does_not_return_to_an_owner_who_lost_it(project, start_mount, tmp_path, revoke):
+    backup = Backup(project, tmp_path, author="ben")
+    revoke(project, project.mount(start_mount, "ada"))
+    backup.restore("files")
+    assert project.can_read(FILE, "ada") and not project.can_read(FILE, "ben")
 
 
 def test_second_restore_keeps_a_revocation_from_the_restored_directory(project, backup):

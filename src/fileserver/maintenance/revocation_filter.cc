@@ -62,17 +62,22 @@ bool RevocationFilter::restrict_inode(pb::StreamInode& inode) {
   const std::optional<LaterState> last = find_last_state(attributes);
 
   bool is_changed = is_directory && restrict_directory(inode, last, replacement);
-  if (!is_closed_to_others(attributes) &&
-      ((replacement && is_closed_to_others(replacement->attributes())) ||
-       (last && (is_closed_to_others(last->attributes) ||
-                 (!is_directory && is_moved_out_of_reach(attributes, last->attributes)))))) {
-    attributes.set_mode(attributes.mode() & ~(S_IRWXG | S_IRWXO));
-    is_changed = true;
-  }
   // Ownership lets one read what is private, and with `i` write.
   if (last && is_same_incarnation_ && last->attributes.owner() != attributes.owner() &&
       (is_closed_to_others(attributes) || (mask_ & auth::kInsertRight) != 0)) {
     attributes.set_owner(last->attributes.owner());
+    is_changed = true;
+  }
+  if (is_closed_to_others(attributes)) return is_changed;
+
+  std::vector<pb::Acl> limits;  // That only a private mode can enforce.
+  if (last && !is_directory) limits = list_narrower_acls(attributes, last->attributes);
+  if (last && is_closed_to_others(last->attributes))
+    limits.push_back(make_exclusive_acl(PrincipalId{last->attributes.owner()}));
+  if (replacement && is_closed_to_others(replacement->attributes()))
+    limits.push_back(make_exclusive_acl(PrincipalId{replacement->attributes().owner()}));
+  for (const pb::Acl& limit : limits) {
+    auth::make_private(attributes, limit, copy_.owner);
     is_changed = true;
   }
   return is_changed;
@@ -173,17 +178,18 @@ bool RevocationFilter::restrict_directory(pb::StreamInode& inode,
   return is_changed;
 }
 
-// Whether someone whom the former directory will admit cannot reach the file where it last was.
-bool RevocationFilter::is_moved_out_of_reach(const pb::Attributes& former,
-                                             const pb::Attributes& last) {
-  if (last.parent() == former.parent()) return false;
+// The ACLs of a moved file's last place that exclude someone whom its former directory will admit.
+std::vector<pb::Acl> RevocationFilter::list_narrower_acls(const pb::Attributes& former,
+                                                          const pb::Attributes& last) {
+  if (last.parent() == former.parent()) return {};
   const Directory& former_parent = get_directory(InodeId{former.parent()});
   std::vector<pb::Acl> limits = list_barriers(last, former_parent);
   limits.push_back(get_directory(InodeId{last.parent()}).last_acl);
-  return !std::ranges::all_of(limits, [&](const pb::Acl& limit) {
+  std::erase_if(limits, [&](const pb::Acl& limit) {
     return auth::is_acl_subset(former_parent.restricted_acl, limit,
                                mask_ & (auth::kReadRight | auth::kWriteRight));
   });
+  return limits;
 }
 
 }  // namespace cellfs::fileserver

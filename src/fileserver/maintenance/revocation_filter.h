@@ -49,7 +49,7 @@ class RevocationFilter {
   std::vector<pb::Acl> list_barriers(const pb::Attributes& last, const Directory& former_parent);
   bool restrict_directory(pb::StreamInode& inode, const std::optional<LaterState>& last,
                           const volume::InodePtr& replacement);
-  bool is_moved_out_of_reach(const pb::Attributes& former, const pb::Attributes& last);
+  std::vector<pb::Acl> list_narrower_acls(const pb::Attributes& former, const pb::Attributes& last);
 
   const ServedCopy copy_;
   ReaderSource source_;
