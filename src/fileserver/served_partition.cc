@@ -227,6 +227,11 @@ bool ServedPartition::is_stalled() const {
   return storage_->get_write_wait() >= kMaxWriteWait;
 }
 
+bool ServedPartition::is_nearly_full() const {
+  const volume::SpaceUsage space = storage_->get_space_usage();
+  return space.available_bytes < std::min<uint64_t>(space.capacity_bytes / 20, 1024 * kMiB);
+}
+
 Result<> ServedPartition::check_usable() const {
   const auto make_offline_error = [&](std::string_view reason) {
     return make_error(ErrorCode::kOffline, "partition {} {}", directory_.string(), reason);

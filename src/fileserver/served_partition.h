@@ -58,6 +58,8 @@ class ServedPartition {
   Result<> check_usable() const;
   // Whether a write has waited longer than it does on a disk that is only busy.
   bool is_stalled() const;
+  // Whether users' writes are about to fail for lack of space.
+  bool is_nearly_full() const;
 
   // These block. The saved state includes a detected rollback and a retirement.
   std::vector<Path> list_added_directories();

@@ -42,7 +42,7 @@ TABLE = [
     (SERVERS, "RegisterServer FollowVolumes ReportProgress StageRelease StageMove DecideMove"),
     (SERVERS, "MeasureDifference"),
     (SERVERS, "ProposeStandbyChanges PrepareStandby FillStandby RenewStandbyLease ShipCommits"),
-    (SERVERS, "GetPairPosition CheckStandby AnnouncePromotion"),
+    (SERVERS, "GetPairPosition CheckStandby AnnouncePromotion ProbePrimary"),
     (OPERATORS, "RemoveVolume SetStandby SetStandbyDefault"),
     (SERVERS, "ReportLoad ReportPositions ReturnPrincipals"),
     (OPERATORS, "ChangeTemporaryReplicas"),

@@ -86,8 +86,8 @@ void FileService::withdraw_callbacks(VolumeId volume, Callback on_done) {
   break_volume_callbacks(volume, std::move(on_done));
 }
 
-void FileService::resume_callbacks(VolumeId volume) {
-  restart_lock_holds(volume);
+void FileService::resume_callbacks(VolumeId volume, bool restarts_holds) {
+  if (restarts_holds) state_->holds.forget_volume(volume, Clock::now());
   state_->open_files.forget_volume(volume);
   start_grace_period(volume);
   state_->callbacks.set_withdrawn(volume, false);
@@ -141,8 +141,8 @@ bool FileService::is_snapshot_in_use(VolumeId volume, SnapshotId snapshot) const
   return state_->snapshot_holds.has_grace_period(volume) || is_snapshot_held(volume, snapshot);
 }
 
-void FileService::restart_lock_holds(VolumeId volume) {
-  state_->holds.forget_volume(volume, Clock::now());
+void FileService::extend_lock_holds(VolumeId volume, Duration duration) {
+  state_->holds.extend_holds(volume, duration, Clock::now());
 }
 
 std::vector<pb::UnrenewedHolder> FileService::list_unrenewed_holders(

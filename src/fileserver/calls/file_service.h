@@ -50,7 +50,7 @@ class FileService {
   // Breaks the volume's callbacks and grants no more. A handoff must wait for `on_done`.
   void withdraw_callbacks(VolumeId volume, Callback on_done);
   // Ends a withdrawal, after the handoff or its abort.
-  void resume_callbacks(VolumeId volume);
+  void resume_callbacks(VolumeId volume, bool restarts_holds = true);
   // Prepares a planned stop, so that the next process need not hold acknowledgements: ends all
   // callbacks on read-write volumes and grants no more. Blocks until every client has confirmed
   // that or lost its lease. Calls are still served.
@@ -76,8 +76,8 @@ class FileService {
   bool is_snapshot_held(VolumeId volume, SnapshotId snapshot) const;
   // The same, and true during the volume's grace period.
   bool is_snapshot_in_use(VolumeId volume, SnapshotId snapshot) const;
-  // Gives every lock holder a full hold, after a time in which none could renew.
-  void restart_lock_holds(VolumeId volume);
+  // After a `duration` in which no lock holder could renew.
+  void extend_lock_holds(VolumeId volume, Duration duration);
   // Call once the volume, whose exported `records` these are, is no longer served here.
   std::vector<pb::UnrenewedHolder> list_unrenewed_holders(VolumeId volume,
                                                           const pb::VolumeRecords& records,

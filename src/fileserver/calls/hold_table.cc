@@ -94,6 +94,15 @@ void HoldTable::forget_volume(VolumeId volume, TimePoint now,
   std::erase_if(lock_holds_, [&](const auto& entry) { return entry.first.first.volume == volume; });
 }
 
+void HoldTable::extend_holds(VolumeId volume, Duration duration, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  restarts_[volume] = {.time = now};
+  for (auto& [key, hold] : lock_holds_) {
+    if (key.first.volume == volume)
+      hold.expiry = std::min(hold.expiry + duration, now + kHoldDuration);
+  }
+}
+
 void HoldTable::remove_expired_holds(TimePoint now) {
   now = pauses_.subtract_pauses(now, kHoldDuration);
   const std::scoped_lock lock(mutex_);

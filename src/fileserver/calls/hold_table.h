@@ -42,6 +42,8 @@ class HoldTable {
 
   // Forgets the volume's lock holders, because they may have renewed their locks elsewhere.
   void forget_volume(VolumeId volume, TimePoint now, UnrenewedDurations inherited_durations = {});
+  // The volume has refused renewals for the last `duration`. Unknown holders get a full hold.
+  void extend_holds(VolumeId volume, Duration duration, TimePoint now);
   // For the next server of `volume`. It has those of `holders` that have renewed no lock here.
   UnrenewedDurations measure_unrenewed_durations(VolumeId volume, std::set<SessionKey> holders,
                                                  TimePoint now, TimePoint service_start) const;

@@ -136,9 +136,10 @@ Task<Result<>> pull_dump(Context& context, rpc::Channel& channel, pb::OpenDump::
 Task<Result<uint64_t>> pull_difference(Context& context, StoredCopy copy, pb::SnapshotSource source,
                                        WorkKind kind,
                                        std::shared_ptr<store::SpaceReservation> reservation,
-                                       Duration stall_timeout) {
+                                       Duration stall_timeout, SpaceCheck check_space) {
   if (!source.address().empty()) context.peers.set_address(source.server(), source.address());
-  CO_TRY_ASSIGN(rpc::Channel* const channel, context.peers.get_channel(source.server()));
+  CO_TRY_ASSIGN(rpc::Channel* const channel,
+                context.peers.get_channel(source.server(), PeerTraffic::kPulls));
   pb::OpenDump::Request open;
   open.set_volume_id(source.volume_id());
   open.set_renewal_id(generate_random_id());
@@ -156,14 +157,16 @@ Task<Result<uint64_t>> pull_difference(Context& context, StoredCopy copy, pb::Sn
     measure.set_base_snapshot_id(open.base_snapshot_id());
     const auto measured =
         co_await call_source<pb::MeasureDifference>(*channel, open, measure, stall_timeout);
+    if (!measured &&
+        (measured.error().code == ErrorCode::kUnavailable || is_source_stall(measured.error())))
+      co_return std::unexpected(measured.error());
+    if (check_space)
+      CO_TRY(check_space(measured ? std::optional(measured->required_bytes()) : std::nullopt));
     // If the measurement fails, as for a huge volume, the receiver uses the stream header's
     // estimate.
     if (measured) {
       CO_TRY_ASSIGN(reservation,
                     copy.partition->get_storage().reserve_space(measured->required_bytes()));
-    } else if (measured.error().code == ErrorCode::kUnavailable ||
-               is_source_stall(measured.error())) {
-      co_return std::unexpected(measured.error());
     }
   }
   const Result<uint64_t> received = co_await receive_dump(

@@ -26,14 +26,18 @@ Task<Result<>> pull_dump(Context& context, rpc::Channel& channel, pb::OpenDump::
                          const ServedPartition& partition, WorkKind kind,
                          const DumpConsumer& consumer, Duration stall_timeout = Duration::max());
 
+using SpaceCheck = std::function<Result<>(std::optional<uint64_t> byte_count)>;
+
 // Stages and seals in `copy` the difference from the snapshot that it received last, if any.
 // Returns the size of the stream. Without a `reservation`, it first reserves the space that the
 // source measures. After a failure, it discards what it has staged. It fails once the source
-// reports that its disk has been stalled for `stall_timeout`.
+// reports that its disk has been stalled for `stall_timeout`. `check_space` can refuse the
+// reservation; its argument is absent if the source cannot measure the difference.
 Task<Result<uint64_t>> pull_difference(Context& context, StoredCopy copy, pb::SnapshotSource source,
                                        WorkKind kind,
                                        std::shared_ptr<store::SpaceReservation> reservation = {},
-                                       Duration stall_timeout = Duration::max());
+                                       Duration stall_timeout = Duration::max(),
+                                       SpaceCheck check_space = {});
 
 // The disk space that the receiver of a difference of `copy`, a member of `local`, needs.
 Task<Result<uint64_t>> measure_difference(Context& context, LocalVolume& local, StoredCopy copy,

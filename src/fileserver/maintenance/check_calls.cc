@@ -157,7 +157,8 @@ Task<Result<volume::RepairProgress>> take_metadata_from_standby(
   open.set_incarnation(request.standby().incarnation());
   open.set_is_standby(true);
   open.set_renewal_id(generate_random_id());
-  CO_TRY_ASSIGN(rpc::Channel* const channel, context.peers.get_channel(request.standby_server()));
+  CO_TRY_ASSIGN(rpc::Channel* const channel,
+                context.peers.get_channel(request.standby_server(), PeerTraffic::kPulls));
   const DumpConsumer consumer{std::bind_front(&volume::CopyRepair::add_record, &repair),
                               [&] { return repair.finish_stream(); }};
   const Result<> pulled =

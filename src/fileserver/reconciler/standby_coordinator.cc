@@ -8,6 +8,7 @@
 #include "base/thread_priority.h"
 #include "fileserver/jobs/pull.h"
 #include "fileserver/volumes/volume_status.h"
+#include "volume/size_estimate.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -30,7 +31,8 @@ StandbyCoordinator::StandbyCoordinator(Context& context, LocationLink& location,
                [this](VolumeId id) {
                  context_.loop.post([this, id] { schedule_pair(pairs_.at(id)); });
                }),
-      copies_(context, mirror_thread_.get_loop()) {
+      grantors_(context),
+      copies_(context, grantors_, mirror_thread_.get_loop()) {
   context.standbys = this;
   // Admitted mutations must not wait for a CPU behind the loops, which only add more of them.
   mirror_thread_.get_loop().post([] { set_thread_priority(ThreadPriority::kHigh); });
@@ -94,7 +96,7 @@ void StandbyCoordinator::advance_time(TimePoint now) {
   if (now - std::exchange(last_time_, now) > kMinStallDuration) resume_time_ = now;
   std::erase_if(links_, [](const auto& link) { return link.expired(); });
   for (const auto& link : links_) link.lock()->check_lease(now);
-  if (now >= resume_time_ + kStandbyLeaseDuration && copies_.poll_expired_leases(now)) {
+  if (now >= resume_time_ + kStandbyLeaseDuration && grantors_.poll_primaries(now)) {
     for (auto& [id, pair] : pairs_) {
       if (is_primary_silent(pair, now)) schedule_pair(pair);
     }
@@ -126,7 +128,8 @@ Task<> StandbyCoordinator::run_steps(Pair& pair) {
     pair.promotion_time =
         is_promotion_step(step) ? std::min(pair.promotion_time, Clock::now()) : TimePoint::max();
     if (step != PairStep::kFill && !pair.mirrored && !pair.is_copying) pair.link.reset();
-    if (step == PairStep::kFill) start_fill(pair);
+    if (step == PairStep::kFill && !pair.is_copying && plan_fill(pair) != FillAction::kWait)
+      spawn_task(run_fill(pair));
     if (step == PairStep::kNone && facts.attachment == Attachment::kInSync)
       advance_base_if_due(pair);
     if (step == PairStep::kNone || step == PairStep::kFill) break;
@@ -160,6 +163,7 @@ Task<> StandbyCoordinator::run_steps(Pair& pair) {
 PairFacts StandbyCoordinator::collect_facts(Pair& pair) {
   const LocalVolume& local = *pair.local;
   const TimePoint now = Clock::now();
+  const bool is_primary_retired = local.entry && context_.peers.is_retired(local.entry->store_id());
   return {
       .primary = describe_copy(pair, local.read_write),
       .standby = describe_copy(pair, local.standby),
@@ -167,15 +171,19 @@ PairFacts StandbyCoordinator::collect_facts(Pair& pair) {
       .attachment = describe_attachment(pair),
       .has_lease = pair.mirrored && pair.link->has_lease(),
       .has_resigned = pair.has_resigned,
-      .is_disk_stalled =
-          pair.mirrored && pair.mirrored->copy.partition->is_stalled() &&
-          pair.link->get_stall_duration(pair.mirrored->standby_store.store_id()) == 0s,
+      .is_disk_stalled = pair.mirrored && pair.mirrored->copy.partition->is_stalled(),
+      .peer_stall_duration =
+          pair.mirrored ? pair.link->get_stall_duration(pair.mirrored->standby_store.store_id())
+                        : 0s,
       .is_standby_disk_stalled = copies_.has_stalled_copy(local),
+      .is_standby_disk_full = local.standby && local.standby.partition->is_nearly_full(),
       .demand = *pair.demands.rbegin(),
       .is_primary_silent = is_primary_silent(pair, now),
+      .is_primary_lost = is_primary_retired ||
+                         (local.standby && now >= copies_.get_grantor(local.id).get_silence_time() +
+                                                      kServerLossTimeout),
       .reaches_majority = location_.get_current_time() >= pair.promotion_time,
-      .may_evict_itself = local.standby.is_usable() && local.entry &&
-                          context_.peers.is_retired(local.entry->store_id())};
+      .may_evict_itself = local.standby.is_usable() && is_primary_retired};
 }
 
 std::optional<PairFacts::Copy> StandbyCoordinator::describe_copy(const Pair& pair,
@@ -242,7 +250,7 @@ Attachment StandbyCoordinator::describe_attachment(const Pair& pair) const {
 bool StandbyCoordinator::is_primary_silent(const Pair& pair, TimePoint now) {
   return pair.local->standby && now - last_time_ <= kMinStallDuration &&
          now >= resume_time_ + kStandbyLeaseDuration &&
-         now >= copies_.get_grantor(pair.local->id).get_expiry();
+         now >= copies_.get_grantor(pair.local->id).get_silence_time();
 }
 
 Task<Result<>> StandbyCoordinator::propose_change(Pair& pair, pb::StandbyChange change) {
@@ -252,6 +260,12 @@ Task<Result<>> StandbyCoordinator::propose_change(Pair& pair, pb::StandbyChange 
       co_return make_error(ErrorCode::kUnavailable, "the standby has not named its store");
     *proposal.mutable_standby_store() = pair.peer_store;
     *proposal.mutable_primary_store() = pair.local->read_write.partition->make_store_entry();
+  }
+  if (change == pb::STANDBY_CHANGE_REPLACE) {
+    const std::vector<std::string>& failed_servers = pair.health.get_failed_servers();
+    proposal.mutable_failed_servers()->Assign(failed_servers.begin(), failed_servers.end());
+    proposal.set_required_bytes(
+        volume::estimate_stored_bytes(pair.local->read_write.volume->get_info().usage));
   }
   proposal.set_vouch_generation(reconciler_.get_vouch_generation());
   const Completion<Result<>> result;
@@ -300,7 +314,7 @@ void StandbyCoordinator::collect_status(pb::ServerStatus& status) const {
   add_metric(status, "cellfs_standby_evictions_total", eviction_count_);
   add_volume_problem(
       status, unprotected, "volumes whose standby is out of sync",
-      "They catch up by themselves. If this lasts, start the standby's server, or "
+      "They catch up or are rebuilt by themselves. If this lasts, start the standby's server, or "
       "add a file server with free space. If a full copy does not fit beside the "
       "old one, `cellfs volume remove-standby` and `add-standby` delete that first.");
 }

@@ -14,6 +14,7 @@
 #include "fileserver/reconciler/reconciler.h"
 #include "fileserver/standby/standby_control.h"
 #include "fileserver/standby/standby_copies.h"
+#include "fileserver/standby/standby_health.h"
 #include "fileserver/standby/standby_link.h"
 
 namespace cellfs::fileserver {
@@ -66,10 +67,7 @@ class StandbyCoordinator final : public StandbyControl {
     TimePoint base_time{};    // When the base of the next catch-up last advanced.
     bool is_copying = false;  // Or waiting for a permit to.
     bool is_transferring = false;
-    TimePoint fill_time{};  // When the last fill ended.
-    Duration fill_delay{};  // Damps a standby that fails again and again.
-    // Since when the standby's server has been unable to take the copy, and in which term.
-    std::optional<std::pair<TimePoint, uint64_t>> outage;
+    StandbyHealth health;
   };
 
   void observe_volume(LocalVolume& local, bool is_unlisted);
@@ -86,7 +84,7 @@ class StandbyCoordinator final : public StandbyControl {
 
   std::shared_ptr<StandbyLink> get_link(const std::string& server);
   void update_renewal_deadline();
-  void start_fill(Pair& pair);
+  FillAction plan_fill(Pair& pair);
   Task<> run_fill(Pair& pair);
   Task<Result<>> transfer_copy(Pair& pair);
   Task<> replace_standby(Pair& pair);
@@ -111,6 +109,7 @@ class StandbyCoordinator final : public StandbyControl {
                                                       bool has_stopped_serving);
   ReplyTask<pb::AnnouncePromotion> handle_announcement(std::string caller,
                                                        pb::AnnouncePromotion::Request request);
+  ReplyTask<pb::ProbePrimary> handle_probe(std::string caller, pb::ProbePrimary::Request request);
   Task<> await_former_primary(Pair& pair);
   Task<Result<>> activate_copy(Pair& pair, PairFacts facts);
 
@@ -119,6 +118,7 @@ class StandbyCoordinator final : public StandbyControl {
   Reconciler& reconciler_;
   LoopThread mirror_thread_{"mirror"};
   CommitShipper shipper_;
+  LeaseGrantors grantors_;
   StandbyCopies copies_;
   std::map<VolumeId, Pair> pairs_;
   std::map<std::string, std::weak_ptr<StandbyLink>> current_links_;

@@ -12,12 +12,8 @@
 namespace cellfs::fileserver {
 namespace {
 
-constexpr Duration kMinFillDelay = 100ms;
-constexpr Duration kMaxFillDelay = 10s;
-// A server that returns sooner catches up by difference. Replacements start only as fast as they
-// can be filled, so most standbys of a large server that returns later still do.
-constexpr Duration kReplacementDelay = 30s;
 constexpr Duration kBaseInterval = 10min;
+constexpr Duration kFullDiskBaseInterval = 1s;
 constexpr Duration kComparisonTimeout = 2s;
 
 // An eviction must neither fail nor wait, so this does nothing where a snapshot could.
@@ -100,20 +96,18 @@ void StandbyCoordinator::update_renewal_deadline() {
   context_.files.set_renewal_deadline(deadline);
 }
 
-void StandbyCoordinator::start_fill(Pair& pair) {
-  if (pair.is_copying) return;
-  const pb::VolumeEntry& entry = *pair.local->entry;
-  const TimePoint now = Clock::now();
-  pair.link = get_link(entry.standby().server());
-  if (pair.outage && pair.outage->second != entry.standby_term()) pair.outage.reset();
-  if (!pair.link->has_lease()) {
-    pair.link->await_lease(pair.local->id);
-    if (!pair.outage) pair.outage = {now, entry.standby_term()};
-    if (now < pair.outage->first + kReplacementDelay) return;
-  }
-  if (now >= pair.fill_time + pair.fill_delay) spawn_task(run_fill(pair));
+FillAction StandbyCoordinator::plan_fill(Pair& pair) {
+  const auto& entry = pair.local->entry;
+  if (plan_pair_step(context_.self.name, entry.get(), collect_facts(pair)) != PairStep::kFill)
+    return FillAction::kWait;
+  pair.link = get_link(entry->standby().server());
+  if (!pair.link->has_lease()) pair.link->await_lease(pair.local->id);
+  return pair.health.plan_fill(entry->standby().server(), entry->standby_term(),
+                               pair.link->has_lease(), Clock::now());
 }
 
+// Replacements start only as fast as they can be filled, so most standbys of a large server that
+// returns late still catch up by difference.
 Task<> StandbyCoordinator::run_fill(Pair& pair) {
   LocalVolume& local = *pair.local;
   pair.is_copying = true;
@@ -121,37 +115,20 @@ Task<> StandbyCoordinator::run_fill(Pair& pair) {
     pair.is_copying = false;
     schedule_pair(pair);
   });
-  const auto can_fill = [&] {
-    return plan_pair_step(context_.self.name, local.entry.get(), collect_facts(pair)) ==
-           PairStep::kFill;
-  };
-  const auto is_replacement_due = [&] {
-    return can_fill() && pair.outage && pair.outage->second == local.entry->standby_term() &&
-           Clock::now() >= pair.outage->first + kReplacementDelay;
-  };
-  if (Clock::now() > pair.fill_time + 2 * kMaxFillDelay) pair.fill_delay = {};
-  const ScopeGuard permit =
+  ScopeGuard permit =
       co_await acquire_transfer_permit(context_.loop, fill_permits_, {&local.read_write});
-  if (!pair.link->has_lease() && can_fill()) pair.link = get_link(local.entry->standby().server());
-  if (!pair.link->has_lease() && is_replacement_due()) co_await replace_standby(pair);
-  if (!can_fill()) co_return;
-  pair.link = get_link(local.entry->standby().server());
-  if (!pair.link->has_lease()) co_return;
-
-  const uint64_t term = local.entry->standby_term();
+  if (plan_fill(pair) == FillAction::kReplace) co_await replace_standby(pair);
+  if (plan_fill(pair) != FillAction::kFill) co_return;
   const Result<> filled = co_await transfer_copy(pair);
+  permit.reset();
   if (!filled && filled.error().code == ErrorCode::kCancelled) co_return;
-  pair.fill_time = Clock::now();
-  pair.fill_delay = std::clamp(2 * pair.fill_delay, kMinFillDelay, kMaxFillDelay);
-  if (filled) {
-    pair.outage.reset();
+  pair.health.record_fill(filled, Clock::now());
+  if (filled) co_return;
+  if (filled.error().code == ErrorCode::kBusy) {
+    co_await context_.loop.sleep_for(pair.health.get_next_fill_time() - Clock::now());
     co_return;
   }
   log_warning("cannot fill the standby of volume {}: {}", local.get_name(), filled.error().message);
-  if (filled.error().code != ErrorCode::kNoSpace && filled.error().code != ErrorCode::kOffline)
-    co_return;
-  if (!pair.outage) pair.outage = {Clock::now(), term};
-  if (is_replacement_due()) co_await replace_standby(pair);
 }
 
 Task<Result<>> StandbyCoordinator::transfer_copy(Pair& pair) {
@@ -176,21 +153,26 @@ Task<Result<>> StandbyCoordinator::transfer_copy(Pair& pair) {
   CO_TRY(co_await fill_standby(context_, local, pair.link, mirrored, pair.needs_full_copy,
                                check_status));
   pair.needs_full_copy = false;
+  pair.base_time = Clock::now();
   pair.mirrored = mirrored;
   pair.peer_store = mirrored->standby_store;
   co_return {};
 }
 
-// If no other server can take the copy, the next attempt follows after kReplacementDelay.
 Task<> StandbyCoordinator::replace_standby(Pair& pair) {
-  pair.outage.reset();
-  pair.fill_delay = {};
+  const StoredCopy copy = pair.local->read_write;
+  log_warning("the standby of volume {} on {} has been failing for {} s", pair.local->get_name(),
+              pair.link->get_server(), kServerLossTimeout / 1s);
+  pair.health.record_replacement();
   std::ignore = co_await propose_change(pair, pb::STANDBY_CHANGE_REPLACE);
+  // No catch-up is expected. If this commit fails, the next replacement repeats it.
+  if (needs_standby_base_space(copy)) std::ignore = co_await drop_standby_base(context_, copy);
 }
 
 void StandbyCoordinator::advance_base_if_due(Pair& pair) {
-  if (pair.is_copying || Clock::now() < std::max(pair.fill_time, pair.base_time) + kBaseInterval)
-    return;
+  const Duration interval =
+      needs_standby_base_space(pair.mirrored->copy) ? kFullDiskBaseInterval : kBaseInterval;
+  if (pair.is_copying || Clock::now() < pair.base_time + interval) return;
   pair.base_time = Clock::now();
   // After a failure, the older base stays.
   spawn_task(advance_standby_base(context_, pair.mirrored->copy), [](const Result<>&) {});
@@ -235,7 +217,6 @@ void StandbyCoordinator::detach_mirror(Pair& pair, bool is_acknowledgeable) {
   pair.link->remove_volume(mirrored);
   mirrored->shipment->is_active = false;
   mirrored->get_mirror().detach(is_acknowledgeable);
-  if (mirrored->are_callbacks_withdrawn) context_.files.resume_callbacks(mirrored->id);
 }
 
 Task<Result<>> StandbyCoordinator::unpair_copy(Pair& pair) {
@@ -244,6 +225,7 @@ Task<Result<>> StandbyCoordinator::unpair_copy(Pair& pair) {
   Result<> result;
   if (local.is_paired()) {
     const bool is_outage = local.entry && local.entry->has_standby() && !local.entry->has_job();
+    if (is_outage) pair.health.record_eviction(Clock::now());
     local.eviction_used_bytes = local.read_write.volume->get_info().usage.used_bytes;
     result =
         co_await context_.volumes.commit(local.read_write, [=](volume::Transaction& transaction) {

@@ -13,7 +13,13 @@ constexpr Duration kMaxCallbackWait = 500ms;
 }  // namespace
 
 void StandbyCoordinator::add_handlers(rpc::Server& server) {
+  grantors_.add_handler(server);
   copies_.add_handlers(server);
+  add_task_handler<pb::ProbePrimary>(
+      server, context_, [this](Context& /*context*/, rpc::Call& call, auto request) {
+        call.mark_parked();
+        return handle_probe(call.get_identity().name, std::move(request));
+      });
   add_task_handler<pb::AnnouncePromotion>(
       server, context_, [this](Context& /*context*/, rpc::Call& call, auto request) {
         call.mark_parked();
@@ -85,6 +91,17 @@ ReplyTask<pb::AnnouncePromotion> StandbyCoordinator::handle_announcement(
   pb::AnnouncePromotion::Reply reply;
   reply.set_has_ended_callbacks(co_await await_callback_end(pair.service_end));
   co_return reply;
+}
+
+ReplyTask<pb::ProbePrimary> StandbyCoordinator::handle_probe(std::string caller,
+                                                             pb::ProbePrimary::Request request) {
+  const std::shared_ptr<StandbyLink> link = current_links_[caller].lock();
+  if (!link || link->get_id() != request.link_id())
+    co_return make_error(ErrorCode::kNotFound, "link {:016x} has ended", request.link_id());
+  if (!link->has_healthy_primaries())
+    co_return make_error(ErrorCode::kUnavailable, "a disk of {} has failed", context_.self.name);
+  CO_TRY(co_await confirm_majority(Clock::now()));
+  co_return pb::ProbePrimary::Reply();
 }
 
 // The former primary may serve until it confirms the promotion, or until its lease has expired.

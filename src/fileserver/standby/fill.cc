@@ -1,5 +1,6 @@
 #include "fileserver/standby/fill.h"
 
+#include <type_traits>
 #include <utility>
 #include <vector>
 
@@ -15,7 +16,6 @@ namespace cellfs::fileserver {
 namespace {
 
 constexpr Duration kCallTimeout = 60s;
-constexpr Duration kMaxStallDuration = 10s;
 // The mirror can queue what changes during a smaller round.
 constexpr uint64_t kMinRepeatedRoundBytes = 4 * kMiB;
 
@@ -61,11 +61,14 @@ class StandbyFiller {
   ReplyTask<Method> call_standby(Method::Request request, Duration timeout) {
     request.set_volume_id(std::to_underlying(local_.id));
     request.set_attachment_id(mirrored_->shipment->attachment_id);
-    const TimePoint deadline = Clock::now() + timeout;
     while (true) {
       auto reply = co_await run_interruptible(
-          context_.loop, send_request<Method>(channel_, request, deadline), check_status_);
-      if (reply || reply.error().code != ErrorCode::kBusy) co_return reply;
+          context_.loop, send_request<Method>(channel_, request, Clock::now() + timeout),
+          check_status_);
+      // A standby that is not ready must not keep this fill's permit from the others.
+      if (reply || reply.error().code != ErrorCode::kBusy ||
+          std::is_same_v<Method, pb::PrepareStandby>)
+        co_return reply;
       co_await context_.loop.sleep_for(reply.error().retry_delay);
     }
   }
@@ -180,7 +183,7 @@ Task<Result<>> fill_standby(Context& context, LocalVolume& local, std::shared_pt
                             std::function<Result<>()> check_status) {
   CO_TRY_ASSIGN(rpc::Channel* const channel, context.peers.get_channel(link->get_server()));
   StandbyFiller filler(context, local, *link, *channel, mirrored, [&]() -> Result<> {
-    if (link->get_stall_duration() < kMaxStallDuration) return check_status();
+    if (link->get_stall_duration() < kMaxStandbyStallDuration) return check_status();
     return make_error(ErrorCode::kOffline, "a disk of {} does not answer", link->get_server());
   });
   Result<> filled = co_await filler.fill_copy(needs_full_copy);
@@ -193,6 +196,20 @@ Task<Result<>> advance_standby_base(Context& context, StoredCopy copy) {
     TRY_ASSIGN(const volume::SnapshotPin pin, transaction.create_snapshot());
     return transaction.set_label(kStandbyLabel, SnapshotId{pin->id()});
   });
+}
+
+Task<Result<>> drop_standby_base(Context& context, StoredCopy copy) {
+  return context.volumes.commit(std::move(copy), [](volume::Transaction& transaction) {
+    transaction.remove_label(kStandbyLabel);
+    return Result<>{};
+  });
+}
+
+bool needs_standby_base_space(const StoredCopy& copy) {
+  if (!copy.partition->is_nearly_full()) return false;
+  const volume::VolumeInfo info = copy.volume->get_info();
+  const pb::Snapshot* const base = volume::find_snapshot(*info.metadata, kStandbyLabel);
+  return base != nullptr && base->volume_version() != info.usage.version;
 }
 
 }  // namespace cellfs::fileserver

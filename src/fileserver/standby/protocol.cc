@@ -22,8 +22,11 @@ PairStep plan_comparison_step(const PairFacts::Copy& copy, PairStep current_step
 // The copy is paired in the entry's term.
 PairStep plan_paired_step(const pb::VolumeEntry& entry, const PairFacts& facts) {
   const PairFacts::Copy& copy = *facts.primary;
+  // An idle volume would never notice that its standby cannot take over.
+  const bool is_standby_hung =
+      facts.peer_stall_duration >= kMaxStandbyStallDuration && !facts.is_disk_stalled;
   const bool is_mirroring =
-      allows_standby(entry, facts) && facts.has_lease &&
+      allows_standby(entry, facts) && facts.has_lease && !is_standby_hung &&
       (facts.attachment == Attachment::kCatchingUp || facts.attachment == Attachment::kInSync);
   if (!entry.standby().is_in_sync()) {
     if (is_mirroring)
@@ -35,7 +38,8 @@ PairStep plan_paired_step(const pb::VolumeEntry& entry, const PairFacts& facts) 
   }
   if (facts.has_resigned) return PairStep::kProposePromotion;
   if (is_mirroring) {
-    const bool yields = facts.is_disk_stalled || facts.demand == JobDemand::kSwitchover;
+    const bool yields = (facts.is_disk_stalled && facts.peer_stall_duration == 0s) ||
+                        facts.demand == JobDemand::kSwitchover;
     return yields ? plan_promotion_step(facts, PairStep::kProposePromotion) : PairStep::kNone;
   }
   // The standby may be the only good copy. Without a lease, it takes over by itself.
@@ -75,6 +79,9 @@ PairStep plan_standby_step(const pb::VolumeEntry& entry, const PairFacts& facts)
   if (copy.paired_term != entry.standby_term() || !copy.is_intact)
     return facts.may_evict_itself ? PairStep::kProposeEviction : PairStep::kNone;
   if (!facts.is_primary_silent || copy.currency == Currency::kBehind) return PairStep::kNone;
+  // The primary may return first. A full disk can at least serve reads.
+  if (facts.is_standby_disk_stalled || (facts.is_standby_disk_full && !facts.is_primary_lost))
+    return PairStep::kNone;
   if (copy.currency == Currency::kUnknown) return PairStep::kComparePositions;
   return plan_promotion_step(facts, PairStep::kTakeOver);
 }

@@ -28,6 +28,12 @@ namespace cellfs::fileserver {
 inline constexpr Duration kStandbyLeaseDuration = 1250ms;
 inline constexpr Duration kStandbyLeaseMargin = 10ms;  // For clocks that run at different rates.
 
+// A server that is silent or failing for this long counts as lost. One that returns sooner catches
+// up by difference.
+inline constexpr Duration kServerLossTimeout = 30s;
+// A standby's disk that leaves a write unanswered for this long has failed.
+inline constexpr Duration kMaxStandbyStallDuration = 10s;
+
 // The primary counts from its request, so its lease ends before the grantor's.
 inline TimePoint compute_lease_expiry(TimePoint request_time) {
   return request_time + kStandbyLeaseDuration - kStandbyLeaseMargin;
@@ -44,11 +50,19 @@ class LeaseGrantor {
   }
   void revoke() { is_revoked_ = true; }
   TimePoint get_expiry() const { return expiry_; }
+  // Missing renewals may be this server's fault, so it asks the primary before the lease expires.
+  bool needs_probe(TimePoint now) const {
+    return !is_revoked_ && now >= expiry_ - kStandbyLeaseDuration * 2 / 3;
+  }
+  // The primary has answered a probe, and will end the term itself.
+  void record_probe(TimePoint now) { probe_expiry_ = now + kStandbyLeaseDuration; }
+  TimePoint get_silence_time() const { return std::max(expiry_, probe_expiry_); }
   // Of a replaced primary. If its lease has not expired, it has resigned.
   TimePoint get_service_end(TimePoint now) const { return std::min(now, expiry_); }
 
  private:
   TimePoint expiry_;
+  TimePoint probe_expiry_{};
   bool is_revoked_ = false;
 };
 
@@ -102,12 +116,15 @@ struct PairFacts {
 
   Attachment attachment = Attachment::kNone;
   bool has_lease = false;
-  bool has_resigned = false;             // The standby has announced its promotion.
-  bool is_disk_stalled = false;          // The primary's, and not the standby's.
+  bool has_resigned = false;       // The standby has announced its promotion.
+  bool is_disk_stalled = false;    // The primary's.
+  Duration peer_stall_duration{};  // Of the attached standby's disk, if its server reports one.
   bool is_standby_disk_stalled = false;  // Of `standby` or its replacement, on this server.
+  bool is_standby_disk_full = false;
   JobDemand demand = JobDemand::kNone;
 
-  bool is_primary_silent = false;  // The lease that this server granted has expired.
+  bool is_primary_silent = false;  // It neither renews its lease nor answers probes.
+  bool is_primary_lost = false;    // For kServerLossTimeout, or its store is retired.
   bool reaches_majority = false;   // Since the first of consecutive promotion steps.
   bool may_evict_itself = false;   // The primary's store is retired, and the standby's is usable.
 };

@@ -8,10 +8,10 @@
 
 #include "base/busy_error.h"
 #include "base/log.h"
-#include "base/random.h"
 #include "fileserver/jobs/pull.h"
 #include "fileserver/maintenance/reply_limits.h"
 #include "fileserver/standby/standby_control.h"
+#include "location_client/copy_space.h"
 #include "volume/check.h"
 #include "volume/mirrored_commit.h"
 #include "volume/receiver.h"
@@ -19,8 +19,8 @@
 namespace cellfs::fileserver {
 namespace {
 
-constexpr Duration kUnusedLinkRetention = 1min;
-constexpr Duration kMinReportedStallDuration = 500ms;
+constexpr Duration kMaxPullWait = 1s;
+constexpr auto kPullPollDelay = 20ms;
 constexpr int kMaxCollectionAttemptCount = 3;
 constexpr uint64_t kMaxClaimCountPerLease = 1'000'000;
 
@@ -61,6 +61,17 @@ SnapshotId find_common_base(const StoredCopy& copy, const pb::PrepareStandby::Re
   return is_extendable ? base : SnapshotId{};
 }
 
+Result<> check_space_for_rebuild(const ServedPartition& partition, uint64_t byte_count) {
+  const volume::SpaceUsage space = partition.get_storage().get_space_usage();
+  if (client::has_space_for_copy(space.capacity_bytes, space.capacity_bytes - space.available_bytes,
+                                 byte_count))
+    return {};
+  return make_error(ErrorCode::kNoSpace,
+                    "partition {} is too full for a standby of {} bytes: its users need the {} "
+                    "bytes that are available",
+                    partition.get_directory().string(), byte_count, space.available_bytes);
+}
+
 }  // namespace
 
 bool is_pairable(const CopyFacts& copy) {
@@ -95,7 +106,6 @@ void StandbyCopies::add_handlers(rpc::Server& server) {
   };
   add_task_handler<pb::PrepareStandby>(server, context_, handle);
   add_task_handler<pb::FillStandby>(server, context_, handle);
-  add_task_handler<pb::RenewStandbyLease>(server, context_, handle);
   add_task_handler<pb::CheckStandby>(server, context_, handle);
   add_task_handler<pb::GetPairPosition>(server, context_, handle);
   applier_.add_handler(server);
@@ -103,17 +113,7 @@ void StandbyCopies::add_handlers(rpc::Server& server) {
 
 LeaseGrantor& StandbyCopies::get_grantor(VolumeId id) {
   const StandbyVolume& standby = volumes_[id];
-  return standby.grantor ? *standby.grantor : inherited_grantor_;
-}
-
-bool StandbyCopies::poll_expired_leases(TimePoint now) {
-  const auto has_expired = [now, previous =
-                                     std::exchange(poll_time_, now)](const LeaseGrantor& grantor) {
-    return previous < grantor.get_expiry() && grantor.get_expiry() <= now;
-  };
-  return has_expired(inherited_grantor_) || std::ranges::any_of(grantors_, [&](const auto& item) {
-           return has_expired(*item.second);
-         });
+  return standby.grantor ? *standby.grantor : grantors_.get_inherited_grantor();
 }
 
 void StandbyCopies::detach_copy(VolumeId id) {
@@ -132,8 +132,8 @@ Task<Result<>> StandbyCopies::activate_copy(LocalVolume& local, bool is_current,
   const ScopeGuard lock = co_await standby.lock.acquire_permit(context_.loop);
   end_attachment(local.id);
   const auto entry = local.entry;
-  CO_TRY(co_await inherit_fencing_number(context_, local.standby,
-                                         peer_fencing_number_ + kMaxClaimCountPerLease));
+  CO_TRY(co_await inherit_fencing_number(
+      context_, local.standby, grantors_.get_peer_fencing_number() + kMaxClaimCountPerLease));
   if (inherits_leases)
     context_.files.inherit_leases(local.id, get_grantor(local.id).get_service_end(Clock::now()));
   context_.files.resume_callbacks(local.id);
@@ -244,7 +244,7 @@ Task<Result<>> StandbyCopies::install_replacement(LocalVolume& local) {
 }
 
 ReplyTask<pb::PrepareStandby> StandbyCopies::handle_call(pb::PrepareStandby::Request request) {
-  last_attachment_id_ = std::max(last_attachment_id_, request.attachment_id());
+  grantors_.observe_attachment_id(request.attachment_id());
   LocalVolume& local = context_.volumes.get_volume(VolumeId{request.volume_id()});
   StandbyVolume& standby = volumes_[local.id];
   const ScopeGuard lock = co_await standby.lock.acquire_permit(context_.loop);
@@ -268,6 +268,7 @@ ReplyTask<pb::PrepareStandby> StandbyCopies::handle_call(pb::PrepareStandby::Req
     }
   }
   standby.is_replacing = base == SnapshotId{};
+  standby.is_rebuilding |= standby.is_replacing;
   standby.attachment_id = request.attachment_id();
   standby.term = request.term();
   standby.first_comparable_epoch = request.first_comparable_epoch();
@@ -331,12 +332,37 @@ Task<Result<>> StandbyCopies::prepare_catch_up(StoredCopy copy,
       });
 }
 
+// A parked call uses the memory share of all file servers, which the caller's own pulls from this
+// server need too. So no call waits for the end of a long pull.
 ReplyTask<pb::FillStandby> StandbyCopies::handle_call(pb::FillStandby::Request request) {
+  if (!request.has_source()) co_return co_await run_fill_step(std::move(request));
+  std::shared_ptr<SnapshotPull>& last_pull = volumes_[VolumeId{request.volume_id()}].pull;
+  if (last_pull && last_pull->attachment_id > request.attachment_id())
+    co_return make_detached_error(request.volume_id());
+  if (!last_pull || last_pull->attachment_id != request.attachment_id() ||
+      last_pull->snapshot_id != request.source().snapshot_id()) {
+    last_pull =
+        std::make_shared<SnapshotPull>(request.attachment_id(), request.source().snapshot_id());
+    spawn_task(run_fill_step(std::move(request)), [pull = last_pull](auto reply) {
+      pull->reply = std::move(reply);
+      pull->finished.notify();
+    });
+  }
+  const std::shared_ptr<SnapshotPull> pull = last_pull;
+  if (!pull->reply) co_await pull->finished.wait_for(context_.loop, kMaxPullWait);
+  if (!pull->reply) co_return make_busy_error(kPullPollDelay, "the snapshot is being pulled");
+  // The caller repeats a call after kBusy, which must then start another pull.
+  if (!*pull->reply && last_pull == pull) last_pull.reset();
+  co_return *pull->reply;
+}
+
+ReplyTask<pb::FillStandby> StandbyCopies::run_fill_step(pb::FillStandby::Request request) {
   LocalVolume& local = context_.volumes.get_volume(VolumeId{request.volume_id()});
   StandbyVolume& standby = volumes_[local.id];
   const ScopeGuard lock = co_await standby.lock.acquire_permit(context_.loop);
+  const std::shared_ptr<LeaseGrantor> grantor = grantors_.find_grantor(request.link_id());
   if (standby.attachment_id != request.attachment_id() || !standby.is_filling ||
-      (request.link_id() != 0 && !grantors_.contains(request.link_id()))) {
+      (request.link_id() != 0 && !grantor)) {
     co_return make_detached_error(request.volume_id());
   }
   pb::FillStandby::Reply reply;
@@ -351,7 +377,7 @@ ReplyTask<pb::FillStandby> StandbyCopies::handle_call(pb::FillStandby::Request r
   if (standby.replacement) CO_TRY(co_await install_replacement(local));
   standby.needs_full_copy = false;
   const bool is_last = request.link_id() != 0;
-  if (is_last) standby.grantor = grantors_.at(request.link_id());
+  if (is_last) standby.grantor = grantor;
   const StoredCopy copy = local.standby;
   CO_TRY(co_await context_.volumes.commit(copy, [&](volume::Transaction& transaction) {
     if (is_last) {
@@ -363,6 +389,7 @@ ReplyTask<pb::FillStandby> StandbyCopies::handle_call(pb::FillStandby::Request r
     return transaction.import_records(request.records());
   }));
   standby.is_filling = !is_last;
+  standby.is_rebuilding &= !is_last;
   if (is_last) applier_.begin_attachment(local.id, request.attachment_id(), copy);
   *reply.mutable_store() = copy.partition->make_store_entry();
   co_return reply;
@@ -372,7 +399,8 @@ Task<Result<uint64_t>> StandbyCopies::receive_snapshot(LocalVolume& local,
                                                        const pb::FillStandby::Request& request) {
   const pb::SnapshotSource& source = request.source();
   StandbyVolume& standby = volumes_[local.id];
-  if (std::exchange(standby.is_replacing, false)) {
+  const bool is_first_snapshot = std::exchange(standby.is_replacing, false);
+  if (is_first_snapshot) {
     pb::CopyState state;
     state.set_phase(pb::COPY_PHASE_STANDBY);
     pb::VolumeDescriptor descriptor = make_descriptor(source);
@@ -381,8 +409,14 @@ Task<Result<uint64_t>> StandbyCopies::receive_snapshot(LocalVolume& local,
                   context_.volumes.create_copy(descriptor, state, 0, request.required_bytes()));
   }
   const StoredCopy copy = standby.replacement ? standby.replacement : local.standby;
+  const auto check_space = [&](std::optional<uint64_t> measured_bytes) -> Result<> {
+    if (!standby.is_rebuilding) return {};
+    return check_space_for_rebuild(
+        *copy.partition, measured_bytes.value_or(is_first_snapshot ? request.required_bytes() : 0));
+  };
   CO_TRY_ASSIGN(const uint64_t byte_count,
-                co_await pull_difference(context_, copy, source, WorkKind::kTransfer));
+                co_await pull_difference(context_, copy, source, WorkKind::kTransfer, {},
+                                         Duration::max(), check_space));
   const auto copy_comparable_epoch = [&](volume::Transaction& transaction) {
     volume::raise_comparable_epoch(transaction, standby.first_comparable_epoch);
     return Result<>{};
@@ -407,30 +441,6 @@ Task<Result<>> StandbyCopies::handle_fill_failure(LocalVolume& local, Error erro
   if (local.standby.get_facts().get_incarnation() < incarnation)
     co_return co_await remove_copy(local, local.standby);
   co_return std::unexpected(explain_retained_standby(local.get_name(), std::move(error)));
-}
-
-ReplyTask<pb::RenewStandbyLease> StandbyCopies::handle_call(
-    pb::RenewStandbyLease::Request request) {
-  const TimePoint now = Clock::now();
-  pb::RenewStandbyLease::Reply reply;
-  reply.set_link_id(request.link_id());
-  reply.set_last_attachment_id(last_attachment_id_);
-  peer_fencing_number_ = std::max(peer_fencing_number_, request.last_fencing_number());
-  for (const ServedPartition* partition : context_.volumes.get_partitions()) {
-    const Duration wait = partition->get_storage().get_write_wait();
-    if (wait >= kMinReportedStallDuration && !partition->is_retired())
-      (*reply.mutable_stall_ms_by_store())[partition->get_store_id()] = to_milliseconds(wait);
-  }
-  if (request.link_id() == 0) {
-    std::erase_if(grantors_, [&](const auto& item) {
-      return item.second.use_count() == 1 && item.second->get_expiry() + kUnusedLinkRetention < now;
-    });
-    reply.set_link_id(generate_random_id());
-    grantors_[reply.link_id()] = std::make_shared<LeaseGrantor>(now);
-  }
-  const auto grantor = grantors_.find(reply.link_id());
-  if (grantor != grantors_.end() && grantor->second->try_renew(now)) co_return reply;
-  co_return make_error(ErrorCode::kFenced, "link {:016x} is revoked", request.link_id());
 }
 
 ReplyTask<pb::CheckStandby> StandbyCopies::handle_call(pb::CheckStandby::Request request) {

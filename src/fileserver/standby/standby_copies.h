@@ -1,11 +1,13 @@
-// The standby's side: it fills hidden copies, attaches them to the CommitApplier and grants the
+// The standby's side: it fills hidden copies, and attaches them to the CommitApplier under their
 // primaries' leases. Used only on the manager's loop.
 #pragma once
 
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "fileserver/standby/commit_applier.h"
+#include "fileserver/standby/lease_grantors.h"
 #include "fileserver/standby/protocol.h"
 #include "fileserver/volumes/context.h"
 #include "proto/maintenance.pb.h"
@@ -21,15 +23,13 @@ void mark_unpaired(volume::Transaction& transaction);
 
 class StandbyCopies {
  public:
-  StandbyCopies(Context& context, EventLoop& mirror_loop)
-      : context_(context), applier_(mirror_loop) {}
+  StandbyCopies(Context& context, LeaseGrantors& grantors, EventLoop& mirror_loop)
+      : context_(context), grantors_(grantors), applier_(mirror_loop) {}
 
   void add_handlers(rpc::Server& server);
 
   // The lease under which the volume's primary may be serving.
   LeaseGrantor& get_grantor(VolumeId id);
-  // Whether a lease has expired since the previous call.
-  bool poll_expired_leases(TimePoint now);
   // Makes the copy of a promoted standby the read-write one. Without `is_current`, it is offline.
   Task<Result<>> activate_copy(LocalVolume& local, bool is_current, bool inherits_leases);
   Task<Result<>> drop_copy(LocalVolume& local);
@@ -42,14 +42,24 @@ class StandbyCopies {
   uint64_t get_filled_bytes() const { return filled_bytes_; }
 
  private:
+  // The pull of one snapshot. It outlasts the calls that ask for it.
+  struct SnapshotPull {
+    uint64_t attachment_id = 0;
+    uint64_t snapshot_id = 0;
+    std::optional<Result<pb::FillStandby::Reply>> reply;
+    Signal finished;
+  };
+
   struct StandbyVolume {
     uint64_t attachment_id = 0;  // Of the last fill that began, with its term.
     uint64_t term = 0;
     uint64_t first_comparable_epoch = 0;  // The primary's.
     bool is_filling = false;
-    bool needs_full_copy = false;  // A difference has failed.
-    bool is_replacing = false;     // The fill's next snapshot starts a new copy.
-    StoredCopy replacement;        // That copy, while the old one stays. A restart discards it.
+    bool needs_full_copy = false;        // A difference has failed.
+    bool is_replacing = false;           // The fill's next snapshot starts a new copy.
+    bool is_rebuilding = false;          // From the start of a full copy until it is attached.
+    std::shared_ptr<SnapshotPull> pull;  // The last one.
+    StoredCopy replacement;  // That copy, while the old one stays. A restart discards it.
     std::shared_ptr<LeaseGrantor> grantor;  // Null unless it was attached in this process.
     TaskSemaphore lock{1};
   };
@@ -57,10 +67,10 @@ class StandbyCopies {
   void end_attachment(VolumeId id);
   ReplyTask<pb::PrepareStandby> handle_call(pb::PrepareStandby::Request request);
   ReplyTask<pb::FillStandby> handle_call(pb::FillStandby::Request request);
-  ReplyTask<pb::RenewStandbyLease> handle_call(pb::RenewStandbyLease::Request request);
   ReplyTask<pb::CheckStandby> handle_call(pb::CheckStandby::Request request);
   ReplyTask<pb::GetPairPosition> handle_call(pb::GetPairPosition::Request request);
 
+  ReplyTask<pb::FillStandby> run_fill_step(pb::FillStandby::Request request);
   Task<Result<>> prepare_catch_up(StoredCopy copy, const pb::PrepareStandby::Request& request,
                                   SnapshotId base);
   Task<Result<>> remove_copy(LocalVolume& local, StoredCopy& slot);
@@ -70,13 +80,9 @@ class StandbyCopies {
                                           const pb::FillStandby::Request& request);
 
   Context& context_;
+  LeaseGrantors& grantors_;
   CommitApplier applier_;
-  LeaseGrantor inherited_grantor_{Clock::now()};
-  std::map<uint64_t, std::shared_ptr<LeaseGrantor>> grantors_;  // By link ID.
   std::map<VolumeId, StandbyVolume> volumes_;
-  TimePoint poll_time_{};
-  uint64_t peer_fencing_number_ = 0;  // The highest that a primary has reported.
-  uint64_t last_attachment_id_ = 0;
   uint64_t filled_bytes_ = 0;
 };
 

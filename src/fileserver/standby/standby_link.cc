@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/log.h"
+#include "fileserver/standby/standby_copies.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -32,10 +33,7 @@ Task<> StandbyLink::renew_lease() {
   const bool has_changed = !has_lease();
   if (reply) {
     if (has_changed) {
-      for (const MirroredPtr& mirrored : volumes_) {
-        context_.files.restart_lock_holds(mirrored->id);
-        context_.files.start_grace_period(mirrored->id);
-      }
+      for (const MirroredPtr& mirrored : volumes_) extend_holds(mirrored->id);
     }
     id_ = reply->link_id();
     last_attachment_id_ = std::max(last_attachment_id_, reply->last_attachment_id());
@@ -47,10 +45,21 @@ Task<> StandbyLink::renew_lease() {
   for (const VolumeId id : std::exchange(awaiting_ids_, {})) observer_.on_volume_change(id);
   if (!has_changed) co_return;
   for (const MirroredPtr& mirrored : volumes_) {
-    if (reply && std::exchange(mirrored->are_callbacks_withdrawn, false))
-      context_.files.resume_callbacks(mirrored->id);
+    if (reply) resume_callbacks(*mirrored);
     observer_.on_volume_change(mirrored->id);
   }
+}
+
+// Clients could renew nothing during the lapse. Restarting their holds instead would let a flapping
+// standby keep a dead client's lock.
+void StandbyLink::extend_holds(VolumeId id) {
+  context_.files.extend_lock_holds(id, Clock::now() - lease_expiry_->load());
+  context_.files.start_grace_period(id);
+}
+
+void StandbyLink::resume_callbacks(MirroredVolume& mirrored) {
+  if (std::exchange(mirrored.are_callbacks_withdrawn, false))
+    context_.files.resume_callbacks(mirrored.id, /*restarts_holds=*/false);
 }
 
 void StandbyLink::check_lease(TimePoint now) {
@@ -93,6 +102,14 @@ Result<> StandbyLink::add_volume(const MirroredPtr& mirrored) {
 void StandbyLink::remove_volume(const MirroredPtr& mirrored) {
   volumes_.erase(mirrored);
   if (volumes_.empty()) observer_.on_deadline_change();
+  if (Clock::now() >= lease_expiry_->load()) extend_holds(mirrored->id);
+  resume_callbacks(*mirrored);
+}
+
+bool StandbyLink::has_healthy_primaries() const {
+  return std::ranges::all_of(volumes_, [](const MirroredPtr& mirrored) {
+    return is_pairable(mirrored->copy.get_facts()) && !mirrored->copy.partition->is_stalled();
+  });
 }
 
 }  // namespace cellfs::fileserver

@@ -60,11 +60,15 @@ class StandbyLink : public std::enable_shared_from_this<StandbyLink> {
 
   Result<> add_volume(const std::shared_ptr<MirroredVolume>& mirrored);  // Needs the lease.
   void remove_volume(const std::shared_ptr<MirroredVolume>& mirrored);
+  // Whether the disks of all its volumes work.
+  bool has_healthy_primaries() const;
 
  private:
   using MirroredPtr = std::shared_ptr<MirroredVolume>;
 
   Task<> renew_lease();
+  void extend_holds(VolumeId id);
+  void resume_callbacks(MirroredVolume& mirrored);
 
   Context& context_;
   const std::string server_;

@@ -9,8 +9,9 @@ namespace cellfs::fileserver {
 
 class StandbyControl;
 
-// Each kind has its own connection, so that no lease waits behind a transfer.
-enum class PeerTraffic { kJobs, kStandbyLease };
+// Each kind has its own connection, so that no lease waits behind a transfer. A server also charges
+// each call the memory of its connection's mean reply, and calls that wait for a pull are many.
+enum class PeerTraffic { kJobs, kPulls, kStandbyLease };
 
 // Connections to the other file servers.
 class Peers {

@@ -35,7 +35,7 @@ auto get_recency(const CopyFacts& copy) {
 bool needs_eviction_snapshot_space(const LocalVolume& local) {
   const volume::SpaceUsage space = local.read_write.partition->get_storage().get_space_usage();
   const uint64_t used_bytes = local.read_write.volume->get_info().usage.used_bytes;
-  return space.available_bytes < std::min<uint64_t>(space.capacity_bytes / 20, 1024 * kMiB) ||
+  return local.read_write.partition->is_nearly_full() ||
          local.eviction_used_bytes > used_bytes + space.available_bytes / 10;
 }
 

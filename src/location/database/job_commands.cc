@@ -138,7 +138,9 @@ pb::VolumeResult complete_job(const Transaction& transaction, const pb::JobCompl
   pb::VolumeResult result;
   if (entry && entry->job().id() == completion.job_id() &&
       (entry->job().server() == server || entry->job().target_server() == server)) {
+    const bool has_moved = entry->job().kind() == pb::JOB_KIND_MOVE && !completion.has_error();
     end_job(database, *entry, completion);
+    if (has_moved) separate_standby_zone(transaction, completion.volume_id());
     entry = database.volumes.find_by_id(completion.volume_id());
   } else {
     *result.mutable_error() = to_proto(

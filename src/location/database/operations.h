@@ -45,6 +45,8 @@ void merge_store(pb::ServerEntry& server, const pb::StoreEntry& reported);
 
 // Starts a term with an out-of-sync standby on `server`, or with none if that is empty.
 void assign_standby(Database& database, pb::VolumeEntry& entry, const std::string& server);
+// Replaces the out-of-sync standby of a volume that has moved into that standby's zone.
+void separate_standby_zone(const Transaction& transaction, uint64_t volume_id);
 // kConflict if the standby is in sync, and the volume's server is silent or has lost its store.
 Result<> check_standby_is_redundant(const Transaction& transaction, const pb::VolumeEntry& entry);
 

@@ -7,18 +7,16 @@
 
 #include "base/checksum.h"
 #include "base/limits.h"
+#include "location/database/operations.h"
+#include "location_client/copy_space.h"
 
 namespace cellfs::location {
 namespace {
 
-constexpr uint64_t kNearlyFullPercent = 90;
-// A nearly full server takes a copy that fits this many times below kFullPercent.
-constexpr uint64_t kFreeSpaceFactor = 20;
-constexpr uint64_t kFullPercent = 98;
-
 // Lower is better.
 struct Score {
   bool is_unresponsive = false;
+  size_t failure_rank = 0;  // Highest for the server that failed last.
   bool is_nearly_full = false;
   size_t zone_replica_count = 0;
   bool is_busy = false;
@@ -51,7 +49,7 @@ std::optional<Score> score_server(const Transaction& transaction, const pb::Volu
   const uint64_t volume_count = database.volumes.get_feed(server.name()).get_volume_count();
   Score score{
       .is_unresponsive = std::count(unresponsive.begin(), unresponsive.end(), server.name()) > 0,
-      .is_nearly_full = used_bytes > capacity_bytes / 100 * kNearlyFullPercent,
+      .is_nearly_full = used_bytes > capacity_bytes / 100 * client::kNearlyFullPercent,
       .is_busy = std::ranges::count(transaction.command.busy_servers(), server.name()) > 0,
       .is_in_source_zone =
           !entry.server().empty() && database.get_server(entry.server()).zone() == server.zone(),
@@ -70,10 +68,8 @@ std::optional<Score> score_server(const Transaction& transaction, const pb::Volu
 
 bool can_store_copy(const pb::ServerEntry& server, uint64_t byte_count) {
   const auto [capacity_bytes, used_bytes] = sum_space(server);
-  const bool is_negligible =
-      used_bytes + kFreeSpaceFactor * byte_count < capacity_bytes / 100 * kFullPercent;
   return !server.is_draining() &&
-         (is_negligible || used_bytes + byte_count < capacity_bytes / 100 * kNearlyFullPercent);
+         client::has_space_for_copy(capacity_bytes, used_bytes, byte_count);
 }
 
 Result<std::string> choose_server(const Transaction& transaction, const pb::VolumeEntry& entry) {
@@ -90,7 +86,8 @@ Result<std::string> choose_server(const Transaction& transaction, const pb::Volu
 // Always taking the emptiest server would pair servers up, and a failure would double the load of
 // one. So the choice is between two pseudo-random ones.
 Result<std::string> choose_standby_server(const Transaction& transaction,
-                                          const pb::VolumeEntry& entry) {
+                                          const pb::VolumeEntry& entry,
+                                          const StandbyRequirements& requirements) {
   struct Candidate {
     Score score;  // Without the load.
     uint64_t hash = 0;
@@ -105,6 +102,10 @@ Result<std::string> choose_standby_server(const Transaction& transaction,
   for (const auto& [name, server] : transaction.database.servers) {
     std::optional<Score> score = score_server(transaction, without_replicas, server);
     if (!score || score->is_source || name == entry.standby().server()) continue;
+    if (requirements.byte_count && !can_store_copy(server, *requirements.byte_count)) continue;
+    const auto& failed_servers = requirements.failed_servers;
+    if (const auto failed = std::ranges::find(failed_servers, name); failed != failed_servers.end())
+      score->failure_rank = 1 + (failed - failed_servers.begin());
     const uint64_t load = std::exchange(score->volumes_per_pebibyte, 0);
     candidates.push_back(
         {*score, compute_checksum(fmt::format("{} {}", entry.id(), name)), load, name});
@@ -117,6 +118,19 @@ Result<std::string> choose_standby_server(const Transaction& transaction,
   const bool prefers_second = candidates.size() > 1 && candidates[1].score == candidates[0].score &&
                               candidates[1].load < candidates[0].load - candidates[0].load / 8;
   return std::string(candidates[prefers_second ? 1 : 0].name);
+}
+
+std::optional<std::string> choose_standby_in_other_zone(const Transaction& transaction,
+                                                        const pb::VolumeEntry& entry) {
+  const auto is_in_volume_zone = [&](const std::string& server) {
+    return transaction.database.get_server(server).zone() ==
+           transaction.database.get_server(entry.server()).zone();
+  };
+  if (!entry.has_standby() || !is_in_volume_zone(entry.standby().server())) return std::nullopt;
+  const Result<std::string> server = choose_standby_server(transaction, entry, {.byte_count = 0});
+  if (!server || is_in_volume_zone(*server) || is_unresponsive(transaction, *server))
+    return std::nullopt;
+  return *server;
 }
 
 }  // namespace cellfs::location

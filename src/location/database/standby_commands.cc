@@ -23,7 +23,12 @@ void execute_proposal(const Transaction& transaction, pb::VolumeEntry entry,
                       const pb::StandbyProposal& proposal) {
   Database& database = transaction.database;
   if (proposal.change() == pb::STANDBY_CHANGE_REPLACE) {
-    const Result<std::string> server = choose_standby_server(transaction, entry);
+    StandbyRequirements requirements;
+    if (transaction.has_rule_version(5)) {
+      requirements = {{proposal.failed_servers().begin(), proposal.failed_servers().end()},
+                      proposal.required_bytes()};
+    }
+    const Result<std::string> server = choose_standby_server(transaction, entry, requirements);
     if (!server || is_unresponsive(transaction, *server)) return;
     replace_standby(transaction, entry, *server);
   }
@@ -62,9 +67,10 @@ Result<std::string> select_standby_server(const Transaction& transaction,
     return request.server();
   }
   const std::string& current = entry.standby().server();
-  if (entry.has_standby() && !transaction.database.get_server(current).is_draining())
-    return current;
-  return choose_standby_server(transaction, entry);
+  if (!entry.has_standby() || transaction.database.get_server(current).is_draining())
+    return choose_standby_server(transaction, entry);
+  if (!transaction.has_rule_version(5)) return current;
+  return choose_standby_in_other_zone(transaction, entry).value_or(current);
 }
 
 }  // namespace
@@ -79,6 +85,16 @@ void assign_standby(Database& database, pb::VolumeEntry& entry, const std::strin
   entry.clear_standby();
   if (!standby.server().empty()) *entry.mutable_standby() = std::move(standby);
   end_standby_term(entry, database.allocate_generation());
+}
+
+void separate_standby_zone(const Transaction& transaction, uint64_t volume_id) {
+  const pb::VolumeEntry* stored = transaction.database.volumes.find_by_id(volume_id);
+  if (!stored || stored->standby().is_in_sync() || !transaction.has_rule_version(5)) return;
+  const std::optional<std::string> server = choose_standby_in_other_zone(transaction, *stored);
+  if (!server) return;
+  pb::VolumeEntry entry = *stored;
+  replace_standby(transaction, entry, *server);
+  store_volume(transaction.database, std::move(entry));
 }
 
 Result<> check_standby_is_redundant(const Transaction& transaction, const pb::VolumeEntry& entry) {

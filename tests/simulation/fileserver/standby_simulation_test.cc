@@ -166,6 +166,7 @@ class StandbySimulation {
       run_step(server);
     } else if (choice < 62) {
       follow_entries(server);
+      probe_primary(server);
     } else if (choice < 75) {
       ship_commits(server);
     } else if (choice < 88) {
@@ -259,6 +260,19 @@ class StandbySimulation {
     index = index ? *index + random_() % (entries_.size() - *index) : entries_.size() - 1;
   }
 
+  void probe_primary(Server& server) {
+    Server& peer = get_peer(server);
+    const auto process = server.process;
+    if (!process->source || !process->grantor.needs_probe(now_)) return;
+    send_message(server.index, peer.index, peer.process, [this, &server, &peer, process] {
+      if (peer.process->mirror != process->source || !is_intact(peer) || is_stalled(peer) ||
+          !is_connected(peer.index, kDatabase))
+        return;
+      send_message(peer.index, server.index, process,
+                   [this, process] { process->grantor.record_probe(now_); });
+    });
+  }
+
   void start_write(Server& server) {
     const uint64_t id = ++counter_;
     const auto& mirror = server.process->mirror;
@@ -329,8 +343,9 @@ class StandbySimulation {
     PairFacts facts{.has_lease = process.mirror && now_ < process.lease_expiry,
                     .has_resigned = process.has_resigned,
                     .is_disk_stalled = is_stalled(server),
+                    .is_standby_disk_stalled = is_stalled(server),
                     .demand = process.demand,
-                    .is_primary_silent = now_ >= process.grantor.get_expiry(),
+                    .is_primary_silent = now_ >= process.grantor.get_silence_time(),
                     .reaches_majority = process.reaches_majority};
     if (const auto& disk = server.disk) {
       PairFacts::Copy copy{disk->paired_term, server.index, is_intact(server)};
@@ -371,6 +386,7 @@ class StandbySimulation {
       case PairStep::kProposePromotion:
         return propose_change(server, make_proposal(entry, pb::STANDBY_CHANGE_PROMOTE));
       case PairStep::kTakeOver:
+        check(!is_stalled(server), "a stalled standby takes over");
         process.grantor.revoke();
         return propose_change(server, make_proposal(entry, pb::STANDBY_CHANGE_PROMOTE));
       case PairStep::kConfirmMajority:
