@@ -94,6 +94,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} has the only current copy of volumes with a standby"
+      - alert: CellfsStandbysInSameZone
+        expr: cellfs_same_zone_standby_volumes > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Volumes on {{ $labels.node }} have both copies in one zone"
       - alert: CellfsFailoverBlocked
         expr: cellfs_volumes{state="awaiting_failover"} > 0
         for: 2m

@@ -103,9 +103,13 @@ class Surveyor {
     std::vector<Task<>> tasks;
     for (const pb::ServerEntry& server : listing->servers()) {
       removed_servers_.erase(server.name());  // A member that was added again, and has not run.
-      if (server.kind() == pb::SERVER_KIND_LOCATION)
-        survey_.location_members.push_back(server.name());
       if (maintenance::is_retired(server)) continue;
+      if (server.kind() == pb::SERVER_KIND_LOCATION) {
+        survey_.location_members.push_back(server.name());
+        survey_.zones.member_zones.push_back(server.zone());
+      } else {
+        survey_.zones.file_server_zones.insert(server.zone());
+      }
       add_node_task(tasks, {server.name(), server.address(), server.control_address(),
                             server.supervisor_address()});
     }

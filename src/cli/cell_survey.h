@@ -4,6 +4,7 @@
 #include <map>
 
 #include "cli/context.h"
+#include "cli/zone_warning.h"
 #include "proto/control.pb.h"
 #include "proto/supervisor.pb.h"
 
@@ -22,6 +23,7 @@ struct CellSurvey {
 
   std::map<std::string, SurveyedNode> nodes;
   std::vector<std::string> location_members;
+  CellZones zones;
   Result<> majority;
   bool lacks_root_volume = false;
   std::optional<pb::ListJobs::Reply> jobs;  // The first page.

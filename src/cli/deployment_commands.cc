@@ -9,6 +9,7 @@
 #include "base/server_config.h"
 #include "cli/command.h"
 #include "cli/output.h"
+#include "cli/zone_warning.h"
 #include "mount/options.h"
 #include "supervisor/cell_files.h"
 #include "supervisor/supervisor.h"
@@ -32,12 +33,17 @@ class InitializeCell : public Command {
     TRY_ASSIGN(const auto inventory, supervisor::load_inventory(inventory_file_));
     TRY(supervisor::write_cell_files(inventory, output_directory_));
     Json nodes = Json::array();
+    CellZones zones;
     for (const auto& node : inventory.nodes) {
+      if (node.sections.contains("location_server")) zones.member_zones.push_back(node.zone);
+      if (node.sections.contains("file_server")) zones.file_server_zones.insert(node.zone);
       nodes.push_back({{"node", node.name},
                        {"host", node.host},
                        {"directory", (output_directory_ / "nodes" / node.name).string()}});
     }
     print_result(nodes, options.prints_json);
+    for (const std::string& warning : list_zone_warnings(zones))
+      fmt::print(stderr, "warning: {}\n", escape_text(warning));
     if (options.prints_json) return {};
     fmt::print(
         "\nCopy each directory to its host, and run there as root:\n"

@@ -24,6 +24,11 @@ bool is_obsolete_plan(const Error& error) {
   return error.code == ErrorCode::kStale || error.code == ErrorCode::kNoSuchVolume;
 }
 
+std::string get_zone(const Tool& tool, const std::string& server) {
+  const auto entry = tool.get_servers().find(server);
+  return entry == tool.get_servers().end() ? "" : entry->second.zone();
+}
+
 class PlacementCommand : public ToolCommand {
  public:
   PlacementCommand() : ToolCommand("placement") {}
@@ -34,7 +39,7 @@ class PlacementCommand : public ToolCommand {
   }
 
   static Task<Result<ServerSpace>> fetch_space(Tool& tool, std::string server) {
-    ServerSpace space{.name = server};
+    ServerSpace space{.name = server, .zone = get_zone(tool, server)};
     CO_TRY_ASSIGN(const auto reply,
                   co_await tool.call<pb::ListPartitions>(server, {}, kListingTimeout));
     for (const pb::LocalPartition& partition : reply.partitions()) {
@@ -89,6 +94,23 @@ class PlacementCommand : public ToolCommand {
     outcome_.add_success(rows_.back());
   }
 
+  void record_replacement(uint64_t volume_id, std::string copy_name, const std::string& source,
+                          const Result<std::string>& target) {
+    if (!target && is_obsolete_plan(target.error())) return;
+    record_move({{volume_id, std::move(copy_name)}, source, target.value_or("")},
+                target ? Result<>() : std::unexpected(target.error()));
+  }
+
+  // Lets the database choose the server.
+  Task<> replace_standby(Context& context, const pb::VolumeEntry& entry, std::string source) {
+    Result<std::string> target = "(automatic)";
+    if (!is_dry_run_) target = co_await add_standby(context, entry, {});
+    if (target == source) {
+      target = make_error(ErrorCode::kNoSpace, "no server of another zone can take it");
+    }
+    record_replacement(entry.id(), entry.name() + " (standby)", source, target);
+  }
+
   Result<> report_outcome(const Context& context) const {
     print_result(rows_, context.options.prints_json);
     return outcome_.report_failures();
@@ -141,8 +163,33 @@ class BalanceCell : public PlacementCommand {
     if (servers.empty()) co_return make_error(ErrorCode::kUnavailable, "no file server is usable");
     const auto plan_moves =
         balances_load_ ? maintenance::plan_load_balance : maintenance::plan_balance;
-    co_await run_moves(context, plan_moves(std::move(servers), tolerance_percent_ / 100.0));
+    co_await run_moves(context, plan_moves(servers, tolerance_percent_ / 100.0));
+    CO_TRY(co_await separate_zones(context, tool, servers));
     co_return report_outcome(context);
+  }
+
+  // Replaces the standbys that are in their volumes' zones, if one of `targets` is in another.
+  Task<Result<>> separate_zones(Context& context, Tool& tool,
+                                const std::vector<ServerSpace>& targets) {
+    const auto has_target_outside = [&](const std::string& zone) {
+      return std::ranges::any_of(targets,
+                                 [&](const ServerSpace& target) { return target.zone != zone; });
+    };
+    if (std::ranges::none_of(tool.get_servers(), [&](const auto& item) {
+          return has_target_outside(item.second.zone());
+        }))
+      co_return {};
+    CO_TRY_ASSIGN(auto entries, co_await tool.get_location().list_volumes(
+                                    "", client::Consistency::kLinearizable, tool.get_deadline()));
+    std::erase_if(entries, [&](const pb::VolumeEntry& entry) {
+      const std::string zone = get_zone(tool, entry.server());
+      return !entry.has_standby() || get_zone(tool, entry.standby().server()) != zone ||
+             !has_target_outside(zone);
+    });
+    co_await run_concurrently(entries.size(), kJobConcurrency, [&](size_t index) {
+      return replace_standby(context, entries[index], entries[index].standby().server());
+    });
+    co_return {};
   }
 
   uint64_t tolerance_percent_ = 10;
@@ -230,8 +277,10 @@ class DrainServer : public PlacementCommand {
       used_bytes_by_id[volume.id] = volume.used_bytes;
     for (const pb::VolumeEntry& entry : entries) {
       // The move of an arriving volume waits for the job that brings it.
-      if (entry.server() == server_ || entry.job().target_server() == server_)
-        source.volumes.push_back({entry.id(), entry.name(), used_bytes_by_id[entry.id()]});
+      if (entry.server() != server_ && entry.job().target_server() != server_) continue;
+      source.volumes.push_back({entry.id(), entry.name(), used_bytes_by_id[entry.id()]});
+      if (entry.has_standby())
+        source.volumes.back().standby_zone = get_zone(tool, entry.standby().server());
     }
     CO_TRY(co_await tool.load_servers());
     auto targets = co_await fetch_targets(tool, server_);
@@ -248,24 +297,14 @@ class DrainServer : public PlacementCommand {
 
   Task<> drain_standby(Context& context, const pb::VolumeEntry& entry) {
     if (!has_standby_copy(entry)) co_return;
-    Result<std::string> target = "(automatic)";
-    if (!is_dry_run_) target = co_await add_standby(context, entry, {});
-    record_replacement(entry.id(), entry.name() + " (standby)", target);
+    co_await replace_standby(context, entry, server_);
   }
 
   Task<> drain_replica(Tool& tool, const pb::VolumeEntry& entry) {
     if (!has_configured_replica(entry)) co_return;
     Result<std::string> target = "(automatic)";
     if (!is_dry_run_) target = co_await replace_replica(tool, entry, server_);
-    record_replacement(entry.id(), entry.name() + ".readonly", target);
-  }
-
-  void record_replacement(uint64_t volume_id, std::string copy_name,
-                          const Result<std::string>& target) {
-    if (!target && is_obsolete_plan(target.error()))
-      return;  // The next pass lists the volume again.
-    record_move({{volume_id, std::move(copy_name)}, server_, target.value_or("")},
-                target ? Result<>() : std::unexpected(target.error()));
+    record_replacement(entry.id(), entry.name() + ".readonly", server_, target);
   }
 
   std::string server_;

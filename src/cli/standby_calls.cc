@@ -1,7 +1,9 @@
 #include "cli/standby_calls.h"
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
+#include "cli/bulk_outcome.h"
 #include "cli/volume_calls.h"
 #include "proto/maintenance.pb.h"
 #include "proto/standby.pb.h"
@@ -14,6 +16,7 @@ using client::Consistency;
 constexpr Duration kMinPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 500ms;
 constexpr Duration kProbeTimeout = 10s;
+constexpr size_t kChangeConcurrency = 64;
 
 Task<bool> are_servers_responsive(Context& context, const pb::VolumeEntry& entry) {
   const auto reply = co_await context.location.list_servers(Consistency::kLinearizable,
@@ -40,7 +43,27 @@ Task<Result<>> check_primary_answers(Context& context, const pb::VolumeEntry& en
                        reply.error().message);
 }
 
+Task<> assign_standby(Context& context, const pb::VolumeEntry& entry, BulkOutcome& outcome) {
+  pb::SetStandby::Request request;
+  request.set_volume_id(entry.id());
+  const auto reply =
+      co_await context.location.write<pb::SetStandby>(request, Clock::now() + kServerOutageTimeout);
+  if (!reply && reply.error().code != ErrorCode::kNoSuchVolume) outcome.add_failure(reply.error());
+}
+
 }  // namespace
+
+Task<Result<>> add_missing_standbys(Context& context) {
+  CO_TRY_ASSIGN(auto entries, co_await context.location.list_volumes("", Consistency::kLinearizable,
+                                                                     context.get_deadline()));
+  std::erase_if(entries, [](const pb::VolumeEntry& entry) { return entry.has_standby(); });
+  BulkOutcome outcome;
+  outcome.add_success({});  // The default has changed.
+  co_await run_concurrently(entries.size(), kChangeConcurrency, [&](size_t index) {
+    return assign_standby(context, entries[index], outcome);
+  });
+  co_return outcome.report_failures();
+}
 
 Task<Result<std::string>> add_standby(Context& context, pb::VolumeEntry entry, std::string server) {
   const auto get_deadline = [&](TimePoint advance_time) {

@@ -22,13 +22,24 @@ constexpr Duration kMaxJobIdleTime = 30s;
 constexpr size_t kMaxRowCount = 15;
 constexpr size_t kMaxNameCount = 4;
 
-uint64_t count_volumes(const pb::ServerStatus& status, std::string_view state) {
+uint64_t count_volumes(const pb::ServerStatus& status, std::string_view state,
+                       std::string_view metric_name = "cellfs_volumes") {
   for (const pb::Metric& metric : status.metrics()) {
-    if (metric.name() == "cellfs_volumes" && metric.labels().at("state") == state) {
+    if (metric.name() == metric_name && metric.labels().at("state") == state) {
       return metric.value();
     }
   }
   return 0;
+}
+
+// Only then can a further server restart without an outage.
+bool are_standbys_in_sync(const CellSurvey& survey) {
+  return std::ranges::all_of(survey.nodes, [](const auto& item) {
+    const pb::ServerStatus& status = item.second.status;
+    return count_volumes(status, "out_of_sync", "cellfs_standby_volumes") == 0 &&
+           count_volumes(status, "awaiting_failover") == 0 &&
+           sum_metric(status, "cellfs_pending_standby_copies") == 0;
+  });
 }
 
 Json describe_node(const SurveyedNode& node) {
@@ -179,7 +190,8 @@ Json describe_cell(const std::string& cell_name, const CellSurvey& survey) {
                {"jobs", describe_jobs(survey)},
                {"nodes", Json::array()},
                {"nightly", Json::array()},
-               {"problems", problems}};
+               {"problems", problems},
+               {"warnings", list_zone_warnings(survey.zones)}};
   for (const auto& [name, node] : survey.nodes) {
     cell["nodes"].push_back(describe_node(node));
     if (node.supervisor.has_nightly()) {
@@ -252,13 +264,15 @@ void print_cell(const Json& cell, bool shows_all) {
   print_result(cell["nightly"], /*prints_json=*/false);
   if (!cell["problems"].empty()) fmt::print("\n");
   for (const Json& problem : cell["problems"]) print_problem(problem);
+  for (const Json& warning : cell["warnings"])
+    fmt::print("\nWarning: {}\n", escape_text(warning.get<std::string>()));
 }
 
 class ShowStatus : public CellCommand {
   void add_arguments(Arguments& arguments) override {
     arguments.add_flag("--all", shows_all_, "List every node of a large cell");
     arguments.add_flag("--wait", waits_,
-                       "First wait until there is a majority and every node is ready, or fail");
+                       "First wait for a majority, every node and every standby, or fail");
   }
 
   Task<Result<>> run(Context& context) override {
@@ -267,13 +281,18 @@ class ShowStatus : public CellCommand {
     while (true) {
       CO_TRY_ASSIGN(
           survey, co_await survey_cell(context, waits_ ? Clock::now() + kSurveyTimeout : deadline));
-      if (!waits_ || survey.is_ready() || Clock::now() >= deadline) break;
+      if (!waits_ || (survey.is_ready() && are_standbys_in_sync(survey)) ||
+          Clock::now() >= deadline)
+        break;
       co_await context.loop.sleep_for(kWaitInterval);
     }
     const Json cell = describe_cell(context.config.cell.name, survey);
     context.options.prints_json ? print_json(cell) : print_cell(cell, shows_all_);
-    if (!waits_ || survey.is_ready()) co_return {};
-    co_return make_error(ErrorCode::kTimeout, "the cell did not become ready in time");
+    if (!waits_) co_return {};
+    if (!survey.is_ready())
+      co_return make_error(ErrorCode::kTimeout, "the cell did not become ready in time");
+    if (are_standbys_in_sync(survey)) co_return {};
+    co_return make_error(ErrorCode::kTimeout, "the standbys did not get in sync in time");
   }
 
   bool shows_all_ = false;

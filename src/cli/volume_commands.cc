@@ -223,7 +223,8 @@ class SetStandbyDefault : public CellCommand {
     CO_TRY_ASSIGN(const auto reply, co_await context.location.write<pb::SetStandbyDefault>(
                                         request, context.get_deadline()));
     print_result({{"default_standby", reply.is_enabled()}}, context.options.prints_json);
-    co_return {};
+    if (state_ != "on") co_return {};
+    co_return co_await add_missing_standbys(context);
   }
 
   std::string state_;
@@ -277,9 +278,9 @@ const Registration<AddStandby> kAddStandby(
 const Registration<RemoveStandby> kRemoveStandby("volume remove-standby",
                                                  "Remove a volume's standby",
                                                  "cellfs volume remove-standby user.alice");
-const Registration<SetStandbyDefault> kDefaultStandby("volume default-standby",
-                                                      "Choose whether new volumes get a standby",
-                                                      "cellfs volume default-standby off");
+const Registration<SetStandbyDefault> kDefaultStandby(
+    "volume default-standby", "Give every volume a standby, or new ones none",
+    "cellfs volume default-standby off");
 const Registration<ReleaseVolume> kRelease("volume release",
                                            "Publish a volume to its read-only copies",
                                            "cellfs volume release sw.python");

@@ -13,15 +13,17 @@ double get_used_fraction(const ServerSpace& server, uint64_t added_bytes = 0) {
   return static_cast<double>(server.used_bytes + added_bytes) / server.capacity_bytes;
 }
 
-// The server that is least full afterwards, or null if the volume fits nowhere.
+// The server that is least full afterwards, if possible outside the standby's zone. Null if the
+// volume fits nowhere.
 ServerSpace* find_target(std::vector<ServerSpace>& servers, const MovableVolume& volume) {
+  const auto get_rank = [&](const ServerSpace& server) {
+    return std::pair(server.zone == volume.standby_zone,
+                     get_used_fraction(server, volume.used_bytes));
+  };
   ServerSpace* target = nullptr;
   for (ServerSpace& server : servers) {
     if (server.available_bytes <= volume.used_bytes) continue;
-    if (target == nullptr || get_used_fraction(server, volume.used_bytes) <
-                                 get_used_fraction(*target, volume.used_bytes)) {
-      target = &server;
-    }
+    if (target == nullptr || get_rank(server) < get_rank(*target)) target = &server;
   }
   return target;
 }

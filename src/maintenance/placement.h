@@ -1,6 +1,7 @@
 // Plans which volumes to move. No I/O.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,7 +13,8 @@ struct MovableVolume {
   uint64_t id = 0;
   std::string name;
   uint64_t used_bytes = 0;
-  uint64_t call_cost = 0;  // See placement.proto.
+  uint64_t call_cost = 0;                        // See placement.proto.
+  std::optional<std::string> standby_zone = {};  // A move into it would replace the standby too.
 };
 
 struct ServerSpace {
@@ -22,6 +24,7 @@ struct ServerSpace {
   uint64_t used_bytes = 0;       // By volumes and read-only copies.
   std::vector<MovableVolume> volumes;
   uint64_t call_cost = 0;  // Of volumes and read-only copies.
+  std::string zone = {};
 };
 
 struct PlannedMove {

@@ -35,6 +35,7 @@ CASES = {
     "VolumesNeedRepair": [('cellfs_volumes{state="needs_repair"}', "1", "0")],
     "ReplicasLagging": [("cellfs_lagging_replicas", "1", "0")],
     "StandbysOutOfSync": [('cellfs_standby_volumes{state="out_of_sync"}', "1", "0")],
+    "StandbysInSameZone": [("cellfs_same_zone_standby_volumes", "1", "0")],
     "FailoverBlocked": [('cellfs_volumes{state="awaiting_failover"}', "1", "0")],
     "NightlyOverdue": [("cellfs_nightly_end_timestamp_seconds", "0", "21600")],
     "NightlyFailures": [("cellfs_nightly_failures", "1", "0")],

@@ -365,6 +365,11 @@ void LocationLink::observe_servers(const pb::ListServers::Reply& reply) {
 
 void LocationLink::observe_server(const pb::ServerEntry& server) {
   if (server.name() != node_.name) context_.peers.set_address(server.name(), server.address());
+  if (server.kind() == pb::SERVER_KIND_FILE) {
+    context_.peers.set_zone(server.name(), server.zone(),
+                            !server.is_draining() &&
+                                !std::ranges::all_of(server.stores(), &pb::StoreEntry::is_retired));
+  }
   if (server.name() == node_.name) context_.volumes.set_own_registration(server);
   for (const pb::StoreEntry& store : server.stores()) {
     if (store.is_retired()) context_.peers.mark_retired(store.store_id());

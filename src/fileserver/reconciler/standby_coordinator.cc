@@ -7,7 +7,6 @@
 #include "base/log.h"
 #include "base/thread_priority.h"
 #include "fileserver/jobs/pull.h"
-#include "fileserver/volumes/volume_status.h"
 #include "volume/size_estimate.h"
 
 namespace cellfs::fileserver {
@@ -293,30 +292,6 @@ Task<> StandbyCoordinator::send_proposals() {
     for (const auto& result : results)
       result.set_value(reply ? Result<>() : std::unexpected(reply.error()));
   }
-}
-
-void StandbyCoordinator::collect_status(pb::ServerStatus& status) const {
-  size_t protected_count = 0;
-  size_t standby_count = 0;
-  std::vector<const LocalVolume*> unprotected;
-  for (const auto& [id, pair] : pairs_) {
-    const auto& entry = pair.local->entry;
-    standby_count += static_cast<bool>(pair.local->standby);
-    if (!entry || !entry->has_standby() || entry->server() != context_.self.name) continue;
-    protected_count += entry->standby().is_in_sync();
-    if (!entry->standby().is_in_sync()) unprotected.push_back(pair.local);
-  }
-  add_metric(status, "cellfs_standby_volumes", protected_count, {{"state", "in_sync"}});
-  add_metric(status, "cellfs_standby_volumes", unprotected.size(), {{"state", "out_of_sync"}});
-  add_metric(status, "cellfs_standby_copies", standby_count);
-  add_metric(status, "cellfs_standby_filled_bytes_total", copies_.get_filled_bytes());
-  add_metric(status, "cellfs_standby_failovers_total", failover_count_);
-  add_metric(status, "cellfs_standby_evictions_total", eviction_count_);
-  add_volume_problem(
-      status, unprotected, "volumes whose standby is out of sync",
-      "They catch up or are rebuilt by themselves. If this lasts, start the standby's server, or "
-      "add a file server with free space. If a full copy does not fit beside the "
-      "old one, `cellfs volume remove-standby` and `add-standby` delete that first.");
 }
 
 }  // namespace cellfs::fileserver

@@ -39,6 +39,9 @@ class StandbyCopies {
   Task<Result<>> demote_copy(LocalVolume& local);
   // Revokes the lease of a copy that has failed, so that the primary of an idle volume notices.
   void detach_copy(VolumeId id);
+  bool was_attached(VolumeId id) const {  // By this process.
+    return volumes_.contains(id) && volumes_.at(id).grantor;
+  }
   uint64_t get_filled_bytes() const { return filled_bytes_; }
 
  private:

@@ -23,6 +23,23 @@ class Peers {
     addresses_[server] = address;
   }
 
+  // For each file server, including this one.
+  void set_zone(const std::string& server, std::string zone, bool accepts_copies) {
+    zones_[server] = {std::move(zone), accepts_copies};
+  }
+  // Those that should not hold its standbys: none unless a server of another zone accepts copies.
+  std::set<std::string> list_servers_in_zone_of(const std::string& server) const {
+    std::set<std::string> servers;
+    const auto own = zones_.find(server);
+    if (own == zones_.end()) return servers;
+    bool has_other_zone = false;
+    for (const auto& [name, zone] : zones_) {
+      if (zone.name == own->second.name) servers.insert(name);
+      has_other_zone |= zone.name != own->second.name && zone.accepts_copies;
+    }
+    return has_other_zone ? servers : std::set<std::string>();
+  }
+
   void mark_retired(uint64_t store_id) { retired_store_ids_.insert(store_id); }
   bool is_retired(uint64_t store_id) const { return retired_store_ids_.contains(store_id); }
 
@@ -48,9 +65,15 @@ class Peers {
   }
 
  private:
+  struct Zone {
+    std::string name;
+    bool accepts_copies = false;
+  };
+
   EventLoop& loop_;
   rpc::Credentials credentials_;
   std::map<std::string, std::string> addresses_;
+  std::map<std::string, Zone> zones_;  // By server.
   std::set<uint64_t> retired_store_ids_;
   std::map<std::tuple<std::string, std::string, PeerTraffic>, rpc::Channel> channels_;
 };
