@@ -9,7 +9,7 @@ So did `volume promote` with the empty disk. Without the reboot, the volume serv
 
 **Fix.** The message says that the copy is not active yet, and names `partition retire`.
 
-**The refusal remains.** The copy holds the acknowledged writes, and [the manual](../../docs/operator/standby.md#when-both-machines-were-down) describes the wait. A restore that did not wait destroyed that copy.
+**The refusal remains.** The copy holds the acknowledged writes, and [the manual](../../docs/operator/standby.md#when-a-volume-waits-for-its-other-copy) describes the wait. A restore that did not wait destroyed that copy.
 After `partition retire`, the volume serves those writes, and the restore succeeds.
 
 **Test.** `test_standby_during_moves.py::test_restore_of_a_promoted_standby_that_has_rebooted_names_the_remedy`.

@@ -27,12 +27,27 @@ Task<> call_server(Context& context, const pb::ServerEntry& server,
   if (!reply && result != nullptr) *result = add_context(reply.error(), server.name());
 }
 
-// Looks the servers up anew, because a move may have ended.
+// A lookup omits removed volumes.
+Task<Result<pb::VolumeEntry>> fetch_entry(Context& context, uint64_t id, TimePoint deadline) {
+  const auto lookup = co_await context.location.lookup_volume(
+      VolumeId{id}, client::Consistency::kLinearizable, deadline);
+  if (lookup) co_return lookup->volume();
+  if (lookup.error().code == ErrorCode::kNoSuchVolume) {
+    pb::ListVolumes::Request request;
+    request.set_after_id(id - 1);
+    request.set_selects_removed(true);
+    request.set_requires_linearizable(true);
+    const auto page = co_await context.location.read<pb::ListVolumes>(request, deadline);
+    if (page && !page->volumes().empty() && page->volumes(0).id() == id) co_return page->volumes(0);
+  }
+  co_return std::unexpected(lookup.error());
+}
+
+// Looks the servers up anew, because a move or a failover may have ended.
 Task<Result<>> await_servers(Context& context, pb::VolumeEntry volume, NameChange change,
                              TimePoint deadline) {
-  const auto current = co_await context.location.lookup_volume(
-      VolumeId{volume.id()}, client::Consistency::kLinearizable, deadline);
-  if (current) volume = current->volume();
+  const auto current = co_await fetch_entry(context, volume.id(), deadline);
+  if (current) volume = *current;
   if (volume.server().empty()) CO_TRY(current);
   CO_TRY_ASSIGN(const auto reply,
                 co_await context.location.list_servers(client::Consistency::kAnyMember, deadline));

@@ -48,6 +48,7 @@ Task<> assign_standby(Context& context, const pb::VolumeEntry& entry, BulkOutcom
   request.set_volume_id(entry.id());
   const auto reply =
       co_await context.location.write<pb::SetStandby>(request, Clock::now() + kServerOutageTimeout);
+  if (reply) outcome.add_success(entry.name());
   if (!reply && reply.error().code != ErrorCode::kNoSuchVolume) outcome.add_failure(reply.error());
 }
 
@@ -58,11 +59,14 @@ Task<Result<>> add_missing_standbys(Context& context) {
                                                                      context.get_deadline()));
   std::erase_if(entries, [](const pb::VolumeEntry& entry) { return entry.has_standby(); });
   BulkOutcome outcome;
-  outcome.add_success({});  // The default has changed.
   co_await run_concurrently(entries.size(), kChangeConcurrency, [&](size_t index) {
     return assign_standby(context, entries[index], outcome);
   });
-  co_return outcome.report_failures();
+  const Result<> result = outcome.report_failures();
+  if (result) co_return {};
+  co_return make_error(ErrorCode::kOutcomeUnknown,
+                       "the default is on, but not every volume has a standby: {}",
+                       result.error().message);
 }
 
 Task<Result<std::string>> add_standby(Context& context, pb::VolumeEntry entry, std::string server) {

@@ -101,6 +101,25 @@ def test_deletion_frees_space_while_the_standby_is_down(cell):
     wait_for_standby(cell, volume)
 
 
+def test_deletion_frees_the_space_of_the_base_of_a_standby(cell):
+    volume = create_filled_volume(cell, SMALL_SERVER, 60)
+    cell.run("volume", "add-standby", volume, LARGE_SERVER)
+    cell.run("file", "rm", f"{volume}:/data")
+    for index in range(18):
+        wait_until(lambda index=index: cell.write_file(
+            f"{volume}:/{index}", random.randbytes(4 * MIB), status=None).returncode == 0)
+
+
+def test_new_standby_leaves_space_for_the_users_of_its_disk(cell):
+    resident = create_filled_volume(cell, SMALL_SERVER, 50)
+    volume = create_filled_volume(cell, LARGE_SERVER, 42)
+    with cell.start_command("volume", "add-standby", volume, SMALL_SERVER) as addition:
+        wait_until(lambda: addition.poll() is not None or any(
+            "too full for a standby" in line for line in cell.read_log_lines()))
+        addition.kill()
+    cell.write_file(f"{resident}:/other", random.randbytes(20 * MIB))
+
+
 def test_move_that_cannot_fit_with_its_snapshots_is_refused(cell):
     resident = create_filled_volume(cell, SMALL_SERVER, 50)
     volume = create_filled_volume(cell, LARGE_SERVER, 35)

@@ -87,7 +87,8 @@ def test_many_standbys_catch_up_by_difference_at_once(cell):
     cell.run("volume", "create", *names, "--server", "file-0")
 
     def count_in_sync():
-        return sum(row["standby_state"] == "in_sync" for row in cell.run_json("volume", "list"))
+        return sum(row["standby_state"] == "in_sync" and row["name"] in names
+                   for row in cell.run_json("volume", "list"))
 
     wait_until(lambda: count_in_sync() == len(names))
     cell.kill_node("file-1")
@@ -357,8 +358,11 @@ def test_lost_volume_is_rebuilt_from_its_out_of_sync_standby(cell, is_release_ne
 
 def test_default_spreads_standbys_and_removal_frees_them(cell):
     assert cell.run_json("volume", "default-standby") == {"default_standby": False}
-    assert show_volume(cell, cell.create_volume("--server", "file-0"))["standby"] is None
+    existing_names = ["root.cell", cell.create_volume("--server", "file-0")]
+    assert show_volume(cell, existing_names[1])["standby"] is None
     cell.run("volume", "default-standby", "on")
+    for name in existing_names:
+        wait_for_standby(cell, name)
     names = [f"home{index}" for index in range(8)]
     cell.run("volume", "create", *names, "--server", "file-0")
     servers = {wait_for_standby(cell, name)["standby"]["server"] for name in names}
@@ -366,7 +370,7 @@ def test_default_spreads_standbys_and_removal_frees_them(cell):
     assert b"another server" in cell.run("volume", "add-standby", names[0], "file-0",
                                          status=None).stderr
     cell.run("volume", "remove", names[0], "--purge")
-    for name in names[1:]:
+    for name in names[1:] + existing_names:
         cell.run("volume", "remove-standby", name)
     wait_until(lambda: not any(count_stored_copies(cell, server) for server in servers))
     cell.write_file(f"{names[1]}:/file", b"alone")

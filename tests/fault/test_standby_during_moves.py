@@ -1,17 +1,20 @@
 """A standby protects its volume until the handoff of a move."""
 
 import contextlib
+import math
 import random
+import re
 import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 
 import pytest
 
 from support.cell import wait_until
 from support.faulty_disk import FAULTY_SERVER, FaultyDisk
-from support.known_issues import mark_known_issue
+from support.known_issues import check_known_issue
 from support.node_firewall import NodeFirewall
 from support.volumes import (count_stored_copies, get_tree, list_snapshot_names, replace_disk,
                              show_volume, wait_for_jobs, wait_for_standby)
@@ -59,13 +62,20 @@ def test_standby_catches_up_during_a_move(cell, tmp_path):
     assert get_tree(cell, f"{name}:/tree", tmp_path / "tree") == files
 
 
+def find_first_warning_time(cell, node):
+    times = [datetime.fromisoformat(re.search(r"time=(\S+)", line)[1]).timestamp()
+             for line in cell.read_log_lines()
+             if line.startswith(f"{node}:") and "level=warn" in line]
+    return min(times, default=math.inf)
+
+
 def test_move_acknowledges_no_write_after_it_has_evicted_the_standby(cell, tmp_path):
     disk = FaultyDisk(cell, tmp_path)
     name = create_volume_with_standby(cell, "file-2", "file-0")
     cell.run("backup", "run", "--repository", tmp_path / "repository")
     wait_for_standby(cell, name)
     disk.write_settings(sync_delay_us=150_000)  # Prolongs each round of the move.
-    acknowledged_names = []
+    acknowledgement_times = {}
     stop = threading.Event()
 
     def create_directories():
@@ -73,12 +83,12 @@ def test_move_acknowledges_no_write_after_it_has_evicted_the_standby(cell, tmp_p
             entry = f"directory{random.getrandbits(64):016x}"
             if not cell.run("file", "mkdir", f"{name}:/{entry}", "--timeout", 1,
                             status=None).returncode:
-                acknowledged_names.append(entry)
+                acknowledgement_times[entry] = time.time()
 
     with ThreadPoolExecutor(1) as executor, contextlib.ExitStack() as stack:
         stack.callback(stop.set)
         executor.submit(create_directories)
-        wait_until(lambda: acknowledged_names)
+        wait_until(lambda: acknowledgement_times)
         move = stack.enter_context(cell.start_command("volume", "move", name, FAULTY_SERVER))
         while move.poll() is None and show_volume(cell, name)["standby"]["is_in_sync"]:
             pass
@@ -86,12 +96,12 @@ def test_move_acknowledges_no_write_after_it_has_evicted_the_standby(cell, tmp_p
         cell.pause_node("file-2")
         move.kill()
     disk.write_settings()
-    if any(line.startswith("file-2:") and "level=warn" in line for line in cell.read_log_lines()):
-        cell.resume_node("file-2")
-        pytest.skip("a timeout has evicted the standby or aborted the handoff")
+    # A timeout that evicts the standby or aborts the handoff lets later writes have one copy.
+    protection_end_time = find_first_warning_time(cell, "file-2") - 0.1
     recover_from_disk_loss(cell, "file-2", tmp_path / "repository")
     listing = cell.run("file", "ls", f"{name}:/").stdout.decode()
-    assert [entry for entry in acknowledged_names if entry not in listing] == []
+    assert [entry for entry, acknowledgement_time in acknowledgement_times.items()
+            if acknowledgement_time < protection_end_time and entry not in listing] == []
 
 
 def test_evicted_standby_outlasts_an_aborted_handoff_to_its_server(cell, tmp_path):
@@ -284,7 +294,7 @@ def test_move_to_the_standby_returns_when_it_serves(client_network, cell):
         assert "named" in list_snapshot_names(cell, name)
 
 
-@mark_known_issue("a mount with an open file confirms the handover too late", is_race=True)
+@pytest.mark.known_issue("a mount with an open file confirms the handover too late", is_race=True)
 def test_move_to_the_standby_does_not_delay_writes_for_a_lease(cell, start_mount):
     name = create_volume_with_standby(cell, "file-0", "file-1")
     cell.write_file(f"{name}:/file", b"contents")
@@ -294,4 +304,6 @@ def test_move_to_the_standby_does_not_delay_writes_for_a_lease(cell, start_mount
         cell.run("volume", "move", name, "file-1")
         start_time = time.monotonic()
         cell.run("file", "mkdir", f"{name}:/directory")
-        assert time.monotonic() - start_time < 3
+        duration_s = time.monotonic() - start_time
+    with check_known_issue():
+        assert duration_s < 3

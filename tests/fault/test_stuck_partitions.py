@@ -11,7 +11,7 @@ import pytest
 
 from support.cell import BIN_DIRECTORY, wait_until
 from support.faulty_disk import FAULTY_SERVER, HEALTHY_SERVER, FaultyDisk
-from support.known_issues import mark_known_issue
+from support.known_issues import check_known_issue
 from support.volumes import show_volume, wait_for_standby
 
 MIB = 1 << 20
@@ -119,9 +119,13 @@ def test_backup_skips_a_former_primary_whose_disk_stays_stuck(disk, stuck_volume
         cell.run("backup", "run", "--volume", stuck_volume, "--repository", tmp_path / "repository")
 
 
-@mark_known_issue("the outcome of the stuck commit is unknown", is_race=True)
+@pytest.mark.known_issue("the outcome of the stuck commit is unknown", is_race=True)
 def test_snapshot_follows_the_failover_that_it_causes(disk, stuck_volume):
-    disk.cell.run("volume", "snapshot", stuck_volume, "named", "--timeout", 20)
+    result = disk.cell.run("volume", "snapshot", stuck_volume, "named", "--timeout", 20,
+                           status=None)
+    assert result.returncode in (0, 3), result.stderr
+    with check_known_issue():
+        assert result.returncode == 0, result.stderr
 
 
 def test_balance_omits_a_server_until_its_stuck_partition_is_retired(server):

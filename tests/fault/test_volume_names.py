@@ -8,7 +8,6 @@ import time
 import pytest
 
 from support.cell import wait_until
-from support.known_issues import check_known_issue
 from support.mount import expect_errno, run_program
 from support.node_firewall import NodeFirewall
 from support.volumes import wait_for_replicas
@@ -134,20 +133,15 @@ def test_name_leaves_a_volume_whose_server_is_dead(start_cell, start_mount):
     assert (root / "directory/marker").read_bytes() == b"new"
 
 
-@pytest.mark.known_issue("a lookup omits removed volumes, so it misses their new server",
-                         is_race=True)
 def test_removal_follows_a_failover(start_cell):
     cell = start_cell(file_servers=3, location_servers=1)
     name = cell.create_volume("--server", "file-1")
     cell.run("volume", "add-standby", name, "file-2")
     cell.pause_node("file-1")
     try:
-        removal = cell.run("volume", "remove", name, "--timeout", 25, status=None)
+        cell.run("volume", "remove", name, "--timeout", 25)
     finally:
         cell.resume_node("file-1")
-    assert removal.returncode in (0, 3), removal.stderr
-    with check_known_issue():
-        assert removal.returncode == 0, removal.stderr
 
 
 def test_release_does_not_go_back_across_a_restore_and_a_remount(start_cell, start_mount, tmp_path):

@@ -117,6 +117,15 @@ class Cell:
     def get_node_config_path(self, node):
         return self.directory / "nodes" / node / "node.toml"
 
+    def set_node_setting(self, node, section, key, value):
+        """Restarts the node with that line in its configuration."""
+        path = self.get_node_config_path(node)
+        lines = [line for line in path.read_text().splitlines() if not line.startswith(f"{key} =")]
+        lines.insert(lines.index(f"[{section}]") + 1, f"{key} = {json.dumps(value)}")
+        path.write_text("\n".join(lines) + "\n")
+        self.stop_supervisor(node)
+        self.start_node(node)
+
     def get_address(self, node, key="address"):
         """Returns the host and port of an address in the node's [node] section."""
         config = tomllib.loads(self.get_node_config_path(node).read_text())

@@ -158,7 +158,10 @@ void CommitShipper::finish_run(const ShipmentPtr& shipment, const pb::ShipCommit
 void CommitShipper::check_deadlines() {
   const TimePoint now = Clock::now();
   for (const auto& [shipment, deadline] : deadlines_) {
-    if (now >= deadline && !shipment->is_overdue.exchange(true)) on_change_(shipment->volume);
+    if (now < deadline || shipment->is_overdue.exchange(true)) continue;
+    log_warning("{} has not confirmed a commit of volume {} in {} ms", shipment->standby.name,
+                std::to_underlying(shipment->volume), to_milliseconds(kConfirmationTimeout));
+    on_change_(shipment->volume);
   }
   if (!deadlines_.empty())
     deadline_timer_.start_at(now + kDeadlineCheckInterval, [this] { check_deadlines(); });

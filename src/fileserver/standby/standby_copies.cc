@@ -67,8 +67,8 @@ Result<> check_space_for_rebuild(const ServedPartition& partition, uint64_t byte
                                  byte_count))
     return {};
   return make_error(ErrorCode::kNoSpace,
-                    "partition {} is too full for a standby of {} bytes: its users need the {} "
-                    "bytes that are available",
+                    "the disk of partition {} is too full for a standby: {} bytes are required, "
+                    "and its users need the {} that are available",
                     partition.get_directory().string(), byte_count, space.available_bytes);
 }
 

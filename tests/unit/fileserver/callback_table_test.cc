@@ -254,6 +254,16 @@ TEST(HoldTable, AHoldCountsFromTheStartOfTheService) {
   EXPECT_TRUE(holds.is_lock_holder_alive(kObject, {SessionId{2}}, end + 1s, start));
 }
 
+TEST(HoldTable, ALapseExtendsAHoldByItsDuration) {
+  HoldTable holds;
+  const TimePoint start{1h};
+  holds.hold_locks(kObject, {SessionId{1}}, start);
+  holds.extend_holds(kObject.volume, 2s, start + 12s);
+  EXPECT_TRUE(holds.is_lock_holder_alive(kObject, {SessionId{1}}, start + 21s, start));
+  EXPECT_FALSE(holds.is_lock_holder_alive(kObject, {SessionId{1}}, start + 22s, start));
+  EXPECT_TRUE(holds.is_lock_holder_alive(kObject, {SessionId{2}}, start + 31s, start));
+}
+
 TEST(HoldTable, OnlyARenewalRestartsAHoldDuringRepeatedMoves) {
   const SessionKey dead{SessionId{1}};
   const SessionKey live{SessionId{2}};
