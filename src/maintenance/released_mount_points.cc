@@ -39,7 +39,8 @@ class MountPointCopier {
     } else {
       CO_TRY(co_await read_subtree(top, nodes));
     }
-    CO_TRY(co_await merge_directory({{volume}, top.directory.inode}, "", nodes));
+    co_await merge_directory({{volume}, top.directory.inode}, "", nodes);
+    CO_TRY(status_);
     co_return added_count_;
   }
 
@@ -87,20 +88,20 @@ class MountPointCopier {
     co_return {};
   }
 
-  // Continues after a failure, so that one taken name costs no other mount point.
-  Task<Result<>> merge_directory(InodeAddress directory, std::string path,
-                                 const std::vector<ReleasedNode>& nodes) {
-    Result<> result;
-    const auto merge_child = [&](size_t index) -> Task<> {
-      const Result<> merged =
-          co_await merge_node(directory, path + "/" + nodes[index].entry.name, nodes[index]);
-      if (result) result = merged;
-    };
+  Task<> merge_directory(InodeAddress directory, std::string path,
+                         const std::vector<ReleasedNode>& nodes) {
     // Concurrency at every level would multiply with the depth.
     const bool has_directory =
         std::ranges::any_of(nodes, &TreeEntry::is_directory, &ReleasedNode::entry);
-    co_await run_concurrently(nodes.size(), has_directory ? 1 : kConcurrency, merge_child);
-    co_return result;
+    co_await run_concurrently(nodes.size(), has_directory ? 1 : kConcurrency, [&](size_t index) {
+      return merge_child(directory, path + "/" + nodes[index].entry.name, nodes[index]);
+    });
+  }
+
+  // Only records a failure, so that one taken name costs no other mount point.
+  Task<> merge_child(InodeAddress directory, std::string path, const ReleasedNode& node) {
+    const Result<> merged = co_await merge_node(directory, path, node);
+    if (!merged && status_) status_ = add_context(merged.error(), path);
   }
 
   Task<Result<>> merge_node(InodeAddress directory, std::string path, const ReleasedNode& node) {
@@ -108,12 +109,14 @@ class MountPointCopier {
     const pb::Attributes& released = node.entry.get_attributes();
     const auto existing = co_await client::get_entry_status(client_, address, {});
     if (!existing && existing.error().code != ErrorCode::kNotFound)
-      co_return add_context(existing.error(), path);
+      co_return std::unexpected(existing.error());
     if (existing) {
       if (existing->attributes.type() != released.type())
-        co_return make_error(ErrorCode::kExists, "{} is another kind of file in the release", path);
-      if (node.entry.is_directory())
-        co_return co_await merge_directory(get_address(*existing), path, node.children);
+        co_return make_error(ErrorCode::kExists, "the release has another kind of file there");
+      if (node.entry.is_directory()) {
+        co_await merge_directory(get_address(*existing), path, node.children);
+        co_return {};
+      }
       if (existing->attributes.target() == released.target()) co_return {};
       CO_TRY(co_await client::remove_entry(client_, address, released.type(), {},
                                            {.inode = existing->get_inode()}));
@@ -122,13 +125,13 @@ class MountPointCopier {
     append_entries(node, entries);
     added_count_ += std::ranges::count(entries, false, &TreeEntry::is_directory);
     client::TreeBuilder builder(client_, std::move(entries), address, {});
-    const Result<> created = co_await builder.create_entries();
-    co_return created ? created : add_context(created.error(), path);
+    co_return co_await builder.create_entries();
   }
 
   client::Client& client_;
   client::View release_;
   uint64_t added_count_ = 0;
+  Result<> status_;  // The first failure.
 };
 
 }  // namespace

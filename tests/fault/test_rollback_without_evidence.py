@@ -13,6 +13,9 @@ from support.cell import wait_until
 from support.identity import create_user
 from support.volumes import replace_disk, show_volume, wait_for_state
 
+ROLLED_BACK_NODES = ["location-0", "location-1"]
+OUTDATED_NODES = ["location-2", "location-3"]
+
 
 def remove_position_files(cell, node):
     for path in (cell.directory / "nodes" / node / "run").glob("*position*"):
@@ -62,25 +65,29 @@ def test_mount_exposes_the_rollback_of_a_write_that_no_member_knows(start_cell, 
     wait_for_state(cell, name, "offline")
 
 
+def start_cell_with_outdated_members(start_cell, directory):
+    """Returns the cell, and a volume that follows the saved disks of ROLLED_BACK_NODES."""
+    cell = start_cell(location_servers=5)
+    for node in ROLLED_BACK_NODES:
+        copy_disk(cell, node, directory / node)
+    for node in OUTDATED_NODES:
+        cell.kill_node(node)
+    cell.wait_for_sync_site()
+    return cell, cell.create_volume()
+
+
 @pytest.mark.parametrize("restarts_file_server", [False, True])
 def test_two_rolled_back_location_members_lose_no_change(start_cell, tmp_path,
                                                          restarts_file_server):
-    cell = start_cell(location_servers=5)
-    rolled_back_nodes, outdated_nodes = ["location-0", "location-1"], ["location-2", "location-3"]
-    for node in rolled_back_nodes:
-        copy_disk(cell, node, tmp_path / node)
-    for node in outdated_nodes:
-        cell.kill_node(node)
-    cell.wait_for_sync_site()
-    name = cell.create_volume()
+    cell, name = start_cell_with_outdated_members(start_cell, tmp_path)
     cell.kill_node("location-4")
-    for node in rolled_back_nodes:
+    for node in ROLLED_BACK_NODES:
         replace_disk(cell, node, tmp_path / node)
         remove_position_files(cell, node)
     if restarts_file_server:
         cell.kill_node("file-0")
         cell.run("cluster", "start", cell.directory, "file-0", "--timeout", 1, status=None)
-    for node in rolled_back_nodes + outdated_nodes:
+    for node in ROLLED_BACK_NODES + OUTDATED_NODES:
         cell.start_node(node)
     cell.run("volume", "create", "later", "--timeout", 10, status=None)
     cell.start_node("location-4")
@@ -294,21 +301,14 @@ def test_undelete_outlasts_a_rollback_and_the_purge_time_while_its_server_is_dow
 
 
 def test_outdated_members_hide_no_change_of_two_rolled_back_ones(start_cell, tmp_path):
-    cell = start_cell(location_servers=5)
-    rolled_back_nodes, outdated_nodes = ["location-0", "location-1"], ["location-2", "location-3"]
-    for node in rolled_back_nodes:
-        copy_disk(cell, node, tmp_path / node)
-    for node in outdated_nodes:
-        cell.kill_node(node)
-    cell.wait_for_sync_site()
-    name = cell.create_volume()
+    cell, name = start_cell_with_outdated_members(start_cell, tmp_path)
     cell.write_file(f"{name}:/file", b"contents")
     for node in ("file-0", "location-4"):
         cell.kill_node(node)
-    roll_back_members(cell, tmp_path, rolled_back_nodes)
+    roll_back_members(cell, tmp_path, ROLLED_BACK_NODES)
     for node in cell.get_nodes():
         stop_supervisor_without_evidence(cell, node)
-    for node in outdated_nodes + rolled_back_nodes:
+    for node in OUTDATED_NODES + ROLLED_BACK_NODES:
         cell.start_node(node)
     wait_until(lambda: cell.run("user", "create", *(f"u{uuid.uuid4().hex[:8]}" for _ in range(10)),
                                 status=None).returncode == 0)

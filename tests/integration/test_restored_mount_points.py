@@ -96,7 +96,7 @@ def test_restore_reports_a_taken_name_and_adds_the_other_mount_points(cell, tmp_
     cell.write_file("other:/courses", b"a regular file")
     cell.run("volume", "dump", "other", "--output", tmp_path / "other.dump")
     result = cell.run("volume", "restore", "tree", "--input", tmp_path / "other.dump", status=3)
-    assert b"/courses is another kind of file" in result.stderr
+    assert b"/courses: the release has another kind" in result.stderr
     cell.run("mountpoint", "show", "tree:/users/new")
 
 

@@ -87,6 +87,17 @@ def back_up_unreleased_change(cell, repository):
     return name
 
 
+def start_cell_with_rebuilt_volume(start_cell, repository, file_server_count):
+    """Returns the cell, and a volume whose release is left only on file-1."""
+    cell = start_cell(file_servers=file_server_count, location_servers=1)
+    name = back_up_unreleased_change(cell, repository)
+    replace_disk(cell, "file-0")
+    cell.get_data_directory("file-0").mkdir()
+    cell.start(file_servers=file_server_count, location_servers=1)
+    cell.run("backup", "restore-server", "file-0", "--repository", repository)
+    return cell, name
+
+
 def test_release_outlasts_a_restore_and_the_loss_of_its_copy(start_cell, tmp_path):
     cell = start_cell(file_servers=2, location_servers=1)
     name = back_up_unreleased_change(cell, tmp_path)
@@ -100,12 +111,7 @@ def test_release_outlasts_a_restore_and_the_loss_of_its_copy(start_cell, tmp_pat
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_release_outlasts_the_loss_of_its_source_and_then_of_the_database(start_cell, tmp_path,
                                                                           is_restarted):
-    cell = start_cell(file_servers=2, location_servers=1)
-    name = back_up_unreleased_change(cell, tmp_path)
-    replace_disk(cell, "file-0")
-    cell.get_data_directory("file-0").mkdir()
-    cell.start(file_servers=2, location_servers=1)
-    cell.run("backup", "restore-server", "file-0", "--repository", tmp_path)
+    cell, name = start_cell_with_rebuilt_volume(start_cell, tmp_path, file_server_count=2)
     cell.run("backup", "run", "--repository", tmp_path)
     lose_database(cell)
     for node in ("file-0", "file-1") if is_restarted else ():
@@ -120,12 +126,7 @@ def test_release_outlasts_the_loss_of_its_source_and_then_of_the_database(start_
 
 
 def test_release_of_a_rebuilt_volume_outlasts_the_database_on_a_new_copy(start_cell, tmp_path):
-    cell = start_cell(file_servers=3, location_servers=1)
-    name = back_up_unreleased_change(cell, tmp_path)
-    replace_disk(cell, "file-0")
-    cell.get_data_directory("file-0").mkdir()
-    cell.start(file_servers=3, location_servers=1)
-    cell.run("backup", "restore-server", "file-0", "--repository", tmp_path)
+    cell, name = start_cell_with_rebuilt_volume(start_cell, tmp_path, file_server_count=3)
     cell.run("volume", "add-replica", name, "file-2")
     wait_for_replicas(cell, name)
     cell.run("volume", "remove-replica", name, "file-1")
@@ -136,12 +137,7 @@ def test_release_of_a_rebuilt_volume_outlasts_the_database_on_a_new_copy(start_c
 
 
 def test_restore_cell_waits_for_a_registered_server_that_is_silent(start_cell, tmp_path):
-    cell = start_cell(file_servers=2, location_servers=1)
-    name = back_up_unreleased_change(cell, tmp_path)
-    replace_disk(cell, "file-0")
-    cell.get_data_directory("file-0").mkdir()
-    cell.start(file_servers=2, location_servers=1)
-    cell.run("backup", "restore-server", "file-0", "--repository", tmp_path)
+    cell, name = start_cell_with_rebuilt_volume(start_cell, tmp_path, file_server_count=2)
     lose_database(cell)
     wait_until(lambda: len(cell.run_json("partition", "list")) == 2)
     cell.kill_node("file-1")
