@@ -7,13 +7,10 @@ cd "$(dirname "$0")/.."
 
 preset=${1:?expected asan or tsan}
 shift
-# Time limits, and the rates that saturate exactly one server, assume the speed of a release build.
-(($#)) || set -- 'tests/fault/test_campaign.py::test_scenario_has_no_violation[mixed]' \
-  tests/integration -m 'not time_limit' --ignore tests/integration/test_load_placement.py
 scripts/install_packages.sh build test
 scripts/build.sh "$preset" fault_campaign cellfs-call-methods pam_cellfs
 [[ $preset != asan ]] || scripts/build.sh asan parser_fuzzer
-[[ $1 != --build-only ]] || exit 0
+[[ ${1-} != --build-only ]] || exit 0
 status=0
 if [[ $preset == asan ]]; then
   ctest --test-dir build/asan --parallel "$(nproc)" --output-on-failure -R '^fuzz_' || status=$?
@@ -30,6 +27,14 @@ export LSAN_OPTIONS=suppressions=$report_directory/suppressions:print_suppressio
 export UBSAN_OPTIONS=$ASAN_OPTIONS:print_stacktrace=1
 export TSAN_OPTIONS=$ASAN_OPTIONS:exitcode=0:suppressions=$PWD/tests/tsan_suppressions.txt
 
-CELLFS_BIN_DIRECTORY=$PWD/build/$preset/bin scripts/run_pytest.sh "$(nproc)" 8 "$@" || status=$?
+export CELLFS_BIN_DIRECTORY=$PWD/build/$preset/bin
+if (($# == 0)); then
+  # The round's load is open loop, so it must not compete with other tests.
+  scripts/run_pytest.sh 1 8 'tests/fault/test_campaign.py::test_scenario_has_no_violation[mixed]' ||
+    status=$?
+  # Time limits, and the rates that saturate exactly one server, assume the speed of a release build.
+  set -- tests/integration -m 'not time_limit' --ignore tests/integration/test_load_placement.py
+fi
+scripts/run_pytest.sh "$(nproc)" 8 "$@" || status=$?
 awk -f tests/sanitizer_reports.awk "$report_directory"/* || status=1
 exit "$status"
