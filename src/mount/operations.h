@@ -46,11 +46,13 @@ Task<Result<>> handle_readdirplus(Request& request, uint64_t handle_id, uint64_t
                                   size_t max_bytes);
 Task<Result<>> handle_releasedir(Request& request, uint64_t handle_id);
 
-// file_operations.cc
+// file_operations.cc, read_operations.cc and write_operations.cc
 Task<Result<>> handle_open(Request& request, fuse_file_info info);
 Task<Result<>> handle_read(Request& request, fuse_file_info info, uint64_t offset, size_t length);
 Task<Result<>> handle_write(Request& request, fuse_file_info info, uint64_t offset,
                             std::string data);
+Task<Result<>> handle_copy_file_range(Request& request, uint64_t source_id, uint64_t source_offset,
+                                      uint64_t handle_id, uint64_t offset, size_t length);
 Task<Result<>> handle_flush(Request& request, fuse_file_info info);
 Task<Result<>> handle_fsync(Request& request, uint64_t handle_id);
 Task<Result<>> handle_release(Request& request, uint64_t handle_id);

@@ -247,6 +247,7 @@ Result<> execute_call(ReadContext& context, const pb::GetVolumeInfo::Request& re
                                                        : context.has_volume_callback());
   reply.set_has_other_name(!request.expected_name().empty() &&
                            request.expected_name() != context.view.copy->name);
+  reply.set_server_time_ns(get_wall_time_ns());
   reply.set_latest_release(context.view.copy->latest_release);
   if (request.base_release() != 0 && request.base_release() < context.view.release) {
     pb::ListChanges::Request changes;

@@ -15,40 +15,21 @@ void apply_write(std::string& file, const pb::WriteFile::Request& write) {
   file.replace(offset, write.data().size(), write.data());
 }
 
-TEST(WriteQueue, KeepsThePartsOfAWriteInOneCallThatAnEarlierSealCovers) {
+TEST(WriteQueue, GivesAMergedCallTheTimeOfItsLastWrite) {
   WriteQueue queue;
-  queue.add_write(0, std::string(kMaxIoBytes - 2, 'a'));
-  queue.add_write(kMaxIoBytes - 2, "b", {.next_part = WriteMode::NextPart::kPossible});
-  const uint64_t sequence = queue.seal_writes();
-  EXPECT_FALSE(queue.take_next_call());
-  queue.add_write(kMaxIoBytes - 1, "cd");
-  const WriteQueue::Call first = queue.take_next_call().value();
-  EXPECT_EQ(first.request->data().size(), kMaxIoBytes - 2);
-  queue.finish_call(first.sequence);
-  EXPECT_FALSE(queue.is_finished_through(sequence));
-  const WriteQueue::Call second = queue.take_next_call().value();
-  EXPECT_EQ(second.request->offset(), kMaxIoBytes - 2);
-  EXPECT_EQ(second.request->data(), "bcd");
-}
-
-TEST(WriteQueue, SendsEarlierAppendsOnceThePartialOneIsTaken) {
-  WriteQueue queue;
-  queue.add_write(std::nullopt, "ab", {.next_part = WriteMode::NextPart::kPossible});
-  queue.add_write(std::nullopt, "cd", {.next_part = WriteMode::NextPart::kCertain});
+  queue.add_write(0, "ab", {}, 100);
+  queue.add_write(2, "cd", {}, 200);
   queue.seal_writes();
-  EXPECT_FALSE(queue.take_partial_write(5));
-  EXPECT_FALSE(queue.take_next_call());
-  EXPECT_EQ(queue.take_partial_write(2), "cd");
-  EXPECT_EQ(queue.get_byte_count(), 2);
-  EXPECT_EQ(queue.take_next_call().value().request->data(), "ab");
+  EXPECT_EQ(queue.take_next_call().value().request->call_time_ns(), 200);
 }
 
-TEST(WriteQueue, IsEmptyOnceItsOnlyPartIsTaken) {
+TEST(WriteQueue, ForbidsAnOverwriteOnlyForTheWriteThatAsks) {
   WriteQueue queue;
-  queue.add_write(std::nullopt, "ab", {.next_part = WriteMode::NextPart::kCertain});
-  EXPECT_EQ(queue.take_partial_write(2), "ab");
-  EXPECT_TRUE(queue.is_empty());
-  EXPECT_FALSE(queue.has_partial_write());
+  queue.add_write(0, "ab");
+  queue.add_write(2, "cd", {.forbids_overwrite = true});
+  queue.seal_writes();
+  EXPECT_FALSE(queue.take_next_call().value().request->forbids_overwrite());
+  EXPECT_TRUE(queue.take_next_call().value().request->forbids_overwrite());
 }
 
 TEST(WriteQueue, MergesConsecutiveWritesAndAttributeChanges) {

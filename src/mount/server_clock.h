@@ -1,0 +1,35 @@
+// The servers' wall clock as the mount estimates it, for the times of calls that reach a server
+// later. No I/O. See journal/write-times.md.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "base/clock.h"
+
+namespace cellfs::mount {
+
+// It follows the local wall clock, and leaves it only as far as a reply proves it wrong. So the
+// varying delays of replies do not reorder the times of consecutive calls.
+class ServerClock {
+ public:
+  // A server has read `server_time_ns` between `send_time` and `receive_time`.
+  void observe_reply(int64_t server_time_ns, TimePoint send_time, TimePoint receive_time) {
+    const Duration time(server_time_ns);
+    offset_ = std::clamp(get_offset(), time - receive_time.time_since_epoch(),
+                         time - send_time.time_since_epoch());
+  }
+
+  int64_t get_time_ns(TimePoint now) const {
+    return (now.time_since_epoch() + get_offset()).count();
+  }
+
+ private:
+  Duration get_offset() const {
+    return offset_ ? *offset_ : Duration(get_wall_time_ns()) - Clock::now().time_since_epoch();
+  }
+
+  std::optional<Duration> offset_;  // From Clock, which does not jump.
+};
+
+}  // namespace cellfs::mount
