@@ -5,7 +5,6 @@ import errno
 import fcntl
 import json
 import os
-import re
 import signal
 import subprocess
 import sys
@@ -17,8 +16,8 @@ from pathlib import Path
 import pytest
 
 from support.cell import BIN_DIRECTORY, stop_process, wait_until
-from support.known_issues import mark_known_issue
-from support.mount import expect_errno, run_program, start_blocked_call
+from support.known_issues import check_known_issue
+from support.mount import KERNEL_VERSION, expect_errno, run_program, start_blocked_call
 from support.outages import start_outage_after_quota_check
 
 # Exits with the errno of its statement, which it runs after a line of input.
@@ -209,13 +208,11 @@ def test_synchronous_append_behind_a_queued_write_is_not_stored_after_its_error(
     assert (caller.returncode, (path / "log").read_bytes()) == (0, b"old-first")
 
 
-@mark_known_issue("an append through the page cache has succeeded before its FSYNC arrives",
-                  is_race=True)
-def test_cached_synchronous_append_is_not_stored_after_its_error(interrupt_call):
+def test_synchronous_append_after_fcntl_is_not_stored_after_its_error(interrupt_call):
     interrupt, path = interrupt_call
-    setup = ("import ctypes, fcntl; cached = os.open('log', os.O_RDWR | os.O_SYNC);"
-             "fcntl.fcntl(cached, fcntl.F_SETFL, os.O_APPEND); os.read(cached, 3)")
-    statement = ("print(ctypes.CDLL(None).write(cached, b'+', 1), flush=True);"
+    setup = ("import ctypes, fcntl; file = os.open('log', os.O_RDWR | os.O_SYNC);"
+             "fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND); os.read(file, 3)")
+    statement = ("print(ctypes.CDLL(None).write(file, b'+', 1), flush=True);"
                  "os.write(log, b'next')")
     with interrupt(statement, signal.SIGHUP, setup) as caller:
         byte_count = max(int(caller.stdout.readline()), 0)
@@ -242,7 +239,6 @@ def test_large_synchronous_append_is_not_stored_after_its_error(interrupt_call, 
     check_large_synchronous_append(interrupt_call, byte_count, 1)
 
 
-@mark_known_issue("the parts stay whole, and the kernel reports the first as written", is_race=True)
 def test_synchronous_append_of_two_parts_is_not_stored_after_its_error(interrupt_call):
     check_large_synchronous_append(interrupt_call, 1, 300)
 
@@ -447,7 +443,7 @@ def test_conflict_of_a_killed_program_fails_only_its_descriptor(abandon_write, f
     assert remote_path.read_bytes() == path.read_bytes() == expected
 
 
-@pytest.mark.skipif(tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 18),
+@pytest.mark.skipif(KERNEL_VERSION < (6, 18),
                     reason="the killed program's close would wait for chmod's inode lock")
 def test_conflict_of_a_killed_program_keeps_the_chmod_of_another(abandon_write):
     abandon, path, remote_path = abandon_write
@@ -471,7 +467,7 @@ def test_writes_of_a_killed_program_reach_an_unchanged_file(kill_writer):
     assert not (mount.cache_directory / "failed-writes").exists()
 
 
-@mark_known_issue("the reset of the connection arrives behind the append", is_race=True)
+@pytest.mark.known_issue("the reset of the connection arrives behind the append", is_race=True)
 def test_synchronous_append_that_the_network_delays_is_not_stored_after_its_error(
         client_network, start_cell, start_mount):
     cell = start_cell(location_servers=1)
@@ -495,7 +491,8 @@ def test_synchronous_append_that_the_network_delays_is_not_stored_after_its_erro
     run_program(*enter_command, "tc", "qdisc", "delete", "dev", "eth0", "root")
     cell.write_file(f"{volume}:/barrier", b"")
     is_stored = cell.read_file(f"{volume}:/log") != b"old-"
-    assert is_stored == (caller.returncode == 0)
+    with check_known_issue():
+        assert is_stored == (caller.returncode == 0)
 
 
 def test_blocked_termination_signal_does_not_end_a_call(start_cell, start_mount):

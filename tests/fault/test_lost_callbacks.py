@@ -12,9 +12,9 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from support.cell import wait_until
-from support.mount import expect_errno, read_with_sendfile, run_program
+from support.mount import (count_cached_pages, expect_errno, is_splice_cached, read_with_sendfile,
+                           requires_shared_mappings, run_program, wait_for_lease_end)
 
-MAX_FILE_BYTES = 1 << 50
 LARGE_FILE_BYTES = 16 << 20
 
 
@@ -29,11 +29,7 @@ def create_volume_with_file(cell, contents):
     return volume
 
 
-def wait_for_revocation(file):
-    path = f"/proc/{os.getpid()}/fd/{file.fileno()}"
-    wait_until(lambda: int(run_program("stat", "-Lc%s", "--cached=always", path)) > MAX_FILE_BYTES)
-
-
+@requires_shared_mappings
 def test_open_file_is_current_throughout_a_move(cell, start_mount):
     volume = create_volume_with_file(cell, bytes(8))
     first, second = (start_mount(cell, volume).path / "file" for _ in range(2))
@@ -57,19 +53,21 @@ def test_open_file_is_current_throughout_a_move(cell, start_mount):
 
 @pytest.mark.parametrize("absence", ["partition", "freeze"])
 def test_absent_mount_gives_no_false_end_of_file(client_network, start_cell, start_mount, absence):
+    """A sendfile through the page cache ends at the kernel's size without a request."""
     cell = start_cell(file_servers=2, location_servers=1)
     volume = create_volume_with_file(cell, b"old")
     with client_network.enter_client_machine():
         absent = start_mount(cell, volume)
     other = start_mount(cell, volume)
+    functions = [os.pread] if is_splice_cached(absent.path) else [os.pread, read_with_sendfile]
     with ThreadPoolExecutor() as executor, open(absent.path / "file", "rb") as file:
         assert file.read() == b"old"
         with client_network.drop_packets() if absence == "partition" else absent.freeze():
             (other.path / "file").write_bytes(b"oldnew")
-            wait_for_revocation(file)  # A loaded machine can delay it.
-            read = executor.submit(read_with_sendfile, file.fileno(), 10, 3)
-            assert not wait([read], timeout=1).done
-        assert read.result() == b"new"
+            reads = [executor.submit(function, file.fileno(), 10, 3) for function in functions]
+            assert not wait(reads, timeout=1).done
+        assert {read.result() for read in reads} == {b"new"}
+        wait_until(lambda: read_with_sendfile(file.fileno(), 10, 3) == b"new")
         assert os.lseek(file.fileno(), 0, os.SEEK_END) == 6
 
 
@@ -94,6 +92,7 @@ def test_sendfile_loop_with_o_append_passes_the_old_end(client_network, start_ce
         assert read.result() == b"oldnew"
 
 
+@requires_shared_mappings
 def test_dirty_page_is_revoked_and_kept_in_an_outage(cell, start_mount):
     volume = create_volume_with_file(cell, b"old")
     path = start_mount(cell, volume).path / "file"
@@ -104,9 +103,10 @@ def test_dirty_page_is_revoked_and_kept_in_an_outage(cell, start_mount):
           subprocess.Popen([sys.executable, "-c", script, path], stdin=subprocess.PIPE,
                            stdout=subprocess.PIPE) as writer):
         writer.stdout.read(1)
+        assert count_cached_pages(reader.fileno()) == 1
         cell.pause_node("file-1")
         try:
-            wait_for_revocation(reader)
+            wait_until(lambda: count_cached_pages(reader.fileno()) == 0)
         finally:
             cell.resume_node("file-1")
     assert writer.returncode == 0 and cell.read_file(f"{volume}:/file") == b"new"
@@ -129,7 +129,7 @@ def test_reads_of_a_dead_server_block_no_other_volume_and_no_kill(cell, start_mo
         reads = [executor.submit(read_with_sendfile, file.fileno(), 1, LARGE_FILE_BYTES // 2)
                  for file in files]
         try:
-            wait_for_revocation(files[-1])
+            wait_for_lease_end()
             assert read_with_sendfile(healthy.fileno(), 3, 0) == b"old"
             (other.path / "healthy/file").write_bytes(b"new")
             assert read_with_sendfile(healthy.fileno(), 3, 0) == b"new"

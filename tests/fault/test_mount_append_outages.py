@@ -3,7 +3,6 @@
 import contextlib
 import errno
 import os
-import platform
 import signal
 import subprocess
 import sys
@@ -14,10 +13,8 @@ from pathlib import Path
 import pytest
 
 from support.cell import wait_until
-from support.mount import LIBC, expect_errno, get_kernel_size, read_with_sendfile, run_program
-
-MAX_FILE_BYTES = 1 << 50
-SYS_REMOVEXATTR, SYS_FUTEX = (197, 202) if platform.machine() == "x86_64" else (14, 98)
+from support.mount import (LIBC, expect_errno, read_with_sendfile, run_program, start_blocked_call,
+                           wait_for_lease_end)
 
 
 @pytest.fixture(scope="module")
@@ -42,19 +39,12 @@ def pause_server(cell):
         cell.resume_node("file-0")
 
 
-def wait_for_revocation(file):
-    wait_until(lambda: get_kernel_size(file.fileno()) > MAX_FILE_BYTES, description="a revocation")
-
-
 def wait_for_state(process_id, state):
     wait_until(lambda: Path(f"/proc/{process_id}/stat").read_text().split()[2] == state)
 
 
-def is_path_cached(mount):
-    """A background thread looks up the path through which the watchdog takes the inode's lock."""
-    return any((task / "comm").read_text() == "inode-locks\n"
-               and (task / "syscall").read_text().startswith(f"{SYS_FUTEX} ")
-               for task in Path(f"/proc/{mount.process.pid}/task").iterdir())
+def wait_for_request(process):
+    wait_until(lambda: Path(f"/proc/{process.pid}/wchan").read_text() == "request_wait_answer")
 
 
 def append_and_tell(file, data):
@@ -64,7 +54,7 @@ def append_and_tell(file, data):
 
 
 @pytest.mark.parametrize("absence", ["partition", "partition_of_shared_mount", "freeze"])
-def test_sendfile_and_appends_see_a_remote_append(client_network, start_cell, start_mount, absence):
+def test_reads_and_appends_see_a_remote_append(client_network, start_cell, start_mount, absence):
     cell = start_cell(location_servers=1)
     volume = cell.create_volume()
     cell.write_file(f"{volume}:/file", b"old")
@@ -75,16 +65,16 @@ def test_sendfile_and_appends_see_a_remote_append(client_network, start_cell, st
           open(mount.path / "file", "ab", 0) as writer):
         writer.write(b" first")
         os.fsync(writer)
-        wait_until(lambda: is_path_cached(mount))
         with mount.freeze() if absence == "freeze" else client_network.drop_packets():
             with open(other.path / "file", "ab") as remote_writer:
                 remote_writer.write(b" remote")
-            wait_for_revocation(reader)
-            read = executor.submit(read_with_sendfile, reader.fileno(), 7, len(b"old first"))
+            read = executor.submit(os.pread, reader.fileno(), 7, len(b"old first"))
             append = executor.submit(append_and_tell, writer, b" last")
             assert not wait([read, append], timeout=0.5).done
         assert read.result() == b" remote"
-        assert append.result() == len(b"old first remote last")
+        # The position ignores an append of another machine that the kernel had not heard of.
+        assert append.result() == len(b"old first last")
+        assert read_with_sendfile(reader.fileno(), 100, 0) == b"old first remote last"
     assert cell.read_file(f"{volume}:/file") == b"old first remote last"
 
 
@@ -98,10 +88,10 @@ def test_waiting_append_can_be_interrupted(cell, volume, start_mount, signal_num
         wait_until(lambda: os.fstat(file.fileno()).st_size == len(b"old first"))
         os.fsync(file)
         with pause_server(cell):
-            wait_for_revocation(file)
+            wait_for_lease_end()
             subprocess.run(["true"], check=True)  # It closes its copy of the descriptor.
             writer.stdin.write(b" interrupted")
-            wait_for_state(writer.pid, "D")
+            wait_for_request(writer)
             writer.send_signal(signal_number)
             assert writer.wait(timeout=60) == -signal_number
         assert append_and_tell(file, b" last") == len(b"old first last")
@@ -121,17 +111,17 @@ def test_waiting_append_of_another_mount_does_not_delay_a_signal(cell, volume, s
         for file in files:
             os.fsync(file)
         with pause_server(cell):
-            for file, writer in zip(files, writers):
-                wait_for_revocation(file)
+            wait_for_lease_end()
+            for writer in writers:
                 writer.stdin.write(b"+")
-                wait_for_state(writer.pid, "D")
+                wait_for_request(writer)
             writers[0].kill()
             assert writers[0].wait(timeout=60) == -signal.SIGKILL
     assert cell.read_file(f"{volume}:/file") == b"old--+"
 
 
 def test_concurrent_appends_outlast_an_outage(cell, volume, start_mount):
-    """One of them holds the inode's lock when the size is revoked, and the others wait for it."""
+    """One of them waits for the server with the inode's lock, and the others wait for that lock."""
     def append_until_stopped(file):
         positions = []
         while not is_stopped.wait(0.01):
@@ -144,7 +134,7 @@ def test_concurrent_appends_outlast_an_outage(cell, volume, start_mount):
         writers = [executor.submit(append_until_stopped, file) for file in files]
         try:
             with pause_server(cell):
-                wait_for_revocation(files[0])
+                wait_for_lease_end()
         finally:
             is_stopped.set()
         positions = sorted(position for writer in writers for position in writer.result())
@@ -155,10 +145,9 @@ def test_waiting_append_ends_after_the_outage_timeout(cell, volume, start_mount)
     mount = start_mount(cell, volume, "--outage-timeout", 3)
     with open(mount.path / "file", "a+b", 0) as file:
         with pause_server(cell):
-            wait_for_revocation(file)
+            wait_for_lease_end()
             with expect_errno(errno.ETIMEDOUT):
                 file.write(b" refused")
-        wait_until(lambda: get_kernel_size(file.fileno()) == len(b"old"))
         assert append_and_tell(file, b" new") == len(b"old new")
     assert cell.read_file(f"{volume}:/file") == b"old new"
 
@@ -167,39 +156,29 @@ def test_first_append_of_a_plain_descriptor_gets_the_true_position(cell, volume,
     mount = start_mount(cell, volume)
     with ThreadPoolExecutor() as executor, open(mount.path / "file", "r+b", 0) as file:
         with pause_server(cell):
-            wait_for_revocation(file)
+            wait_for_lease_end()
             append = executor.submit(os.pwritev, file.fileno(), [b" new"], -1, os.RWF_APPEND)
             assert not wait([append], timeout=0.5).done
         assert append.result() == 4 and file.tell() == len(b"old new")
     assert cell.read_file(f"{volume}:/file") == b"old new"
 
 
-def test_daemon_releases_the_lock_before_a_suspend(start_cell, start_mount, tmp_path):
-    """The kernel cannot freeze a thread that waits for a FUSE reply."""
-    def is_holding_lock():
-        return any(path.read_text().startswith(f"{SYS_REMOVEXATTR} ")
-                   for path in Path(f"/proc/{mount.process.pid}/task").glob("*/syscall"))
-
-    cell, marker = start_cell(location_servers=1), tmp_path / "marker"
-    with cell.config_path.open("a") as config:
-        config.write(f'\n[mount]\nsuspend_marker = "{marker}"\n')
-    mount = start_mount(cell)
-    with open(mount.path / "file", "a+b", 0) as file, pause_server(cell):
-        wait_for_revocation(file)
-        wait_until(is_holding_lock)
-        marker.touch()
-        wait_until(lambda: not is_holding_lock())
-        marker.unlink()
-        wait_until(is_holding_lock)
+def test_daemon_makes_no_request_of_its_own_in_an_outage(cell, volume, start_mount):
+    """The kernel cannot freeze a thread that waits for a FUSE reply, so a suspend would fail."""
+    mount = start_mount(cell, volume)
+    with open(mount.path / "file", "a+b", 0), pause_server(cell):
+        wait_for_lease_end()
+        assert "request_wait_answer" not in [
+            path.read_text() for path in Path(f"/proc/{mount.process.pid}/task").glob("*/wchan")]
 
 
-def test_daemon_that_holds_the_lock_exits_with_its_watchdog(cell, volume, start_mount):
+def test_daemon_with_a_waiting_append_exits_with_its_watchdog(cell, volume, start_mount):
     mount = start_mount(cell, volume)
     daemon_id = mount.process.pid
     watchdog_id = int(run_program("pgrep", "--parent", daemon_id))
     with expect_errno(errno.ENOTCONN), open(mount.path / "file", "a+b", 0) as file:
-        with pause_server(cell):
-            wait_for_revocation(file)
+        with pause_server(cell), ThreadPoolExecutor() as executor:
+            start_blocked_call(executor, file.write, b"+")
             for process_id in (watchdog_id, daemon_id):
                 os.kill(process_id, signal.SIGKILL)
             assert mount.process.wait(timeout=60) == -signal.SIGKILL

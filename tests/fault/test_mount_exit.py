@@ -17,7 +17,8 @@ import pytest
 
 from support.cell import wait_until
 from support.known_issues import mark_known_issue
-from support.mount import expect_errno, read_with_sendfile, run_program, start_blocked_call
+from support.mount import (expect_errno, is_splice_cached, read_with_sendfile,
+                           requires_shared_mappings, run_program, start_blocked_call)
 
 # Dirties a page, and prints its first bytes after one line of input.
 MAPPER_SCRIPT = """
@@ -28,13 +29,15 @@ print(flush=True)
 sys.stdin.readline()
 print(mapping[:3])
 """
-# Reads or overwrites the file until a call fails.
+# Overwrites the file, or reads it through the page cache, until a call fails.
 LOOP_SCRIPT = """
-import os, sys
+import mmap, os, sys
 is_writer = sys.argv[2] == "write"
 descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_SYNC if is_writer else os.O_RDONLY)
+data = bytes(1 << 20) if is_writer else mmap.mmap(descriptor, 1 << 20, access=mmap.ACCESS_COPY)
+target = descriptor if is_writer else os.memfd_create("target")
 while True:
-    os.pwrite(descriptor, bytes(1 << 20), 0) if is_writer else os.pread(descriptor, 1 << 20, 0)
+    os.pwrite(target, data, 0)
 """
 
 
@@ -67,9 +70,12 @@ def test_ended_mount_fails_a_wait_for_a_lock(cell, volume, start_mount, lock):
         os.close(waiter)
 
 
+@requires_shared_mappings
 @pytest.mark.parametrize("method", ["terminate", "unmount", "kill"])
 def test_ended_mount_serves_no_pages(cell, volume, start_mount, method):
     mount = start_mount(cell, volume)
+    # A sendfile through the page cache ends at the kernel's size without a request.
+    offsets = [0] if is_splice_cached(mount.path) else [0, 3]
     descriptor = os.open(mount.path / "file", os.O_RDONLY)
     with subprocess.Popen([sys.executable, "-c", MAPPER_SCRIPT, mount.path / "file"],
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as mapper:
@@ -81,7 +87,7 @@ def test_ended_mount_serves_no_pages(cell, volume, start_mount, method):
                 assert cell.read_file(f"{volume}:/file") == b"mld"
             writer = start_mount(cell, volume)
             (writer.path / "file").write_bytes(b"longer")
-            for offset in (0, 3):
+            for offset in offsets:
                 with expect_errno(errno.ENOTCONN, errno.EIO):
                     read_with_sendfile(descriptor, 3, offset)
             assert mapper.communicate(b"\n")[0] == b""
@@ -106,6 +112,7 @@ def test_crash_during_a_blocked_invalidation_ends_waiting_reads(cell, volume, st
         mount.pause()
         return has_blocked_invalidation()
 
+    cell.write_file(f"{volume}:/file", bytes(1 << 20))
     mount, remote = start_mount(cell, volume), start_mount(cell, volume)
     resource.prlimit(mount.process.pid, resource.RLIMIT_CORE, (0, 0))
     writer, readers = start_loop(remote, "write"), [start_loop(mount, "read") for _ in range(6)]
@@ -124,6 +131,7 @@ def test_crash_during_a_blocked_invalidation_ends_waiting_reads(cell, volume, st
     assert (mount.path / "file").read_bytes() == bytes(1 << 20)
 
 
+@requires_shared_mappings
 def test_forced_unmount_with_a_short_timeout_keeps_dirty_pages(cell, volume, start_mount):
     mount = start_mount(cell, volume)
     with subprocess.Popen([sys.executable, "-c", MAPPER_SCRIPT, mount.path / "file"],

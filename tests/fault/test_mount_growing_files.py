@@ -10,8 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.known_issues import mark_known_issue
-from support.mount import GrowingFileReader, call_libc, get_kernel_size, read_with_sendfile
+from support.mount import call_libc, get_kernel_size, make_resized_file_reader, read_with_sendfile
 
 LOAD_DURATION_S = 5
 RECORD = b"y" * 100
@@ -45,6 +44,7 @@ def test_local_change_causes_no_zeros_and_no_wait_for_a_lease(start_cell, start_
     volume = cell.create_volume()
     cell.write_file(f"{volume}:/log", RECORD)
     local_path, remote_path = (start_mount(cell, volume).path / "log" for _ in range(2))
+    read_range = make_resized_file_reader(read_with_sendfile, local_path.parent)
     end_time = time.monotonic() + LOAD_DURATION_S
 
     def repeat_change(change, path):
@@ -55,9 +55,8 @@ def test_local_change_causes_no_zeros_and_no_wait_for_a_lease(start_cell, start_
     def follow_file():
         offset = 0
         with local_path.open("rb") as file:
-            reader = GrowingFileReader(read_with_sendfile, file.fileno())
             while time.monotonic() < end_time:
-                data = reader.read(16384, offset)
+                data = read_range(file.fileno(), 16384, offset)
                 assert set(data) == set(RECORD)
                 offset += len(data) - 1
 
@@ -69,10 +68,9 @@ def test_local_change_causes_no_zeros_and_no_wait_for_a_lease(start_cell, start_
         call.result()
 
 
-@mark_known_issue("the kernel reads the size after it has found the page", is_race=True)
 def test_descheduled_reader_gets_no_zeros(mount_pair):
     local_path, remote_path = (root / "log" for root in mount_pair)
-    command = [sys.executable, "-c", READER_SCRIPT, local_path, str(2 * LOAD_DURATION_S)]
+    command = [sys.executable, "-c", READER_SCRIPT, local_path, str(LOAD_DURATION_S)]
     with remote_path.open("wb", 0) as writer, contextlib.ExitStack() as stack:
         readers = [stack.enter_context(subprocess.Popen(command)) for _ in range(4)]
         while all(reader.poll() is None for reader in readers):
@@ -83,7 +81,6 @@ def test_descheduled_reader_gets_no_zeros(mount_pair):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
-@mark_known_issue("the daemon has no path through which it could set the kernel's size")
 def test_file_that_is_opened_after_a_lazy_unmount_grows(start_cell, start_mount):
     cell = start_cell(location_servers=1)
     volume = cell.create_volume()
@@ -121,13 +118,11 @@ def test_sendfile_reaches_the_size_from_fstat_during_local_appends(cell, start_m
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
-@mark_known_issue("fstat can report a size that the kernel has not stored", is_race=True)
 def test_sendfile_reaches_the_size_from_fstat_on_a_shared_mount(cell, start_mount):
     check_sendfile_after_fstat(start_mount(cell, cell.create_volume(), "--shared"))
 
 
-@mark_known_issue("the kernel caches such an append at its own end of the file", is_race=True)
-def test_sendfile_shows_a_cached_append_only_at_its_stored_offset(mount_pair):
+def test_sendfile_shows_an_append_only_at_its_stored_offset(mount_pair):
     local_path, remote_path = (root / "log" for root in mount_pair)
     local_path.write_bytes(b"start")
     with local_path.open("r+b", 0) as local_file, remote_path.open("ab", 0) as remote_file:

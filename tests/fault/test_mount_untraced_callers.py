@@ -1,6 +1,8 @@
 """Callers whose system calls the daemon may not read: it runs as nobody, and they run as root."""
 
+import errno
 import fcntl
+import mmap
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -8,13 +10,12 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.cell import wait_until
-from support.known_issues import mark_known_issue
-from support.mount import CHANGE_COUNT, follow_file, try_lock
+from support.mount import CHANGE_COUNT, LIBC, follow_file, start_blocked_call, try_lock
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
 
-# The kernel puts at most 256 buffers into one request.
-BUFFER_COUNT = 600
+# The kernel puts at most 256 pages into one request, and a buffer can cross a page boundary.
+BUFFER_COUNT = 128
 LINE_BYTES = 100
 
 
@@ -52,15 +53,57 @@ def test_racing_vectored_appends_stay_whole(paths, flags):
     check_racing_appends(paths, flags)
 
 
-@mark_known_issue("a part's reply waits for a size probe, and that for the read", is_race=True)
 def test_vectored_appends_beside_a_reader_stay_whole(paths):
     with follow_file(paths[0]):
         check_racing_appends(paths, 0)
 
 
-@mark_known_issue("each part may be the last, so it is stored before its reply", is_race=True)
 def test_racing_synchronous_vectored_appends_stay_whole(paths):
     check_racing_appends(paths, os.O_DSYNC)
+
+
+def test_racing_appends_with_a_hidden_flag_are_stored_or_refused(paths):
+    def append_records(path, records):
+        """Returns those that were acknowledged."""
+        stored_records = []
+        for record in records:
+            try:
+                with open(os.open(path, os.O_WRONLY), "wb") as file:
+                    os.pwritev(file.fileno(), [record], -1, os.RWF_APPEND)
+                stored_records.append(record)
+            except OSError as error:
+                assert error.errno == errno.EIO
+        return stored_records
+
+    records = [b"%09d\n" % index for index in range(CHANGE_COUNT)]
+    with ThreadPoolExecutor() as executor:
+        stored_records = sum(executor.map(append_records, paths, [records[::2], records[1::2]]), [])
+    assert stored_records
+    assert sorted(paths[0].read_bytes().splitlines(keepends=True)) == sorted(stored_records)
+
+
+def test_append_with_a_hidden_flag_and_a_former_size_overwrites_nothing(paths, start_mount, cell):
+    """The append reads the size, and then waits for its buffer in a frozen mount."""
+    source_mount = start_mount(cell, cell.create_volume())
+    (source_mount.path / "source").write_bytes(b"local")
+    with (open(source_mount.path / "source", "rb") as source, paths[0].open("r+b") as file,
+          mmap.mmap(source.fileno(), 0, access=mmap.ACCESS_COPY) as buffer,
+          ThreadPoolExecutor() as executor):
+        with source_mount.freeze():
+            append = start_blocked_call(executor, os.pwritev, file.fileno(), [buffer], -1,
+                                        os.RWF_APPEND, wait_channel="folio_wait")
+            with paths[1].open("ab") as remote_file:
+                remote_file.write(b"remote,")
+        assert append.result() == len(b"local")
+    assert paths[1].read_bytes() == b"remote,local"
+
+
+def test_overwrite_of_a_remote_extension_under_a_lock_is_not_interrupted(paths):
+    with paths[0].open("r+b") as file:
+        paths[1].write_bytes(b"remote")
+        fcntl.flock(file, fcntl.LOCK_EX)
+        assert LIBC.write(file.fileno(), b"R", 1) == 1  # os.write would repeat it after EINTR.
+    assert paths[1].read_bytes() == b"Remote"
 
 
 def test_appends_are_sent_without_a_close(paths):
@@ -80,7 +123,6 @@ def test_appends_are_sent_without_a_close(paths):
         wait_until(lambda: paths[1].stat().st_size == file.tell())
 
 
-@mark_known_issue("FUSE reports neither the close nor that the lock belongs to the process")
 def test_process_lock_ends_while_a_duplicate_is_open(paths):
     """A child's inherited descriptor is such a duplicate."""
     with paths[1].open("r+b") as writer, paths[0].open("rb") as reader:

@@ -10,13 +10,11 @@ from pathlib import Path
 import pytest
 
 from support.cell import wait_until
-from support.known_issues import mark_known_issue
-from support.mount import LIBC, get_kernel_size, read_with_sendfile, start_blocked_call
+from support.mount import LIBC, read_with_sendfile, start_blocked_call
 
 LOAD_DURATION_S = 10
 
 
-@mark_known_issue("stat waits for the truncation, to give the kernel no old size", is_race=True)
 def test_stat_does_not_wait_for_a_frozen_client(start_cell, start_mount):
     cell = start_cell(location_servers=1)
     volume = cell.create_volume()
@@ -73,7 +71,8 @@ def test_append_behind_a_truncation_is_not_interrupted(start_cell, start_mount):
             wait_until(lambda: append.done() or "\nState:\tD" in Path(
                 f"/proc/{thread_id}/status").read_text())
             remote_appender.write(b"remote,")
-            wait_until(lambda: get_kernel_size(reader.fileno()) > 1 << 40 or truncation.done())
+            wait_until(lambda: os.pread(reader.fileno(), 100, 0).startswith(b"remote,")
+                       or truncation.done())
         truncation.result()
         assert append.result() == 5
         assert appender.tell() <= len(b"remote,local")
@@ -144,12 +143,10 @@ def test_truncation_does_not_wait_for_a_remote_appender(start_cell, start_mount)
     check_truncations_beside_appends(start_cell, start_mount, 1)
 
 
-@mark_known_issue("an update ends only once no newer append is known", is_race=True)
 def test_truncation_does_not_wait_for_appenders_on_two_mounts(start_cell, start_mount):
     check_truncations_beside_appends(start_cell, start_mount, 2)
 
 
-@mark_known_issue("a delayed extension can expose the padding of a READ's page", is_race=True)
 def test_log_has_no_zeros_while_another_mount_truncates_it(start_cell, start_mount):
     cell = start_cell(location_servers=1)
     volume = cell.create_volume()
@@ -203,7 +200,6 @@ def test_reads_succeed_while_two_mounts_open_with_truncation(start_cell, start_m
     check_reads_beside_rewrites(start_cell, start_mount, rewrite_file)
 
 
-@mark_known_issue("the kernel ignores probes while a truncation waits for a READ", is_race=True)
 def test_reads_succeed_while_two_mounts_truncate_to_different_sizes(start_cell, start_mount):
     check_reads_beside_rewrites(start_cell, start_mount,
                                 lambda path: os.truncate(path, random.randrange(200)))
@@ -233,7 +229,6 @@ def test_query_after_a_remote_truncation_does_not_wait_for_an_appender(cell, sta
         appender.result()
 
 
-@mark_known_issue("sendfile stops at the kernel's size, which remote appends outdate", is_race=True)
 def test_sendfile_returns_local_appends_while_another_mount_appends(cell, start_mount):
     volume = cell.create_volume()
     local_path, remote_path = (start_mount(cell, volume).path / "log" for _ in range(2))

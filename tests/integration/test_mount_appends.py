@@ -41,8 +41,11 @@ def write_with_aio(descriptor, data, offset, flags):
         len(data), offset))
     count = ctypes.c_long(1)
     call_libc("syscall", IO_SETUP, count, ctypes.byref(context))
-    assert LIBC.syscall(IO_SUBMIT, context, count, ctypes.byref(control_block)) == 1
-    assert LIBC.syscall(IO_GETEVENTS, context, count, count, event, None) == 1
+    for _ in range(2):  # The first attempt at a former end of the file can be interrupted.
+        assert LIBC.syscall(IO_SUBMIT, context, count, ctypes.byref(control_block)) == 1
+        assert LIBC.syscall(IO_GETEVENTS, context, count, count, event, None) == 1
+        if event[2] != -errno.EINTR:
+            break
     call_libc("syscall", IO_DESTROY, context)
     assert event[2] == len(data)
 
@@ -63,7 +66,7 @@ def test_racing_appends_stay_whole(mount_pair, flags, record_bytes):
         writers = [executor.submit(append_records, descriptor, index)
                    for index, descriptor in enumerate(descriptors)]
         while not writers[0].done():
-            os.fstat(descriptors[0])  # Sends what is queued, even between two parts of one write.
+            os.fstat(descriptors[0])  # Sends what is queued.
         for writer in writers:
             writer.result()
     contents = (mount_pair[0] / "file").read_bytes()
@@ -126,7 +129,7 @@ def test_aio_write_fills_a_hole_and_overwrites_acknowledged_data(mount_pair):
     assert (mount_pair[1] / "file").read_bytes() == b"abc"
 
 
-@pytest.mark.parametrize("flags", [0, os.O_APPEND], ids=["cached", "direct"])
+@pytest.mark.parametrize("flags", [0, os.O_APPEND], ids=["RWF_APPEND", "O_APPEND"])
 def test_sendfile_sees_a_queued_append_after_a_remote_extension(mount_pair, flags):
     with open_on_each_mount(mount_pair, os.O_RDWR | flags) as (first, second):
         for index in range(20):

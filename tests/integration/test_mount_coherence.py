@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.mount import CHANGE_COUNT, GrowingFileReader, read_with_sendfile
+from support.mount import CHANGE_COUNT, make_resized_file_reader, read_with_sendfile
 
 
 def test_cached_names_listings_and_attributes(mount_pair):
@@ -88,7 +88,7 @@ def check_versions_during_changes(publish_version, read_version, reader_count=2)
 
 @pytest.mark.parametrize("change", ["overwrite", "grow", "shrink"])
 @pytest.mark.parametrize("read_range", [os.pread, read_with_sendfile])
-def test_cached_descriptor_during_changes(mount_pair, change, read_range):
+def test_open_descriptor_during_changes(mount_pair, change, read_range):
     def publish_version(version):
         if change == "overwrite":
             os.pwrite(writer.fileno(), b"%08d" % version, 0)
@@ -99,28 +99,27 @@ def test_cached_descriptor_during_changes(mount_pair, change, read_range):
         os.fsync(writer.fileno())
 
     def read_version():
-        if change == "grow":
-            return len(growing_file.read(CHANGE_COUNT + 8, 0))
         data = read_range(reader.fileno(), CHANGE_COUNT + 8, 0)
-        assert b"\0" not in data
-        return int(data) if change == "overwrite" else CHANGE_COUNT - len(data)
+        if change == "overwrite":
+            return int(data)
+        return len(data) if change == "grow" else CHANGE_COUNT - len(data)
 
     first, second = (path / "file" for path in mount_pair)
     first.write_bytes({"overwrite": b"0" * 8, "grow": b"", "shrink": b"x" * CHANGE_COUNT}[change])
+    read_range = make_resized_file_reader(read_range, second.parent)
     with open(first, "r+b") as writer, open(second, "rb") as reader:
-        growing_file = GrowingFileReader(read_range, reader.fileno())
         check_versions_during_changes(publish_version, read_version)
 
 
-def test_cached_descriptor_reads_no_zeros_while_the_file_is_rewritten(mount_pair):
+def test_open_descriptor_reads_no_zeros_while_the_file_is_rewritten(mount_pair):
     def read_version():
-        data = growing_file.read(20000, 0)
+        data = os.pread(reader.fileno(), 20000, 0)
+        assert b"\0" not in data
         return int(data[:8]) if data else CHANGE_COUNT
 
     first, second = (path / "file" for path in mount_pair)
     first.touch()
     with open(second, "rb") as reader:
-        growing_file = GrowingFileReader(os.pread, reader.fileno())
         check_versions_during_changes(
             lambda version: first.write_bytes(b"%08d" % version * (version * 37 % 1500)),
             read_version,

@@ -12,9 +12,8 @@ from pathlib import Path
 import pytest
 
 from support.cell import wait_until
-from support.known_issues import mark_known_issue
 from support.mount import (CHANGE_COUNT, LIBC, Mount, call_libc, get_kernel_size,
-                           read_with_sendfile, start_blocked_call)
+                           read_with_sendfile, requires_shared_mappings, start_blocked_call)
 
 FILE_BYTES = 4 << 20
 MNT_DETACH = 2
@@ -57,9 +56,10 @@ def test_size_stays_current_after_the_mount_loses_its_path(cell, volume, start_m
                 directory.with_suffix(".renamed").rename(directory)
 
 
+@requires_shared_mappings
 @pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
 def test_unmount_keeps_the_stores_of_an_ended_mapping(cell, volume, start_mount):
-    """On Linux 6.1, neither munmap nor umount waits for the write-backs."""
+    """On Linux 6.12, neither munmap nor umount waits for the write-backs."""
     mount = start_mount(cell, volume)
     descriptor = os.open(mount.path / "file", os.O_RDWR)
     os.ftruncate(descriptor, FILE_BYTES)
@@ -76,6 +76,7 @@ def test_unmount_keeps_the_stores_of_an_ended_mapping(cell, volume, start_mount)
     assert cell.read_file(f"{volume}:/file").count(b"x") == FILE_BYTES
 
 
+@requires_shared_mappings
 def test_unlock_does_not_wait_for_the_outer_mount(cell, volume, start_mount, tmp_path):
     outer = start_mount(cell, cell.create_volume())
     inner = Mount(cell, tmp_path, ("--volume", volume), None)
@@ -95,6 +96,7 @@ def test_unlock_does_not_wait_for_the_outer_mount(cell, volume, start_mount, tmp
         inner.stop()
 
 
+@requires_shared_mappings
 def test_file_with_only_dirty_pages_has_a_block(cell, volume, start_mount):
     """`tar --sparse` reads nothing of a file without blocks."""
     with open(start_mount(cell, volume).path / "sparse", "w+b") as file:
@@ -174,8 +176,6 @@ def test_page_that_is_read_again_during_a_write_gets_that_write(start_cell, star
         assert read_with_sendfile(descriptor, 3, 0) == b"new"
 
 
-@mark_known_issue("the kernel copies a read page by page, also while the pages are replaced",
-                  is_race=True)
 def test_read_does_not_mix_two_remote_writes(mount_pair):
     record_bytes = 256 << 10
     (mount_pair[0] / "file").write_bytes(bytes(record_bytes))

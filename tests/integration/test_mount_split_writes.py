@@ -1,5 +1,6 @@
-"""The kernel sends some writes as several requests. Each write must still be one atomic call."""
+"""A write of up to 256 pages is one request, and so one atomic call. A longer one is split."""
 
+import collections
 import fcntl
 import functools
 import os
@@ -11,15 +12,15 @@ import pytest
 from support.cell import wait_until
 from support.mount import CHANGE_COUNT, follow_file, run_program
 
-# The kernel puts at most 256 buffers into one request.
-BUFFER_COUNT = 600
+# The kernel puts at most 256 pages into one request, and a buffer can cross a page boundary.
+BUFFER_COUNT = 128
 LARGE_RECORD_BYTES = 600_000
 
 
 @pytest.mark.parametrize("open_flags, added_flags", [
     (os.O_WRONLY | os.O_APPEND, 0), (os.O_WRONLY | os.O_APPEND | os.O_DSYNC, 0),
     (os.O_RDWR, os.O_APPEND), (os.O_RDWR, os.O_APPEND | os.O_DIRECT)],
-    ids=["append", "synchronous", "cached", "direct"])
+    ids=["append", "synchronous", "F_SETFL", "direct"])
 def test_racing_vectored_appends_stay_whole(mount_pair, open_flags, added_flags):
     lines = [b"%09d\n" % index for index in range(CHANGE_COUNT // 3)]
 
@@ -34,7 +35,7 @@ def test_racing_vectored_appends_stay_whole(mount_pair, open_flags, added_flags)
             fcntl.fcntl(descriptor, fcntl.F_SETFL, open_flags | added_flags)
             writers.append(executor.submit(append_records, descriptor, lines[index::2]))
         while not writers[0].done():
-            os.fstat(descriptors[0])  # Sends the queued writes, also between two parts.
+            os.fstat(descriptors[0])  # Sends the queued writes.
     for writer, descriptor in zip(writers, descriptors):
         writer.result()
         os.close(descriptor)
@@ -68,8 +69,8 @@ def test_vectored_appends_beside_a_reader_stay_whole(mount_pair):
     assert [len(run) for run in contents.split(b"r") if len(run) % BUFFER_COUNT != 0] == []
 
 
-@pytest.mark.parametrize("flags, buffer_count", [(os.O_RDWR, 1), (os.O_WRONLY, BUFFER_COUNT)],
-                         ids=["cached", "vectored"])
+@pytest.mark.parametrize("flags, buffer_count", [(os.O_RDWR, 1), (os.O_WRONLY, 50)],
+                         ids=["plain", "vectored"])
 def test_server_never_has_part_of_a_write(mount_pair, flags, buffer_count):
     """Two records exceed one call. A crash of the writer's machine could keep any observed size."""
     buffers = [b"n" * (LARGE_RECORD_BYTES // buffer_count)] * buffer_count
@@ -86,6 +87,24 @@ def test_server_never_has_part_of_a_write(mount_pair, flags, buffer_count):
         wait_until(functools.partial(has_size, start + 2 * LARGE_RECORD_BYTES))
     os.close(descriptor)
     assert [size for size in sizes if size % LARGE_RECORD_BYTES != 0] == []
+
+
+@pytest.mark.parametrize("flags, call_flags", [(os.O_APPEND, 0), (0, os.RWF_APPEND)],
+                         ids=["O_APPEND", "RWF_APPEND"])
+def test_racing_appends_of_several_requests_overwrite_nothing(mount_pair, flags, call_flags):
+    buffer_count, record_count = 600, CHANGE_COUNT // 3
+
+    def append_records(root, byte):
+        with open(os.open(root / "file", os.O_WRONLY | os.O_CREAT | os.O_DSYNC | flags),
+                  "wb") as file:
+            for _ in range(record_count):
+                assert os.pwritev(file.fileno(), [byte] * buffer_count, -1,
+                                  call_flags) == buffer_count
+
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(append_records, mount_pair, [b"a", b"b"]))
+    assert collections.Counter((mount_pair[0] / "file").read_text()) == dict.fromkeys(
+        "ab", record_count * buffer_count)
 
 
 @pytest.mark.parametrize("size_limit", [2000, 2560, 2700],

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import fcntl
 import os
 import re
@@ -18,11 +19,16 @@ import pytest
 
 from support.cell import stop_process, wait_until
 
+LEASE_S = 5
 RENAME_NOREPLACE = 1
 RENAME_EXCHANGE = 2
 # scripts/test_kernel.sh shortens the stress tests, because its CPUs are emulated.
 CHANGE_COUNT = int(os.environ.get("CELLFS_MOUNT_CHANGE_COUNT", 300))
 LIBC = ctypes.CDLL(None, use_errno=True)
+KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
+
+requires_shared_mappings = pytest.mark.skipif(
+    KERNEL_VERSION < (6, 6), reason="shared mappings in read-write volumes require Linux 6.6")
 
 
 def call_libc(function_name, *arguments):
@@ -50,31 +56,47 @@ def read_with_sendfile(descriptor, length, offset):
         return reader.read(os.sendfile(write_end, descriptor, offset, length))
 
 
-class GrowingFileReader:
-    """Reads a file that has no zeros while another mount extends it, and asserts that it gets none.
+def wait_for_lease_end():
+    """For a mount that has just lost its server. Nothing outside its daemon shows that end."""
+    time.sleep(LEASE_S)
 
-    A call that is descheduled throughout an extension can get the padding of the former last page,
-    which is a known issue. So a few long calls may have zeros, and their result ends before those.
+
+def count_cached_pages(descriptor):
+    """It sends no request. 0 before Linux 6.5, which added the system call."""
+    sys_cachestat, byte_range, counts = 451, (ctypes.c_uint64 * 2)(), (ctypes.c_uint64 * 5)()
+    if LIBC.syscall(sys_cachestat, descriptor, byte_range, counts, 0) != 0:
+        assert ctypes.get_errno() == errno.ENOSYS
+    return counts[0]
+
+
+def is_splice_cached(directory):
+    """Whether this kernel's sendfile and splice use the page cache in spite of direct I/O.
+
+    They do from Linux 6.5 on, unless the kernel has upstream commit 10bd6b329652.
     """
+    with tempfile.TemporaryFile(dir=directory, buffering=0) as file:
+        file.write(b"-")
+        os.fsync(file)
+        read_with_sendfile(file.fileno(), 1, 0)
+        return count_cached_pages(file.fileno()) > 0
 
-    # From the purge of a file's pages to its new size, the daemon switches threads four times.
-    MIN_EXTENSION_DURATION_S = 100e-6
-    MAX_PADDED_READ_COUNT = 15
 
-    def __init__(self, read_range, descriptor):
-        self.read_range = read_range
-        self.descriptor = descriptor
-        self.padded_read_count = 0
+def make_resized_file_reader(read_range, directory):
+    """Returns read_range for a file without zeros whose size changes. It asserts that it gets none.
 
-    def read(self, length, offset):
-        start_time = time.monotonic()
-        data = self.read_range(self.descriptor, length, offset)
-        duration_s = time.monotonic() - start_time
-        if b"\0" in data:
-            self.padded_read_count += 1
-            assert duration_s >= self.MIN_EXTENSION_DURATION_S
-            assert self.padded_read_count <= self.MAX_PADDED_READ_COUNT
-        return data.partition(b"\0")[0]
+    Only a sendfile through the page cache may return the padding of the last page, which is cut
+    off. docs/user/posix.md states that limit of the kernel.
+    """
+    may_return_padding = read_range is read_with_sendfile and is_splice_cached(directory)
+
+    def read_checked_range(descriptor, length, offset):
+        data = read_range(descriptor, length, offset)
+        if may_return_padding:
+            return data.partition(b"\0")[0]
+        assert b"\0" not in data
+        return data
+
+    return read_checked_range
 
 
 def get_kernel_size(descriptor):
@@ -85,8 +107,8 @@ def get_kernel_size(descriptor):
     return fields[5]
 
 
-def start_blocked_call(executor, function, *arguments):
-    """Returns the call's future once it waits for the reply to a FUSE request, or has ended."""
+def start_blocked_call(executor, function, *arguments, wait_channel="request_wait_answer"):
+    """Returns the call's future once it has ended or waits, by default for a FUSE reply."""
     wait_channel_paths = []
 
     def run_call():
@@ -95,7 +117,7 @@ def start_blocked_call(executor, function, *arguments):
 
     future = executor.submit(run_call)
     wait_until(lambda: future.done() or any(
-        path.read_text() == "request_wait_answer" for path in wait_channel_paths))
+        path.read_text().startswith(wait_channel) for path in wait_channel_paths))
     return future
 
 
@@ -103,11 +125,12 @@ def start_blocked_call(executor, function, *arguments):
 def follow_file(path):
     """Reads the end of a file without zeros repeatedly during the block."""
     is_stopped = threading.Event()
+    read_range = make_resized_file_reader(read_with_sendfile, path.parent)
 
     def read_until_stopped(descriptor):
-        reader, offset = GrowingFileReader(read_with_sendfile, descriptor), 0
+        offset = 0
         while not is_stopped.is_set():
-            data = reader.read(16384, offset)
+            data = read_range(descriptor, 16384, offset)
             offset += max(len(data) - 1, 0)
 
     with path.open("rb") as file, ThreadPoolExecutor() as executor:

@@ -1,4 +1,4 @@
-"""A write through the page cache stores the caller's bytes, and an append stays whole."""
+"""A write stores the caller's bytes, and an append stays whole, also if the call blocks."""
 
 import contextlib
 import ctypes
@@ -8,28 +8,21 @@ import os
 import random
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import pytest
 
 from support.cell import wait_until
-from support.known_issues import mark_known_issue
-from support.mount import call_libc, get_kernel_size
+from support.mount import call_libc, get_kernel_size, requires_shared_mappings
 
 OLD_DATA = b"old"
 SOURCE_DATA = b"b" * mmap.PAGESIZE
-# The kernel ends a WRITE after these bytes, unless it has read the file's first page.
-FIRST_PART = b"a" * (mmap.PAGESIZE - len(OLD_DATA))
-# Exceeds kNextPartTimeout in src/mount/write_back.cc.
-WRITER_STALL_S = 3
-# The kernel puts at most 256 buffers into one direct WRITE.
-BUFFER_COUNT = 600
-REVOKED_SIZE = 1 << 51
+FIRST_PART = b"a" * (mmap.PAGESIZE - len(OLD_DATA))  # It ends at a page boundary of the file.
+BUFFER_COUNT = 255  # With SOURCE_DATA, the most that one WRITE has.
 WRITER_SCRIPT = """
 import fcntl, mmap, os, sys
 source_path, path, prefix, options = sys.argv[1:]
-source = mmap.mmap(os.open(source_path, os.O_RDONLY), 0, prot=mmap.PROT_READ)
+source = mmap.mmap(os.open(source_path, os.O_RDONLY), 0, access=mmap.ACCESS_COPY)
 buffers = [prefix.encode(), source]
 descriptor = os.open(path, os.O_RDWR)
 os.pwrite(descriptor, b"o", 0)  # Caches the quota, so that the next write needs no server.
@@ -37,7 +30,7 @@ os.fsync(descriptor)
 if "mapping" in options:
     mapping = mmap.mmap(descriptor, 0)
     mapping[:1] = b"O"
-if "direct" in options:
+if "vectored" in options:
     descriptor = os.open(path, os.O_RDWR | os.O_APPEND)
     buffers = [byte.encode() for byte in prefix] + [source]
 if "F_SETFL" in options:
@@ -116,7 +109,6 @@ def check_blocked_append(write, prefix, options):
     record = prefix + SOURCE_DATA
     with write.start_writer(prefix, options):
         with write.block_writer():
-            time.sleep(WRITER_STALL_S)
             write.append_remotely(b"remote")
         assert write.read_byte_count() == len(record)
     assert write.read_stored_file() == OLD_DATA + b"remote" + record
@@ -124,18 +116,12 @@ def check_blocked_append(write, prefix, options):
 
 
 def check_write_during_size_change(write):
-    """The end of an outage lowers the kernel's size into a page that the writer has filled."""
+    """Another mount lowers the kernel's size into the range that the writer is copying."""
     prefix = b"a" * mmap.PAGESIZE
     with write.start_writer(prefix, ""), write.path.open("rb") as file:
-        with contextlib.ExitStack() as stack:
-            write.cell.pause_node("file-0")
-            try:
-                wait_until(lambda: get_kernel_size(file.fileno()) == REVOKED_SIZE)
-                stack.enter_context(write.block_writer())
-            finally:
-                write.cell.resume_node("file-0")
-            assert os.fstat(file.fileno()).st_size == len(OLD_DATA)
-            assert get_kernel_size(file.fileno()) == len(OLD_DATA)
+        with write.block_writer():
+            os.truncate(write.remote_mount.path / "file", 1)
+            assert os.fstat(file.fileno()).st_size == get_kernel_size(file.fileno()) == 1
         assert write.read_byte_count() == len(prefix + SOURCE_DATA)
     assert write.read_stored_file() == prefix + SOURCE_DATA
     assert write.path.read_bytes() == prefix + SOURCE_DATA
@@ -143,21 +129,18 @@ def check_write_during_size_change(write):
 
 @pytest.mark.parametrize("prefix, options", [
     (FIRST_PART, "F_SETFL"), (FIRST_PART, "RWF_APPEND"), (b"a", "F_SETFL"),
-    (b"a" * BUFFER_COUNT, "direct")], ids=["F_SETFL", "RWF_APPEND", "within_page", "direct"])
+    (b"a" * BUFFER_COUNT, "vectored")], ids=["F_SETFL", "RWF_APPEND", "within_page", "vectored"])
 def test_append_stays_whole_while_its_writer_is_blocked(write, prefix, options):
     check_blocked_append(write, prefix, options)
 
 
 @requires_root
-@mark_known_issue("the first part of an untraced caller's append is sent alone after 1 s",
-                  is_race=True, timeout_s=60)
 def test_untraced_append_stays_whole_while_its_writer_is_blocked(write):
     write.mount.restart_as_nobody()
     check_blocked_append(write, FIRST_PART, "F_SETFL")
 
 
 def test_read_does_not_wait_for_a_blocked_append(write):
-    """In the other direction, the append can wait for a page that the read has locked."""
     with write.start_writer(FIRST_PART, "F_SETFL"), write.path.open("rb", 0) as file:
         with write.block_writer():
             assert file.read() == OLD_DATA
@@ -166,6 +149,7 @@ def test_read_does_not_wait_for_a_blocked_append(write):
         assert file.read() == FIRST_PART + SOURCE_DATA
 
 
+@requires_shared_mappings
 def test_append_stays_whole_during_the_write_back_of_a_mapping(write):
     with write.start_writer(b"a", "F_SETFL,mapping"):
         with write.block_writer():
@@ -179,7 +163,6 @@ def test_append_stays_whole_during_the_write_back_of_a_mapping(write):
 def test_blocked_append_that_ends_early_is_stored(write):
     with write.start_writer(FIRST_PART, "F_SETFL"):
         with write.block_writer():
-            time.sleep(WRITER_STALL_S)
             write.source_mount.process.kill()  # The page fault fails.
         assert write.read_byte_count() == len(FIRST_PART)
         wait_until(lambda: write.read_stored_file() == OLD_DATA + FIRST_PART)
@@ -191,8 +174,6 @@ def test_write_has_no_zeros_after_a_size_change(write):
 
 
 @requires_root
-@mark_known_issue("only the caller's memory has the bytes that the kernel has zeroed",
-                  is_race=True, timeout_s=60)
 def test_untraced_write_has_no_zeros_after_a_size_change(write):
     write.mount.restart_as_nobody()
     check_write_during_size_change(write)
@@ -200,7 +181,6 @@ def test_untraced_write_has_no_zeros_after_a_size_change(write):
 
 @pytest.mark.parametrize("added_flags", [0, os.O_APPEND], ids=["write", "append"])
 def test_written_zeros_are_stored(mount_pair, added_flags):
-    """A part that was compared with the wrong bytes of its call would lose its zeros."""
     path, remote_path = (root / "file" for root in mount_pair)
     generator = random.Random(0)
     lengths = [1, 100, mmap.PAGESIZE, 3 * mmap.PAGESIZE, 600_000]
@@ -220,6 +200,7 @@ def test_written_zeros_are_stored(mount_pair, added_flags):
     assert remote_path.read_bytes() == expected_data
 
 
+@requires_shared_mappings
 def test_zeros_from_a_mapping_of_the_written_file_are_stored(mount_pair):
     path, remote_path = (root / "file" for root in mount_pair)
     data = bytes(3 * mmap.PAGESIZE) + SOURCE_DATA
@@ -241,7 +222,6 @@ def test_zeros_are_stored_after_a_write_that_the_size_limit_has_shortened(mount_
     assert remote_path.read_bytes()[2 * mmap.PAGESIZE:] == bytes(10_000) + b"b" * 5000
 
 
-@mark_known_issue("the repeated call is taken for the rest of the short one", is_race=True)
 def test_zeros_are_stored_after_a_write_that_unreadable_memory_has_shortened(mount_pair):
     path, remote_path = (root / "file" for root in mount_pair)
     part_bytes = 1 << 20
