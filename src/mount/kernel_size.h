@@ -7,7 +7,12 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "base/clock.h"
+
 namespace cellfs::mount {
+
+// The thread that a reply wakes applies it, so the kernel acts up to this much later.
+inline constexpr Duration kReplyDelayMargin = 100ms;
 
 struct KernelSize {
   // The kernel may adopt `size`.
@@ -18,8 +23,14 @@ struct KernelSize {
     min_append_offset = std::min(min_append_offset, size);
     min_at_lock = std::min(min_at_lock, size);
   }
-  // The kernel adopts `size` under the inode's lock.
-  void record_replacement(uint64_t size) {
+  // The kernel adopts `size` even if a notification overtakes the reply, as after CREATE.
+  void record_forced_offer(uint64_t size, TimePoint now) {
+    record_offer(size);
+    forced_offer_end = now + kReplyDelayMargin;
+  }
+  // The same under the inode's lock, as after SETATTR and LINK.
+  void record_replacement(uint64_t size, TimePoint now) {
+    record_forced_offer(size, now);
     ++reduction_count;
     min = max = min_append_offset = min_at_lock = size;
   }
@@ -40,6 +51,7 @@ struct KernelSize {
   uint64_t min_append_offset = UINT64_MAX;
   uint64_t min_at_lock = 0;
   uint64_t reduction_count = 0;
+  TimePoint forced_offer_end;  // Until then, a reply may undo an extension.
 };
 
 }  // namespace cellfs::mount

@@ -1,5 +1,6 @@
 """Mappings, sendfile and lseek on open descriptors whose callbacks end."""
 
+import contextlib
 import errno
 import fcntl
 import mmap
@@ -12,8 +13,9 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from support.cell import wait_until
-from support.mount import (count_cached_pages, expect_errno, is_splice_cached, read_with_sendfile,
-                           requires_shared_mappings, run_program, wait_for_lease_end)
+from support.mount import (count_cached_pages, expect_errno, is_splice_cached, open_on_ending_mount,
+                           read_with_sendfile, requires_shared_mappings, run_program,
+                           wait_for_lease_end)
 
 LARGE_FILE_BYTES = 16 << 20
 
@@ -123,8 +125,9 @@ def test_reads_of_a_dead_server_block_no_other_volume_and_no_kill(cell, start_mo
         with open(other.path / name, "wb") as file:
             file.truncate(LARGE_FILE_BYTES)
     (other.path / "healthy/file").write_bytes(b"old")
-    files = [open(mount.path / name, "rb") for name in names]
-    with ThreadPoolExecutor(len(files)) as executor, open(mount.path / "healthy/file") as healthy:
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(len(names)) as executor:
+        *files, healthy = (stack.enter_context(open_on_ending_mount(mount.path / name))
+                           for name in [*names, "healthy/file"])
         cell.kill_node("file-1")
         reads = [executor.submit(read_with_sendfile, file.fileno(), 1, LARGE_FILE_BYTES // 2)
                  for file in files]
@@ -140,5 +143,3 @@ def test_reads_of_a_dead_server_block_no_other_volume_and_no_kill(cell, start_mo
         for read in reads:
             with expect_errno(errno.ENOTCONN, errno.ECONNABORTED):
                 read.result()
-    for file in files:
-        file.close()

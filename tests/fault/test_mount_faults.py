@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from support.cell import BIN_DIRECTORY, wait_until
-from support.mount import expect_errno, is_mounted, read_with_sendfile, try_lock
+from support.mount import expect_errno, is_mounted, open_on_ending_mount, read_with_sendfile, try_lock
 
 LEASE_S = 5
 
@@ -153,7 +153,7 @@ def test_daemon_killed_inside_a_notification_exits(cell, volume, start_mount):
 def test_read_fails_if_the_daemon_is_killed_during_a_purge_by_its_watchdog(cell, volume,
                                                                            start_mount):
     mount = start_mount(cell, volume)
-    with ThreadPoolExecutor() as executor, open(mount.path / "file", "rb") as file:
+    with ThreadPoolExecutor() as executor, open_on_ending_mount(mount.path / "file") as file:
         mount.pause()
         # The read locks a page, for which the purge at the end of the lease waits.
         read = executor.submit(read_with_sendfile, file.fileno(), 3, 0)

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.mount import CHANGE_COUNT, make_resized_file_reader, read_with_sendfile
+from support.mount import CHANGE_COUNT, make_resized_file_reader, read_with_sendfile, repeat_call
 
 
 def test_cached_names_listings_and_attributes(mount_pair):
@@ -109,6 +109,21 @@ def test_open_descriptor_during_changes(mount_pair, change, read_range):
     read_range = make_resized_file_reader(read_range, second.parent)
     with open(first, "r+b") as writer, open(second, "rb") as reader:
         check_versions_during_changes(publish_version, read_version)
+
+
+def test_sendfile_between_two_size_changes_is_exact(mount_pair):
+    """A second reader's requests overlap the changes, and must leave no wrong page."""
+    first, second = (path / "file" for path in mount_pair)
+    first.write_bytes(b"x" * CHANGE_COUNT)
+    with (open(first, "ab", 0) as writer, open(second, "rb") as reader,
+          repeat_call(read_with_sendfile, reader.fileno(), 4096, 0)):
+        for size in range(CHANGE_COUNT - 1, 0, -1):
+            writer.truncate(size)
+            assert read_with_sendfile(reader.fileno(), 4096, 0) == b"x" * size
+        for size in range(2, CHANGE_COUNT):
+            writer.write(b"x")
+            os.fsync(writer)
+            assert read_with_sendfile(reader.fileno(), 4096, 0) == b"x" * size
 
 
 def test_open_descriptor_reads_no_zeros_while_the_file_is_rewritten(mount_pair):

@@ -2,17 +2,22 @@
 
 import contextlib
 import ctypes
+import errno
 import fcntl
 import mmap
 import os
+import shutil
+import subprocess
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import lmdb
 import pytest
 
 from support.cell import wait_until
-from support.mount import Mount, call_libc, read_with_sendfile, start_blocked_call
+from support.mount import (KERNEL_VERSION, Mount, call_libc, count_cached_pages, expect_errno,
+                           read_with_sendfile, requires_shared_mappings, start_blocked_call)
 
 RECORD_BYTES = 4
 BACKLOG_REQUEST_COUNT = 500
@@ -57,15 +62,17 @@ def open_descriptor():
 
 @pytest.mark.parametrize("writer_index", [0, 1], ids=["same_mount", "other_mount"])
 @pytest.mark.parametrize("mode", WRITE_FLAGS)
-@pytest.mark.parametrize("method", ["pread", "mapping", "sendfile"])
+@pytest.mark.parametrize("method", ["pread", "private_mapping", "sendfile",
+                                    pytest.param("shared_mapping", marks=requires_shared_mappings)])
 def test_open_reader_sees_a_synced_write(paths, open_descriptor, method, mode, writer_index):
     paths[0].write_bytes(bytes(2 * mmap.PAGESIZE))
     reader = open_descriptor(paths[0], os.O_RDONLY)
     writer = open_descriptor(paths[writer_index], WRITE_FLAGS[mode])
-    with mmap.mmap(reader, 0, prot=mmap.PROT_READ) as mapping:
+    flags = mmap.MAP_SHARED if method == "shared_mapping" else mmap.MAP_PRIVATE
+    with mmap.mmap(reader, 0, flags, mmap.PROT_READ) as mapping:
         read_record = {"pread": lambda: os.pread(reader, RECORD_BYTES, 0),
-                       "mapping": lambda: mapping[:RECORD_BYTES],
-                       "sendfile": lambda: read_with_sendfile(reader, RECORD_BYTES, 0)}[method]
+                       "sendfile": lambda: read_with_sendfile(reader, RECORD_BYTES, 0),
+                       }.get(method, lambda: mapping[:RECORD_BYTES])
         assert read_record() == bytes(RECORD_BYTES)
         for record in (b"1111", b"2222", b"3333"):
             os.pwrite(writer, record, 0)
@@ -73,6 +80,78 @@ def test_open_reader_sees_a_synced_write(paths, open_descriptor, method, mode, w
             assert read_record() == record
 
 
+def read_with_splice(descriptor, length, offset):
+    read_end, write_end = os.pipe()
+    with open(read_end, "rb") as reader, open(write_end, "wb"):
+        return reader.read(os.splice(descriptor, write_end, length, offset_src=offset))
+
+
+@pytest.mark.parametrize("writer_index", [0, 1], ids=["same_mount", "other_mount"])
+@pytest.mark.parametrize("method", ["sendfile", "splice", "copy_file_range"])
+def test_copy_in_the_kernel_sees_each_acknowledged_change(paths, open_descriptor, method,
+                                                          writer_index):
+    def read_with_copy(descriptor, length, offset):
+        return os.pread(target, os.copy_file_range(descriptor, target, length, offset, 0), 0)
+
+    def check_contents(expected):
+        os.fsync(writer)
+        assert read_range(reader, 1 << 20, 0) == expected
+
+    read_range = {"sendfile": read_with_sendfile, "splice": read_with_splice,
+                  "copy_file_range": read_with_copy}[method]
+    paths[0].write_bytes(b"old")
+    reader = open_descriptor(paths[0], os.O_RDONLY)
+    target = open_descriptor(paths[0].with_suffix(".copy"), os.O_RDWR | os.O_CREAT)
+    writer = open_descriptor(paths[writer_index], os.O_WRONLY)
+    check_contents(b"old")
+    os.write(writer, b"new")
+    check_contents(b"new")
+    os.write(writer, b"+" * 10_000)
+    check_contents(b"new" + b"+" * 10_000)
+    os.ftruncate(writer, 2)
+    check_contents(b"ne")
+    os.pwrite(writer, b"xt", 2)
+    check_contents(b"next")
+
+
+def test_copy_of_several_calls_has_queued_writes_and_is_stored(paths, open_descriptor):
+    data, copy_paths = os.urandom(2_500_000), [path.with_suffix(".copy") for path in paths]
+    source = open_descriptor(paths[0], os.O_RDWR | os.O_CREAT)
+    os.write(source, data)
+    with copy_paths[0].open("wb") as target:
+        assert os.copy_file_range(source, target.fileno(), 1 << 30, 5, 1) == len(data) - 5
+    assert copy_paths[1].read_bytes() == b"\0" + data[5:]
+
+
+def test_shared_mapping_works_or_the_mount_names_a_newer_kernel(mounts, paths, open_descriptor):
+    paths[0].write_bytes(b"data")
+    descriptor = open_descriptor(paths[0], os.O_RDWR)
+    assert ("linux-image-6.12-" in mounts[0].log_path.read_text()) == (KERNEL_VERSION < (6, 6))
+    with expect_errno(errno.ENODEV) if KERNEL_VERSION < (6, 6) else contextlib.nullcontext():
+        mmap.mmap(descriptor, 0).close()
+
+
+@pytest.mark.skipif(KERNEL_VERSION < (6, 5), reason="requires cachestat")
+@pytest.mark.parametrize("suffix, mode, is_elf", [
+    ("", 0o755, True), (".so.1", 0o644, True), (".sh", 0o755, False), (".txt", 0o444, False)])
+def test_only_programs_and_libraries_are_read_from_the_page_cache(paths, open_descriptor, suffix,
+                                                                  mode, is_elf):
+    data = Path("/bin/true").read_bytes() if is_elf else b"#!/bin/sh\n" * 100
+    path, remote_path = (path.with_suffix(suffix) for path in paths)
+    remote_path.write_bytes(data)
+    remote_path.chmod(mode)
+    descriptor = open_descriptor(path, os.O_RDONLY)
+    assert os.pread(descriptor, 100, 0) == data[:100]
+    assert (count_cached_pages(descriptor) > 0) == is_elf
+
+
+def test_program_that_another_mount_has_rewritten_runs(paths):
+    for program, status in (("/bin/true", 0), ("/bin/false", 1), ("/bin/true", 0)):
+        shutil.copy(program, paths[1])
+        assert subprocess.call([paths[0]]) == status
+
+
+@requires_shared_mappings
 @pytest.mark.parametrize("mode", WRITE_FLAGS)
 def test_dirty_page_keeps_a_later_write_of_its_mount(paths, open_descriptor, mode):
     paths[0].write_bytes(b"--")

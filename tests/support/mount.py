@@ -122,24 +122,45 @@ def start_blocked_call(executor, function, *arguments, wait_channel="request_wai
 
 
 @contextlib.contextmanager
-def follow_file(path):
-    """Reads the end of a file without zeros repeatedly during the block."""
+def repeat_call(function, *arguments):
+    """Repeats the call on another thread during the block."""
     is_stopped = threading.Event()
-    read_range = make_resized_file_reader(read_with_sendfile, path.parent)
 
-    def read_until_stopped(descriptor):
-        offset = 0
+    def call_until_stopped():
         while not is_stopped.is_set():
-            data = read_range(descriptor, 16384, offset)
-            offset += max(len(data) - 1, 0)
+            function(*arguments)
 
-    with path.open("rb") as file, ThreadPoolExecutor() as executor:
-        reader = executor.submit(read_until_stopped, file.fileno())
+    with ThreadPoolExecutor() as executor:
+        calls = executor.submit(call_until_stopped)
         try:
             yield
         finally:
             is_stopped.set()
-        reader.result()
+        calls.result()
+
+
+@contextlib.contextmanager
+def follow_file(path):
+    """Reads the end of a file without zeros repeatedly during the block."""
+    read_range, offset = make_resized_file_reader(read_with_sendfile, path.parent), 0
+
+    def read_end(descriptor):
+        nonlocal offset
+        offset += max(len(read_range(descriptor, 16384, offset)) - 1, 0)
+
+    with path.open("rb") as file, repeat_call(read_end, file.fileno()):
+        yield
+
+
+@contextlib.contextmanager
+def open_on_ending_mount(path):
+    """Opens the file for reading. Its close fails once the daemon has ended."""
+    file = open(path, "rb")
+    try:
+        yield file
+    finally:
+        with contextlib.suppress(OSError):
+            file.close()
 
 
 def is_mounted(path):
