@@ -63,6 +63,8 @@ ServerState::ServerState(ClientState& client, const Endpoint& server)
     if (method_id == rpc::get_declaration<pb::QueryOpenFiles>().id()) {
       return answer_open_file_query(client, payload);
     }
+    if (method_id == rpc::get_declaration<pb::RecallLease>().id())
+      return handle_lease_recall(client, payload);
     handle_notification(client, *this, method_id, payload);
   });
   health.record_disconnect();

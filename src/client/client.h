@@ -51,6 +51,13 @@ struct ClientOptions {
 // in a read-write volume, its lease, its locks and the inode itself if it loses its last name.
 using OpenFile = std::shared_ptr<struct OpenInode>;
 
+// Of all the session's locks on one file.
+struct LockGrant {
+  uint64_t token = 0;         // 0 without a lock.
+  TimePoint expiry;           // The server keeps the locks at least until then.
+  pb::Attributes attributes;  // The file's, when the last lock was granted.
+};
+
 // One session, used only on its loop's thread. It has no thread, and no timer while it is idle.
 //
 // Operations wait out busy replies, restarts, moves and outages until their deadline. A mutation
@@ -138,6 +145,10 @@ class Client {
   // release to the volume's next mutation, or makes a call of its own after `max_delay`.
   Task<Result<>> release_locks(const OpenFile& file, Duration max_delay, CallOptions options = {});
   static bool is_lock_lost(const OpenFile& file);
+  static const LockGrant& get_lock_grant(const OpenFile& file);
+  // `handler` runs at each pb::RecallLease of the file. See client/exclusive_lease.h.
+  static void set_recall_handler(const OpenFile& file,
+                                 std::function<void(bool is_in_cycle)> handler);
   // `handler` runs when the server has freed the file's locks. If it returns true, operations
   // continue without them instead of failing.
   static void set_lock_loss_handler(const OpenFile& file, std::function<bool()> handler);

@@ -22,10 +22,10 @@ struct OpenInode : std::enable_shared_from_this<OpenInode> {
   bool is_orphan = false;
   int writer_count = 0;
 
-  uint64_t lock_token = 0;
-  TimePoint lock_expiry;  // The server keeps the locks at least until then.
+  LockGrant grant;
   bool is_lock_lost = false;
   std::function<bool()> lock_loss_handler;
+  std::function<void(bool)> recall_handler;
   std::optional<SharedResult> pending_lock_call;
   // Oldest first. Renewals cover all locks of the token, so one that failed must be repeated.
   std::list<pb::FileLock> pending_unlocks;
@@ -56,8 +56,8 @@ std::deque<pb::RenewHolds::Request> collect_holds(VolumeState& volume) {
     }
     pb::RenewHolds::Request& request = requests.back();
     if (file->is_orphan) request.add_open_orphans(std::to_underlying(inode));
-    if (file->lock_token != 0 && !file->is_lock_lost) {
-      (*request.mutable_lock_tokens())[std::to_underlying(inode)] = file->lock_token;
+    if (file->grant.token != 0 && !file->is_lock_lost) {
+      (*request.mutable_lock_tokens())[std::to_underlying(inode)] = file->grant.token;
     }
   }
   // If the call fails, the server deletes these when their hold lapses.
@@ -90,8 +90,8 @@ Task<Result<>> send_holds(ClientState& client, VolumeState& volume,
   }
   for (const auto& [inode, lock_token] : request.lock_tokens()) {
     OpenInode* file = find_open_file(volume, InodeId{inode});
-    if (file == nullptr || file->lock_token != lock_token) continue;
-    file->lock_expiry = std::max(file->lock_expiry, start_time + reply.hold_ms() * 1ms);
+    if (file == nullptr || file->grant.token != lock_token) continue;
+    file->grant.expiry = std::max(file->grant.expiry, start_time + reply.hold_ms() * 1ms);
   }
   for (const uint64_t inode : reply.lost_lock_inodes()) {
     // A concurrent unlock also ends the token. If it was lost instead, that call reports it.
@@ -205,31 +205,35 @@ Task<Result<>> send_lock(Client& client, OpenInode& file, const pb::FileLock& lo
   Cancellation cancellation;
   Timer timer(client.get_loop());
   forward_cancellation_later(timer, options, cancellation);
-  const TimePoint start_time = Clock::now();
+  TimePoint start_time = Clock::now();
   CallOptions call_options = options;
   call_options.cancellation = &cancellation;
   const auto reply = co_await client.mutate<pb::SetLock>(file.view, request, call_options);
   if (!reply) {
     // The client no longer knows its locks on this file. Without renewals, they lapse.
-    file.is_lock_lost |= reply.error().code == ErrorCode::kOutcomeUnknown && file.lock_token != 0;
+    file.is_lock_lost |= reply.error().code == ErrorCode::kOutcomeUnknown && file.grant.token != 0;
     co_return std::unexpected(reply.error());
   }
   const bool is_unlock = lock.mode() == pb::LOCK_MODE_UNLOCKED;
   // The hold begins before the commit, and nothing renews a new token until its reply arrives.
-  if (!is_unlock && file.lock_token == 0 && Clock::now() >= start_time + kInitialHoldDuration / 2) {
+  if (!is_unlock && file.grant.token == 0 &&
+      Clock::now() >= start_time + kInitialHoldDuration / 2) {
+    start_time = Clock::now();
     CO_TRY_ASSIGN(const bool is_held,
                   co_await renew_lock(client, file, reply->lock_token(), call_options));
     if (!is_held) co_return co_await send_lock(client, file, lock, options);
   }
   // The locks may have been forgotten during a repeated unlock.
-  if (!is_unlock || file.lock_token != 0) file.lock_token = reply->lock_token();
-  if (!is_unlock) file.lock_expiry = start_time + kInitialHoldDuration;
+  if (!is_unlock || file.grant.token != 0) file.grant.token = reply->lock_token();
+  if (is_unlock) co_return {};
+  file.grant.expiry = std::max(file.grant.expiry, start_time + kInitialHoldDuration);
+  file.grant.attributes = reply->status().attributes();
   co_return {};
 }
 
 Task<Result<>> send_pending_unlocks(Client& client, OpenInode& file, const CallOptions& options) {
   for (; !file.pending_unlocks.empty(); file.pending_unlocks.pop_front()) {
-    if (file.lock_token != 0 && !file.is_lock_lost)
+    if (file.grant.token != 0 && !file.is_lock_lost)
       CO_TRY(co_await send_lock(client, file, file.pending_unlocks.front(), options));
   }
   co_return {};
@@ -293,13 +297,13 @@ OpenInode::~OpenInode() {
 
 bool has_lock(const VolumeState& volume, InodeId inode) {
   const OpenInode* file = find_open_file(volume, inode);
-  return file != nullptr && file->lock_token != 0;
+  return file != nullptr && file->grant.token != 0;
 }
 
 Result<uint64_t> get_lock_token(const VolumeState& volume, InodeId inode) {
   const OpenInode* file = find_open_file(volume, inode);
   if (file == nullptr) return 0;
-  if (!file->is_lock_lost) return file->lock_token;
+  if (!file->is_lock_lost) return file->grant.token;
   return make_error(ErrorCode::kLockLost, "the lock on inode {} of volume {} was lost",
                     std::to_underlying(inode), volume.location->name);
 }
@@ -307,7 +311,7 @@ Result<uint64_t> get_lock_token(const VolumeState& volume, InodeId inode) {
 Task<Result<>> verify_lock(ClientState& client, VolumeState& volume, InodeId inode,
                            CallOptions options) {
   const OpenInode* file = find_open_file(volume, inode);
-  if (file != nullptr && !file->is_lock_lost && Clock::now() >= file->lock_expiry) {
+  if (file != nullptr && !file->is_lock_lost && Clock::now() >= file->grant.expiry) {
     CO_TRY(co_await renew_holds(client, volume, options));
   }
   CO_TRY(get_lock_token(volume, inode));
@@ -323,9 +327,9 @@ Task<Result<>> await_lock_call(ClientState& client, const VolumeState& volume, I
 
 void mark_lock_lost(const VolumeState& volume, InodeId inode, uint64_t lock_token) {
   OpenInode* file = find_open_file(volume, inode);
-  if (file == nullptr || lock_token == 0 || file->lock_token != lock_token) return;
+  if (file == nullptr || lock_token == 0 || file->grant.token != lock_token) return;
   if (!file->is_lock_lost && file->lock_loss_handler && file->lock_loss_handler()) {
-    file->lock_token = 0;
+    file->grant.token = 0;
   } else {
     file->is_lock_lost = true;
   }
@@ -352,6 +356,14 @@ void answer_open_file_query(ClientState& client, std::string_view payload) {
     }
   }
   client.spawn_background(renew_holds_in_background(client, *volume, query->sequence()));
+}
+
+void handle_lease_recall(ClientState& client, std::string_view payload) {
+  const auto recall = rpc::Channel::parse_payload<pb::RecallLease::Request>(payload);
+  VolumeState* volume = recall ? find_volume(client, {VolumeId{recall->volume_id()}}) : nullptr;
+  if (volume == nullptr || client.is_closed()) return;
+  const OpenInode* file = find_open_file(*volume, InodeId{recall->inode()});
+  if (file != nullptr && file->recall_handler) file->recall_handler(recall->is_in_cycle());
 }
 
 void detach_open_files(VolumeState& volume) {
@@ -383,9 +395,9 @@ OpenFile Client::open_created_file(const View& view, const pb::CreateFile::Reply
   OpenFile file = open_file(view, InodeId{attributes.inode()});
   file->is_orphan |= attributes.link_count() == 0;
   if (reply.lock_token() != 0) {
-    file->lock_token = reply.lock_token();
+    file->grant.token = reply.lock_token();
     // The reply may have waited for a lease, so part of the initial hold may have passed.
-    file->lock_expiry = Clock::now() + kInitialHoldDuration / 2;
+    file->grant.expiry = Clock::now() + kInitialHoldDuration / 2;
   }
   return file;
 }
@@ -394,7 +406,7 @@ Task<Result<>> Client::release_locks(const OpenFile& file, Duration max_delay,
                                      CallOptions options) {
   pb::ReleasedLocks locks;
   locks.set_inode(std::to_underlying(file->inode));
-  locks.set_lock_token(file->lock_token);
+  locks.set_lock_token(file->grant.token);
   forget_locks(file);
   return send_lock_release(*this,
                            file->volume != nullptr ? file->volume->shared_from_this() : nullptr,
@@ -405,12 +417,18 @@ void Client::change_writer_count(const OpenFile& file, int change) { file->write
 
 bool Client::is_lock_lost(const OpenFile& file) { return file->is_lock_lost; }
 
+const LockGrant& Client::get_lock_grant(const OpenFile& file) { return file->grant; }
+
+void Client::set_recall_handler(const OpenFile& file, std::function<void(bool)> handler) {
+  file->recall_handler = std::move(handler);
+}
+
 void Client::set_lock_loss_handler(const OpenFile& file, std::function<bool()> handler) {
   file->lock_loss_handler = std::move(handler);
 }
 
 void Client::forget_locks(const OpenFile& file) {
-  file->lock_token = 0;
+  file->grant.token = 0;
   file->is_lock_lost = false;
 }
 

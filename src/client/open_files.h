@@ -24,6 +24,8 @@ void mark_lock_lost(const VolumeState& volume, InodeId inode, uint64_t lock_toke
 void hold_orphan(ClientState& client, VolumeState& volume, InodeId inode);
 // `payload` is a pb::QueryOpenFiles::Request.
 void answer_open_file_query(ClientState& client, std::string_view payload);
+// `payload` is a pb::RecallLease::Request.
+void handle_lease_recall(ClientState& client, std::string_view payload);
 
 // Forgets the open files of an incarnation that has ended.
 void detach_open_files(VolumeState& volume);

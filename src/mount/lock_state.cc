@@ -63,11 +63,6 @@ std::vector<LockChange> HeldLocks::apply_change(const LockChange& change) {
   return undo;
 }
 
-bool HeldLocks::has_locks(pb::LockKind kind) const {
-  const auto first = ranges_by_owner_.lower_bound({kind, 0});
-  return first != ranges_by_owner_.end() && first->first.first == kind;
-}
-
 bool HeldLocks::has_locks(pb::LockKind kind, uint64_t owner) const {
   return ranges_by_owner_.contains({kind, owner});
 }
@@ -82,15 +77,14 @@ bool HeldLocks::has_exclusive_lock() const {
   return false;
 }
 
-std::vector<ByteRange> HeldLocks::list_exclusive_ranges() const {
-  std::vector<ByteRange> exclusive_ranges;
-  for (const auto& [owner, ranges] : ranges_by_owner_) {
-    for (const auto& [offset, held] : ranges) {
-      if (held.lock.mode() == pb::LOCK_MODE_EXCLUSIVE)
-        exclusive_ranges.push_back(get_range(held.lock));
-    }
-  }
-  return exclusive_ranges;
+bool HeldLocks::ends_exclusive_lock(const pb::FileLock& lock) const {
+  const auto ranges = ranges_by_owner_.find({lock.kind(), lock.owner()});
+  return ranges != ranges_by_owner_.end() &&
+         std::ranges::any_of(ranges->second, [&](const auto& entry) {
+           const pb::FileLock& held = entry.second.lock;
+           return held.mode() == pb::LOCK_MODE_EXCLUSIVE &&
+                  get_range(held).overlaps(get_range(lock));
+         });
 }
 
 std::vector<LockChange> HeldLocks::list_unlocks(uint64_t handle_id) const {
@@ -110,13 +104,6 @@ std::vector<LockChange> HeldLocks::list_unlocks(uint64_t handle_id) const {
     }
   }
   return unlocks;
-}
-
-bool LockState::handle_loss() {
-  is_mapping_lock_lost = held.has_locks(pb::LOCK_KIND_MAPPING, kMappingOwner);
-  if (!is_mapping_lock_lost && held.has_locks(pb::LOCK_KIND_MAPPING)) return false;
-  return !has_mapped_writes && !held.has_locks(pb::LOCK_KIND_RANGE) &&
-         !held.has_locks(pb::LOCK_KIND_FLOCK);
 }
 
 }  // namespace cellfs::mount

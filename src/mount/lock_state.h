@@ -15,7 +15,7 @@
 
 namespace cellfs::mount {
 
-// Of the exclusive mapping lock. A shared one belongs to a handle: see lmdb_readers.h.
+// Of the exclusive mapping lock. A shared one belongs to a handle: see lmdb_files.h.
 inline constexpr uint64_t kMappingOwner = 0;
 
 // Of the whole file.
@@ -29,16 +29,17 @@ struct LockChange {
   uint64_t handle_id = 0;
 };
 
+// All but the lease.
 class HeldLocks {
  public:
   // Returns the changes that undo `change`.
   std::vector<LockChange> apply_change(const LockChange& change);
 
   bool is_empty() const { return ranges_by_owner_.empty(); }
-  bool has_locks(pb::LockKind kind) const;
   bool has_locks(pb::LockKind kind, uint64_t owner) const;
-  bool has_exclusive_lock() const;  // The mapping lock does not count.
-  std::vector<ByteRange> list_exclusive_ranges() const;
+  bool has_exclusive_lock() const;  // A mapping lock does not count.
+  // Whether `lock`, an unlock or a downgrade, overlaps an exclusive lock of its owner.
+  bool ends_exclusive_lock(const pb::FileLock& lock) const;
   // The unlocks of exactly those bytes that were last locked through the handle.
   std::vector<LockChange> list_unlocks(uint64_t handle_id) const;
 
@@ -49,16 +50,12 @@ class HeldLocks {
 };
 
 struct LockState {
-  // The server has freed the file's locks. Returns whether I/O can continue, because that was only
-  // the mapping lock, which no program has asked for, and no mapped page has depended on it.
-  bool handle_loss();
+  // Without any, I/O continues after the server has freed the file's locks.
+  bool has_program_locks() const { return !held.is_empty() || is_unlocking; }
 
   HeldLocks held;
+  bool is_unlocking = false;  // The server may still have a lock that has left `held`.
   LockWaiter::Queues waiters;
-  size_t mapping_handle_count = 0;
-  // Both last until the mapping lock is released.
-  bool has_mapped_writes = false;
-  bool is_mapping_lock_lost = false;
   // Changes go to the server one at a time, in the order of their requests.
   std::optional<client::SharedResult> last_change;
 };

@@ -48,6 +48,7 @@ FileService::FileService(std::unique_ptr<ServiceState> service_state)
         state.snapshot_holds.remove_expired_holds(
             state.pauses.subtract_pauses(Clock::now(), HoldTable::kHoldDuration));
         state.file_waiters.resume_all_waiters();
+        state.lease_waiters.resume_all_waiters();
         for (const auto& [session, query] : state.open_files.advance_time(Clock::now())) {
           session->send_query(query);
         }

@@ -11,7 +11,7 @@ namespace cellfs::fileserver {
 
 using Continuation = std::move_only_function<void()>;
 
-// Reads that wait for a file's locks to change, or for its deletion to commit. Thread-safe. No
+// Calls that wait for a file's locks to change, or for its deletion to commit. Thread-safe. No
 // continuation runs under a lock.
 class FileWaiters {
  public:

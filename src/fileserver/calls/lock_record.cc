@@ -22,12 +22,22 @@ bool is_overlapping(const pb::FileLock& left, const pb::FileLock& right) {
   return left.offset() < get_end(right) && right.offset() < get_end(left);
 }
 
+// One lease does not conflict with another, which check_lease recalls instead.
+bool can_conflict(const pb::FileLock& held, const pb::FileLock& lock, bool is_same_session) {
+  if (held.kind() == lock.kind())
+    return lock.kind() != pb::LOCK_KIND_LEASE && !(is_same_session && held.owner() == lock.owner());
+  const auto permits_mapping = [](pb::LockKind kind) {
+    return kind == pb::LOCK_KIND_MAPPING || kind == pb::LOCK_KIND_LEASE;
+  };
+  return !is_same_session && permits_mapping(held.kind()) && permits_mapping(lock.kind());
+}
+
 const pb::FileLock* find_holder_conflict(const pb::LockHolder& holder, const SessionKey& caller,
                                          const pb::FileLock& lock) {
   if (lock.mode() == pb::LOCK_MODE_UNLOCKED) return nullptr;
   const bool is_caller = get_session_key(holder) == caller;
   for (const pb::FileLock& held : holder.locks()) {
-    if (held.kind() == lock.kind() && !(is_caller && held.owner() == lock.owner()) &&
+    if (can_conflict(held, lock, is_caller) &&
         (held.mode() == pb::LOCK_MODE_EXCLUSIVE || lock.mode() == pb::LOCK_MODE_EXCLUSIVE) &&
         is_overlapping(held, lock)) {
       return &held;
@@ -95,6 +105,10 @@ Result<> validate_lock(const pb::FileLock& lock) {
   if (!pb::LockKind_IsValid(lock.kind()) || !pb::LockMode_IsValid(lock.mode())) {
     return make_error(ErrorCode::kInvalidArgument, "unknown lock kind {} or mode {}",
                       static_cast<int>(lock.kind()), static_cast<int>(lock.mode()));
+  }
+  if (lock.kind() == pb::LOCK_KIND_LEASE &&
+      (lock.owner() != 0 || lock.offset() != 0 || lock.length() != 0)) {
+    return make_error(ErrorCode::kInvalidArgument, "a lease needs owner, offset and length 0");
   }
   if (lock.length() >= kUnboundedEnd - lock.offset()) {
     return make_error(ErrorCode::kInvalidArgument, "lock offset {} plus length {} overflows",

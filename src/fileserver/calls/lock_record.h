@@ -1,4 +1,4 @@
-// The rules of flock, byte-range and mapping locks on one file. Pure functions.
+// The rules of all kinds of locks on one file. Pure functions.
 #pragma once
 
 #include <functional>

@@ -42,6 +42,7 @@ void bind_session(ConnectionState& connection, const rpc::Call& call,
   if (!connection.session) return;
   connection.session->set_notifier(make_notifier<pb::Invalidate>(call));
   connection.session->set_query_sender(make_notifier<pb::QueryOpenFiles>(call));
+  connection.session->set_recall_sender(make_notifier<pb::RecallLease>(call));
   connection.session->update_identity(compute_identity_digest(call.get_identity()), Clock::now());
 }
 

@@ -5,6 +5,7 @@
 
 #include "fileserver/calls/access.h"
 #include "fileserver/calls/disk_reader.h"
+#include "fileserver/calls/exclusive_leases.h"
 #include "fileserver/calls/file_service.h"
 #include "fileserver/calls/file_waiters.h"
 #include "fileserver/calls/lease_horizon.h"
@@ -70,6 +71,8 @@ struct ServiceState {
   OrphanCollector orphans{volumes, open_files};
 
   FileWaiters file_waiters;
+  LeaseWaitGraph lease_waits;  // Outlives the calls in lease_waiters.
+  FileWaiters lease_waiters;   // Mutations that wait for the return of an exclusive lease.
 
   struct ReaderSlot {
     std::once_flag once;

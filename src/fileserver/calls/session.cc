@@ -37,6 +37,11 @@ void Session::set_query_sender(QuerySender sender) {
   query_sender_ = std::move(sender);
 }
 
+void Session::set_recall_sender(RecallSender sender) {
+  const std::scoped_lock lock(mutex_);
+  recall_sender_ = std::move(sender);
+}
+
 void Session::update_options(bool tracks_names, uint64_t abandoned_sequence) {
   if (tracks_names && !tracks_names_) tracks_names_ = true;
   if (abandoned_sequence <= abandoned_sequence_) return;
@@ -123,6 +128,11 @@ void Session::mark_reporting_open_files(VolumeId volume) {
 void Session::send_query(const pb::QueryOpenFiles::Request& query) const {
   const std::scoped_lock lock(mutex_);
   if (query_sender_) query_sender_(query);
+}
+
+void Session::send_recall(const pb::RecallLease::Request& recall) const {
+  const std::scoped_lock lock(mutex_);
+  if (recall_sender_) recall_sender_(recall);
 }
 
 uint64_t Session::issue_invalidation(pb::Invalidation invalidation, uint64_t grant_sequence,

@@ -59,6 +59,7 @@ class Session {
   // Runs under the session's lock, and may lose the message.
   using Notifier = std::function<void(const pb::Invalidate::Request&)>;
   using QuerySender = std::function<void(const pb::QueryOpenFiles::Request&)>;  // Likewise.
+  using RecallSender = std::function<void(const pb::RecallLease::Request&)>;    // Likewise.
 
   struct Sample {
     pb::LeaseState lease;
@@ -76,6 +77,7 @@ class Session {
   bool is_ended_by_overflow() const { return is_ended_by_overflow_; }
   void set_notifier(Notifier notifier);
   void set_query_sender(QuerySender sender);
+  void set_recall_sender(RecallSender sender);
 
   // Records the header fields of a call. It must precede the call's callbacks.
   void update_options(bool tracks_names, uint64_t abandoned_sequence);
@@ -106,6 +108,7 @@ class Session {
   void mark_reporting_open_files(VolumeId volume);
   // Also without a valid lease, so that an idle client can answer.
   void send_query(const pb::QueryOpenFiles::Request& query) const;
+  void send_recall(const pb::RecallLease::Request& recall) const;
 
   // Queues `invalidation`, sends it if `notifies` and the lease is valid, and returns its sequence.
   // If a wider invalidation has ended the callback since `grant_sequence`, returns that one's
@@ -178,6 +181,7 @@ class Session {
   mutable std::mutex mutex_;
   Notifier notifier_;
   QuerySender query_sender_;
+  RecallSender recall_sender_;
   bool is_recalled_ = false;
   bool is_caching_mutable_data_ = false;
   LeaseRecord* record_ = nullptr;
