@@ -16,8 +16,7 @@ namespace {
 
 constexpr Duration kTokenCheckInterval = 1s;
 constexpr Duration kReceiptTimeout = 60s;
-constexpr size_t kMaxPreviousEpochCount = 8;  // The limit of pb::PresentEpochs.
-constexpr Duration kMaxClockSkew = 5min;      // A server may see a token expire this much earlier.
+constexpr Duration kMaxClockSkew = 5min;  // A server may see a token expire this much earlier.
 
 int32_t get_token_user(std::string_view token) {
   return auth::decode_token(token).value_or(pb::TokenClaims()).user();
@@ -30,27 +29,6 @@ void present_receipts(ServerState& server) {
   for (const auto& [store_id, receipt] : server.receipts) *request.add_receipts() = receipt;
   server.channel.start_call(rpc::get_declaration<pb::PresentReceipts>(), request,
                             Clock::now() + kReceiptTimeout, [](Result<std::string_view>) {});
-}
-
-// Earlier servers refuse the call, and then wait for the earlier sessions' holds to lapse.
-void present_epochs(ServerState& server) {
-  if (server.previous_epochs.empty()) return;
-  pb::PresentEpochs::Request request;
-  request.mutable_callback_epochs()->Add(server.previous_epochs.begin(),
-                                         server.previous_epochs.end());
-  server.channel.start_call(rpc::get_declaration<pb::PresentEpochs>(), request,
-                            Clock::now() + kReceiptTimeout, [](Result<std::string_view>) {});
-}
-
-// Call it once the channel has the new user's token.
-void record_user_change(ServerState& server) {
-  std::vector<uint64_t>& epochs = server.previous_epochs;
-  if (const uint64_t epoch = server.lease.get_epoch(); epoch != 0 && may_have_holds(server)) {
-    std::erase(epochs, epoch);
-    if (epochs.size() == kMaxPreviousEpochCount) epochs.erase(epochs.begin());
-    epochs.push_back(epoch);
-  }
-  present_epochs(server);
 }
 
 }  // namespace
@@ -71,7 +49,6 @@ ServerState::ServerState(ClientState& client, const Endpoint& server)
   channel.set_connect_handler([this] {
     health.record_connect(Clock::now());
     present_receipts(*this);
-    present_epochs(*this);
   });
   channel.set_disconnect_handler([&client, this] {
     std::uniform_int_distribution<Duration::rep> delays(0, kMaxReconnectDelay.count());
@@ -163,16 +140,12 @@ Result<> ClientState::check_login() {
 
 void ClientState::present_token(const std::string& token) {
   const int32_t new_user = get_token_user(token);
-  const bool is_new_user = std::exchange(user, new_user) != new_user;
-  if (is_new_user) user_change_time = Clock::now();
+  if (std::exchange(user, new_user) != new_user) user_change_time = Clock::now();
   credentials.token = token;
   token_change_time = Clock::now();
   locations->get_location_client().set_token(token);
   // Calls that fail inside set_token can add servers.
-  for (size_t index = 0; index < servers.size(); ++index) {
-    servers[index]->channel.set_token(token);
-    if (is_new_user) record_user_change(*servers[index]);
-  }
+  for (size_t index = 0; index < servers.size(); ++index) servers[index]->channel.set_token(token);
   for (VolumeState* volume : list_volumes(*this)) {
     spawn_background(end_callbacks(*this, *volume));
   }

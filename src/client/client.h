@@ -134,8 +134,6 @@ class Client {
   OpenFile open_file(const View& view, InodeId inode);
   // The same, adopting the lock that CreateFile acquired and the hold on a file without a name.
   OpenFile open_created_file(const View& view, const pb::CreateFile::Reply& reply);
-  // While the count is positive, another client's FindWriters finds the file.
-  static void change_writer_count(const OpenFile& file, int change);
   // Locks, converts or unlocks. A conflict is kLocked, unless `waits`: then the wait has no
   // deadline and ends only by cancellation. A failed request leaves no new lock behind. After the
   // server has freed the file's locks, its reads and mutations fail with kLockLost until it is

@@ -159,6 +159,12 @@ void start_renewal(ClientState& client, ServerState& server) {
   client.spawn_background(renew_lease(client, server));
 }
 
+// Whether the server may still assume that this client has open files.
+bool may_have_holds(const ServerState& server) {
+  const TimePoint expiry = server.lease.get_expiry();
+  return expiry != TimePoint{} && Clock::now() < expiry + kInitialHoldDuration;
+}
+
 Task<> surrender_lease(ClientState& client, ServerState& server) {
   server.lease.surrender(TimePoint::max());
   co_await end_server_callbacks(client, server);
@@ -169,7 +175,6 @@ Task<> surrender_lease(ClientState& client, ServerState& server) {
   std::ignore =
       co_await call_server(client, server, call, client.make_background_options(kSurrenderTimeout));
   server.lease.surrender(Clock::now());
-  server.previous_epochs.clear();
 }
 
 }  // namespace
@@ -210,11 +215,6 @@ bool accept_lease(ClientState& client, VolumeState& volume, ServerState& server,
   return true;
 }
 
-bool may_have_holds(const ServerState& server) {
-  const TimePoint expiry = server.lease.get_expiry();
-  return expiry != TimePoint{} && Clock::now() < expiry + kInitialHoldDuration;
-}
-
 void maintain_lease(ClientState& client, ServerState& server, TimePoint now) {
   if (server.lease.is_half_expired(now)) start_renewal(client, server);
 }
@@ -243,9 +243,7 @@ TimePoint Client::get_lease_expiry(VolumeId volume) const {
 Task<> Client::surrender_leases() {
   std::vector<Task<>> surrenders;
   for (const auto& server : state_->servers) {
-    if (may_have_holds(*server) || !server->previous_epochs.empty()) {
-      surrenders.push_back(surrender_lease(*state_, *server));
-    }
+    if (may_have_holds(*server)) surrenders.push_back(surrender_lease(*state_, *server));
   }
   co_await wait_for_all(std::move(surrenders));
 }

@@ -18,9 +18,6 @@ bool extend_lease(ClientState& client, ServerState& server, const pb::LeaseState
 bool accept_lease(ClientState& client, VolumeState& volume, ServerState& server,
                   const pb::LeaseState& lease, TimePoint send_time);
 
-// Whether the server may still assume that this client has open files.
-bool may_have_holds(const ServerState& server);
-
 // Renews the lease in the background if it is half expired.
 void maintain_lease(ClientState& client, ServerState& server, TimePoint now);
 

@@ -20,7 +20,6 @@ struct OpenInode : std::enable_shared_from_this<OpenInode> {
   View view;
   InodeId inode{};
   bool is_orphan = false;
-  int writer_count = 0;
 
   LockGrant grant;
   bool is_lock_lost = false;
@@ -128,19 +127,6 @@ Task<> renew_holds_in_background(ClientState& client, VolumeState& volume,
                                  uint64_t answered_sequence = 0) {
   std::ignore = co_await renew_holds(
       client, volume, client.make_background_options(kHoldRenewalInterval), answered_sequence);
-}
-
-// After a failure, the server repeats the query.
-Task<> answer_writer_query(ClientState& client, VolumeState& volume,
-                           pb::QueryOpenFiles::Request query) {
-  pb::RenewHolds::Request request;
-  request.set_writer_query_id(query.writer_query_id());
-  request.set_has_writer(std::ranges::any_of(query.writer_query_inodes(), [&](uint64_t inode) {
-    const OpenInode* file = find_open_file(volume, InodeId{inode});
-    return file != nullptr && file->writer_count > 0;
-  }));
-  const CallOptions options = client.make_background_options(kHoldRenewalInterval);
-  std::ignore = co_await send_holds(client, volume, request, options);
 }
 
 // Returns their quota at once, in one call for all that are closed in this turn of the loop.
@@ -345,8 +331,6 @@ void answer_open_file_query(ClientState& client, std::string_view payload) {
   const auto query = rpc::Channel::parse_payload<pb::QueryOpenFiles::Request>(payload);
   VolumeState* volume = query ? find_volume(client, {VolumeId{query->volume_id()}}) : nullptr;
   if (volume == nullptr || client.is_closed()) return;
-  if (query->writer_query_id() != 0)
-    return client.spawn_background(answer_writer_query(client, *volume, *query));
   for (const uint64_t number : query->inodes()) {
     const InodeId inode{number};
     if (OpenInode* file = find_open_file(*volume, inode)) {
@@ -412,8 +396,6 @@ Task<Result<>> Client::release_locks(const OpenFile& file, Duration max_delay,
                            file->volume != nullptr ? file->volume->shared_from_this() : nullptr,
                            std::move(locks), max_delay, options);
 }
-
-void Client::change_writer_count(const OpenFile& file, int change) { file->writer_count += change; }
 
 bool Client::is_lock_lost(const OpenFile& file) { return file->is_lock_lost; }
 

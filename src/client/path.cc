@@ -156,8 +156,6 @@ Task<Result<>> remove_entry(Client& client, EntryAddress entry, pb::FileType typ
   pb::RemoveFile::Request request;
   request.set_expected_inode(std::to_underlying(condition.inode));
   request.set_expected_ancestor(std::to_underlying(condition.ancestor));
-  request.set_expected_data_version(condition.data_version);
-  request.set_expected_version(condition.version);
   request.set_directory(std::to_underlying(entry.directory.inode));
   request.set_name(entry.name);
   request.set_is_directory(type == pb::FILE_TYPE_DIRECTORY);

@@ -49,8 +49,6 @@ pb::CreateFile::Request make_create_request(const EntryAddress& entry, pb::FileT
 struct RemovalCondition {
   InodeId inode{};
   InodeId ancestor{};
-  uint64_t data_version = 0;
-  uint64_t version = 0;
 };
 
 // Removes a file, or an empty directory.

@@ -535,7 +535,6 @@ Task<Result<typename Method::Reply>> Client::read(View view, Method::Request req
 #define INSTANTIATE_READ(Method)                                                               \
   template Task<Result<pb::Method::Reply>> Client::read<pb::Method>(View, pb::Method::Request, \
                                                                     CallOptions)
-INSTANTIATE_READ(FindWriters);
 INSTANTIATE_READ(GetAcl);
 INSTANTIATE_READ(GetAttributes);
 INSTANTIATE_READ(GetExtendedAttributes);

@@ -46,7 +46,6 @@ struct ServerState {
   std::unique_ptr<rpc::Message> probe_request;
 
   Lease lease;
-  std::vector<uint64_t> previous_epochs;  // Of earlier users, oldest first.
   bool is_polling_epoch = false;
   bool is_renewing = false;
 

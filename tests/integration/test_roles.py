@@ -24,7 +24,7 @@ TABLE = [
     (ANYONE, "GetExtendedAttributes GetVolumeInfo ListChanges CreateFile WriteFile SetAttributes"),
     (ANYONE, "RemoveFile RenameFile LinkFile PunchHole SetAcl SetExtendedAttribute SetLock"),
     (ANYONE, "TestLock RenewHolds AwaitAcknowledgement RenewLease SurrenderLease PresentReceipts"),
-    (ANYONE, "FindWriters PresentEpochs"),
+    (ANYONE, "AllocateRange"),
     (ANYONE, "LookupVolume ListServers ConfirmMajority GetIdentity LogIn LogOut EnrolServer"),
     (USERS, "ListVolumes StartJob WatchJobs ListJobs CancelJob RenewToken DiffVolume"),
     (USERS, "AwaitNameChange"),

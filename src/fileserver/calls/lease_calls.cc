@@ -5,7 +5,6 @@ namespace cellfs::fileserver {
 namespace {
 
 constexpr int kMaxAwaitedInodeCount = 4096;
-constexpr int kMaxPresentedEpochCount = 8;
 
 void renew_lease(ServiceState& state, rpc::Call call, const pb::RenewLease::Request& request) {
   const TimePoint now = Clock::now();
@@ -28,7 +27,6 @@ void renew_lease(ServiceState& state, rpc::Call call, const pb::RenewLease::Requ
 
 void surrender_lease(ServiceState& state, rpc::Call call, const pb::SurrenderLease::Request&) {
   if (const auto session = state.find_session(call)) session->surrender_lease();
-  for (const auto& session : ServiceState::get_previous_sessions(call)) session->surrender_lease();
   call.send_reply(pb::SurrenderLease::Reply());
 }
 
@@ -51,16 +49,6 @@ void await_acknowledgement(ServiceState& state, rpc::Call call,
   }
 }
 
-void present_epochs(ServiceState& state, rpc::Call call,
-                    const pb::PresentEpochs::Request& request) {
-  const Result<> result =
-      check_count("callback_epochs", request.callback_epochs_size(), kMaxPresentedEpochCount);
-  if (!result) return call.send_error(result.error());
-  const auto& epochs = request.callback_epochs();
-  state.bind_previous_sessions(call, std::span(epochs.data(), epochs.size()));
-  call.send_reply(pb::PresentEpochs::Reply());
-}
-
 void present_receipts(ServiceState& state, rpc::Call call,
                       const pb::PresentReceipts::Request& request) {
   const Result<> result = check_count("receipts", request.receipts_size(), kMaxPartitionCount);
@@ -76,7 +64,6 @@ void register_lease_handlers(ServiceState& state, rpc::Server& server) {
   server.add_handler<pb::SurrenderLease>(std::bind_front(surrender_lease, std::ref(state)));
   server.add_handler<pb::AwaitAcknowledgement>(
       std::bind_front(await_acknowledgement, std::ref(state)));
-  server.add_handler<pb::PresentEpochs>(std::bind_front(present_epochs, std::ref(state)));
   server.add_handler<pb::PresentReceipts>(std::bind_front(present_receipts, std::ref(state)));
 }
 

@@ -57,8 +57,6 @@ bool begin_deletion(MutationContext& context, InodeId file) {
 // Whether the child must outlive its last name, because a client may have it open.
 Result<bool> needs_orphan(MutationContext& context, const Name& name) {
   if (name.child->type() != pb::FILE_TYPE_REGULAR || name.child->link_count() != 1) return false;
-  // A restore can give a marked orphan's number to a file with a name.
-  context.open_files.set_copied(context.make_key(name.get_child_id()), false);
   TRY_ASSIGN(const std::string locks,
              context.transaction.get_record(volume::RecordTable::kLocks, name.child->inode()));
   const bool is_held = context.effects.is_orphan_held;
@@ -194,21 +192,18 @@ Result<> check_replacement(const Name& name, pb::FileType new_type) {
 
 Result<> check_removal_conditions(MutationContext& context, const Name& name,
                                   const pb::RemoveFile::Request& request) {
+  // Such a mount would not know of another machine's writer, whose later data the copy would lack.
+  if (request.expected_version() != 0 || request.expected_data_version() != 0)
+    return make_error(ErrorCode::kCrossVolume, "'{}' cannot move to another volume", name.text);
   bool is_expected =
       request.expected_inode() == 0 || request.expected_inode() == name.child->inode();
   if (is_expected && request.expected_ancestor() != 0) {
     TRY_ASSIGN(is_expected, context.transaction.is_within_tree(
                                 name.get_directory_id(), InodeId{request.expected_ancestor()}));
   }
-  if (!is_expected) {
-    return make_error(ErrorCode::kConflict, "'{}' was replaced or moved after it was listed",
-                      name.text);
-  }
-  if (request.expected_version() != 0 && request.expected_version() != name.child->version())
-    return make_error(ErrorCode::kConflict, "'{}' was changed after it was read", name.text);
-  const uint64_t data_version = request.expected_data_version();
-  if (data_version == 0 || data_version == name.child->data_version()) return {};
-  return make_error(ErrorCode::kConflict, "'{}' was written after it was read", name.text);
+  if (is_expected) return {};
+  return make_error(ErrorCode::kConflict, "'{}' was replaced or moved after it was listed",
+                    name.text);
 }
 
 Result<> check_expected_inode(const Name& name, uint64_t expected_inode) {
@@ -266,13 +261,7 @@ Result<> execute_call(MutationContext& context, const pb::RemoveFile::Request& r
   TRY_ASSIGN(const Name name, find_removable_name(context, request.directory(), request.name()));
   TRY(check_removal_conditions(context, name, request));
   TRY(remove_name(context, name, request.is_directory(), *reply.mutable_child()));
-  TRY(report_directory(context, {&name}, *reply.mutable_directory()));
-  // Last, because the body cannot fail after it. After the commit, a write could overtake it.
-  if (request.expected_data_version() != 0 &&
-      std::ranges::any_of(context.effects.changes, &pb::Invalidation::is_orphan)) {
-    context.open_files.set_copied(context.make_key(name.get_child_id()), true);
-  }
-  return {};
+  return report_directory(context, {&name}, *reply.mutable_directory());
 }
 
 Result<> execute_call(MutationContext& context, const pb::RenameFile::Request& request,

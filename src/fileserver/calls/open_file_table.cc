@@ -14,15 +14,6 @@ namespace {
 
 constexpr size_t kShardCount = 251;  // A prime, so that strided IDs use every shard.
 constexpr Duration kHoldDuration = HoldTable::kHoldDuration;
-// After a restart or a move, a client with open files calls RenewHolds within this time.
-constexpr Duration kReturnDelay = 7s;
-constexpr Duration kWriterQueryInterval = 50ms;  // Limits the notifications that a session causes.
-
-struct WriterQuery {
-  uint64_t id = 0;
-  std::set<SessionKey> answered_sessions;
-  bool has_writer = false;
-};
 
 // A session that uses the volume.
 struct Reporter {
@@ -42,8 +33,6 @@ struct Reporter {
   std::shared_ptr<Session> session;
   uint64_t answered_sequence = 0;
   TimePoint next_query_time;
-  WriterQuery writer_query;  // This session's own.
-  TimePoint next_writer_query_time;
 };
 
 struct Orphan {
@@ -168,34 +157,6 @@ struct OpenFileTable::VolumeFiles {
     }
   }
 
-  void record_writer_answer(const SessionKey& session, const pb::RenewHolds::Request& report) {
-    for (Reporter& requester : reporters | std::views::values) {
-      WriterQuery& query = requester.writer_query;
-      if (query.id != report.writer_query_id()) continue;
-      query.answered_sessions.insert(session);
-      query.has_writer |= report.has_writer();
-    }
-  }
-
-  WriterSearch find_writers(Reporter& requester, uint64_t query_id, TimePoint now,
-                            TimePoint hold_time) {
-    WriterQuery& query = requester.writer_query;
-    if (query.id != query_id) query = {.id = query_id};
-    WriterSearch search;
-    for (const auto& [key, reporter] : reporters) {
-      if (&reporter != &requester && reporter.may_have_open_files(hold_time) &&
-          !query.answered_sessions.contains(key)) {
-        search.due_sessions.push_back(reporter.session);
-      }
-    }
-    const bool awaits_clients = hold_time + kHoldDuration < grace_end + kReturnDelay;
-    if (query.has_writer || (search.due_sessions.empty() && !awaits_clients))
-      return {.has_writer = std::exchange(query, {}).has_writer};
-    if (now < requester.next_writer_query_time) return {};
-    requester.next_writer_query_time = now + kWriterQueryInterval;
-    return search;
-  }
-
   void remove_expired_entries(TimePoint now, TimePoint hold_time) {
     if (now < next_sweep_time) return;
     next_sweep_time = now + kQueryInterval;
@@ -218,7 +179,6 @@ struct OpenFileTable::VolumeFiles {
   std::multiset<InodeId> deletions;
 
   std::map<InodeId, Orphan> orphans;
-  std::set<InodeId> copied_inodes;
   // An orphan whose removal is acknowledged is in one of these two.
   std::map<uint64_t, Removal> unanswered_removals;  // By sequence.
   std::set<InodeId> answered_inodes;
@@ -346,7 +306,6 @@ void OpenFileTable::apply_report(VolumeId volume, const SessionKey& session,
     }
     for (const uint64_t inode : report.open_orphans())
       files.hold_orphan(InodeId{inode}, session, now);
-    if (report.writer_query_id() != 0) files.record_writer_answer(session, report);
     // Any other sequence answers another process.
     const uint64_t sequence = report.answered_sequence();
     const auto reporter = files.reporters.find(session);
@@ -363,33 +322,6 @@ bool OpenFileTable::may_hold_orphan(ObjectKey file, const SessionKey& session, T
     if (orphan == files.orphans.end()) return get_hold_time(now) < files.grace_end;
     return get_hold_time(now) < orphan->second.retention_end ||
            orphan->second.hold_expiries.contains(session);
-  });
-}
-
-void OpenFileTable::set_copied(ObjectKey file, bool is_copied) {
-  access_volume(file.volume, [&](VolumeFiles& files) {
-    if (is_copied) {
-      files.copied_inodes.insert(file.inode);
-    } else {
-      files.copied_inodes.erase(file.inode);
-    }
-  });
-}
-
-bool OpenFileTable::is_copied(ObjectKey file) {
-  return access_volume(file.volume, [&](const VolumeFiles& files) {
-    return files.copied_inodes.contains(file.inode);
-  });
-}
-
-OpenFileTable::WriterSearch OpenFileTable::find_writers(VolumeId volume,
-                                                        const SessionKey& requester,
-                                                        uint64_t query_id, TimePoint now) {
-  return access_volume(volume, [&](VolumeFiles& files) {
-    const auto reporter = files.reporters.find(requester);
-    return reporter == files.reporters.end()
-               ? WriterSearch{}
-               : files.find_writers(reporter->second, query_id, now, get_hold_time(now));
   });
 }
 
@@ -438,7 +370,6 @@ void OpenFileTable::forget_absent_holders(VolumeId volume) {
 void OpenFileTable::forget_orphans(VolumeId volume, std::span<const InodeId> inodes) {
   access_volume(volume, [&](VolumeFiles& files) {
     for (const InodeId inode : inodes) {
-      files.copied_inodes.erase(inode);
       if (const auto orphan = files.orphans.extract(inode)) {
         files.subtract_usage(orphan.mapped());
         files.unschedule_query(inode, orphan.mapped());
@@ -450,7 +381,6 @@ void OpenFileTable::forget_orphans(VolumeId volume, std::span<const InodeId> ino
 void OpenFileTable::forget_volume(VolumeId volume) {
   access_volume(volume, [](VolumeFiles& files) {
     files.orphans.clear();
-    files.copied_inodes.clear();
     files.unanswered_removals.clear();
     files.answered_inodes.clear();
     files.unheld_usage = {};

@@ -27,11 +27,6 @@ class OpenFileTable {
     pb::QueryOpenFiles::Request request;
   };
 
-  struct WriterSearch {
-    std::optional<bool> has_writer;                      // Empty while an answer is missing.
-    std::vector<std::shared_ptr<Session>> due_sessions;  // The caller sends them the query.
-  };
-
   // Of the orphans that no session is known to have open.
   struct UnheldUsage {
     uint64_t byte_count = 0;
@@ -73,15 +68,6 @@ class OpenFileTable {
                     const pb::RenewHolds::Request& report, TimePoint now);
   // Also true of an orphan from before a restart or a move, while its holders are not known.
   bool may_hold_orphan(ObjectKey file, const SessionKey& session, TimePoint now);
-
-  // The orphan was moved to another volume as a copy, which a later change would not reach. The
-  // mark can precede add_orphan, and lasts until the orphan is forgotten.
-  void set_copied(ObjectKey file, bool is_copied);
-  bool is_copied(ObjectKey file);
-
-  // Starts or continues the FindWriters call of `requester`. apply_report collects its answers.
-  WriterSearch find_writers(VolumeId volume, const SessionKey& requester, uint64_t query_id,
-                            TimePoint now);
 
   // Expires holds, and returns the queries that are due. Call it often.
   std::vector<Query> advance_time(TimePoint now);

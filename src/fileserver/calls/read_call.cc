@@ -108,21 +108,6 @@ class ReadCall {
   std::shared_ptr<Session> session_;
 };
 
-// It precedes the access check, because the caller's current user may have no rights.
-void answer_for_previous_sessions(ServiceState& state, const rpc::Call& call,
-                                  const pb::RenewHolds::Request& request) {
-  if (request.writer_query_id() == 0) return;
-  const VolumeId volume{request.header().view().volume_id()};
-  pb::RenewHolds::Request answer;
-  answer.set_writer_query_id(request.writer_query_id());
-  answer.set_has_writer(request.has_writer());
-  for (const auto& session : ServiceState::get_previous_sessions(call)) {
-    if (!session->is_reporting_open_files(volume)) continue;
-    state.open_files.apply_report(volume, session->get_key(), answer, Clock::now());
-    state.file_waiters.resume_waiters({volume, kWholeVolume});
-  }
-}
-
 template <typename... Methods>
 void add_handlers(ServiceState& state, rpc::Server& server) {
   (server.add_handler<Methods>([&state](rpc::Call call, Methods::Request request) {
@@ -137,11 +122,7 @@ void add_handlers(ServiceState& state, rpc::Server& server) {
 void register_read_handlers(ServiceState& state, rpc::Server& server) {
   add_handlers<pb::GetAttributes, pb::GetManyAttributes, pb::Lookup, pb::ListDirectory,
                pb::ReadFile, pb::GetAcl, pb::GetExtendedAttributes, pb::SeekFile, pb::ListChanges,
-               pb::TestLock, pb::FindWriters>(state, server);
-  server.add_handler<pb::RenewHolds>([&state](rpc::Call call, pb::RenewHolds::Request request) {
-    answer_for_previous_sessions(state, call, request);
-    ReadCall<pb::RenewHolds>(state, std::move(call), std::move(request)).run();
-  });
+               pb::TestLock, pb::RenewHolds>(state, server);
   server.add_handler<pb::GetVolumeInfo>(
       [&state](rpc::Call call, pb::GetVolumeInfo::Request request) {
         // Selects the current release, or the live volume in place of a snapshot.

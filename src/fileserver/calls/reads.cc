@@ -15,7 +15,6 @@ constexpr size_t kMaxStatusCount = 256;
 constexpr size_t kMaxChangeCount = 16'384;
 
 constexpr Duration kMaxLockWait = 30s;
-constexpr Duration kWriterQueryTimeout = 8s;
 constexpr size_t kMaxRequestedStatusCount = 1024;
 constexpr size_t kMaxHoldCount = 16'384;
 
@@ -351,33 +350,6 @@ Result<> execute_call(ReadContext& context, const pb::RenewHolds::Request& reque
   }
   context.state.orphans.track_volume(volume);
   context.state.open_files.apply_report(volume, session, request, now);
-  if (request.writer_query_id() != 0)
-    context.state.file_waiters.resume_waiters({volume, kWholeVolume});
-  return {};
-}
-
-Result<> execute_call(ReadContext& context, const pb::FindWriters::Request& request,
-                      pb::FindWriters::Reply& reply) {
-  TRY(check_list_size(context, "inodes", request.inodes_size(),
-                      OpenFileTable::kMaxQueriedInodeCount));
-  TRY(context.access.require_volume_access());
-  for (const uint64_t number : request.inodes()) {
-    TRY_ASSIGN(const InodePtr inode, context.get_reader().get_inode(InodeId{number}));
-    TRY(context.access.require_rights(*inode, auth::kReadRight));
-  }
-  if (context.view.snapshot != volume::kLiveView || request.inodes().empty()) return {};
-  const VolumeId volume{request.header().view().volume_id()};
-  const TimePoint now = Clock::now();
-  const OpenFileTable::WriterSearch search = context.state.open_files.find_writers(
-      volume, get_session_key(context.call), request.query_id(), now);
-  pb::QueryOpenFiles::Request query;
-  query.set_volume_id(std::to_underlying(volume));
-  query.set_writer_query_id(request.query_id());
-  *query.mutable_writer_query_inodes() = request.inodes();
-  for (const auto& session : search.due_sessions) session->send_query(query);
-  reply.set_may_have_writer(search.has_writer.value_or(true));
-  if (!search.has_writer.has_value() && now < context.call.get_arrival_time() + kWriterQueryTimeout)
-    context.awaited_file = kWholeVolume;
   return {};
 }
 

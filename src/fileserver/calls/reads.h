@@ -62,6 +62,5 @@ Result<> execute_call(ReadContext&, const pb::GetVolumeInfo::Request&, pb::GetVo
 Result<> execute_call(ReadContext&, const pb::ListChanges::Request&, pb::ListChanges::Reply&);
 Result<> execute_call(ReadContext&, const pb::TestLock::Request&, pb::TestLock::Reply&);
 Result<> execute_call(ReadContext&, const pb::RenewHolds::Request&, pb::RenewHolds::Reply&);
-Result<> execute_call(ReadContext&, const pb::FindWriters::Request&, pb::FindWriters::Reply&);
 
 }  // namespace cellfs::fileserver

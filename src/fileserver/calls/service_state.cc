@@ -12,7 +12,6 @@ namespace {
 struct ConnectionState {
   std::shared_ptr<Session> session;
   std::shared_ptr<const auth::Identity> identity;  // For which `session` was looked up.
-  std::vector<std::shared_ptr<Session>> previous_sessions;
 };
 
 ConnectionState& get_connection_state(const rpc::Call& call) {
@@ -84,23 +83,6 @@ std::shared_ptr<Session> ServiceState::find_session(const rpc::Call& call) {
   if (!is_current(connection, call))
     bind_session(connection, call, sessions.find_session(get_session_key(call)));
   return connection.session;
-}
-
-void ServiceState::bind_previous_sessions(const rpc::Call& call,
-                                          std::span<const uint64_t> epochs) const {
-  auto& previous_sessions = get_connection_state(call).previous_sessions;
-  previous_sessions.clear();
-  for (const uint64_t epoch : epochs) {
-    if (auto session = sessions.find_session(call.get_peer()->get_session(), epoch)) {
-      session->set_query_sender(make_notifier<pb::QueryOpenFiles>(call));
-      previous_sessions.push_back(std::move(session));
-    }
-  }
-}
-
-std::span<const std::shared_ptr<Session>> ServiceState::get_previous_sessions(
-    const rpc::Call& call) {
-  return get_connection_state(call).previous_sessions;
 }
 
 CallbackTable::Grant ServiceState::begin_call(std::shared_ptr<Session> session,

@@ -28,9 +28,6 @@ struct ServiceState {
   // These run on the call's loop. They bind the session to the call's connection and identity.
   std::shared_ptr<Session> open_session(const rpc::Call& call);
   std::shared_ptr<Session> find_session(const rpc::Call& call);  // Null if there is none.
-  // Both run on the call's loop. See pb::PresentEpochs.
-  void bind_previous_sessions(const rpc::Call& call, std::span<const uint64_t> epochs) const;
-  static std::span<const std::shared_ptr<Session>> get_previous_sessions(const rpc::Call& call);
 
   // Renews the lease. The grant allows callbacks on inodes only in a read-write view.
   CallbackTable::Grant begin_call(std::shared_ptr<Session> session, const pb::VolumeView& view,

@@ -72,7 +72,6 @@ class Session {
           LeaseRecordTable* records = nullptr);
 
   const SessionKey& get_key() const { return key_; }
-  uint64_t get_epoch() const { return epoch_; }
   bool is_ended() const { return is_ended_; }
   bool is_ended_by_overflow() const { return is_ended_by_overflow_; }
   void set_notifier(Notifier notifier);

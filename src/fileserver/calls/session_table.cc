@@ -15,15 +15,6 @@ std::shared_ptr<Session> SessionTable::find_session(const SessionKey& key) const
   return entry == sessions_.end() || entry->second->is_ended() ? nullptr : entry->second;
 }
 
-std::shared_ptr<Session> SessionTable::find_session(SessionId id, uint64_t epoch) const {
-  const std::scoped_lock lock(mutex_);
-  for (auto entry = sessions_.lower_bound({id, PrincipalId{INT32_MIN}});
-       entry != sessions_.end() && entry->first.session == id; ++entry) {
-    if (entry->second->get_epoch() == epoch && !entry->second->is_ended()) return entry->second;
-  }
-  return nullptr;
-}
-
 std::shared_ptr<Session> SessionTable::open_session(const SessionKey& key, TimePoint now) {
   const std::scoped_lock lock(mutex_);
   std::shared_ptr<Session>& session = sessions_[key];

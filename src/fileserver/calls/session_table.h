@@ -22,8 +22,6 @@ class SessionTable {
 
   // Returns null if the client has no session, or it has ended.
   std::shared_ptr<Session> find_session(const SessionKey& key) const;
-  // The same for the session of any user that has `id` and `epoch`.
-  std::shared_ptr<Session> find_session(SessionId id, uint64_t epoch) const;
   std::shared_ptr<Session> open_session(const SessionKey& key, TimePoint now);
 
   // Examines the next few sessions, so that repeated calls cover the table.
