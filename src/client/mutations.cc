@@ -42,6 +42,11 @@ class CacheUpdate {
     cache_.apply_mutation(volume_, reply.status(), interval_);
   }
 
+  void apply(const pb::AllocateRange::Request& request, const pb::AllocateRange::Reply& reply) {
+    request.erases_data() ? replace_status(reply.status())
+                          : cache_.apply_mutation(volume_, reply.status(), interval_);
+  }
+
   void apply(const pb::RemoveFile::Request& request, const pb::RemoveFile::Reply& reply) {
     change_entry(reply.directory(), request.name(), {});
     replace_status(reply.child());
@@ -210,7 +215,8 @@ void invalidate_contradicted_entries(CachedVolume& cache, const Request& request
 template <typename Method>
 constexpr bool kIsFencedByLocks =
     std::is_same_v<Method, pb::WriteFile> || std::is_same_v<Method, pb::SetAttributes> ||
-    std::is_same_v<Method, pb::PunchHole> || std::is_same_v<Method, pb::SetLock>;
+    std::is_same_v<Method, pb::PunchHole> || std::is_same_v<Method, pb::AllocateRange> ||
+    std::is_same_v<Method, pb::SetLock>;
 
 }  // namespace
 
@@ -267,6 +273,7 @@ Task<Result<typename Method::Reply>> Client::mutate_in_place(View view, Method::
 #define INSTANTIATE_MUTATION(Method)                                            \
   template Task<Result<pb::Method::Reply>> Client::mutate_in_place<pb::Method>( \
       View, pb::Method::Request&, CallOptions)
+INSTANTIATE_MUTATION(AllocateRange);
 INSTANTIATE_MUTATION(CreateFile);
 INSTANTIATE_MUTATION(LinkFile);
 INSTANTIATE_MUTATION(PunchHole);

@@ -63,7 +63,9 @@ struct stat make_stat(const pb::Attributes& attributes, uint64_t inode_number,
   result.st_size =
       attributes.type() == pb::FILE_TYPE_SYMLINK ? attributes.target().size() : attributes.size();
   result.st_blksize = kPreferredIoBytes;
-  result.st_blocks = (attributes.allocated_bytes() + kStatBlockBytes - 1) / kStatBlockBytes;
+  result.st_blocks =
+      (attributes.allocated_bytes() + attributes.reserved_bytes() + kStatBlockBytes - 1) /
+      kStatBlockBytes;
   // tar --sparse reads nothing of a file without blocks, although a mapping may have dirty pages.
   if (attributes.type() == pb::FILE_TYPE_REGULAR && attributes.size() > 0)
     result.st_blocks = std::max<blkcnt_t>(result.st_blocks, 1);

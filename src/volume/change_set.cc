@@ -149,6 +149,8 @@ bool ChangeSet::is_empty() const {
 }
 
 std::pair<store::Batch, Publication> ChangeSet::finish() {
+  // A server before 0.5.0 stores a file's reserved_bytes without charging them.
+  if (static_cast<int64_t>(usage_.used_bytes) < 0) usage_.used_bytes = 0;
   Publication publication{.removed_volumes = std::move(removed_volumes_),
                           .info = {metadata_ ? metadata_ : initial_info_.metadata, usage_},
                           .changes_acl_paths = has_changed_acl_paths()};

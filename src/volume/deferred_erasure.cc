@@ -105,12 +105,15 @@ Result<> delete_data(ChangeSet& changes, InodeId file, uint64_t begin, uint64_t 
   pb::Attributes& attributes = *node->mutable_attributes();
   TRY_ASSIGN(const InodePtr inode, changes.get_inode(file));
   // The volume's other mutations wait meanwhile, so only the shorter part of the file is read.
+  const uint64_t hidden_begin = *next_page * kPageBytes;
+  const uint64_t hidden_end = end_page * kPageBytes;
   uint64_t hidden_bytes = 0;
   if (end - begin <= attributes.size() / 2) {
-    TRY_ASSIGN(hidden_bytes, count_page_bytes(changes, inode, *next_page, end_page));
+    TRY_ASSIGN(hidden_bytes, count_data_bytes(changes, inode, hidden_begin, hidden_end));
   } else {
-    TRY_ASSIGN(const uint64_t head_bytes, count_page_bytes(changes, inode, 0, *next_page));
-    TRY_ASSIGN(const uint64_t tail_bytes, count_page_bytes(changes, inode, end_page, UINT64_MAX));
+    TRY_ASSIGN(const uint64_t head_bytes, count_data_bytes(changes, inode, 0, hidden_begin));
+    TRY_ASSIGN(const uint64_t tail_bytes,
+               count_data_bytes(changes, inode, hidden_end, kMaxFileBytes));
     hidden_bytes = attributes.allocated_bytes() - head_bytes - tail_bytes;
   }
   attributes.set_allocated_bytes(attributes.allocated_bytes() - hidden_bytes);

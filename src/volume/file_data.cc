@@ -107,15 +107,18 @@ Result<uint64_t> find_hole(NodeSource& source, const InodePtr& file, uint64_t of
   }
 }
 
-Result<uint64_t> count_page_bytes(NodeSource& source, const InodePtr& file, uint64_t begin_page,
-                                  uint64_t end_page) {
-  for (uint64_t byte_count = 0;;) {
-    TRY_ASSIGN(const std::optional<uint64_t> page, find_page(source, file, begin_page));
-    if (!page || *page >= end_page) return byte_count;
+Result<uint64_t> count_data_bytes(NodeSource& source, const InodePtr& file, uint64_t begin,
+                                  uint64_t end) {
+  uint64_t byte_count = 0;
+  while (begin < end) {
+    TRY_ASSIGN(const std::optional<uint64_t> page, find_page(source, file, begin / kPageBytes));
+    if (!page || *page * kPageBytes >= end) break;
     TRY_ASSIGN(const Extents extents, get_page_extents(source, file, *page));
-    byte_count += get_total_length(extents);
-    begin_page = *page + 1;
+    byte_count += get_total_length(
+        slice_extents(extents, clamp_to_page(begin, *page), clamp_to_page(end, *page)));
+    begin = (*page + 1) * kPageBytes;
   }
+  return byte_count;
 }
 
 Result<> write_data(ChangeSet& changes, InodeId file, uint64_t offset, std::string_view data,

@@ -28,9 +28,9 @@ Result<> execute_reads(store::BlobReader& reader, const BlobReads& reads,
 Result<uint64_t> find_data(NodeSource& source, const InodePtr& file, uint64_t offset);
 Result<uint64_t> find_hole(NodeSource& source, const InodePtr& file, uint64_t offset);
 
-// The bytes of data in the pages [begin_page, end_page).
-Result<uint64_t> count_page_bytes(NodeSource& source, const InodePtr& file, uint64_t begin_page,
-                                  uint64_t end_page);
+// The bytes of [begin, end) that are not in holes.
+Result<uint64_t> count_data_bytes(NodeSource& source, const InodePtr& file, uint64_t begin,
+                                  uint64_t end);
 
 Result<> write_data(ChangeSet& changes, InodeId file, uint64_t offset, std::string_view data,
                     store::Stream stream);

@@ -88,7 +88,7 @@ Result<> set_is_orphan(ChangeSet& changes, InodeId inode, bool is_orphan) {
 }
 
 uint64_t get_metadata_bytes(const pb::Node& node) {
-  uint64_t byte_count = node.attributes().target().size();
+  uint64_t byte_count = node.attributes().target().size() + node.attributes().reserved_bytes();
   for (const pb::ExtendedAttribute& attribute : node.extended_attributes()) {
     if (!attribute.name().starts_with(kReservedAttributePrefix))
       byte_count += attribute.name().size() + attribute.value().size();

@@ -20,7 +20,7 @@ Result<> set_record_value(ChangeSet& changes, RecordTable table, uint64_t id, st
 Result<> set_is_orphan(ChangeSet& changes, InodeId inode, bool is_orphan);
 
 // What the inode adds to used_bytes besides its data: its target, users' extended attributes,
-// additional hard links and a long ACL.
+// additional hard links, a long ACL and reserved holes.
 uint64_t get_metadata_bytes(const pb::Node& node);
 
 // Runs `edit`, which changes `node`, and keeps used_bytes equal to the sum over all inodes.

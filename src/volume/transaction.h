@@ -75,6 +75,7 @@ class Transaction {
   Result<bool> has_data(InodeId inode, uint64_t offset, uint64_t length);
   Result<> write_file(InodeId inode, uint64_t offset, std::string_view data);
   Result<> punch_hole(InodeId inode, uint64_t offset, uint64_t length);
+  Result<> allocate_range(const pb::AllocateRange::Request& request);
   Result<> set_attributes(InodeId inode, const pb::AttributeChanges& changes);
   Result<> set_parent(InodeId file, InodeId directory);
   Result<> set_acl(InodeId directory, const pb::Acl& acl);

@@ -6,6 +6,7 @@
 #include "volume/file_data.h"
 #include "volume/inode_changes.h"
 #include "volume/reader.h"
+#include "volume/reservation.h"
 #include "volume/transaction.h"
 
 namespace cellfs::volume {
@@ -26,9 +27,21 @@ Result<> set_file_size(ChangeSet& changes, InodeId inode, uint64_t size) {
   TRY(validate_file_range(size, 0));
   TRY(changes.get_regular_file(inode));
   TRY_ASSIGN(pb::Attributes* const attributes, touch_contents(changes, inode));
+  if (size <= attributes->size()) TRY(release_range(changes, inode, size, kMaxFileBytes));
   TRY(delete_data(changes, inode, size, attributes->size()));
   attributes->set_size(size);
   return {};
+}
+
+// Disk space is not reserved, because even an overwrite needs new space.
+Result<> check_reservation_space(const ChangeSet& changes, uint64_t added_bytes) {
+  const store::SpaceUsage space = changes.get_state().get_store().get_disk_space().get_usage();
+  if (added_bytes == 0 || (added_bytes <= space.available_bytes &&
+                           changes.get_usage().used_bytes <= space.capacity_bytes)) {
+    return {};
+  }
+  return make_error(ErrorCode::kNoSpace, "the partition has no space for {} more bytes",
+                    added_bytes);
 }
 
 Result<> validate_extended_attributes(const pb::Node& node) {
@@ -106,12 +119,26 @@ Result<> Transaction::write_file(InodeId inode, uint64_t offset, std::string_vie
   const auto check_quota = [&, previous_bytes = get_usage().used_bytes](uint64_t used_bytes) {
     return check_byte_quota(changes_, previous_bytes, used_bytes, credit_.byte_count);
   };
+  // A write can also fill other holes of its chunks.
+  const auto count_reserved_bytes = [&]() -> Result<uint64_t> {
+    if (attributes->reserved_bytes() == 0) return 0;
+    return count_reserved_holes(changes_, inode, offset / kChunkBytes * kChunkBytes,
+                                ((offset + data.size() - 1) / kChunkBytes + 1) * kChunkBytes);
+  };
+  TRY_ASSIGN(const uint64_t reserved_bytes, count_reserved_bytes());
   // The first check keeps most refused data off the disk. The second also counts filled holes.
   const uint64_t size = std::max(attributes->size(), offset + data.size());
-  TRY(check_quota(get_usage().used_bytes + size - std::max(offset, attributes->size())));
+  const uint64_t appended_bytes = size - std::max(offset, attributes->size());
+  TRY(check_quota(get_usage().used_bytes + appended_bytes -
+                  std::min(appended_bytes, reserved_bytes)));
   TRY(write_data(changes_, inode, offset, data,
                  data.size() < kMinBulkWriteBytes ? store::Stream::kLog : store::Stream::kBulk));
   attributes->set_size(size);
+  if (reserved_bytes > 0) {
+    TRY_ASSIGN(const uint64_t remaining_bytes, count_reserved_bytes());
+    TRY(change_reserved_bytes(changes_, inode,
+                              -static_cast<int64_t>(reserved_bytes - remaining_bytes)));
+  }
   return check_quota(get_usage().used_bytes);
 }
 
@@ -121,7 +148,32 @@ Result<> Transaction::punch_hole(InodeId inode, uint64_t offset, uint64_t length
   if (offset >= size || length == 0) return {};
   TRY(changes_.check_removal_space(*file));
   TRY(touch_contents(changes_, inode));
-  return delete_data(changes_, inode, offset, offset + std::min(length, size - offset));
+  const uint64_t end = offset + std::min(length, size - offset);
+  TRY(release_range(changes_, inode, offset, end));
+  return delete_data(changes_, inode, offset, end);
+}
+
+Result<> Transaction::allocate_range(const pb::AllocateRange::Request& request) {
+  const InodeId inode{request.inode()};
+  TRY(validate_file_range(request.offset(), request.length()));
+  TRY(changes_.get_regular_file(inode));
+  const uint64_t end = request.offset() + request.length();
+  const uint64_t previous_bytes = get_usage().used_bytes;
+  TRY(reserve_range(changes_, inode, request.offset(), end));
+  TRY(check_byte_quota(changes_, previous_bytes, get_usage().used_bytes, credit_.byte_count));
+  TRY(check_reservation_space(changes_, get_usage().used_bytes - previous_bytes));
+
+  TRY_ASSIGN(const pb::Node* const node, touch_inode(changes_, inode));
+  const pb::Attributes& attributes = node->attributes();
+  const uint64_t allocated_bytes = attributes.allocated_bytes();
+  if (request.erases_data()) {
+    TRY(touch_contents(changes_, inode));
+    TRY(delete_data(changes_, inode, request.offset(), std::min(end, attributes.size())));
+  }
+  TRY(change_reserved_bytes(changes_, inode,
+                            static_cast<int64_t>(allocated_bytes - attributes.allocated_bytes())));
+  return request.keeps_size() || end <= attributes.size() ? Result<>()
+                                                          : set_file_size(changes_, inode, end);
 }
 
 Result<> Transaction::set_attributes(InodeId inode, const pb::AttributeChanges& changes) {

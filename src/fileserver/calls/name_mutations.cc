@@ -61,8 +61,8 @@ Result<bool> needs_orphan(MutationContext& context, const Name& name) {
              context.transaction.get_record(volume::RecordTable::kLocks, name.child->inode()));
   const bool is_held = context.effects.is_orphan_held;
   if (!is_held && locks.empty() && begin_deletion(context, name.get_child_id())) return false;
-  context.effects.orphan_byte_count = name.child->allocated_bytes();
-  if (!is_held) context.transaction.add_quota_credit({name.child->allocated_bytes(), 1});
+  context.effects.orphan_byte_count = count_charged_bytes(*name.child);
+  if (!is_held) context.transaction.add_quota_credit({context.effects.orphan_byte_count, 1});
   return true;
 }
 

@@ -15,6 +15,11 @@
 
 namespace cellfs::fileserver {
 
+// What the deletion of a file returns to the quota, apart from its metadata.
+inline uint64_t count_charged_bytes(const pb::Attributes& file) {
+  return file.allocated_bytes() + file.reserved_bytes();
+}
+
 class OpenFileTable {
  public:
   // A program that has resolved a path just before its removal has this long to open the file.

@@ -150,8 +150,8 @@ Result<> OrphanCollector::find_stored_orphans(VolumeId volume) {
         const auto file = transaction.get_inode(inode);
         // kStale can be a deleted file whose erasure only another copy had scheduled.
         if (file && (*file)->attributes().link_count() > 0) continue;
-        open_files_.adopt_orphan({volume, inode},
-                                 file ? (*file)->attributes().allocated_bytes() : 0, Clock::now());
+        open_files_.adopt_orphan(
+            {volume, inode}, file ? count_charged_bytes((*file)->attributes()) : 0, Clock::now());
       }
       return {};
     }));
