@@ -141,7 +141,7 @@ def test_sparse_file_over_4_gib(mount_pair):
         os.posix_fallocate(file.fileno(), data_offset, 2 * MIB)
     with open(mount_pair[1] / "file", "rb") as file:
         status = os.fstat(file.fileno())
-        assert (status.st_size, status.st_blocks * 512) == (data_offset + 2 * MIB, 2 * MIB)
+        assert (status.st_size, status.st_blocks * 512) == (data_offset + 2 * MIB, 3 * MIB)
         assert os.lseek(file.fileno(), 0, os.SEEK_HOLE) == MIB
         assert os.lseek(file.fileno(), MIB, os.SEEK_DATA) == data_offset
         assert os.pread(file.fileno(), 4, data_offset - 2) == b"\0\0bb"

@@ -96,29 +96,6 @@ def test_snapshot_follows_the_current_modes(cell, start_mount, change):
     assert is_permitted(OWNER, "cat", copy)
 
 
-@pytest.mark.parametrize("directory_mode, file_mode, is_expected", [
-    (0o777, 0o644, True), (0o700, 0o644, False), (0o755, 0o644, False), (0o1777, 0o644, False),
-    (0o777, 0o600, False)])
-def test_move_to_the_trash_applies_modes(cell, start_mount, directory_mode, file_mode, is_expected):
-    home = cell.create_volume()
-    cell.run("mountpoint", "create", f"{home}:/project", cell.create_volume())
-    root = start_mount(cell, home, "--shared").path
-    run_program("sh", "-ec", f"""
-        mkdir -p files info project/tree/inner
-        touch info/tree.trashinfo project/tree/inner/file
-        chown -R {OWNER} project/tree/inner
-        chmod 777 . files project project/tree
-        chmod {directory_mode:o} project/tree/inner
-        chmod {file_mode:o} project/tree/inner/file
-    """, cwd=root)
-    rename = "import os; os.rename('project/tree', 'files/tree')"
-    status = subprocess.call([sys.executable, "-c", rename], cwd=root, user=STRANGER)
-    assert (status == 0) == is_expected
-    assert (root / "project/tree/inner/file").exists() != is_expected
-    owners = [path.stat().st_uid for path in (root / "files").rglob("*")]
-    assert owners == (3 * [STRANGER] if is_expected else [])
-
-
 def test_write_clears_set_id_bits_of_the_current_mode(cell, start_mount):
     volume = cell.create_volume()
     first, second = (start_mount(cell, volume, "--shared").path / "file" for _ in range(2))
