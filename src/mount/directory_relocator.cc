@@ -34,7 +34,7 @@ Result<FileDescriptor> open_path(const FileDescriptor& root,
                                  std::span<const DirectoryRelocator::Component> path) {
   constexpr int kFlags = O_PATH | O_DIRECTORY | O_CLOEXEC;
   FileDescriptor directory(fcntl(root.get(), F_DUPFD_CLOEXEC, 0));
-  for (const auto& [name, key] : path) {
+  for (const auto& [name, key, inode_number] : path) {
     const int child = openat(directory.get(), name.c_str(), kFlags | O_NOFOLLOW);
     if (child < 0) {
       return make_error(errno == ESTALE ? ErrorCode::kBusy : ErrorCode::kNotFound,
@@ -44,7 +44,7 @@ Result<FileDescriptor> open_path(const FileDescriptor& root,
   }
   struct statx status = {};
   statx(directory.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status);
-  if (path.empty() || status.stx_ino == compute_inode_number(path.back().key)) return directory;
+  if (path.empty() || status.stx_ino == path.back().inode_number) return directory;
   return make_error(ErrorCode::kNotFound, "the path leads to inode {}", status.stx_ino);
 }
 
@@ -132,10 +132,11 @@ Task<Result<>> DirectoryRelocator::move_to_current_path(NodePointer directory) {
 
 Task<Result<>> DirectoryRelocator::move_below_placeholders(NodePointer directory) {
   if (!directory->link->has_moved) co_return {};
+  const NodeKey key{.kind = NodeKind::kPlaceholder};
   std::vector<Component> path(kPlaceholderDepth,
-                              {kPlaceholderName, {.kind = NodeKind::kPlaceholder}});
+                              {kPlaceholderName, key, mount_.nodes.get_inode_number(key)});
   path.front().name = get_first_placeholder_name();
-  path.push_back({std::to_string(directory->id), directory->key});
+  path.push_back({std::to_string(directory->id), directory->key, directory->inode_number});
   CO_TRY(co_await move_to_path(directory, path));
   set_link(*directory, nullptr, path.back().name);
   co_return {};
@@ -156,7 +157,7 @@ Task<Result<std::vector<DirectoryRelocator::Component>>> DirectoryRelocator::fin
     std::string name;
     if (const NodePointer node = mount_.nodes.find_node(key)) name = node->name;
     CO_TRY_ASSIGN(name, co_await find_name(*mount_.client, status, name, options));
-    path.push_back({std::move(name), key});
+    path.push_back({std::move(name), key, mount_.nodes.get_inode_number(key)});
     inode = InodeId{status.attributes.parent()};
   }
   std::vector<Component> full_path = get_kernel_path(mount_.nodes.find_node(directory->key.scope));
@@ -168,7 +169,7 @@ std::vector<DirectoryRelocator::Component> DirectoryRelocator::get_kernel_path(
     NodePointer directory) const {
   std::vector<Component> path;
   for (; directory && directory->id != kRootNodeId; directory = directory->link->parent)
-    path.push_back({directory->link->name, directory->key});
+    path.push_back({directory->link->name, directory->key, directory->inode_number});
   std::ranges::reverse(path);
   return path;
 }
@@ -258,7 +259,7 @@ fuse_entry_param DirectoryRelocator::make_substitute_entry(const Node& directory
                                                            const pb::Attributes& attributes) {
   const NodePointer node = mount_.nodes.add_lookup(
       {.kind = NodeKind::kPlaceholder, .version = ++substitute_count_, .scope = directory.id});
-  node->attributes = make_stat(attributes, compute_inode_number(directory.key), mount_.owners);
+  node->attributes = make_stat(attributes, directory.inode_number, mount_.owners);
   return {.ino = node->id, .attr = node->attributes};
 }
 
@@ -286,7 +287,7 @@ std::optional<fuse_entry_param> DirectoryRelocator::look_up_placeholder(const No
   if (is_placeholder(directory) && name != kPlaceholderName) return look_up_node(name);
   const NodePointer node =
       mount_.nodes.add_lookup({.kind = NodeKind::kPlaceholder, .scope = directory.id});
-  node->attributes.st_ino = compute_inode_number(node->key);
+  node->attributes.st_ino = node->inode_number;
   node->attributes.st_mode = S_IFDIR | S_IXUSR | S_IXGRP | S_IXOTH;
   node->attributes.st_nlink = 1;
   return fuse_entry_param{.ino = node->id, .attr = node->attributes};

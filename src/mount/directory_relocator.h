@@ -28,6 +28,7 @@ class DirectoryRelocator {
   struct Component {
     std::string name;
     NodeKey key;
+    uint64_t inode_number = 0;
   };
 
   explicit DirectoryRelocator(MountState& mount) : mount_(mount) {}

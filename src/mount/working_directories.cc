@@ -524,7 +524,7 @@ Task<> WorkingDirectories::scan_processes() {
     if (!use.thread_id) continue;
     ++use.miss_count;
     directories.push_back(directory);
-    users.push_back({directory->link->name, compute_inode_number(directory->key), use.thread_id});
+    users.push_back({directory->link->name, directory->inode_number, use.thread_id});
   }
   if (users.empty()) co_return;
   const Completion<> done;

@@ -19,10 +19,42 @@ NodeKey make_key(pb::ViewKind kind, uint64_t number, pb::FileType type, uint64_t
 TEST(NodeKey, ReleaseGivesOnlyChangedFilesANewIdentity) {
   const NodeKey file = make_key(pb::VIEW_KIND_RELEASE, 1, pb::FILE_TYPE_REGULAR, 10);
   EXPECT_EQ(file, make_key(pb::VIEW_KIND_RELEASE, 2, pb::FILE_TYPE_REGULAR, 10));
-  EXPECT_NE(compute_inode_number(file),
-            compute_inode_number(make_key(pb::VIEW_KIND_RELEASE, 2, pb::FILE_TYPE_REGULAR, 11)));
+  EXPECT_NE(file, make_key(pb::VIEW_KIND_RELEASE, 2, pb::FILE_TYPE_REGULAR, 11));
   EXPECT_EQ(make_key(pb::VIEW_KIND_RELEASE, 1, pb::FILE_TYPE_DIRECTORY, 10),
             make_key(pb::VIEW_KIND_RELEASE, 2, pb::FILE_TYPE_DIRECTORY, 11));
+}
+
+// So many blocks have dozens of equal hashes.
+TEST(InodeNumbers, AreUniqueConstantAndExactAsDoubles) {
+  std::vector<NodeKey> keys;
+  for (const uint64_t first_volume : {1ULL, 1'800'000'000'000ULL}) {
+    for (uint64_t volume = first_volume; volume < first_volume + 30'000; ++volume) {
+      for (const uint64_t inode : {1ULL, (1ULL << 24) + 1, (1ULL << 60) + 1}) {
+        keys.push_back({VolumeId{volume}, pb::VIEW_KIND_READ_WRITE, InodeId{inode}});
+        keys.push_back({VolumeId{volume}, pb::VIEW_KIND_SNAPSHOT, InodeId{inode}, volume});
+      }
+    }
+  }
+  InodeNumbers table;
+  std::vector<uint64_t> numbers;
+  numbers.reserve(keys.size());
+  for (const NodeKey& key : keys) numbers.push_back(table.get_number(key));
+  for (size_t index = 0; index < keys.size(); ++index)
+    ASSERT_EQ(table.get_number(keys[index]), numbers[index]);
+  EXPECT_EQ(InodeNumbers().get_number(keys[100]), numbers[100]);
+  std::ranges::sort(numbers);
+  EXPECT_EQ(std::ranges::adjacent_find(numbers), numbers.end());
+  EXPECT_GT(numbers.front(), 0);
+  EXPECT_LT(numbers.back(), uint64_t{1} << 53);
+}
+
+TEST(NodeTable, VersionsOfAReleaseFileHaveDifferentInodeNumbers) {
+  NodeTable table("#root");
+  std::set<uint64_t> numbers;
+  for (const uint64_t version : {1UL, 1 + InodeNumbers::kVersionCount, 2UL}) {
+    const NodeKey key = make_key(pb::VIEW_KIND_RELEASE, 1, pb::FILE_TYPE_REGULAR, version);
+    EXPECT_TRUE(numbers.insert(table.add_lookup(key)->inode_number).second) << version;
+  }
 }
 
 TEST(NodeTable, KeepsANodeUntilEveryLookupIsForgotten) {

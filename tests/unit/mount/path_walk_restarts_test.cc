@@ -18,7 +18,8 @@ class PathWalkRestartsTest : public ::testing::Test {
     node->inode = InodeId{inode};
     node->attributes.st_mode = type;
     node->name = std::move(name);
-    node->parent_inode_number = compute_inode_number({kVolume, pb::VIEW_KIND_RELEASE, InodeId{1}});
+    node->parent_inode_number =
+        nodes_.get_inode_number({kVolume, pb::VIEW_KIND_RELEASE, InodeId{1}});
     return node;
   }
 
@@ -117,7 +118,7 @@ class NestedTargetTest : public PathWalkRestartsTest {
  protected:
   NodePointer add_directory(uint64_t inode, Node& parent, const std::string& name) {
     const NodePointer node = add_node(inode, S_IFDIR, name);
-    node->parent_inode_number = compute_inode_number(parent.key);
+    node->parent_inode_number = parent.inode_number;
     for (Node* directory : {&parent, node.get()}) {
       if (!directory->link) directory->link = std::make_unique<DirectoryLink>();
     }
