@@ -42,7 +42,8 @@ struct CallbackTable::Holder {
   void invalidate(pb::Invalidation invalidation, TimePoint now, bool notifies = true) {
     if (!may_read) invalidation.clear_names();
     tracking_end = std::min(tracking_end, now + kNameTrackingDuration);
-    has_callback = !invalidation.names().empty() && session->tracks_names() && now < tracking_end;
+    const bool is_directory = invalidation.keeps_callback() || !invalidation.names().empty();
+    has_callback = is_directory && may_read && session->tracks_names() && now < tracking_end;
     invalidation.set_keeps_callback(has_callback);
     invalidation_sequence =
         session->issue_invalidation(std::move(invalidation), grant_sequence, now, notifies);

@@ -60,6 +60,8 @@ Result<> MutationContext::report_status(const pb::Attributes& previous, pb::File
 Result<> MutationContext::report_change(const pb::Attributes& previous, pb::FileStatus& status,
                                         pb::Invalidation details) {
   details.set_inode(previous.inode());
+  // Otherwise a mount would confirm only once the kernel's entries in it have expired.
+  details.set_keeps_callback(previous.type() == pb::FILE_TYPE_DIRECTORY);
   effects.changes.Add(std::move(details));
   TRY(report_status(previous, status));
   return propagate_access_change(*this, previous, status.attributes());
