@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "client/coherence.h"
+#include "client/disk_cache.h"
 #include "client/open_files.h"
 #include "client/state.h"
 
@@ -67,7 +68,10 @@ ClientState::ClientState(EventLoop& loop, rpc::Credentials credentials,
       session(SessionId{generate_random_id()}),
       random(std::to_underlying(session)),
       user(get_token_user(this->credentials.token)),
-      cache(this->options.cache_bytes) {}
+      cache(this->options.cache_bytes) {
+  if (const auto& disk_cache = this->options.disk_cache)
+    disk_cache->set_login(user, this->credentials.token);
+}
 
 ServerState& ClientState::get_server(const Endpoint& endpoint) {
   for (const auto& server : servers) {
@@ -84,12 +88,15 @@ void ClientState::set_default_deadline(CallOptions& call_options) const {
 }
 
 bool ClientState::needs_login(const Error& error, LoginWait wait) const {
-  // Any call waits for withdraw_expired_token, after which it may succeed.
+  // Any call waits for withdraw_refused_token, after which it may succeed.
   const bool awaits_withdrawal =
-      !expired_token.empty() && !is_logged_out() && sent_mutation_count > 0;
-  if (awaits_withdrawal && error.detail == auth::kExpiredDetail) return true;
+      !refused_token.empty() && !is_logged_out() && sent_mutation_count > 0;
+  if (awaits_withdrawal &&
+      error.detail == (is_refused_token_expired ? auth::kExpiredDetail : auth::kLoggedOutDetail)) {
+    return true;
+  }
   if (wait == LoginWait::kNever) return false;
-  if (wait == LoginWait::kAfterExpiry && is_logged_out() && expired_token.empty()) return false;
+  if (wait == LoginWait::kAfterExpiry && is_logged_out() && !has_expired_token()) return false;
   // A logout revokes the token before it removes the file, and may run on another machine.
   if (error.code == ErrorCode::kUnauthenticated && error.detail == auth::kLoggedOutDetail)
     return wait == LoginWait::kAfterExpiryOrLogout;
@@ -106,19 +113,22 @@ bool ClientState::reload_token() {
   const std::string token = boost::trim_copy(text.value_or(""));
   // A removed file is a logout. While the file is unreadable or half written, the old token stays.
   const bool is_logout = !text && text.error().code == ErrorCode::kNotFound;
-  const std::string& previous_token = expired_token.empty() ? credentials.token : expired_token;
+  const std::string& previous_token = refused_token.empty() ? credentials.token : refused_token;
   if (token == previous_token || !(is_logout || auth::decode_token(token))) return false;
-  expired_token.clear();
+  refused_token.clear();
   present_token(token);
   return true;
 }
 
 // Both clocks must agree, so that one wrong clock does not take a valid token out of use.
-bool ClientState::withdraw_expired_token(const Error& error) {
-  if (!options.reads_anonymously_after_expiry || error.detail != auth::kExpiredDetail) return false;
+bool ClientState::withdraw_refused_token(const Error& error) {
   const auto claims = auth::decode_token(credentials.token);
-  if (!claims || get_wall_time_ns() < claims->expiry_time_ns()) return false;
-  expired_token = credentials.token;
+  if (!options.reads_anonymously_after_expiry || !claims) return false;
+  const bool is_expired =
+      error.detail == auth::kExpiredDetail && get_wall_time_ns() >= claims->expiry_time_ns();
+  if (!is_expired && error.detail != auth::kLoggedOutDetail) return false;
+  refused_token = credentials.token;
+  is_refused_token_expired = is_expired;
   // A change of user ends the connections, so their outcomes would be unknown. No more are sent.
   if (sent_mutation_count > 0) return false;
   log_warning("{}: only public files can be read until the next login", error.message);
@@ -127,14 +137,14 @@ bool ClientState::withdraw_expired_token(const Error& error) {
 }
 
 Result<> ClientState::check_login() {
-  const auto has_login = [&] { return !is_logged_out() && expired_token.empty(); };
+  const auto has_login = [&] { return !is_logged_out() && refused_token.empty(); };
   if (has_login() || (reload_token() && has_login())) return {};
-  if (expired_token.empty()) {
+  if (!has_expired_token()) {
     return std::unexpected(Error{.code = ErrorCode::kUnauthenticated,
                                  .message = "the user has logged out",
                                  .detail = std::string(auth::kLoggedOutDetail)});
   }
-  TRY_ASSIGN(const pb::TokenClaims claims, auth::decode_token(expired_token));
+  TRY_ASSIGN(const pb::TokenClaims claims, auth::decode_token(refused_token));
   return std::unexpected(auth::make_expiry_error(claims));
 }
 
@@ -143,6 +153,7 @@ void ClientState::present_token(const std::string& token) {
   if (std::exchange(user, new_user) != new_user) user_change_time = Clock::now();
   credentials.token = token;
   token_change_time = Clock::now();
+  if (options.disk_cache) options.disk_cache->set_login(user, token);
   locations->get_location_client().set_token(token);
   // Calls that fail inside set_token can add servers.
   for (size_t index = 0; index < servers.size(); ++index) servers[index]->channel.set_token(token);
@@ -153,7 +164,7 @@ void ClientState::present_token(const std::string& token) {
 
 bool ClientState::has_new_token(const Error& error, TimePoint send_time) {
   return (error.code == ErrorCode::kUnauthenticated || error.code == ErrorCode::kAccessDenied) &&
-         (reload_token() || token_change_time >= send_time || withdraw_expired_token(error));
+         (reload_token() || token_change_time >= send_time || withdraw_refused_token(error));
 }
 
 void ClientState::poll_token_file(TimePoint now) {
@@ -191,8 +202,8 @@ bool Client::needs_login(const Error& error, LoginWait wait) const {
   return state_->needs_login(error, wait);
 }
 
-bool Client::has_expired_token() {
-  return !state_->check_login() && !state_->expired_token.empty();
+bool Client::has_refused_token() {
+  return !state_->check_login() && !state_->refused_token.empty();
 }
 
 size_t Client::get_view_count() const { return state_->volumes.size(); }

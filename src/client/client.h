@@ -36,7 +36,8 @@ struct ClientOptions {
   Duration reply_poll_duration{};
   // Keeps data and the minimum releases across restarts (client/disk_cache.h).
   std::shared_ptr<DiskCache> disk_cache;
-  // Once the token in token_file has expired, reads continue anonymously and mutations fail.
+  // Once the token in token_file has expired, or a logout has revoked it, reads continue
+  // anonymously and mutations fail.
   bool reads_anonymously_after_expiry = false;
   Path token_file;                    // If it is set, a new token in this file is adopted.
   CacheObserver* observer = nullptr;  // Must outlive the Client.
@@ -127,8 +128,8 @@ class Client {
   Task<Result<>> await_result(View view, SharedResult result, CallOptions options);
   // Whether `error` is due to an expired token or a logout, so that a login would end it.
   bool needs_login(const Error& error, LoginWait wait = LoginWait::kAfterExpiryOrLogout) const;
-  // Whether a server has refused the token in options.token_file as expired.
-  bool has_expired_token();
+  // Whether a server has refused the token in options.token_file as expired or logged out.
+  bool has_refused_token();
 
   // `view` is exact. Makes no call and checks nothing.
   OpenFile open_file(const View& view, InodeId inode);

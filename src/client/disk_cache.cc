@@ -1,16 +1,16 @@
 #include "client/disk_cache.h"
 
 #include <array>
+#include <bit>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <charconv>
 #include <cstring>
 #include <map>
-#include <ranges>
 
 #include "base/bytes.h"
 #include "base/checksum.h"
-#include "base/descriptor_limit.h"
 #include "base/log.h"
+#include "client/cache_cipher.h"
 #include "client/cached_contents.h"
 
 namespace cellfs::client {
@@ -18,8 +18,8 @@ namespace {
 
 constexpr std::string_view kFormatDirectory = "cellfs-cache-v1";
 constexpr std::string_view kLockFile = "lock";
+constexpr std::string_view kKeyFile = "wrapped-key";
 constexpr uint64_t kSegmentCount = 16;
-constexpr int kSpareFileCount = 128;  // A volume's first release takes two.
 constexpr uint64_t kMinCacheBytes = kMiB;
 constexpr uint64_t kMaxSegmentBytes = 256 * kMiB;
 constexpr size_t kMaxQueuedBytes = 128 * kMiB;
@@ -29,10 +29,11 @@ constexpr size_t kMinBlockCharge = 4 * kKiB;
 // The low half finds a block. The high half seeds its checksum, so that neither a collision nor a
 // damaged index can return another block's data.
 using BlockKey = XXH128_hash_t;
+using Checksum = uint64_t;  // It follows its block's data, and is encrypted with it.
+using CipherPointer = std::shared_ptr<const CacheCipher>;  // Null for public blocks.
 
 struct IndexRecord {
   uint64_t key;
-  uint64_t checksum;
   uint32_t offset;
   uint32_t length;
 };
@@ -40,6 +41,12 @@ struct IndexRecord {
 struct BlockLocation {
   uint64_t segment;
   IndexRecord record;
+};
+
+struct StoredBlock {
+  BlockKey key;
+  CipherPointer cipher;
+  BlockLocation location;
 };
 
 // Ignores an unreadable file and a torn last record.
@@ -54,8 +61,21 @@ std::vector<Record> read_records(const Path& path) {
 // A segment that cannot be removed costs only space.
 void remove_segment(const Path& data_path) {
   std::error_code ignored_error;
-  std::filesystem::remove(Path(data_path).replace_extension(".index"), ignored_error);
-  std::filesystem::remove(data_path, ignored_error);
+  for (const char* extension : {".data", ".keys", ".index"})
+    std::filesystem::remove(Path(data_path).replace_extension(extension), ignored_error);
+}
+
+// Releases before 0.5.0 wrote an ".index" instead, and did not encrypt private data.
+bool remove_unindexed_segment(const Path& data_path) {
+  std::error_code ignored_error;
+  if (std::filesystem::exists(Path(data_path).replace_extension(".keys"), ignored_error))
+    return false;
+  remove_segment(data_path);
+  return true;
+}
+
+void transform_block(const CipherPointer& cipher, BlockKey key, std::span<char> block) {
+  if (cipher) cipher->transform_data(std::bit_cast<CacheCipher::Bytes>(key), block);
 }
 
 // Appends blocks to the newest of a series of segments, and deletes the oldest one to make room.
@@ -67,7 +87,11 @@ class SegmentCache : public DiskCache {
         directory_(std::move(directory)),
         lock_(std::move(lock)),
         max_bytes_(max_bytes),
-        authority_seed_(compute_checksum(authority_pem)) {
+        records_(directory_, authority_pem) {
+    read_file(directory_ / kKeyFile)
+        .value_or("")
+        .copy(reinterpret_cast<char*>(wrapped_key_.data()), wrapped_key_.size());
+    cipher_ = std::make_shared<const CacheCipher>(wrapped_key_, "");
     std::error_code error;
     for (const auto& entry : std::filesystem::directory_iterator(directory_, error)) {
       load_file(entry.path());
@@ -75,78 +99,49 @@ class SegmentCache : public DiskCache {
     // An earlier run may have torn its last segment, so that one is never appended to.
     start_segment();
     evict_segments();
-    std::ignore = create_spare_files();
   }
 
-  // The first cell inherits what was stored under the authority alone.
-  void select_cell(uint64_t database_id) override {
-    if (database_id == 0) return;
-    if (!first_cell_) {
-      first_cell_ = {database_id, authority_seed_};
-      // Without this record, the next mount makes the same choice.
-      writer_.post([this, path = get_record_path(database_id, authority_seed_, ".cell")] {
-        std::ignore = create_record(path, {});
-      });
+  CacheRecords& get_records() override { return records_; }
+
+  void set_login(int32_t user, std::string_view token) override {
+    // A reply that arrives after a logout must not get a key that needs no token.
+    if (token.empty()) return;
+    if (std::exchange(user_, user) != user) {
+      cipher_ = std::make_shared<const CacheCipher>(wrapped_key_, token);
+      return;
     }
-    cell_seed_ = database_id == first_cell_->first ? first_cell_->second : database_id;
+    wrapped_key_ = cipher_->wrap_key(token);
+    // Without this file, the next mount only misses the private blocks.
+    writer_.post([path = directory_ / kKeyFile, key = wrapped_key_] {
+      std::ignore = write_file_atomically(path, as_bytes(key));
+    });
   }
 
   bool has_block(const View& view, const pb::Attributes& file, uint64_t offset) const override {
-    return blocks_.contains(make_block_key(view, file, offset).low64);
+    return find_block(view, file, offset).has_value();
   }
 
   Task<std::string> load_data(View view, pb::Attributes file, uint64_t offset,
                               size_t length) override {
-    std::vector<std::pair<BlockKey, BlockLocation>> blocks;
+    std::vector<StoredBlock> blocks;
     const uint64_t end = std::min(offset + length, file.size());
     for (uint64_t next = offset; next < end; next += kBlockBytes) {
-      const BlockKey key = make_block_key(view, file, next);
-      const auto block = blocks_.find(key.low64);
-      if (block == blocks_.end()) break;
-      blocks.emplace_back(key, block->second);
+      std::optional<StoredBlock> block = find_block(view, file, next);
+      if (!block) break;
+      blocks.push_back(*std::move(block));
     }
     std::string data = co_await run_on_pool(loop_, readers_, [&] { return read_blocks(blocks); });
     const size_t verified_count = (data.size() + kBlockBytes - 1) / kBlockBytes;
-    if (verified_count < blocks.size()) blocks_.erase(blocks[verified_count].first.low64);
-    store_data(view, file, offset, data, nullptr);  // Rewrites blocks that are about to be evicted.
+    if (verified_count < blocks.size()) blocks_.erase(blocks[verified_count].key.low64);
+    // Rewrites blocks that are about to be evicted.
+    if (!data.empty()) store_blocks(view, file, blocks.front().cipher, offset, data, nullptr);
     co_return data;
   }
 
-  void store_data(const View& view, const pb::Attributes& file, uint64_t offset,
+  void store_data(const View& view, const pb::FileStatus& file, uint64_t offset,
                   std::string_view data, SharedBuffer buffer) override {
-    if (offset % kBlockBytes != 0 || queued_bytes_ > kMaxQueuedBytes) return;
-    // A sequential read of such a file would evict most of the cache.
-    if (file.size() > max_bytes_ / 2 && data.size() == kMaxIoBytes) return;
-    for (size_t start = 0; start < data.size(); start += kBlockBytes) {
-      const std::string_view block = data.substr(start, kBlockBytes);
-      const BlockKey key = make_block_key(view, file, offset + start);
-      const bool is_whole = block.size() == kBlockBytes || offset + data.size() == file.size();
-      if (!is_whole || !needs_block(key)) {
-        submit_batch();
-        continue;
-      }
-      if (!buffer) buffer = std::make_shared<const std::string>(data);
-      store_block(key, {buffer, std::string_view(*buffer).substr(start, kBlockBytes)});
-    }
-    submit_batch();
-    evict_segments();
-  }
-
-  uint64_t get_minimum_release(const View& view) const override {
-    const auto release = minimum_releases_.find(make_volume_key(view));
-    return release == minimum_releases_.end() ? 0 : release->second;
-  }
-
-  Task<Result<>> save_minimum_release(View view) override {
-    const uint64_t previous = get_minimum_release(view);
-    if (view.number <= previous) co_return {};
-    const uint64_t key = make_volume_key(view);
-    CO_TRY(co_await run_on_pool(loop_, readers_, [&] {
-      return create_record(get_record_path(key, view.number, ".release"),
-                           get_record_path(key, previous, ".release"));
-    }));
-    minimum_releases_[key] = view.number;
-    co_return {};
+    store_blocks(view, file.attributes(), file.is_public() ? nullptr : cipher_, offset, data,
+                 std::move(buffer));
   }
 
  private:
@@ -157,7 +152,7 @@ class SegmentCache : public DiskCache {
 
   // Consecutive blocks of one buffer and of the current segment, which are written together.
   struct Batch {
-    std::vector<IndexRecord> records;
+    std::vector<StoredBlock> blocks;
     SharedSlice data;
   };
 
@@ -165,70 +160,63 @@ class SegmentCache : public DiskCache {
     return directory_ / fmt::format("{:016x}{}", number, extension);
   }
 
-  // A record is the name of an empty file.
-  Path get_record_path(uint64_t key, uint64_t value, std::string_view extension) const {
-    return get_path(key, fmt::format("-{:016x}{}", value, extension));
+  BlockKey make_block_key(const View& view, const pb::Attributes& file, uint64_t offset,
+                          const CipherPointer& cipher) const {
+    const std::array fields = {std::to_underlying(view.volume),
+                               get_stored_incarnation(view),
+                               file.inode(),
+                               file.data_version(),
+                               offset / kBlockBytes,
+                               cipher ? cipher->get_key_id() : 0};
+    return XXH3_128bits_withSeed(fields.data(), sizeof(fields), records_.get_cell_seed());
   }
 
-  Path get_spare_path(int index) const { return get_record_path(index, 0, ".reserve"); }
-
-  Result<> create_spare_files() const {
-    for (int index = 0; index < kSpareFileCount; ++index)
-      TRY(File::open(get_spare_path(index), O_WRONLY | O_CREAT));
-    return {};
-  }
-
-  // A full disk may refuse even an empty file, so this prefers to rename one. Blocks.
-  Result<> create_record(const Path& path, const Path& replaced_path) const {
-    const auto try_rename = [&](const Path& source) {
-      return std::rename(source.c_str(), path.c_str()) == 0;
-    };
-    TRY(retry_at_descriptor_limit([&] { return make_directories(directory_); }));
-    if (!try_rename(replaced_path)) {
-      const Result<> created = retry_at_descriptor_limit([&]() -> Result<> {
-        TRY(File::open(path, O_WRONLY | O_CREAT));
-        return {};
-      });
-      if (!created && std::ranges::none_of(std::views::iota(0, kSpareFileCount), [&](int index) {
-            return try_rename(get_spare_path(index));
-          })) {
-        return created;
-      }
+  std::optional<StoredBlock> find_block(const View& view, const pb::Attributes& file,
+                                        uint64_t offset) const {
+    for (const CipherPointer& cipher : {cipher_, CipherPointer()}) {
+      const BlockKey key = make_block_key(view, file, offset, cipher);
+      if (const auto block = blocks_.find(key.low64); block != blocks_.end())
+        return StoredBlock{key, cipher, block->second};
     }
-    return retry_at_descriptor_limit([&] { return sync_directory(directory_); });
+    return std::nullopt;
   }
 
-  uint64_t make_volume_key(const View& view) const {
-    const std::array fields = {std::to_underlying(view.volume), get_stored_incarnation(view)};
-    return compute_checksum(as_bytes(fields), cell_seed_);
-  }
-
-  BlockKey make_block_key(const View& view, const pb::Attributes& file, uint64_t offset) const {
-    const std::array fields = {std::to_underlying(view.volume), get_stored_incarnation(view),
-                               file.inode(), file.data_version(), offset / kBlockBytes};
-    return XXH3_128bits_withSeed(fields.data(), sizeof(fields), cell_seed_);
+  void store_blocks(const View& view, const pb::Attributes& file, const CipherPointer& cipher,
+                    uint64_t offset, std::string_view data, SharedBuffer buffer) {
+    if (offset % kBlockBytes != 0 || queued_bytes_ > kMaxQueuedBytes) return;
+    // A sequential read of such a file would evict most of the cache.
+    if (file.size() > max_bytes_ / 2 && data.size() == kMaxIoBytes) return;
+    for (size_t start = 0; start < data.size(); start += kBlockBytes) {
+      const std::string_view block = data.substr(start, kBlockBytes);
+      const BlockKey key = make_block_key(view, file, offset + start, cipher);
+      const bool is_whole = block.size() == kBlockBytes || offset + data.size() == file.size();
+      if (!is_whole || !needs_block(key)) {
+        submit_batch();
+        continue;
+      }
+      if (!buffer) buffer = std::make_shared<const std::string>(data);
+      store_block(key, cipher, {buffer, std::string_view(*buffer).substr(start, kBlockBytes)});
+    }
+    submit_batch();
+    evict_segments();
   }
 
   void load_file(const Path& path) {
     const std::string stem = path.stem();
     uint64_t number = 0;
-    if (std::from_chars(stem.data(), stem.data() + stem.size(), number, 16).ec != std::errc{})
+    if (path.extension() != ".data" ||
+        std::from_chars(stem.data(), stem.data() + stem.size(), number, 16).ec != std::errc{} ||
+        remove_unindexed_segment(path)) {
       return;
-    const uint64_t value = std::strtoull(&stem[stem.find('-') + 1], nullptr, 16);
-    if (path.extension() == ".release" && stem.contains('-')) {
-      minimum_releases_[number] = std::max(minimum_releases_[number], value);
-    } else if (path.extension() == ".cell") {
-      first_cell_ = {number, value};
-    } else if (path.extension() == ".data") {
-      for (const IndexRecord& record : read_records<IndexRecord>(get_path(number, ".index"))) {
-        if (record.length <= kBlockBytes) add_block({number, record});
-      }
-      // Data that lost its index still takes space.
-      std::error_code error;
-      const uint64_t size = std::filesystem::file_size(path, error);
-      const uint64_t charged_bytes = segments_[number].charged_bytes;
-      if (!error && size > charged_bytes) charge_segment(number, size - charged_bytes);
     }
+    for (const IndexRecord& record : read_records<IndexRecord>(get_path(number, ".keys"))) {
+      if (record.length <= kBlockBytes) add_block({number, record});
+    }
+    // Data that lost its index records still takes space.
+    std::error_code error;
+    const uint64_t size = std::filesystem::file_size(path, error);
+    const uint64_t charged_bytes = segments_[number].charged_bytes;
+    if (!error && size > charged_bytes) charge_segment(number, size - charged_bytes);
   }
 
   void charge_segment(uint64_t number, uint64_t byte_count) {
@@ -240,8 +228,9 @@ class SegmentCache : public DiskCache {
     BlockLocation& known = blocks_[location.record.key];
     if (location.segment >= known.segment) known = location;
     segments_[location.segment].keys.push_back(location.record.key);
-    charge_segment(location.segment,
-                   std::max(location.record.length + sizeof(IndexRecord), kMinBlockCharge));
+    charge_segment(
+        location.segment,
+        std::max(location.record.length + sizeof(Checksum) + sizeof(IndexRecord), kMinBlockCharge));
   }
 
   void start_segment() {
@@ -272,24 +261,24 @@ class SegmentCache : public DiskCache {
     return known == blocks_.end() || is_near_eviction(known->second.segment);
   }
 
-  void store_block(BlockKey key, SharedSlice block) {
+  void store_block(BlockKey key, const CipherPointer& cipher, SharedSlice block) {
     const std::string_view data = block.bytes;
     if (segments_[current_segment_].charged_bytes >=
         std::min(max_bytes_ / kSegmentCount, kMaxSegmentBytes)) {
       submit_batch();
       start_segment();
     }
-    const IndexRecord record{key.low64, compute_checksum(data, key.high64), append_offset_,
-                             static_cast<uint32_t>(data.size())};
-    append_offset_ += data.size();
-    add_block({current_segment_, record});
-    if (batch_.records.empty()) batch_.data = std::move(block);
+    const BlockLocation location{current_segment_,
+                                 {key.low64, append_offset_, static_cast<uint32_t>(data.size())}};
+    append_offset_ += data.size() + sizeof(Checksum);
+    add_block(location);
+    if (batch_.blocks.empty()) batch_.data = std::move(block);
     batch_.data.bytes = {batch_.data.bytes.data(), std::to_address(data.end())};
-    batch_.records.push_back(record);
+    batch_.blocks.push_back({key, cipher, location});
   }
 
   void submit_batch() {
-    if (batch_.records.empty()) return;
+    if (batch_.blocks.empty()) return;
     queued_bytes_ += batch_.data.buffer->size();
     writer_.post([this, segment = current_segment_, batch = std::exchange(batch_, {})] {
       const Result<> result = write_batch(segment, batch);
@@ -301,31 +290,43 @@ class SegmentCache : public DiskCache {
   }
 
   // Runs on writer_.
-  Result<> write_batch(uint64_t segment, const Batch& batch) const {
+  Result<> write_batch(uint64_t segment, const Batch& batch) {
+    std::string records;
+    std::string_view data = batch.data.bytes;
+    write_buffer_.clear();
+    for (const auto& [key, cipher, location] : batch.blocks) {
+      const std::string_view block = data.substr(0, location.record.length);
+      data.remove_prefix(block.size());
+      const Checksum checksum = compute_checksum(block, key.high64);
+      write_buffer_.append(block).append(as_bytes(checksum));
+      transform_block(cipher, key, std::span(write_buffer_).last(block.size() + sizeof(Checksum)));
+      records.append(as_bytes(location.record));
+    }
     TRY_ASSIGN(const File data_file, File::open(get_path(segment, ".data"), O_WRONLY | O_CREAT));
-    TRY(data_file.write_at(batch.records.front().offset, batch.data.bytes));
+    TRY(data_file.write_at(batch.blocks.front().location.record.offset, write_buffer_));
     TRY_ASSIGN(const File index_file,
-               File::open(get_path(segment, ".index"), O_WRONLY | O_CREAT | O_APPEND));
-    return index_file.write({reinterpret_cast<const char*>(batch.records.data()),
-                             std::span(batch.records).size_bytes()});
+               File::open(get_path(segment, ".keys"), O_WRONLY | O_CREAT | O_APPEND));
+    return index_file.write(records);
   }
 
   // Runs on readers_. Stops at the first block that is unreadable or damaged.
-  std::string read_blocks(const std::vector<std::pair<BlockKey, BlockLocation>>& blocks) const {
-    size_t size = 0;
-    for (const auto& [key, location] : blocks) size += location.record.length;
+  std::string read_blocks(const std::vector<StoredBlock>& blocks) const {
+    size_t size = sizeof(Checksum);
+    for (const StoredBlock& block : blocks) size += block.location.record.length;
     std::string data;
     data.reserve(size);
-    for (const auto& [key, location] : blocks) {
+    for (const auto& [key, cipher, location] : blocks) {
       const size_t start = data.size();
-      data.resize(start + location.record.length);
+      const size_t length = location.record.length;
+      data.resize(start + length + sizeof(Checksum));
+      const std::span block = std::span(data).subspan(start);
       const Result<File> file = File::open(get_path(location.segment, ".data"), O_RDONLY);
-      if (!file || !file->read_at(location.record.offset, std::span(data).subspan(start)) ||
-          compute_checksum(std::string_view(data).substr(start), key.high64) !=
-              location.record.checksum) {
-        data.resize(start);
-        break;
-      }
+      const bool is_read = file && file->read_at(location.record.offset, block);
+      transform_block(cipher, key, block);
+      const Checksum checksum = compute_checksum({block.data(), length}, key.high64);
+      const bool is_intact = is_read && data.ends_with(as_bytes(checksum));
+      data.resize(is_intact ? start + length : start);
+      if (!is_intact) break;
     }
     return data;
   }
@@ -334,9 +335,10 @@ class SegmentCache : public DiskCache {
   const Path directory_;
   const File lock_;
   const uint64_t max_bytes_;
-  const uint64_t authority_seed_;
-  uint64_t cell_seed_ = authority_seed_;
-  std::optional<std::pair<uint64_t, uint64_t>> first_cell_;  // Its database ID and seed.
+  CacheRecords records_;
+  CacheCipher::Bytes wrapped_key_{};
+  CipherPointer cipher_;
+  std::optional<int32_t> user_;  // Whose login has cipher_.
 
   boost::unordered_flat_map<uint64_t, BlockLocation> blocks_;
   std::map<uint64_t, Segment> segments_;
@@ -344,10 +346,10 @@ class SegmentCache : public DiskCache {
   uint64_t current_segment_ = 0;
   uint32_t append_offset_ = 0;
   Batch batch_;
-  std::map<uint64_t, uint64_t> minimum_releases_;
 
   std::atomic<size_t> queued_bytes_ = 0;
-  bool has_logged_write_error_ = false;  // Used on writer_.
+  bool has_logged_write_error_ = false;  // These two are used on writer_.
+  std::string write_buffer_;
   // Last, so that their work ends before the other members are destroyed.
   ThreadPool writer_{"cache-writer", 1};
   ThreadPool readers_{"cache-reader", 4};
@@ -367,8 +369,10 @@ Result<std::shared_ptr<DiskCache>> open_disk_cache(EventLoop& loop, const Path& 
   TRY(make_directories(format_directory));
   TRY_ASSIGN(File lock, File::open(format_directory / kLockFile, O_RDWR | O_CREAT));
   TRY(lock.try_lock());
-  return std::make_shared<SegmentCache>(loop, format_directory, std::move(lock), max_bytes,
-                                        authority_pem);
+  const auto cache = std::make_shared<SegmentCache>(loop, format_directory, std::move(lock),
+                                                    max_bytes, authority_pem);
+  TRY(cache->get_records().count_gap());
+  return cache;
 }
 
 // Takes no lock, because that would fail a mount that is starting. Such a mount only gets misses.
@@ -380,7 +384,7 @@ void prune_unused_caches(const Path& root, const Path& excluded_directory, uint6
     const Result<File> lock = File::open(directory / kFormatDirectory / kLockFile, O_RDONLY);
     if (directory == excluded_directory || !lock || lock->is_locked()) continue;
     for (const Path& path : fs::directory_iterator(directory / kFormatDirectory, error)) {
-      if (path.extension() == ".data")
+      if (path.extension() == ".data" && !remove_unindexed_segment(path))
         segments_by_time.emplace(fs::last_write_time(path, error), path);
     }
   }

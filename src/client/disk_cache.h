@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/file.h"
+#include "client/cache_records.h"
 #include "client/types.h"
 #include "runtime/event_loop.h"
 
@@ -18,8 +19,10 @@ class DiskCache {
  public:
   virtual ~DiskCache() = default;
 
-  // Later calls concern the cell with this LocationCache::get_database_id.
-  virtual void select_cell(uint64_t database_id) = 0;
+  virtual CacheRecords& get_records() = 0;
+  // Blocks that are not public can be read only with the token of their login, or a renewal of it.
+  // Call it with every token that is adopted. `user` is that of the token.
+  virtual void set_login(int32_t user, std::string_view token) = 0;
 
   // Whether the block that contains `offset` is probably stored.
   virtual bool has_block(const View& view, const pb::Attributes& file, uint64_t offset) const = 0;
@@ -28,18 +31,12 @@ class DiskCache {
                                       size_t length) = 0;
   // Stores the whole blocks in `data` in the background, unless the disk is too far behind.
   // `buffer` is null, or equals `data` and saves a copy of it.
-  virtual void store_data(const View& view, const pb::Attributes& file, uint64_t offset,
+  virtual void store_data(const View& view, const pb::FileStatus& file, uint64_t offset,
                           std::string_view data, SharedBuffer buffer) = 0;
-
-  // The highest saved release of the view's volume and incarnation, or 0.
-  virtual uint64_t get_minimum_release(const View& view) const = 0;
-  // Ends when view.number is durable. A failure is logged.
-  virtual Task<Result<>> save_minimum_release(View view) = 0;
 };
 
-// Creates `directory` with mode 0700 if it is missing. `authority_pem` identified the cell before
-// databases had IDs. kLocked if another process
-// uses the directory.
+// Creates `directory` with mode 0700 if it is missing. kLocked if another process uses it. See
+// CacheRecords for `authority_pem`.
 Result<std::shared_ptr<DiskCache>> open_disk_cache(EventLoop& loop, const Path& directory,
                                                    uint64_t max_bytes,
                                                    std::string_view authority_pem);

@@ -110,6 +110,17 @@ void InodeCache::store_written_data(const CachedVolume& volume, const pb::Attrib
   }
 }
 
+void InodeCache::copy_inode(const CachedVolume& source, InodeId inode, CachedVolume& target) {
+  const CachedInode* original = source.peek_inode(inode);
+  if (original == nullptr || target.peek_inode(inode) != nullptr) return;
+  CachedInode& copy = *(target.inodes[inode] = std::make_unique<CachedInode>(*original));
+  copy.volume = &target;
+  copy.charged_bytes = 0;
+  target.invalidation_time = std::max(target.invalidation_time, source.invalidation_time);
+  use_order_.push_back(copy);
+  charge_inode(copy);
+}
+
 void InodeCache::evict_data(CachedInode& inode, uint64_t start_offset, uint64_t end_offset) {
   inode.data.evict_range(start_offset, end_offset);
   charge_inode(inode);

@@ -96,6 +96,8 @@ class InodeCache {
   // so the caller must store everything that the mutation wrote before it suspends.
   void apply_mutation(CachedVolume& volume, const pb::FileStatus& status, CallInterval call);
 
+  // Does nothing if `source` lacks the inode, or `target` has it. The data is shared.
+  void copy_inode(const CachedVolume& source, InodeId inode, CachedVolume& target);
   void evict_data(CachedInode& inode, uint64_t start_offset, uint64_t end_offset);
   void erase_volume(CachedVolume& volume, TimePoint now);
 

@@ -307,8 +307,7 @@ void store_status(ClientState& client, VolumeState& volume, const ReadOrigin& or
     hold_orphan(client, volume, InodeId{status.attributes().inode()});
   }
   if (status.has_data() && client.options.disk_cache) {
-    client.options.disk_cache->store_data(origin.view, status.attributes(), 0, status.data(),
-                                          nullptr);
+    client.options.disk_cache->store_data(origin.view, status, 0, status.data(), nullptr);
   }
 }
 
@@ -319,7 +318,7 @@ void store_file_data(ClientState& client, VolumeState& volume, const ReadOrigin&
   store_status(client, volume, origin, status);
   if (origin.is_cacheable) client.cache.store_data(volume.cache, attributes, offset, data, buffer);
   if (client.options.disk_cache) {
-    client.options.disk_cache->store_data(origin.view, attributes, offset, data, buffer);
+    client.options.disk_cache->store_data(origin.view, status, offset, data, buffer);
   }
 }
 

@@ -130,6 +130,7 @@ struct ClientState : std::enable_shared_from_this<ClientState> {
   ServerState& get_server(const Endpoint& endpoint);
   void set_default_deadline(CallOptions& call_options) const;
   bool is_logged_out() const { return user == 0 && user_change_time != TimePoint{}; }
+  bool has_expired_token() const { return !refused_token.empty() && is_refused_token_expired; }
   bool needs_login(const Error& error, LoginWait wait) const;
   // Adopts a new token in options.token_file, and returns whether there was one.
   bool reload_token();
@@ -137,9 +138,9 @@ struct ClientState : std::enable_shared_from_this<ClientState> {
   void poll_token_file(TimePoint now);
   // Whether a token that is newer than the attempt at `send_time` might avoid its `error`.
   bool has_new_token(const Error& error, TimePoint send_time);
-  // Continues anonymously if `error` says that the token has expired, so that public files can
-  // still be read. Returns whether it did.
-  bool withdraw_expired_token(const Error& error);
+  // Continues anonymously if `error` says that the token has expired or was logged out, so
+  // that public files can still be read. Returns whether it did.
+  bool withdraw_refused_token(const Error& error);
   // Fails from then, or from a logout, until the next login.
   Result<> check_login();
   void present_token(const std::string& token);
@@ -159,8 +160,9 @@ struct ClientState : std::enable_shared_from_this<ClientState> {
   TimePoint token_change_time;
   int32_t user;  // Of the token. 0 without one.
   TimePoint user_change_time;
-  std::string expired_token;       // Still in options.token_file, but refused by a server.
-  size_t sent_mutation_count = 0;  // Those that await their reply.
+  std::string refused_token;              // Still in options.token_file, but refused by a server.
+  bool is_refused_token_expired = false;  // Otherwise a logout has revoked it.
+  size_t sent_mutation_count = 0;         // Those that await their reply.
 
   std::vector<std::unique_ptr<ServerState>> servers;
   AttemptBudget hedge_budget;

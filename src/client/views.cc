@@ -14,8 +14,7 @@ constexpr Duration kReleaseCheckWait = 400ms;
 constexpr Duration kSwitchLoadWait = 3s;  // The same, once a newer release is known.
 constexpr Duration kReleaseCheckInterval = 1s;
 constexpr Duration kChangeListTimeout = 2s;
-constexpr Duration kCopyQueryTimeout = 2s;
-constexpr Duration kFirstCopyQueryTimeout = 10s;  // Without an earlier release, reads would fail.
+constexpr Duration kReleaseQueryTimeout = 5s;
 // A longer list costs more than revalidating the cache.
 constexpr size_t kMaxChangedInodes = 256 * 1024;
 
@@ -36,7 +35,7 @@ Task<> erase_unused_views(ClientState& client) {
 
 void select_cell(const ClientState& client) {
   if (const auto& disk_cache = client.options.disk_cache)
-    disk_cache->select_cell(client.locations->get_database_id());
+    disk_cache->get_records().select_cell(client.locations->get_database_id());
 }
 
 // The disk cache keeps the highest incarnation that was shown as the minimum of incarnation 0.
@@ -49,40 +48,68 @@ View make_incarnation_record(const View& view) {
 uint64_t choose_incarnation(const ClientState& client, const VolumeState& volume) {
   const uint64_t incarnation = volume.location->get_incarnation(volume.view.kind);
   if (!volume.release_watch || !client.options.disk_cache) return incarnation;
-  const uint64_t shown =
-      client.options.disk_cache->get_minimum_release(make_incarnation_record(volume.view));
+  const uint64_t shown = client.options.disk_cache->get_records().get_minimum_release(
+      make_incarnation_record(volume.view));
   if (shown < volume.location->cell_incarnation) return incarnation;
   return std::max(incarnation, volume.location->incarnation_offset + shown);
 }
 
-Task<Result<>> save_minimum_release(DiskCache& disk_cache, View view) {
-  CO_TRY(co_await disk_cache.save_minimum_release(view));
-  co_return co_await disk_cache.save_minimum_release(make_incarnation_record(view));
+void record_release(CacheRecords& records, const View& view) {
+  records.raise_minimum_release(view);
+  records.raise_minimum_release(make_incarnation_record(view));
 }
 
-// A later mount then finds no older release, so `view` needs no record in the disk cache.
-Task<bool> is_on_all_copies(ClientState& client, const VolumeState& volume, View view) {
-  const CallOptions options = client.make_background_options(
-      volume.view.number == 0 ? kFirstCopyQueryTimeout : kCopyQueryTimeout);
+// The highest release that any copy has. It fails unless all answer.
+Task<Result<View>> fetch_latest_copy_release(ClientState& client, const VolumeState& volume) {
+  const CallOptions options = client.make_background_options(kReleaseQueryTimeout);
+  View view = volume.view;
   pb::GetVolumeInfo::Request request;
   volume.location->fill_view(view, *request.mutable_header()->mutable_view());
   const std::vector<Endpoint> endpoints = volume.location->replicas;
   for (const Endpoint& endpoint : endpoints) {
     pb::GetVolumeInfo::Reply reply;
     const Call call{rpc::get_declaration<pb::GetVolumeInfo>(), request, reply};
-    Backoff backoff;
-    while (true) {
-      const Result<> result =
-          co_await call_server(client, client.get_server(endpoint), call, options);
-      if (result) break;
-      const TimePoint retry_time = Clock::now() + backoff.compute_next_delay(client.random);
-      if (result.error().code != ErrorCode::kBusy || retry_time >= options.deadline)
-        co_return false;
-      co_await sleep_until(client.loop, retry_time, options.cancellation);
-    }
-    if (reply.release() < view.number) co_return false;
+    CO_TRY(co_await call_server(client, client.get_server(endpoint), call, options));
+    view.number = std::max(view.number, reply.release());
   }
-  co_return true;
+  co_return view;
+}
+
+// The location database commits a release before any copy serves it.
+Task<Result<View>> fetch_latest_release(ClientState& client, VolumeState& volume) {
+  const auto reply = co_await client.locations->get_location_client().lookup_volume(
+      volume.view.volume, Consistency::kLinearizable, Clock::now() + kReleaseQueryTimeout);
+  if (!reply) co_return co_await fetch_latest_copy_release(client, volume);
+  const VolumeLocation& location = client.locations->add_location(*reply);
+  follow_location(client, volume);
+  co_return View{location.id, pb::VIEW_KIND_RELEASE, location.release,
+                 location.release_incarnation};
+}
+
+// After a gap in the records, only the latest release is certainly not older than any shown one.
+Task<Result<>> close_record_gap(ClientState& client, VolumeState& volume,
+                                const CallOptions& options) {
+  CacheRecords& records = client.options.disk_cache->get_records();
+  while (records.has_gap(volume.view.volume)) {
+    const Result<View> latest = co_await fetch_latest_release(client, volume);
+    if (latest) {
+      record_release(records, *latest);
+      records.close_gap(volume.view.volume);
+    } else {
+      if (is_cancelled(options) || Clock::now() >= options.deadline) CO_TRY(latest);
+      co_await sleep_until(client.loop, Clock::now() + kReleaseCheckInterval, options.cancellation);
+    }
+  }
+  co_return {};
+}
+
+// The old release gets a cache of its own, from which its open files can be read in an outage.
+void keep_open_files_cached(ClientState& client, const VolumeState& volume) {
+  const auto old = client.volumes.find({volume.view.volume, volume.view.kind, volume.view.number});
+  if (old == client.volumes.end() || old->second->view != volume.view || !old->second->is_fixed())
+    return;
+  for (const auto& [inode, file] : old->second->open_files)
+    client.cache.copy_inode(volume.cache, inode, old->second->cache);
 }
 
 // `reply` is the first page, which may be empty.
@@ -105,8 +132,8 @@ Task<std::optional<std::vector<InodeId>>> list_changes(ClientState& client, Volu
 }
 
 // Reads wait for the switch, but only for kReleaseCheckWait: the observer may itself wait for them.
-Task<Result<>> switch_release(ClientState& client, VolumeState& volume, uint64_t release,
-                              pb::ListChanges::Reply first_changes) {
+Task<> switch_release(ClientState& client, VolumeState& volume, uint64_t release,
+                      pb::ListChanges::Reply first_changes) {
   ReleaseWatch& watch = *volume.release_watch;
   ReleaseSwitch change{.old_view = volume.view, .new_view = volume.view};
   change.new_view.number = release;
@@ -117,16 +144,7 @@ Task<Result<>> switch_release(ClientState& client, VolumeState& volume, uint64_t
     change.changed_inodes = co_await list_changes(client, volume, change.old_view, change.new_view,
                                                   std::move(first_changes));
   }
-  Result<> saved;
-  if (const auto disk_cache = client.options.disk_cache)
-    saved = co_await save_minimum_release(*disk_cache, change.new_view);
-  if (!saved && co_await is_on_all_copies(client, volume, change.new_view)) {
-    log_warning("cannot record release {}: {}", release, saved.error().message);
-    saved = {};
-  }
   watch.is_loading_switch = false;
-  if (!saved) log_warning("cannot switch to release {}: {}", release, saved.error().message);
-  CO_TRY(saved);
   if (!is_first && client.options.observer != nullptr) {
     watch.pending_switch = change;
     if (CacheObserver* observer = client.options.observer) {
@@ -134,8 +152,11 @@ Task<Result<>> switch_release(ClientState& client, VolumeState& volume, uint64_t
     }
     watch.pending_switch.reset();
   }
-  if (volume.view != change.old_view) co_return {};  // The volume was restored meanwhile.
+  if (volume.view != change.old_view) co_return;  // The volume was restored meanwhile.
 
+  if (const auto& disk_cache = client.options.disk_cache)
+    record_release(disk_cache->get_records(), change.new_view);
+  keep_open_files_cached(client, volume);
   const TimePoint now = Clock::now();
   volume.view = change.new_view;
   watch.has_shown_release = true;
@@ -156,7 +177,6 @@ Task<Result<>> switch_release(ClientState& client, VolumeState& volume, uint64_t
   if (!is_first && client.options.observer != nullptr) {
     client.options.observer->commit_release_switch(change);
   }
-  co_return {};
 }
 
 // What a copy has said about the current release.
@@ -196,7 +216,7 @@ Task<Result<ReleaseReport>> fetch_release_report(ClientState& client, VolumeStat
   }
 }
 
-// A new copy was not asked by the is_on_all_copies of an earlier mount.
+// A copy that was removed and added again may still have a release from before its removal.
 uint64_t get_minimum_first_release(const VolumeState& volume, const ReleaseReport& report) {
   const VolumeLocation& location = *volume.location;
   const bool is_first =
@@ -216,6 +236,10 @@ Task<Result<>> update_release(ClientState& client, VolumeState& volume, ReleaseR
     if (is_obsolete()) {
       CO_TRY_ASSIGN(report, co_await fetch_release_report(client, volume, options));
     }
+    if (client.options.disk_cache && volume.view.number == 0) {
+      CO_TRY(co_await close_record_gap(client, volume, options));
+      if (is_obsolete()) continue;
+    }
     pb::GetVolumeInfo::Reply& reply = report.reply;
     has_callback = accept_lease(client, volume, *report.attempt.server, reply.header().lease(),
                                 report.attempt.send_time) &&
@@ -223,11 +247,11 @@ Task<Result<>> update_release(ClientState& client, VolumeState& volume, ReleaseR
     watch.refused_name = report.refused_name;
     uint64_t release = std::max(reply.release(), get_minimum_first_release(volume, report));
     if (const auto& disk_cache = client.options.disk_cache) {
-      release = std::max(release, disk_cache->get_minimum_release(volume.view));
+      release = std::max(release, disk_cache->get_records().get_minimum_release(volume.view));
     }
     if (release != reply.release()) reply.clear_changes();
     if (release > volume.view.number)
-      CO_TRY(co_await switch_release(client, volume, release, reply.changes()));
+      co_await switch_release(client, volume, release, reply.changes());
   } while (is_obsolete());
   watch.has_callback = has_callback;
   if (volume.view.number != 0) co_return {};

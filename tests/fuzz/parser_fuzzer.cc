@@ -146,12 +146,12 @@ void fuzz_disk_cache(const std::string& input) {
     return client::open_disk_cache(loop, directory.get_path(), kGiB, "cell").value();
   };
   const std::string data = std::string(client::kBlockBytes, 'a') + "last block";
-  pb::Attributes file;
-  file.set_size(data.size());
+  pb::FileStatus file;
+  file.mutable_attributes()->set_size(data.size());
   open_cache()->store_data({}, file, 0, data, nullptr);
 
   FuzzedDataProvider masks(reinterpret_cast<const uint8_t*>(input.data()), input.size());
-  for (const std::string extension : {"index", "data"}) {
+  for (const std::string extension : {"keys", "data"}) {
     const Path path = directory.get_path() / ("cellfs-cache-v1/0000000000000000." + extension);
     const std::string mask = masks.ConsumeRandomLengthString();
     std::string contents = read_file(path).value();
@@ -159,7 +159,8 @@ void fuzz_disk_cache(const std::string& input) {
     overwrite_file(path, apply_xor(contents, mask));
   }
   const auto cache = open_cache();
-  const std::string loaded = run_to_completion(loop, cache->load_data({}, file, 0, data.size()));
+  const std::string loaded =
+      run_to_completion(loop, cache->load_data({}, file.attributes(), 0, data.size()));
   CHECK(input.empty() ? loaded == data : data.starts_with(loaded));
 }
 

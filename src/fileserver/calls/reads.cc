@@ -118,7 +118,18 @@ Result<> ReadContext::inline_data(uint32_t max_data_bytes, pb::FileStatus& statu
   if ((*inode)->attributes().version() == attributes.version()) {
     remaining_inline_bytes_ -= data.size();
     status.set_data(std::move(data));
+    TRY(mark_public_file(**inode, status));
   }
+  return {};
+}
+
+Result<> ReadContext::mark_public_file(const volume::Inode& file, pb::FileStatus& status) {
+  static const auth::Identity anonymous_identity;
+  if (view.release == 0 || !header.requests_callback()) return {};
+  if (!anonymous_access_) anonymous_access_.emplace(anonymous_identity, source_);
+  const Result<Rights> rights = anonymous_access_->get_rights(file);
+  if (!rights) return ignore_inode_error(std::unexpected(rights.error()));
+  status.set_is_public((*rights & auth::kReadRight) != 0);
   return {};
 }
 
@@ -198,7 +209,7 @@ Result<> execute_call(ReadContext& context, const pb::ReadFile::Request& request
                                             request.length(), *reply.mutable_data()));
   TRY_ASSIGN(const Rights rights, context.access.require_rights(*inode, auth::kReadRight));
   context.fill_status(*inode, rights, *reply.mutable_status());
-  return {};
+  return context.mark_public_file(*inode, *reply.mutable_status());
 }
 
 Result<> execute_call(ReadContext& context, const pb::GetAcl::Request& request,

@@ -24,6 +24,8 @@ class ReadContext {
   void await_deletion(const pb::FileStatus& status);
   // Adds the contents of a small file to a filled status.
   Result<> inline_data(uint32_t max_data_bytes, pb::FileStatus& status);
+  // Sets FileStatus.is_public.
+  Result<> mark_public_file(const volume::Inode& file, pb::FileStatus& status);
   // Returns whether the session has a callback on the release that `view` resolved to.
   bool add_release_callback();
   // In a read-write view: whether the session has the callback on the whole volume.
@@ -40,6 +42,7 @@ class ReadContext {
   ReaderSource source_;
   ReaderSource live_source_;
   AccessChecker live_access_;
+  std::optional<AccessChecker> anonymous_access_;
   CallbackTable::Grant grant_;
   TimePoint grant_time_;
   size_t remaining_inline_bytes_ = kMaxIoBytes;

@@ -15,13 +15,14 @@ class DiskCacheTest : public testing::Test {
     reopen_cache();
     file_.set_inode(2);
     file_.set_size(data_.size());
-    cache_->store_data(kView, file_, 0, data_, nullptr);
+    cache_->store_data(kView, status_, 0, data_, nullptr);
     reopen_cache();
   }
 
-  void reopen_cache(std::string_view cell = "cell") {
+  void reopen_cache(std::string_view cell = "cell", std::string_view token = "token") {
     cache_.reset();
     cache_ = get_value(open_disk_cache(loop_, directory_.get_path(), kCacheBytes, cell));
+    cache_->set_login(1, token);
   }
 
   std::string load_file(View view = kView) {
@@ -46,7 +47,8 @@ class DiskCacheTest : public testing::Test {
   EventLoop loop_;
   std::shared_ptr<DiskCache> cache_;
   const std::string data_ = std::string(kBlockBytes, 'a') + std::string(kBlockBytes, 'b') + "tail";
-  pb::Attributes file_;
+  pb::FileStatus status_;
+  pb::Attributes& file_ = *status_.mutable_attributes();
 };
 
 TEST_F(DiskCacheTest, ServesOnlyTheSameCellIncarnationAndVersionAfterARestart) {
@@ -60,28 +62,28 @@ TEST_F(DiskCacheTest, ServesOnlyTheSameCellIncarnationAndVersionAfterARestart) {
 }
 
 TEST_F(DiskCacheTest, DamagedBlockIsAMissAndCanBeStoredAgain) {
-  overwrite_byte(".data", kBlockBytes + 5, 'x');
+  overwrite_byte(".data", kBlockBytes + 100, 'x');
   EXPECT_TRUE(load_file() == data_.substr(0, kBlockBytes));
-  cache_->store_data(kView, file_, 0, data_, nullptr);
+  cache_->store_data(kView, status_, 0, data_, nullptr);
   reopen_cache();
   EXPECT_TRUE(load_file() == data_);
 }
 
 TEST_F(DiskCacheTest, DamagedIndexNeverGivesWrongData) {
-  const std::string index = get_value(read_file(list_files(".index").at(0)));
+  const std::string index = get_value(read_file(list_files(".keys").at(0)));
   for (size_t offset = 0; offset < index.size(); ++offset) {
-    overwrite_byte(".index", offset, static_cast<char>(index[offset] ^ 1));
+    overwrite_byte(".keys", offset, static_cast<char>(index[offset] ^ 1));
     reopen_cache();
     const std::string data = load_file();
     EXPECT_TRUE(data.size() < data_.size() && data_.starts_with(data)) << offset;
-    overwrite_byte(".index", offset, index[offset]);
+    overwrite_byte(".keys", offset, index[offset]);
   }
 }
 
 TEST_F(DiskCacheTest, EvictsTheOldestDataToStayWithinItsSize) {
   for (uint64_t inode = 3; inode < 100; ++inode) {
     file_.set_inode(inode);
-    cache_->store_data(kView, file_, 0, data_, nullptr);
+    cache_->store_data(kView, status_, 0, data_, nullptr);
   }
   reopen_cache();
   uint64_t total_bytes = 0;
@@ -92,21 +94,63 @@ TEST_F(DiskCacheTest, EvictsTheOldestDataToStayWithinItsSize) {
   EXPECT_EQ(load_file(), "");
 }
 
-TEST_F(DiskCacheTest, MinimumReleaseSurvivesARestartAndNeverFalls) {
-  ASSERT_TRUE(run_to_completion(loop_, cache_->save_minimum_release(kView)));
-  ASSERT_TRUE(
-      run_to_completion(loop_, cache_->save_minimum_release({kView.volume, kView.kind, 2, 1})));
-  reopen_cache();
-  EXPECT_EQ(cache_->get_minimum_release(kView), 3U);
-  EXPECT_EQ(cache_->get_minimum_release({kView.volume, kView.kind, 0, 2}), 0U);
+TEST_F(DiskCacheTest, PrivateBlocksNeedTheTokenOrARenewalOfIt) {
+  EXPECT_FALSE(get_value(read_file(list_files(".data").at(0))).contains("aaaaaaaa"));
+  cache_->set_login(1, "renewed token");
+  EXPECT_TRUE(load_file() == data_);
+  cache_->set_login(2, "token of another user");
+  EXPECT_EQ(load_file(), "");
+  for (const char* token : {"", "token of the next login"}) {
+    reopen_cache("cell", token);
+    EXPECT_EQ(load_file(), "") << token;
+  }
+  reopen_cache("cell", "renewed token");
+  EXPECT_TRUE(load_file() == data_);
 }
 
-TEST_F(DiskCacheTest, ReportsAMinimumReleaseThatItCannotSave) {
+TEST_F(DiskCacheTest, OnlyPublicBlocksAreReadableAfterALogout) {
+  cache_->set_login(0, "");
+  for (const bool is_public : {false, true}) {
+    status_.set_is_public(is_public);
+    file_.set_inode(3);
+    cache_->store_data(kView, status_, 0, data_, nullptr);
+    reopen_cache("cell", "");
+    EXPECT_TRUE(load_file() == (is_public ? data_ : ""));
+  }
+}
+
+TEST_F(DiskCacheTest, DeletesTheSegmentsOfEarlierReleases) {
+  const Path index_path = list_files(".keys").at(0);
+  std::filesystem::rename(index_path, Path(index_path).replace_extension(".index"));
+  reopen_cache();
+  EXPECT_TRUE(list_files(".data").empty() && list_files(".index").empty());
+}
+
+TEST_F(DiskCacheTest, MinimumReleaseSurvivesARestartAndNeverFalls) {
+  cache_->get_records().raise_minimum_release(kView);
+  cache_->get_records().raise_minimum_release({kView.volume, kView.kind, 2, 1});
+  reopen_cache();
+  EXPECT_EQ(cache_->get_records().get_minimum_release(kView), 3U);
+  EXPECT_EQ(cache_->get_records().get_minimum_release({kView.volume, kView.kind, 0, 2}), 0U);
+  EXPECT_FALSE(cache_->get_records().has_gap(kView.volume));
+}
+
+TEST_F(DiskCacheTest, FailedRecordStaysInMemoryAndLeavesAGap) {
   const Path format_directory = directory_.get_path() / "cellfs-cache-v1";
-  std::filesystem::remove_all(format_directory);
+  std::filesystem::rename(format_directory, directory_.get_path() / "failed");
   ASSERT_TRUE(write_file_atomically(format_directory, "not a directory"));
-  EXPECT_FALSE(run_to_completion(loop_, cache_->save_minimum_release(kView)));
-  EXPECT_EQ(cache_->get_minimum_release(kView), 0U);
+  cache_->get_records().raise_minimum_release(kView);
+  EXPECT_EQ(cache_->get_records().get_minimum_release(kView), 3U);
+  cache_.reset();
+  std::filesystem::remove(format_directory);
+  std::filesystem::rename(directory_.get_path() / "failed", format_directory);
+
+  reopen_cache();
+  EXPECT_TRUE(cache_->get_records().has_gap(kView.volume));
+  cache_->get_records().close_gap(kView.volume);
+  reopen_cache();
+  EXPECT_FALSE(cache_->get_records().has_gap(kView.volume));
+  EXPECT_TRUE(cache_->get_records().has_gap(VolumeId{6}));
 }
 
 TEST_F(DiskCacheTest, RefusesASecondUser) {
