@@ -1,56 +1,97 @@
-"""A mount whose cache disk has failed enters a released volume although a copy answers late."""
+"""A mount shows releases that its cache disk cannot record, and no remount goes back."""
 
+import contextlib
+import errno
 import os
-import subprocess
-from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from support.identity import create_user
-from support.mount import start_blocked_call
+from support.cell import wait_until
+from support.mount import expect_errno, run_program
 from support.volumes import wait_for_replicas
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
 
-VOLUME_COUNT = 4
-
 
 @pytest.fixture
 def cell(start_cell):
-    return start_cell(file_servers=2, location_servers=1)
+    cell = start_cell(file_servers=3, location_servers=3)
+    cell.run("volume", "create", "software", "--server", "file-0")
+    cell.run("volume", "add-replica", "software", "file-0", "file-1", "file-2")
+    release_version(cell, b"1")
+    wait_for_replicas(cell, "software")
+    return cell
 
 
 @pytest.fixture
-def paths(cell, start_mount):
-    """A file in each of several released volumes that the mount has not entered."""
-    token_file = create_user(cell, "ada")
-    parent = cell.create_volume("--server", "file-0", "--owner", "ada")
-    volumes = [cell.create_volume("--server", "file-0", "--owner", "ada")
-               for _ in range(VOLUME_COUNT)]
-    for volume in volumes:
-        cell.run("volume", "add-replica", volume, "file-0", "file-1")
-        cell.run("mountpoint", "create", f"{parent}:/{volume}", volume)
-        cell.write_file(f"{volume}:/file", b"released")
-        cell.run("volume", "release", volume)
-        wait_for_replicas(cell, volume)
-    mount = start_mount(cell, parent, token_file=token_file)
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "ro", "failed", mount.cache_directory],
-                   check=True)
-    yield [mount.path / volume / "file" for volume in volumes]
-    subprocess.run(["umount", "--lazy", mount.cache_directory], check=True)
+def mount(cell, start_mount):
+    return start_mount(cell, "software.readonly", "--outage-timeout", "3s")
 
 
-def test_first_read_waits_for_a_stalled_copy(cell, paths):
-    with ThreadPoolExecutor(1) as executor:
-        cell.pause_node("file-1")
-        try:
-            contents = start_blocked_call(executor, paths[0].read_bytes)
-            assert not wait([contents], timeout=3).done
-        finally:
-            cell.resume_node("file-1")
-    assert contents.result() == b"released"
+def release_version(cell, version):
+    cell.write_file("software:/version", version)
+    cell.run("volume", "release", "software")
 
 
-def test_first_read_waits_for_a_busy_copy(cell, paths):
-    cell.run("user", "cap", "ada", "--calls", 2, "--server", "file-1")
-    assert [path.read_bytes() for path in paths] == [b"released"] * VOLUME_COUNT
+def read_version(mount):
+    with contextlib.suppress(TimeoutError):
+        return (mount.path / "version").read_bytes()
+
+
+@contextlib.contextmanager
+def fail_cache_disk(mount):
+    run_program("mount", "-t", "tmpfs", "-o", "ro", "failed", mount.cache_directory)
+    try:
+        yield
+    finally:
+        run_program("umount", "--lazy", mount.cache_directory)
+
+
+def kill_location_majority(cell):
+    for node in ("location-0", "location-1"):
+        cell.kill_node(node)
+
+
+def test_first_read_does_not_need_every_copy(cell, mount):
+    cell.kill_node("file-1")
+    with fail_cache_disk(mount):
+        assert wait_until(lambda: read_version(mount)) == b"1"
+
+
+@pytest.mark.parametrize("has_majority", [True, False])
+def test_remount_does_not_return_to_the_release_of_a_lagging_copy(cell, mount, has_majority):
+    assert wait_until(lambda: read_version(mount)) == b"1"
+    cell.kill_node("file-1")
+    with fail_cache_disk(mount):
+        release_version(cell, b"2")
+        wait_until(lambda: read_version(mount) == b"2")
+        mount.stop()
+    for node in ("file-0", "file-2"):
+        cell.kill_node(node)
+    cell.start_node("file-1")
+    wait_until(lambda: cell.run("file", "get", "software.readonly:/version", "-",
+                                status=None).stdout == b"1")
+    if not has_majority:
+        kill_location_majority(cell)
+    mount.start()
+    with expect_errno(errno.ETIMEDOUT):
+        (mount.path / "version").read_bytes()
+    for node in ("file-0", "file-2"):
+        cell.start_node(node)
+    assert wait_until(lambda: read_version(mount)) == b"2"
+
+
+@pytest.mark.parametrize("is_killed, is_copy_down, has_majority", [
+    (False, True, False), (True, True, True), (True, False, False)])
+def test_remount_reads_during_an_outage(cell, mount, is_killed, is_copy_down, has_majority):
+    assert wait_until(lambda: read_version(mount)) == b"1"
+    if is_killed:
+        mount.process.kill()
+        mount.process.wait()
+    mount.stop()
+    if is_copy_down:
+        cell.kill_node("file-0")
+    if not has_majority:
+        kill_location_majority(cell)
+    mount.start()
+    assert wait_until(lambda: read_version(mount)) == b"1"

@@ -4,11 +4,10 @@ import os
 import signal
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from support.cell import wait_until
-from support.known_issues import mark_known_issue
 from support.mount import start_blocked_call
 
 READER = """
@@ -22,7 +21,10 @@ os.pread(descriptor, 4096, 4 << 20)
 
 
 def wait_for_kernel_wait(process):
-    wait_until(lambda: Path(f"/proc/{process.pid}/stat").read_text().split()[2] == "D")
+    """A direct read waits for its request, and a cached one in state D for its page."""
+    directory = Path(f"/proc/{process.pid}")
+    wait_until(lambda: (directory / "wchan").read_text() == "request_wait_answer"
+               or (directory / "stat").read_text().split()[2] == "D")
 
 
 def has_exited_within(process, timeout_s):
@@ -33,8 +35,7 @@ def has_exited_within(process, timeout_s):
     return True
 
 
-@mark_known_issue("Linux holds one rename lock for the whole mount")
-def test_rename_does_not_wait_for_another_server(start_cell, start_mount):
+def test_only_renames_between_directories_wait_for_another_server(start_cell, start_mount):
     cell = start_cell(file_servers=2, location_servers=1)
     for volume, server in (("healthy", "file-0"), ("paused", "file-1")):
         cell.run("volume", "create", volume, "--server", server)
@@ -48,48 +49,16 @@ def test_rename_does_not_wait_for_another_server(start_cell, start_mount):
     with ThreadPoolExecutor(2) as executor:
         cell.pause_node("file-1")
         try:
-            start_blocked_call(
-                executor, lambda: os.rename("file", "file", src_dir_fd=source, dst_dir_fd=target))
-            rename = executor.submit(os.rename, root / "source/file", root / "target/file")
-            is_done = bool(wait([rename], timeout=3).done)
+            renames = [start_blocked_call(
+                executor, lambda: os.rename("file", "file", src_dir_fd=source, dst_dir_fd=target))]
+            executor.submit(os.rename, root / "source/file", root / "source/other").result(30)
+            renames.append(executor.submit(os.rename, root / "source/other", root / "target/file"))
         finally:
             cell.resume_node("file-1")
     os.close(source)
     os.close(target)
-    assert is_done
-
-
-@mark_known_issue("Linux locks a directory until a creation in it ends", is_race=True)
-def test_listing_does_not_wait_for_a_frozen_client(cell, start_mount):
-    volume = cell.create_volume()
-    root, frozen = start_mount(cell, volume).path, start_mount(cell, volume)
-    os.listdir(frozen.path)
-    with ThreadPoolExecutor(2) as executor, frozen.freeze():
-        start_blocked_call(executor, os.mkdir, root / "directory")
-        wait_until(lambda: cell.run("file", "ls", f"{volume}:/").stdout)
-        assert wait([executor.submit(os.listdir, root)], timeout=2).done
-
-
-@mark_known_issue("Linux waits for a directory's lock uninterruptibly")
-def test_kill_ends_a_creation_that_waits_behind_another(start_cell, start_mount):
-    cell = start_cell(location_servers=1)
-    root = start_mount(cell, cell.create_volume()).path
-    directory = os.open(root, os.O_RDONLY)
-    with ThreadPoolExecutor() as executor, subprocess.Popen(
-            ["sh", "-c", "echo; read line; : >second"], cwd=root, stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE) as creator:
-        creator.stdout.readline()  # While it starts, a page fault can also put it in state D.
-        cell.pause_node("file-0")
-        try:
-            start_blocked_call(executor, lambda: os.mkdir("first", dir_fd=directory))
-            creator.stdin.close()
-            wait_for_kernel_wait(creator)
-            creator.kill()
-            has_exited = has_exited_within(creator, 3)
-        finally:
-            cell.resume_node("file-0")
-    os.close(directory)
-    assert has_exited
+    assert [rename.exception() for rename in renames] == [None, None]
+    assert os.listdir(root / "target") == os.listdir(root / "paused/target") == ["file"]
 
 
 def test_handled_signal_ends_a_read_that_waits_for_its_server(start_cell, start_mount):

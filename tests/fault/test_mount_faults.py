@@ -105,10 +105,11 @@ def test_damaged_disk_cache_costs_only_time(cell, volume, start_mount):
     mount = start_mount(cell, volume)
     assert (mount.path / "file").read_bytes() == contents
     mount.stop()
-    cache_paths = [path for path in mount.cache_directory.rglob("*") if path.is_file()]
-    assert any(contents[:1000] in path.read_bytes() for path in cache_paths)
-    for path in cache_paths:
-        path.write_bytes(path.read_bytes().replace(contents[500:600], bytes(100)))
+    segment_path, = mount.cache_directory.rglob("*.data")
+    with segment_path.open("r+b") as segment:
+        assert len(segment.read()) >= len(contents)
+        segment.seek(500)
+        segment.write(bytes(100))
     mount.start()
     assert (mount.path / "file").read_bytes() == contents
 

@@ -6,12 +6,10 @@ import time
 
 from support.cell import wait_until
 from support.identity import create_user
-from support.known_issues import mark_known_issue
 
 LEASE_DURATION_S = 5
 
 
-@mark_known_issue("the replaced release's view has no cached status", is_race=True)
 def test_cached_open_file_of_a_replaced_release_is_readable_in_an_outage(start_cell, start_mount):
     cell = start_cell(location_servers=1)
     volume = cell.create_volume()
@@ -32,7 +30,6 @@ def test_cached_open_file_of_a_replaced_release_is_readable_in_an_outage(start_c
             cell.resume_node("file-0")
 
 
-@mark_known_issue("each open file of a snapshot costs a call every 5 s", is_race=True)
 def test_idle_snapshot_files_do_not_exhaust_a_call_cap(start_cell, start_mount):
     cell = start_cell(location_servers=1)
     token_file = create_user(cell, "ada")

@@ -47,6 +47,23 @@ def test_unnamed_file_of_a_restored_dump_is_deleted(start_cell, tmp_path):
     wait_for_empty_volume(cell, target)
 
 
+def test_fallocate_reserves_the_quota_until_its_file_is_removed(cell, start_mount):
+    volume = cell.create_volume("--quota", "1M")
+    first, second = start_mount(cell, volume).path, start_mount(cell, volume).path
+    with open(first / "reserved", "wb") as file, open(second / "other", "wb", buffering=0) as other:
+        os.posix_fallocate(file.fileno(), 0, 600 * KIB)
+        assert (second / "reserved").stat().st_blocks * 512 == 600 * KIB
+        with expect_errno(errno.EDQUOT):
+            os.posix_fallocate(other.fileno(), 0, 600 * KIB)
+        other.write(bytes(424 * KIB))
+        os.fsync(other)
+        file.write(b"x" * 300 * KIB)
+    assert (second / "reserved").read_bytes() == b"x" * 300 * KIB + bytes(300 * KIB)
+    (second / "reserved").unlink()
+    with open(second / "other", "ab") as other:
+        os.posix_fallocate(other.fileno(), 0, 1024 * KIB)
+
+
 def test_fallocate_counts_only_the_data_within_its_range(cell, start_mount):
     mount = start_mount(cell, cell.create_volume("--quota", "1M"))
     with (mount.path / "file").open("wb", buffering=0) as file:

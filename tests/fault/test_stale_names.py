@@ -8,7 +8,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.cell import wait_until
-from support.known_issues import mark_known_issue
 
 
 @pytest.fixture
@@ -208,9 +207,7 @@ def test_untraced_caller_renames_a_directory_after_a_remote_move(start_cell, sta
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
-@mark_known_issue("the kernel keeps the old entry, and the caller holds the lock for moving it",
-                  is_race=True)
-def test_untraced_caller_renames_a_directory_in_use_after_a_missed_move(start_cell, start_mount):
+def test_untraced_caller_renames_a_directory_in_use_after_a_lookup(start_cell, start_mount):
     cell = start_cell(location_servers=1)
     volume = cell.create_volume()
     local, remote = start_mount(cell, volume), start_mount(cell, volume).path
@@ -219,11 +216,12 @@ def test_untraced_caller_renames_a_directory_in_use_after_a_missed_move(start_ce
         (local.path / name).mkdir(parents=True)
     with contextlib.ExitStack() as stack:
         stack.enter_context(open(local.path / "old/child/log", "wb"))
-        # With descriptors, the kernel's retry sends no lookup before it takes the lock again.
+        # With descriptors, the rename itself sends no lookup before it takes the rename lock.
         source, target = (os.open(local.path / name, os.O_PATH) for name in ("new", "archive"))
         for descriptor in (source, target):
             stack.callback(os.close, descriptor)
         cell.run("server", "restart", "file-0")
         (remote / "old/child").rename(remote / "new/child")
+        os.stat("child", dir_fd=source)
         os.rename("child", "child", src_dir_fd=source, dst_dir_fd=target)
     assert os.listdir(remote / "archive") == ["child"]

@@ -160,9 +160,7 @@ def test_releases_are_visible_while_the_cache_disk_can_create_no_file(cell, star
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
 @pytest.mark.timeout(180, func_only=True)
-@pytest.mark.parametrize("is_copy_down", [False, pytest.param(True, marks=pytest.mark.xfail(
-    reason="without a record, a later mount could get an older release from that copy",
-    strict=True))])
+@pytest.mark.parametrize("is_copy_down", [False, True])
 def test_releases_are_visible_after_the_cache_disk_has_failed(start_cell, start_mount, tmp_path,
                                                               is_copy_down):
     cell = start_cell(file_servers=3, location_servers=1)

@@ -6,10 +6,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.cell import run_cellfs
+from support.cell import run_cellfs, wait_until
+from support.identity import create_user, issue_token
 from support.mount import CHANGE_COUNT, run_program
 
 MIB = 1 << 20
+BLOCK_BYTES, CHECKSUM_BYTES = 64 << 10, 8
 
 
 def test_unused_default_caches_are_pruned(start_cell, start_mount, tmp_path):
@@ -36,8 +38,9 @@ def test_unused_default_caches_are_pruned(start_cell, start_mount, tmp_path):
     def count_bytes(pattern):
         return sum(path.stat().st_size for path in cache_root.glob(f"{pattern}/*/*.data"))
 
-    assert count_bytes("used") == len(contents)
-    assert 3 * MIB < count_bytes("[0-9a-f]*") <= 4 * MIB + len(contents)
+    stored_bytes = len(contents) // BLOCK_BYTES * (BLOCK_BYTES + CHECKSUM_BYTES)
+    assert count_bytes("used") == stored_bytes
+    assert 3 * MIB < count_bytes("[0-9a-f]*") <= 4 * MIB + stored_bytes
 
 
 def test_disk_cache_survives_a_remount_and_is_revalidated(cell, start_mount):
@@ -56,6 +59,57 @@ def test_disk_cache_survives_a_remount_and_is_revalidated(cell, start_mount):
     assert mount.count_received_bytes() < MIB
     assert (mount.path / "changed").read_bytes() == b"new" + contents["changed"][3:]
     assert mount.count_received_bytes() > 8 * MIB
+
+
+@pytest.mark.parametrize("view, anyuser_rights, is_public", [
+    ("", "read", False), (".readonly", "l", False), (".readonly", "read", True)])
+def test_only_public_releases_stay_readable_in_the_cache_after_a_logout(
+        cell, start_mount, view, anyuser_rights, is_public):
+    volume = cell.create_volume()
+    user = f"reader-{volume}"
+    token_file = create_user(cell, user)
+    cell.run("acl", "set", f"{volume}:/", user, "read")
+    cell.run("acl", "set", f"{volume}:/", "system:anyuser", anyuser_rights)
+    contents = {name: random.randbytes(size)
+                for name, size in [("a", 100), ("b", 100), ("c", 100), ("large", 2 * MIB)]}
+    for name, data in contents.items():
+        cell.write_file(f"{volume}:/{name}", data)
+    if view:
+        cell.run("volume", "release", volume)
+    mount = start_mount(cell, volume + view, token_file=token_file)
+
+    def read_all_files():
+        """Returns whether the large file came from the disk cache."""
+        assert {path.name: path.read_bytes() for path in mount.path.iterdir()} == contents
+        is_cached = mount.count_received_bytes() < MIB
+        mount.stop()
+        return is_cached
+
+    assert not read_all_files()
+    mount.start()
+    assert read_all_files()
+    cell.run("logout", token_file=token_file)
+    stored_data = b"".join(path.read_bytes() for path in mount.cache_directory.rglob("*.data"))
+    assert len(stored_data) > 2 * MIB
+    assert {data[:100] in stored_data for data in contents.values()} == {is_public}
+    issue_token(cell, user).replace(token_file)
+    mount.start()
+    assert read_all_files() == is_public
+
+
+def test_private_data_stays_cached_after_the_mount_adopts_a_new_token(cell, start_mount):
+    token_file = create_user(cell, "renewing")
+    volume = cell.create_volume("--owner", "renewing")
+    contents = random.randbytes(2 * MIB)
+    cell.write_file(f"{volume}:/file", contents)
+    mount = start_mount(cell, volume, token_file=token_file)
+    assert (mount.path / "file").read_bytes() == contents
+    issue_token(cell, "renewing").replace(token_file)
+    wait_until(lambda: os.listdir(mount.path) and any(mount.cache_directory.rglob("wrapped-key")))
+    mount.stop()
+    mount.start()
+    assert (mount.path / "file").read_bytes() == contents
+    assert mount.count_received_bytes() < MIB
 
 
 def test_full_cache_disk_costs_only_time(cell, start_mount):

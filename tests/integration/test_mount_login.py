@@ -141,6 +141,18 @@ def test_token_is_removed_at_a_logout_after_the_daemon_has_ended(cell, machine, 
     wait_until(lambda: not token_path.exists(), 10)
 
 
+def test_logout_leaves_no_readable_contents_in_the_cache(cell, machine, tmp_path):
+    user = add_user(machine)
+    store_token = create_home(cell, user, tmp_path / user)
+    cell.write_file(f"root.cell:/{user}/secret", b"private text " * 10_000)
+    run_program(*machine.make_login_command(
+        user, f"{store_token}; grep --quiet private /cell/{user}/secret"))
+    wait_until(lambda: not has_daemon(machine, user))
+    cache_directory = machine.root / "var/cache/cellfs-users" / user
+    stored_data = b"".join(path.read_bytes() for path in cache_directory.rglob("*.data"))
+    assert len(stored_data) > 60_000 and b"private text" not in stored_data
+
+
 def test_failed_login_hook_leaves_no_writable_directory(machine):
     machine.run("mount", "--mkdir", "-t", "tmpfs", "-o", "ro", "cache", "/var/cache/cellfs-users")
     command = machine.make_login_command(add_user(machine), "! mkdir /cell/users 2>&1")

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.cell import wait_until
+from support.identity import create_user
 from support.mount import expect_errno, is_mounted, run_program
 
 
@@ -69,6 +70,57 @@ def test_listing_mount_points_contacts_none_of_their_servers(start_cell, start_m
     assert run_program("ls", "-l", "--color=always", root).count("\nd") == 2
     with expect_errno(errno.ETIMEDOUT):
         os.listdir(root / "first")
+
+
+def test_rename_into_the_trash_of_another_volume_changes_nothing(cell, start_mount):
+    home = cell.create_volume()
+    cell.run("mountpoint", "create", f"{home}:/project", cell.create_volume())
+    root = start_mount(cell, home).path
+    run_program("sh", "-ec", "mkdir files info; touch info/file.trashinfo project/file", cwd=root)
+    with expect_errno(errno.EXDEV):
+        os.rename(root / "project/file", root / "files/file")
+    assert (os.listdir(root / "project"), os.listdir(root / "files")) == (["file"], [])
+
+
+def test_inode_numbers_are_distinct_as_doubles_and_equal_on_all_mounts(cell, start_mount):
+    parent, child = cell.create_volume(), cell.create_volume()
+    for name, options in (("live", ["--read-write"]), ("release", [])):
+        cell.run("mountpoint", "create", f"{parent}:/{name}", child, *options)
+    for name in "abc":
+        cell.write_file(f"{child}:/{name}", b"")
+    cell.run("volume", "snapshot", child)
+    cell.run("volume", "release", child)
+    paths = [f"{directory}/{name}" for directory in ("live", "release", "live/OldFiles/backup")
+             for name in ".abc"]
+    first, second = start_mount(cell, parent).path, start_mount(cell, parent).path
+    numbers = {path: (first / path).stat().st_ino for path in paths}
+    assert max(numbers.values()) < 1 << 53 and len(set(numbers.values())) == len(paths)
+    assert {path: (second / path).stat().st_ino for path in reversed(paths)} == numbers
+
+
+@pytest.mark.parametrize("options", [[], ["--shared"]], ids=["private", "shared"])
+def test_copy_of_an_unentered_mount_point_is_private(cell, start_mount, tmp_path, options):
+    if options and os.geteuid() != 0:
+        pytest.skip("requires root")
+    parent, child = cell.create_volume(), cell.create_volume()
+    cell.run("mountpoint", "create", f"{parent}:/child", child)
+    cell.write_file(f"{child}:/file", b"private")
+    start_mount(cell, child).path.chmod(0o700)
+    run_program("cp", "-a", start_mount(cell, parent, *options).path, tmp_path / "copy")
+    assert (tmp_path / "copy/child").stat().st_mode & 0o777 == 0o700
+    assert (tmp_path / "copy/child/file").read_bytes() == b"private"
+
+
+def test_mount_point_that_becomes_private_does_not_keep_its_mode(cell, start_mount):
+    parent, child = cell.create_volume(), cell.create_volume()
+    token_file = create_user(cell, "visitor")
+    cell.run("mountpoint", "create", f"{parent}:/child", child)
+    for volume in (parent, child):
+        cell.run("acl", "set", f"{volume}:/", "visitor", "read")
+    path = start_mount(cell, parent, token_file=token_file).path / "child"
+    assert os.listdir(path) == [] and path.stat().st_mode & 0o777 == 0o755
+    start_mount(cell, child).path.chmod(0o700)
+    assert path.stat().st_mode & 0o777 == 0o700
 
 
 def test_platform_name_is_substituted(mount_pair):

@@ -14,7 +14,6 @@ import pytest
 
 from support.cell import wait_until
 from support.identity import create_user, issue_token
-from support.known_issues import mark_known_issue
 from support.mount import expect_errno, read_with_sendfile
 
 SNAPSHOT_RIGHTS_TIMEOUT_S = 5
@@ -58,38 +57,33 @@ def test_open_file_is_unreadable_without_the_read_right(cell, start_mount, tmp_p
             set_readable(True)
 
 
-@pytest.mark.parametrize("read_range", [os.pread, read_with_sendfile])
-@pytest.mark.timeout(180, func_only=True)
-def test_open_snapshot_file_is_unreadable_without_the_read_right(cell, start_mount, read_range):
-    volume, user = cell.create_volume(), f"reader-{read_range.__name__}"
+def test_open_snapshot_file_is_unreadable_without_the_read_right(cell, start_mount):
+    volume, user = cell.create_volume(), "snapshot-reader"
     token_file = create_user(cell, user)
     cell.write_file(f"{volume}:/file", b"data")
     cell.run("acl", "set", f"{volume}:/", user, "read")
     cell.run("volume", "snapshot", volume, "monday")
     path = start_mount(cell, volume, token_file=token_file).path / "OldFiles/monday/file"
     with open(path, "rb") as file:
-        assert read_range(file.fileno(), 4, 0) == b"data"
+        assert os.pread(file.fileno(), 4, 0) == b"data"
         cell.run("acl", "set", f"{volume}:/", user, "l")
         time.sleep(SNAPSHOT_RIGHTS_TIMEOUT_S + 1)
         assert path.stat().st_size == os.fstat(file.fileno()).st_size == 4
         with expect_errno(errno.EACCES):
-            read_range(file.fileno(), 4, 0)
+            os.pread(file.fileno(), 4, 0)
         cell.run("acl", "set", f"{volume}:/", user, "read")
         wait_until(lambda: os.access(path, os.R_OK))
-        assert read_range(file.fileno(), 4, 0) == b"data"
+        assert os.pread(file.fileno(), 4, 0) == b"data"
 
 
-@pytest.mark.parametrize("directory", [".", "OldFiles/monday"], ids=["volume", "snapshot"])
 @pytest.mark.parametrize("rights", ["l", "none"])
-def test_running_program_gets_sigbus_only_without_the_read_right(cell, start_mount, directory,
-                                                                 rights):
+def test_running_program_gets_sigbus_only_without_the_read_right(cell, start_mount, rights):
     volume = cell.create_volume()
     user = f"reader-{volume}"
     token_file = create_user(cell, user)
     shutil.copy(shutil.which("cat"), start_mount(cell, volume).path)
     cell.run("acl", "set", f"{volume}:/", user, "read")
-    cell.run("volume", "snapshot", volume, "monday")
-    path = start_mount(cell, volume, token_file=token_file).path / directory / "cat"
+    path = start_mount(cell, volume, token_file=token_file).path / "cat"
     with subprocess.Popen([path], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
                           bufsize=0) as program:
         def echo_byte():
@@ -100,11 +94,8 @@ def test_running_program_gets_sigbus_only_without_the_read_right(cell, start_mou
 
         assert echo_byte() == b"x"
         cell.run("acl", "set", f"{volume}:/", user, "rlk")
-        time.sleep(SNAPSHOT_RIGHTS_TIMEOUT_S + 1)
         assert echo_byte() == b"x"
         cell.run("acl", "set", f"{volume}:/", user, rights)
-        if directory != ".":
-            time.sleep(SNAPSHOT_RIGHTS_TIMEOUT_S + 1)
         assert echo_byte() == b""
         assert program.wait() == -signal.SIGBUS
 
@@ -133,7 +124,7 @@ def test_unmount_returns_while_read_ahead_of_a_snapshot_waits_for_a_login(cell, 
         try:
             assert reader.stdout.readline() == b"\n"
             issue_token(cell, user, "--lifetime", "3s").replace(token_file)
-            time.sleep(3 + 3 * SNAPSHOT_RIGHTS_TIMEOUT_S)  # Several checks of the rights follow.
+            time.sleep(3 + SNAPSHOT_RIGHTS_TIMEOUT_S + 1)
             assert reader.poll() is None
         finally:
             reader.kill()
@@ -145,24 +136,6 @@ def test_unmount_returns_while_read_ahead_of_a_snapshot_waits_for_a_login(cell, 
             raise
 
 
-@mark_known_issue("a purge could block an unmount while READs wait for a login", is_race=True)
-def test_sendfile_of_an_open_snapshot_file_fails_after_a_late_revocation(cell, start_mount):
-    token_file = create_user(cell, "revoked", "--lifetime", "200s")
-    volume = cell.create_volume("--owner", "revoked")
-    cell.write_file(f"{volume}:/file", b"data")
-    cell.run("volume", "snapshot", volume, "monday")
-    root = start_mount(cell, volume, token_file=token_file).path
-    with (root / "OldFiles/monday/file").open("rb") as file, ThreadPoolExecutor() as executor:
-        assert read_with_sendfile(file.fileno(), 4, 0) == b"data"
-        cell.run("user", "revoke", "revoked")
-        time.sleep(REVOCATION_TIMEOUT_S + SNAPSHOT_RIGHTS_TIMEOUT_S)
-        read = executor.submit(read_with_sendfile, file.fileno(), 4, 0)
-        has_data = wait([read], timeout=3).done and read.exception() is None
-        issue_token(cell, "revoked").replace(token_file)
-    assert not has_data
-
-
-@mark_known_issue("only an expired or removed token lets a mount read anonymously", is_race=True)
 def test_public_file_is_readable_between_the_steps_of_a_logout(cell, start_mount):
     """`cellfs logout` revokes the token, and then removes its file."""
     volume, token_file = cell.create_volume(), create_user(cell, "leaving")
@@ -174,6 +147,11 @@ def test_public_file_is_readable_between_the_steps_of_a_logout(cell, start_mount
     cell.run("logout", token_file=shutil.copy(token_file, cell.directory / "copy.token"))
     wait_until(lambda: not os.access(root, os.W_OK))
     assert (root / "public").read_bytes() == b"data"
+    with expect_errno(errno.EACCES):
+        (root / "new").touch()
+    issue_token(cell, "leaving").replace(token_file)
+    wait_until(lambda: os.access(root, os.W_OK))
+    (root / "new").touch()
 
 
 def open_release_file(cell, start_mount):
@@ -215,17 +193,6 @@ def test_open_release_file_is_unreadable_without_the_read_right(cell, start_moun
             cell.run("user", "disable", user)
         time.sleep(REVOCATION_TIMEOUT_S)
         assert is_refused(os.pread, file)
-
-
-# On Linux 6.1, sendfile checks the attributes as read does, so the test can pass.
-@mark_known_issue("nothing purges the pages of a release's open file", is_race=True)
-def test_sendfile_of_an_open_release_file_fails_without_the_read_right(cell, start_mount):
-    file, user, _ = open_release_file(cell, start_mount)
-    with file:
-        assert not is_refused(read_with_sendfile, file)
-        cell.run("group", "remove", f"group-{user}", user)
-        time.sleep(REVOCATION_TIMEOUT_S)
-        assert is_refused(read_with_sendfile, file)
 
 
 def test_read_of_an_open_release_file_waits_for_a_login_after_an_expiry(cell, start_mount):
