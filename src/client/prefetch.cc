@@ -280,7 +280,8 @@ void start_read_ahead(ClientState& client, VolumeState& volume, InodeId inode, u
   }
   const uint64_t window = std::min({4 * file->sequential_bytes, kMaxReadAheadBytes,
                                     volume.max_read_ahead_bytes, client.options.cache_bytes / 16});
-  const uint64_t first = std::max(end, file->read_ahead_offset);
+  // A chunk has one prefetch at a time, so that of `end` must cover this read too.
+  const uint64_t first = std::max(offset, file->read_ahead_offset);
   const uint64_t limit = std::min(end + window, file->attributes.size());
   if (first >= limit) return;
   file->read_ahead_offset = get_chunk_offset(limit - 1) + kMaxIoBytes;
