@@ -147,8 +147,9 @@ def test_logout_leaves_no_readable_contents_in_the_cache(cell, machine, tmp_path
     cell.write_file(f"root.cell:/{user}/secret", b"private text " * 10_000)
     run_program(*machine.make_login_command(
         user, f"{store_token}; grep --quiet private /cell/{user}/secret"))
-    wait_until(lambda: not has_daemon(machine, user))
+    wait_until(lambda: not has_mount(machine, user))
     cache_directory = machine.root / "var/cache/cellfs-users" / user
+    wait_until(lambda: any(cache_directory.rglob("*.keys")))
     stored_data = b"".join(path.read_bytes() for path in cache_directory.rglob("*.data"))
     assert len(stored_data) > 60_000 and b"private text" not in stored_data
 

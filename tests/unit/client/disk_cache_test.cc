@@ -120,8 +120,8 @@ TEST_F(DiskCacheTest, OnlyPublicBlocksAreReadableAfterALogout) {
 }
 
 TEST_F(DiskCacheTest, DeletesTheSegmentsOfEarlierReleases) {
-  const Path index_path = list_files(".keys").at(0);
-  std::filesystem::rename(index_path, Path(index_path).replace_extension(".index"));
+  for (const Path& path : list_files(".keys"))
+    std::filesystem::rename(path, Path(path).replace_extension(".index"));
   reopen_cache();
   EXPECT_TRUE(list_files(".data").empty() && list_files(".index").empty());
 }
