@@ -20,6 +20,7 @@ Task<Result<bool>> has_hole(OpenState& file, ByteRange pages, client::CallOption
   message.set_inode(std::to_underlying(file.node->inode));
   message.set_offset(pages.start);
   message.set_seeks_hole(!is_single_page);
+  message.set_counts_reserved_as_data(true);
   CO_TRY_ASSIGN(const auto reply,
                 co_await file.mount.client->read<pb::SeekFile>(file.node->view, message, options));
   const bool is_found = reply.has_offset() && reply.offset() < std::min(pages.end, file.get_size());

@@ -3,6 +3,7 @@
 #include "volume/deferred_erasure.h"
 #include "volume/entry_tree.h"
 #include "volume/file_data.h"
+#include "volume/reservation.h"
 #include "volume/volume_state.h"
 
 namespace cellfs::volume {
@@ -109,8 +110,8 @@ Result<InodePtr> Reader::read_file(InodeId inode, uint64_t offset, size_t length
   }
 }
 
-Result<std::optional<uint64_t>> Reader::seek_file(InodeId inode, uint64_t offset,
-                                                  bool seeks_hole) const {
+Result<std::optional<uint64_t>> Reader::seek_file(InodeId inode, uint64_t offset, bool seeks_hole,
+                                                  bool counts_reserved_as_data) const {
   View view(*state_, snapshot_, mode_);
   TRY_ASSIGN(InodePtr file, view.get_regular_file(inode));
   // The search for a hole reads every page before it, which would stall an event loop.
@@ -120,8 +121,10 @@ Result<std::optional<uint64_t>> Reader::seek_file(InodeId inode, uint64_t offset
       view, std::move(file), [&](const InodePtr& current) -> Result<std::optional<uint64_t>> {
         const uint64_t size = current->attributes().size();
         if (offset >= size) return std::nullopt;
-        TRY_ASSIGN(const uint64_t found,
-                   (seeks_hole ? find_hole : find_data)(view, current, offset));
+        const auto find_offset = counts_reserved_as_data
+                                     ? (seeks_hole ? find_uncharged_byte : find_charged_byte)
+                                     : (seeks_hole ? find_hole : find_data);
+        TRY_ASSIGN(const uint64_t found, find_offset(view, current, offset));
         if (found >= size && !seeks_hole) return std::nullopt;
         return found;
       });

@@ -37,7 +37,8 @@ class Reader {
   Result<InodePtr> read_file(InodeId inode, uint64_t offset, size_t length,
                              std::string& data) const;
   // SEEK_DATA or SEEK_HOLE. Returns nothing where lseek fails with ENXIO.
-  Result<std::optional<uint64_t>> seek_file(InodeId inode, uint64_t offset, bool seeks_hole) const;
+  Result<std::optional<uint64_t>> seek_file(InodeId inode, uint64_t offset, bool seeks_hole,
+                                            bool counts_reserved_as_data = false) const;
   // Empty if there is no such record.
   Result<std::string> get_record(RecordTable table, uint64_t id) const;
 

@@ -113,4 +113,21 @@ Result<> change_reserved_bytes(ChangeSet& changes, InodeId file, int64_t change)
   return Transaction(changes).set_extended_attribute(file, kReservationAttribute, std::nullopt);
 }
 
+Result<uint64_t> find_charged_byte(NodeSource& source, const InodePtr& file, uint64_t offset) {
+  TRY_ASSIGN(const uint64_t data_offset, find_data(source, file, offset));
+  const Ranges ranges = get_ranges(*file) & Range::right_open(offset, data_offset);
+  return ranges.empty() ? data_offset : ranges.begin()->lower();
+}
+
+Result<uint64_t> find_uncharged_byte(NodeSource& source, const InodePtr& file, uint64_t offset) {
+  const Ranges ranges = get_ranges(*file);
+  while (offset < file->attributes().size()) {
+    TRY_ASSIGN(offset, find_hole(source, file, offset));
+    const auto range = ranges.find(offset);
+    if (range == ranges.end()) return offset;
+    offset = range->upper();
+  }
+  return file->attributes().size();
+}
+
 }  // namespace cellfs::volume

@@ -22,4 +22,8 @@ Result<uint64_t> count_reserved_holes(ChangeSet& changes, InodeId file, uint64_t
 // After holes in the reserved ranges were made or filled. Without any, the ranges are removed.
 Result<> change_reserved_bytes(ChangeSet& changes, InodeId file, int64_t change);
 
+// Like find_data and find_hole, but a reserved hole counts as data.
+Result<uint64_t> find_charged_byte(NodeSource& source, const InodePtr& file, uint64_t offset);
+Result<uint64_t> find_uncharged_byte(NodeSource& source, const InodePtr& file, uint64_t offset);
+
 }  // namespace cellfs::volume

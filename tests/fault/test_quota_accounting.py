@@ -4,9 +4,10 @@ import errno
 import os
 import random
 import subprocess
+import sys
 
 from support.cell import wait_until
-from support.mount import expect_errno
+from support.mount import expect_errno, requires_shared_mappings, run_program
 from support.volumes import show_volume
 
 KIB = 1 << 10
@@ -62,6 +63,22 @@ def test_fallocate_reserves_the_quota_until_its_file_is_removed(cell, start_moun
     (second / "reserved").unlink()
     with open(second / "other", "ab") as other:
         os.posix_fallocate(other.fileno(), 0, 1024 * KIB)
+
+
+@requires_shared_mappings
+def test_reserved_range_of_a_full_volume_can_be_written_through_a_mapping(cell, start_mount):
+    volume = cell.create_volume("--quota", "1M")
+    path = start_mount(cell, volume).path / "file"
+    script = """import mmap, os, sys
+with open(sys.argv[1], "w+b") as file:
+    file.truncate(3 << 20)
+    os.posix_fallocate(file.fileno(), 1 << 20, 1 << 20)
+    with mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[1 << 20:2 << 20] = b"x" * (1 << 20)
+        mapping.flush()
+"""
+    run_program(sys.executable, "-c", script, path)
+    assert cell.read_file(f"{volume}:/file") == bytes(MIB) + b"x" * MIB + bytes(MIB)
 
 
 def test_fallocate_counts_only_the_data_within_its_range(cell, start_mount):

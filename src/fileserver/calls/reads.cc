@@ -242,7 +242,8 @@ Result<> execute_call(ReadContext& context, const pb::SeekFile::Request& request
   TRY_ASSIGN(const InodePtr inode, context.get_reader().get_inode(id));
   TRY(context.access.require_rights(*inode, auth::kReadRight));
   TRY_ASSIGN(const auto offset,
-             context.get_reader().seek_file(id, request.offset(), request.seeks_hole()));
+             context.get_reader().seek_file(id, request.offset(), request.seeks_hole(),
+                                            request.counts_reserved_as_data()));
   if (offset) reply.set_offset(*offset);
   return {};
 }
