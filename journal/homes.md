@@ -51,6 +51,8 @@ would break `rename`'s atomicity for all programs. So the daemon copies only if 
 specification requires beforehand. The size is bounded because the kernel holds the mount's rename lock meanwhile.
 `backup restore-files` builds its tree with the same code.
 
+This copy was [removed in 0.5.0](limits-of-linux.md#the-move-to-a-trash-in-another-volume).
+
 ## Last use of a volume
 
 A call sets a flag, and writes it only if it is clear, so the read path gains no clock read and no contended store. The volume

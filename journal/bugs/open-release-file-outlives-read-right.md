@@ -7,4 +7,5 @@
 - **Cost:** a reader of an open file makes one call for each lease, and waits up to 0.4 s once if no copy answers.
 - **Still open:** `sendfile` and mappings send no request. The purge for snapshots polls each open file. It was not extended to releases: after a release, every client would poll
   each changed library of its running programs every 5 s, and an expired token would stop those programs.
-- **Tests:** `test_mount_open_file_rights.py::*release_file*`. That of `sendfile` is expected to fail.
+- **Tests:** `test_mount_open_file_rights.py::*release_file*`.
+- **Later:** the purge for snapshots was removed too. [ext4 keeps such pages as well](../limits-of-linux.md).
