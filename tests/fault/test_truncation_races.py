@@ -106,14 +106,15 @@ def test_reply_to_a_truncated_append_exposes_no_zeros(start_cell, start_mount):
 def test_sendfile_that_overlaps_a_truncation_leaves_no_page_with_zeros(cell, start_mount):
     """The kernel ignores the size in the reply to a READ that an invalidation has overtaken."""
     volume = cell.create_volume()
-    local, remote = (start_mount(cell, volume) for _ in range(2))
+    local, remote, observer = (start_mount(cell, volume) for _ in range(3))
     for name in map(str, range(5)):
         (remote.path / name).write_bytes(b"x" * 100_000)
         with (local.path / name).open("rb") as file, ThreadPoolExecutor() as executor:
             with local.freeze():
-                start_blocked_call(executor, read_with_sendfile, file.fileno(), 100, 0)
+                start_blocked_call(executor, read_with_sendfile, file.fileno(), 100, 0,
+                                   wait_channel=("folio_wait", "request_wait"))
                 truncation = executor.submit(os.truncate, remote.path / name, 3)
-                wait_until(lambda: cell.run_json("file", "stat", f"{volume}:/{name}")["size"] == 3)
+                wait_until(lambda: (observer.path / name).stat().st_size == 3)
             truncation.result()
             assert read_with_sendfile(file.fileno(), 100, 0) == b"xxx"
 
