@@ -7,7 +7,7 @@ import errno
 import mmap
 import os
 
-from support.mount import LIBC, call_libc, read_with_sendfile
+from support.mount import LIBC, call_libc, get_kernel_size, read_with_sendfile
 
 MAX_FILE_BYTES = 32 << 10  # Fits into a pipe.
 MAX_WRITE_BYTES = 5000
@@ -70,9 +70,15 @@ class FileModel:
 
 class CheckedFile:
     """A descriptor and its mapping. Each operation makes no other system call on the file, because
-    an fstat would refresh the state that it checks."""
+    an fstat would refresh the state that it checks.
 
-    def __init__(self, path, mode, model, host):
+    Page faults and cached splices use the kernel's size, which is out of date in an outage
+    (docs/user/posix.md). report_former_size(message) gets such a result, and must find the outage.
+    """
+
+    def __init__(self, path, mode, model, host, report_former_size=None, is_splice_cached=False):
+        self.report_former_size = report_former_size or model.raise_mismatch
+        self.is_splice_cached = is_splice_cached
         self.model = model
         self.label = f"{host} {mode}"
         self.flags = parse_open_mode(mode)
@@ -116,7 +122,17 @@ class CheckedFile:
         self.model.check_contents(os.pread(self.descriptor, MAX_FILE_BYTES, 0))
 
     def send_file(self, generator):
-        self.model.check_contents(read_with_sendfile(self.descriptor, MAX_FILE_BYTES, 0))
+        size = get_kernel_size(self.descriptor)
+        contents = read_with_sendfile(self.descriptor, MAX_FILE_BYTES, 0)
+        if (self.is_splice_cached and contents != self.model.contents
+                and contents == self.model.contents[:size].ljust(size, b"\0")):
+            self.refresh_former_size(size)
+            contents = read_with_sendfile(self.descriptor, MAX_FILE_BYTES, 0)
+        self.model.check_contents(contents)
+
+    def refresh_former_size(self, size):
+        self.report_former_size(f"{self.label} used size {size}, not {len(self.model.contents)}")
+        os.fstat(self.descriptor)
 
     def map_file(self, generator):
         is_writable = self.flags & os.O_RDWR and not self.flags & os.O_APPEND
@@ -146,6 +162,8 @@ class CheckedFile:
 
     @contextlib.contextmanager
     def check_page_faults(self):
+        if (size := get_kernel_size(self.descriptor)) < len(self.model.contents):
+            self.refresh_former_size(size)
         try:
             yield
         except OSError as error:

@@ -1,4 +1,4 @@
-"""A call may wait, and a lock or a removed open file may expire, only because of a fault."""
+"""Only a fault may delay a call, outdate the kernel's size, or expire a lock or a removed file."""
 
 import collections
 import itertools
@@ -8,8 +8,10 @@ MIN_HOLD_DURATION_S = 14
 # After the last fault, a call may have to wait for a reconnect, a lease and an abandoned lock.
 MAX_DELAY_S = 30
 RECONNECT_DELAY_S = 5
+# A mount confirms an invalidation without the new size only after this time.
+SIZE_UPDATE_TIMEOUT_S = 1
 
-# `kind` is "delay" or "expiry". The times are those of time.monotonic.
+# `kind` is "delay", "expiry" or "former_size". The times are those of time.monotonic.
 Symptom = collections.namedtuple("Symptom", "kind message begin end")
 
 
@@ -30,6 +32,9 @@ def is_explained(symptom, fault_intervals):
         bounds = [(begin, begin), *merge_intervals(fault_intervals, begin, end), (end, end)]
         return all(later[0] - earlier[1] <= MAX_DELAY_S
                    for earlier, later in itertools.pairwise(bounds))
+    if kind == "former_size":
+        return any(first + SIZE_UPDATE_TIMEOUT_S <= min(last, end)
+                   and begin <= last + 2 * RECONNECT_DELAY_S for first, last in fault_intervals)
     outages = [(first, last + RECONNECT_DELAY_S) for first, last in fault_intervals]
     return any(last - first >= MIN_HOLD_DURATION_S
                for first, last in merge_intervals(outages, begin, end))

@@ -89,6 +89,10 @@ def test_lost_lock_needs_an_outage_of_its_mount():
     ("expiry", [(0, 105)], False),
     ("expiry", [(110, 115), (130, 135)], False),
     ("expiry", [(110, 115), (118, 123)], True),
+    ("former_size", [], False),
+    ("former_size", [(110, 110.5)], False),
+    ("former_size", [(70, 80)], False),
+    ("former_size", [(90, 95)], True),
 ])
 def test_symptom_verdict(kind, fault_intervals, is_expected_explained):
     assert is_explained(Symptom(kind, "", 100, 160), fault_intervals) == is_expected_explained

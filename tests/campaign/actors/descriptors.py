@@ -15,6 +15,7 @@ from campaign.actors.mount_user import CONTENDED_VOLUME, MountUser, start_mounts
 from campaign.actors.mounts import encode_number, split_numbers
 from campaign.file_model import (OPEN_MODES, OPTIONAL_OPERATIONS, CheckedFile, FileModel,
                                  WrongResult, parse_open_mode)
+from support.mount import is_splice_cached
 
 LOST_LOCK_ERRNOS = (errno.EIO, errno.EFAULT)
 
@@ -59,6 +60,10 @@ class DescriptorActor(MountUser):
     def __init__(self, testbed, seed):
         super().__init__(testbed, seed)
         self.mounts = start_mounts(testbed, CONTENDED_VOLUME)
+        self.is_splice_cached = is_splice_cached(self.mounts[0].path)
+
+    def report_former_size(self, message):
+        self.add_symptom("former_size", message, time.monotonic())
 
     def run_operations(self):
         self.run_threads([functools.partial(self.share_files, *kind)
@@ -83,7 +88,9 @@ class DescriptorActor(MountUser):
             path, mode = mount.path / shared.name, generator.choice(shared.modes)
             with (self.check_calls(f"descriptor_with_{kind}", mount,
                                    LOST_LOCK_ERRNOS if set_lock else ()),
-                  contextlib.closing(CheckedFile(path, mode, shared.model, mount.host)) as file):
+                  contextlib.closing(CheckedFile(path, mode, shared.model, mount.host,
+                                                 self.report_former_size, self.is_splice_cached))
+                  as file):
                 while True:
                     self.take_turn(set_lock, shared, file, generator)
                     time.sleep(generator.uniform(0, shared.max_pause_s))
