@@ -1,7 +1,7 @@
 // Bounds of the size that the kernel has for a file. No I/O.
 //
 // FUSE does not report whether the kernel has adopted the size in a reply. read and write do not
-// use that size, but copy_file_range and mappings end there, and an append starts there.
+// use that size, but lseek, copy_file_range and mappings do, and an append starts there.
 #pragma once
 
 #include <algorithm>
@@ -19,9 +19,9 @@ struct KernelSize {
   void record_offer(uint64_t size) {
     reduction_count += size < min;
     min = std::min(min, size);
-    max = std::max(max, size);
     min_append_offset = std::min(min_append_offset, size);
     min_at_lock = std::min(min_at_lock, size);
+    raise_upper_bounds(size);
   }
   // The kernel adopts `size` even if a notification overtakes the reply, as after CREATE.
   void record_forced_offer(uint64_t size, TimePoint now) {
@@ -32,26 +32,49 @@ struct KernelSize {
   void record_replacement(uint64_t size, TimePoint now) {
     record_forced_offer(size, now);
     ++reduction_count;
-    min = max = min_append_offset = min_at_lock = size;
+    min = max = min_at_lock = size;
+    last_write_end = 0;
+    forget_former_sizes();
   }
-  // The kernel's size is at least `size`.
-  void record_extension(uint64_t size) {
-    min = std::max(min, size);
-    max = std::max(max, size);
+  // The kernel extends the file to `end_offset` after the reply, under the inode's lock.
+  void record_write(uint64_t end_offset, TimePoint now) {
+    min = std::max(min, end_offset);
+    raise_upper_bounds(end_offset);
+    last_write_end = end_offset;
+    last_write_time = now;
+    forget_former_sizes();
+  }
+  void raise_upper_bounds(uint64_t size) {
+    for (uint64_t* bound : {&max, &max_append_offset, &max_after_probe})
+      *bound = std::max(*bound, size);
   }
   // No write that has read an earlier size can still arrive.
-  void forget_former_sizes() { min_append_offset = min; }
+  void forget_former_sizes() {
+    min_append_offset = min;
+    max_append_offset = max;
+  }
   // A program has acquired a lock on the file.
   void record_file_lock() { min_at_lock = min; }
+
+  // See size_probes.h.
+  void start_probe(uint64_t size, TimePoint now) {
+    max_after_probe = now < last_write_time + kReplyDelayMargin ? last_write_end : 0;
+    record_offer(size);
+  }
+  void confirm_probe() { max = std::min(max, max_after_probe); }
 
   uint64_t min = UINT64_MAX;
   uint64_t max = 0;
   // An append reads the size under the inode's lock, and may be preempted before it sends its
-  // WRITE. So this bound does not rise with `min`.
+  // WRITE. So these two include former sizes.
   uint64_t min_append_offset = UINT64_MAX;
+  uint64_t max_append_offset = 0;
   uint64_t min_at_lock = 0;
   uint64_t reduction_count = 0;
-  TimePoint forced_offer_end;  // Until then, a reply may undo an extension.
+  TimePoint forced_offer_end;  // Until then, a reply may undo a change of the size.
+  uint64_t max_after_probe = 0;
+  uint64_t last_write_end = 0;
+  TimePoint last_write_time;
 };
 
 }  // namespace cellfs::mount

@@ -72,12 +72,12 @@ class CheckedFile:
     """A descriptor and its mapping. Each operation makes no other system call on the file, because
     an fstat would refresh the state that it checks.
 
-    Page faults and cached splices use the kernel's size, which is out of date in an outage
+    Page faults and cached splices end at the kernel's size, which stays without a callback
     (docs/user/posix.md). report_former_size(message) gets such a result, and must find the outage.
     """
 
     def __init__(self, path, mode, model, host, report_former_size=None, is_splice_cached=False):
-        self.report_former_size = report_former_size or model.raise_mismatch
+        self.report_former_size = report_former_size
         self.is_splice_cached = is_splice_cached
         self.model = model
         self.label = f"{host} {mode}"
@@ -124,8 +124,8 @@ class CheckedFile:
     def send_file(self, generator):
         size = get_kernel_size(self.descriptor)
         contents = read_with_sendfile(self.descriptor, MAX_FILE_BYTES, 0)
-        if (self.is_splice_cached and contents != self.model.contents
-                and contents == self.model.contents[:size].ljust(size, b"\0")):
+        if (self.is_splice_cached and size < len(self.model.contents)
+                and contents == self.model.contents[:size]):
             self.refresh_former_size(size)
             contents = read_with_sendfile(self.descriptor, MAX_FILE_BYTES, 0)
         self.model.check_contents(contents)
@@ -162,7 +162,8 @@ class CheckedFile:
 
     @contextlib.contextmanager
     def check_page_faults(self):
-        if (size := get_kernel_size(self.descriptor)) < len(self.model.contents):
+        size = get_kernel_size(self.descriptor)
+        if self.report_former_size and size < len(self.model.contents):
             self.refresh_former_size(size)
         try:
             yield

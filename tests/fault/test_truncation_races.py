@@ -10,7 +10,8 @@ from pathlib import Path
 import pytest
 
 from support.cell import wait_until
-from support.mount import LIBC, read_with_sendfile, start_blocked_call
+from support.mount import (CHANGE_COUNT, LIBC, get_kernel_size, read_with_sendfile, repeat_call,
+                           start_blocked_call)
 
 LOAD_DURATION_S = 10
 
@@ -103,7 +104,7 @@ def test_reply_to_a_truncated_append_exposes_no_zeros(start_cell, start_mount):
         assert contents.result() in (b"xxx", b"x" * 100)
 
 
-def test_sendfile_that_overlaps_a_truncation_leaves_no_page_with_zeros(cell, start_mount):
+def test_call_that_overlaps_a_truncation_gets_one_of_the_two_sizes(cell, start_mount):
     """The kernel ignores the size in the reply to a READ that an invalidation has overtaken."""
     volume = cell.create_volume()
     local, remote, observer = (start_mount(cell, volume) for _ in range(3))
@@ -111,12 +112,23 @@ def test_sendfile_that_overlaps_a_truncation_leaves_no_page_with_zeros(cell, sta
         (remote.path / name).write_bytes(b"x" * 100_000)
         with (local.path / name).open("rb") as file, ThreadPoolExecutor() as executor:
             with local.freeze():
-                start_blocked_call(executor, read_with_sendfile, file.fileno(), 100, 0,
-                                   wait_channel=("folio_wait", "request_wait"))
+                read = start_blocked_call(executor, read_with_sendfile, file.fileno(), 100, 0,
+                                          wait_channel=("folio_wait", "request_wait"))
                 truncation = executor.submit(os.truncate, remote.path / name, 3)
                 wait_until(lambda: (observer.path / name).stat().st_size == 3)
             truncation.result()
             assert read_with_sendfile(file.fileno(), 100, 0) == b"xxx"
+            assert read.result() in (b"xxx", b"x" * 100)
+
+
+def test_seek_finds_a_truncation_although_invalidations_overtake_its_reply(mount_pair):
+    local_path, remote_path = (root / "file" for root in mount_pair)
+    local_path.write_bytes(b"x" * CHANGE_COUNT)
+    with local_path.open("rb") as file, repeat_call(remote_path.chmod, 0o644):
+        for size in reversed(range(CHANGE_COUNT)):
+            os.truncate(remote_path, size)
+            assert get_kernel_size(file.fileno()) == size
+            assert os.lseek(file.fileno(), 0, os.SEEK_END) == size
 
 
 def check_truncations_beside_appends(start_cell, start_mount, appender_count):
@@ -170,7 +182,7 @@ def test_log_has_no_zeros_while_another_mount_truncates_it(start_cell, start_mou
     local, remote = (start_mount(cell, volume).path / "log" for _ in range(2))
     end_time = time.monotonic() + 2 * LOAD_DURATION_S
 
-    def repeat_call(path, flags, max_pause_s, function):
+    def repeat_on_file(path, flags, max_pause_s, function):
         with open(os.open(path, flags), "rb", 0) as file:
             while time.monotonic() < end_time:
                 function(file.fileno())
@@ -187,7 +199,7 @@ def test_log_has_no_zeros_while_another_mount_truncates_it(start_cell, start_mou
         loads += [(path, os.O_WRONLY | os.O_APPEND | os.O_SYNC, 0.004, append_record),
                   (path, os.O_RDONLY, 0.002, check_contents)]
     with ThreadPoolExecutor(len(loads)) as executor:
-        list(executor.map(lambda load: repeat_call(*load), loads))
+        list(executor.map(lambda load: repeat_on_file(*load), loads))
 
 
 def check_reads_beside_rewrites(start_cell, start_mount, rewrite_file):
