@@ -48,3 +48,22 @@ request of its thread, or 1 s. Reading the length from the caller's memory would
   the old length, contrary to my expectation, and the next call returns the rest. The fault campaign accepts this short count, but only on a host that has opened the file with `O_APPEND`.
 - `lseek` can return 2^51 if its thread is preempted for 400 ms. It holds the inode's lock meanwhile, so the daemon could wait for that lock instead of
   400 ms. But the next `lseek` would hold it for the whole outage, and the watchdog cannot look a file up. Not built.
+
+## With direct I/O
+
+[Direct I/O](direct-io.md) removed the held parts and the inode lock. Its prototype also dropped this check, and 12 tests then showed `RWF_APPEND` overwriting another machine's
+appends. Two NFS 4.2 mounts kept 115 of 200 such records, but it had been safe here, so the check of the flags stays. It keeps no state about the call.
+
+- **When it runs.** `KernelSize` bounds the sizes that the kernel can have had since the last request under the inode's lock. A write below them is an overwrite, and one with
+  `O_APPEND` at the expected size is an append. Neither reads `/proc`. A write at the end without `O_APPEND` does. Checking only after a conflict is impossible: the caller has returned by then.
+- **Every write waits for its reply,** because `FUSE_ASYNC_DIO` is off. So its thread always sleeps, and the parts of a call arrive in order.
+- **A former size.** Nothing shows any more when a thread that has read the old size has sent its request. An unknown caller's write there is either an overwrite of another machine's extension, or such an append.
+
+| Treatment of that write | Verdict |
+|---|---|
+| An overwrite | Silent loss if the appender is preempted or takes a page fault. A test forces it with a buffer in a frozen mount |
+| Refused in the background, like a write at the end | Safe, but the descriptor is dead after an ordinary overwrite. With Yama's `ptrace_scope=1`, every caller is unknown |
+| Decided by the thread's last request | Exact, but needs a table of threads, and still refuses a blind overwrite |
+| **Sent at once, and `EINTR` if it would replace data** | The repetition has the current size, so it is right either way. A lock acquired after the extension settles it without that |
+
+With `O_DIRECT`, `fuse_direct_IO` answers a failed extending write by truncating the file to the kernel's size, which could remove other machines' appends. So that write is refused in the background.

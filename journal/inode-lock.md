@@ -1,5 +1,7 @@
 # The kernel's inode lock, instead of timers and exemptions
 
+**Superseded** by [direct I/O](direct-io.md).
+
 **Problem.** Without a callback, a file's size is [revoked](kernel-file-state.md) so that `sendfile` waits. But an append takes its descriptor's position
 from the same `i_size`. So a file with an `O_APPEND` descriptor kept its size, and `sendfile` could report an old end. The fault campaign had an exemption for it.
 Four more gaps were fixed delays that a preempted thread can outlast.

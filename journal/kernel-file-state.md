@@ -1,5 +1,7 @@
 # One state machine for the kernel's pages and size
 
+**Superseded** by [direct I/O](direct-io.md).
+
 **Problem.** Nine fields in `Node`, `OpenState` and `FileHandle` described what the kernel might hold of a file, and six source files
 changed them. Ten faults in 4ceb03b came from their gaps. The worst: on Linux 6.1, 50 LMDB commits left 1 or 2 keys, and during a move,
 `flock`, `lseek(SEEK_END)` and `write` overwrote another machine's record. The causes were few:

@@ -10,9 +10,10 @@ bin_directory=$(realpath -m "${CELLFS_BIN_DIRECTORY:-$(dirname "$0")/../build/re
 cd "$(dirname "$0")/.."
 PATH=$PATH:/usr/sbin
 
-[[ ${1-} != --short ]] || set -- tests/integration/test_mount_page_cache.py
+[[ ${1-} != --short ]] || set -- tests/integration/test_mount_{page_cache,appends,coherence}.py
 scripts/install_packages.sh build test kernel-test
-[[ -v CELLFS_BIN_DIRECTORY ]] || scripts/build.sh release fault_campaign cellfs_suspend_layer
+[[ -v CELLFS_BIN_DIRECTORY ]] ||
+  scripts/build.sh release fault_campaign cellfs_{suspend,wall_clock}_layer
 
 work_directory=$(mktemp --directory)
 trap 'rm -r "$work_directory"' EXIT

@@ -1,5 +1,7 @@
 # A cached append is split, or a cached write is stored with zeros
 
+**Superseded** by [direct I/O](../direct-io.md#what-became-of-the-known-issues), which says what remains. The rest describes 5ce6782.
+
 Fixed for callers whose buffers the mount can read. Open for the others.
 
 - **Found by** the last independent test, with a load of appenders and readers on two mounts of an overloaded machine. 0.4.0 has the bug too.

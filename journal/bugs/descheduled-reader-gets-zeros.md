@@ -1,5 +1,7 @@
 # A descheduled reader gets zeros at the end of a growing file
 
+**Superseded** by [direct I/O](../direct-io.md#what-became-of-the-known-issues), which says what remains. The rest describes 5ce6782.
+
 Found by CI, in both `grow` cases of `test_cached_descriptor_during_changes`. **Open.**
 
 **Symptom.** A cached read that overlaps another machine's append returns zeros for the appended bytes. Acknowledged bytes are right, and so is the next read.

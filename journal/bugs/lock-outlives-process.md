@@ -1,5 +1,7 @@
 # An `fcntl` lock outlived its process
 
+**Superseded** by [direct I/O](../direct-io.md#what-became-of-the-known-issues), which says what remains. The rest describes 5ce6782.
+
 Found by the independent test of the mount.
 
 **Symptom.** A lock through a read-only descriptor lasted until the last child closed its copy.

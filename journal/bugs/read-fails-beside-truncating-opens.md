@@ -1,5 +1,7 @@
 # A read failed while two mounts rewrote a file with `O_TRUNC`
 
+**Superseded** by [direct I/O](../direct-io.md#what-became-of-the-known-issues), which says what remains. The rest describes 5ce6782.
+
 Found by the independent test of [truncating opens](truncating-open-races.md), whose fix extended it from `truncate` to `open`.
 
 **Symptom.** A read waited for about 3 s and gave `EIO`. The log said "the kernel ignores the size".

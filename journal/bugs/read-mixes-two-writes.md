@@ -1,5 +1,7 @@
 # Open: a read that overlaps a write mixes both
 
+**Superseded** by [direct I/O](../direct-io.md#what-became-of-the-known-issues), which says what remains. The rest describes 5ce6782.
+
 Known from the manual's differences from POSIX.
 
 **Cause.** In Linux 6.12, `filemap_read` copies a batch of pages at a time, and holds no lock and sends no request in between. The daemon cannot know that a read has copied old pages.

@@ -1,5 +1,7 @@
 # `sendfile` ended before the size that `fstat` had reported
 
+**Superseded** by [direct I/O](../direct-io.md#what-became-of-the-known-issues), which says what remains. The rest describes 5ce6782.
+
 - **Found by** the independent test of the fixes of truncated logs.
 - **Symptom:** beside an `O_SYNC` appender on the same mount, about 5% of transfers ended early. Only bytes of an append that had not returned were missing.
 - **Cause:** the append's purge makes the kernel ignore a pending GETATTR's reply, whose size it still passes to `fstat`. The appender had its own reply, but had not yet extended the size that `sendfile` uses.

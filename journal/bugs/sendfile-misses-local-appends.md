@@ -1,5 +1,7 @@
 # Open: `sendfile` misses local appends beside a remote appender
 
+**Superseded** by [direct I/O](../direct-io.md#what-became-of-the-known-issues), which says what remains. The rest describes 5ce6782.
+
 - **Found by** the independent test of the fixes of truncated logs.
 - **Symptom:** two mounts appended to a log, and one truncated it several times a second. There, `sendfile` ended before a record whose `write` had returned, in 17 of 48 rounds, against 1 of 24 with 0.3.0, which
   completed fewer reads. One of 15 rounds without truncations showed it too. `pread` missed nothing, and the stored file was correct.

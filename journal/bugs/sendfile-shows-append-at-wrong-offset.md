@@ -1,5 +1,7 @@
 # Open: `sendfile` shows a cached append at the wrong offset
 
+**Superseded** by [direct I/O](../direct-io.md#what-became-of-the-known-issues), which says what remains. The rest describes 5ce6782.
+
 - **Found by** the independent test of the fixes of truncated logs, as two garbled results, and reproduced with a load that compares each read with the stored file.
 - **Symptom:** a process appends through a read-write descriptor that got `O_APPEND` from `F_SETFL`, and another machine appends too. About 1% of `sendfile` calls showed the local record where the remote one was stored.
   `pread`, write-only descriptors, descriptors opened with `O_APPEND`, and loads on one mount showed none.

@@ -1,5 +1,7 @@
 # `stat` missed an append during a truncation by path
 
+**Superseded** by [direct I/O](../direct-io.md#what-became-of-the-known-issues), which says what remains. The rest describes 5ce6782.
+
 Found by the independent record of requests.
 
 **Symptom.** While `truncate` waited for the server, `stat` on that mount showed a size from before an acknowledged append.

@@ -1,5 +1,7 @@
 # Open: appends that the kernel splits are accepted beyond the quota
 
+**Superseded** by [direct I/O](../direct-io.md#what-became-of-the-known-issues), which says what remains. The rest describes 5ce6782.
+
 Found by the independent test of the mount.
 
 **Symptom.** With a quota of 4 MiB and no other machine, `write` accepted 20 MiB in appends of 1 MiB from an unaligned buffer. The rest went to `failed-writes`, and `close` gave `EDQUOT`.

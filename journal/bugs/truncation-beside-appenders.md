@@ -1,5 +1,7 @@
 # Truncating a shared log failed appends, and stalled
 
+**Superseded** by [direct I/O](../direct-io.md#what-became-of-the-known-issues), which says what remains. The rest describes 5ce6782.
+
 Found by the independent test of the clients. Two mounts appended to a log and read it, and one truncated it. Timing that load showed the other three faults.
 
 | Symptom | Cause | Fix |

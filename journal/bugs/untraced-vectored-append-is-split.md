@@ -1,5 +1,7 @@
 # A `writev` append was split if the mount could not trace its caller
 
+**Superseded** by [direct I/O](../direct-io.md#what-became-of-the-known-issues), which says what remains. The rest describes 5ce6782.
+
 Left open by the fix for callers that it can trace.
 
 **Symptom.** Two mounts appended 300 records of 600 buffers each. 169 of the file's 300 records then mixed several.

@@ -1,5 +1,7 @@
 # Reads gave zeros while another mount truncated a shared log
 
+**Superseded** by [direct I/O](../direct-io.md#what-became-of-the-known-issues), which says what remains. The rest describes 5ce6782.
+
 Found by the independent test of the fixes of write-back.
 
 **Symptom.** Two mounts append with `O_SYNC` and read, and one truncates to 0. The other's reads had zeros from a record's end to the end of that page. The stored file had none.
