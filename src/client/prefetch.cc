@@ -16,7 +16,8 @@ constexpr size_t kMaxReadAheadBytes = 16 * kMiB;
 // A slower chunk halves the read-ahead, because the reads of other files queue behind it.
 constexpr Duration kMaxReadAheadDelay = 1s;
 // A longer sequential read reuses the memory of the blocks that it has passed, because the first
-// access to new memory costs more than the copy into it. The caller's cache has those blocks.
+// access to new memory costs more than the copy into it. That applies if the kernel caches those
+// blocks, or if the file does not fit the cache anyway.
 constexpr size_t kMaxRetainedSequentialBytes = 6 * kMiB;
 constexpr size_t kMaxPrefetchedEntries = 1024;
 constexpr size_t kEntriesPerLookupMiss = 64;
@@ -274,8 +275,10 @@ void start_read_ahead(ClientState& client, VolumeState& volume, InodeId inode, u
   // Two consecutive reads may come from one page fault.
   if (file->sequential_bytes < 2 * kBlockBytes || (file->sequential_bytes == length && offset > 0))
     return;
+  const bool is_retained =
+      !volume.cache.is_immutable && file->attributes.size() < client.cache.get_max_file_bytes();
   if (const uint64_t passed_bytes = std::min(end, file->sequential_bytes);
-      passed_bytes > kMaxRetainedSequentialBytes) {
+      !is_retained && passed_bytes > kMaxRetainedSequentialBytes) {
     client.cache.evict_data(*file, end - passed_bytes, end - kMaxRetainedSequentialBytes);
   }
   const uint64_t window = std::min({4 * file->sequential_bytes, kMaxReadAheadBytes,

@@ -112,6 +112,18 @@ def test_private_data_stays_cached_after_the_mount_adopts_a_new_token(cell, star
     assert mount.count_received_bytes() < MIB
 
 
+def test_second_sequential_read_needs_no_server_and_no_disk_cache(cell, start_mount):
+    volume, contents = cell.create_volume(), random.randbytes(16 * MIB)
+    cell.write_file(f"{volume}:/file", contents)
+    mount = start_mount(cell, volume)
+    # The background record of the cell would create the directory again.
+    wait_until(lambda: os.listdir(mount.path) and any(mount.cache_directory.rglob("*.cell")))
+    (mount.cache_directory / "cellfs-cache-v1").rename(mount.cache_directory / "unused")
+    for _ in range(2):
+        assert (mount.path / "file").read_bytes() == contents
+    assert mount.count_received_bytes() < len(contents) + MIB
+
+
 def test_full_cache_disk_costs_only_time(cell, start_mount):
     if os.geteuid() != 0:
         pytest.skip("requires root")
