@@ -13,6 +13,7 @@ foreach(kind unit simulation)
     add_test(NAME ${target} COMMAND ${target})
   endforeach()
 endforeach()
+target_link_libraries(fileserver_simulation_test PRIVATE cellfs_client)  # For both sides of the lease.
 
 add_subdirectory(protocol)
 add_subdirectory(tools)

@@ -83,6 +83,10 @@ void RawClient::connect_to(const std::string& server) {
       query_ = get_value(rpc::Channel::parse_payload<pb::QueryOpenFiles::Request>(payload));
       return;
     }
+    if (method_id == rpc::get_declaration<pb::RecallLease>().id()) {
+      recall_ = get_value(rpc::Channel::parse_payload<pb::RecallLease::Request>(payload));
+      return;
+    }
     const auto request = get_value(rpc::Channel::parse_payload<pb::Invalidate::Request>(payload));
     invalidations_.insert(invalidations_.end(), request.invalidations().begin(),
                           request.invalidations().end());
@@ -105,6 +109,12 @@ uint64_t RawClient::create_directory(uint64_t directory, std::string_view name) 
 bool RawClient::can_read(uint64_t file) {
   const auto reply = start_call<pb::ReadFile>("inode: {} length: 100", file).wait_for_reply();
   return get_error_code(reply) != ErrorCode::kAccessDenied && !get_value(reply).data().empty();
+}
+
+pb::RecallLease::Request RawClient::wait_for_recall() {
+  recall_.reset();
+  wait_until([&] { return recall_.has_value(); });
+  return *recall_;
 }
 
 pb::Invalidation RawClient::wait_for_invalidation() {

@@ -85,6 +85,7 @@ class RawClient {
   pb::Invalidation wait_for_invalidation();
   void confirm_invalidations();
   pb::QueryOpenFiles::Request wait_for_query();
+  pb::RecallLease::Request wait_for_recall();  // The next one.
 
   pb::VolumeView view;
   bool is_mount = false;
@@ -100,6 +101,7 @@ class RawClient {
   SessionId session_;
   std::deque<pb::Invalidation> invalidations_;
   std::optional<pb::QueryOpenFiles::Request> query_;
+  std::optional<pb::RecallLease::Request> recall_;
   std::unique_ptr<rpc::Channel> channel_;
 };
 
