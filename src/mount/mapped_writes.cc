@@ -30,8 +30,11 @@ Task<Result<>> admit_write_back(OpenState& file, ByteRange range) {
   MappingLease& lease = file.lease;
   const client::SharedResult is_drained;
   file.mount.spawn(drain_dependent_files(file.shared_from_this(), is_drained));
-  while (!is_drained.has_result() && lease.get_state().orders_write_backs())
-    CO_TRY(co_await lease.await_change(options));
+  ++file.delayed_write_back_count;
+  while (!is_drained.has_result() && lease.get_state().orders_write_backs() &&
+         co_await lease.await_change(options)) {
+  }
+  --file.delayed_write_back_count;
   // Before Linux 6.16, a purge does not wait for a write-back that the kernel withholds.
   while (!lease.get_state().accepts_write_backs())
     CO_TRY(co_await lease.await_acquisition(options));

@@ -1,16 +1,25 @@
 """Moves of a volume neither extend a dead client's locks nor end those of a live client."""
 
+import contextlib
 import itertools
 import time
 
 import pytest
 
-from support.known_issues import mark_known_issue
+from support.known_issues import check_known_issue
+from support.mappings import hold_in_process
 from support.mount import try_lock
 from support.volumes import wait_for_standby
 
 HOLD_DURATION_S = 20
 MOVE_DURATION_S = 45  # Two holds, and the time in which no server serves the volume.
+
+
+@contextlib.contextmanager
+def hold_lock(path):
+    with path.open() as file:
+        assert try_lock(file)
+        yield
 
 
 @pytest.mark.parametrize("move_interval_s", [0, 3])
@@ -27,9 +36,8 @@ def test_repeated_moves_free_only_the_lock_of_a_frozen_mount(
         with (contender.path / file_name).open() as file:
             return try_lock(file)
 
-    with (frozen.path / "frozen").open() as frozen_file, (live.path / "live").open() as live_file:
-        start_time = time.monotonic()
-        assert try_lock(frozen_file) and try_lock(live_file)
+    start_time = time.monotonic()
+    with hold_in_process(hold_lock, frozen.path / "frozen"), hold_lock(live.path / "live"):
         with frozen.freeze():
             while not is_free("frozen"):
                 assert time.monotonic() < start_time + MOVE_DURATION_S
@@ -40,8 +48,8 @@ def test_repeated_moves_free_only_the_lock_of_a_frozen_mount(
             assert not is_free("live")
 
 
-@mark_known_issue("each exchange of roles restarts the hold of a dead client's lock",
-                  is_race=True)
+@pytest.mark.known_issue("each exchange of roles restarts the hold of a dead client's lock",
+                         is_race=True)
 def test_repeated_moves_to_the_standby_free_the_lock_of_a_frozen_mount(start_cell, start_mount):
     cell = start_cell(file_servers=2, location_servers=1)
     name = cell.create_volume("--server", "file-0")
@@ -53,10 +61,10 @@ def test_repeated_moves_to_the_standby_free_the_lock_of_a_frozen_mount(start_cel
         with (contender.path / "file").open() as file:
             return try_lock(file)
 
-    with (frozen.path / "file").open() as frozen_file:
-        assert try_lock(frozen_file)
+    with hold_in_process(hold_lock, frozen.path / "file"):
         deadline = time.monotonic() + MOVE_DURATION_S
         with frozen.freeze():
             while not is_free():
-                assert time.monotonic() < deadline
+                with check_known_issue():
+                    assert time.monotonic() < deadline
                 cell.run("volume", "move", name, wait_for_standby(cell, name)["standby"]["server"])

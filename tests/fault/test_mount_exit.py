@@ -16,7 +16,7 @@ from pathlib import Path
 import pytest
 
 from support.cell import wait_until
-from support.known_issues import mark_known_issue
+from support.mappings import load_bytes, map_file
 from support.mount import (expect_errno, is_splice_cached, read_with_sendfile,
                            requires_shared_mappings, run_program, start_blocked_call)
 
@@ -158,27 +158,24 @@ def test_daemon_stays_coherent_at_the_process_limit(cell, volume, start_mount):
             assert read_with_sendfile(file.fileno(), 10, 0) == contents
 
 
-def test_frozen_daemon_with_a_dirty_page_serves_no_stale_page(cell, volume, start_mount):
-    check_read_beside_dirty_byte(cell, volume, start_mount, last_offset=100 * mmap.PAGESIZE)
-
-
-@mark_known_issue("the kernel reads a locked page, and keeps it until its write-back", is_race=True)
-def test_frozen_daemon_does_not_serve_the_dirty_page_itself(cell, volume, start_mount):
-    check_read_beside_dirty_byte(cell, volume, start_mount, last_offset=100)
-
-
-def check_read_beside_dirty_byte(cell, volume, start_mount, last_offset):
+@requires_shared_mappings
+@pytest.mark.parametrize("last_offset", [100, 100 * mmap.PAGESIZE], ids=["dirty", "clean"])
+def test_frozen_daemon_with_a_dirty_page_serves_no_stale_page(cell, volume, start_mount,
+                                                              last_offset):
     cell.write_file(f"{volume}:/file", bytes(last_offset) + b"old")
     frozen, writer = start_mount(cell, volume), start_mount(cell, volume)
-    with (open(frozen.path / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping,
-          open(writer.path / "file", "ab", buffering=0) as remote,
+    with (open(frozen.path / "file", "rb") as reader,
+          mmap.mmap(reader.fileno(), 0, access=mmap.ACCESS_COPY) as view,
+          map_file(frozen.path / "file", close_errno=errno.EIO) as (_, mapping),
+          open(writer.path / "file", "r+b", buffering=0) as remote,
           ThreadPoolExecutor() as executor):
-        fcntl.fcntl(remote, fcntl.F_SETFL, 0)
-        assert mapping[last_offset:] == b"old"
+        assert view[last_offset:] == b"old"
         mapping[:1] = b"m"
         with frozen.freeze():
             os.pwrite(remote.fileno(), b"new", last_offset)
             os.fsync(remote)
-            read = executor.submit(read_with_sendfile, file.fileno(), 3, last_offset)
-            wait([read], timeout=1)
-        assert read.result() == b"new"
+            reads = [executor.submit(load_bytes, view, last_offset, 3)]
+            if last_offset >= mmap.PAGESIZE:  # See "Limits" in docs/user/posix.md.
+                reads.append(executor.submit(read_with_sendfile, reader.fileno(), 3, last_offset))
+            wait(reads, timeout=1)
+        assert [read.result() for read in reads] == [b"new"] * len(reads)

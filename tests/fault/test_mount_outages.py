@@ -1,10 +1,8 @@
 """Outages and expired tokens pause programs, and lose neither accepted data nor track of locks."""
 
-import contextlib
 import errno
 import fcntl
 import itertools
-import mmap
 import os
 import shutil
 import signal
@@ -52,12 +50,6 @@ def user_mount(cell, volume, start_mount):
 def read_failed_writes(mount):
     paths = sorted(mount.cache_directory.glob("failed-writes/*-file/0*"))
     return [(path.suffix, path.read_bytes()) for path in paths]
-
-
-def can_map_file(mount):
-    with open(mount.path / "file", "r+b") as file, contextlib.suppress(OSError):
-        mmap.mmap(file.fileno(), 0).close()
-        return True
 
 
 def wait_for_server(mount):
@@ -320,30 +312,6 @@ def test_sendfile_sees_each_own_append_while_callbacks_end(cell, volume, start_m
             assert read_with_sendfile(file.fileno(), 10, size) == b"new"
             size += len(b"new")
         faults.result()
-
-
-def test_program_without_locks_continues_after_a_long_freeze(cell, volume, start_mount):
-    frozen, other = start_mount(cell, volume), start_mount(cell, volume)
-    with open(frozen.path / "file", "r+b", 0) as file:
-        with frozen.freeze():
-            wait_until(lambda: can_map_file(other))
-        file.write(b"new")
-    assert cell.read_file(f"{volume}:/file") == b"new"
-
-
-def test_mapped_store_after_a_lost_lock_is_recoverable(cell, volume, start_mount):
-    frozen, other = start_mount(cell, volume), start_mount(cell, volume)
-    with (contextlib.suppress(OSError), open(frozen.path / "file", "r+b", 0) as file,
-          mmap.mmap(file.fileno(), 0) as mapping):
-        with frozen.freeze():
-            wait_until(lambda: can_map_file(other))
-        file.write(b"new")
-        os.fsync(file)  # The mount learns of the loss.
-        mapping[:] = b"map"
-        with expect_errno(errno.EIO):
-            mapping.flush()
-    assert read_failed_writes(frozen) == [(".offset-0", b"map")]
-    assert cell.read_file(f"{volume}:/file") == b"new"
 
 
 def test_no_lock_remains_of_a_close_or_a_failed_request_in_an_outage(cell, volume, start_mount):

@@ -13,15 +13,16 @@ from pathlib import Path
 import pytest
 
 from support.cell import stop_process, wait_until
-from support.known_issues import mark_known_issue
+from support.mappings import map_file, store_bytes
 from support.mount import (CHANGE_COUNT, call_libc, expect_errno, get_kernel_size,
-                           read_with_sendfile, start_blocked_call)
+                           read_with_sendfile, requires_shared_mappings, start_blocked_call)
 
 PAGE_BYTES = mmap.PAGESIZE
 PUNCH_HOLE = 0x03
 ZERO_RANGE = 0x10
 SYNC_FILE_RANGE_WRITE = 2
 ISOLATION_TIMEOUT_S = 3
+CALLBACK_LEASE_DURATION_S = 5
 
 
 @pytest.fixture
@@ -74,15 +75,11 @@ def zero_range(descriptor, mode, offset, length):
     call_libc("fallocate", descriptor, mode, ctypes.c_long(offset), ctypes.c_long(length))
 
 
-def store_bytes(mapping, offset, data):
-    """Releases the interpreter's lock during a page fault."""
-    ctypes.memmove(ctypes.addressof(ctypes.c_char.from_buffer(mapping, offset)), data, len(data))
-
-
 def truncate_by_open(path):
     os.close(os.open(path, os.O_WRONLY | os.O_TRUNC))
 
 
+@requires_shared_mappings
 def test_write_back_does_not_undo_a_truncating_open(cell, volume, start_mount):
     cell.write_file(f"{volume}:/file", b"o" * PAGE_BYTES)
     path = start_mount(cell, volume).path / "file"
@@ -132,6 +129,7 @@ def test_truncating_open_of_a_name_that_another_mount_has_just_created(cell, vol
 
 
 @pytest.mark.parametrize("mode", [PUNCH_HOLE, ZERO_RANGE], ids=["punch_hole", "zero_range"])
+@requires_shared_mappings
 def test_write_back_does_not_undo_fallocate(cell, volume, start_mount, mode):
     cell.write_file(f"{volume}:/file", b"oooooo")
     path = start_mount(cell, volume).path / "file"
@@ -153,6 +151,7 @@ def test_write_back_does_not_undo_fallocate(cell, volume, start_mount, mode):
 @pytest.mark.parametrize("overwrite", [
     lambda descriptor: zero_range(descriptor, ZERO_RANGE, 0, 1 << 30),
     lambda descriptor: os.pwrite(descriptor, b"w" * (1 << 19), 0)], ids=["zero_range", "write"])
+@requires_shared_mappings
 def test_refused_overwrite_loses_no_store(cell, start_mount, overwrite):
     volume = cell.create_volume("--quota", "256K")
     path, remote_path = (start_mount(cell, volume).path / "file" for _ in range(2))
@@ -214,14 +213,17 @@ def test_write_with_a_late_reply_hides_no_later_change(cell, volume, start_mount
         assert os.pread(reader, 10, 0) == expected
 
 
+@requires_shared_mappings
 def test_write_back_does_not_undo_a_truncation_before_a_remote_extension(cell, volume, start_mount):
     check_truncation_before_extension(cell, volume, start_mount, starts_write_back=False)
 
 
+@requires_shared_mappings
 def test_withheld_write_back_does_not_undo_a_truncation(cell, volume, start_mount):
     check_truncation_before_extension(cell, volume, start_mount, starts_write_back=True)
 
 
+@requires_shared_mappings
 def test_withheld_write_back_does_not_undo_a_remote_write(cell, volume, start_mount):
     def write_remotely(remote_path):
         with open_descriptor(remote_path, os.O_WRONLY) as writer:
@@ -252,33 +254,6 @@ def check_truncation_before_extension(cell, volume, start_mount, starts_write_ba
     assert cell.read_file(f"{volume}:/file") == expected[:2] + b"++"
 
 
-def check_store_after_remote_write(cell, volume, start_mount, dirty_pages, freezes_watchdog=False,
-                                   written_page_index=1000):
-    offset = written_page_index * PAGE_BYTES
-    expected = bytearray(b"o" * (offset + PAGE_BYTES))
-    cell.write_file(f"{volume}:/file", bytes(expected))
-    local, remote = (start_mount(cell, volume) for _ in range(2))
-    with (open_descriptor(local.path / "file", os.O_RDWR) as mapper,
-          open_descriptor(remote.path / "file", os.O_WRONLY) as writer,
-          mmap.mmap(mapper, 0) as mapping, ThreadPoolExecutor() as executor):
-        assert mapping[:] == expected
-        for page_index in dirty_pages:
-            mapping[page_index * PAGE_BYTES] = expected[page_index * PAGE_BYTES] = ord("d")
-        with local.freeze(), contextlib.ExitStack() as stack:
-            if freezes_watchdog:
-                stack.enter_context(pause_process(find_watchdog(local)))
-            os.pwrite(writer, b"OLDER", offset)
-            os.fsync(writer)
-            store = executor.submit(store_bytes, mapping, offset, b"newer store")
-            wait([store], timeout=1)
-        store.result()
-        mapping.flush()
-    expected[offset:offset + 11] = b"newer store"
-    stored = cell.read_file(f"{volume}:/file")
-    assert stored[offset:offset + 11] == b"newer store"
-    assert stored == expected
-
-
 def find_watchdog(mount):
     for path in Path("/proc").glob("[0-9]*/stat"):
         with contextlib.suppress(OSError):
@@ -288,17 +263,30 @@ def find_watchdog(mount):
     raise LookupError(f"process {mount.process.pid} has no watchdog")
 
 
-@pytest.mark.parametrize("dirty_pages", [[0], range(0, 1001, 50)], ids=["clean", "dirty"])
-def test_frozen_daemon_keeps_a_store_after_a_remote_write(cell, volume, start_mount, dirty_pages):
-    check_store_after_remote_write(cell, volume, start_mount, dirty_pages)
-
-
-@mark_known_issue("no process can unmap the page, and the server skips the remote write's bytes")
-def test_frozen_watchdog_keeps_a_store_after_a_remote_write(cell, volume, start_mount):
-    check_store_after_remote_write(cell, volume, start_mount, [], freezes_watchdog=True)
-
-
-@mark_known_issue("each dirty page blocks one of the watchdog's threads", is_race=True)
-def test_frozen_daemon_with_many_dirty_pages_keeps_a_store(cell, volume, start_mount):
-    check_store_after_remote_write(cell, volume, start_mount, range(0, 6000, 8),
-                                   written_page_index=6000)
+@requires_shared_mappings
+@pytest.mark.parametrize("dirty_pages, freezes_watchdog", [
+    ([], True), ([0], False), (range(0, 1001, 50), False), (range(0, 6000, 8), False)],
+    ids=["frozen_watchdog", "clean", "dirty", "many_dirty"])
+def test_frozen_daemon_keeps_a_store_after_a_remote_write(cell, volume, start_mount, dirty_pages,
+                                                          freezes_watchdog):
+    """The remote write waits for the daemon, even after its callbacks have expired."""
+    offset = max(1000, *dirty_pages, 0) * PAGE_BYTES
+    expected = bytearray(b"o" * (offset + PAGE_BYTES))
+    cell.write_file(f"{volume}:/file", bytes(expected))
+    local, remote = (start_mount(cell, volume) for _ in range(2))
+    with (map_file(local.path / "file") as (_, mapping),
+          open_descriptor(remote.path / "file", os.O_WRONLY) as writer,
+          ThreadPoolExecutor() as executor):
+        assert mapping[:] == expected
+        for page_index in dirty_pages:
+            mapping[page_index * PAGE_BYTES] = expected[page_index * PAGE_BYTES] = ord("d")
+        with local.freeze(), contextlib.ExitStack() as stack:
+            if freezes_watchdog:
+                stack.enter_context(pause_process(find_watchdog(local)))
+            os.pwrite(writer, b"OLDER write of 20 B.", offset)
+            sync = executor.submit(os.fsync, writer)
+            assert not wait([sync], timeout=CALLBACK_LEASE_DURATION_S + 1).done
+        sync.result()
+        mapping[offset:offset + 11] = b"newer store"
+    expected[offset:offset + 20] = b"newer store of 20 B."
+    assert cell.read_file(f"{volume}:/file") == expected

@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from support.cell import wait_until
-from support.mount import expect_errno, start_blocked_call, try_lock
+from support.mount import expect_errno, requires_shared_mappings, start_blocked_call, try_lock
 
 FLOCK_FORMAT = "hhqqi4x"
 DESCRIPTOR_CHECK_DURATION_S = 0.6  # Two of the daemon's checks.
@@ -127,7 +127,8 @@ def test_signal_interrupts_a_waiter_and_leaves_no_lock(paths):
         assert try_lock(holder)
 
 
-def test_later_changes_carry_the_releases_of_mapping_locks(start_cell, start_mount):
+@requires_shared_mappings
+def test_read_write_open_without_a_mapping_costs_no_call(start_cell, start_mount):
     cell = start_cell(file_servers=1)
     cell.run("volume", "create", "objects")
     first, second = (start_mount(cell, "objects").path for _ in range(2))
@@ -138,7 +139,7 @@ def test_later_changes_carry_the_releases_of_mapping_locks(start_cell, start_mou
         return next(metric["value"] for metric in metrics
                     if metric["name"] == "cellfs_rpc_received_calls_total")
 
-    # Each release finds a mutation, unless the machine stalls the mount for the whole delay.
+    # Renewals are calls too, so a stalled machine can exceed the limit.
     def has_one_call_per_file():
         directory = tempfile.mkdtemp(dir=first)
         previous_count = count_calls()

@@ -9,7 +9,9 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from support.mount import CHANGE_COUNT, call_libc
+from support.mount import CHANGE_COUNT, call_libc, requires_shared_mappings
+
+pytestmark = requires_shared_mappings
 
 FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE = 1, 2
 

@@ -17,7 +17,8 @@ import pytest
 
 from support.cell import wait_until
 from support.mount import (KERNEL_VERSION, Mount, call_libc, count_cached_pages, expect_errno,
-                           read_with_sendfile, requires_shared_mappings, start_blocked_call)
+                           read_with_sendfile, requires_shared_mappings, start_blocked_call,
+                           try_lock)
 
 RECORD_BYTES = 4
 BACKLOG_REQUEST_COUNT = 500
@@ -175,6 +176,7 @@ def test_end_of_file_is_current_under_a_lock(paths, open_descriptor, mode):
     assert paths[0].read_bytes() == b"0123456789"
 
 
+@requires_shared_mappings
 def test_lmdb_keeps_every_commit(paths):
     """LMDB commits through a write-only descriptor, and reads through a mapping."""
     expected = {b"%02d" % index: os.urandom(100) for index in range(50)}
@@ -187,6 +189,7 @@ def test_lmdb_keeps_every_commit(paths):
         assert dict(transaction.cursor()) == expected
 
 
+@requires_shared_mappings
 @pytest.mark.parametrize("has_directory", [True, False])
 def test_lmdb_has_readers_on_two_mounts_or_a_writer_on_one(paths, has_directory):
     def open_database(index, **options):
@@ -212,6 +215,22 @@ def test_lmdb_has_readers_on_two_mounts_or_a_writer_on_one(paths, has_directory)
     wait_until(lambda: try_write(b"new"))
 
 
+@requires_shared_mappings
+@pytest.mark.parametrize("has_directory", [True, False])
+def test_lmdb_writer_on_a_second_mount_gets_an_error(paths, has_directory):
+    with lmdb.open(str(paths[0]), subdir=has_directory) as database:
+        with database.begin(write=True) as transaction:
+            with pytest.raises(lmdb.Error, match="No such device"):
+                lmdb.open(str(paths[1]), subdir=has_directory)
+            transaction.put(b"key", b"value")
+
+
+def test_lock_file_of_another_program_opens_on_two_mounts(paths):
+    with open(f"{paths[0]}-lock", "w+b") as first, open(f"{paths[1]}-lock", "r+b") as second:
+        assert [try_lock(first), try_lock(second)] == [True, False]
+
+
+@requires_shared_mappings
 def test_unlock_writes_a_dirty_page_before_the_next_holder_changes_it(paths, open_descriptor):
     paths[0].write_bytes(b"--")
     mapper, writer = open_descriptor(paths[0], os.O_RDWR), open_descriptor(paths[1], os.O_WRONLY)
@@ -232,6 +251,7 @@ def start_write_back(descriptor):
               SYNC_FILE_RANGE_WRITE)
 
 
+@requires_shared_mappings
 def test_unlock_waits_for_a_write_back_in_the_request_queue(mounts, paths, open_descriptor):
     paths[0].write_bytes(b"--")
     mapper, writer = open_descriptor(paths[0], os.O_RDWR), open_descriptor(paths[1], os.O_WRONLY)
@@ -253,6 +273,7 @@ def test_unlock_waits_for_a_write_back_in_the_request_queue(mounts, paths, open_
     assert [path.read_bytes() for path in paths] == [b"mw"] * 2
 
 
+@requires_shared_mappings
 def test_seek_finds_data_in_a_dirty_page(paths, open_descriptor):
     mapper = open_descriptor(paths[0], os.O_RDWR | os.O_CREAT)
     os.ftruncate(mapper, 256 * mmap.PAGESIZE)
@@ -262,6 +283,7 @@ def test_seek_finds_data_in_a_dirty_page(paths, open_descriptor):
         assert os.lseek(reader, 0, os.SEEK_DATA) == 0
 
 
+@requires_shared_mappings
 def test_dirty_page_keeps_bytes_under_another_mounts_lock(paths, open_descriptor):
     paths[0].write_bytes(b"--")
     mapper, writer = open_descriptor(paths[0], os.O_RDWR), open_descriptor(paths[1], os.O_WRONLY)

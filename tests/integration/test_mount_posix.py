@@ -109,11 +109,11 @@ def test_shared_mapping_is_coherent_after_msync(mount_pair):
         output_mapping[5000:5003] = b"new"
         output_mapping.flush()
         assert input_mapping[5000:5003] == b"new"
-        with open(second, "r+b") as second_writer, expect_errno(errno.ENODEV):
-            mmap.mmap(second_writer.fileno(), 0)
+        with open(second, "r+b") as second_writer, mmap.mmap(second_writer.fileno(), 0) as mapping:
+            mapping[5003:5004] = b"s"
+            assert output_mapping[5000:5004] == b"news"
 
 
-@pytest.mark.time_limit  # An open waits only briefly for the other mount's release.
 def test_writable_mapping_passes_between_mounts_at_close(mount_pair):
     for index in range(6):
         with open(mount_pair[index % 2] / "file", "r+b" if index else "x+b") as file:
