@@ -56,7 +56,8 @@ appends. Two NFS 4.2 mounts kept 115 of 200 such records, but it had been safe h
 
 - **When it runs.** `KernelSize` bounds the sizes that the kernel can have had since the last request under the inode's lock. A write below them is an overwrite, and one with
   `O_APPEND` at the expected size is an append. Neither reads `/proc`. A write at the end without `O_APPEND` does. Checking only after a conflict is impossible: the caller has returned by then.
-- **Every write waits for its reply,** because `FUSE_ASYNC_DIO` is off. So its thread always sleeps, and the parts of a call arrive in order.
+- **AIO with `O_DIRECT`** sends its parts at once and may not wait, so such writes enter the queue in turn, and prove less about former sizes. Without `FUSE_ASYNC_DIO` every write would
+  wait under the lock, which is simpler. But random reads at a queue depth of 16 then fell from 67,000 to 27,000 a second on loopback.
 - **A former size.** Nothing shows any more when a thread that has read the old size has sent its request. An unknown caller's write there is either an overwrite of another machine's extension, or such an append.
 
 | Treatment of that write | Verdict |

@@ -71,6 +71,7 @@ Read in Debian's 6.1.197 and 6.12.124, and in the upstream patch for splice.
 | The same on 6.12.124 | `fuse_splice_read` calls `copy_splice_read` for `FOPEN_DIRECT_IO` (upstream 10bd6b329652) | Direct, so exact |
 | The same from 6.5 on without that commit, as on our 7.3 | `filemap_splice_read` returns at `i_size` before any request, and reads `i_size` again after it has found a page | A former end of file without a callback. Zeros if the size rises in between |
 | `copy_file_range` | `generic_copy_file_checks` shortens the call to `i_size` before the file system sees it | A former end of file without a callback |
+| AIO read with `O_DIRECT` | `fuse_direct_IO` returns 0 at `i_size` | The same |
 | A page fault | `filemap_fault` gives `SIGBUS` beyond `i_size` | The same |
 
 0.4.1 made these calls wait by giving the kernel a size of 2^51 whenever it had no callback. That size also reached `lseek`, `stat` and appends, and hiding it from them took the inode locks

@@ -44,6 +44,10 @@ struct KernelSize {
     last_write_time = now;
     forget_former_sizes();
   }
+  // It may no longer hold that lock, but it has held it at a size of at least `end_offset`.
+  void record_unlocked_write(uint64_t end_offset) {
+    min_append_offset = std::max(min_append_offset, std::min(min, end_offset));
+  }
   void raise_upper_bounds(uint64_t size) {
     for (uint64_t* bound : {&max, &max_append_offset, &max_after_probe})
       *bound = std::max(*bound, size);

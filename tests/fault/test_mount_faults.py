@@ -12,7 +12,8 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from support.cell import BIN_DIRECTORY, wait_until
-from support.mount import expect_errno, is_mounted, open_on_ending_mount, read_with_sendfile, try_lock
+from support.mount import (expect_errno, is_mounted, open_on_ending_mount, read_with_sendfile,
+                           try_lock)
 
 LEASE_S = 5
 

@@ -81,6 +81,23 @@ def test_large_direct_append_keeps_the_order_of_its_parts(mount_pair):
     assert (mount_pair[1] / "file").read_bytes() == data
 
 
+@pytest.mark.parametrize("flags", [0, os.O_APPEND], ids=["RWF_APPEND", "O_APPEND"])
+def test_large_direct_aio_append_keeps_the_order_of_its_parts(mount_pair, flags):
+    data = os.urandom(8 << 20)
+    with open_on_each_mount(mount_pair[:1], os.O_RDWR | os.O_DIRECT | flags) as [descriptor]:
+        write_with_aio(descriptor, data, 0, os.RWF_APPEND)
+        write_with_aio(descriptor, data[::-1], 0, os.RWF_APPEND)
+    assert (mount_pair[1] / "file").read_bytes() == data + data[::-1]
+
+
+def test_direct_aio_overwrites_its_own_data(mount_pair):
+    data = os.urandom(3 << 20)
+    with open_on_each_mount(mount_pair[:1], os.O_RDWR | os.O_DIRECT) as [descriptor]:
+        for contents in (bytes(len(data)), data):
+            write_with_aio(descriptor, contents, 0, 0)
+    assert (mount_pair[1] / "file").read_bytes() == data
+
+
 def test_no_append_flag_overrides_the_descriptor(mount_pair):
     with open_on_each_mount(mount_pair[:1], os.O_WRONLY | os.O_APPEND) as [descriptor]:
         os.write(descriptor, b"a-c")
