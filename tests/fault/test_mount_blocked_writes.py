@@ -144,7 +144,8 @@ def test_read_does_not_wait_for_a_blocked_append(write):
     with write.start_writer(FIRST_PART, "F_SETFL"), write.path.open("rb", 0) as file:
         with write.block_writer():
             assert file.read() == OLD_DATA
-            assert write.read_stored_file() == OLD_DATA
+            # Before Linux 6.16, a child's close of `file` would wait for the writer's inode lock.
+            assert (write.remote_mount.path / "file").read_bytes() == OLD_DATA
         assert write.read_byte_count() == len(FIRST_PART + SOURCE_DATA)
         assert file.read() == FIRST_PART + SOURCE_DATA
 
