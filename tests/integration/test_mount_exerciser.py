@@ -7,7 +7,7 @@ import random
 
 import pytest
 
-from support.mount import CHANGE_COUNT, call_libc, read_with_sendfile
+from support.mount import CHANGE_COUNT, HAS_SHARED_MAPPINGS, call_libc, read_with_sendfile
 
 MAX_OFFSET = 300_000
 MAX_LENGTH = 50_000  # Fits a pipe.
@@ -15,7 +15,8 @@ PUNCH_HOLE_AND_KEEP_SIZE = 3
 
 
 def read_with_mapping(descriptor, length, offset):
-    with mmap.mmap(descriptor, 0, prot=mmap.PROT_READ) as mapping:
+    flags = mmap.MAP_SHARED if HAS_SHARED_MAPPINGS else mmap.MAP_PRIVATE
+    with mmap.mmap(descriptor, 0, flags, mmap.PROT_READ) as mapping:
         return mapping[offset:offset + length]
 
 
@@ -27,7 +28,7 @@ def change_file(generator, descriptor, expected):
     if operation in ("store", "punch"):
         offset %= len(expected)
         data = data[:len(expected) - offset]
-    if operation == "write":
+    if operation == "write" or (operation == "store" and not HAS_SHARED_MAPPINGS):
         os.pwrite(descriptor, data, offset)
     elif operation == "store":
         with mmap.mmap(descriptor, 0) as mapping:

@@ -16,9 +16,9 @@ import lmdb
 import pytest
 
 from support.cell import wait_until
-from support.mount import (KERNEL_VERSION, Mount, call_libc, count_cached_pages, expect_errno,
-                           read_with_sendfile, requires_shared_mappings, start_blocked_call,
-                           try_lock)
+from support.mount import (HAS_SHARED_MAPPINGS, KERNEL_VERSION, Mount, call_libc,
+                           count_cached_pages, expect_errno, read_with_sendfile,
+                           requires_shared_mappings, start_blocked_call, try_lock)
 
 RECORD_BYTES = 4
 BACKLOG_REQUEST_COUNT = 500
@@ -127,8 +127,8 @@ def test_copy_of_several_calls_has_queued_writes_and_is_stored(paths, open_descr
 def test_shared_mapping_works_or_the_mount_names_a_newer_kernel(mounts, paths, open_descriptor):
     paths[0].write_bytes(b"data")
     descriptor = open_descriptor(paths[0], os.O_RDWR)
-    assert ("linux-image-6.12-" in mounts[0].log_path.read_text()) == (KERNEL_VERSION < (6, 6))
-    with expect_errno(errno.ENODEV) if KERNEL_VERSION < (6, 6) else contextlib.nullcontext():
+    assert ("linux-image-6.12-" in mounts[0].log_path.read_text()) != HAS_SHARED_MAPPINGS
+    with contextlib.nullcontext() if HAS_SHARED_MAPPINGS else expect_errno(errno.ENODEV):
         mmap.mmap(descriptor, 0).close()
 
 

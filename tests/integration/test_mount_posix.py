@@ -12,9 +12,8 @@ import pytest
 
 from support.cell import wait_until
 from support.identity import create_user
-from support.mount import (
-    RENAME_EXCHANGE, RENAME_NOREPLACE, call_libc, expect_errno, rename_with_flags, run_program,
-)
+from support.mount import (RENAME_EXCHANGE, RENAME_NOREPLACE, call_libc, expect_errno,
+                           rename_with_flags, requires_shared_mappings, run_program)
 
 MIB = 1 << 20
 AT_SYMLINK_FOLLOW = 0x400
@@ -99,6 +98,7 @@ def test_appends_from_two_mounts_stay_whole(mount_pair):
     assert sorted(lines, key=lambda line: line[0]) == sum(map(make_records, range(4)), [])
 
 
+@requires_shared_mappings
 def test_shared_mapping_is_coherent_after_msync(mount_pair):
     first, second = (path / "file" for path in mount_pair)
     first.write_bytes(bytes(8192))
@@ -114,6 +114,7 @@ def test_shared_mapping_is_coherent_after_msync(mount_pair):
             assert output_mapping[5000:5004] == b"news"
 
 
+@requires_shared_mappings
 def test_writable_mapping_passes_between_mounts_at_close(mount_pair):
     for index in range(6):
         with open(mount_pair[index % 2] / "file", "r+b" if index else "x+b") as file:

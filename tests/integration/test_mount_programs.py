@@ -9,7 +9,7 @@ from contextlib import closing
 
 import pytest
 
-from support.mount import run_program
+from support.mount import requires_shared_mappings, run_program
 
 MAKEFILE = "program: main.o value.o\n\t$(CC) -o $@ $^\n"
 MAIN_SOURCE = '#include <stdio.h>\nextern int value;\nint main(void) { printf("%d", value); }\n'
@@ -111,7 +111,8 @@ def read_counter(path):
         return database.execute("SELECT value FROM counter").fetchone()[0]
 
 
-@pytest.mark.parametrize("journal_mode, mount_indexes", [("DELETE", [0, 1, 0, 1]), ("WAL", [0, 0])])
+@pytest.mark.parametrize("journal_mode, mount_indexes", [
+    ("DELETE", [0, 1, 0, 1]), pytest.param("WAL", [0, 0], marks=requires_shared_mappings)])
 def test_sqlite_keeps_concurrent_updates(mount_pair, journal_mode, mount_indexes):
     paths = [mount_pair[index] / "database" for index in mount_indexes]
     create_counter(paths[0], journal_mode)
@@ -120,12 +121,13 @@ def test_sqlite_keeps_concurrent_updates(mount_pair, journal_mode, mount_indexes
     assert read_counter(mount_pair[1] / "database") == 25 * len(paths)
 
 
-def test_sqlite_wal_fails_on_a_second_machine(mount_pair):
+@requires_shared_mappings
+def test_sqlite_wal_works_on_a_second_machine(mount_pair):
     first, second = (path / "database" for path in mount_pair)
     create_counter(first, "WAL")
     with connect_database(first) as database:
         database.execute("UPDATE counter SET value = 7")
-        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
-            increment_counter(second, 1)
+        increment_counter(second, 1)
+        assert database.execute("SELECT value FROM counter").fetchall() == [(8,)]
     increment_counter(second, 1)
-    assert read_counter(first) == 8
+    assert read_counter(first) == 9

@@ -26,9 +26,10 @@ RENAME_EXCHANGE = 2
 CHANGE_COUNT = int(os.environ.get("CELLFS_MOUNT_CHANGE_COUNT", 300))
 LIBC = ctypes.CDLL(None, use_errno=True)
 KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
+HAS_SHARED_MAPPINGS = KERNEL_VERSION >= (6, 6)
 
 requires_shared_mappings = pytest.mark.skipif(
-    KERNEL_VERSION < (6, 6), reason="shared mappings in read-write volumes require Linux 6.6")
+    not HAS_SHARED_MAPPINGS, reason="shared mappings in read-write volumes require Linux 6.6")
 
 
 def call_libc(function_name, *arguments):
