@@ -1,6 +1,7 @@
 // How a cache above the client, such as the kernel's, stays coherent.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -16,6 +17,11 @@ struct ReleaseSwitch {
   // Ascending. Empty optional: unknown, so any inode may have changed.
   std::optional<std::vector<InodeId>> changed_inodes;
 };
+
+inline bool may_have_changed(const std::optional<std::vector<InodeId>>& changed_inodes,
+                             InodeId inode) {
+  return !changed_inodes || std::ranges::binary_search(*changed_inodes, inode);
+}
 
 // Called on the client's thread. Several tasks can run at once, and may use the client.
 class CacheObserver {

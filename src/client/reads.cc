@@ -43,9 +43,7 @@ TimePoint compute_cache_expiry(const VolumeState& volume, const CachedInode* ino
   if (validity_end != TimePoint::max()) return validity_end;
   if (const auto& change = volume.release_watch->pending_switch) {
     const InodeId id{inode->attributes.inode()};
-    if (!change->changed_inodes || std::ranges::binary_search(*change->changed_inodes, id)) {
-      return {};
-    }
+    if (may_have_changed(change->changed_inodes, id)) return {};
   }
   const TimePoint minimum = Clock::now() + kDisconnectedCacheTime;
   const ServerState* server = volume.callback_server;

@@ -103,13 +103,16 @@ Task<Result<>> close_record_gap(ClientState& client, VolumeState& volume,
   co_return {};
 }
 
-// The old release gets a cache of its own, from which its open files can be read in an outage.
-void keep_open_files_cached(ClientState& client, const VolumeState& volume) {
+// The old release gets a cache of its own, from which its changed open files are read in an outage.
+void keep_open_files_cached(ClientState& client, const VolumeState& volume,
+                            const ReleaseSwitch& change) {
   const auto old = client.volumes.find({volume.view.volume, volume.view.kind, volume.view.number});
   if (old == client.volumes.end() || old->second->view != volume.view || !old->second->is_fixed())
     return;
-  for (const auto& [inode, file] : old->second->open_files)
-    client.cache.copy_inode(volume.cache, inode, old->second->cache);
+  for (const auto& [inode, file] : old->second->open_files) {
+    if (may_have_changed(change.changed_inodes, inode))
+      client.cache.copy_inode(volume.cache, inode, old->second->cache);
+  }
 }
 
 // `reply` is the first page, which may be empty.
@@ -156,7 +159,7 @@ Task<> switch_release(ClientState& client, VolumeState& volume, uint64_t release
 
   if (const auto& disk_cache = client.options.disk_cache)
     record_release(disk_cache->get_records(), change.new_view);
-  keep_open_files_cached(client, volume);
+  keep_open_files_cached(client, volume, change);
   const TimePoint now = Clock::now();
   volume.view = change.new_view;
   watch.has_shown_release = true;

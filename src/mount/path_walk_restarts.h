@@ -13,8 +13,6 @@
 
 namespace cellfs::mount {
 
-bool may_have_changed(const std::optional<std::vector<InodeId>>& changed_inodes, InodeId inode);
-
 class PathWalkRestarts {
  public:
   // Unless the path walk is known to be stalled.
