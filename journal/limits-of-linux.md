@@ -27,4 +27,6 @@ passed that query just before its server's upgrade, the server refuses its condi
 The move's invalidation of the directory itself named no entry, so it ended the callback. The mount could then confirm it only when the kernel's entries in that directory had expired, after up to 1.1 s.
 The server now keeps the callback of any changed directory, as it did after a changed entry, so `chmod`, `utimes` and `rmdir` gain too. `..` needed no change.
 
+Another mount's `rename` took 1.095 to 1.100 s in 0.4.1 and takes 0.7 to 2.2 ms now: nine moves each, after `cat`, `ls -lR` or `cd`, over loopback with the server's data in tmpfs. A mount of 0.4.1 gains as much.
+
 A move that changes who may look the directory up still ends all callbacks of the volume, and waits for those entries. They are what lets a user who has lost access walk the path.

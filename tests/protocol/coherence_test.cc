@@ -151,6 +151,15 @@ TEST_F(CoherenceTest, AFileThatAMountFindsDuringItsRemovalStaysReadable) {
   }
 }
 
+// A mount of 0.4.1 sends these fields after it has copied a file to a trash in another volume.
+TEST_F(CoherenceTest, ARemovalWithAnExpectedVersionIsRefused) {
+  for (const std::string_view field : {"expected_version", "expected_data_version"}) {
+    EXPECT_EQ(owner_.get_error<pb::RemoveFile>("directory: 1 name: 'file' {}: 1", field),
+              ErrorCode::kCrossVolume);
+  }
+  EXPECT_EQ(read_file(), "contents");
+}
+
 TEST_F(CoherenceTest, AnOrphanLastsUntilItIsClosed) {
   owner_.is_mount = true;
   owner_.call<pb::RemoveFile>("directory: 1 name: 'file'");
