@@ -36,7 +36,8 @@ struct ClientOptions {
   Duration reply_poll_duration{};
   // Keeps data and the minimum releases across restarts (client/disk_cache.h).
   std::shared_ptr<DiskCache> disk_cache;
-  // Once the token in token_file has expired, reads continue anonymously and mutations fail.
+  // Once the token in token_file has expired, or a logout has revoked it, reads continue
+  // anonymously and mutations fail.
   bool reads_anonymously_after_expiry = false;
   Path token_file;                    // If it is set, a new token in this file is adopted.
   CacheObserver* observer = nullptr;  // Must outlive the Client.
@@ -50,6 +51,13 @@ struct ClientOptions {
 // While a copy exists, the client keeps the inode's release or backup snapshot on the servers; or,
 // in a read-write volume, its lease, its locks and the inode itself if it loses its last name.
 using OpenFile = std::shared_ptr<struct OpenInode>;
+
+// Of all the session's locks on one file.
+struct LockGrant {
+  uint64_t token = 0;         // 0 without a lock.
+  TimePoint expiry;           // The server keeps the locks at least until then.
+  pb::Attributes attributes;  // The file's, when the last lock was granted.
+};
 
 // One session, used only on its loop's thread. It has no thread, and no timer while it is idle.
 //
@@ -120,15 +128,13 @@ class Client {
   Task<Result<>> await_result(View view, SharedResult result, CallOptions options);
   // Whether `error` is due to an expired token or a logout, so that a login would end it.
   bool needs_login(const Error& error, LoginWait wait = LoginWait::kAfterExpiryOrLogout) const;
-  // Whether a server has refused the token in options.token_file as expired.
-  bool has_expired_token();
+  // Whether a server has refused the token in options.token_file as expired or logged out.
+  bool has_refused_token();
 
   // `view` is exact. Makes no call and checks nothing.
   OpenFile open_file(const View& view, InodeId inode);
   // The same, adopting the lock that CreateFile acquired and the hold on a file without a name.
   OpenFile open_created_file(const View& view, const pb::CreateFile::Reply& reply);
-  // While the count is positive, another client's FindWriters finds the file.
-  static void change_writer_count(const OpenFile& file, int change);
   // Locks, converts or unlocks. A conflict is kLocked, unless `waits`: then the wait has no
   // deadline and ends only by cancellation. A failed request leaves no new lock behind. After the
   // server has freed the file's locks, its reads and mutations fail with kLockLost until it is
@@ -138,6 +144,10 @@ class Client {
   // release to the volume's next mutation, or makes a call of its own after `max_delay`.
   Task<Result<>> release_locks(const OpenFile& file, Duration max_delay, CallOptions options = {});
   static bool is_lock_lost(const OpenFile& file);
+  static const LockGrant& get_lock_grant(const OpenFile& file);
+  // `handler` runs at each pb::RecallLease of the file. See client/exclusive_lease.h.
+  static void set_recall_handler(const OpenFile& file,
+                                 std::function<void(bool is_in_cycle)> handler);
   // `handler` runs when the server has freed the file's locks. If it returns true, operations
   // continue without them instead of failing.
   static void set_lock_loss_handler(const OpenFile& file, std::function<bool()> handler);

@@ -44,9 +44,7 @@ TimePoint compute_cache_expiry(const VolumeState& volume, const CachedInode* ino
   if (validity_end != TimePoint::max()) return validity_end;
   if (const auto& change = volume.release_watch->pending_switch) {
     const InodeId id{inode->attributes.inode()};
-    if (!change->changed_inodes || std::ranges::binary_search(*change->changed_inodes, id)) {
-      return {};
-    }
+    if (may_have_changed(change->changed_inodes, id)) return {};
   }
   const TimePoint minimum = Clock::now() + kDisconnectedCacheTime;
   const ServerState* server = volume.callback_server;
@@ -309,8 +307,7 @@ void store_status(ClientState& client, VolumeState& volume, const ReadOrigin& or
     hold_orphan(client, volume, InodeId{status.attributes().inode()});
   }
   if (status.has_data() && client.options.disk_cache) {
-    client.options.disk_cache->store_data(origin.view, status.attributes(), 0, status.data(),
-                                          nullptr);
+    client.options.disk_cache->store_data(origin.view, status, 0, status.data(), nullptr);
   }
 }
 
@@ -321,7 +318,7 @@ void store_file_data(ClientState& client, VolumeState& volume, const ReadOrigin&
   store_status(client, volume, origin, status);
   if (origin.is_cacheable) client.cache.store_data(volume.cache, attributes, offset, data, buffer);
   if (client.options.disk_cache) {
-    client.options.disk_cache->store_data(origin.view, attributes, offset, data, buffer);
+    client.options.disk_cache->store_data(origin.view, status, offset, data, buffer);
   }
 }
 
@@ -537,7 +534,6 @@ Task<Result<typename Method::Reply>> Client::read(View view, Method::Request req
 #define INSTANTIATE_READ(Method)                                                               \
   template Task<Result<pb::Method::Reply>> Client::read<pb::Method>(View, pb::Method::Request, \
                                                                     CallOptions)
-INSTANTIATE_READ(FindWriters);
 INSTANTIATE_READ(GetAcl);
 INSTANTIATE_READ(GetAttributes);
 INSTANTIATE_READ(GetExtendedAttributes);

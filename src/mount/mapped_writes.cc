@@ -1,130 +1,102 @@
 #include "mount/mapped_writes.h"
 
-#include "mount/state.h"
-
 namespace cellfs::mount {
 namespace {
 
 constexpr Duration kQueuePollInterval = 1ms;
+constexpr size_t kMaxRequiredLockCount = 256;  // The server's limit.
 
-bool may_have_dirty_pages(const OpenState& file) {
-  return file.locks.mapping_handle_count > 0 && file.kernel.may_have_pages();
+Task<> drain_file(std::shared_ptr<OpenState> file) {
+  std::ignore = co_await file->write_back.drain_writes(file->mount.get_persistent_options());
 }
 
-std::vector<ByteRange> list_changed_ranges(OpenState& file, uint64_t offset,
-                                           const std::string& data) {
-  std::vector<ByteRange> ranges =
-      file.kernel.clip_mapped_write({offset, offset + data.size()}, file.get_queued_writes());
-  file.baselines.subtract_unchanged(ranges, offset, data);
-  return ranges;
-}
-
-std::vector<MappedWrite> make_writes(OpenState& file, const std::vector<ByteRange>& ranges,
-                                     uint64_t offset, const std::string& data) {
-  std::vector<MappedWrite> writes;
-  for (const ByteRange range : ranges) {
-    for (const auto& [part, version] : file.page_versions.split_by_version(range))
-      writes.push_back(
-          {part.start, data.substr(part.start - offset, part.end - part.start), version});
+Task<> drain_files(const std::vector<std::weak_ptr<OpenState>>& files) {
+  std::vector<Task<>> drains;
+  for (const auto& weak_file : files) {
+    if (auto file = weak_file.lock()) drains.push_back(drain_file(std::move(file)));
   }
-  return writes;
+  return wait_for_all(std::move(drains));
 }
 
-void queue_writes(OpenState& file, std::vector<MappedWrite> writes) {
-  for (auto& [offset, data, version] : writes)
-    file.write_back.queue_write(offset, std::move(data), {.base_data_version = version});
+Task<> drain_dependent_files(std::shared_ptr<OpenState> file, client::SharedResult done) {
+  co_await drain_files(file->dependent_files);
+  done.set_result({});
+  file->lease.notify_waiters();
+}
+
+// The pages must not be lost, so neither wait ends at an interrupt or a timeout.
+Task<Result<>> admit_write_back(OpenState& file, ByteRange range) {
+  const client::CallOptions options = file.mount.get_persistent_options();
+  MappingLease& lease = file.lease;
+  const client::SharedResult is_drained;
+  file.mount.spawn(drain_dependent_files(file.shared_from_this(), is_drained));
+  ++file.delayed_write_back_count;
+  while (!is_drained.has_result() && lease.get_state().orders_write_backs() &&
+         co_await lease.await_change(options)) {
+  }
+  --file.delayed_write_back_count;
+  // Before Linux 6.16, a purge does not wait for a write-back that the kernel withholds.
+  while (!lease.get_state().accepts_write_backs())
+    CO_TRY(co_await lease.await_acquisition(options));
+  co_return lease.get_state().check_write_back(range.start, range.end);
 }
 
 }  // namespace
 
-OverwriteScope::OverwriteScope(OpenState& file, ByteRange range) : file_(file), range_(range) {
-  file_.pending_overwrites.push_back(this);
-}
-
-OverwriteScope::~OverwriteScope() { std::erase(file_.pending_overwrites, this); }
-
-void OverwriteScope::keep_omitted_bytes(uint64_t offset, const std::string& data) {
-  std::vector<ByteRange> ranges = {
-      {std::max(offset, range_.start),
-       std::min({offset + data.size(), range_.end, file_.get_size()})}};
-  if (ranges[0].start >= ranges[0].end) return;
-  file_.baselines.subtract_unchanged(ranges, offset, data);
-  for (MappedWrite& write : make_writes(file_, ranges, offset, data)) {
-    std::erase_if(omitted_writes_, [&](const MappedWrite& older) {
-      return older.offset >= write.offset &&
-             older.offset + older.data.size() <= write.offset + write.data.size();
-    });
-    omitted_writes_.push_back(std::move(write));
+Task<Result<>> write_mapped_pages(Request& request, const FileHandle& handle, uint64_t offset,
+                                  std::string data) {
+  const std::shared_ptr<OpenState> owner = handle.state;
+  OpenState& file = *owner;
+  const ByteRange range{offset, offset + data.size()};
+  std::optional<MappingLease::User> user(file.lease);
+  Result<> result = co_await admit_write_back(file, range);
+  if (result) result = file.write_back.check_failures(handle.known_failure_count);
+  if (!result) {
+    user.reset();
+    co_await file.write_back.refuse_write_back(offset, std::move(data), result.error());
+    file.handle_discarded_writes();
+    co_return result;
   }
-}
-
-void OverwriteScope::finish_overwrite(bool has_succeeded) {
-  std::erase(file_.pending_overwrites, this);
-  if (has_succeeded || omitted_writes_.empty()) return;
-  queue_writes(file_, std::move(omitted_writes_));
-  file_.handle_discarded_writes();  // A page that was read meanwhile lacks these bytes.
-}
-
-Task<> write_mapped_pages(OpenState& file, uint64_t offset, std::string data,
-                          client::Cancellation* cancellation) {
-  const std::vector<ByteRange> ranges = list_changed_ranges(file, offset, data);
-  for (OverwriteScope* overwrite : file.pending_overwrites)
-    overwrite->keep_omitted_bytes(offset, data);
-  file.baselines.record_write(offset, data);
-  queue_writes(file, make_writes(file, ranges, offset, data));
-  while (file.write_back.is_full() && file.kernel.is_covered(Clock::now()) &&
-         !cancellation->is_cancelled() && !file.mount.shutdown.is_cancelled()) {
+  file.quota_exposure.remove_pages(round_to_pages(range));
+  data.resize(std::clamp(file.get_size(), range.start, range.end) - offset);
+  if (!data.empty()) file.write_back.queue_write(offset, std::move(data), {.is_write_back = true});
+  user.reset();
+  // A purge waits for this reply. One that precedes an expiry must not wait for the server.
+  while (file.write_back.is_full() && file.lease.get_state().covers_pages() &&
+         !is_cancelled(request.get_call_options())) {
     co_await file.mount.loop.sleep_for(kQueuePollInterval);
-  }
-}
-
-Task<> refuse_mapped_pages(OpenState& file, uint64_t offset, std::string data, Error error) {
-  for (const ByteRange range : list_changed_ranges(file, offset, data)) {
-    co_await file.write_back.refuse_write(
-        range.start, data.substr(range.start - offset, range.end - range.start), error);
-  }
-  file.handle_discarded_writes();
-}
-
-Task<Result<>> track_locked_pages(OpenState& file, const pb::FileLock& lock,
-                                  client::CallOptions options) {
-  if (lock.mode() != pb::LOCK_MODE_EXCLUSIVE) co_return {};
-  for (const ByteRange page : file.baselines.track_lock(get_range(lock))) {
-    if (may_have_dirty_pages(file) && page.start < file.get_size()) {
-      CO_TRY(co_await file.mount.file_coherence.purge_pages(file, page, options));
-    }
   }
   co_return {};
 }
 
-Task<Result<>> prepare_mapping(OpenState& file, client::CallOptions options) {
-  if (!file.locks.held.has_exclusive_lock() || !file.baselines.has_page_without_baseline())
-    co_return {};
-  co_return co_await purge_dirty_pages(file, options);
+void record_write_dependencies(OpenState& file, uint64_t lock_owner) {
+  const pb::FileLock whole_file =
+      make_lock(pb::LOCK_KIND_RANGE, pb::LOCK_MODE_UNLOCKED, lock_owner);
+  for (OpenState* locked_file : file.mount.locked_files) {
+    if (locked_file == &file || locked_file->node->view != file.node->view ||
+        !locked_file->lease.was_granted() ||
+        !locked_file->locks.held.ends_exclusive_lock(whole_file) ||
+        file.required_lock_tokens.size() == kMaxRequiredLockCount) {
+      continue;
+    }
+    const uint64_t token = client::Client::get_lock_grant(locked_file->file).token;
+    if (!file.required_lock_tokens.emplace(locked_file->node->inode, token).second) continue;
+    std::erase_if(locked_file->dependent_files, [](const auto& other) { return other.expired(); });
+    locked_file->dependent_files.push_back(file.weak_from_this());
+  }
 }
 
-Task<Result<>> prepare_unlocks(OpenState& file, std::span<const LockChange> changes,
-                               client::CallOptions options) {
-  if (!file.locks.held.has_exclusive_lock()) co_return {};
-  if (file.baselines.is_full())
-    file.baselines.retain_locks(file.locks.held.list_exclusive_ranges());
-  // What remains of a lock may begin or end where a change does.
-  for (const LockChange& change : changes) file.baselines.track_lock(get_range(change.lock));
-  co_return co_await collect_dirty_pages(file, options);
-}
-
-Task<Result<>> purge_dirty_pages(OpenState& file, client::CallOptions options, ByteRange range) {
-  if (!may_have_dirty_pages(file)) co_return {};
-  co_return co_await file.mount.file_coherence.purge_pages(file, range, options);
-}
-
-Task<Result<>> collect_dirty_pages(OpenState& file, client::CallOptions options) {
-  CO_TRY(co_await purge_dirty_pages(file, options));
-  // Linux 6.1 withholds new write-backs during a truncation, and while fsync or close waits for
-  // earlier ones. These calls hold the inode's lock.
-  if (!file.kernel.has_writers() || !(file.locks.has_mapped_writes || file.kernel.is_resizing()))
-    co_return {};
-  co_return co_await file.mount.inode_locks.await_release(file, options);
+// The token must outlast the calls that name it, which include those that start during the first
+// wait. The file gets no new lock meanwhile, because its changes of locks are serial.
+Task<> end_write_dependencies(OpenState& locked_file) {
+  if (locked_file.dependent_files.empty()) co_return;
+  co_await drain_files(locked_file.dependent_files);
+  const auto files = std::exchange(locked_file.dependent_files, {});
+  for (const auto& weak_file : files) {
+    if (const auto file = weak_file.lock())
+      file->required_lock_tokens.erase(locked_file.node->inode);
+  }
+  co_await drain_files(files);
 }
 
 }  // namespace cellfs::mount

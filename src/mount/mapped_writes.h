@@ -1,59 +1,24 @@
-// Keeps the whole pages that a shared mapping writes from undoing other clients' locked writes.
+// The write-back of shared mappings, and the writes to other files that their pages publish.
+//
+// A program such as SQLite locks a mapped file exclusively, writes to other files, and then
+// describes those writes in the mapping. Such a *dependent* write is stored before the mapped page,
+// and only while the lock is held. So neither a lost connection nor a lost lock leaves one of the
+// two without the other.
 #pragma once
 
-#include <span>
 #include <string>
-#include <vector>
 
-#include "mount/open_state.h"
+#include "mount/request.h"
 
 namespace cellfs::mount {
 
-struct MappedWrite {
-  uint64_t offset = 0;
-  std::string data;
-  uint64_t base_data_version = 0;
-};
+// Queues the pages of a WRITE with FUSE_WRITE_CACHE, or gives them to FailedWrites.
+Task<Result<>> write_mapped_pages(Request& request, const FileHandle& handle, uint64_t offset,
+                                  std::string data);
 
-// For a direct write or a hole, whose range write-backs omit. It keeps the omitted bytes, and
-// queues them if the overwrite fails.
-class OverwriteScope {
- public:
-  OverwriteScope(OpenState& file, ByteRange range);
-  OverwriteScope(const OverwriteScope&) = delete;
-  ~OverwriteScope();
-
-  void keep_omitted_bytes(uint64_t offset, const std::string& data);
-  void finish_overwrite(bool has_succeeded);
-
- private:
-  OpenState& file_;
-  const ByteRange range_;
-  std::vector<MappedWrite> omitted_writes_;
-};
-
-// Queues the changed parts of the dirty pages in `data`. It waits for space in the queue only while
-// a callback covers the file, because a revocation waits for it.
-Task<> write_mapped_pages(OpenState& file, uint64_t offset, std::string data,
-                          client::Cancellation* cancellation);
-
-// Saves the dirty pages in `data` as failed writes, and starts to purge the kernel's copies.
-Task<> refuse_mapped_pages(OpenState& file, uint64_t offset, std::string data, Error error);
-
-// Call it once `lock` is granted, before its holder continues.
-Task<Result<>> track_locked_pages(OpenState& file, const pb::FileLock& lock,
-                                  client::CallOptions options);
-
-// Call it before the reply to an OPEN that allows shared mappings.
-Task<Result<>> prepare_mapping(OpenState& file, client::CallOptions options);
-// Call it before `changes` end or downgrade locks. It makes the kernel send the dirty pages.
-Task<Result<>> prepare_unlocks(OpenState& file, std::span<const LockChange> changes,
-                               client::CallOptions options);
-
-// Makes the kernel send its dirty pages. For a request that holds the inode's lock.
-Task<Result<>> purge_dirty_pages(OpenState& file, client::CallOptions options,
-                                 ByteRange range = {});
-// The same for any other caller.
-Task<Result<>> collect_dirty_pages(OpenState& file, client::CallOptions options);
+// Call it before a write of the process with `lock_owner` enters the queue of `file`.
+void record_write_dependencies(OpenState& file, uint64_t lock_owner);
+// Call it once `locked_file` has no exclusive lock in its HeldLocks, before the server learns that.
+Task<> end_write_dependencies(OpenState& locked_file);
 
 }  // namespace cellfs::mount

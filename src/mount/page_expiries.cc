@@ -11,18 +11,12 @@ namespace cellfs::mount {
 
 struct PageExpiries::Table {
   struct Slot {
-    Entry load_entry() const {
-      return {node, expiry, needs_purge, needs_size_revocation, needs_inode_lock};
-    }
+    Entry load_entry() const { return {node, expiry}; }
 
     std::atomic<NodeId> node;
     std::atomic<TimePoint> expiry;
-    std::atomic<bool> needs_purge;
-    std::atomic<bool> needs_size_revocation;
-    std::atomic<bool> needs_inode_lock;
   };
 
-  std::atomic<uint64_t> size_revocation_count;
   std::atomic<size_t> slot_count;
   std::array<Slot, kMaxFileCount> slots;
 };
@@ -42,9 +36,6 @@ void PageExpiries::set_entry(const Entry& entry) {
   Table::Slot& slot = table_->slots[index];
   slot.node = node;
   slot.expiry = entry.expiry;
-  slot.needs_purge = entry.needs_purge;
-  slot.needs_size_revocation = entry.needs_size_revocation;
-  slot.needs_inode_lock = entry.needs_inode_lock;
   table_->slot_count = indexes_by_node_.size();
 }
 
@@ -67,9 +58,5 @@ std::set<PageExpiries::Entry> PageExpiries::list_entries_before(TimePoint time) 
   }
   return entries;
 }
-
-void PageExpiries::count_size_revocation() const { ++table_->size_revocation_count; }
-
-uint64_t PageExpiries::get_size_revocation_count() const { return table_->size_revocation_count; }
 
 }  // namespace cellfs::mount

@@ -8,7 +8,7 @@
 
 namespace cellfs::mount {
 
-// Until when a lease covers the kernel's pages and size of each open file. The table is in shared
+// Until when a lease covers the kernel's pages of each open file. The table is in shared
 // memory: the process that created it writes the entries, and a forked child may read them at any
 // time.
 class PageExpiries {
@@ -16,9 +16,6 @@ class PageExpiries {
   struct Entry {
     NodeId node = 0;
     TimePoint expiry;
-    bool needs_purge = false;
-    bool needs_size_revocation = false;
-    bool needs_inode_lock = false;
 
     auto operator<=>(const Entry&) const = default;
   };
@@ -34,10 +31,6 @@ class PageExpiries {
   void remove_node(NodeId node);
 
   std::set<Entry> list_entries_before(TimePoint time) const;
-
-  // The child calls the first both before and after it revokes a size.
-  void count_size_revocation() const;
-  uint64_t get_size_revocation_count() const;
 
  private:
   struct Table;

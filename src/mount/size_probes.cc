@@ -1,16 +1,15 @@
 #include "mount/size_probes.h"
 
-#include <fuse_lowlevel.h>
-
 #include "base/random.h"
+#include "mount/directory_users.h"
 #include "mount/state.h"
 
 namespace cellfs::mount {
 namespace {
 
-constexpr std::string_view kNodePrefix = "node-";
-constexpr Duration kEntryTimeout = std::chrono::years(1);
-constexpr Duration kProgressCheckInterval = 2ms;
+constexpr Duration kDirectoryTimeout = std::chrono::years(1);
+// A notification can overtake a probe, and the kernel ignores all during its own truncation.
+constexpr int kMaxAttemptCount = 8;
 
 std::optional<uint64_t> find_kernel_size(const Path& path) {
   struct statx status = {};
@@ -18,132 +17,66 @@ std::optional<uint64_t> find_kernel_size(const Path& path) {
   return status.stx_size;
 }
 
-// Also ends when the name stops existing.
-void poll_kernel_size(const Path& path, uint64_t size) {
-  while (const std::optional<uint64_t> kernel_size = find_kernel_size(path)) {
-    if (kernel_size == size) return;
-  }
+bool may_be_too_large(const OpenState& file) {
+  return file.node->kernel_size.max > file.get_size();
 }
 
 }  // namespace
 
-const std::string& get_probe_directory_name() {
-  static const std::string name = fmt::format(".cellfs-probes-{:016x}", generate_random_id());
-  return name;
-}
-
-Path make_node_path(const Path& mount_directory, NodeId node) {
-  return mount_directory / get_probe_directory_name() / fmt::format("{}{}", kNodePrefix, node);
-}
+SizeProbes::SizeProbes(MountState& mount)
+    : mount_(mount), directory_name_(fmt::format(".cellfs-probes-{:016x}", generate_random_id())) {}
 
 void SizeProbes::cache_directory() {
-  threads_.post(
-      [path = mount_.root.get_path() / get_probe_directory_name()] { poll_kernel_size(path, 0); });
+  threads_.post([path = mount_.root.get_path() / directory_name_] { find_kernel_size(path); });
 }
 
-Task<std::expected<void, int>> SizeProbes::set_size(OpenState& file, TimePoint deadline,
-                                                    bool locks_pages) {
-  Probe probe{file, file.kernel.get_probe_size(file.get_queued_writes())};
-  const uint64_t size_change_count = file.kernel.start_size_probe(probe.size);
-  const uint64_t root_release_count = mount_.root.get_release_count();
-  const Completion<bool> done;
-  Timer timer(mount_.loop);
-  timer.start_at(deadline, [done] { done.set_value(false); });
-  const auto finish_thread = [weak_file = file.weak_from_this(), size_change_count, done] {
-    if (const auto open_file = weak_file.lock())
-      open_file->kernel.finish_probe_thread(size_change_count);
-    done.set_value(true);
-  };
-  // The lookup that changes the size then waits for locked pages, so a second one reports.
-  std::vector<std::string> names(file.kernel.has_requests() ? 2 : 1);
-  for (std::string& name : names) {
-    name = std::to_string(++name_count_);
-    probes_by_name_.emplace(name, &probe);
-    file.kernel.start_probe_thread();
-    threads_.post([this, path = mount_.root.get_path() / get_probe_directory_name() / name,
-                   size = probe.size, finish_thread] {
-      poll_kernel_size(path, size);
-      mount_.loop.post(finish_thread);
-    });
+// The lookup sets the size before it locks the pages, which a pending fill may hold.
+Task<> SizeProbes::lower_size(OpenState& file) {
+  if (!may_be_too_large(file)) co_return;
+  co_await mount_.page_cache.await_forced_offer(file);
+  if (!file.size_probe || file.size_probe->has_result()) {
+    file.size_probe.emplace();
+    mount_.spawn(run_probe(file.shared_from_this()));
   }
-  Timer progress_timer(mount_.loop);
-  const std::function<void()> check_progress = [&] {
-    const auto is_blocked = [](pid_t thread) {
-      return ProgressCheck().read_progress(thread) == ThreadProgress::kBlocked;
-    };
-    if (std::ranges::count_if(probe.threads, is_blocked) == std::ssize(names)) {
-      timer.start_at(Clock::now(), [done] { done.set_value(false); });
-    } else {
-      progress_timer.start_at(Clock::now() + kProgressCheckInterval, check_progress);
-    }
-  };
-  if (locks_pages) check_progress();
-  // In a detached mount no lookup arrives. Descriptors then rely on GETATTR alone.
-  const bool is_done = co_await done;
-  probe.is_obsolete |= root_release_count != mount_.root.get_release_count();
-  if (is_done && !probe.is_obsolete) file.kernel.finish_size_probe(size_change_count);
-  mount_.inode_locks.start_barrier(file);
-  for (const std::string& name : names) probes_by_name_.erase(name);
-  if (is_done) co_return {};
-  co_return std::unexpected(std::max<int>(probe.lookup_count - std::ssize(names), 0));
+  co_await mount_.page_cache.await_size_change(file, *file.size_probe, {});
 }
 
-Task<std::optional<uint64_t>> SizeProbes::read_kernel_size(NodeId node, TimePoint deadline) {
-  const Completion<std::optional<uint64_t>> done;
-  Timer timer(mount_.loop);
-  timer.start_at(deadline, [done] { done.set_value(std::nullopt); });
-  threads_.post([this, path = make_node_path(mount_.root.get_path(), node), done] {
-    mount_.loop.post([done, size = find_kernel_size(path)] { done.set_value(size); });
-  });
-  co_return co_await done;
-}
-
-Task<> SizeProbes::query_size(OpenState& file, TimePoint deadline) {
-  const uint64_t size_change_count =
-      file.kernel.start_size_probe(file.kernel.get_probe_size(file.get_queued_writes()));
-  if (!mount_.kernel_cache.try_invalidate_attributes(*file.node)) co_return;
-  const std::optional<uint64_t> size = co_await read_kernel_size(file.node->id, deadline);
-  mount_.file_coherence.observe_watchdog();
-  if (size) file.kernel.finish_size_query(size_change_count, *size);
-  mount_.inode_locks.start_barrier(file);
-}
-
-fuse_entry_param SizeProbes::look_up_node(NodeId id) {
-  const NodePointer node = mount_.nodes.find_node(id);
-  if (!node || !find_mutable_file(*node)) return {};
-  if (!mount_.kernel_cache.try_invalidate_attributes(*node))
-    node->kernel_file.record_offered_size(node->attributes.st_size);
-  mount_.nodes.add_lookup(node->key);
-  return {.ino = id, .attr = node->attributes, .entry_timeout = to_seconds(kEntryTimeout)};
+Task<> SizeProbes::run_probe(std::shared_ptr<OpenState> file) {
+  KernelSize& kernel_size = file->node->kernel_size;
+  for (int count = 0; count < kMaxAttemptCount && may_be_too_large(*file); ++count) {
+    const Completion<std::optional<uint64_t>> done;
+    const Path path = mount_.root.get_path() / directory_name_ / std::to_string(file->node->id);
+    threads_.post([this, path, done] {
+      mount_.loop.post([done, size = find_kernel_size(path)] { done.set_value(size); });
+    });
+    const std::optional<uint64_t> size = co_await done;
+    if (!size) break;  // The mount is detached, so only GETATTR can lower the size.
+    if (*size <= kernel_size.max_after_probe) kernel_size.confirm_probe();
+    if (*size <= file->get_size()) break;
+  }
+  file->size_probe->set_result({});
 }
 
 std::optional<fuse_entry_param> SizeProbes::look_up_probe(const Node& directory,
-                                                          const std::string& name, pid_t thread) {
-  if (directory.id == kRootNodeId && name == get_probe_directory_name()) {
+                                                          const std::string& name,
+                                                          pid_t thread_id) {
+  if (directory.id == kRootNodeId && name == directory_name_) {
     const NodePointer node = mount_.nodes.add_lookup({.kind = NodeKind::kProbeDirectory});
     node->attributes.st_mode = S_IFDIR | S_IXUSR | S_IXGRP | S_IXOTH;
     node->attributes.st_nlink = 1;
-    const double timeout = to_seconds(kEntryTimeout);
+    const double timeout = to_seconds(kDirectoryTimeout);
     return fuse_entry_param{.ino = node->id,
                             .attr = node->attributes,
                             .attr_timeout = timeout,
                             .entry_timeout = timeout};
   }
   if (directory.key.kind != NodeKind::kProbeDirectory) return std::nullopt;
-  if (name.starts_with(kNodePrefix))
-    return look_up_node(std::strtoull(name.c_str() + kNodePrefix.size(), nullptr, 10));
-  const auto entry = probes_by_name_.find(name);
-  if (entry == probes_by_name_.end()) return fuse_entry_param{};
-  auto& [file, size, is_obsolete, lookup_count, threads] = *entry->second;
-  threads.insert(thread);
-  ++lookup_count;
-  is_obsolete |= file.plan_update() != KernelFile::Step::kSetSize ||
-                 file.kernel.get_probe_size(file.get_queued_writes()) != size ||
-                 file.node->lookup_count == 0;
-  if (is_obsolete) return fuse_entry_param{};
-  const NodePointer node = mount_.nodes.add_lookup(file.node->key);
-  node->attributes.st_size = size;
-  file.kernel.record_offered_size(size);
+  const NodePointer node = mount_.nodes.find_node(std::strtoull(name.c_str(), nullptr, 10));
+  const auto file = node && is_own_thread(thread_id) ? find_mutable_file(*node) : nullptr;
+  if (!file) return fuse_entry_param{};
+  ++node->lookup_count;
+  node->attributes.st_size = file->get_size();
+  node->kernel_size.start_probe(node->attributes.st_size, Clock::now());
   return fuse_entry_param{.ino = node->id, .attr = node->attributes};
 }
 

@@ -12,7 +12,8 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from support.cell import BIN_DIRECTORY, wait_until
-from support.mount import expect_errno, is_mounted, read_with_sendfile, try_lock
+from support.mount import (expect_errno, is_mounted, open_on_ending_mount, read_with_sendfile,
+                           try_lock)
 
 LEASE_S = 5
 
@@ -105,10 +106,11 @@ def test_damaged_disk_cache_costs_only_time(cell, volume, start_mount):
     mount = start_mount(cell, volume)
     assert (mount.path / "file").read_bytes() == contents
     mount.stop()
-    cache_paths = [path for path in mount.cache_directory.rglob("*") if path.is_file()]
-    assert any(contents[:1000] in path.read_bytes() for path in cache_paths)
-    for path in cache_paths:
-        path.write_bytes(path.read_bytes().replace(contents[500:600], bytes(100)))
+    segment_path, = mount.cache_directory.rglob("*.data")
+    with segment_path.open("r+b") as segment:
+        assert len(segment.read()) >= len(contents)
+        segment.seek(500)
+        segment.write(bytes(100))
     mount.start()
     assert (mount.path / "file").read_bytes() == contents
 
@@ -153,7 +155,7 @@ def test_daemon_killed_inside_a_notification_exits(cell, volume, start_mount):
 def test_read_fails_if_the_daemon_is_killed_during_a_purge_by_its_watchdog(cell, volume,
                                                                            start_mount):
     mount = start_mount(cell, volume)
-    with ThreadPoolExecutor() as executor, open(mount.path / "file", "rb") as file:
+    with ThreadPoolExecutor() as executor, open_on_ending_mount(mount.path / "file") as file:
         mount.pause()
         # The read locks a page, for which the purge at the end of the lease waits.
         read = executor.submit(read_with_sendfile, file.fileno(), 3, 0)

@@ -10,13 +10,12 @@ from pathlib import Path
 import pytest
 
 from support.cell import wait_until
-from support.known_issues import mark_known_issue
-from support.mount import LIBC, get_kernel_size, read_with_sendfile, start_blocked_call
+from support.mount import (CHANGE_COUNT, LIBC, get_kernel_size, read_with_sendfile, repeat_call,
+                           start_blocked_call)
 
 LOAD_DURATION_S = 10
 
 
-@mark_known_issue("stat waits for the truncation, to give the kernel no old size", is_race=True)
 def test_stat_does_not_wait_for_a_frozen_client(start_cell, start_mount):
     cell = start_cell(location_servers=1)
     volume = cell.create_volume()
@@ -73,7 +72,8 @@ def test_append_behind_a_truncation_is_not_interrupted(start_cell, start_mount):
             wait_until(lambda: append.done() or "\nState:\tD" in Path(
                 f"/proc/{thread_id}/status").read_text())
             remote_appender.write(b"remote,")
-            wait_until(lambda: get_kernel_size(reader.fileno()) > 1 << 40 or truncation.done())
+            wait_until(lambda: os.pread(reader.fileno(), 100, 0).startswith(b"remote,")
+                       or truncation.done())
         truncation.result()
         assert append.result() == 5
         assert appender.tell() <= len(b"remote,local")
@@ -102,6 +102,33 @@ def test_reply_to_a_truncated_append_exposes_no_zeros(start_cell, start_mount):
         truncation.result()
         # On a slow machine, the frozen mount's lease can end before the truncation.
         assert contents.result() in (b"xxx", b"x" * 100)
+
+
+def test_call_that_overlaps_a_truncation_gets_one_of_the_two_sizes(cell, start_mount):
+    """The kernel ignores the size in the reply to a READ that an invalidation has overtaken."""
+    volume = cell.create_volume()
+    local, remote, observer = (start_mount(cell, volume) for _ in range(3))
+    for name in map(str, range(5)):
+        (remote.path / name).write_bytes(b"x" * 100_000)
+        with (local.path / name).open("rb") as file, ThreadPoolExecutor() as executor:
+            with local.freeze():
+                read = start_blocked_call(executor, read_with_sendfile, file.fileno(), 100, 0,
+                                          wait_channel=("folio_wait", "request_wait"))
+                truncation = executor.submit(os.truncate, remote.path / name, 3)
+                wait_until(lambda: (observer.path / name).stat().st_size == 3)
+            truncation.result()
+            assert read_with_sendfile(file.fileno(), 100, 0) == b"xxx"
+            assert read.result() in (b"xxx", b"x" * 100)
+
+
+def test_seek_finds_a_truncation_although_invalidations_overtake_its_reply(mount_pair):
+    local_path, remote_path = (root / "file" for root in mount_pair)
+    local_path.write_bytes(b"x" * CHANGE_COUNT)
+    with local_path.open("rb") as file, repeat_call(remote_path.chmod, 0o644):
+        for size in reversed(range(CHANGE_COUNT)):
+            os.truncate(remote_path, size)
+            assert get_kernel_size(file.fileno()) == size
+            assert os.lseek(file.fileno(), 0, os.SEEK_END) == size
 
 
 def check_truncations_beside_appends(start_cell, start_mount, appender_count):
@@ -144,12 +171,10 @@ def test_truncation_does_not_wait_for_a_remote_appender(start_cell, start_mount)
     check_truncations_beside_appends(start_cell, start_mount, 1)
 
 
-@mark_known_issue("an update ends only once no newer append is known", is_race=True)
 def test_truncation_does_not_wait_for_appenders_on_two_mounts(start_cell, start_mount):
     check_truncations_beside_appends(start_cell, start_mount, 2)
 
 
-@mark_known_issue("a delayed extension can expose the padding of a READ's page", is_race=True)
 def test_log_has_no_zeros_while_another_mount_truncates_it(start_cell, start_mount):
     cell = start_cell(location_servers=1)
     volume = cell.create_volume()
@@ -157,7 +182,7 @@ def test_log_has_no_zeros_while_another_mount_truncates_it(start_cell, start_mou
     local, remote = (start_mount(cell, volume).path / "log" for _ in range(2))
     end_time = time.monotonic() + 2 * LOAD_DURATION_S
 
-    def repeat_call(path, flags, max_pause_s, function):
+    def repeat_on_file(path, flags, max_pause_s, function):
         with open(os.open(path, flags), "rb", 0) as file:
             while time.monotonic() < end_time:
                 function(file.fileno())
@@ -174,7 +199,7 @@ def test_log_has_no_zeros_while_another_mount_truncates_it(start_cell, start_mou
         loads += [(path, os.O_WRONLY | os.O_APPEND | os.O_SYNC, 0.004, append_record),
                   (path, os.O_RDONLY, 0.002, check_contents)]
     with ThreadPoolExecutor(len(loads)) as executor:
-        list(executor.map(lambda load: repeat_call(*load), loads))
+        list(executor.map(lambda load: repeat_on_file(*load), loads))
 
 
 def check_reads_beside_rewrites(start_cell, start_mount, rewrite_file):
@@ -203,7 +228,6 @@ def test_reads_succeed_while_two_mounts_open_with_truncation(start_cell, start_m
     check_reads_beside_rewrites(start_cell, start_mount, rewrite_file)
 
 
-@mark_known_issue("the kernel ignores probes while a truncation waits for a READ", is_race=True)
 def test_reads_succeed_while_two_mounts_truncate_to_different_sizes(start_cell, start_mount):
     check_reads_beside_rewrites(start_cell, start_mount,
                                 lambda path: os.truncate(path, random.randrange(200)))
@@ -233,7 +257,6 @@ def test_query_after_a_remote_truncation_does_not_wait_for_an_appender(cell, sta
         appender.result()
 
 
-@mark_known_issue("sendfile stops at the kernel's size, which remote appends outdate", is_race=True)
 def test_sendfile_returns_local_appends_while_another_mount_appends(cell, start_mount):
     volume = cell.create_volume()
     local_path, remote_path = (start_mount(cell, volume).path / "log" for _ in range(2))

@@ -12,9 +12,8 @@ import pytest
 
 from support.cell import wait_until
 from support.identity import create_user
-from support.mount import (
-    RENAME_EXCHANGE, RENAME_NOREPLACE, call_libc, expect_errno, rename_with_flags, run_program,
-)
+from support.mount import (RENAME_EXCHANGE, RENAME_NOREPLACE, call_libc, expect_errno,
+                           rename_with_flags, requires_shared_mappings, run_program)
 
 MIB = 1 << 20
 AT_SYMLINK_FOLLOW = 0x400
@@ -99,6 +98,7 @@ def test_appends_from_two_mounts_stay_whole(mount_pair):
     assert sorted(lines, key=lambda line: line[0]) == sum(map(make_records, range(4)), [])
 
 
+@requires_shared_mappings
 def test_shared_mapping_is_coherent_after_msync(mount_pair):
     first, second = (path / "file" for path in mount_pair)
     first.write_bytes(bytes(8192))
@@ -109,11 +109,12 @@ def test_shared_mapping_is_coherent_after_msync(mount_pair):
         output_mapping[5000:5003] = b"new"
         output_mapping.flush()
         assert input_mapping[5000:5003] == b"new"
-        with open(second, "r+b") as second_writer, expect_errno(errno.ENODEV):
-            mmap.mmap(second_writer.fileno(), 0)
+        with open(second, "r+b") as second_writer, mmap.mmap(second_writer.fileno(), 0) as mapping:
+            mapping[5003:5004] = b"s"
+            assert output_mapping[5000:5004] == b"news"
 
 
-@pytest.mark.time_limit  # An open waits only briefly for the other mount's release.
+@requires_shared_mappings
 def test_writable_mapping_passes_between_mounts_at_close(mount_pair):
     for index in range(6):
         with open(mount_pair[index % 2] / "file", "r+b" if index else "x+b") as file:
@@ -141,7 +142,7 @@ def test_sparse_file_over_4_gib(mount_pair):
         os.posix_fallocate(file.fileno(), data_offset, 2 * MIB)
     with open(mount_pair[1] / "file", "rb") as file:
         status = os.fstat(file.fileno())
-        assert (status.st_size, status.st_blocks * 512) == (data_offset + 2 * MIB, 2 * MIB)
+        assert (status.st_size, status.st_blocks * 512) == (data_offset + 2 * MIB, 3 * MIB)
         assert os.lseek(file.fileno(), 0, os.SEEK_HOLE) == MIB
         assert os.lseek(file.fileno(), MIB, os.SEEK_DATA) == data_offset
         assert os.pread(file.fileno(), 4, data_offset - 2) == b"\0\0bb"

@@ -1,3 +1,5 @@
+// For mounts of 0.4, which map files without the exclusive lease.
+//
 // A shared mapping writes back whole pages, which would undo other clients' writes to the same
 // page. So a file's lock record lists the ranges that others have changed under the mapping lock,
 // and a write-back skips those that are newer than its page. Pure functions.

@@ -15,6 +15,11 @@
 
 namespace cellfs::fileserver {
 
+// What the deletion of a file returns to the quota, apart from its metadata.
+inline uint64_t count_charged_bytes(const pb::Attributes& file) {
+  return file.allocated_bytes() + file.reserved_bytes();
+}
+
 class OpenFileTable {
  public:
   // A program that has resolved a path just before its removal has this long to open the file.
@@ -25,11 +30,6 @@ class OpenFileTable {
   struct Query {
     std::shared_ptr<Session> session;
     pb::QueryOpenFiles::Request request;
-  };
-
-  struct WriterSearch {
-    std::optional<bool> has_writer;                      // Empty while an answer is missing.
-    std::vector<std::shared_ptr<Session>> due_sessions;  // The caller sends them the query.
   };
 
   // Of the orphans that no session is known to have open.
@@ -73,15 +73,6 @@ class OpenFileTable {
                     const pb::RenewHolds::Request& report, TimePoint now);
   // Also true of an orphan from before a restart or a move, while its holders are not known.
   bool may_hold_orphan(ObjectKey file, const SessionKey& session, TimePoint now);
-
-  // The orphan was moved to another volume as a copy, which a later change would not reach. The
-  // mark can precede add_orphan, and lasts until the orphan is forgotten.
-  void set_copied(ObjectKey file, bool is_copied);
-  bool is_copied(ObjectKey file);
-
-  // Starts or continues the FindWriters call of `requester`. apply_report collects its answers.
-  WriterSearch find_writers(VolumeId volume, const SessionKey& requester, uint64_t query_id,
-                            TimePoint now);
 
   // Expires holds, and returns the queries that are due. Call it often.
   std::vector<Query> advance_time(TimePoint now);

@@ -16,7 +16,6 @@ constexpr size_t kMaxStatusCount = 256;
 constexpr size_t kMaxChangeCount = 16'384;
 
 constexpr Duration kMaxLockWait = 30s;
-constexpr Duration kWriterQueryTimeout = 8s;
 constexpr size_t kMaxRequestedStatusCount = 1024;
 constexpr size_t kMaxHoldCount = 16'384;
 
@@ -120,7 +119,18 @@ Result<> ReadContext::inline_data(uint32_t max_data_bytes, pb::FileStatus& statu
   if ((*inode)->attributes().version() == attributes.version()) {
     remaining_inline_bytes_ -= data.size();
     status.set_data(std::move(data));
+    TRY(mark_public_file(**inode, status));
   }
+  return {};
+}
+
+Result<> ReadContext::mark_public_file(const volume::Inode& file, pb::FileStatus& status) {
+  static const auth::Identity anonymous_identity;
+  if (view.release == 0 || !header.requests_callback()) return {};
+  if (!anonymous_access_) anonymous_access_.emplace(anonymous_identity, source_);
+  const Result<Rights> rights = anonymous_access_->get_rights(file);
+  if (!rights) return ignore_inode_error(std::unexpected(rights.error()));
+  status.set_is_public((*rights & auth::kReadRight) != 0);
   return {};
 }
 
@@ -217,7 +227,7 @@ Result<> execute_call(ReadContext& context, const pb::ReadFile::Request& request
                                             request.length(), *reply.mutable_data()));
   TRY_ASSIGN(const Rights rights, context.access.require_rights(*inode, auth::kReadRight));
   context.fill_status(*inode, rights, *reply.mutable_status());
-  return {};
+  return context.mark_public_file(*inode, *reply.mutable_status());
 }
 
 Result<> execute_call(ReadContext& context, const pb::GetAcl::Request& request,
@@ -251,7 +261,8 @@ Result<> execute_call(ReadContext& context, const pb::SeekFile::Request& request
   TRY_ASSIGN(const InodePtr inode, context.get_reader().get_inode(id));
   TRY(context.access.require_rights(*inode, auth::kReadRight));
   TRY_ASSIGN(const auto offset,
-             context.get_reader().seek_file(id, request.offset(), request.seeks_hole()));
+             context.get_reader().seek_file(id, request.offset(), request.seeks_hole(),
+                                            request.counts_reserved_as_data()));
   if (offset) reply.set_offset(*offset);
   return {};
 }
@@ -266,6 +277,7 @@ Result<> execute_call(ReadContext& context, const pb::GetVolumeInfo::Request& re
                                                        : context.has_volume_callback());
   reply.set_has_other_name(!request.expected_name().empty() &&
                            request.expected_name() != context.view.copy->name);
+  reply.set_server_time_ns(get_wall_time_ns());
   reply.set_latest_release(context.view.copy->latest_release);
   if (request.base_release() != 0 && request.base_release() < context.view.release) {
     pb::ListChanges::Request changes;
@@ -369,33 +381,6 @@ Result<> execute_call(ReadContext& context, const pb::RenewHolds::Request& reque
   }
   context.state.orphans.track_volume(volume);
   context.state.open_files.apply_report(volume, session, request, now);
-  if (request.writer_query_id() != 0)
-    context.state.file_waiters.resume_waiters({volume, kWholeVolume});
-  return {};
-}
-
-Result<> execute_call(ReadContext& context, const pb::FindWriters::Request& request,
-                      pb::FindWriters::Reply& reply) {
-  TRY(check_list_size(context, "inodes", request.inodes_size(),
-                      OpenFileTable::kMaxQueriedInodeCount));
-  TRY(context.access.require_volume_access());
-  for (const uint64_t number : request.inodes()) {
-    TRY_ASSIGN(const InodePtr inode, context.get_reader().get_inode(InodeId{number}));
-    TRY(context.access.require_rights(*inode, auth::kReadRight));
-  }
-  if (context.view.snapshot != volume::kLiveView || request.inodes().empty()) return {};
-  const VolumeId volume{request.header().view().volume_id()};
-  const TimePoint now = Clock::now();
-  const OpenFileTable::WriterSearch search = context.state.open_files.find_writers(
-      volume, get_session_key(context.call), request.query_id(), now);
-  pb::QueryOpenFiles::Request query;
-  query.set_volume_id(std::to_underlying(volume));
-  query.set_writer_query_id(request.query_id());
-  *query.mutable_writer_query_inodes() = request.inodes();
-  for (const auto& session : search.due_sessions) session->send_query(query);
-  reply.set_may_have_writer(search.has_writer.value_or(true));
-  if (!search.has_writer.has_value() && now < context.call.get_arrival_time() + kWriterQueryTimeout)
-    context.awaited_file = kWholeVolume;
   return {};
 }
 

@@ -5,6 +5,7 @@
 
 #include "fileserver/calls/access.h"
 #include "fileserver/calls/disk_reader.h"
+#include "fileserver/calls/exclusive_leases.h"
 #include "fileserver/calls/file_service.h"
 #include "fileserver/calls/file_waiters.h"
 #include "fileserver/calls/lease_horizon.h"
@@ -27,9 +28,6 @@ struct ServiceState {
   // These run on the call's loop. They bind the session to the call's connection and identity.
   std::shared_ptr<Session> open_session(const rpc::Call& call);
   std::shared_ptr<Session> find_session(const rpc::Call& call);  // Null if there is none.
-  // Both run on the call's loop. See pb::PresentEpochs.
-  void bind_previous_sessions(const rpc::Call& call, std::span<const uint64_t> epochs) const;
-  static std::span<const std::shared_ptr<Session>> get_previous_sessions(const rpc::Call& call);
 
   // Renews the lease. The grant allows callbacks on inodes only in a read-write view.
   CallbackTable::Grant begin_call(std::shared_ptr<Session> session, const pb::VolumeView& view,
@@ -70,6 +68,8 @@ struct ServiceState {
   OrphanCollector orphans{volumes, open_files};
 
   FileWaiters file_waiters;
+  LeaseWaitGraph lease_waits;  // Outlives the calls in lease_waiters.
+  FileWaiters lease_waiters;   // Mutations that wait for the return of an exclusive lease.
 
   struct ReaderSlot {
     std::once_flag once;
