@@ -12,6 +12,7 @@ struct Call {
   const rpc::Message& request;
   rpc::Message& reply;
   bool is_mutation = false;
+  uint64_t sequence = 0;  // Of a mutation.
   // The server cannot have dropped the release that the request names, so kStale is about an inode.
   bool accepts_newer_release = false;
   // The caller can switch to a newer release. It gets kReleaseMissing instead of a kStale that may

@@ -140,9 +140,6 @@ class Client {
   // server has freed the file's locks, its reads and mutations fail with kLockLost until it is
   // closed, or until forget_locks.
   Task<Result<>> set_lock(OpenFile file, pb::FileLock lock, bool waits, CallOptions options = {});
-  // Gives up all of the file's locks at once, while no set_lock is in progress. The task passes the
-  // release to the volume's next mutation, or makes a call of its own after `max_delay`.
-  Task<Result<>> release_locks(const OpenFile& file, Duration max_delay, CallOptions options = {});
   static bool is_lock_lost(const OpenFile& file);
   static const LockGrant& get_lock_grant(const OpenFile& file);
   // `handler` runs at each pb::RecallLease of the file. See client/exclusive_lease.h.

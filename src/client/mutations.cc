@@ -1,4 +1,5 @@
 // Mutations: request IDs, and rules 5 and 6 of proto/file.proto.
+#include "base/busy_error.h"
 #include "client/calls.h"
 #include "client/coherence.h"
 #include "client/disk_cache.h"
@@ -34,7 +35,6 @@ class CacheUpdate {
 
   void apply(const pb::WriteFile::Request& request, const pb::WriteFile::Reply& reply) {
     cache_.apply_mutation(volume_, reply.status(), interval_);
-    if (reply.has_skipped_bytes()) return;
     cache_.store_written_data(volume_, reply.status().attributes(), reply.offset(), request.data());
   }
 
@@ -125,7 +125,7 @@ bool can_fence_abandoned_mutations(const VolumeState& volume) {
 }
 
 // Gives the mutation its request ID, and sends it until it is answered or abandoned.
-Task<Result<Attempt>> send_mutation(ClientState& client, VolumeState& volume, const Call& call,
+Task<Result<Attempt>> send_mutation(ClientState& client, VolumeState& volume, Call call,
                                     pb::MutationHeader& header, const CallOptions& options) {
   // A retired server that reaches only an outdated location server would never redirect the client.
   client.locations->start_refresh(volume.view.volume, kLocationRefreshInterval);
@@ -136,16 +136,18 @@ Task<Result<Attempt>> send_mutation(ClientState& client, VolumeState& volume, co
   const uint64_t sequence = ++client.last_sequence;
   const auto pending = volume.pending_sequences.insert(volume.pending_sequences.end(), sequence);
   volume.location->fill_view(volume.view, *header.mutable_view());
+  call.sequence = sequence;
   header.set_sequence(sequence);
   header.set_watermark(*volume.pending_sequences.begin());
   header.set_retains_result(client.options.waits_for_offline_volumes);
   header.set_requests_callback(client.has_cache());
   client.fill_session_options(header);
-  const std::vector<SharedResult> releases = volume.lock_releases.take_releases(header);
   Result<Attempt> attempt = co_await call_primary(client, volume, call, options);
   volume.pending_sequences.erase(pending);
-  for (const SharedResult& release : releases)
-    release.set_result(attempt ? Result<>() : std::unexpected(attempt.error()));
+  if (!attempt && attempt.error().detail == kParkedCallDetail && !is_cancelled(options) &&
+      volume.abandoned_sequence > sequence) {
+    co_return co_await send_mutation(client, volume, call, header, options);
+  }
   if (attempt || attempt.error().code != ErrorCode::kOutcomeUnknown) co_return attempt;
   volume.abandoned_sequence = std::max(volume.abandoned_sequence, sequence);
   if (client.has_cache()) {
@@ -168,7 +170,7 @@ Task<Result<Attempt>> send_fenced_mutation(ClientState& client, VolumeState& vol
       co_return attempt;
     // The session's own last unlock also ends the token. The mutation is then sent again.
     if (&call.method != &rpc::get_declaration<pb::SetLock>()) {
-      CO_TRY(co_await await_lock_call(client, volume, inode, options));
+      CO_TRY(co_await await_unlock_call(client, volume, inode, options));
     }
     CO_TRY(check_incarnation(volume, incarnation));
     // A closed file no longer shows whether its lock was lost.

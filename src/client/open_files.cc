@@ -253,21 +253,6 @@ Task<> repeat_unlocks(Client& client, ClientState& state, std::weak_ptr<OpenInod
   }
 }
 
-Task<Result<>> send_lock_release(Client& client, std::shared_ptr<VolumeState> volume,
-                                 pb::ReleasedLocks locks, Duration max_delay, CallOptions options) {
-  if (!volume || locks.lock_token() == 0) co_return {};
-  const SharedResult mutation = volume->lock_releases.add_release(locks);
-  const CallOptions delay_options{.deadline = Clock::now() + max_delay};
-  Result<> result = co_await mutation.wait(client.get_loop(), delay_options);
-  if (!result && !volume->lock_releases.remove_release(locks.lock_token()))
-    result = co_await client.await_result(volume->view, mutation, options);
-  if (result) co_return {};
-  pb::SetLock::Request request;
-  *request.mutable_header()->add_released_locks() = locks;
-  CO_TRY(co_await client.mutate<pb::SetLock>(volume->view, std::move(request), options));
-  co_return {};
-}
-
 }  // namespace
 
 OpenInode::~OpenInode() {
@@ -304,10 +289,10 @@ Task<Result<>> verify_lock(ClientState& client, VolumeState& volume, InodeId ino
   co_return {};
 }
 
-Task<Result<>> await_lock_call(ClientState& client, const VolumeState& volume, InodeId inode,
-                               CallOptions options) {
+Task<Result<>> await_unlock_call(ClientState& client, const VolumeState& volume, InodeId inode,
+                                 CallOptions options) {
   const OpenInode* file = find_open_file(volume, inode);
-  if (file == nullptr || !file->pending_lock_call) co_return {};
+  if (file == nullptr || !file->pending_lock_call || file->pending_unlocks.empty()) co_return {};
   co_return co_await file->pending_lock_call->wait(client.loop, options);
 }
 
@@ -384,17 +369,6 @@ OpenFile Client::open_created_file(const View& view, const pb::CreateFile::Reply
     file->grant.expiry = Clock::now() + kInitialHoldDuration / 2;
   }
   return file;
-}
-
-Task<Result<>> Client::release_locks(const OpenFile& file, Duration max_delay,
-                                     CallOptions options) {
-  pb::ReleasedLocks locks;
-  locks.set_inode(std::to_underlying(file->inode));
-  locks.set_lock_token(file->grant.token);
-  forget_locks(file);
-  return send_lock_release(*this,
-                           file->volume != nullptr ? file->volume->shared_from_this() : nullptr,
-                           std::move(locks), max_delay, options);
 }
 
 bool Client::is_lock_lost(const OpenFile& file) { return file->is_lock_lost; }

@@ -14,9 +14,10 @@ Result<uint64_t> get_lock_token(const VolumeState& volume, InodeId inode);
 // Also asks the server, if the hold on the lock may have lapsed.
 Task<Result<>> verify_lock(ClientState& client, VolumeState& volume, InodeId inode,
                            CallOptions options);
-// Waits for the result of any SetLock that is in flight for the file.
-Task<Result<>> await_lock_call(ClientState& client, const VolumeState& volume, InodeId inode,
-                               CallOptions options);
+// Waits for the result of any unlock that is in flight for the file. A write must not wait for a
+// lock, which may be parked: the server would not see a cycle through that write.
+Task<Result<>> await_unlock_call(ClientState& client, const VolumeState& volume, InodeId inode,
+                                 CallOptions options);
 // Does nothing if the file's token is no longer `lock_token`.
 void mark_lock_lost(const VolumeState& volume, InodeId inode, uint64_t lock_token);
 

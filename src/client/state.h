@@ -16,7 +16,6 @@
 #include "client/client.h"
 #include "client/inode_cache.h"
 #include "client/lease.h"
-#include "client/lock_release_queue.h"
 #include "client/prefetch_budget.h"
 #include "client/replica_choice.h"
 #include "client/waiter.h"
@@ -109,7 +108,6 @@ struct VolumeState : std::enable_shared_from_this<VolumeState> {
 
   std::map<InodeId, OpenInode*> open_files;
   std::vector<InodeId> closed_orphans;
-  LockReleaseQueue lock_releases;
   TimePoint hold_renewal_time;
 };
 

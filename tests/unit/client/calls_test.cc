@@ -1,3 +1,4 @@
+#include "base/busy_error.h"
 #include "base/retirement.h"
 #include "unit/client/scripted_servers.h"
 
@@ -84,6 +85,47 @@ TEST_F(CallsTest, RefusedUnlockIsRepeatedAndPrecedesTheNextLock) {
   receive_change(pb::LOCK_MODE_UNLOCKED).send_reply();
   receive_change(pb::LOCK_MODE_SHARED).send_reply();
   EXPECT_OK(wait_for_result(second_lock));
+}
+
+TEST_F(CallsTest, WriteThatOverlapsTheLastUnlockDoesNotWaitForTheNextLock) {
+  const OpenFile file = client_->open_file(kReadWrite, kFile);
+  const auto start_change = [&](pb::LockMode mode) {
+    pb::FileLock lock;
+    lock.set_mode(mode);
+    const auto result = start_operation(client_->set_lock(file, lock, false, {Clock::now() + 1h}));
+    return std::pair(result, receive_call<pb::SetLock>());
+  };
+  auto [lock, lock_call] = start_change(pb::LOCK_MODE_EXCLUSIVE);
+  lock_call.reply.set_lock_token(1);
+  lock_call.send_reply();
+  EXPECT_OK(wait_for_result(lock));
+  const auto write = start_write();
+  auto write_call = receive_call<pb::WriteFile>();
+  auto [unlock, unlock_call] = start_change(pb::LOCK_MODE_UNLOCKED);
+  unlock_call.send_reply();
+  EXPECT_OK(wait_for_result(unlock));
+
+  auto [parked_lock, parked_call] = start_change(pb::LOCK_MODE_EXCLUSIVE);
+  write_call.send_error(ErrorCode::kLockLost);
+  receive_call<pb::WriteFile>().send_reply();
+  EXPECT_OK(wait_for_result(write));
+  parked_call.send_reply();
+  EXPECT_OK(wait_for_result(parked_lock));
+}
+
+TEST_F(CallsTest, ParkedMutationDoesNotDelayThoseAfterAnAbandonedOne) {
+  const auto parked_write = start_write();
+  auto parked = receive_call<pb::WriteFile>();
+  Cancellation cancellation;
+  const auto interrupted = start_write({.cancellation = &cancellation});
+  const auto abandoned = receive_call<pb::WriteFile>();
+  cancellation.cancel();
+  EXPECT_EQ(get_error_code(wait_for_result(interrupted)), ErrorCode::kOutcomeUnknown);
+  parked.send_error(ErrorCode::kBusy, std::string(kParkedCallDetail));
+  auto repeated = receive_call<pb::WriteFile>();
+  EXPECT_GT(repeated.request.header().watermark(), abandoned.request.header().sequence());
+  repeated.send_reply();
+  EXPECT_OK(wait_for_result(parked_write));
 }
 
 TEST_F(CallsTest, WatermarkStaysAtTheOldestPendingMutation) {
