@@ -10,7 +10,7 @@ bin_directory=$(realpath -m "${CELLFS_BIN_DIRECTORY:-$(dirname "$0")/../build/re
 cd "$(dirname "$0")/.."
 PATH=$PATH:/usr/sbin
 
-[[ ${1-} != --short ]] || set -- tests/integration/test_mount_{page_cache,appends,coherence}.py
+[[ ${1-} != --short ]] || set -- tests/integration/test_mount_{page_cache,appends}.py
 scripts/install_packages.sh build test kernel-test
 [[ -v CELLFS_BIN_DIRECTORY ]] ||
   scripts/build.sh release fault_campaign cellfs_{suspend,wall_clock}_layer
