@@ -37,6 +37,8 @@ Task<Result<client::Status>> send_changes(Request& request, NodePointer node,
   *message.mutable_changes() = std::move(changes);
   CO_TRY_ASSIGN(const auto reply, co_await request.client.mutate<pb::SetAttributes>(
                                       node->view, std::move(message), options));
+  request.mount.server_clock.observe_past_time(reply.status().attributes().change_time_ns(),
+                                               Clock::now());
   if (const auto file = find_mutable_file(*node)) file->handle_stored_write(reply.status());
   co_return client::Status{.attributes = reply.status().attributes()};
 }

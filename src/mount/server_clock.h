@@ -9,15 +9,18 @@
 
 namespace cellfs::mount {
 
-// It follows the local wall clock, and leaves it only as far as a reply proves it wrong. So the
-// varying delays of replies do not reorder the times of consecutive calls.
+// It follows the local wall clock until a reply proves that wrong, and then takes the earliest time
+// that the replies allow. So their varying delays do not reorder the times of consecutive calls.
 class ServerClock {
  public:
   // A server has read `server_time_ns` between `send_time` and `receive_time`.
   void observe_reply(int64_t server_time_ns, TimePoint send_time, TimePoint receive_time) {
-    const Duration time(server_time_ns);
-    offset_ = std::clamp(get_offset(), time - receive_time.time_since_epoch(),
-                         time - send_time.time_since_epoch());
+    if (get_time_ns(send_time) > server_time_ns) offset_ = Duration::min();
+    observe_past_time(server_time_ns, receive_time);
+  }
+  // A server has given a change that time, so later calls need a later one.
+  void observe_past_time(int64_t server_time_ns, TimePoint now) {
+    offset_ = std::max(get_offset(), Duration(server_time_ns) - now.time_since_epoch());
   }
 
   int64_t get_time_ns(TimePoint now) const {
