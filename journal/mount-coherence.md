@@ -45,6 +45,8 @@ the last byte in invalidations unnecessary, and both were removed.
 
 ## Shared writable mappings on two machines
 
+**Superseded** by [the exclusive lease](exclusive-lease.md).
+
 FUSE does not report `mmap`, and mappings write whole pages. So a read-write open takes a per-file
 mapping lock on the server, and a client that cannot get it uses direct I/O, for which the kernel refuses
 shared mappings. SQLite in WAL mode then reports an I/O error on the second machine and loses nothing.
