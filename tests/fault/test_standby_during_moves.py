@@ -260,13 +260,11 @@ def test_restore_before_the_activation_of_a_standby_keeps_its_contents(client_ne
     assert cell.read_file(f"{report['replaced_volume']}:/file") == b"acknowledged"
 
 
-def test_restore_of_a_promoted_standby_that_has_rebooted_names_the_remedy(cell, tmp_path):
-    disk = FaultyDisk(cell, tmp_path)
-    name = create_volume_with_standby(cell, "file-0", FAULTY_SERVER)
-    cell.run("volume", "dump", name, "--output", tmp_path / "dump")
+def reboot_standby_after_its_promotion(disk, name):
+    """Leaves the former primary, file-0, down."""
+    cell = disk.cell
     cell.write_file(f"{name}:/file", b"acknowledged")
     wait_for_standby(cell, name)
-    (partition,) = cell.run_json("partition", "list", "file-0")
     cell.pause_node("file-0")
     disk.write_settings(is_stuck=1)  # Blocks the commit of the activation.
     try:
@@ -278,11 +276,30 @@ def test_restore_of_a_promoted_standby_that_has_rebooted_names_the_remedy(cell, 
     for path in (cell.directory / "nodes" / FAULTY_SERVER / "run").glob("*position*"):
         path.unlink()  # As a reboot does.
     disk.restart_server()
+
+
+def test_restore_of_a_promoted_standby_that_has_rebooted_names_the_remedy(cell, tmp_path):
+    disk = FaultyDisk(cell, tmp_path)
+    name = create_volume_with_standby(cell, "file-0", FAULTY_SERVER)
+    cell.run("volume", "dump", name, "--output", tmp_path / "dump")
+    (partition,) = cell.run_json("partition", "list", "file-0")
+    reboot_standby_after_its_promotion(disk, name)
     command = ["volume", "restore", name, "--input", tmp_path / "dump"]
     assert b"partition retire" in cell.run(*command, status=1).stderr
     cell.run("partition", "retire", "file-0", partition["store"])
     assert cell.read_file(f"{name}:/file") == b"acknowledged"
     cell.run(*command)
+
+
+def test_promoted_standby_compares_with_a_former_primary_that_was_replaced(cell, tmp_path):
+    disk = FaultyDisk(cell, tmp_path)
+    name = create_volume_with_standby(cell, "file-0", FAULTY_SERVER)
+    reboot_standby_after_its_promotion(disk, name)
+    with cell.start_command("volume", "add-standby", name, "file-2", "--timeout", 40) as addition:
+        wait_until(lambda: show_volume(cell, name)["standby"]["server"] == "file-2")
+        cell.start_node("file-0")
+    assert addition.returncode == 0
+    assert cell.read_file(f"{name}:/file") == b"acknowledged"
 
 
 def test_move_to_the_standby_returns_when_it_serves(client_network, cell):

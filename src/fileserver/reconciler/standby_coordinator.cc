@@ -220,7 +220,8 @@ Currency StandbyCoordinator::judge_currency(const Pair& pair, const StoredCopy& 
   const bool is_promoted = entry.server() == context_.self.name;
   evidence.is_peer_lost =
       !entry.has_standby() ||
-      context_.peers.is_retired(is_promoted ? entry.standby().store_id() : entry.store_id());
+      context_.peers.is_retired(is_promoted ? get_former_primary(entry).store_id()
+                                            : entry.store_id());
   return judge_standby_currency(evidence);
 }
 

@@ -288,7 +288,7 @@ Task<Result<>> StandbyCoordinator::compare_with_peer(Pair& pair) {
   request.set_volume_id(entry.id());
   request.set_term(state.paired_term());
   std::string server =
-      entry.server() == context_.self.name ? entry.standby().server() : entry.server();
+      entry.server() == context_.self.name ? get_former_primary(entry).server() : entry.server();
   if (local.is_paired()) {
     const pb::StandbyEntry& standby = *find_paired_standby(entry, state);
     server = standby.server();

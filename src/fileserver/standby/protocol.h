@@ -91,6 +91,11 @@ Currency judge_standby_currency(const CurrencyEvidence& evidence);
 const pb::StandbyEntry* find_paired_standby(const pb::VolumeEntry& entry,
                                             const pb::CopyState& primary);
 
+// The other copy of the term in which the entry's server was promoted.
+inline const pb::StandbyEntry& get_former_primary(const pb::VolumeEntry& entry) {
+  return entry.has_former_standby() ? entry.former_standby() : entry.standby();
+}
+
 // The primary's mirror to the standby, in this process.
 enum class Attachment { kNone, kAsynchronous, kCatchingUp, kInSync, kFailed };
 
