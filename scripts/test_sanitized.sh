@@ -8,7 +8,7 @@ cd "$(dirname "$0")/.."
 preset=${1:?expected asan or tsan}
 shift
 scripts/install_packages.sh build test
-scripts/build.sh "$preset" fault_campaign cellfs-call-methods pam_cellfs
+scripts/build.sh "$preset" fault_campaign cellfs-call-methods pam_cellfs cellfs_wall_clock_layer
 [[ $preset != asan ]] || scripts/build.sh asan parser_fuzzer
 [[ ${1-} != --build-only ]] || exit 0
 status=0
