@@ -4,23 +4,22 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
 #include <utility>
 
 namespace cellfs {
 namespace {
 
-constexpr int kHighNiceValue = -10;
-constexpr int kLowNiceValue = 5;
-constexpr int kLowestNiceValue = 13;
+// By ThreadPriority.
+constexpr std::array kNiceValues = {-10, -5, 5, 13};
 
 }  // namespace
 
 void set_thread_priority(ThreadPriority priority) {
   if (std::exchange(current_thread_priority, priority) == priority) return;
-  const bool is_high = priority == ThreadPriority::kHigh;
-  if (is_high) set_time_slice(100us);
-  const int low_value = priority == ThreadPriority::kLow ? kLowNiceValue : kLowestNiceValue;
-  setpriority(PRIO_PROCESS, gettid(), is_high ? kHighNiceValue : low_value);
+  // With the default slice, a loop waits up to 3 ms for each thread that has taken its CPU.
+  set_time_slice(priority == ThreadPriority::kHigh ? 100us : 300us);
+  setpriority(PRIO_PROCESS, gettid(), kNiceValues.at(std::to_underlying(priority)));
 }
 
 void set_time_slice(Duration duration) {

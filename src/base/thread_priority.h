@@ -11,8 +11,11 @@ namespace cellfs {
 enum class ThreadPriority {
   // Preempts a loop when it wakes. It needs CAP_SYS_NICE or RLIMIT_NICE to have its full effect.
   kHigh,
-  // Gets a quarter of a CPU that a loop also needs. Less would not do, because the thread takes
-  // locks that calls need.
+  // A pinned loop, which cannot leave a CPU that a periodic scan takes. It needs the same
+  // privilege.
+  kEventLoop,
+  // Gets a tenth of a CPU that a loop also needs, or a quarter without that privilege. Less would
+  // not do, because the thread takes locks that calls need.
   kLow,
   // For a pool whose threads would together outweigh a loop at kLow.
   kLowest,

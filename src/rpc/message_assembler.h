@@ -12,19 +12,21 @@ class MessageAssembler {
  public:
   struct Message {
     FrameHeader header;
+    bool is_admitted;  // The sender was told so.
     Buffer payload;
   };
 
   // The fragments of a message that was not begun are dropped.
-  void begin_message(const FrameHeader& header) {
-    if (messages_.try_emplace(header.call_id, header).second) memory_size_ += get_size(header);
+  void begin_message(const FrameHeader& header, bool is_admitted = false) {
+    if (messages_.try_emplace(header.call_id, header, is_admitted).second)
+      memory_size_ += get_size(header);
   }
 
   // Returns the message that `fragment` completes, if any.
   Result<std::optional<Message>> add_fragment(uint32_t call_id, std::string_view fragment) {
     const auto entry = messages_.find(call_id);
     if (entry == messages_.end()) return std::nullopt;
-    auto& [header, payload] = entry->second;
+    auto& [header, is_admitted, payload] = entry->second;
     const size_t missing_size = header.payload_size - payload.get_size();
     if (fragment.size() > missing_size) {
       return make_error(ErrorCode::kInvalidArgument, "a fragment exceeds the {} bytes of call {}",

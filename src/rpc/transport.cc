@@ -8,6 +8,8 @@
 namespace cellfs::rpc {
 namespace {
 
+constexpr Duration kMaxTimestampAge = 1s;  // An older one may come from a step of the wall clock.
+
 size_t get_size_limit(const FrameHeader& header) {
   return header.is_fragmented != 0 ? kMaxFrameBytes : kMaxFragmentBytes;
 }
@@ -42,11 +44,34 @@ Result<> Transport::start_handshake(std::unique_ptr<TlsHandshake> handshake) {
   return process_record({});
 }
 
+void Transport::enable_receive_timestamps() {
+  const int is_enabled = 1;
+  setsockopt(socket_.get(), SOL_SOCKET, SO_TIMESTAMPNS, &is_enabled, sizeof(is_enabled));
+}
+
+ssize_t Transport::read_socket(std::span<char> buffer) {
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
+  iovec vector{buffer.data(), buffer.size()};
+  msghdr message{.msg_iov = &vector,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  const ssize_t size = recvmsg(socket_.get(), &message, 0);
+  kernel_receive_time_ = TimePoint::max();
+  if (const cmsghdr* header = size > 0 ? CMSG_FIRSTHDR(&message) : nullptr) {
+    timespec wall_time{};
+    std::memcpy(&wall_time, CMSG_DATA(header), sizeof(wall_time));
+    const Duration age(get_wall_time_ns() - to_nanoseconds(wall_time));
+    if (age >= 0s && age < kMaxTimestampAge) kernel_receive_time_ = Clock::now() - age;
+  }
+  return size;
+}
+
 Result<size_t> Transport::receive() {
   thread_local std::vector<char> ciphertext(kMaxRecordBytes + kChunkBytes);
   if (cipher_) cipher_->prefetch_keys();  // They arrive during the system call.
   const size_t prefix_size = partial_record_.get_size();
-  const ssize_t size = recv(socket_.get(), ciphertext.data() + prefix_size, kChunkBytes, 0);
+  const ssize_t size = read_socket(std::span(ciphertext).subspan(prefix_size, kChunkBytes));
   if (size == 0) return make_error(ErrorCode::kUnavailable, "the peer closed the connection");
   if (size < 0 && errno != EAGAIN) return make_system_error(errno, "receive");
   // A short read has drained the socket, which saves the read that would return EAGAIN.
@@ -81,6 +106,8 @@ Result<> Transport::process_record(std::string_view record) {
   if (*is_complete) {
     cipher_.emplace(handshake_->get_send_secret(), handshake_->get_receive_secret());
     channel_binding_ = handshake_->export_channel_binding();
+    trace_ = ConnectionTrace::create(channel_binding_);
+    if (trace_) enable_receive_timestamps();
     handshake_.reset();
   }
   return {};
@@ -129,6 +156,7 @@ Result<size_t> Transport::send(size_t max_payload_size) {
   if (!can_send()) return 0;
   if (cipher_ && sealed_output_.get_size() < kMaxSmallMessageBytes)
     seal_next_chunk(std::min(seal_size_, max_payload_size));
+  if (trace_) trace_->record_send(output_);
   const std::string_view bytes = sealed_output_.get_view();
   const ssize_t result = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (result < 0 && errno != EAGAIN) {

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "base/file.h"
+#include "rpc/call_trace.h"
 #include "rpc/frame.h"
 #include "rpc/frame_queue.h"
 #include "rpc/tls/tls.h"
@@ -33,6 +35,7 @@ class Transport : private Watcher {
   // For a server, before start_handshake.
   void push_queued_alert() { sealed_output_.append(kQueuedAlert); }
   bool has_started_handshake() const { return handshake_ || cipher_; }
+  bool has_finished_handshake() const { return cipher_.has_value(); }
   bool has_received_queued_alert() const { return has_received_queued_alert_; }
   const std::string& get_channel_binding() const { return channel_binding_; }
 
@@ -40,6 +43,9 @@ class Transport : private Watcher {
   bool is_closed_by_peer() const { return is_closed_by_peer_; }
   // Returns the number of bytes that it read.
   Result<size_t> receive();
+  void enable_receive_timestamps();
+  // When the kernel queued the last bytes that were read. Without a timestamp, TimePoint::max().
+  TimePoint get_kernel_receive_time() const { return kernel_receive_time_; }
 
   // Whether peek_frame has a result.
   bool has_frame() const;
@@ -58,9 +64,11 @@ class Transport : private Watcher {
 
   size_t get_memory_size() const;
   int get_socket() const { return socket_.get(); }
+  ConnectionTrace* get_trace() const { return trace_.get(); }  // Null unless calls are traced.
 
  private:
   void handle_events(uint32_t events) override;
+  ssize_t read_socket(std::span<char> buffer);
   Result<> process_record(std::string_view record);
   void seal_next_chunk(size_t max_payload_size);
 
@@ -72,6 +80,8 @@ class Transport : private Watcher {
   bool has_received_queued_alert_ = false;
   std::function<void()> on_ready_;
 
+  TimePoint kernel_receive_time_ = TimePoint::max();
+  std::unique_ptr<ConnectionTrace> trace_;
   Buffer partial_record_;
   Buffer input_;
   FrameQueue output_;

@@ -9,6 +9,7 @@
 #include <boost/intrusive/set.hpp>
 #include <deque>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <unordered_map>
 
@@ -134,11 +135,21 @@ struct EventLoop::State {
 
   void run_deferred() {
     batch.swap(deferred);
-    for (size_t count = (expensive.size() + 7) / 8; count > 0; --count) {
-      batch.push_back(std::move(expensive.front()));
-      expensive.pop_front();
-    }
     run_batch();
+  }
+
+  // They get as much time as the rest of the iteration took, so neither starves the other.
+  void run_expensive() {
+    if (expensive.empty()) return;
+    TimePoint now = Clock::now();
+    const TimePoint end_time = now + (now - expensive_wait_start_time.value_or(now));
+    do {
+      Callback callback = std::move(expensive.front());
+      expensive.pop_front();
+      callback();
+      now = Clock::now();
+    } while (!expensive.empty() && now < end_time);
+    expensive_wait_start_time = expensive.empty() ? std::nullopt : std::optional(now);
   }
 
   FileDescriptor epoll{epoll_create1(EPOLL_CLOEXEC)};
@@ -159,6 +170,7 @@ struct EventLoop::State {
 
   std::vector<Callback> deferred;
   std::deque<Callback> expensive;
+  std::optional<TimePoint> expensive_wait_start_time;
   std::vector<Callback> batch;
 
   // Shared with other threads.
@@ -197,6 +209,7 @@ void EventLoop::run() {
     state_->run_posted();
     state_->run_timers();
     state_->run_deferred();
+    state_->run_expensive();
   }
   state_->is_stopping = false;
 }

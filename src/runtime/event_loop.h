@@ -36,7 +36,7 @@ class EventLoop {
   // A cheaper post for the loop's own thread. `callback` runs after the events that are ready now,
   // so it can batch their output. If it defers another callback, the loop polls in between.
   void defer(Callback callback);
-  // Like defer, but an iteration runs only an eighth of such callbacks, so I/O goes on in a burst.
+  // Like defer, but such callbacks get about half of a busy loop, so I/O goes on in a burst.
   void defer_expensive(Callback callback);
 
   // After any event, polls for `duration` before sleeping, which trades CPU for wake-up latency.

@@ -1,27 +1,61 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
+#include <cmath>
 
 #include "sched/parameters.h"
 
 namespace cellfs::sched {
 
-// How many unanswered calls one user may have on one loop. More than a slow disk serves within
-// kQueueTimeout would only be refused. Not thread-safe.
+// Limits the unanswered calls of one user on one loop. More than a slow disk or standby serves
+// within kQueueTimeout would only be refused or late. Each such call lowers the limit, and time
+// raises it. A call counts for one or two kCallCountingInterval, so those that are stuck on one
+// disk do not block the user's other calls. Not thread-safe.
 class CallLimit {
  public:
-  int get_call_count() const { return scaled_count_ / kCompletionsPerRefusal; }
+  int get_max_call_count(TimePoint now) const { return static_cast<int>(compute_limit(now)); }
+  // Negative if the user is over the limit.
+  int count_free_calls(TimePoint now) const {
+    int count = get_max_call_count(now);
+    for (const Interval& interval : intervals_)
+      count -= interval.number >= get_interval_number(now) - 1 ? interval.call_count : 0;
+    return count;
+  }
 
-  void record_completion() { scaled_count_ = std::min(scaled_count_ + 1, kMaxScaledCount); }
-  void record_refusal() {
-    scaled_count_ = std::max(scaled_count_ - kCompletionsPerRefusal,
-                             kMinUserCallCount * kCompletionsPerRefusal);
+  // Adds or removes calls that have begun at `start_time`.
+  void add_active_calls(int change, TimePoint start_time) {
+    const int64_t number = get_interval_number(start_time);
+    Interval& interval = intervals_[number % 2];
+    if (number > interval.number) interval = {number, 0};
+    if (number == interval.number) interval.call_count += change;
+  }
+
+  void record_timeout(TimePoint now) {
+    limit_ = std::max(compute_limit(now) - 1, 1.0);
+    reduction_time_ = now;
   }
 
  private:
-  static constexpr int kMaxScaledCount = kMaxUserCallCount * kCompletionsPerRefusal;
+  struct Interval {
+    int64_t number = 0;
+    int call_count = 0;
+  };
 
-  int scaled_count_ = kMaxScaledCount;
+  static int64_t get_interval_number(TimePoint time) {
+    return time.time_since_epoch() / kCallCountingInterval;
+  }
+
+  double compute_limit(TimePoint now) const {
+    const double exponent = to_seconds(std::max(now, reduction_time_) - reduction_time_) /
+                            to_seconds(kCallLimitDoublingTime);
+    if (exponent >= std::log2(kMaxUserCallCount)) return kMaxUserCallCount;
+    return std::min<double>(limit_ * std::exp2(exponent), kMaxUserCallCount);
+  }
+
+  double limit_ = kMaxUserCallCount;  // At reduction_time_.
+  TimePoint reduction_time_;
+  std::array<Interval, 2> intervals_;
 };
 
 }  // namespace cellfs::sched

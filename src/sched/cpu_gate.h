@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "sched/fair_queue.h"
 #include "sched/parameters.h"
 
@@ -7,35 +9,57 @@ namespace cellfs::sched {
 
 // Divides one loop's future CPU time among the connections that lack credit for their calls. Only
 // the demand that has passed it reaches the credit pool, so a busy loop holds back no other loop's
-// connections. Not thread-safe.
+// connections. A light user waits only for other light users. The rest get a share of the loop that
+// shrinks while light calls are late. Not thread-safe.
 class CpuGate {
  public:
+  struct Admission {
+    FairQueue::Entry& entry;
+    FairQueue::Flow& flow;
+    bool is_light;
+  };
+
   // Costs are in nanoseconds.
   FairQueue& get_queue() { return queue_; }
   FairQueue::Flow& get_maintenance_flow() { return maintenance_flow_; }
 
   // The backlog is the CPU time of the granted calls that wait for the loop.
-  void add_backlog(Duration change) { backlog_ += change; }
+  void add_backlog(Duration change, bool is_light);
+  // `wait` is from the arrival of a light user's input until its turn.
+  void record_light_wait(Duration wait, TimePoint now);
 
-  // Passes entries to `admit`, which returns the CPU time of the calls that it has admitted. Call
-  // it after every change, and each kProbeInterval while the queue has entries.
-  template <typename Admit>
-  void admit_entries(TimePoint now, Admit admit) {
-    while (queue_.has_next() && backlog_ < kLoopBurst && free_time_ < now + kLoopBurst) {
-      FairQueue::Flow& flow = *queue_.peek_next().get_flow();
-      const Duration cpu_time = admit(queue_.pop_next());
-      queue_.charge(flow, cpu_time / 1ns);
-      free_time_ = std::max(free_time_, now) + cpu_time;
-    }
-  }
+  // Removes the next entry that may pass. Call it after every change, and each kProbeInterval while
+  // the queue has entries. `charge_admission` must follow.
+  std::optional<Admission> pop_admission(TimePoint now);
+  // A user who waits on `loop_count` loops has that fraction of a share on each.
+  void charge_admission(const Admission& admission, Duration cpu_time, int loop_count,
+                        TimePoint now);
 
  private:
+  struct Budget {
+    bool is_open(TimePoint now) const {
+      return backlog < kLoopBurst && free_time < now + kLoopBurst;
+    }
+
+    Duration backlog{0};
+    // When an idle loop would have finished all admitted calls. The backlog shows them one round
+    // trip late, and without this pacing every waiting connection would be admitted meanwhile.
+    TimePoint free_time;
+  };
+
+  void update_heavy_share(TimePoint now);
+
   FairQueue::Flow maintenance_flow_{kMaintenanceLoopShare};
   FairQueue queue_{kLoopBurst / 1ns};
-  Duration backlog_{0};
-  // When an idle loop would have finished all admitted calls. The backlog shows them one round trip
-  // late, and without this pacing every waiting connection would be admitted meanwhile.
-  TimePoint free_time_;
+  Budget light_;
+  Budget total_;
+  double heavy_share_ = 1;
+
+  // Since the last update of heavy_share_.
+  TimePoint sample_start_time_;
+  Duration heavy_cpu_time_{0};
+  int light_count_ = 0;
+  int late_count_ = 0;
 };
 
 }  // namespace cellfs::sched

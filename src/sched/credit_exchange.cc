@@ -6,25 +6,37 @@ namespace cellfs::sched {
 
 void CreditExchange::leave_gate() {
   set_awaiting_turn(false);
+  if (!is_queued()) return;
+  const FairQueue::Flow* flow = get_flow();
   gate_.get_queue().remove(*this);
+  record_gate_exit(flow);
+}
+
+void CreditExchange::record_gate_exit(const FairQueue::Flow* flow) {
+  if (flow == user_flow_ && flow->get_entry_count() == 0) --get_gate_count();
 }
 
 void CreditExchange::set_awaiting_turn(bool is_awaiting) {
   const Duration backlog = is_awaiting ? ledger_.get_cpu_backlog() : 0s;
-  gate_.add_backlog(backlog - std::exchange(cpu_backlog_, backlog));
+  gate_.add_backlog(backlog - std::exchange(cpu_backlog_, backlog), is_admission_light_);
 }
 
 // A demand and its grant cost as much CPU time as a small call. If light users lost their allowance
 // after a short stall, that cost would keep a busy loop saturated.
-void CreditExchange::set_input_wait(Duration wait, bool is_user_light) {
-  input_wait_ = wait;
-  lacks_cpu_ = wait > (is_user_light ? kCreditTimeout : kCongestionDelay);
+void CreditExchange::record_turn(TimePoint arrival_time, TimePoint poll_time, bool is_user_light,
+                                 TimePoint now) {
+  input_wait_ = now - poll_time;
+  lacks_cpu_ = input_wait_ > (is_user_light ? kCreditTimeout : kCongestionDelay);
+  if (is_user_light && user_flow_ != nullptr && user_flow_->get_entry_count() == 0)
+    gate_.record_light_wait(now - arrival_time, now);
 }
 
 std::optional<Credits> CreditExchange::exchange_credits(TimePoint now) {
+  ledger_.admit_speculative_calls(get_speculative_credit());
   request_admission(get_speculative_credit());
   admit_connections(gate_, now, this);
   if (const auto report = ledger_.take_report()) connection_.submit_report(*report);
+  ledger_.record_probe_departure(now);
   // The report, or another thread at any time, may withdraw the allowance. Demand that stays out of
   // the gate because an allowance covers it must therefore get that same allowance.
   const Credits allowance = get_speculative_credit();
@@ -34,13 +46,21 @@ std::optional<Credits> CreditExchange::exchange_credits(TimePoint now) {
 }
 
 void CreditExchange::admit_connections(CpuGate& gate, TimePoint now, const CreditExchange* caller) {
-  gate.admit_entries(now, [caller](FairQueue::Entry& entry) {
-    auto& exchange = static_cast<CreditExchange&>(entry);
+  while (const auto admission = gate.pop_admission(now)) {
+    auto& exchange = static_cast<CreditExchange&>(admission->entry);
     if (&exchange != caller) exchange.connection_.schedule_flush();
-    const Duration cpu_time = exchange.ledger_.admit_calls();
-    exchange.request_admission(exchange.get_speculative_credit());
-    return cpu_time;
-  });
+    exchange.pass_gate(*admission, now);
+  }
+}
+
+void CreditExchange::pass_gate(const CpuGate::Admission& admission, TimePoint now) {
+  const int gate_count = &admission.flow == user_flow_ ? get_gate_count().load() : 1;
+  record_gate_exit(&admission.flow);
+  gate_.add_backlog(-cpu_backlog_, is_admission_light_);
+  is_admission_light_ = admission.is_light;
+  gate_.add_backlog(cpu_backlog_, is_admission_light_);
+  gate_.charge_admission(admission, ledger_.admit_calls(), gate_count, now);
+  request_admission(get_speculative_credit());
 }
 
 bool CreditExchange::must_disconnect() const {
@@ -51,12 +71,14 @@ bool CreditExchange::must_disconnect() const {
 
 Credits CreditExchange::get_speculative_credit() const {
   const bool is_gated = user_flow_->is_suspended() || user_flow_->get_entry_count() > 0;
-  return is_gated || lacks_cpu_ ? Credits() : get_allowance();
+  if (is_gated || lacks_cpu_) return {};
+  return get_minimum(get_allowance(), {ledger_.get_call_window(), INT64_MAX});
 }
 
 void CreditExchange::request_admission(const Credits& allowance) {
   if (is_queued() || !ledger_.needs_admission(allowance)) return;
   const bool has_minimum_share = ledger_.is_maintenance() && !user_flow_->is_suspended();
+  if (!has_minimum_share && user_flow_->get_entry_count() == 0) ++get_gate_count();
   gate_.get_queue().push(has_minimum_share ? gate_.get_maintenance_flow() : *user_flow_, *this);
 }
 

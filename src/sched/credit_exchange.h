@@ -25,7 +25,7 @@ class CreditExchange : public CreditPool::Member, private FairQueue::Entry {
     ~Connection() = default;
   };
 
-  // Both must outlive it, and `leave_gate` must precede its destruction.
+  // Both must outlive it. `leave_gate` must precede its removal from the pool and its destruction.
   CreditExchange(Connection& connection, CpuGate& gate) : connection_(connection), gate_(gate) {}
 
   // `user_flow` is shared by the user's connections on this loop. Must precede the first frame.
@@ -34,9 +34,12 @@ class CreditExchange : public CreditPool::Member, private FairQueue::Entry {
 
   // Granted calls count as the gate's backlog while their connection waits for a turn.
   void set_awaiting_turn(bool is_awaiting);
-  // How long the input of the last turn had waited for the loop.
-  void set_input_wait(Duration wait, bool is_user_light);
-  Duration get_input_wait() const { return input_wait_; }
+  // Whether those calls have passed the gate as a heavy user's.
+  bool has_heavy_backlog() const { return cpu_backlog_ > 0s && !is_admission_light_; }
+  // The input of the turn that begins has reached the kernel at `arrival_time`, and the loop has
+  // seen it at `poll_time`.
+  void record_turn(TimePoint arrival_time, TimePoint poll_time, bool is_user_light, TimePoint now);
+  Duration get_input_wait() const { return input_wait_; }  // Since that `poll_time`.
 
   // Call it before each send. Returns the limit that the client must be told, if any.
   std::optional<Credits> exchange_credits(TimePoint now);
@@ -54,12 +57,16 @@ class CreditExchange : public CreditPool::Member, private FairQueue::Entry {
  private:
   Credits get_speculative_credit() const;
   void request_admission(const Credits& allowance);
+  void pass_gate(const CpuGate::Admission& admission, TimePoint now);
+  // Call it after the connection has left the queue of `flow`.
+  void record_gate_exit(const FairQueue::Flow* flow);
 
   Connection& connection_;
   CpuGate& gate_;
   FairQueue::Flow* user_flow_ = nullptr;
   Duration cpu_backlog_{0};  // As added to that of the gate.
   Duration input_wait_{0};
+  bool is_admission_light_ = true;  // The last one.
   bool lacks_cpu_ = false;
   CreditLedger ledger_;
 };

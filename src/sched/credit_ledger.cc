@@ -1,5 +1,6 @@
 #include "sched/credit_ledger.h"
 
+#include <ranges>
 #include <utility>
 
 namespace cellfs::sched {
@@ -56,10 +57,18 @@ void CreditLedger::record_demand(const Credits& demand) {
   needs_report_ = true;
 }
 
+void CreditLedger::record_probe_departure(TimePoint now) {
+  for (auto& [probe, departure_time] : std::views::reverse(probes_)) {
+    if (departure_time) return;
+    departure_time = std::max(now, probe.send_time);
+  }
+}
+
 bool CreditLedger::record_probe_return(TimePoint arrival_time, Duration base_round_trip) {
   if (probes_.empty()) return false;
-  const Probe& probe = probes_.front();
-  const Duration delay = std::max<Duration>(arrival_time - probe.send_time - base_round_trip, 0s);
+  const auto& [probe, departure_time] = probes_.front();
+  const Duration round_trip = arrival_time - departure_time.value_or(probe.send_time);
+  const Duration delay = std::max<Duration>(round_trip - base_round_trip, 0s);
   report_.confirmations.push_back({probe, {probe.send_time, base_round_trip, delay}});
   probes_.erase(probes_.begin());
   is_silent_ = false;
@@ -72,13 +81,21 @@ Duration CreditLedger::get_mean_cpu_time() const {
 
 // Only the calls that have arrived show whether the user can take more.
 int64_t CreditLedger::count_unadmitted_calls() const {
-  return std::min(report_.demand.call_count, report_.used.call_count + kMaxGrantCallCount) -
+  return std::min(report_.demand.call_count, report_.used.call_count + call_window_) -
          admitted_call_count_;
 }
 
 bool CreditLedger::needs_admission(const Credits& allowance) const {
   return count_unadmitted_calls() > 0 &&
          report_.demand.exceeds(get_maximum(granted_, report_.used + allowance));
+}
+
+void CreditLedger::admit_speculative_calls(const Credits& allowance) {
+  if (!needs_admission(allowance) ||
+      report_.demand.call_count > report_.used.call_count + allowance.call_count)
+    return;
+  admitted_call_count_ = report_.demand.call_count;
+  needs_report_ = true;
 }
 
 Duration CreditLedger::admit_calls() {
@@ -118,11 +135,11 @@ bool CreditLedger::apply_grant(const Grant& grant) {
   granted_ = get_maximum(granted_, grant.input);
   granted_output_bytes_ = std::max(granted_output_bytes_, grant.output_bytes);
   if (grant.probe && !probes_.empty() &&
-      grant.probe->send_time > probes_.front().send_time + kProbeTimeout) {
+      grant.probe->send_time > probes_.front().probe.send_time + kProbeTimeout) {
     is_silent_ = needs_report_ = true;
   }
   if (!grant.probe || probes_.size() >= kMaxProbeCount) return false;
-  probes_.push_back(*grant.probe);
+  probes_.push_back({.probe = *grant.probe});
   return true;
 }
 

@@ -21,12 +21,23 @@ class CreditLedger {
   void record_send() { report_.cost += kTransferCostBytes; }
   void record_cpu_time(Duration time);
   void set_maintenance(bool is_maintenance) { report_.is_maintenance = is_maintenance; }
+  // The probes that `apply_grant` has asked for leave at `now`. Their wait for the loop until then
+  // is no delay of the link.
+  void record_probe_departure(TimePoint now);
   // The oldest probe has returned at `arrival_time`. False if there is none.
   bool record_probe_return(TimePoint arrival_time, Duration base_round_trip);
 
+  // Admission stays at most `call_count` ahead of the calls that have arrived.
+  void set_call_window(int64_t call_count) {
+    call_window_ = std::clamp<int64_t>(call_count, 1, kMaxGrantCallCount);
+  }
+  int64_t get_call_window() const { return call_window_; }
   // Whether the client waits for more than `allowance`, and that demand has yet to pass the
   // CpuGate.
   bool needs_admission(const Credits& allowance) const;
+  // If `allowance` covers the number of the waiting calls, they lack no CPU time, and may ask the
+  // pool for their bytes without the CpuGate.
+  void admit_speculative_calls(const Credits& allowance);
   // Lets the next calls ask the pool for credit. Returns their expected CPU time.
   Duration admit_calls();
   // The expected CPU time of the granted calls that have not begun.
@@ -51,6 +62,11 @@ class CreditLedger {
   bool is_overdrawn() const { return report_.used.exceeds(highest_limit_); }
 
  private:
+  struct SentProbe {
+    Probe probe;
+    std::optional<TimePoint> departure_time;
+  };
+
   Duration get_mean_cpu_time() const;
   int64_t count_unadmitted_calls() const;
 
@@ -62,11 +78,12 @@ class CreditLedger {
   Duration countable_cpu_time_{0};  // Until the next call or reply.
   int64_t recent_call_count_ = 0;
   int64_t admitted_call_count_ = 0;
+  int64_t call_window_ = kMaxGrantCallCount;
   Credits granted_;
   int64_t granted_output_bytes_ = 0;
   Credits limit_;
   Credits highest_limit_;
-  std::vector<Probe> probes_;
+  std::vector<SentProbe> probes_;
 };
 
 }  // namespace cellfs::sched

@@ -184,6 +184,7 @@ std::optional<Grant> CreditPool::apply_report(Member& member, const CreditReport
 
 bool CreditPool::can_bypass_queue(const Member& member, TimePoint now) const {
   if (!member.is_linked() || !get_lane(member).is_queued()) return false;
+  if (member.user_ == &maintenance_) return false;  // It is light after every pause.
   const bool can_begin_calls = !is_congested_ && !must_await_replies(member);
   // Heavy users are light when they start. Large transfers therefore leave room for small ones.
   const int64_t size =
@@ -212,7 +213,8 @@ Grant CreditPool::issue_grant(Member& member, LinkWindow& window, TimePoint now)
   Route& route = *member.route_;
   Grant& granted = member.granted_;
   const int64_t max_size =
-      std::min({window.get_size() / kGrantsPerWindow, route.window.get_size() / 2, kMaxGrantBytes});
+      std::min({std::clamp(window.get_size() / kGrantsPerWindow, kMinGrantBytes, kMaxGrantBytes),
+                window.get_size() / 2, route.window.get_size() * 3 / 4});
   int64_t size = 0;
   const auto grant_bytes = [&](int64_t& limit, int64_t demand) {
     const int64_t byte_count = std::clamp<int64_t>(demand - limit, 0, max_size - size);

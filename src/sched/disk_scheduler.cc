@@ -38,6 +38,7 @@ void DiskScheduler::finish_request(const Request& request, int64_t byte_count, T
   Account& account = *request.account_;
   add_in_flight(queue, request, -1);
   queue.requests.charge(account.flow, std::max(cost, kMinCostBytes));
+  if (request.demand_.byte_count > 0) queue.progress_time = now;
   if (request.demand_.byte_count > 0) {
     const double ratio = std::min(static_cast<double>(cost) / request.demand_.byte_count, 1.0);
     account.cost_ratio += (ratio - account.cost_ratio) / 8;
@@ -157,6 +158,9 @@ void DiskScheduler::start_request(Queue& queue, Request& request, TimePoint now)
   request.estimated_cost_ =
       request.is_light_ ? demand.byte_count : demand.byte_count * request.account_->cost_ratio;
   request.start_time_ = now;
+  // Flows with savings take turns. Otherwise the first would start all of its waiting requests.
+  queue.requests.charge(request.account_->flow, 0);
+  if (queue.is_idle()) queue.progress_time = now;
   add_in_flight(queue, request, 1);
   if (request.is_paced_) add_paced_cost(queue, request.estimated_cost_, now);
   record_user(request, now);

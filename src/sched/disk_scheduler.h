@@ -42,6 +42,15 @@ class DiskScheduler {
   // For a transfer that had no request. It delays the account's next one.
   void charge_transfer(const DiskDemand& transfer, TimePoint now);
 
+  // Whether a request for `direction` that cannot start now would wait in vain.
+  bool is_stuck(DiskDirection direction, TimePoint now) {
+    return get_queue(direction).is_stuck(now);
+  }
+  // Removes a request that has not started.
+  void cancel_request(Request& request) {
+    get_queue(request.demand_.direction).requests.remove(request);
+  }
+
   // Both return null if there is no such request.
   Request* start_next(TimePoint now);
   Request* pop_expired(TimePoint now);
@@ -70,6 +79,11 @@ class DiskScheduler {
     Queue(int max_request_count, int64_t min_window_bytes)
         : max_request_count(max_request_count), min_window_bytes(min_window_bytes) {}
 
+    bool is_idle() const { return light.request_count + heavy.request_count == 0; }
+    bool is_stuck(TimePoint now) const {
+      return !is_idle() && now > progress_time + kStuckDiskTimeout;
+    }
+
     int max_request_count;
     int64_t min_window_bytes;
     // Never removed: they are small, and there is at most one for each user of the cell.
@@ -80,6 +94,7 @@ class DiskScheduler {
     DiskRate rate;
     TimePoint next_paced_time;
     TimePoint update_time;
+    TimePoint progress_time;  // When a transfer last finished, or the queue was last idle.
   };
 
   struct LightUser {

@@ -57,10 +57,10 @@ void FairQueue::insert_flow(Flow& flow) {
   flows_.insert(flow);
 }
 
-void FairQueue::charge(Flow& flow, int64_t cost) {
+void FairQueue::charge(Flow& flow, int64_t cost, int factor) {
   const int64_t max_debt = kMaxDebtInBursts * burst_;
-  flow.finish_time_ =
-      std::min(std::max(flow.finish_time_, virtual_time_) + cost, virtual_time_ + max_debt);
+  flow.finish_time_ = std::min(std::max(flow.finish_time_, virtual_time_) + cost * factor,
+                               virtual_time_ + max_debt);
   if (flow.minimum_share_ > 0) {
     const auto covering_cost = static_cast<int64_t>(cost / flow.minimum_share_);
     flow.due_cost_ =
@@ -78,9 +78,13 @@ void FairQueue::charge(Flow& flow, int64_t cost) {
   insert_flow(flow);
 }
 
+void FairQueue::mark_heavy(Flow& flow) {
+  flow.finish_time_ = std::max(flow.finish_time_, virtual_time_ + burst_ / 2);
+}
+
 FairQueue::Flow& FairQueue::get_next_flow() {
   for (Flow* flow : reserved_flows_) {
-    if (flow->due_cost_ <= total_cost_) return *flow;
+    if (is_under_minimum_share(*flow)) return *flow;
   }
   return *flows_.begin();
 }

@@ -63,7 +63,10 @@ class FairQueue {
   static void move_to_front(Entry& entry);
   // Does nothing if `entry` is not queued.
   void remove(Entry& entry);
-  void charge(Flow& flow, int64_t cost);
+  // `cost` uses up `factor` times as much of the flow's share.
+  void charge(Flow& flow, int64_t cost, int factor = 1);
+  // Makes `flow` follow the light ones, whatever it has saved.
+  void mark_heavy(Flow& flow);
   // Unused capacity repays every flow's debt.
   void record_idle_capacity(int64_t cost) { virtual_time_ += cost; }
   // The entries of a suspended flow leave only by expiry.
@@ -74,6 +77,9 @@ class FairQueue {
   size_t get_waiting_flow_count() const { return flows_.size(); }
   // Whether `flow` has at least half of its burst left.
   bool is_light(const Flow& flow) const { return flow.finish_time_ < virtual_time_ + burst_ / 2; }
+  bool is_under_minimum_share(const Flow& flow) const {
+    return flow.minimum_share_ > 0 && flow.due_cost_ <= total_cost_;
+  }
 
   bool has_next() const { return !flows_.empty(); }
   // These three need has_next.

@@ -9,6 +9,8 @@ namespace {
 constexpr auto kMinSlowLinkDelay = kMinWindowBytes / kMinDrainBytesPerSecond * 1s;
 constexpr Duration kMaxSlowLinkDelay = 1s;  // A longer one comes from a paused client.
 constexpr Duration kMaxPastDelay = 60ms;    // So that one stall is soon forgotten.
+constexpr Duration kLowJitter = 1ms;
+constexpr int kDrainRoundCount = 4;
 constexpr int kFastLinkRoundCount = 8;
 constexpr Duration kSlowLinkDrainDelay = 200ms;
 
@@ -41,16 +43,18 @@ bool LinkWindow::needs_probe(TimePoint now) const {
   return kGrantsPerWindow * unprobed_size >= get_size();
 }
 
-// The bytes of a full window can reach the link a round late, so it takes two nearly empty rounds.
+// The bytes of a full window can reach the link a round late, and most samples of a round were sent
+// in the round before it. With fewer nearly empty rounds, the window's own queue counts as jitter.
 void LinkWindow::update_jitter(Duration base_round_trip) {
   const bool is_nearly_empty = 2 * round_peak_size_ <= min_size_;
-  if (std::exchange(was_nearly_empty_, is_nearly_empty) && is_nearly_empty) {
+  empty_round_count_ = is_nearly_empty ? std::min(empty_round_count_ + 1, kDrainRoundCount) : 0;
+  if (empty_round_count_ == kDrainRoundCount) {
     // The first bound keeps one long stall from allowing a long queue.
-    jitter_ += (std::min(delay_, 4 * (jitter_ + kTargetLinkDelay)) - jitter_) / 8;
+    jitter_ += (std::min(delay_, 4 * (jitter_ + kLowJitter)) - jitter_) / 8;
     // The queue of speculative calls looks like jitter.
     jitter_ = std::min(jitter_, kCongestionDelay);
     delayed_round_count_ = 0;
-  } else if (delay_ > std::max(kTargetLinkDelay, base_round_trip / 2)) {
+  } else if (delay_ > std::max(kLowJitter, base_round_trip / 2)) {
     ++delayed_round_count_;
   }
 }
@@ -76,15 +80,17 @@ void LinkWindow::record_confirmation(int64_t position, const DelaySample& sample
 void LinkWindow::count_fast_rounds() {
   if (size_ == min_size_ && delay_ > kMinSlowLinkDelay && delay_ < kMaxSlowLinkDelay) {
     fast_round_count_ = 0;
-  } else if (2 * round_peak_size_ >= kMinWindowBytes) {
+  } else if (2 * round_peak_size_ >= min_size_) {
     fast_round_count_ = std::min(fast_round_count_ + 1, kFastLinkRoundCount);
   }
 }
 
 void LinkWindow::resize(Duration base_round_trip) {
   const Duration jitter = (jitter_source_ != nullptr ? jitter_source_ : this)->jitter_;
-  const Duration allowed_delay = is_tolerant_ ? kLightWindowFactor * (kTargetLinkDelay + jitter)
-                                              : kTargetLinkDelay + jitter * 3 / 2;
+  // Low jitter is mostly the queue of the light users' own bursts, so it gets little margin.
+  const Duration allowed_delay =
+      is_tolerant_ ? kTolerantDelayFactor * (kLowJitter + jitter)
+                   : kTargetLinkDelay + std::max(jitter / 2, 3 * jitter - 2 * kLowJitter);
   // Over a long path, grants leave in bursts, which delay each other.
   const Duration target_delay = std::max(allowed_delay, base_round_trip / 2);
   // The factor that would bring the delay to its target. A change shows one round late, so each

@@ -21,9 +21,7 @@ class LinkWindow {
   LinkWindow() = default;
   // The light users' window on the link of `main_window`. It is larger, and never drains.
   explicit LinkWindow(const LinkWindow* main_window)
-      : jitter_source_(main_window),
-        min_size_(kLightWindowFactor * kMinWindowBytes),
-        is_tolerant_(true) {}
+      : jitter_source_(main_window), min_size_(kMinLightWindowBytes), is_tolerant_(true) {}
 
   // A tolerant window has the light users' target delay.
   void set_tolerant(bool is_tolerant) { is_tolerant_ = is_tolerant; }
@@ -67,8 +65,8 @@ class LinkWindow {
   int fast_round_count_ = 0;  // Rounds under load since the link was last slower than the drain.
 
   Duration jitter_{0};
-  bool was_nearly_empty_ = false;  // In the last round.
-  int delayed_round_count_ = 0;    // Since the jitter was measured.
+  int empty_round_count_ = 0;    // Consecutive rounds in which the window was nearly empty.
+  int delayed_round_count_ = 0;  // Since the jitter was measured.
 
   // Positions count the issued bytes.
   int64_t position_ = 0;

@@ -31,22 +31,32 @@ inline constexpr double kMaintenanceLinkShare = 0.3;  // A night needs 25 MB/s o
 inline constexpr Duration kTurnDuration = 100us;
 inline constexpr Duration kSliceDuration = 600us;
 
+// The share of a loop for which heavy users get credit. It falls after each sample in which the p99
+// of light calls' waits for the loop exceeds the target, and otherwise grows.
+inline constexpr Duration kTargetLoopDelay = 3ms;
+inline constexpr Duration kLoopSampleInterval = 20ms;
+inline constexpr double kHeavyShareBackoff = 0.9;
+inline constexpr double kHeavyShareGrowthPerSecond = 2;
+inline constexpr double kMinHeavyLoopShare = 0.25;
+
 // Windows: the bytes in flight, over the whole link and over each route.
-// A target delay is beyond the jitter, which real networks have even when idle.
-inline constexpr Duration kTargetLinkDelay = 1ms;
+// The target grows with the jitter, which real networks have even when idle. A mutation crosses the
+// link's queue up to six times.
+inline constexpr Duration kTargetLinkDelay = 400us;
 inline constexpr int kJitterIntervalInRounds = 24;
-inline constexpr int64_t kMinWindowBytes = 128 * kKiB;
+inline constexpr int64_t kMinWindowBytes = 48 * kKiB;
 inline constexpr int64_t kMaxWindowBytes = 64 * kMiB;
 inline constexpr double kWindowGrowth = 0.75;  // In each round trip without a queue.
 // Light users have a window of their own, so that they never wait for a heavy user's confirmation.
-// Its minimum and its target are this many times the others.
-inline constexpr int kLightWindowFactor = 3;
+inline constexpr int64_t kMinLightWindowBytes = 384 * kKiB;
+inline constexpr int kTolerantDelayFactor = 3;  // Of its target.
 // Unconfirmed bytes leave a window at this rate, so that a frozen client cannot exhaust it.
 inline constexpr double kMinDrainBytesPerSecond = 3e6;
 inline constexpr Duration kProbeInterval = 2ms;  // The longest, while there is traffic.
 
 // Grants.
 inline constexpr int kGrantsPerWindow = 4;
+inline constexpr int64_t kMinGrantBytes = 32 * kKiB;  // Unless that is over half of the window.
 inline constexpr int64_t kMaxGrantBytes = 256 * kKiB;
 inline constexpr int64_t kMaxGrantCallCount = 64;  // Fewer if they would exceed kSliceDuration.
 // While more users than this wait for more bytes of replies, only light calls may begin.
@@ -72,12 +82,10 @@ inline constexpr Duration kLoadTimeConstant = 200ms;
 inline constexpr double kYieldingLoad = 8;
 inline constexpr int kReplicatedCostFactor = 8;
 
-// A user with more unanswered calls on one loop gets no credit. Parked calls do not count.
+// A user with more unanswered calls on one loop gets no credit. See CallLimit.
 inline constexpr int kMaxUserCallCount = 128;
-inline constexpr int kMinUserCallCount = 8;
-inline constexpr int kCompletionsPerRefusal = 64;  // The ratio at which a CallLimit settles.
-inline constexpr Duration kStuckResourceTimeout =
-    200ms;  // Unless none has completed for this long.
+inline constexpr Duration kCallLimitDoublingTime = 700ms;  // About 6% of the calls are refused.
+inline constexpr Duration kCallCountingInterval = 100ms;
 
 // Tokens whose calls are refused get one new connection in each interval, between them.
 inline constexpr Duration kThrottleDuration = 10s;
@@ -94,6 +102,8 @@ inline constexpr double kBackgroundDiskShare = 0.3;      // For each class of ba
 // A light user stays under this rate or under the fair share, and has few requests in flight.
 inline constexpr double kLightDiskBytesPerSecond = 8e6;
 inline constexpr int kMaxLightUserRequestCount = 8;
+// If none of its requests finishes for this long, a disk refuses at once those that would wait.
+inline constexpr Duration kStuckDiskTimeout = 200ms;
 inline constexpr Duration kDiskPacingDuration = 10s;  // After a light user's request.
 
 // Requests in flight. Light users and the rest each have these limits.

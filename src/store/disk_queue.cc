@@ -36,16 +36,30 @@ struct DiskQueue::State {
     State* granting_queue = nullptr;
   };
 
-  void submit_request(const DiskDemand& demand, TimePoint expiry_time, PermitCallback on_permit) {
+  void submit_request(const DiskDemand& demand, TimePoint expiry_time, bool waits_for_stuck_disk,
+                      PermitCallback on_permit) {
     auto* request = new Request(demand, std::move(on_permit));
     std::unique_lock lock(mutex);
     const TimePoint now = Clock::now();
-    if (!scheduler.submit_request(*request, expiry_time, now)) {
+    if (scheduler.submit_request(*request, expiry_time, now)) {
+      lock.unlock();
+      grant_permit(request);
+    } else if (waits_for_stuck_disk || !scheduler.is_stuck(demand.direction, now)) {
       ++waiting_count;
-      return wake_dispatcher(std::move(lock), now);
+      request->has_waited = true;
+      wake_dispatcher(std::move(lock), now);
+    } else {
+      scheduler.cancel_request(*request);
+      lock.unlock();
+      refuse_request(request, "the disk does not respond", kStuckDetail);
     }
-    lock.unlock();
-    grant_permit(request);
+  }
+
+  void refuse_request(Request* request, std::string_view reason, std::string_view detail = "") {
+    ++refusal_count;
+    auto refusal = make_busy_error(sched::kBusyRetryDelay, fmt::format("server busy: {}", reason));
+    refusal.error().detail = detail;
+    std::unique_ptr<Request>(request)->on_permit(std::move(refusal));
   }
 
   void grant_permit(Request* request) {
@@ -72,24 +86,21 @@ struct DiskQueue::State {
     std::unique_lock lock(mutex);
     while (!is_stopping) {
       const TimePoint now = Clock::now();
-      // Refusals are cheap, so all that are due precede each grant. Neither starves the other.
-      std::vector<std::unique_ptr<Request>> expired;
+      // Each pass takes all refusals and all grants that are due, so neither starves the other.
+      std::vector<Request*> expired;
       while (auto* request = scheduler.pop_expired(now))
-        expired.emplace_back(static_cast<Request*>(request));
-      auto* started = static_cast<Request*>(scheduler.start_next(now));
-      if (started == nullptr && expired.empty()) {
+        expired.push_back(static_cast<Request*>(request));
+      std::vector<Request*> started;
+      while (auto* request = scheduler.start_next(now))
+        started.push_back(static_cast<Request*>(request));
+      if (started.empty() && expired.empty()) {
         wait_for_work(lock, now);
         continue;
       }
-      waiting_count -= expired.size() + (started != nullptr ? 1 : 0);
-      refusal_count += expired.size();
+      waiting_count -= expired.size() + started.size();
       lock.unlock();
-      for (std::unique_ptr<Request>& request : expired) {
-        std::exchange(request, nullptr)
-            ->on_permit(make_busy_error(sched::kBusyRetryDelay,
-                                        "server busy: the wait for the disk timed out"));
-      }
-      if (started != nullptr) grant_permit(started);
+      for (Request* request : started) grant_permit(request);
+      for (Request* request : expired) refuse_request(request, "the wait for the disk timed out");
       lock.lock();
     }
   }
@@ -135,13 +146,14 @@ DiskQueue::~DiskQueue() {
 
 void DiskQueue::request_permit(const DiskDemand& demand, TimePoint arrival_time,
                                PermitCallback on_permit) {
-  state_->submit_request(demand, arrival_time + sched::kQueueTimeout, std::move(on_permit));
+  state_->submit_request(demand, arrival_time + sched::kQueueTimeout,
+                         /*waits_for_stuck_disk=*/false, std::move(on_permit));
 }
 
 DiskQueue::PermitPtr DiskQueue::wait_for_permit(const DiskDemand& demand) {
   std::promise<PermitPtr> promise;
   std::future<PermitPtr> future = promise.get_future();
-  state_->submit_request(demand, Clock::now() + kBlockingTimeout,
+  state_->submit_request(demand, Clock::now() + kBlockingTimeout, /*waits_for_stuck_disk=*/true,
                          [promise = std::move(promise)](Result<PermitPtr> permit) mutable {
                            promise.set_value(std::move(permit).value_or(nullptr));
                          });

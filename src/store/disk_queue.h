@@ -24,6 +24,7 @@ class DiskQueue {
     virtual ~Permit() = default;
     virtual bool is_for_light_user() const = 0;
 
+    bool has_waited = false;        // Its callback runs on the queue's thread.
     int64_t transferred_bytes = 0;  // The cost. Initially the demand's byte_count.
   };
   using PermitPtr = std::unique_ptr<Permit>;
@@ -36,12 +37,14 @@ class DiskQueue {
     double paced_write_bytes_per_second = 0;
   };
 
+  static constexpr std::string_view kStuckDetail = "stuck_disk";
+
   DiskQueue();
   ~DiskQueue();
 
   // `on_permit` runs once and must not block: inside this call if the demand does not wait, and
   // otherwise on the queue's thread. It gets kBusy at sched::kQueueTimeout after `arrival_time`,
-  // even if the disk is stuck.
+  // or at once, with kStuckDetail, if the disk is stuck.
   void request_permit(const DiskDemand& demand, TimePoint arrival_time, PermitCallback on_permit);
   // Blocks. After a second it returns null, and the caller continues without a permit: a stuck
   // request must not also stop the work that would recover from it.

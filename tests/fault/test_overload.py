@@ -167,7 +167,8 @@ def test_flood_is_refused_in_time_and_spares_other_users(
     result = start_load("run", workload_path, tmp_path, "--server-cpus", 1).wait_for_result()
 
     others = result["groups"]["others"]
-    assert result["busy_reply_count"] > 0
+    # The server refuses a backlog that waits in the clients with a credit frame.
+    assert result["busy_reply_count"] + result["groups"]["flood"]["local_refusal_count"] > 0
     assert result["busy_reply_max_ms"] < BUSY_REPLY_LIMIT_MS
     assert result["control_reply_max_ms"] < CONTROL_REPLY_LIMIT_MS
     assert others["failed_count"] == 0

@@ -8,6 +8,7 @@
 #include "load/clients/group_meter.h"
 #include "load/clients/mount_worker.h"
 #include "load/clients/operation_generator.h"
+#include "rpc/call_trace.h"
 
 namespace cellfs::load {
 namespace {
@@ -249,6 +250,7 @@ Result<> run_worker(const Path& worker_directory) {
     return save_report(std::move(report), worker_directory / kWorkerReportFile);
   };
   const ClientGroup& group = plan.workload.client_groups[task.group_index()];
+  rpc::set_call_trace_name(group.name);
   if (plan.workload.volume_groups[group.volume_group].is_for_mounts) {
     MountWorker worker(plan, group, list_client_indexes(plan, task), worker_directory);
     TRY(worker.start_mounts());

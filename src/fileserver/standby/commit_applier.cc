@@ -116,7 +116,9 @@ std::shared_ptr<CommitApplier::Inflow> CommitApplier::find_inflow(const pb::Ship
 void CommitApplier::apply_batch(const std::shared_ptr<Batch>& batch) {
   while (batch->reply.errors_size() < batch->request.runs_size())
     *batch->reply.add_errors() = to_proto({.code = ErrorCode::kUnavailable});
-  const TimePoint queue_time = Clock::now() + kMaxPermitWait - sched::kQueueTimeout;
+  // A run that waited would delay the light volumes that share its reply, so it is only charged.
+  const Duration max_wait = batch->request.runs_size() > 1 ? 0s : Duration(kMaxPermitWait);
+  const TimePoint queue_time = Clock::now() + max_wait - sched::kQueueTimeout;
   for (int index = 0; index < batch->request.runs_size(); ++index) {
     const pb::ShipCommits::Run& message = batch->request.runs(index);
     const auto run = std::make_shared<Run>(batch, index, find_inflow(message));

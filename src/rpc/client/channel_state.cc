@@ -59,6 +59,7 @@ Result<> Channel::State::submit_call(QueuedCall& queued, const Message* request)
   if (sent_calls_.empty() && queue_.is_empty()) silence_.record_wait_start(now);
   start_timer(std::min(queued.call.get_server_deadline(), now + SilenceDetector::kPingDelay));
   queued.call.timeout = queued.call.deadline - now;
+  queued.call.submit_time = now;
   if (is_sendable) {
     send_call(std::move(queued), now);
     return {};
@@ -267,6 +268,16 @@ void Channel::State::complete_call(uint32_t call_id, Result<std::string_view> re
   if (entry == sent_calls_.end()) return;
   PendingCall call = std::move(entry->second);
   sent_calls_.erase(entry);
+  if (const Transport& transport = connection->get_transport(); transport.get_trace() != nullptr) {
+    const TimePoint now = Clock::now();
+    CallTrace trace = transport.get_trace()->begin_trace(call_id);
+    trace.set_time(CallStage::kClientReceive, std::min(transport.get_kernel_receive_time(), now));
+    trace.is_refused = !reply && reply.error().code == ErrorCode::kBusy;
+    trace.set_time(CallStage::kSubmit, call.submit_time);
+    trace.set_time(CallStage::kSend, call.send_time);
+    trace.set_time(CallStage::kComplete, now);
+    ConnectionTrace::write_trace(trace);
+  }
   report_result(std::move(call), std::move(reply));
 }
 

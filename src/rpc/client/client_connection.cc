@@ -27,7 +27,7 @@ ClientConnection::ClientConnection(EventLoop& loop, std::shared_ptr<ClientTlsCon
 
 void ClientConnection::start_handshake(Result<FileDescriptor> socket) {
   if (!socket) return handle_error(std::move(socket).error());
-  transport_.emplace(loop_, *std::move(socket), [this] { transfer_chunks(); });
+  transport_.emplace(loop_, *std::move(socket), [this] { request_transfer(); });
   transport_->get_output() = std::move(early_output_);
   CHECK(transport_->start_handshake(std::make_unique<TlsHandshake>(*tls_, endpoint_.name, digests_))
             .has_value());
@@ -57,6 +57,20 @@ void ClientConnection::schedule_transfer() {
   loop_.defer([weak_self = weak_from_this()] {
     if (const auto self = weak_self.lock()) {
       self->is_transfer_scheduled_ = false;
+      self->request_transfer();
+    }
+  });
+}
+
+// A process with many connections must not delay their replies for all of its key exchanges.
+void ClientConnection::request_transfer() {
+  if (!transport_ || transport_->has_finished_handshake() || !transport_->can_receive())
+    return transfer_chunks();
+  activity_time_ = Clock::now();
+  if (std::exchange(is_key_exchange_scheduled_, true)) return;
+  loop_.defer_expensive([weak_self = weak_from_this()] {
+    if (const auto self = weak_self.lock()) {
+      self->is_key_exchange_scheduled_ = false;
       self->transfer_chunks();
     }
   });

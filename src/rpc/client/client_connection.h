@@ -30,7 +30,8 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   // Frames of one iteration of the loop share a system call.
   void send_frame(Buffer frame);
   void schedule_transfer();
-  // These two need a connection that has received a frame.
+  // These three need a connection that has received a frame.
+  const Transport& get_transport() const { return *transport_; }
   FrameQueue& get_output() { return transport_->get_output(); }
   Duration get_min_round_trip() const {
     return cellfs::get_min_round_trip(transport_->get_socket());
@@ -49,6 +50,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
 
  private:
   void start_handshake(Result<FileDescriptor> socket);
+  void request_transfer();
   void transfer_chunks();
   Result<> receive_frames();
   Result<> send_frames();
@@ -68,6 +70,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   TimePoint progress_time_;
   bool has_received_ = false;
   bool is_transfer_scheduled_ = false;
+  bool is_key_exchange_scheduled_ = false;
   bool is_paused_ = false;
 };
 

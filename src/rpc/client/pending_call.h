@@ -16,6 +16,7 @@ struct PendingCall {
   TimePoint deadline;
   TimePoint execution_deadline = TimePoint::max();  // See Channel::start_call.
   Duration timeout{0};
+  TimePoint submit_time;
   TimePoint send_time;
   TimePoint reply_start_time;  // Of a reply that comes in fragments.
   TimePoint admission_time;    // Of a request whose remaining bytes waited for credit.

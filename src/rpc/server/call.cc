@@ -1,4 +1,5 @@
 #include "proto/common.pb.h"
+#include "rpc/refusal.h"
 #include "rpc/server/server_connection.h"
 
 namespace cellfs::rpc {
@@ -65,6 +66,8 @@ TimePoint Call::get_deadline() const {
   return has_ended ? state_->arrival_time : state_->deadline;
 }
 
+TimePoint Call::get_queue_time() const { return state_->queue_time; }
+bool Call::is_admitted() const { return state_->is_admitted; }
 bool Call::is_user_heavy() const { return state_->is_user_heavy; }
 
 double Call::get_server_load() const {
@@ -75,13 +78,26 @@ void Call::mark_replicated() { state_->is_replicated = true; }
 void Call::add_cost(Duration cost) { state_->added_cost += cost; }
 void Call::set_volume(VolumeId volume) { state_->volume = volume; }
 
+void Call::record_stage(CallStage stage) {
+  if (state_->trace) state_->trace->set_time(stage, Clock::now());
+}
+
 void Call::mark_parked() {
   if (state_->park_time) return;
   state_->park_time = Clock::now();
   ServerConnection& connection = get_connection(*state_);
-  run_on_shard(connection.get_shard(), [&connection, peer = state_->peer, header = state_->header] {
-    connection.get_calls().add_active_calls(header, -1);
-  });
+  run_on_shard(connection.get_shard(),
+               [&connection, peer = state_->peer, header = state_->header,
+                queue_time = state_->queue_time, memory_size = state_->memory_size] {
+                 connection.get_calls().park_call(header, queue_time, memory_size);
+               });
+}
+
+Result<> Call::restart_queue_timeout() {
+  const TimePoint now = Clock::now();
+  TRY(check_call_deadline(get_deadline(), now));
+  get_connection(*state_).get_calls().requeue_call(*state_, now);
+  return {};
 }
 
 void Call::send_reply(const Message& reply) {

@@ -11,6 +11,9 @@ constexpr Duration kHeavyDuration = 1s;
 // Of one overdue read. Anyone may send lease calls, so a flood of them is shed like any other.
 constexpr uint32_t kMaxExemptLeaseCallCount = 8;
 
+// A parked call builds no reply, and may wait for a call that needs the memory.
+int64_t get_parked_memory_size(const FrameHeader& header) { return header.payload_size + 4 * kKiB; }
+
 void record_volume_usage(Shard& shard, VolumeId volume, const Usage& usage) {
   if (volume == VolumeId{}) return;
   for (const auto& sample : shard.get_samples()) sample->volumes[volume] += usage;
@@ -34,20 +37,21 @@ Result<> ConnectionCalls::handle_frame(const Transport::Frame& frame, bool shoul
     if (message) message->header.timeout_ms = header.timeout_ms;  // It extends during an upload.
     // The token may have expired during the upload.
     if (const auto* method = message ? authorize_call(message->header, now) : nullptr)
-      execute_call(*method, message->header, message->payload.get_view(), now);
+      execute_call(*method, message->header, message->payload.get_view(), message->is_admitted,
+                   now);
     return {};
   }
   // A call is admitted by its header, so the fragments of a refused call are never stored.
   TRY_ASSIGN(const ServerContext::Method* method, admit_call(header, should_shed, now));
   if (method == nullptr) return {};
   if (header.is_fragmented == 0) {
-    execute_call(*method, header, payload, now);
+    execute_call(*method, header, payload, /*is_admitted=*/false, now);
     return {};
   }
-  assembler_.begin_message(header);
   // The rest moves at its user's share of the link, so the reply can be seconds away.
-  if (header.needs_credit != 0 && ledger_.has_uncovered_request())
-    connection_.send_frame(FrameType::kAdmission, nullptr, header.call_id);
+  const bool is_admitted = header.needs_credit != 0 && ledger_.has_uncovered_request();
+  assembler_.begin_message(header, is_admitted);
+  if (is_admitted) connection_.send_frame(FrameType::kAdmission, nullptr, header.call_id);
   return {};
 }
 
@@ -83,7 +87,7 @@ Result<const ServerContext::Method*> ConnectionCalls::admit_call(const FrameHead
   ledger_.set_maintenance(call_class_ == pb::CALL_CLASS_MAINTENANCE);
 
   const auto refuse = [&](pb::RefusalReason reason) {
-    refuse_call(header.call_id, reason);
+    refuse_call(header, reason, now);
     return nullptr;
   };
   const int64_t user_bytes = account.memory_bytes + estimate_memory_size(header);
@@ -113,11 +117,11 @@ bool ConnectionCalls::is_exempt_from_shedding(pb::CallClass call_class) const {
 
 // What a call occupies while its handler works on it.
 int64_t ConnectionCalls::estimate_memory_size(const FrameHeader& header) const {
-  return header.payload_size + ledger_.get_mean_reply_bytes() + 4 * kKiB;
+  return get_parked_memory_size(header) + ledger_.get_mean_reply_bytes();
 }
 
 void ConnectionCalls::execute_call(const ServerContext::Method& method, const FrameHeader& header,
-                                   std::string_view payload, TimePoint now) {
+                                   std::string_view payload, bool is_admitted, TimePoint now) {
   Shard& shard = connection_.get_shard();
   Account& account = *connection_.get_account();
   if (method.call_class == pb::CALL_CLASS_LEASE) ++lease_call_count_;
@@ -125,37 +129,55 @@ void ConnectionCalls::execute_call(const ServerContext::Method& method, const Fr
   if (connection_.is_over_share()) account.heavy_end_time = now + kHeavyDuration;
   const int64_t memory_size = estimate_memory_size(header);
   shard.add_memory_usage(account, memory_size);
-  add_active_calls(header, 1);
+  add_active_calls(header, arrival_time_, 1);
   is_in_handler_ = true;
-  method.handler(Call(std::make_unique<Call::State>(
-                     connection_.shared_from_this(), connection_.get_identity().get_identity(),
-                     header, method.call_class, arrival_time_, decode_deadline(header, now),
-                     memory_size, now < account.heavy_end_time)),
-                 payload);
+  auto call = std::make_unique<Call::State>(
+      connection_.shared_from_this(), connection_.get_identity().get_identity(), header,
+      method.call_class, arrival_time_, decode_deadline(header, now), memory_size,
+      now < account.heavy_end_time);
+  call->is_admitted = is_admitted;
+  call->trace = begin_trace(header, now);
+  method.handler(Call(std::move(call)), payload);
   is_in_handler_ = false;
   const VolumeId volume = std::exchange(answered_volume_, {});
   if (!shard.get_samples().empty())
     record_volume_usage(shard, volume, {.cost = Clock::now() - now});
 }
 
-void ConnectionCalls::add_active_calls(const FrameHeader& header, int change) {
-  if (header.needs_credit != 0) connection_.get_account()->active_call_count += change;
+void ConnectionCalls::add_active_calls(const FrameHeader& header, TimePoint queue_time,
+                                       int change) {
+  if (header.needs_credit != 0)
+    connection_.get_account()->call_limit.add_active_calls(change, queue_time);
+}
+
+void ConnectionCalls::park_call(const FrameHeader& header, TimePoint queue_time,
+                                int64_t memory_size) {
+  add_active_calls(header, queue_time, -1);
+  if (const int64_t reply_size = memory_size - get_parked_memory_size(header))
+    connection_.get_shard().add_memory_usage(*connection_.get_account(), -reply_size);
+}
+
+void ConnectionCalls::requeue_call(Call::State& call, TimePoint now) {
+  connection_.get_account()->call_limit.record_timeout(now);
+  const TimePoint previous_time = std::exchange(call.queue_time, now);
+  if (call.park_time) return;
+  add_active_calls(call.header, previous_time, -1);
+  add_active_calls(call.header, now, 1);
 }
 
 void ConnectionCalls::finish_call(const Call::State& call, Buffer frame) {
   Shard& shard = connection_.get_shard();
   Account& account = *connection_.get_account();
   const TimePoint now = Clock::now();
-  if (!call.park_time) add_active_calls(call.header, -1);
+  if (!call.park_time) add_active_calls(call.header, call.queue_time, -1);
   if (call.is_refused) {
     connection_.record_refusal(pb::REFUSAL_REASON_RESOURCE_QUEUE);
-    if (!is_in_handler_) account.call_limit.record_refusal();
     throttle_token();
-  } else if (!call.park_time) {
-    if (!is_in_handler_) account.completion_time = now;
-    account.call_limit.record_completion();
-    if (call.call_class == pb::CALL_CLASS_USER)
-      shard.get_metrics().user_waits.record_duration(now - call.arrival_time);
+  }
+  if (!call.park_time && call.call_class == pb::CALL_CLASS_USER) {
+    if (!call.is_refused) shard.get_metrics().user_waits.record_duration(now - call.arrival_time);
+    if (!is_in_handler_ && now >= call.queue_time + sched::kQueueTimeout)
+      account.call_limit.record_timeout(now);
   }
   if (call.added_cost > 0s) connection_.charge_cost(call.added_cost);
   // Lease renewals alone would keep a user over a low cap forever.
@@ -172,13 +194,35 @@ void ConnectionCalls::finish_call(const Call::State& call, Buffer frame) {
   usage.cost = call.added_cost;
   record_volume_usage(shard, call.volume, usage);
   if (is_in_handler_) answered_volume_ = call.volume;
+  if (call.trace) finish_trace(*call.trace, now);
   connection_.send_frame(std::move(frame));
-  shard.add_memory_usage(account, -call.memory_size);
+  shard.add_memory_usage(account,
+                         call.park_time ? -get_parked_memory_size(call.header) : -call.memory_size);
 }
 
-void ConnectionCalls::refuse_call(uint32_t call_id, pb::RefusalReason reason) {
+std::unique_ptr<CallTrace> ConnectionCalls::begin_trace(const FrameHeader& header,
+                                                        TimePoint now) const {
+  const ConnectionTrace* connection_trace = connection_.get_trace();
+  if (connection_trace == nullptr) return nullptr;
+  CallTrace trace = connection_trace->begin_trace(header.call_id);
+  trace.method_id = header.method_id;
+  trace.set_time(CallStage::kServerReceive, connection_.get_kernel_arrival_time());
+  trace.set_time(CallStage::kPoll, arrival_time_);
+  trace.set_time(CallStage::kExecute, now);
+  return std::make_unique<CallTrace>(trace);
+}
+
+void ConnectionCalls::finish_trace(CallTrace trace, TimePoint now) const {
+  trace.set_time(CallStage::kAnswer, now);
+  if (ConnectionTrace* connection_trace = connection_.get_trace())
+    connection_trace->write_after_send(trace);
+}
+
+void ConnectionCalls::refuse_call(const FrameHeader& header, pb::RefusalReason reason,
+                                  TimePoint now) {
+  if (const auto trace = begin_trace(header, now)) finish_trace(*trace, now);
   if (!refusals_) refusals_ = std::make_unique<pb::Busy>();
-  refusals_->add_call_ids(call_id);
+  refusals_->add_call_ids(header.call_id);
   refusals_->set_reason(reason);
   connection_.record_refusal(reason);
 }

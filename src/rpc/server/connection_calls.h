@@ -14,13 +14,16 @@ struct Call::State {
   pb::CallClass call_class;
   TimePoint arrival_time;
   TimePoint deadline;
-  int64_t memory_size;  // As charged to the account.
+  int64_t memory_size;  // As charged to the account, until the call is parked.
   bool is_user_heavy;
+  TimePoint queue_time = arrival_time;
   Duration added_cost{0};
   VolumeId volume{};
   std::optional<TimePoint> park_time;
+  bool is_admitted = false;
   bool is_refused = false;
   bool is_replicated = false;
+  std::unique_ptr<CallTrace> trace;  // Null unless calls are traced.
 };
 
 // The calls of one established connection: it admits or refuses each, runs its handler, and
@@ -42,7 +45,9 @@ class ConnectionCalls {
 
   // `frame` is the answer.
   void finish_call(const Call::State& call, Buffer frame);
-  void add_active_calls(const FrameHeader& header, int change);
+  // The parameters are the fields of its Call::State, which may belong to another thread.
+  void park_call(const FrameHeader& header, TimePoint queue_time, int64_t memory_size);
+  void requeue_call(Call::State& call, TimePoint now);
   // Slows the new connections of the client's token.
   void throttle_token();
 
@@ -64,8 +69,11 @@ class ConnectionCalls {
   TimePoint decode_deadline(const FrameHeader& header, TimePoint now) const;
   bool is_exempt_from_shedding(pb::CallClass call_class) const;
   void execute_call(const ServerContext::Method& method, const FrameHeader& header,
-                    std::string_view payload, TimePoint now);
-  void refuse_call(uint32_t call_id, pb::RefusalReason reason);
+                    std::string_view payload, bool is_admitted, TimePoint now);
+  void add_active_calls(const FrameHeader& header, TimePoint queue_time, int change);
+  void refuse_call(const FrameHeader& header, pb::RefusalReason reason, TimePoint now);
+  std::unique_ptr<CallTrace> begin_trace(const FrameHeader& header, TimePoint now) const;
+  void finish_trace(CallTrace trace, TimePoint now) const;
   int64_t estimate_memory_size(const FrameHeader& header) const;
 
   ServerConnection& connection_;

@@ -29,6 +29,7 @@ ServerConnection::ServerConnection(std::shared_ptr<Shard> shard, std::shared_ptr
       timer_(shard_->get_loop()),
       id_(++shard_->get_context().accepted_count),
       digests_(digests) {
+  transport_->enable_receive_timestamps();
   // Its silence before the accept counts, so that it is evicted before a handshake in progress.
   if (get_unread_size(transport_->get_socket()) == 0)
     receive_time_ = Clock::now() - kAcceptDeferral;
@@ -156,12 +157,12 @@ void ServerConnection::close() {
   if (phase == Phase::kClosed) return;
   has_ended_ = true;
   const std::shared_ptr<Peer> self = shared_from_this();
+  credits_.leave_gate();
   if (phase == Phase::kEstablished) {
     shard_->get_context().clients.remove_client(digests_, *this,
                                                 !credits_.get_ledger().is_overdrawn());
     shard_->get_context().credits.remove_member(credits_);
   }
-  credits_.leave_gate();
   shard_->get_scheduler().cancel(*this);
   timer_.cancel();
   transport_.reset();

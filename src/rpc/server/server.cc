@@ -6,6 +6,7 @@
 #include "base/cpu_affinity.h"
 #include "base/daemon.h"
 #include "base/thread_pool.h"
+#include "base/thread_priority.h"
 #include "rpc/refusal.h"
 #include "rpc/server/shard.h"
 #include "runtime/socket.h"
@@ -154,7 +155,10 @@ Result<> Server::start() {
     const std::string name = fmt::format("{}-{}", options.thread_name, index);
     state_->threads.emplace_back([shard, name, index, pins_threads] {
       set_thread_name(name);
-      if (pins_threads) pin_thread(index);
+      if (pins_threads) {
+        pin_thread(index);
+        set_thread_priority(ThreadPriority::kEventLoop);
+      }
       shard->run();
     });
   }

@@ -18,6 +18,8 @@
 
 namespace cellfs::rpc {
 
+enum class CallStage;  // In rpc/call_trace.h.
+
 // One client connection. Thread-safe, and harmless to keep after the connection has ended.
 class Peer {
  public:
@@ -54,6 +56,11 @@ class Call {
   // In the past once the connection has ended, because the caller may have been killed.
   TimePoint get_deadline() const;
   EventLoop& get_loop() const;  // The connection's loop.
+  // From when its wait for a resource counts against sched::kQueueTimeout.
+  TimePoint get_queue_time() const;
+  // Whether the call was admitted before a slow upload. Its refusal would be late, and would waste
+  // that upload, so it should restart its timeout instead.
+  bool is_admitted() const;
   // Whether the user has recently exceeded a fair share of the loop or the link.
   bool is_user_heavy() const;
   // The recent mean number of users whose calls wait for the server's link or CPU.
@@ -63,10 +70,13 @@ class Call {
   void add_cost(Duration cost);
   // Declares that the call now waits for an event (a long poll, a lease, a lock), not for capacity.
   void mark_parked();
+  // Reduces the user's credit like a refusal. Fails after the deadline. Only on the call's loop.
+  [[nodiscard]] Result<> restart_queue_timeout();
   // Declares that other servers can answer such calls, so they give way under overload.
   void mark_replicated();
   // Attributes the call to `volume` in `cellfs top`.
   void set_volume(VolumeId volume);
+  void record_stage(CallStage stage);
 
   void send_reply(const Message& reply);
   void send_error(const Error& error);

@@ -34,6 +34,8 @@ void ServerConnection::schedule_turn() {
   const bool can_shed =
       has_input && phase_ == Phase::kEstablished && !transport_->is_closed_by_peer();
   credits_.set_awaiting_turn(true);
+  // Among hundreds of heavy users, each uses so little of a loop that it would count as light.
+  if (credits_.has_heavy_backlog()) shard_->get_scheduler().mark_heavy(get_flow());
   shard_->get_scheduler().schedule(get_flow(), *this,
                                    can_shed ? input_time + sched::kQueueTimeout : TimePoint::max());
   // A handshake ends before another begins. Its client can no longer be told that it waits.
@@ -107,8 +109,8 @@ Result<> ServerConnection::receive_frames(TimePoint now) {
 Result<> ServerConnection::process_frames(const Turn& turn) {
   if (!transport_->has_frame()) return {};
   TimePoint now = turn.start_time;
-  credits_.set_input_wait(now - calls_.get_arrival_time(),
-                          shard_->get_scheduler().is_light(get_call_flow()));
+  credits_.record_turn(get_kernel_arrival_time(), calls_.get_arrival_time(),
+                       shard_->get_scheduler().is_light(get_call_flow()), now);
   while (true) {
     TRY_ASSIGN(const Transport::Frame frame, transport_->peek_frame());
     TRY(process_frame(frame, turn.is_shedding, now));
@@ -158,7 +160,7 @@ Result<> ServerConnection::handle_probe(TimePoint now) {
     base_round_trip_ = get_min_round_trip(transport_->get_socket());
     base_round_trip_expiry_time_ = now + 1s;
   }
-  if (credits_.get_ledger().record_probe_return(calls_.get_arrival_time(), base_round_trip_))
+  if (credits_.get_ledger().record_probe_return(get_kernel_arrival_time(), base_round_trip_))
     return {};
   return make_error(ErrorCode::kInvalidArgument, "the client returned a probe that was not sent");
 }
@@ -233,6 +235,7 @@ Result<> ServerConnection::send_output(TimePoint now, size_t max_payload_size) {
 
 void ServerConnection::exchange_credits(TimePoint now) {
   shard_->update_suspension(account_, now);
+  credits_.get_ledger().set_call_window(account_->call_limit.count_free_calls(now));
   calls_.send_cap_delay(now);
   if (const auto limit = credits_.exchange_credits(now)) {
     transport_->get_output().push_credits(FrameType::kCredit, *limit,

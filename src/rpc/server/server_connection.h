@@ -47,6 +47,7 @@ class ServerConnection : public Peer,
   // For metrics and `cellfs top`.
   void record_refusal(pb::RefusalReason reason);
   void record_usage(const Usage& usage);
+  ConnectionTrace* get_trace() const { return transport_ ? transport_->get_trace() : nullptr; }
 
   Shard& get_shard() const { return *shard_; }
   const std::shared_ptr<Account>& get_account() const { return account_; }
@@ -54,6 +55,10 @@ class ServerConnection : public Peer,
   ConnectionCalls& get_calls() { return calls_; }
   const ClientDigests& get_digests() const { return digests_; }
   TimePoint get_receive_time() const { return receive_time_; }
+  // Of the current input. It includes the time for which the loop has not polled.
+  TimePoint get_kernel_arrival_time() const {
+    return std::min(transport_->get_kernel_receive_time(), calls_.get_arrival_time());
+  }
   size_t get_buffer_size() const { return buffer_size_; }
 
  private:

@@ -142,11 +142,8 @@ void Shard::add_memory_usage(Account& account, int64_t change_bytes) {
 
 void Shard::update_suspension(const std::shared_ptr<Account>& account, TimePoint now) {
   const bool was_suspended = account->gate_flow.is_suspended();
-  const int max_call_count = account->call_limit.get_call_count() * (was_suspended ? 3 : 4) / 4;
-  // Calls that are stuck on one disk must not block the user's other calls.
-  const bool has_progress = now < account->completion_time + sched::kStuckResourceTimeout;
-  if (!has_progress) account->call_limit = {};
-  const bool is_backlogged = has_progress && account->active_call_count > max_call_count;
+  const bool is_backlogged = account->call_limit.count_free_calls(now) <=
+                             (was_suspended ? account->call_limit.get_max_call_count(now) / 4 : 0);
   const bool lacks_memory =
       account->memory_bytes > 0 &&
       !memory_budget_.can_admit(account->memory_bytes * 3 / 2, pb::CALL_CLASS_USER);

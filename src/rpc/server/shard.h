@@ -43,11 +43,9 @@ struct ServerContext {
 struct Account {
   sched::FairQueue::Flow flow;
   sched::FairQueue::Flow gate_flow;
-  int active_call_count = 0;  // Those that needed credit, and are neither answered nor parked.
-  sched::CallLimit call_limit;
+  sched::CallLimit call_limit;  // For calls that needed credit, until they are answered or parked.
   int64_t memory_bytes = 0;
-  TimePoint completion_time;  // Of the last call that waited for a resource, and got it.
-  TimePoint heavy_end_time;   // See Call::is_user_heavy.
+  TimePoint heavy_end_time;  // See Call::is_user_heavy.
   std::shared_ptr<RateCap> cap;
   TimePoint cap_end_time;  // Until then, the user is over the cap.
   PrincipalId user{};

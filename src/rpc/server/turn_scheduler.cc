@@ -23,12 +23,13 @@ void TurnScheduler::run_slice() {
   queue_.record_idle_capacity((now - std::exchange(idle_start_time_, {}).value_or(now)).count());
   while (queue_.has_next() && now - start_time < (queue_.is_next_light() ? sched::kSliceDuration
                                                                          : sched::kTurnDuration)) {
-    // Shedding never displaces more than every other turn.
-    sched::FairQueue::Entry* expired = was_shedding_ ? nullptr : queue_.pop_expired(now);
-    was_shedding_ = expired != nullptr;
-    static_cast<Client&>(was_shedding_ ? *expired : queue_.pop_next())
-        .run_turn({now, was_shedding_});
+    // Shedding gets half of the time, not of the turns: a handshake takes as long as 20 refusals.
+    sched::FairQueue::Entry* expired = shedding_budget_ > 0s ? queue_.pop_expired(now) : nullptr;
+    const Turn turn{.start_time = now, .is_shedding = expired != nullptr};
+    static_cast<Client&>(turn.is_shedding ? *expired : queue_.pop_next()).run_turn(turn);
     now = Clock::now();
+    const Duration duration = now - turn.start_time;
+    shedding_budget_ = turn.is_shedding ? shedding_budget_ - duration : duration;
   }
   is_slice_scheduled_ = false;
   if (!queue_.has_next()) {

@@ -36,6 +36,7 @@ class TurnScheduler {
   void cancel(Client& client) { queue_.remove(client); }
 
   void charge(Flow& flow, Duration cost) { queue_.charge(flow, cost.count()); }
+  void mark_heavy(Flow& flow) { queue_.mark_heavy(flow); }
   // The CPU time that the current turn has used.
   Duration measure_turn(const Turn& turn) const;
 
@@ -55,7 +56,7 @@ class TurnScheduler {
   Flow maintenance_flow_{sched::kMaintenanceLoopShare};
   sched::FairQueue queue_{sched::kLoopBurst.count()};
   bool is_slice_scheduled_ = false;
-  bool was_shedding_ = false;
+  Duration shedding_budget_{1};  // What remains of the duration of the last fair turn.
   Duration slice_start_cpu_time_{0};
   std::optional<TimePoint> idle_start_time_;
 };

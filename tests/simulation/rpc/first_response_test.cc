@@ -27,18 +27,24 @@ ClientGroupModel make_readers(int client_count) {
           .reply_bytes = kMiB};
 }
 
-void check_first_responses(const LinkModel& link, std::vector<ClientGroupModel> groups,
-                           Duration duration) {
+Duration find_max_first_response(const LinkModel& link, std::vector<ClientGroupModel> groups,
+                                 Duration duration) {
   groups.insert(groups.begin(), kLightUsers);
-  const GroupResult slowest = std::ranges::max(simulate_overload(link, groups, duration), {},
-                                               &GroupResult::max_first_response);
-  EXPECT_LT(slowest.max_first_response, 200ms);
+  const std::vector<GroupResult> results = simulate_overload(link, groups, duration);
+  EXPECT_GT(results[0].calls_per_second, 0);
+  return std::ranges::max(results, {}, &GroupResult::max_first_response).max_first_response;
+}
+
+void check_first_responses(const LinkModel& link, const std::vector<ClientGroupModel>& groups,
+                           Duration duration) {
+  EXPECT_LT(find_max_first_response(link, groups, duration), 200ms);
 }
 
 // An expected failure, which fails once P5 holds.
 void check_known_violation(const LinkModel& link, const std::vector<ClientGroupModel>& groups,
                            Duration duration) {
-  EXPECT_NONFATAL_FAILURE(check_first_responses(link, groups, duration), "max_first_response");
+  const Duration max_first_response = find_max_first_response(link, groups, duration);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_first_response, 200ms), "max_first_response");
 }
 
 TEST(FirstResponseTest, IdleClientsWriteAtOnce) {
@@ -56,8 +62,12 @@ TEST(FirstResponseTest, ReadersFillALinkOf10Megabits) {
     check_first_responses({.bytes_per_second = 1.25e6}, {make_readers(client_count)}, 20s);
 }
 
-TEST(FirstResponseKnownIssueTest, ReadersFillALinkOf5Megabits) {
-  check_known_violation({.bytes_per_second = 0.625e6}, {make_readers(10)}, 20s);
+TEST(FirstResponseTest, ReadersFillALinkOf5Megabits) {
+  check_first_responses({.bytes_per_second = 0.625e6}, {make_readers(10)}, 20s);
+}
+
+TEST(FirstResponseKnownIssueTest, ReadersFillALinkOf2Megabits) {
+  check_known_violation({.bytes_per_second = 0.25e6}, {make_readers(10)}, 20s);
 }
 
 TEST(FirstResponseKnownIssueTest, ThousandsOfIdleClientsCallAtOnce) {
@@ -77,6 +87,7 @@ TEST(ThroughputKnownIssueTest, ReaderUsesALongLinkWithJitter) {
   ClientGroupModel reader = make_readers(1);
   reader.round_trip = 60ms;
   const GroupResult result = simulate_overload(link, {reader}, 20s)[0];
+  EXPECT_GT(result.bytes_per_second, 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(result.bytes_per_second, link.bytes_per_second / 4),
                           "bytes_per_second");
 }

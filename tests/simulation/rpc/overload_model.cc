@@ -435,6 +435,7 @@ class Simulation {
     if (connection.is_queued() || connection.input.empty()) return;
     Loop& loop = connection.loop;
     connection.credits.set_awaiting_turn(true);
+    if (connection.credits.has_heavy_backlog()) loop.queue.mark_heavy(*connection.flow);
     loop.queue.push(*connection.flow, connection,
                     connection.input.front().arrival_time + sched::kQueueTimeout);
   }
@@ -449,8 +450,9 @@ class Simulation {
     auto& connection =
         static_cast<Connection&>(expired != nullptr ? *expired : loop.queue.pop_next());
     connection.credits.set_awaiting_turn(false);
-    connection.credits.set_input_wait(now_ - connection.input.front().arrival_time,
-                                      loop.queue.is_light(*connection.flow));
+    connection.credits.record_turn(connection.input.front().arrival_time,
+                                   connection.input.front().arrival_time,
+                                   loop.queue.is_light(*connection.flow), now_);
     Duration cost = kTurnOverhead;
     while (!connection.input.empty() && cost < sched::kTurnDuration && !connection.is_closed) {
       cost += process_frame(connection, connection.input.front(), expired != nullptr);

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <cstdio>
+#include <deque>
 
 #include "simulation/sched/disk_simulation.h"
 
@@ -145,6 +146,25 @@ TEST(DiskTest, MaintenanceKeepsItsShareAmongManyHeavyUsers) {
   const NightResult result = measure_night(simulation);
   EXPECT_GT(result.maintenance_mb_per_s, 25);
   EXPECT_LT(result.worst_second_p99_ms, 20);
+}
+
+TEST(DiskTest, UsersWithSavingsTakeTurns) {
+  const TimePoint now(1h);
+  DiskScheduler scheduler;
+  DiskScheduler::Request blocker({kUrgentAccount, kWrite, kMaxDiskWindowBytes});
+  ASSERT_TRUE(scheduler.submit_request(blocker, TimePoint::max(), now));
+  std::deque<DiskScheduler::Request> requests;
+  std::map<const DiskScheduler::Request*, DiskAccountId> users;
+  for (const DiskAccountId user : {kScanner, kOtherUser}) {
+    for (int index = 0; index < kMaxLightUserRequestCount + 2; ++index) {
+      users[&requests.emplace_back(DiskDemand{user, kWrite, kKiB})] = user;
+      scheduler.submit_request(requests.back(), TimePoint::max(), now);
+    }
+  }
+  scheduler.finish_request(blocker, 0, now);
+  std::vector<DiskAccountId> order;
+  while (const auto* request = scheduler.start_next(now)) order.push_back(users[request]);
+  EXPECT_EQ(order, std::vector({kScanner, kOtherUser, kScanner, kOtherUser}));
 }
 
 TEST(DiskTest, DoesNotPaceWithoutLightUsers) {

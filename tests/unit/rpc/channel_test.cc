@@ -72,7 +72,9 @@ TEST_F(ChannelTest, UploadIsAdmittedBeforeItIsExecuted) {
     return !admission_time;  // Otherwise it was refused as busy.
   });
   const TimePoint execution_time = Clock::now();
-  take_held_calls(1)[0].send_reply(Payload());
+  Call call = std::move(take_held_calls(1)[0]);
+  EXPECT_TRUE(call.is_admitted());
+  call.send_reply(Payload());
   wait_until([&] { return admission_time.has_value(); });
   EXPECT_LT(admission_time, execution_time);
 }

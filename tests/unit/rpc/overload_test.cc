@@ -218,6 +218,40 @@ TEST_F(OverloadTest, StuckCallsDoNotBlockTheirUserForLong) {
   EXPECT_OK(call_method(*channel));
 }
 
+TEST_F(OverloadTest, UserWhoseCallsAllTimeOutSendsFewAtOnce) {
+  start_server();
+  const auto channel = open_channel();
+  // A round can fail, because the limit grows while the machine stalls.
+  wait_until([&] {
+    start_calls(*channel, sched::kMaxGrantCallCount, kHold);
+    run_loop_for(2 * sched::kQueueTimeout);
+    std::vector<Call> calls = take_held_calls(0);
+    for (Call& call : calls) call.send_error({.code = ErrorCode::kBusy});
+    return calls.size() <= 4 && get_refusal_count("resource_queue") >= sched::kMaxUserCallCount;
+  });
+}
+
+TEST_F(OverloadTest, ParkedCallsAreNotChargedForTheirConnectionsLargeReplies) {
+  const auto parking_method = declare_method(9);
+  server_->add_raw_handler(parking_method, [this](Call call, auto) {
+    call.mark_parked();
+    const std::scoped_lock lock(mutex_);
+    held_calls_.push_back(std::move(call));
+  });
+  server_->add_raw_handler(
+      kCustom, [](Call call, auto) { call.send_reply(make_payload(std::string(kMiB, 'x'))); });
+  start_server();
+  const auto channel = open_channel();
+  for (size_t count = 1; count <= kMemoryBudget / kMiB; ++count) {
+    ASSERT_OK(call_method(*channel, kCustom));
+    wait_until([&] {
+      const PendingReply reply = start_call(*channel, parking_method);
+      wait_until([&] { return reply->has_value() || get_held_count() == count; });
+      return !reply->has_value();
+    });
+  }
+}
+
 TEST_F(OverloadTest, ClientQueueIsBounded) {
   start_server();
   const auto channel = open_channel();
@@ -356,7 +390,8 @@ TEST_F(OverloadTest, KnownIssueLeaseCallIsBusyWhileItsHandshakeIsQueued) {
     ASSERT_EQ(write(stalled_clients.emplace_back(*server_).get_socket(), "\x16", 1), 1);
   const auto channel = open_channel();
   const Reply reply = wait_for_reply(start_call(*channel, kLeaseEcho));
-  const bool is_refused = !reply && reply.error().code == ErrorCode::kBusy;
+  const bool is_refused = !reply;
+  ASSERT_TRUE(reply || reply.error().code == ErrorCode::kBusy) << reply.error().message;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
 }
 

@@ -15,6 +15,7 @@ class TurnSchedulerTest : public ::testing::Test {
     explicit Client(TurnSchedulerTest& test) : test(test) {}
     void run_turn(const Turn& turn) override {
       test.turns_.push_back(turn);
+      std::this_thread::sleep_for(turn.is_shedding ? test.shedding_duration_ : test.fair_duration_);
       if (test.scheduler_.get_waiting_count() == 0) test.loop_.stop();
     }
 
@@ -30,14 +31,26 @@ class TurnSchedulerTest : public ::testing::Test {
   TurnScheduler::Flow flow_;
   TurnScheduler scheduler_{loop_};
   std::vector<Turn> turns_;
+  Duration fair_duration_{0};
+  Duration shedding_duration_{0};
 };
 
-TEST_F(TurnSchedulerTest, SheddingDisplacesAtMostEveryOtherTurn) {
+TEST_F(TurnSchedulerTest, LongSheddingTurnsAlternateWithFairTurns) {
+  shedding_duration_ = 1ms;
   schedule_turn();
   for (int count = 0; count < 10; ++count) schedule_turn(Clock::now() - 1s);
   loop_.run();
   EXPECT_TRUE(turns_.at(0).is_shedding);
   EXPECT_FALSE(turns_.at(1).is_shedding);
+}
+
+TEST_F(TurnSchedulerTest, ManyShortSheddingTurnsFollowOneLongFairTurn) {
+  fair_duration_ = 300ms;
+  schedule_turn();
+  schedule_turn();
+  for (int count = 0; count < 4; ++count) schedule_turn(Clock::now() - 1s);
+  loop_.run();
+  EXPECT_EQ(std::ranges::count(turns_, true, &Turn::is_shedding), 4);
 }
 
 TEST_F(TurnSchedulerTest, IdleTimeRepaysDebt) {

@@ -5,28 +5,47 @@
 namespace cellfs::sched {
 namespace {
 
-// The user fills the limit, and the disk serves `served_count` calls before the rest time out.
-// Returns the number of refusals.
-int run_rounds(CallLimit& limit, int served_count, int round_count) {
-  int refusal_count = 0;
-  for (int round = 0; round < round_count; ++round) {
-    const int call_count = limit.get_call_count();
-    for (int index = 0; index < call_count; ++index)
-      index < served_count ? limit.record_completion() : limit.record_refusal();
-    refusal_count += std::max(call_count - served_count, 0);
+class CallLimitTest : public ::testing::Test {
+ protected:
+  // The user fills the limit, and the disk serves `served_count` calls before the rest time out.
+  // Returns the number of refusals.
+  int run_rounds(int served_count, int round_count) {
+    int refusal_count = 0;
+    for (int round = 0; round < round_count; ++round) {
+      const int call_count = limit_.get_max_call_count(now_);
+      now_ += kQueueTimeout;
+      for (int index = served_count; index < call_count; ++index, ++refusal_count)
+        limit_.record_timeout(now_);
+    }
+    return refusal_count;
   }
-  return refusal_count;
+
+  CallLimit limit_;
+  TimePoint now_{1h};
+};
+
+TEST_F(CallLimitTest, SettlesAtWhatTheDiskServesAndRecovers) {
+  for (const int served_count : {40, 2}) {
+    run_rounds(served_count, 10);
+    EXPECT_LT(run_rounds(served_count, 100), 10 * served_count);
+    EXPECT_NEAR(limit_.get_max_call_count(now_), served_count, 1 + served_count / 10);
+  }
+  run_rounds(0, 10);
+  EXPECT_EQ(limit_.get_max_call_count(now_), 1);
+  EXPECT_EQ(limit_.get_max_call_count(now_ + 5s), kMaxUserCallCount);
 }
 
-TEST(CallLimitTest, SettlesAtWhatTheDiskServesAndRecovers) {
-  CallLimit limit;
-  run_rounds(limit, 40, 10);
-  EXPECT_LT(run_rounds(limit, 40, 100), 80);
-  EXPECT_NEAR(limit.get_call_count(), 40, 2);
-  run_rounds(limit, 0, 10);
-  EXPECT_EQ(limit.get_call_count(), kMinUserCallCount);
-  run_rounds(limit, 1000, 300);
-  EXPECT_EQ(limit.get_call_count(), kMaxUserCallCount);
+TEST_F(CallLimitTest, StuckCallsStopCountingAndTheLimitRemains) {
+  run_rounds(0, 10);
+  const TimePoint start_time = now_;
+  limit_.add_active_calls(5, start_time);
+  EXPECT_EQ(limit_.count_free_calls(now_ + kCallCountingInterval), -4);
+  now_ += 2 * kCallCountingInterval;
+  EXPECT_EQ(limit_.count_free_calls(now_), 1);
+
+  limit_.add_active_calls(1, now_);
+  limit_.add_active_calls(-5, start_time);
+  EXPECT_EQ(limit_.count_free_calls(now_), 0);
 }
 
 }  // namespace

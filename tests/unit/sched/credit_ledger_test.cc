@@ -50,6 +50,35 @@ TEST(CreditLedgerTest, AdmissionWaitsForTheCallsOfOneGrant) {
   EXPECT_EQ(ledger.take_report()->demand.call_count, kMaxGrantCallCount);
 }
 
+TEST(CreditLedgerTest, AdmissionStaysWithinTheCallWindow) {
+  for (const auto& [window, expected_count] : {std::pair(3, 3), {-5, 1}}) {
+    CreditLedger ledger;
+    ledger.set_call_window(window);
+    ledger.record_demand({.call_count = 1000});
+    while (ledger.needs_admission({})) ledger.admit_calls();
+    EXPECT_EQ(ledger.take_report()->demand.call_count, expected_count);
+  }
+}
+
+TEST(CreditLedgerTest, CallThatLacksOnlyBytesNeedsNoAdmission) {
+  CreditLedger ledger;
+  const Credits allowance{2, 0};
+  ledger.record_demand({1, 8 * kKiB});
+  ledger.admit_speculative_calls(allowance);
+  EXPECT_FALSE(ledger.needs_admission(allowance));
+  EXPECT_EQ(ledger.take_report()->demand, Credits(1, 8 * kKiB));
+}
+
+TEST(CreditLedgerTest, ProbesWaitForItsDepartureIsNoLinkDelay) {
+  const TimePoint now(1h);
+  CreditLedger ledger;
+  ledger.apply_grant({.probe = Probe{.send_time = now}});
+  ledger.record_probe_departure(now + 5ms);
+  ledger.record_probe_departure(now + 6ms);
+  ledger.record_probe_return(now + 8ms, 1ms);
+  EXPECT_EQ(ledger.take_report()->confirmations.at(0).sample.delay, 2ms);
+}
+
 TEST(CreditLedgerTest, NegativeDemandNeedsNoAdmission) {
   CreditLedger ledger;
   ledger.record_call(0);

@@ -73,7 +73,7 @@ TEST(CreditPoolTest, LoneStreamHasAProbeInFlightWheneverItsWindowIsClosed) {
     while (const auto entry = pool.take_grant(now)) apply_grant(entry->grant);
     ASSERT_GT(probe_count, 0) << "round " << round;
     // The window grows in some rounds, and the others make it drain.
-    now += round % 3 == 0 ? kTargetLinkDelay / 2 : kTargetLinkDelay * 11 / 10;
+    now += round % 3 == 0 ? 500us : 1100us;
     for (; probe_count > 0; --probe_count) ledger.record_probe_return(now, 20us);
   }
   pool.remove_member(member, now);

@@ -50,6 +50,15 @@ TEST_F(DiskQueueTest, RefusesByTimerWhileTheDiskIsStuck) {
   EXPECT_EQ(refused.error().code, ErrorCode::kBusy);
 }
 
+TEST_F(DiskQueueTest, RefusesAtOnceWhenNoRequestHasFinishedForLong) {
+  const auto stuck_permit = fill_window(DiskDirection::kWrite);
+  std::this_thread::sleep_for(sched::kStuckDiskTimeout + 1ms);
+  auto refused =
+      request_permit({sched::kMaintenanceAccount, DiskDirection::kWrite, 1}, Clock::now() + 1s);
+  ASSERT_EQ(refused.wait_for(0s), std::future_status::ready);
+  EXPECT_EQ(refused.get().error().detail, DiskQueue::kStuckDetail);
+}
+
 TEST_F(DiskQueueTest, StartsAWaiterWhenARequestEnds) {
   auto permit = fill_window(DiskDirection::kRead);
   auto waiter =
