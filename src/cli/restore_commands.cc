@@ -74,9 +74,8 @@ class DumpVolume : public ToolCommand {
   }
 
   Task<Result<>> write_dump(Context& context, Tool& tool, const File& file) {
-    CO_TRY_ASSIGN(const auto lookup,
-                  co_await context.location.lookup_volume(name_, client::Consistency::kAnyMember,
-                                                          tool.get_deadline()));
+    CO_TRY_ASSIGN(auto lookup, co_await context.location.lookup_volume(
+                                   name_, client::Consistency::kAnyMember, tool.get_deadline()));
     pb::OpenDump::Request request;
     request.set_volume_id(lookup.volume().id());
     stream::Decoder decoder;
@@ -84,11 +83,25 @@ class DumpVolume : public ToolCommand {
       damaged_bytes_ += record.range().damaged_length();
       return Result<>();
     };
+    bool has_output = false;
     const auto write_chunk = [&](std::string_view chunk) -> Result<> {
+      has_output = true;
       TRY(decoder.visit_chunk(chunk, count_damage));
       return file.write(chunk);
     };
-    CO_TRY(co_await tool.read_dump(lookup.volume().server(), request, write_chunk));
+    for (const TimePoint deadline = context.get_deadline();;) {
+      const Result<> result =
+          co_await tool.read_dump(lookup.volume().server(), request, write_chunk);
+      if (result) break;
+      // The standby may be taking over.
+      if (has_output || result.error().code != ErrorCode::kUnavailable ||
+          !lookup.volume().has_standby() || Clock::now() >= deadline)
+        co_return result;
+      co_await context.loop.sleep_for(20ms);
+      CO_TRY_ASSIGN(lookup, co_await context.location.lookup_volume(VolumeId{request.volume_id()},
+                                                                    client::Consistency::kAnyMember,
+                                                                    tool.get_deadline()));
+    }
     CO_TRY(decoder.check_complete());
     co_return file.flush();
   }

@@ -44,10 +44,18 @@ class SnapshotCommand : public ToolCommand {
     arguments.add_required("NAME", volume_name_, "The volume");
   }
 
+  bool has_uncertain_attempt_ = false;  // Its commit may have reached the standby.
+
  private:
   virtual Task<Result<>> run_on_volume(Context& context, Tool& tool, pb::VolumeEntry entry) = 0;
 
   Task<Result<>> run_tool(Context& context, Tool& tool) final {
+    Result<> result = co_await follow_volume(context, tool);
+    if (!result && has_uncertain_attempt_) result.error().code = ErrorCode::kOutcomeUnknown;
+    co_return result;
+  }
+
+  Task<Result<>> follow_volume(Context& context, Tool& tool) {
     CO_TRY_ASSIGN(auto lookup, co_await read_with_fallback([&](client::Consistency consistency) {
                     return context.location.lookup_volume(volume_name_, consistency,
                                                           context.get_deadline());
@@ -95,12 +103,31 @@ class TakeSnapshot : public SnapshotCommand {
     }
     request.set_requires_new_labels(name_.has_value());
     CO_TRY_ASSIGN(const auto reply, co_await tool.call<pb::CloneVolumes>(entry.server(), request));
-    CO_TRY(check_error(reply.results(0).error()));
+    const Result<> cloned = check_error(reply.results(0).error());
+    uint64_t snapshot_id = reply.results(0).snapshot().id();
+    if (!cloned && cloned.error().code == ErrorCode::kOutcomeUnknown && entry.has_standby()) {
+      has_uncertain_attempt_ = true;
+      co_return make_error(ErrorCode::kUnavailable, "{}", cloned.error().message);
+    }
+    if (!cloned && cloned.error().code == ErrorCode::kExists && has_uncertain_attempt_) {
+      CO_TRY_ASSIGN(snapshot_id, co_await fetch_snapshot_id(tool, entry, request.labels(0)));
+    } else {
+      CO_TRY(cloned);
+    }
     print_result({{"volume", entry.name()},
                   {"name", name_.value_or(entry.name() + ".backup")},
-                  {"id", reply.results(0).snapshot().id()}},
+                  {"id", snapshot_id}},
                  context.options.prints_json);
     co_return {};
+  }
+
+  static Task<Result<uint64_t>> fetch_snapshot_id(Tool& tool, const pb::VolumeEntry& entry,
+                                                  std::string label) {
+    CO_TRY_ASSIGN(const auto local, co_await fetch_local_volume(tool, entry.server(), entry));
+    for (const pb::Snapshot& snapshot : local.snapshots()) {
+      if (std::ranges::count(snapshot.labels(), label) > 0) co_return snapshot.id();
+    }
+    co_return make_error(ErrorCode::kNotFound, "snapshot '{}' was deleted meanwhile", label);
   }
 
   std::optional<std::string> name_;

@@ -11,7 +11,6 @@ import pytest
 
 from support.cell import BIN_DIRECTORY, wait_until
 from support.faulty_disk import FAULTY_SERVER, HEALTHY_SERVER, FaultyDisk
-from support.known_issues import check_known_issue
 from support.volumes import show_volume, wait_for_standby
 
 MIB = 1 << 20
@@ -119,13 +118,15 @@ def test_backup_skips_a_former_primary_whose_disk_stays_stuck(disk, stuck_volume
         cell.run("backup", "run", "--volume", stuck_volume, "--repository", tmp_path / "repository")
 
 
-@pytest.mark.known_issue("the outcome of the stuck commit is unknown", is_race=True)
 def test_snapshot_follows_the_failover_that_it_causes(disk, stuck_volume):
-    result = disk.cell.run("volume", "snapshot", stuck_volume, "named", "--timeout", 20,
-                           status=None)
-    assert result.returncode in (0, 3), result.stderr
-    with check_known_issue():
-        assert result.returncode == 0, result.stderr
+    snapshot = disk.cell.run_json("volume", "snapshot", stuck_volume, "named", "--timeout", 40)
+    assert [row["id"] for row in disk.cell.run_json("volume", "list-snapshots", stuck_volume)
+            if row["name"] == "named"] == [snapshot["id"]]
+
+
+def test_dump_follows_the_failover_that_it_causes(disk, stuck_volume):
+    assert b"contents" in disk.cell.run("volume", "dump", stuck_volume, "--output", "-",
+                                        "--timeout", 40).stdout
 
 
 def test_balance_omits_a_server_until_its_stuck_partition_is_retired(server):

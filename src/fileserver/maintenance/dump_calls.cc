@@ -76,7 +76,8 @@ Task<Result<volume::SnapshotPin>> pin_snapshot(Context& context, StoredCopy copy
     co_return copy.volume->pin_snapshot(
         get_labelled_snapshot(*metadata, make_release_label(get_current_release(*metadata))));
   }
-  co_return co_await context.volumes.take_snapshot(copy);
+  co_return co_await run_unless_isolated(context, request.volume_id(),
+                                         context.volumes.take_snapshot(copy));
 }
 
 // Encodes the next chunk while the previous one travels.

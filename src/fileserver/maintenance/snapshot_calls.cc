@@ -112,8 +112,10 @@ Result<> hold_replaced_backup(const Context& context, volume::Transaction& trans
 
 using CloneRequestPtr = std::shared_ptr<const pb::CloneVolumes::Request>;
 
+// Sets `is_decided` when it commits, and does not commit if the caller has set it.
 Task<Result<pb::CloneResult>> commit_clone(Context& context, ClaimRequest claim_request,
-                                           CloneRequestPtr shared_request) {
+                                           CloneRequestPtr shared_request,
+                                           std::shared_ptr<std::atomic<bool>> is_decided) {
   const pb::CloneVolumes::Request& request = *shared_request;
   pb::CloneResult result;
   const auto take_snapshot = [&](volume::Transaction& transaction) -> Result<> {
@@ -134,7 +136,9 @@ Task<Result<pb::CloneResult>> commit_clone(Context& context, ClaimRequest claim_
     TRY(apply_tool_labels(transaction, labels));
     TRY(hold_replaced_backup(context, transaction, backup));
     TRY(check_named_snapshot_count(transaction.get_metadata()));
-    return prune_labels(transaction, request);
+    TRY(prune_labels(transaction, request));
+    if (!is_decided->exchange(true)) return {};
+    return make_error(ErrorCode::kCancelled, "the clone has already been reported as failed");
   };
   CO_TRY(co_await commit_under_claim(context, std::move(claim_request), take_snapshot));
   co_return result;
@@ -142,11 +146,15 @@ Task<Result<pb::CloneResult>> commit_clone(Context& context, ClaimRequest claim_
 
 Task<> clone_volume(Context& context, const std::string& holder, CloneRequestPtr request,
                     pb::CloneResult& result) {
-  auto task = commit_clone(context, {VolumeId{result.volume_id()}, holder, "clone"}, request);
-  // Only a backup run prunes. It repeats the clone, so its batch need not wait for the outcome.
-  if (!request->pruned_label_prefix().empty())
-    task = run_unless_isolated(context, result.volume_id(), std::move(task));
-  const Result<pb::CloneResult> cloned = co_await std::move(task);
+  const auto is_decided = std::make_shared<std::atomic<bool>>(false);
+  Result<pb::CloneResult> cloned = co_await run_unless_isolated(
+      context, result.volume_id(),
+      commit_clone(context, {VolumeId{result.volume_id()}, holder, "clone"}, request, is_decided));
+  // The standby may have the commit. Only a backup run prunes, and it can repeat the clone.
+  if (is_decided->exchange(true) && !cloned && cloned.error().code == ErrorCode::kUnavailable &&
+      request->pruned_label_prefix().empty()) {
+    cloned.error().code = ErrorCode::kOutcomeUnknown;
+  }
   if (cloned) result.MergeFrom(*cloned);
   if (!cloned) *result.mutable_error() = to_proto(cloned.error());
 }

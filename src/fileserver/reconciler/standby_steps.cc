@@ -117,18 +117,22 @@ Task<> StandbyCoordinator::run_fill(Pair& pair) {
   });
   ScopeGuard permit =
       co_await acquire_transfer_permit(context_.loop, fill_permits_, {&local.read_write});
-  if (plan_fill(pair) == FillAction::kReplace) co_await replace_standby(pair);
-  if (plan_fill(pair) != FillAction::kFill) co_return;
-  const Result<> filled = co_await transfer_copy(pair);
+  Result<> filled;
+  do {
+    if (plan_fill(pair) == FillAction::kReplace) co_await replace_standby(pair);
+    if (plan_fill(pair) != FillAction::kFill) co_return;
+    filled = co_await transfer_copy(pair);
+    if (!filled && filled.error().code == ErrorCode::kCancelled) co_return;
+    pair.health.record_fill(filled, Clock::now());
+    if (filled) co_return;
+    if (filled.error().code != ErrorCode::kBusy)
+      log_warning("cannot fill the standby of volume {}: {}", local.get_name(),
+                  filled.error().message);
+  } while (plan_fill(pair) == FillAction::kReplace);
   permit.reset();
-  if (!filled && filled.error().code == ErrorCode::kCancelled) co_return;
-  pair.health.record_fill(filled, Clock::now());
-  if (filled) co_return;
-  if (filled.error().code == ErrorCode::kBusy) {
+  // The sweep would retry too late.
+  if (filled.error().code == ErrorCode::kBusy)
     co_await context_.loop.sleep_for(pair.health.get_next_fill_time() - Clock::now());
-    co_return;
-  }
-  log_warning("cannot fill the standby of volume {}: {}", local.get_name(), filled.error().message);
 }
 
 Task<Result<>> StandbyCoordinator::transfer_copy(Pair& pair) {

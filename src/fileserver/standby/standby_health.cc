@@ -36,7 +36,9 @@ FillAction StandbyHealth::plan_fill(const std::string& server, uint64_t term, bo
   if (is_new_term || has_lease) server_.missing_leases = {};
   if (is_new_term || !has_lease) server_.failed_fills = {};
   if (!has_lease) server_.missing_leases.add_failure(now);
-  if (server_.missing_leases.is_lasting() || server_.failed_fills.is_lasting() ||
+  // The server may have recovered while the volume waited for a permit.
+  const bool is_still_failing = server_.failed_fills.is_lasting() && now < get_next_fill_time();
+  if (server_.missing_leases.is_lasting() || is_still_failing ||
       (server_.evictions.is_lasting() && server_.evictions.count >= kMinEvictionCount)) {
     return FillAction::kReplace;
   }

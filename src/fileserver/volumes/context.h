@@ -9,8 +9,7 @@ namespace cellfs::fileserver {
 
 class StandbyControl;
 
-// Each kind has its own connection, so that no lease waits behind a transfer. A server also charges
-// each call the memory of its connection's mean reply, and calls that wait for a pull are many.
+// Each kind has its own connection, so that no lease and no step of a job waits behind a transfer.
 enum class PeerTraffic { kJobs, kPulls, kStandbyLease };
 
 // Connections to the other file servers.

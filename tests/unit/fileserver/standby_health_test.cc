@@ -11,14 +11,13 @@ class StandbyHealthTest : public testing::Test {
     return health_.plan_fill(server_, term_, has_lease, now_ += delay);
   }
 
-  // Returns the action that follows.
+  // Returns the action directly after the last failure.
   FillAction fail_fills(ErrorCode code, int attempt_count) {
     for (int attempt = 0; attempt < attempt_count; ++attempt) {
-      if (const FillAction action = plan_fill_after(10s); action != FillAction::kFill)
-        return action;
+      EXPECT_EQ(plan_fill_after(10s), FillAction::kFill);
       health_.record_fill(make_error(code, "failed"), now_);
     }
-    return plan_fill_after(10s);
+    return plan_fill_after(0s);
   }
 
   FillAction evict_after(Duration in_sync_duration) {
@@ -44,14 +43,15 @@ TEST_F(StandbyHealthTest, SilentServerIsReplacedUnlessItReturnsFirst) {
 
 TEST_F(StandbyHealthTest, ServerThatFailsEveryFillIsReplaced) {
   for (const ErrorCode code : {ErrorCode::kBusy, ErrorCode::kNoSpace, ErrorCode::kUnavailable}) {
-    EXPECT_EQ(fail_fills(code, 3), FillAction::kFill);
+    EXPECT_EQ(fail_fills(code, 3), FillAction::kWait);
     EXPECT_EQ(fail_fills(code, 1), FillAction::kReplace);
+    EXPECT_EQ(plan_fill_after(1min), FillAction::kFill);
     health_.record_replacement();
   }
 }
 
 TEST_F(StandbyHealthTest, UnreadableDataOfThePrimaryReplacesNoStandby) {
-  EXPECT_EQ(fail_fills(ErrorCode::kIo, 20), FillAction::kFill);
+  EXPECT_EQ(fail_fills(ErrorCode::kIo, 20), FillAction::kWait);
 }
 
 TEST_F(StandbyHealthTest, StandbyThatCannotStayInSyncIsReplaced) {
