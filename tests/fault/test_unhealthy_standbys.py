@@ -118,9 +118,13 @@ def test_two_servers_fill_each_other_at_once(start_cell):
     for node, other_node in (nodes, nodes[::-1]):
         # Each thread's share of the memory for calls is then as small as on a large machine.
         cell.set_node_setting(node, "file_server", "thread_count", 16)
-        for name in create_volumes(cell, f"{node}.", 2 * FILL_PERMIT_COUNT, node):
+        for name in create_volumes(cell, f"{node}.", FILL_PERMIT_COUNT + 8, node):
             cell.write_file(f"{name}:/file", random.randbytes(4 << 20))
             standby_by_name[name] = other_node
+    for name in [f"{node}.{index}" for node in nodes for index in range(4)]:
+        # Raises the mean size of the replies between the two.
+        cell.run("volume", "add-standby", name, standby_by_name.pop(name))
+        cell.run("volume", "remove-standby", name)
     for node in nodes:
         cell.pause_node(node)
     with ThreadPoolExecutor(1) as executor:
