@@ -38,6 +38,11 @@ The first version of the rule failed twice:
 
 After that, 30,000 seeds had no violation. Of 2,000 seeds, 17 caught a primary that trusts its runtime directory, 7 a fill without a registration, and 47 a primary that serves before its first entry.
 
+## What a review found
+
+A standby without a copy of the term answered that it had lost it, also if it had been promoted. If the location database was rolled back to before that failover,
+the former primary took this as proof, and served old data. Now the standby says so only if its own entry still names the caller as the primary.
+
 ## What remains
 
 Promoting an in-sync standby still relies on its runtime directory. That matters only if the standby is rolled back with it while the primary is down, and no member knew its position.

@@ -115,3 +115,27 @@ def test_primary_from_before_the_pairing_waits_for_a_majority(client_network, ce
         assert_unavailable(cell, name)
     cell.start_node(STANDBY)
     assert cell.read_file(f"{name}:/file") == b"new"
+
+
+def test_former_primary_waits_if_the_database_has_lost_the_failover(client_network, start_cell,
+                                                                    tmp_path):
+    cell = start_cell(file_servers=3, location_servers=1)
+    firewall = NodeFirewall(cell, STANDBY)
+    name = create_pair(cell)
+    cell.write_file(f"{name}:/file", b"old")
+    wait_for_standby(cell, name)
+    cell.pause_node("location-0")
+    shutil.copytree(cell.get_data_directory("location-0"), tmp_path / "disk")
+    kill_nodes(cell, "file-0", PRIMARY)  # Only the standby learns of the failover.
+    cell.resume_node("location-0")
+    cell.write_file(f"{name}:/file", b"new")
+    with firewall.drop_packets("location-0"):
+        replace_disk(cell, "location-0", tmp_path / "disk")
+        for path in (cell.directory / "nodes/location-0/run").glob("*position*"):
+            path.unlink()
+        start_nodes(cell, "location-0", PRIMARY)
+        cell.wait_for_sync_site()
+        assert show_volume(cell, name)["server"] == PRIMARY
+        assert cell.run("file", "get", f"{name}:/file", "-", "--timeout", 5,
+                        status=None).stdout != b"old"
+    wait_until(lambda: cell.read_file(f"{name}:/file", status=None) == b"new")

@@ -256,8 +256,10 @@ bool StandbyCoordinator::is_primary_silent(const Pair& pair, TimePoint now) {
 Task<Result<>> StandbyCoordinator::propose_change(Pair& pair, pb::StandbyChange change) {
   pb::StandbyProposal proposal = make_proposal(*pair.local->entry, change);
   if (change == pb::STANDBY_CHANGE_IN_SYNC) {
-    if (pair.peer_store.store_id() == 0)
+    if (pair.peer_store.store_id() == 0) {
+      pair.comparison = {};  // It is repeated.
       co_return make_error(ErrorCode::kUnavailable, "the standby has not named its store");
+    }
     *proposal.mutable_standby_store() = pair.peer_store;
     *proposal.mutable_primary_store() = pair.local->read_write.partition->make_store_entry();
   }

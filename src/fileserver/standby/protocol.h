@@ -91,6 +91,14 @@ Currency judge_standby_currency(const CurrencyEvidence& evidence);
 const pb::StandbyEntry* find_paired_standby(const pb::VolumeEntry& entry,
                                             const pb::CopyState& primary);
 
+// Whether `primary` can still have the only current copy of `term`, by the entry of a server that
+// has no copy of that term. The primary's own entry may come from a database that was rolled back.
+inline bool is_still_primary(const pb::VolumeEntry& entry, const std::string& primary,
+                             uint64_t term) {
+  return entry.server() == primary && entry.promoted_term() < term &&
+         (entry.standby_term() == term || !entry.standby().is_in_sync());
+}
+
 // The other copy of the term in which the entry's server was promoted.
 inline const pb::StandbyEntry& get_former_primary(const pb::VolumeEntry& entry) {
   return entry.has_former_standby() ? entry.former_standby() : entry.standby();

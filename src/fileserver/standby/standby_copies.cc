@@ -107,7 +107,10 @@ void StandbyCopies::add_handlers(rpc::Server& server) {
   add_task_handler<pb::PrepareStandby>(server, context_, handle);
   add_task_handler<pb::FillStandby>(server, context_, handle);
   add_task_handler<pb::CheckStandby>(server, context_, handle);
-  add_task_handler<pb::GetPairPosition>(server, context_, handle);
+  add_task_handler<pb::GetPairPosition>(
+      server, context_, [this](Context& /*context*/, rpc::Call& call, auto request) {
+        return get_position(call.get_identity().name, std::move(request));
+      });
   applier_.add_handler(server);
 }
 
@@ -462,7 +465,8 @@ ReplyTask<pb::CheckStandby> StandbyCopies::handle_call(pb::CheckStandby::Request
   co_return reply;
 }
 
-ReplyTask<pb::GetPairPosition> StandbyCopies::handle_call(pb::GetPairPosition::Request request) {
+ReplyTask<pb::GetPairPosition> StandbyCopies::get_position(std::string caller,
+                                                           pb::GetPairPosition::Request request) {
   const LocalVolume& local = context_.volumes.get_volume(VolumeId{request.volume_id()});
   // A commit that the caller has confirmed may be acknowledged once it is durable here too.
   if (local.standby_lease_expiry)
@@ -476,10 +480,12 @@ ReplyTask<pb::GetPairPosition> StandbyCopies::handle_call(pb::GetPairPosition::R
     *reply.mutable_store() = copy->partition->make_store_entry();
     co_return reply;
   }
-  if (std::ranges::count(context_.volumes.get_partitions(), request.store_id(),
-                         &ServedPartition::get_store_id) > 0) {
+  const bool has_store = std::ranges::count(context_.volumes.get_partitions(), request.store_id(),
+                                            &ServedPartition::get_store_id) > 0;
+  // A standby that was promoted has no copy of the term either.
+  if (has_store && !local.read_write && local.entry &&
+      is_still_primary(*local.entry, caller, request.term()))
     co_return reply;
-  }
   co_return make_error(ErrorCode::kNotFound, "{} has no copy of term {}", context_.self.name,
                        request.term());
 }

@@ -71,7 +71,8 @@ class StandbyCopies {
   ReplyTask<pb::PrepareStandby> handle_call(pb::PrepareStandby::Request request);
   ReplyTask<pb::FillStandby> handle_call(pb::FillStandby::Request request);
   ReplyTask<pb::CheckStandby> handle_call(pb::CheckStandby::Request request);
-  ReplyTask<pb::GetPairPosition> handle_call(pb::GetPairPosition::Request request);
+  ReplyTask<pb::GetPairPosition> get_position(std::string caller,
+                                              pb::GetPairPosition::Request request);
 
   ReplyTask<pb::FillStandby> run_fill_step(pb::FillStandby::Request request);
   Task<Result<>> prepare_catch_up(StoredCopy copy, const pb::PrepareStandby::Request& request,
