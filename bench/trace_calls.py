@@ -45,7 +45,7 @@ def find_slowest_busy_replies(fields: memoryview) -> list[Record]:
 def add_server_records(records: list[Record], server_fields: memoryview) -> list[Record]:
     by_key = {record[KEY]: record for record in records}
     indexes = (index for index, key in enumerate(server_fields[KEY::FIELD_COUNT]) if key in by_key)
-    return [list(map(max, record, by_key[record[KEY]]))
+    return [[max(pair) for pair in zip(record, by_key[record[KEY]])]
             for record in select_records(server_fields, indexes)]
 
 
@@ -55,8 +55,8 @@ def select_tail(records: Iterable[Record]) -> list[Record]:
 
 
 def format_stages(records: list[Record], start_time_ns: int) -> str:
-    durations = [[end - start for start, end in pairwise(accumulate(record[SUBMIT_TIME:], max))]
-                 for record in records]
+    times: list[Iterable[int]] = [accumulate(record[SUBMIT_TIME:], max) for record in records]
+    durations = [[end - start for start, end in pairwise(row)] for row in times]
     means_ms = [sum(column) / len(records) / 1e6 for column in zip(*durations)]
     stages = " ".join(f"{stage}={mean_ms:.1f}" for stage, mean_ms in zip(STAGES, means_ms)
                       if mean_ms > sum(means_ms) / 50)

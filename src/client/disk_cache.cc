@@ -369,8 +369,8 @@ Result<std::shared_ptr<DiskCache>> open_disk_cache(EventLoop& loop, const Path& 
   TRY(make_directories(format_directory));
   TRY_ASSIGN(File lock, File::open(format_directory / kLockFile, O_RDWR | O_CREAT));
   TRY(lock.try_lock());
-  const auto cache = std::make_shared<SegmentCache>(loop, format_directory, std::move(lock),
-                                                    max_bytes, authority_pem);
+  auto cache = std::make_shared<SegmentCache>(loop, format_directory, std::move(lock), max_bytes,
+                                              authority_pem);
   TRY(cache->get_records().count_gap());
   return cache;
 }

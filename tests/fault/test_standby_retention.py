@@ -237,7 +237,10 @@ def test_open_file_survives_its_removal_if_the_majority_starts_last(cell, start_
     name = create_pair(cell)
     cell.write_file(f"{name}:/file", b"contents")
     holder = start_mount(cell, name)
-    with (holder.path / "file").open("rb", buffering=0) as file:
+    # If this process had the file open, each command's exec would wait for the frozen mount.
+    with subprocess.Popen(["sh", "-c", 'exec 3<"$0"; echo; read _; cat <&3', holder.path / "file"],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as reader:
+        assert reader.stdout.readline() == b"\n"
         for node in ("location-0", "file-1", "file-2"):
             cell.kill_node(node)
         for node in ("file-1", "file-2"):
@@ -246,7 +249,7 @@ def test_open_file_survives_its_removal_if_the_majority_starts_last(cell, start_
         with holder.freeze():
             cell.start_node("location-0")
             cell.run("file", "rm", f"{name}:/file")
-        assert file.read() == b"contents"
+        assert reader.communicate()[0] == b"contents"
 
 
 def test_promotion_of_a_release_waits_for_a_standby_that_is_down(cell):

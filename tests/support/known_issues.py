@@ -45,12 +45,3 @@ def expand_known_issue_marker(item):
 
     if marker := item.get_closest_marker("known_issue"):
         add_markers(*marker.args, **marker.kwargs)
-
-
-def mark_known_issue(reason, is_race=False, timeout_s=180):
-    """Deprecated, because it accepts any failure. Use the known_issue marker."""
-    def apply_marks(test):
-        test = pytest.mark.timeout(timeout_s, func_only=True)(test)
-        return pytest.mark.xfail(reason=reason, strict=not is_race)(test)
-
-    return apply_marks

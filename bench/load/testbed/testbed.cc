@@ -68,7 +68,7 @@ Result<Testbed> Testbed::create(const RunPlan& plan, const RunOptions& options,
       supervisor::LocalNodeOptions& node = get_node("file", testbed.disks_.size());
       TRY_ASSIGN(auto disk, SlowDisk::create(plan.directory, data_bytes));
       std::ranges::copy(disk->get_launcher(), std::back_inserter(node.launcher));
-      node.server_settings = fmt::format("cache_size = \"{}\"", disk->get_cache_bytes());
+      node.server_settings = fmt::format("cache_size = \"{}B\"", disk->get_cache_bytes());
       testbed.disks_.push_back(std::move(disk));
     }
   }
