@@ -37,8 +37,6 @@ run_cell_phases() {
 
 # A round's load is open loop and needs two CPUs, so it must not compete with other tests.
 run_campaign_phases() {
-  run_phase ctest ctest --test-dir "build/$preset" --parallel "$(nproc)" --output-on-failure \
-    --timeout 1800
   run_phase campaign scripts/run_pytest.sh $(($(nproc) / 3)) "$(nproc)" \
     -m 'not time_limit' tests/fault/test_campaign.py
   run_sanitizer_phase asan
@@ -48,6 +46,14 @@ run_campaign_phases() {
 run_kernel_phase() {
   $is_full || return 0
   CELLFS_KERNEL=$2 run_phase "linux-$1" scripts/test_kernel.sh --short
+}
+
+# It follows the emulated machines on their CPUs.
+run_ctest_phase() {
+  ! $is_full || wait_for_phase linux-6.1
+  ! $is_full || wait_for_phase linux-6.12
+  run_phase ctest ctest --test-dir "build/$preset" --parallel "$(nproc)" --output-on-failure \
+    --timeout 1800
 }
 
 rm -rf "$log_directory"
@@ -64,17 +70,18 @@ cpu_count=${#allowed_cpus[@]}
 start_phases 0 "$cpu_count" run_idle_phases
 if ((cpu_count >= 24)); then
   campaign_cpu_count=$((cpu_count * 3 / 8))
-  cell_cpu_count=$((cpu_count - campaign_cpu_count))
-  ! $is_full || cell_cpu_count=$((cell_cpu_count - 4))
+  cell_cpu_count=$((cpu_count - campaign_cpu_count - 4))
   start_phases 0 "$cell_cpu_count" run_cell_phases
   start_phases "$cell_cpu_count" "$campaign_cpu_count" run_campaign_phases
   start_phases $((cpu_count - 4)) 2 run_kernel_phase 6.1 linux-image-amd64
   start_phases $((cpu_count - 2)) 2 run_kernel_phase 6.12 linux-image-6.12-amd64
+  start_phases $((cpu_count - 4)) 4 run_ctest_phase
 else
-  run_campaign_phases
-  run_cell_phases
   run_kernel_phase 6.1 linux-image-amd64
   run_kernel_phase 6.12 linux-image-6.12-amd64
+  run_ctest_phase
+  run_campaign_phases
+  run_cell_phases
 fi
 wait_for_background_phases
 

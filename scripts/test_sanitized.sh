@@ -35,6 +35,6 @@ if (($# == 0)); then
   # Time limits, and the rates that saturate exactly one server, assume the speed of a release build.
   set -- tests/integration -m 'not time_limit' --ignore tests/integration/test_load_placement.py
 fi
-scripts/run_pytest.sh "$(nproc)" 8 "$@" || status=$?
+scripts/run_pytest.sh "$(nproc)" 4 "$@" || status=$?
 awk -f tests/sanitizer_reports.awk "$report_directory"/* || status=1
 exit "$status"

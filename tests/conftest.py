@@ -15,6 +15,7 @@ from support.known_issues import expand_known_issue_marker
 from support.load_process import start_load  # noqa: F401
 from support.mount import mount_pair, start_mount  # noqa: F401
 from support.project import project, project_tokens  # noqa: F401
+from support.scheduling import schedule_tests
 
 LOCATION_SERVER_COUNT = int(os.environ.get("CELLFS_LOCATION_SERVER_COUNT", 3))
 CRASH_SIGNALS = (signal.SIGABRT, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV)
@@ -26,13 +27,10 @@ def pytest_itemcollected(item):
     expand_known_issue_marker(item)
 
 
-@pytest.hookimpl(trylast=True)
+@pytest.hookimpl(tryfirst=True)  # Before pytest-xdist appends the groups to the test IDs.
 def pytest_collection_modifyitems(config, items):
-    """Parallel runs start the longest tests first, so that all workers end together."""
     if hasattr(config, "workerinput"):
-        lines = Path(__file__).with_name("durations.txt").read_text().splitlines()
-        ranks = {line.split(maxsplit=1)[1]: index for index, line in enumerate(lines)}
-        items.sort(key=lambda item: ranks.get(item.nodeid, len(ranks)))
+        schedule_tests(items)
 
 
 @pytest.hookimpl(hookwrapper=True)
