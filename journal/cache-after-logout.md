@@ -29,4 +29,11 @@ The checksum moved from the index into the encrypted block. That of a short plai
 - A copy of the token, or a token file that outlives a logout on another machine, still opens the cache.
 - A renewal while no mount runs loses the private blocks. They are fetched again.
 - The sizes of blocks are visible. `failed-writes` stays readable, because it may be the only copy.
-- Segments of 0.4.1 are deleted when their cache is next used or pruned.
+- Segments of 0.4.1 stay plaintext until a mount with a token uses their cache. A mount without one has no secret key, so it neither converts nor reads them.
+
+## Converting the cache of 0.4.1
+
+The first version deleted these segments, which broke the rule that a stored format opens whole. Now each is encrypted into a new segment, which is synced before the old one is removed.
+That runs in the background, and a read converts the segment that it needs first. If it fails, as on a full disk, the plaintext is removed anyway.
+
+The old index has only half of a block's 128-bit key. So a private block's key and nonce are derived from that half, and its checksum keeps the old seed. All converted blocks count as private.

@@ -5,7 +5,9 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <charconv>
 #include <cstring>
+#include <future>
 #include <map>
+#include <set>
 
 #include "base/bytes.h"
 #include "base/checksum.h"
@@ -38,6 +40,14 @@ struct IndexRecord {
   uint32_t length;
 };
 
+// Releases before 0.5.0 wrote these to an ".index" instead of ".keys", and encrypted nothing.
+struct LegacyIndexRecord {
+  uint64_t key;
+  Checksum checksum;
+  uint32_t offset;
+  uint32_t length;
+};
+
 struct BlockLocation {
   uint64_t segment;
   IndexRecord record;
@@ -65,17 +75,48 @@ void remove_segment(const Path& data_path) {
     std::filesystem::remove(Path(data_path).replace_extension(extension), ignored_error);
 }
 
-// Releases before 0.5.0 wrote an ".index" instead, and did not encrypt private data.
-bool remove_unindexed_segment(const Path& data_path) {
+bool has_index(Path data_path, const char* extension) {
   std::error_code ignored_error;
-  if (std::filesystem::exists(Path(data_path).replace_extension(".keys"), ignored_error))
-    return false;
+  return std::filesystem::exists(data_path.replace_extension(extension), ignored_error);
+}
+
+// Such a segment is unusable, and may be plaintext.
+bool remove_unindexed_segment(const Path& data_path) {
+  if (has_index(data_path, ".keys") || has_index(data_path, ".index")) return false;
   remove_segment(data_path);
   return true;
 }
 
-void transform_block(const CipherPointer& cipher, BlockKey key, std::span<char> block) {
-  if (cipher) cipher->transform_data(std::bit_cast<CacheCipher::Bytes>(key), block);
+// This and transform_block use only the low half of a BlockKey, as a LegacyIndexRecord has no more.
+uint64_t make_private_key(uint64_t public_key, const CacheCipher& cipher) {
+  return compute_checksum(as_bytes(public_key), cipher.get_key_id());
+}
+
+void transform_block(const CipherPointer& cipher, uint64_t key, std::span<char> block) {
+  const std::array<uint64_t, 2> nonce = {key, 0};
+  if (cipher) cipher->transform_data(std::bit_cast<CacheCipher::Bytes>(nonce), block);
+}
+
+// Encrypts the blocks `legacy_records` of `source_path` into a new segment with the index
+// `records`.
+Result<> encrypt_segment(const Path& source_path, std::span<const LegacyIndexRecord> legacy_records,
+                         Path target_path, std::span<const IndexRecord> records,
+                         const CipherPointer& cipher) {
+  TRY_ASSIGN(const File source, File::open(source_path, O_RDONLY));
+  TRY_ASSIGN(const File target, File::open(target_path, O_WRONLY | O_CREAT | O_TRUNC));
+  std::string block;
+  for (size_t index = 0; index < records.size(); ++index) {
+    // A truncated or damaged block still fails its checksum afterwards.
+    block.resize(records[index].length);
+    TRY(source.read_at(legacy_records[index].offset, block));
+    block.append(as_bytes(legacy_records[index].checksum));
+    transform_block(cipher, records[index].key, block);
+    TRY(target.write_at(records[index].offset, block));
+  }
+  TRY(target.sync_data());
+  return write_file_atomically(
+      target_path.replace_extension(".keys"),
+      {reinterpret_cast<const char*>(records.data()), records.size_bytes()});
 }
 
 // Appends blocks to the newest of a series of segments, and deletes the oldest one to make room.
@@ -108,6 +149,7 @@ class SegmentCache : public DiskCache {
     if (token.empty()) return;
     if (std::exchange(user_, user) != user) {
       cipher_ = std::make_shared<const CacheCipher>(wrapped_key_, token);
+      for (const uint64_t number : std::exchange(legacy_segments_, {})) start_conversion(number);
       return;
     }
     wrapped_key_ = cipher_->wrap_key(token);
@@ -124,13 +166,20 @@ class SegmentCache : public DiskCache {
   Task<std::string> load_data(View view, pb::Attributes file, uint64_t offset,
                               size_t length) override {
     std::vector<StoredBlock> blocks;
+    std::vector<std::shared_future<void>> conversions;
     const uint64_t end = std::min(offset + length, file.size());
     for (uint64_t next = offset; next < end; next += kBlockBytes) {
       std::optional<StoredBlock> block = find_block(view, file, next);
       if (!block) break;
+      if (const auto& conversion = segments_[block->location.segment].conversion;
+          conversion.valid())
+        conversions.push_back(conversion);
       blocks.push_back(*std::move(block));
     }
-    std::string data = co_await run_on_pool(loop_, readers_, [&] { return read_blocks(blocks); });
+    std::string data = co_await run_on_pool(loop_, readers_, [&] {
+      for (const auto& conversion : conversions) conversion.wait();
+      return read_blocks(blocks);
+    });
     const size_t verified_count = (data.size() + kBlockBytes - 1) / kBlockBytes;
     if (verified_count < blocks.size()) blocks_.erase(blocks[verified_count].key.low64);
     // Rewrites blocks that are about to be evicted.
@@ -148,6 +197,7 @@ class SegmentCache : public DiskCache {
   struct Segment {
     uint64_t charged_bytes = 0;
     std::vector<uint64_t> keys;
+    std::shared_future<void> conversion;  // Of a legacy segment. The first waiter runs it.
   };
 
   // Consecutive blocks of one buffer and of the current segment, which are written together.
@@ -162,13 +212,11 @@ class SegmentCache : public DiskCache {
 
   BlockKey make_block_key(const View& view, const pb::Attributes& file, uint64_t offset,
                           const CipherPointer& cipher) const {
-    const std::array fields = {std::to_underlying(view.volume),
-                               get_stored_incarnation(view),
-                               file.inode(),
-                               file.data_version(),
-                               offset / kBlockBytes,
-                               cipher ? cipher->get_key_id() : 0};
-    return XXH3_128bits_withSeed(fields.data(), sizeof(fields), records_.get_cell_seed());
+    const std::array fields = {std::to_underlying(view.volume), get_stored_incarnation(view),
+                               file.inode(), file.data_version(), offset / kBlockBytes};
+    BlockKey key = XXH3_128bits_withSeed(fields.data(), sizeof(fields), records_.get_cell_seed());
+    if (cipher) key.low64 = make_private_key(key.low64, *cipher);
+    return key;
   }
 
   std::optional<StoredBlock> find_block(const View& view, const pb::Attributes& file,
@@ -209,6 +257,7 @@ class SegmentCache : public DiskCache {
         remove_unindexed_segment(path)) {
       return;
     }
+    if (has_index(path, ".index")) legacy_segments_.insert(number);
     for (const IndexRecord& record : read_records<IndexRecord>(get_path(number, ".keys"))) {
       if (record.length <= kBlockBytes) add_block({number, record});
     }
@@ -217,6 +266,40 @@ class SegmentCache : public DiskCache {
     const uint64_t size = std::filesystem::file_size(path, error);
     const uint64_t charged_bytes = segments_[number].charged_bytes;
     if (!error && size > charged_bytes) charge_segment(number, size - charged_bytes);
+  }
+
+  // Replaces a legacy segment with an encrypted one, because any of its blocks may be private.
+  // After a crash, either the new segment is complete or the legacy one is converted again.
+  void start_conversion(uint64_t legacy_number) {
+    const Path source_path = get_path(legacy_number, ".data");
+    const auto legacy_segment = segments_.find(legacy_number);
+    if (legacy_segment == segments_.end()) return;  // It was evicted before the login.
+    auto legacy_records = read_records<LegacyIndexRecord>(get_path(legacy_number, ".index"));
+    std::erase_if(legacy_records, [](const auto& record) { return record.length > kBlockBytes; });
+    if (append_offset_ > 0) start_segment();
+    remove_from_index(legacy_segment);
+    std::vector<IndexRecord> records;
+    for (const LegacyIndexRecord& record : legacy_records) {
+      records.push_back({make_private_key(record.key, *cipher_), append_offset_, record.length});
+      append_offset_ += record.length + sizeof(Checksum);
+      add_block({current_segment_, records.back()});
+    }
+    const auto conversion =
+        std::async(std::launch::deferred, [source_path,
+                                           target_path = get_path(current_segment_, ".data"),
+                                           cipher = cipher_,
+                                           legacy_records = std::move(legacy_records),
+                                           records = std::move(records)] {
+          const Result<> result =
+              encrypt_segment(source_path, legacy_records, target_path, records, cipher);
+          remove_segment(source_path);
+          if (result) return;
+          log_warning("cannot convert a cache segment: {}", result.error().message);
+          remove_segment(target_path);
+        }).share();
+    segments_[current_segment_].conversion = conversion;
+    writer_.post([conversion] { conversion.wait(); });
+    start_segment();
   }
 
   void charge_segment(uint64_t number, uint64_t byte_count) {
@@ -239,15 +322,20 @@ class SegmentCache : public DiskCache {
     append_offset_ = 0;
   }
 
+  void remove_from_index(std::map<uint64_t, Segment>::iterator segment) {
+    for (const uint64_t key : segment->second.keys) {
+      const auto block = blocks_.find(key);
+      if (block != blocks_.end() && block->second.segment == segment->first) blocks_.erase(block);
+    }
+    charged_bytes_ -= segment->second.charged_bytes;
+    segments_.erase(segment);
+  }
+
   void evict_segments() {
     while (charged_bytes_ > max_bytes_) {
-      const auto segment = segments_.extract(segments_.begin());
-      for (const uint64_t key : segment.mapped().keys) {
-        const auto block = blocks_.find(key);
-        if (block != blocks_.end() && block->second.segment == segment.key()) blocks_.erase(block);
-      }
-      charged_bytes_ -= segment.mapped().charged_bytes;
-      writer_.post([this, number = segment.key()] { remove_segment(get_path(number, ".data")); });
+      const uint64_t number = segments_.begin()->first;
+      remove_from_index(segments_.begin());
+      writer_.post([this, number] { remove_segment(get_path(number, ".data")); });
     }
   }
 
@@ -299,7 +387,8 @@ class SegmentCache : public DiskCache {
       data.remove_prefix(block.size());
       const Checksum checksum = compute_checksum(block, key.high64);
       write_buffer_.append(block).append(as_bytes(checksum));
-      transform_block(cipher, key, std::span(write_buffer_).last(block.size() + sizeof(Checksum)));
+      transform_block(cipher, key.low64,
+                      std::span(write_buffer_).last(block.size() + sizeof(Checksum)));
       records.append(as_bytes(location.record));
     }
     TRY_ASSIGN(const File data_file, File::open(get_path(segment, ".data"), O_WRONLY | O_CREAT));
@@ -322,7 +411,7 @@ class SegmentCache : public DiskCache {
       const std::span block = std::span(data).subspan(start);
       const Result<File> file = File::open(get_path(location.segment, ".data"), O_RDONLY);
       const bool is_read = file && file->read_at(location.record.offset, block);
-      transform_block(cipher, key, block);
+      transform_block(cipher, key.low64, block);
       const Checksum checksum = compute_checksum({block.data(), length}, key.high64);
       const bool is_intact = is_read && data.ends_with(as_bytes(checksum));
       data.resize(is_intact ? start + length : start);
@@ -342,6 +431,7 @@ class SegmentCache : public DiskCache {
 
   boost::unordered_flat_map<uint64_t, BlockLocation> blocks_;
   std::map<uint64_t, Segment> segments_;
+  std::set<uint64_t> legacy_segments_;  // They are unused until a login provides a secret key.
   uint64_t charged_bytes_ = 0;
   uint64_t current_segment_ = 0;
   uint32_t append_offset_ = 0;

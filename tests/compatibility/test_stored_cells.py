@@ -117,6 +117,8 @@ def test_client_caches_keep_their_data_and_minimum_release(stored_cell, expected
                 assert mount.count_received_bytes() < cached_bytes / 2
             finally:
                 mount.stop()
+            segments = list(mount.cache_directory.glob("*/*.data"))
+            assert segments and all(bytes(range(251)) not in path.read_bytes() for path in segments)
 
         volume = "advanced.readonly"
         options = (*get_cache_options(cell, volume), "--outage-timeout", "2s")

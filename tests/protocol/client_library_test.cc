@@ -184,9 +184,16 @@ TEST_F(ClientLibraryTest, FetchesAndRevalidatesADirectoryInAFewCalls) {
 }
 
 TEST_F(ClientLibraryTest, ReadAheadRequiresACallbackIfItsReaderDoes) {
-  put_file("file", std::string(kMaxIoBytes, 'x'));
+  put_file("file", "start");
+  const InodeId file =
+      run_task(uncached_->lookup_name(live_, kRootInode, "file")).child->get_inode();
+  pb::WriteFile::Request write;
+  write.set_inode(std::to_underlying(file));
+  write.set_offset(kMaxIoBytes);
+  write.set_data("second chunk");
+  run_task(uncached_->mutate<pb::WriteFile>(live_, write));
   const auto client = create_client({.prefetches = true});
-  const InodeId file = run_task(client->lookup_name(live_, kRootInode, "file")).child->get_inode();
+  run_task(client->lookup_name(live_, kRootInode, "file"));
   requests_.clear();
   run_task(client->read_file(live_, file, 0, kMaxIoBytes / 2, {.requires_callback = true}));
   std::set<uint64_t> offsets;
@@ -196,7 +203,7 @@ TEST_F(ClientLibraryTest, ReadAheadRequiresACallbackIfItsReaderDoes) {
     EXPECT_TRUE(request.header().requires_callback());
     offsets.insert(request.offset());
   }
-  EXPECT_EQ(offsets, (std::set<uint64_t>{0, kMaxIoBytes / 2}));
+  EXPECT_EQ(offsets, (std::set<uint64_t>{0, kMaxIoBytes}));
 }
 
 TEST_F(ClientLibraryTest, ReleaseRefetchesOnlyTheChangedFileAndLeavesReadersOnTheOldOne) {

@@ -119,11 +119,72 @@ TEST_F(DiskCacheTest, OnlyPublicBlocksAreReadableAfterALogout) {
   }
 }
 
-TEST_F(DiskCacheTest, DeletesTheSegmentsOfEarlierReleases) {
-  for (const Path& path : list_files(".keys"))
-    std::filesystem::rename(path, Path(path).replace_extension(".index"));
+class LegacyDiskCacheTest : public DiskCacheTest {
+ protected:
+  // Public blocks have the keys and checksums of 0.4.1, so only their index needs rewriting.
+  LegacyDiskCacheTest() {
+    cache_.reset();
+    std::filesystem::remove_all(list_files(".data").at(0).parent_path());
+    reopen_cache();
+    status_.set_is_public(true);
+    cache_->store_data(kView, status_, 0, data_, nullptr);
+    cache_.reset();
+    data_path_ = list_files(".data").at(0);
+    plaintext_ = get_value(read_file(data_path_));
+    const Path keys_path = list_files(".keys").at(0);
+    const std::string keys = get_value(read_file(keys_path));
+    for (size_t index = 0; index < 2; ++index) {  // The tail is in the next segment.
+      const size_t block_end = (index + 1) * (kBlockBytes + 8);
+      index_ += keys.substr(16 * index, 8) + plaintext_.substr(block_end - 8, 8) +
+                keys.substr(16 * index + 8, 8);
+    }
+    std::filesystem::remove(keys_path);
+    write_legacy_segment();
+  }
+
+  void write_legacy_segment() {
+    ASSERT_OK(write_file_atomically(data_path_, plaintext_));
+    ASSERT_OK(write_file_atomically(Path(data_path_).replace_extension(".index"), index_));
+  }
+
+  void expect_only_encrypted_data() {
+    EXPECT_TRUE(load_file() == data_);
+    reopen_cache();
+    EXPECT_TRUE(load_file() == data_);
+    EXPECT_TRUE(list_files(".index").empty());
+    for (const Path& path : list_files(".data"))
+      EXPECT_FALSE(get_value(read_file(path)).contains("aaaaaaaa"));
+    reopen_cache("cell", "");
+    EXPECT_EQ(load_file(), "");
+  }
+
+  Path data_path_;
+  std::string plaintext_;
+  std::string index_;
+};
+
+TEST_F(LegacyDiskCacheTest, EncryptsItsSegmentsAtTheFirstLogin) {
+  reopen_cache("cell", "");
+  reopen_cache("cell", "");
+  cache_->set_login(1, "token");
+  expect_only_encrypted_data();
+}
+
+TEST_F(LegacyDiskCacheTest, RepeatsAConversionThatACrashHasInterrupted) {
+  for (const bool has_new_index : {false, true}) {
+    reopen_cache();
+    cache_.reset();
+    if (!has_new_index) std::filesystem::remove(list_files(".keys").back());
+    write_legacy_segment();
+  }
   reopen_cache();
-  EXPECT_TRUE(list_files(".data").empty() && list_files(".index").empty());
+  expect_only_encrypted_data();
+}
+
+TEST_F(LegacyDiskCacheTest, DamagedBlockIsAMissAfterTheConversion) {
+  overwrite_byte(".data", kBlockBytes + 100, 'x');
+  reopen_cache();
+  EXPECT_TRUE(load_file() == data_.substr(0, kBlockBytes));
 }
 
 TEST_F(DiskCacheTest, MinimumReleaseSurvivesARestartAndNeverFalls) {
