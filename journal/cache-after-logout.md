@@ -37,3 +37,5 @@ The first version deleted these segments, which broke the rule that a stored for
 That runs in the background, and a read converts the segment that it needs first. If it fails, as on a full disk, the plaintext is removed anyway.
 
 The old index has only half of a block's 128-bit key. So a private block's key and nonce are derived from that half, and its checksum keeps the old seed. All converted blocks count as private.
+
+A cache of nine segments and 600 MB from a mount of 0.4.1 was read correctly during its conversion, with 36 KB received. So was it after a `SIGKILL` in the second segment. No plaintext remained.
