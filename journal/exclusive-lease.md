@@ -43,8 +43,10 @@ a lost connection left a header without its frames.
 | Recognize `-wal` and `-shm` | A special case |
 | A process's writes name the exclusive locks that it has on mapped files | Chosen. A direct WRITE has the caller's lock owner, so it needs no `/proc` |
 
-Truncations and removals are not fenced that way. The pages of one purge leave in one turn of the loop, but as several calls, so a connection that is lost
-between them for over 20 s can tear the index. One call with many extents would close that.
+Truncations and removals are not fenced that way.
+
+The index's header and its hash table are different pages. At first they left in one turn of the loop, as separate calls, and we judged that window small.
+The independent test of the mount pointed out that every commit has it. The pages of one purge are now the extents of one call.
 
 ## The quota
 
@@ -65,6 +67,9 @@ Three or more machines that each dirty a whole quota's worth of holes at once ca
   survived the return, and SQLite reported a malformed database in the first run. The check for late write-backs refused that page, which showed the cause at once.
 - **The simulation passed at its first run,** and found none of the bugs above. All were outside the state machines, in the code that performs their actions.
 - **A mount of 0.4 releases its mapping lock at `close`.** It keeps it for up to 70 ms, so the next fault on a new mount raised `SIGBUS`. The fault now waits 300 ms for it.
+- **A file has one `OpenState`.** The kernel can forget a closed file while its lease is still being returned. A new open then made a second state, whose lease the first one
+  released. The independent test found that by reading. A node now stays while it has a state.
+- **A test of withheld write-backs still forced its race.** It delays a mount's first reply, which had become the lease's. It now acquires the lease before that.
 - **A purge cannot lose data.** A direct `read` into a mapping pins its pages, and the kernel drops pinned pages too. The data then goes to a page that no file has.
   The daemon does not know a read's buffer, and each `mmap` purges without it, so this is a known issue.
 

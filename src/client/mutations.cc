@@ -36,6 +36,9 @@ class CacheUpdate {
   void apply(const pb::WriteFile::Request& request, const pb::WriteFile::Reply& reply) {
     cache_.apply_mutation(volume_, reply.status(), interval_);
     cache_.store_written_data(volume_, reply.status().attributes(), reply.offset(), request.data());
+    for (const auto& extent : request.more_extents())
+      cache_.store_written_data(volume_, reply.status().attributes(), extent.offset(),
+                                extent.data());
   }
 
   void apply(const pb::SetAttributes::Request&, const pb::SetAttributes::Reply& reply) {

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
 import signal
@@ -13,9 +14,10 @@ from pathlib import Path
 import pytest
 
 from support.cell import stop_process, wait_until
-from support.mappings import map_file, store_bytes
-from support.mount import (CHANGE_COUNT, call_libc, expect_errno, get_kernel_size,
-                           read_with_sendfile, requires_shared_mappings, start_blocked_call)
+from support.mappings import list_failed_writes, map_file, store_bytes
+from support.mount import (CHANGE_COUNT, KERNEL_VERSION, LIBC, call_libc, expect_errno,
+                           get_kernel_size, read_with_sendfile, requires_shared_mappings,
+                           start_blocked_call)
 
 PAGE_BYTES = mmap.PAGESIZE
 PUNCH_HOLE = 0x03
@@ -232,26 +234,46 @@ def test_withheld_write_back_does_not_undo_a_remote_write(cell, volume, start_mo
     check_truncation_before_extension(cell, volume, start_mount, True, write_remotely, b"mR-R")
 
 
+@requires_shared_mappings
+def test_withheld_write_back_is_kept_after_a_remote_lock(cell, volume, start_mount):
+    def lock_remotely(remote_path):
+        with open_descriptor(remote_path, os.O_RDONLY) as reader:
+            fcntl.flock(reader, fcntl.LOCK_SH)
+
+    check_truncation_before_extension(cell, volume, start_mount, True, lock_remotely, b"mo")
+
+
 def check_truncation_before_extension(cell, volume, start_mount, starts_write_back,
                                       extend_file=lambda path: os.truncate(path, 4),
                                       expected=b"mo\0\0"):
     cell.write_file(f"{volume}:/file", b"oooo")
-    path, remote_path = (start_mount(cell, volume).path / "file" for _ in range(2))
+    local, remote = (start_mount(cell, volume) for _ in range(2))
+    remote_path = remote.path / "file"
     assert remote_path.read_bytes() == b"oooo"
-    with (open_descriptor(path, os.O_RDWR) as mapper, mmap.mmap(mapper, 0) as mapping,
-          ThreadPoolExecutor() as executor, delay_first_reply(cell, remote_path)):
-        mapping[:1] = b"m"
-        truncation = executor.submit(os.ftruncate, mapper, 2)
-        wait_until(lambda: remote_path.stat().st_size == 2)
-        if starts_write_back:
-            start_write_back(mapper)
-        extend_file(remote_path)
-        truncation.result()
-        mapping.flush()
-        assert remote_path.read_bytes() == mapping[:] == expected
-        mapping[2:] = b"++"
-        mapping.flush()
-    assert cell.read_file(f"{volume}:/file") == expected[:2] + b"++"
+    # An older kernel lets the lease return before the write-back, which a change then outdates.
+    may_be_refused = starts_write_back and len(expected) > 2 and KERNEL_VERSION < (6, 16)
+    mapper = os.open(local.path / "file", os.O_RDWR)
+    with (mmap.mmap(mapper, 0) as mapping, ThreadPoolExecutor() as executor,
+          contextlib.ExitStack() as stack):
+        stack.callback(LIBC.close, mapper)  # It repeats a refusal.
+        mapping[:1] = b"m"  # The lease's reply must not be the delayed one.
+        with delay_first_reply(cell, remote_path):
+            truncation = executor.submit(os.ftruncate, mapper, 2)
+            wait_until(lambda: remote_path.stat().st_size == 2)
+            if starts_write_back:
+                start_write_back(mapper)
+            extend_file(remote_path)
+            truncation.result()
+        try:
+            mapping.flush()
+        except OSError as error:
+            assert may_be_refused and error.errno == errno.EIO
+            assert remote_path.read_bytes() == b"o" + expected[1:]
+            assert list_failed_writes(local) == [b"mo"]
+            return
+        assert remote_path.read_bytes() == mapping[:len(expected)] == expected
+        mapping[1:len(expected)] = b"+" * (len(expected) - 1)
+    assert cell.read_file(f"{volume}:/file") == b"m".ljust(len(expected), b"+")
 
 
 def find_watchdog(mount):

@@ -134,6 +134,23 @@ TEST_F(ExclusiveLeaseTest, AWriteCanRequireTheLocksOnAnotherFile) {
   EXPECT_EQ(write_other_file(), ErrorCode::kConflict);
 }
 
+TEST_F(ExclusiveLeaseTest, TheExtentsOfAWriteBackAreStoredTogetherOrNotAtAll) {
+  const uint64_t token = acquire_lease(owner_, file_);
+  const auto write_extents = [&](uint64_t last_offset, std::string_view last_data) {
+    return write_back(token, fmt::format("data: 'C' more_extents <offset: 2 data: 'N'> "
+                                         "more_extents <offset: {} data: '{}'>",
+                                         last_offset, last_data));
+  };
+  const auto read_data = [&] {
+    return owner_.call<pb::ReadFile>("inode: {} length: 99", file_).data();
+  };
+  EXPECT_EQ(write_extents(7, std::string(kMiB, 'x')), ErrorCode::kTooLarge);
+  EXPECT_NE(write_extents(UINT64_MAX, "S"), std::nullopt);
+  EXPECT_EQ(read_data(), "contents");
+  EXPECT_EQ(write_extents(7, "S"), std::nullopt);
+  EXPECT_EQ(read_data(), "CoNtentS");
+}
+
 TEST_F(ExclusiveLeaseTest, WriteBacksExceedTheQuotaByABoundedAmount) {
   const uint64_t token = acquire_lease(owner_, file_);
   const std::string data(kMiB, 'x');

@@ -23,6 +23,21 @@ TEST(WriteQueue, GivesAMergedCallTheTimeOfItsLastWrite) {
   EXPECT_EQ(queue.take_next_call().value().request->call_time_ns(), 200);
 }
 
+TEST(WriteQueue, ReleasesTheWriteBacksOfOnePurgeAsOneCall) {
+  WriteQueue queue;
+  queue.add_write(8192, "sent", {.is_write_back = true});
+  queue.seal_writes();
+  const uint64_t sent_sequence = queue.take_next_call().value().sequence;
+  for (const uint64_t offset : {0, 4096, 8192})
+    queue.add_write(offset, "page", {.is_write_back = true});
+  EXPECT_FALSE(queue.take_next_call());
+  queue.seal_writes();
+  EXPECT_FALSE(queue.take_next_call());
+  queue.finish_call(sent_sequence);
+  EXPECT_EQ(queue.take_next_call().value().companions.size(), 2);
+  EXPECT_FALSE(queue.take_next_call());
+}
+
 TEST(WriteQueue, ForbidsAnOverwriteOnlyForTheWriteThatAsks) {
   WriteQueue queue;
   queue.add_write(0, "ab");
