@@ -52,7 +52,7 @@ TABLE = [
 ]
 ALLOWED_CALLERS = {method: callers for callers, methods in TABLE for method in methods.split()}
 INTERNAL_COMMANDS = {"ChangeTemporaryReplicas", "SkipLostNumbers"}  # No port serves them.
-NOTIFICATIONS = {"Invalidate", "QueryOpenFiles"}
+NOTIFICATIONS = {"Invalidate", "QueryOpenFiles", "RecallLease"}
 
 # Values of ErrorCode.
 INVALID_ARGUMENT, UNSUPPORTED, UNAUTHENTICATED, ACCESS_DENIED = 2, 3, 5, 6
