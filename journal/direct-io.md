@@ -75,7 +75,10 @@ Read in Debian's 6.1.197 and 6.12.124, and in the upstream patch for splice.
 | A page fault | `filemap_fault` gives `SIGBUS` beyond `i_size` | The same |
 
 0.4.1 made these calls wait by giving the kernel a size of 2^51 whenever it had no callback. That size also reached `lseek`, `stat` and appends, and hiding it from them took the inode locks
-and most of the known issues. So the former end of file is a real loss against 0.4.1, which we accept for rule 2. The end of a move has the same gap, for up to 250 ms, because the new server starts without callbacks.
+and most of the known issues. So the former end of file is a real loss against 0.4.1, which we accept for rule 2.
+
+The end of a move has the same gap, for up to 250 ms, because the new server starts without callbacks. I first listed it as the kernel's limit. The independent test of the mount rejected that:
+across 8 moves, 211 of 1,417 copies that started after an acknowledged append returned 0. It is an open bug. The new server should wait for the mounts that had callbacks, as it does after a restart.
 
 Failing a READ whose size the kernel would ignore was rejected by reasoning: the daemon cannot tell read-ahead from a page fault's own READ, whose failure is `SIGBUS`.
 
