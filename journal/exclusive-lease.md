@@ -80,3 +80,16 @@ It detects each of ten planted defects by the expected symptom. The tests of map
 
 In one run, two mounts wrote to eight WAL databases with `synchronous` OFF or NORMAL, while one mount was killed three times and frozen for 22 s three times.
 All eight passed SQLite's integrity check and had every commit that had returned, about 20,000 in all. The surviving mount's writers got no error.
+That run missed a window which the independent test then hit. SQLite commits by a store to its index, and ignores the error of the unlock that follows. A daemon that is killed, or
+silent for 20 s, between the two loses a commit that has returned, if another machine is using the database. It stays consistent.
+
+`bench/mount_sqlite.py --scale 0.5`, milliseconds for each transaction in three alternating runs. Linux 7.3, loopback, the cell on tmpfs. The 32 cores had a load of over 75, so only the order of magnitude counts.
+
+| | 5ce6782 | With the lease and direct I/O |
+|---|---|---|
+| WAL, `FULL`, one mount | 7.1, 6.3, 3.9 | 2.1, 2.0, 1.8 |
+| WAL, `NORMAL`, one mount | 5.1, 6.7, 4.4 | 1.9, 2.0, 1.6 |
+| Rollback journal, one mount | 9.5, 8.5, 3.3 | 4.0, 2.8, 2.6 |
+| WAL, `FULL`, two mounts | refused | 7.6, 11.4, 8.0 |
+| WAL, `NORMAL`, two mounts | refused | 5.9, 4.9, 7.6 |
+| Rollback journal, two mounts | 13.1, 10.3, 9.3 | 6.9, 5.5, 8.2 |
