@@ -49,3 +49,9 @@ replacing one that is in sync leaves the volume with one current copy during the
 In the first record on the new code, one volume never recovered. Its standby was promoted and rebooted, and an operator then replaced the former primary as the standby.
 The promoted server asked the new standby for its position, which has no copy of that term. The same code is in 5ce6782. The record had no logs, so this cause is from reading;
 a test that forces the order failed before the fix and passes after it.
+The same seed then ran for 150 s with 126,590 events, 26 faults and 36 failovers, and had no violation.
+
+## Open
+
+A planned stop still starts rebuilds after 30 s, and a standby whose commits take just under 1.6 s stays in sync and delays every write.
+Both need knowledge that one pair lacks: the operator's intent, and the speed of the other servers.

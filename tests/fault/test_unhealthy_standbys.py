@@ -1,13 +1,17 @@
 """A standby that is hung, unreachable or not ready harms neither its primary nor other standbys."""
 
 import random
+import time
 from concurrent.futures import ThreadPoolExecutor
 
-from support.cell import wait_until
+import pytest
+
+from support.cell import poll_until, wait_until
 from support.faulty_disk import FAULTY_SERVER, HEALTHY_SERVER, FaultyDisk
+from support.known_issues import check_known_issue
 from support.monitoring import fetch_metrics
 from support.node_firewall import NodeFirewall
-from support.volumes import show_volume
+from support.volumes import create_pair, show_volume
 
 FILL_PERMIT_COUNT = 24
 
@@ -152,3 +156,30 @@ def test_status_waits_for_a_standby_that_cannot_catch_up(start_cell, tmp_path):
         disk.write_settings()
     cell.run("status", "--wait")
     assert show_volume(cell, name)["standby"]["is_in_sync"]
+
+
+@pytest.mark.known_issue("a planned stop counts as the loss of the server")
+def test_planned_stop_rebuilds_no_standby(start_cell):
+    cell = start_cell(file_servers=3, location_servers=1)
+    name = create_pair(cell)
+    cell.run("server", "stop", "file-2")
+    is_replaced = poll_until(lambda: show_volume(cell, name)["standby"]["server"] != "file-2",
+                             timeout_s=90)
+    with check_known_issue():
+        assert not is_replaced
+
+
+@pytest.mark.known_issue("only a commit of over 1.6 s counts as a failure", is_race=True)
+def test_slow_disk_of_a_standby_does_not_keep_delaying_writes(start_cell, tmp_path):
+    disk = FaultyDisk(start_cell(file_servers=2, location_servers=1), tmp_path)
+    name = disk.cell.create_volume("--server", HEALTHY_SERVER)
+    disk.cell.run("volume", "add-standby", name, FAULTY_SERVER)
+    disk.write_settings(sync_delay_us=700_000)
+    durations_s = []
+    for index in range(15):
+        start_time = time.monotonic()
+        disk.cell.run("file", "mkdir", f"{name}:/{index}")
+        durations_s.append(time.monotonic() - start_time)
+    disk.write_settings()
+    with check_known_issue():
+        assert min(durations_s) < 0.7
