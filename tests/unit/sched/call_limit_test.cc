@@ -28,7 +28,8 @@ TEST_F(CallLimitTest, SettlesAtWhatTheDiskServesAndRecovers) {
   for (const int served_count : {40, 2}) {
     run_rounds(served_count, 10);
     EXPECT_LT(run_rounds(served_count, 100), 10 * served_count);
-    EXPECT_NEAR(limit_.get_max_call_count(now_), served_count, 1 + served_count / 10);
+    const auto tolerance = 1 + served_count / 10;
+    EXPECT_NEAR(limit_.get_max_call_count(now_), served_count, tolerance);
   }
   run_rounds(0, 10);
   EXPECT_EQ(limit_.get_max_call_count(now_), 1);
