@@ -32,8 +32,8 @@ The tests mostly wait for leases and timeouts. One waits 300 s for the product's
 | Two workers per CPU, not one per four | The 7,985 s take about 1,000 s on 8 workers. On 32, the phase is bound by its test of 300 s. With 10 workers on 4 busy CPUs, no test failed by chance |
 | The longest tests first (`tests/durations.txt`) | Four tests take 144 to 300 s. In alphabetical order they start in the first half, which adds up to 2 minutes (estimated) |
 | Six consecutive tests share a module's cell | 81 s of CPU time became 49 s for 20 tests under TSan (one run each). Handing out tests singly had started a cell of 14 processes for nearly each |
-| Emulated machines and `ctest` on their own CPUs | 155, 205 and 80 s leave the critical path |
-| clang-tidy is cached by its input | A run without findings to repeat costs 23 s of CPU time, to scan the includes. Without the cache, 666 files take over 15 minutes of idle time |
+| Emulated machines and `ctest` on their own CPUs | Their 155, 205 and 80 s leave the critical path |
+| clang-tidy is cached by its input | The linters take 9,700 s of CPU time without the cache. Scanning the includes for the cache keys takes 23 s |
 | Test modules are compiled before the workers start | 56 workers doing so at once took all CPUs for 15 s. Once takes 2 s |
 | Each worker has its own network, mount and PID namespaces | Not for speed: ports, mount tables and scans of `/proc` no longer depend on other tests, and nothing outlives a run |
 | Each worker has its own session | See the first wrong guess below |
@@ -41,7 +41,24 @@ The tests mostly wait for leases and timeouts. One waits 300 s for the product's
 Sanitized rounds run before their integration tests, not among them, because an open-loop load turns a shortage of CPU time into a violation.
 Two workers per CPU are too many under ASan: on CPUs that builds also used, 2 of 779 tests failed, both with servers or clients that got no CPU time.
 
-MEASUREMENTS
+## The first whole run
+
+It took 32 minutes, with nearly empty caches, and other work had the machine for its second half. One test hung for 3 minutes, and four phases failed on real defects.
+It preceded the sharing of cells, the sanitizers' sets of 4 CPUs (then 8 and 12) and the move of `ctest`.
+
+| Phase | Duration, s | CPU time, s |
+|---|--:|--:|
+| Packages and release build | 170 | 2,613 |
+| ASan and TSan builds | 328, 107 | 3,941, 2,632 |
+| Linters | 1,104 | 9,702 |
+| pytest, with the hang | 529 | 3,224 |
+| Campaign | 308 | 1,244 |
+| ASan, TSan | 347, 533 | 3,009, 5,102 |
+| Linux 6.1, 6.12 | 155, 205 | 216, 274 |
+| `ctest` | 80 | 153 |
+| Time limits, overload | 26, 201 | 58, 380 |
+
+From these I estimate 15 minutes with warm caches and 22 without. The critical path is pytest, TSan and the overload tests.
 
 ## Wrong guesses and failures
 
@@ -58,5 +75,5 @@ MEASUREMENTS
 ## The planted defects are not in CI
 
 `scripts/check_mutations.sh` makes nine checks. Each needs a build and at least one round of 31 to 44 s, and some need several rounds, because only about half produce their race.
-That is 5 to 9 minutes of rounds on three CPUs, and up to 7 minutes for one unlucky check alone, while no CPUs are free for that long. It would also fail by chance about once in 1,000 runs.
+That is 5 to 9 minutes of rounds on three CPUs, and up to 7 minutes for one unlucky check alone, while no CPUs are free for that long. With ten attempts, each such check would also fail by chance about once in 1,000 runs.
 CI checks that each patch applies.
