@@ -43,7 +43,7 @@ a lost connection left a header without its frames.
 | Recognize `-wal` and `-shm` | A special case |
 | A process's writes name the exclusive locks that it has on mapped files | Chosen. A direct WRITE has the caller's lock owner, so it needs no `/proc` |
 
-Truncations and removals are not fenced that way.
+That was too narrow: [every change under any exclusive `fcntl` lock](bugs/stale-sqlite-process-undoes-commits.md) now names it.
 
 The index's header and its hash table are different pages. At first they left in one turn of the loop, as separate calls, and we judged that window small.
 The independent test of the mount pointed out that every commit has it. The pages of one purge are now the extents of one call.

@@ -1,6 +1,7 @@
 #include "mount/attribute_changes.h"
 
 #include "base/set_id_bits.h"
+#include "mount/dependent_changes.h"
 #include "mount/name_space.h"
 
 namespace cellfs::mount {
@@ -35,8 +36,8 @@ Task<Result<client::Status>> send_changes(Request& request, NodePointer node,
   pb::SetAttributes::Request message;
   message.set_inode(std::to_underlying(node->inode));
   *message.mutable_changes() = std::move(changes);
-  CO_TRY_ASSIGN(const auto reply, co_await request.client.mutate<pb::SetAttributes>(
-                                      node->view, std::move(message), options));
+  CO_TRY_ASSIGN(const auto reply, co_await mutate_under_locks<pb::SetAttributes>(
+                                      request, node->view, std::move(message)));
   request.mount.server_clock.observe_past_time(reply.status().attributes().change_time_ns(),
                                                Clock::now());
   if (const auto file = find_mutable_file(*node)) file->handle_stored_write(reply.status());

@@ -1,22 +1,11 @@
 #include "mount/mapped_writes.h"
 
+#include "mount/dependent_changes.h"
+
 namespace cellfs::mount {
 namespace {
 
 constexpr Duration kQueuePollInterval = 1ms;
-constexpr size_t kMaxRequiredLockCount = 256;  // The server's limit.
-
-Task<> drain_file(std::shared_ptr<OpenState> file) {
-  std::ignore = co_await file->write_back.drain_writes(file->mount.get_persistent_options());
-}
-
-Task<> drain_files(const std::vector<std::weak_ptr<OpenState>>& files) {
-  std::vector<Task<>> drains;
-  for (const auto& weak_file : files) {
-    if (auto file = weak_file.lock()) drains.push_back(drain_file(std::move(file)));
-  }
-  return wait_for_all(std::move(drains));
-}
 
 Task<> drain_dependent_files(std::shared_ptr<OpenState> file, client::SharedResult done) {
   co_await drain_files(file->dependent_files);
@@ -67,36 +56,6 @@ Task<Result<>> write_mapped_pages(Request& request, const FileHandle& handle, ui
     co_await file.mount.loop.sleep_for(kQueuePollInterval);
   }
   co_return {};
-}
-
-void record_write_dependencies(OpenState& file, uint64_t lock_owner) {
-  const pb::FileLock whole_file =
-      make_lock(pb::LOCK_KIND_RANGE, pb::LOCK_MODE_UNLOCKED, lock_owner);
-  for (OpenState* locked_file : file.mount.locked_files) {
-    if (locked_file == &file || locked_file->node->view != file.node->view ||
-        !locked_file->lease.was_granted() ||
-        !locked_file->locks.held.ends_exclusive_lock(whole_file) ||
-        file.required_lock_tokens.size() == kMaxRequiredLockCount) {
-      continue;
-    }
-    const uint64_t token = client::Client::get_lock_grant(locked_file->file).token;
-    if (!file.required_lock_tokens.emplace(locked_file->node->inode, token).second) continue;
-    std::erase_if(locked_file->dependent_files, [](const auto& other) { return other.expired(); });
-    locked_file->dependent_files.push_back(file.weak_from_this());
-  }
-}
-
-// The token must outlast the calls that name it, which include those that start during the first
-// wait. The file gets no new lock meanwhile, because its changes of locks are serial.
-Task<> end_write_dependencies(OpenState& locked_file) {
-  if (locked_file.dependent_files.empty()) co_return;
-  co_await drain_files(locked_file.dependent_files);
-  const auto files = std::exchange(locked_file.dependent_files, {});
-  for (const auto& weak_file : files) {
-    if (const auto file = weak_file.lock())
-      file->required_lock_tokens.erase(locked_file.node->inode);
-  }
-  co_await drain_files(files);
 }
 
 }  // namespace cellfs::mount

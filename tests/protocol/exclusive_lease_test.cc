@@ -127,7 +127,8 @@ TEST_F(ExclusiveLeaseTest, AWriteCanRequireTheLocksOnAnotherFile) {
   const uint64_t token = acquire_lease(owner_, file_);
   const auto write_other_file = [&] {
     return owner_.get_error<pb::WriteFile>(
-        "inode: {} data: 'x' required_lock_tokens <key: {} value: {}>", other_file, file_, token);
+        "inode: {} data: 'x' header <required_lock_tokens <key: {} value: {}>>", other_file, file_,
+        token);
   };
   EXPECT_EQ(write_other_file(), std::nullopt);
   EXPECT_OK(start_lease_call(owner_, file_, "UNLOCKED", token).wait_for_reply());

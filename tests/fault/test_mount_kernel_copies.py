@@ -1,0 +1,74 @@
+"""Calls for which the kernel itself moves data into or out of a file's pages, or uses its size."""
+
+import mmap
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.cell import wait_until
+from support.known_issues import check_known_issue
+from support.mappings import map_file, store_bytes
+from support.mount import repeat_call, requires_shared_mappings, start_blocked_call
+
+MIB = 1 << 20
+
+
+@pytest.fixture
+def cell(start_cell):
+    return start_cell(file_servers=2, location_servers=1)
+
+
+@pytest.fixture
+def root(cell, start_mount):
+    """It has the file `target`, and the uncached file `source/file` on file-1."""
+    cell.run("mountpoint", "create", "root.cell:/source", cell.create_volume("--server", "file-1"))
+    cell.write_file("root.cell:/source/file", b"r" * 16 * MIB)
+    cell.write_file("root.cell:/target", b"--")
+    return start_mount(cell).path
+
+
+@requires_shared_mappings
+def test_copy_keeps_a_concurrent_store_beside_its_range(root):
+    """After a COPY_FILE_RANGE request, the kernel discards the target's pages, even dirty ones."""
+    with (map_file(root / "target") as (target, mapping), ThreadPoolExecutor() as executor,
+          open(root / "source/file", "rb") as source):
+        copy = executor.submit(os.copy_file_range, source.fileno(), target, 16 * MIB, 0, 1)
+        wait_until(lambda: os.pread(target, 1, 1) == b"r", interval_s=0)
+        store_bytes(mapping, 0, b"m")
+        copy.result()
+        assert mapping[:] == b"mr"
+
+
+@requires_shared_mappings
+@pytest.mark.known_issue("each mmap drops the pages that a direct read has pinned as its buffer")
+def test_read_into_a_mapping_survives_another_mmap(cell, root):
+    with (map_file(root / "target") as (target, mapping), ThreadPoolExecutor() as executor,
+          open(root / "source/file", "rb") as source, memoryview(mapping)[:1] as buffer):
+        assert mapping[:] == b"--"
+        cell.pause_node("file-1")
+        read = start_blocked_call(executor, os.preadv, source.fileno(), [buffer], 8 * MIB)
+        mmap.mmap(target, 0).close()
+        cell.resume_node("file-1")
+        assert read.result() == 1
+        with check_known_issue():
+            assert mapping[:] == b"r-"
+
+
+@pytest.mark.known_issue("the new server acknowledges changes before the mount has a callback",
+                         is_race=True)
+def test_copy_sees_each_acknowledged_append_during_moves(cell, start_mount):
+    def append_and_copy():
+        writer.write(b"x")
+        os.fsync(writer)
+        copied_counts.append(
+            os.copy_file_range(reader.fileno(), target.fileno(), 1, len(copied_counts), 0))
+
+    volume, copied_counts = cell.create_volume("--server", "file-0"), []
+    local, remote = (start_mount(cell, volume).path for _ in range(2))
+    with (open(remote / "log", "ab", 0) as writer, open(local / "log", "rb") as reader,
+          open(local / "copy", "wb") as target, repeat_call(append_and_copy)):
+        for server in ("file-1", "file-0", "file-1"):
+            cell.run("volume", "move", volume, server)
+    with check_known_issue():
+        assert set(copied_counts) == {1}
