@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from support.known_issues import check_known_issue
 from support.mappings import run_processes
 from support.mount import (CHANGE_COUNT, expect_errno, repeat_call, requires_shared_mappings,
                            run_program)
@@ -37,7 +38,9 @@ def pause_and_call(*arguments):
     return getattr(ctypes.CDLL(None), function_name)(*map(ctypes.c_long, arguments))
 
 assert set_system_call(vfs, function_name.encode(), pause_and_call) == 0
-database.executescript(statement)
+if statement:
+    database.execute(statement).fetchall()
+    print("returned", flush=True)
 database.close()
 """
 
@@ -92,6 +95,37 @@ def test_process_that_lost_its_lock_undoes_no_commit(cell, start_mount, function
             add_rows(database)
         assert count_rows(frozen.path / "database") == 3 * ROW_COUNT
     assert count_rows(path) == 3 * ROW_COUNT
+
+
+@requires_shared_mappings
+def test_reader_that_lost_its_lock_gets_no_mixed_snapshot(cell, start_mount):
+    volume = cell.create_volume()
+    frozen, survivor = (start_mount(cell, volume) for _ in range(2))
+    create_database(survivor.path / "database")
+    with (connect(survivor.path / "database") as writer,
+          pause_sqlite(frozen.path / "database", "BEGIN; SELECT value FROM item WHERE rowid = 1",
+                       "pread64", f"SELECT value FROM item WHERE rowid = {ROW_COUNT}") as reader):
+        with frozen.freeze():
+            writer.executescript("UPDATE item SET value = 1; PRAGMA wal_checkpoint(TRUNCATE)")
+        assert reader.communicate()[0] != b"returned\n"
+
+
+@requires_shared_mappings
+@pytest.mark.known_issue("SQLite commits by a store to its index, and ignores the unlock's error")
+def test_commit_that_returns_as_its_daemon_is_killed_is_kept(cell, start_mount):
+    volume = cell.create_volume()
+    failing, survivor = (start_mount(cell, volume) for _ in range(2))
+    create_database(survivor.path / "database")
+    with connect(survivor.path / "database") as database:
+        database.execute("UPDATE item SET value = 1")
+        with pause_sqlite(failing.path / "database", "BEGIN; UPDATE item SET value = 2", "fcntl",
+                          "COMMIT") as writer:
+            failing.process.kill()
+            failing.process.wait()
+            has_returned = writer.communicate()[0] == b"returned\n"
+        values = database.execute("SELECT DISTINCT value FROM item").fetchall()
+        with check_known_issue():
+            assert values == [(2,)] or not has_returned
 
 
 def test_process_that_lost_its_lock_changes_no_other_file_until_it_unlocks(cell, start_mount):
