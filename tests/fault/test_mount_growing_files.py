@@ -1,15 +1,142 @@
-"""The size and end of a file to which another mount appends."""
+"""Readers of the end of a file to which another mount appends."""
 
+import contextlib
+import fcntl
 import multiprocessing
 import os
+import subprocess
+import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support.mappings import run_processes
-from support.mount import read_with_sendfile
+from support.mount import call_libc, get_kernel_size, make_resized_file_reader, read_with_sendfile
 
-LOAD_DURATION_S = 4
+LOAD_DURATION_S = 5
+RECORD = b"y" * 100
+MNT_DETACH = 2
+# Exits at the first zero, or after argv[2] seconds.
+READER_SCRIPT = """
+import os, sys, time
+descriptor, end_time = os.open(sys.argv[1], os.O_RDONLY), time.monotonic() + float(sys.argv[2])
+while time.monotonic() < end_time:
+    assert 0 not in os.pread(descriptor, 4096, 0)
+"""
+
+
+def append_record(path):
+    with path.open("ab") as file:
+        file.write(RECORD)
+
+
+def change_mode(path):
+    path.chmod(0o644)
+
+
+def add_link(path):
+    path.with_name(f"link-{time.monotonic_ns()}").hardlink_to(path)
+
+
+@pytest.mark.parametrize("change_locally", [append_record, change_mode, add_link])
+def test_local_change_causes_no_zeros_and_no_wait_for_a_lease(start_cell, start_mount,
+                                                              change_locally):
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    cell.write_file(f"{volume}:/log", RECORD)
+    local_path, remote_path = (start_mount(cell, volume).path / "log" for _ in range(2))
+    read_range = make_resized_file_reader(read_with_sendfile, local_path.parent)
+    end_time = time.monotonic() + LOAD_DURATION_S
+
+    def repeat_change(change, path):
+        while (start_time := time.monotonic()) < end_time:
+            change(path)
+            assert time.monotonic() - start_time < 4
+
+    def follow_file():
+        offset = 0
+        with local_path.open("rb") as file:
+            while time.monotonic() < end_time:
+                data = read_range(file.fileno(), 16384, offset)
+                assert set(data) == set(RECORD)
+                offset += len(data) - 1
+
+    with ThreadPoolExecutor() as executor:
+        calls = [executor.submit(repeat_change, append_record, remote_path),
+                 executor.submit(repeat_change, change_locally, local_path),
+                 executor.submit(follow_file), executor.submit(follow_file)]
+    for call in calls:
+        call.result()
+
+
+def test_descheduled_reader_gets_no_zeros(mount_pair):
+    local_path, remote_path = (root / "log" for root in mount_pair)
+    command = [sys.executable, "-c", READER_SCRIPT, local_path, str(2 * LOAD_DURATION_S)]
+    with remote_path.open("wb", 0) as writer, contextlib.ExitStack() as stack:
+        readers = [stack.enter_context(subprocess.Popen(command)) for _ in range(4)]
+        while all(reader.poll() is None for reader in readers):
+            writer.write(b"x")
+            os.fsync(writer)
+            time.sleep(0.01)
+    assert [reader.returncode for reader in readers] == [0] * len(readers)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
+def test_file_that_is_opened_after_a_lazy_unmount_grows(start_cell, start_mount):
+    cell = start_cell(location_servers=1)
+    volume = cell.create_volume()
+    cell.write_file(f"{volume}:/log", RECORD)
+    local, remote = (start_mount(cell, volume) for _ in range(2))
+    root = os.open(local.path, os.O_PATH)
+    call_libc("umount2", bytes(local.path), MNT_DETACH)
+    with open(os.open("log", os.O_RDONLY, dir_fd=root), "rb") as file:
+        os.close(root)
+        append_record(remote.path / "log")
+        assert get_kernel_size(file.fileno()) == 2 * len(RECORD)
+        assert read_with_sendfile(file.fileno(), 1000, 0) == 2 * RECORD
+
+
+def check_sendfile_after_fstat(mount):
+    path = mount.path / "log"
+    path.write_bytes(RECORD)
+    end_time = time.monotonic() + LOAD_DURATION_S
+
+    def append_records():
+        with open(os.open(path, os.O_WRONLY | os.O_APPEND | os.O_SYNC), "wb", 0) as file:
+            while time.monotonic() < end_time:
+                file.write(RECORD)
+
+    with ThreadPoolExecutor(1) as executor, path.open("rb") as file:
+        appender = executor.submit(append_records)
+        while not appender.done():
+            size = os.fstat(file.fileno()).st_size
+            assert read_with_sendfile(file.fileno(), 1, size - 1) == RECORD[-1:]
+        appender.result()
+
+
+def test_sendfile_reaches_the_size_from_fstat_during_local_appends(cell, start_mount):
+    check_sendfile_after_fstat(start_mount(cell, cell.create_volume()))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="requires root")
+def test_sendfile_reaches_the_size_from_fstat_on_a_shared_mount(cell, start_mount):
+    check_sendfile_after_fstat(start_mount(cell, cell.create_volume(), "--shared"))
+
+
+def test_sendfile_shows_a_cached_append_only_at_its_stored_offset(mount_pair):
+    local_path, remote_path = (root / "log" for root in mount_pair)
+    local_path.write_bytes(b"start")
+    with local_path.open("r+b", 0) as local_file, remote_path.open("ab", 0) as remote_file:
+        fcntl.fcntl(local_file, fcntl.F_SETFL, os.O_APPEND)
+        for _ in range(20):
+            read_with_sendfile(local_file.fileno(), 4096, 0)
+            local_file.write(b",local")
+            data = read_with_sendfile(local_file.fileno(), 4096, 0)
+            remote_file.write(b",remote")
+            os.fsync(remote_file)
+            os.fsync(local_file)
+            assert remote_path.read_bytes().startswith(data)
 
 
 @pytest.mark.parametrize("method", ["pread", "fstat", "lseek", "sendfile"])
