@@ -73,7 +73,16 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 
 ## The mount
 
-- [One state machine for the kernel's pages and size](kernel-file-state.md)
+- [Direct I/O in read-write volumes](direct-io.md)
+- [The exclusive lease](exclusive-lease.md)
+- [What cached reads cost with direct I/O](cached-direct-reads.md)
+- [Which known issues are the kernel's](limits-of-linux.md)
+- [The time of a queued write](write-times.md)
+- [Inode numbers below 2^53](inode-numbers.md)
+- [What `fallocate` reserves](reserved-quota.md)
+- [The mode of a mount point that has not been entered](provisional-modes.md)
+- [The disk cache after a logout](cache-after-logout.md)
+- [One state machine for the kernel's pages and size](kernel-file-state.md). **Superseded** by [direct-io](direct-io.md)
 - [Coherence through the kernel's caches](mount-coherence.md). **Partly superseded** by [kernel-file-state](kernel-file-state.md)
 - [The mount's speed](mount-speed.md)
 - [Large files and large directories through a mount](mount-data-path.md)
@@ -82,7 +91,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [Serial changes through a mount](serial-mutations.md)
   - Alternatives: [serial-polling-variants](alternatives/serial-polling-variants.patch)
 - [Appends that the kernel does not announce](append-flag.md)
-- [The kernel's inode lock, instead of timers and exemptions](inode-lock.md)
+- [The kernel's inode lock, instead of timers and exemptions](inode-lock.md). **Superseded** by [direct-io](direct-io.md)
 - [A mount's memory after a walk over millions of files](mount-memory.md)
 
 ## Storage
@@ -102,9 +111,17 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [Copies that no entry accounts for](unaccounted-copies.md)
 - [A synchronous standby](standby.md). **Extended** by [the standby between machines, and through jobs](standby-at-peak.md)
   - Alternatives: [failover-by-volume](alternatives/failover-by-volume.patch), [ship-after-sync](alternatives/ship-after-sync.patch)
+- [No standby is overwritten without a comparison](standby-comparison.md)
+- [Health decides on takeovers and rebuilds](standby-health.md)
+- [Evidence of rollbacks](rollback-evidence.md)
+- [The oldest supported release](oldest-supported-release.md)
 
 ## Backup and recovery
 
+- [Backups are judged by volume](backup-coverage.md)
+- [What the backup role can destroy](backup-role.md)
+- [Restores and releases](restores-and-releases.md)
+- [Restores and later revocations](kept-revocations.md)
 - [The backup repository](backup-repository.md)
 - [Full and locked repositories](full-and-locked-repositories.md)
 - [Recovery commands check their precondition where they commit](conditional-recovery.md)
@@ -116,6 +133,9 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [What `chmod` protects, and from whom](private-modes.md)
 - [The login hook runs from a PAM module](login-module.md)
 - [Homes in the cell](homes.md)
+- [Sharing one directory and nothing else](traverse-right.md)
+- [What an owner can do in a volume](owner-control.md)
+- [Input that could be misread](ambiguous-input.md)
 - [Importing OpenAFS dumps](openafs-import.md)
 - [From an inventory to a running cell](packaging.md)
 - [Where metrics and status come from](monitoring.md)
@@ -132,6 +152,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [Finding intermittent test failures](intermittent-tests.md)
 - [Jobs that outlast the location database](lost-database.md)
 - [The duration of CI](ci-duration.md)
+- [The compiler cache, and no precompiled headers](compiler-cache.md)
 - [A review of the design, the caveats and the administrator's tasks](design-review.md)
 - [What we assume of libraries and the kernel](library-assumptions.md)
 - [Unbounded requests and platform assumptions in the servers](server-limits-and-platforms.md)
