@@ -1,0 +1,47 @@
+// Direct READs whose buffer is a shared mapping of one of this mount's files.
+//
+// The kernel pins the buffer's pages before it sends the READ. It also drops pinned pages, at a
+// purge and at each mmap of their file, and the data then goes to a page that no file has. A pinned
+// page is dirty, so its write-back comes first. Such a READ gets EINTR, and is repeated.
+#pragma once
+
+#include <sys/types.h>
+
+#include <deque>
+#include <unordered_map>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "mount/byte_range.h"
+#include "mount/elastic_thread_pool.h"
+
+namespace cellfs::mount {
+
+class Request;
+
+class PinnedReads {
+ public:
+  struct FileRange {
+    uint64_t inode_number = 0;
+    ByteRange bytes;
+  };
+
+  // Call it when the request arrives.
+  void record_write_back(FileRange range);
+  // The thread is in a call that has pinned nothing.
+  void record_other_call(pid_t thread_id);
+  // The reply must follow without a suspension. Reads /proc only after a write-back.
+  Task<Result<>> check_buffers(Request& request, int descriptor_flags);
+
+ private:
+  bool has_write_back_since(uint64_t count, const FileRange& range) const;
+
+  uint64_t write_back_count_ = 0;
+  std::deque<FileRange> recent_write_backs_;
+  // write_back_count_ at a time before the thread's current call. A missing entry counts as 0.
+  std::unordered_map<pid_t, uint64_t> counts_by_thread_;
+  // A process's mappings cannot be read while its mmap waits for this mount.
+  ElasticThreadPool threads_{"read-mappings"};
+};
+
+}  // namespace cellfs::mount

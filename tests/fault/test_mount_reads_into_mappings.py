@@ -1,0 +1,66 @@
+"""A direct read whose buffer is a shared mapping, while the kernel drops that mapping's pages."""
+
+import mmap
+import os
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.mappings import map_file, run_processes
+from support.mount import requires_shared_mappings, start_blocked_call
+
+pytestmark = requires_shared_mappings
+
+MIB = 1 << 20
+
+
+def read_with_preadv(source, buffer):
+    return os.preadv(source.fileno(), [buffer], 8 * MIB)
+
+
+def read_at_position(source, buffer):
+    source.seek(8 * MIB)
+    return source.readinto(buffer)
+
+
+@pytest.mark.parametrize("read_into", [read_with_preadv, read_at_position])
+@pytest.mark.parametrize("is_recall", [False, True])
+def test_blocked_read_survives_a_purge(start_cell, start_mount, read_into, is_recall):
+    cell = start_cell(file_servers=2, location_servers=1)
+    cell.run("mountpoint", "create", "root.cell:/source", cell.create_volume("--server", "file-1"))
+    local, remote = start_mount(cell).path, start_mount(cell).path
+    (remote / "source/file").write_bytes(b"r" * (9 * MIB))
+    (remote / "target").write_bytes(b"--")
+    with (map_file(local / "target") as (target, mapping), ThreadPoolExecutor() as executor,
+          open(local / "source/file", "rb", 0) as source, memoryview(mapping)[:1] as buffer):
+        assert mapping[:] == b"--"
+        cell.pause_node("file-1")
+        read = start_blocked_call(executor, read_into, source, buffer)
+        if is_recall:
+            with open(remote / "target", "r+b") as file:
+                os.pwrite(file.fileno(), b"w", 1)
+        else:
+            mmap.mmap(target, 0).close()
+        cell.resume_node("file-1")
+        assert read.result() == 1
+        assert mapping[:] == (b"rw" if is_recall else b"r-")
+
+
+def test_workers_that_map_and_fill_their_slices_lose_none(cell, start_mount):
+    def fill_slices(first_index):
+        for index in range(first_index, slice_count, worker_count):
+            with (open(root / "target", "r+b") as target, open(root / "source", "rb") as source,
+                  mmap.mmap(target.fileno(), MIB, offset=index * MIB) as mapping):
+                assert source.readinto(mapping) == MIB
+                mapping.flush()
+
+    slice_count, worker_count, data = 64, 4, random.randbytes(MIB)
+    root = start_mount(cell, cell.create_volume()).path
+    (root / "source").write_bytes(data)
+    with open(root / "target", "wb") as file:
+        file.truncate(slice_count * MIB)
+    run_processes(*[(fill_slices, index) for index in range(worker_count)])
+    contents = (root / "target").read_bytes()
+    assert [index for index in range(slice_count)
+            if contents[index * MIB:(index + 1) * MIB] != data] == []
