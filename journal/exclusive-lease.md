@@ -71,7 +71,7 @@ Three or more machines that each dirty a whole quota's worth of holes at once ca
   released. The independent test found that by reading. A node now stays while it has a state.
 - **A test of withheld write-backs still forced its race.** It delays a mount's first reply, which had become the lease's. It now acquires the lease before that.
 - **A purge cannot lose data.** A direct `read` into a mapping pins its pages, and the kernel drops pinned pages too. The data then goes to a page that no file has.
-  The daemon does not know a read's buffer, and each `mmap` purges without it, so this is a known issue.
+  Each `mmap` purges without the daemon, so such a read [is now repeated](bugs/read-into-mapping-is-lost.md).
 
 ## Evidence
 

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from support.known_issues import check_known_issue
 from support.mappings import map_file, run_processes
 from support.mount import requires_shared_mappings, start_blocked_call
 
@@ -27,13 +28,24 @@ def read_at_position(source, buffer):
 @pytest.mark.parametrize("read_into", [read_with_preadv, read_at_position])
 @pytest.mark.parametrize("is_recall", [False, True])
 def test_blocked_read_survives_a_purge(start_cell, start_mount, read_into, is_recall):
+    read_during_purge(start_cell, start_mount, read_into, is_recall, is_same_mount=True)
+
+
+@pytest.mark.known_issue("the mount that answers the read does not see the write-back")
+def test_read_from_another_mount_survives_a_purge(start_cell, start_mount):
+    read_during_purge(start_cell, start_mount, read_with_preadv, False, is_same_mount=False)
+
+
+def read_during_purge(start_cell, start_mount, read_into, is_recall, is_same_mount):
     cell = start_cell(file_servers=2, location_servers=1)
     cell.run("mountpoint", "create", "root.cell:/source", cell.create_volume("--server", "file-1"))
     local, remote = start_mount(cell).path, start_mount(cell).path
+    source_root = local if is_same_mount else start_mount(cell).path
     (remote / "source/file").write_bytes(b"r" * (9 * MIB))
     (remote / "target").write_bytes(b"--")
     with (map_file(local / "target") as (target, mapping), ThreadPoolExecutor() as executor,
-          open(local / "source/file", "rb", 0) as source, memoryview(mapping)[:1] as buffer):
+          open(source_root / "source/file", "rb", 0) as source,
+          memoryview(mapping)[:1] as buffer):
         assert mapping[:] == b"--"
         cell.pause_node("file-1")
         read = start_blocked_call(executor, read_into, source, buffer)
@@ -44,7 +56,8 @@ def test_blocked_read_survives_a_purge(start_cell, start_mount, read_into, is_re
             mmap.mmap(target, 0).close()
         cell.resume_node("file-1")
         assert read.result() == 1
-        assert mapping[:] == (b"rw" if is_recall else b"r-")
+        with check_known_issue():
+            assert mapping[:] == (b"rw" if is_recall else b"r-")
 
 
 def test_workers_that_map_and_fill_their_slices_lose_none(cell, start_mount):

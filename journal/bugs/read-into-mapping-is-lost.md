@@ -1,0 +1,23 @@
+# A read into a shared mapping lost its data
+
+**Found by:** the work on the exclusive lease, for a recall. The independent test of the mount then showed it on one healthy machine: four workers that
+each mapped a slice of one file and called `readinto` lost 10 of 64 slices, and exited with 0. It came with [direct I/O](../direct-io.md), and was never released.
+
+**Cause:** a direct read pins its buffer's pages before the kernel sends the READ. `invalidate_inode_pages2` drops pinned pages too, and the kernel calls it
+at every `mmap` of a direct descriptor. The reply is then copied to a page that no file has.
+
+| Option | Verdict |
+|---|---|
+| Purge only while no READ is outstanding | The kernel's own purge does not ask, and pages are pinned before the daemon sees the READ |
+| Hold the reply to the page's write-back until the READ is answered | By reading: the reader needs the page's lock to dirty it again, and the purge holds that until the page is gone |
+| `EINTR` for every read that overlaps any write-back | Needs no `/proc`, but would interrupt ordinary reads beside any SQLite database |
+| The daemon also writes the data to the mapped file | No error at all, but a wrong guess from `/proc` would store bytes in a wrong place |
+| **`EINTR` if `/proc` shows that the buffer maps pages that were written back since the thread's last read, open or sync** | Chosen. `/proc` can only cause a repetition, and is read once for each thread after a write-back |
+
+A pinned page is dirty, so every drop of it is preceded by a write-back, which the daemon sees. The redesign meant to use `/proc` only for the flags of
+appends. That gave way to its other rule, that nothing safe may become a silent loss.
+
+**Test:** `test_mount_reads_into_mappings.py`; its five cases fail without the fix. The cost of the lookup was not measured.
+
+**Still open:** reads that another mount or file system answers, callers that `/proc` does not show, and before Linux 6.16 a write-back that is queued but
+not yet received when the READ is answered. Only the first was reproduced.
