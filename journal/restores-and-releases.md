@@ -14,9 +14,11 @@ A restore in place and `accept-loss` did the same. And `restore-cell` [released 
 Mount points are added only if the release is newer than the restored state. Otherwise their absence is the newer fact. A release that a restore has renewed has a higher incarnation but
 older contents, so across incarnations the choice of the source also compares the snapshots' times.
 
-**Cost.** A restore in place of an older state lists the release's directories. The addition is a second step: a command that is killed before it must be repeated.
+**Cost.** A restore in place of an older state lists the release's directories. The addition is a second step, so the restored contents have the label `restore/unfinished` until it has ended, and a release is refused meanwhile.
+`restore-files` sets no label: its mount points stay in the replaced directory.
 A recovery waits while the only copies of a newer release are silent and not retired, as it does for a standby.
-A directory that is added for a mount point has the release's ACL, also if the replaced volume had narrowed it since. `volume rollback` still publishes the older mount points, which is its purpose; the read-write volume keeps the newer ones.
+A directory that is added for a mount point has the release's ACL, less what the replaced volume had [revoked since](bugs/restore-adds-revoked-access.md).
+`volume rollback` still publishes the older mount points, which is its purpose; the read-write volume keeps the newer ones.
 
 ## After the loss of the database
 

@@ -13,6 +13,8 @@ inline constexpr std::string_view kUserLabelPrefix = "user/";
 inline constexpr char kNightlyLabelPrefix[] = "user/nightly-";
 inline constexpr std::string_view kReleaseLabelPrefix = "release/";
 inline constexpr char kRepositoryLabelPrefix[] = "repository/";
+// On restored contents until they have got the mount points of the release. It blocks releases.
+inline constexpr char kUnfinishedRestoreLabel[] = "restore/unfinished";
 
 // Whether users see the snapshot, as NAME.backup or in OldFiles.
 inline bool is_user_label(std::string_view label) {

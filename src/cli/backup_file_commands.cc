@@ -159,15 +159,22 @@ class RestoreFiles : public FileCommand {
     co_return selection_.completeness;
   }
 
-  static Task<Result<>> keep_mount_points(Tool& tool, const pb::StreamHeader& dump,
-                                          client::EntryAddress target) {
+  // The replaced directory is still in the volume, and has the revocations.
+  Task<Result<>> keep_mount_points(Tool& tool, const pb::StreamHeader& dump,
+                                   client::EntryAddress target) const {
     CO_TRY_ASSIGN(const auto lookup,
                   co_await read_with_fallback([&](client::Consistency consistency) {
                     return tool.get_location().lookup_volume(target.directory.view.volume,
                                                              consistency, tool.get_deadline());
                   }));
-    co_return co_await restore_released_mount_points(
-        tool, lookup.volume(), get_position(dump, lookup.volume().id()), target);
+    const pb::VolumeEntry& entry = lookup.volume();
+    ReleasedMountPoints mount_points(tool, get_position(dump, entry.id()), target);
+    Result<> restricted;
+    if (!restores_access_) restricted = co_await mount_points.apply_revocations(entry);
+    if (restricted) co_return co_await mount_points.add_to_volume(entry);
+    co_return make_error(ErrorCode::kOutcomeUnknown,
+                         "{} is restored, but may lack mount points of {}.readonly: {}", target_,
+                         entry.name(), restricted.error().message);
   }
 
   BackupSelection selection_;

@@ -116,8 +116,11 @@ class AcceptLoss : public ToolCommand {
                   reply->omitted_range_count());
     }
     CO_TRY(co_await maintenance::finish_restore(tool, started));
-    co_return co_await maintenance::restore_released_mount_points(
-        tool, started, {.incarnation = volume.incarnation(), .snapshot_id = volume.epoch() - 1});
+    maintenance::ReleasedMountPoints mount_points(
+        tool, {.incarnation = volume.incarnation(), .snapshot_id = volume.epoch() - 1});
+    CO_TRY(co_await mount_points.add_to_volume(started));
+    if (started.release() == 0) co_return {};
+    co_return co_await maintenance::remove_unfinished_label(tool, started);
   }
 
   Task<Result<>> check_has_loss(Tool& tool, const pb::VolumeEntry& entry,

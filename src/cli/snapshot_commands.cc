@@ -172,7 +172,7 @@ class DeleteSnapshot : public SnapshotCommand {
   void add_arguments(Arguments& arguments) override {
     SnapshotCommand::add_arguments(arguments);
     arguments.add_required("SNAPSHOT", name_, "A name from `volume list-snapshots`");
-    arguments.add_optional("--kind", kind_, "named (default), repository or repair");
+    arguments.add_optional("--kind", kind_, "named (default), repository, repair or restore");
   }
 
   Result<std::string> make_label(const pb::VolumeEntry& entry) const {

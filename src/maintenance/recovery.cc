@@ -7,7 +7,6 @@
 #include "maintenance/partitions.h"
 #include "maintenance/promotion.h"
 #include "maintenance/release_copies.h"
-#include "maintenance/released_mount_points.h"
 #include "maintenance/snapshot_names.h"
 #include "maintenance/stored_copies.h"
 
@@ -160,9 +159,9 @@ Task<Result<RestoreReport>> restore_from_standby(Tool& tool, RestoreTarget targe
       return sink(std::move(chunk));
     });
   };
-  CO_TRY_ASSIGN(const auto started, co_await start_restore_job(tool, entry, target.server));
   CO_TRY_ASSIGN(RestoreReport report,
-                co_await run_restore_job(tool, started, target, fetch_chunks));
+                co_await replace_contents(tool, entry, target, get_position(target.standby->copy),
+                                          fetch_chunks));
   report.damaged_bytes = damaged_bytes;
   co_return report;
 }
@@ -378,7 +377,6 @@ class ServerRecovery {
     auto restore = prefers_standby ? restore_from_standby(tool_, target)
                                    : restore_chain(tool_, repository_, *chain, target);
     CO_TRY_ASSIGN(const RestoreReport report, co_await std::move(restore));
-    if (prefers_standby) CO_TRY(co_await restore_released_mount_points(tool_, entry, position));
     co_return check_no_damage(report.damaged_bytes);
   }
 

@@ -1,6 +1,7 @@
 #include "maintenance/restore.h"
 
 #include "base/log.h"
+#include "base/snapshot_labels.h"
 #include "location_client/identity_calls.h"
 #include "maintenance/held_claim.h"
 #include "maintenance/partitions.h"
@@ -66,21 +67,18 @@ Task<Result<pb::VolumeEntry>> create_empty_volume(Tool& tool, std::string name, 
   co_return (co_await tool.get_location().create_volumes({volume}, tool.get_deadline())).front();
 }
 
-Task<Result<pb::VolumeEntry>> start_target_job(Tool& tool, const RestoreTarget& target,
-                                               pb::VolumeSettings settings) {
-  if (target.expected_entry)
-    co_return co_await start_restore_job(tool, *target.expected_entry, target.server);
+// Nothing if the restore creates the volume.
+Task<Result<std::optional<pb::VolumeEntry>>> find_target_volume(Tool& tool,
+                                                                const RestoreTarget& target) {
+  if (target.expected_entry) co_return target.expected_entry;
   const auto existing = co_await tool.get_location().lookup_volume(
       target.name, client::Consistency::kLinearizable, tool.get_deadline());
-  if (!existing) {
-    if (existing.error().code != ErrorCode::kNoSuchVolume)
-      co_return std::unexpected(existing.error());
-    co_return co_await create_empty_volume(tool, target.name, target.server, std::move(settings));
-  }
+  if (!existing && existing.error().code == ErrorCode::kNoSuchVolume) co_return std::nullopt;
+  CO_TRY(existing);
   if (target.must_be_new) {
     co_return make_error(ErrorCode::kExists, "volume {} exists: choose another name", target.name);
   }
-  co_return co_await start_restore_job(tool, existing->volume(), target.server);
+  co_return existing->volume();
 }
 
 class DamageCountingSource : public stream::RecordSource {
@@ -130,6 +128,24 @@ Task<bool> holds_release(Tool& tool, const pb::VolumeEntry& entry,
                         });
 }
 
+Task<bool> has_release_copy(Tool& tool, const pb::VolumeEntry& entry) {
+  for (const pb::ReplicaEntry& replica : entry.replicas()) {
+    if (co_await holds_release(tool, entry, replica)) co_return true;
+  }
+  co_return false;
+}
+
+// Runs under the restore's claim, which blocks further revocations. Lost contents show none.
+Task<Result<>> restrict_and_produce(Tool& tool, pb::VolumeEntry entry,
+                                    ReleasedMountPoints& mount_points, ChunkProducer produce_chunks,
+                                    ChunkSink sink) {
+  CO_TRY_ASSIGN(auto volumes,
+                co_await list_read_write_volumes(tool, entry.job().server(), {entry.id()}));
+  if (volumes[entry.id()].state() == pb::VOLUME_STATE_CLAIMED)
+    CO_TRY(co_await mount_points.apply_revocations(entry));
+  co_return co_await produce_chunks(std::move(sink));
+}
+
 }  // namespace
 
 Task<Result<>> renew_lost_release(Tool& tool, VolumeId id) {
@@ -138,13 +154,12 @@ Task<Result<>> renew_lost_release(Tool& tool, VolumeId id) {
                                                            tool.get_deadline()));
   const pb::VolumeEntry& entry = lookup.volume();
   if (entry.release() == 0 || entry.release_incarnation() == entry.incarnation()) co_return {};
-  for (const pb::ReplicaEntry& replica : entry.replicas()) {
-    if (co_await holds_release(tool, entry, replica)) co_return {};
-  }
+  if (co_await has_release_copy(tool, entry)) co_return {};
   const Result<> renewed = co_await tool.release_volume(id, entry.release(), entry.release());
   if (renewed || renewed.error().code != ErrorCode::kStale) co_return renewed;
   log_warning("release {} of volume {} is lost; releasing the restored contents", entry.release(),
               entry.name());
+  CO_TRY(co_await remove_unfinished_label(tool, entry));
   co_return co_await tool.release_volume(id, entry.release());
 }
 
@@ -242,6 +257,29 @@ Task<Result<RestoreReport>> run_restore_job(Tool& tool, pb::VolumeEntry entry, R
   co_return report;
 }
 
+Task<Result<RestoreReport>> replace_contents(Tool& tool, pb::VolumeEntry entry,
+                                             RestoreTarget target, VolumePosition position,
+                                             ChunkProducer produce_chunks) {
+  ReleasedMountPoints mount_points(tool, position);
+  bool has_newer_release =
+      target.keeps_released_mount_points && may_have_newer_release(entry, position);
+  if (has_newer_release) has_newer_release = co_await has_release_copy(tool, entry);
+  // The job would expire during a long listing. A later step repeats a failed one, and reports it.
+  if (has_newer_release) std::ignore = co_await mount_points.read_release(entry);
+  const bool needs_label = !mount_points.is_empty();
+  if (needs_label) target.content_labels.emplace_back(kUnfinishedRestoreLabel);
+  CO_TRY_ASSIGN(entry, co_await start_restore_job(tool, entry, target.server));
+  if (has_newer_release && target.keeps_revocations) {
+    produce_chunks = std::bind_front(restrict_and_produce, std::ref(tool), entry,
+                                     std::ref(mount_points), std::move(produce_chunks));
+  }
+  CO_TRY_ASSIGN(RestoreReport report,
+                co_await run_restore_job(tool, entry, target, produce_chunks));
+  if (target.keeps_released_mount_points) CO_TRY(co_await mount_points.add_to_volume(entry));
+  if (needs_label) CO_TRY(co_await remove_unfinished_label(tool, entry));
+  co_return report;
+}
+
 Task<Result<>> check_backup_owner(client::LocationClient& location, std::string volume_name,
                                   stream::RecordSource& source, TimePoint deadline) {
   CO_TRY_ASSIGN(const auto record, source.read_record());
@@ -268,8 +306,7 @@ Task<Result<RestoreReport>> restore_volume(Tool& tool, RestoreTarget target,
                                            stream::RecordSource& source) {
   CO_TRY_ASSIGN(const auto header,
                 co_await tool.run_on_worker([&] { return source.read_record(); }));
-  CO_TRY_ASSIGN(const pb::VolumeEntry entry,
-                co_await start_target_job(tool, target, header->header().settings()));
+  CO_TRY_ASSIGN(const auto existing, co_await find_target_volume(tool, target));
 
   stream::Encoder encoder;
   encoder.add_record(*header);
@@ -277,13 +314,17 @@ Task<Result<RestoreReport>> restore_volume(Tool& tool, RestoreTarget target,
   const auto produce_chunks = [&](ChunkSink sink) {
     return encode_records(tool, counting_source, encoder, std::move(sink));
   };
-  CO_TRY_ASSIGN(RestoreReport report,
-                co_await run_restore_job(tool, entry, target, produce_chunks));
-  report.damaged_bytes = counting_source.get_damaged_bytes();
-  if (target.keeps_released_mount_points) {
-    CO_TRY(co_await restore_released_mount_points(tool, entry,
-                                                  get_position(header->header(), entry.id())));
+  RestoreReport report;
+  if (existing) {
+    const VolumePosition position = get_position(header->header(), existing->id());
+    CO_TRY_ASSIGN(report,
+                  co_await replace_contents(tool, *existing, target, position, produce_chunks));
+  } else {
+    CO_TRY_ASSIGN(const auto created, co_await create_empty_volume(tool, target.name, target.server,
+                                                                   header->header().settings()));
+    CO_TRY_ASSIGN(report, co_await run_restore_job(tool, created, target, produce_chunks));
   }
+  report.damaged_bytes = counting_source.get_damaged_bytes();
   co_return report;
 }
 

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "maintenance/release_copies.h"
 #include "maintenance/stored_copies.h"
 #include "maintenance/tool.h"
 #include "stream/stream.h"
@@ -20,7 +21,7 @@ struct RestoreTarget {
   bool requires_lost = false;  // kExists if the volume's server has its current contents.
   std::optional<ServerCopy> standby = {};        // The volume gets its snapshots.
   std::vector<std::string> content_labels = {};  // For a snapshot of the restored contents.
-  bool keeps_released_mount_points = true;       // See restore_released_mount_points.
+  bool keeps_released_mount_points = true;       // See ReleasedMountPoints.
   bool keeps_revocations = false;                // As in pb::BeginRestore.
 };
 
@@ -63,6 +64,11 @@ Task<> cancel_restore_job(Tool& tool, uint64_t job_id);
 // Supplies the contents for the restore job of `entry`, and waits for the job's end.
 Task<Result<RestoreReport>> run_restore_job(Tool& tool, pb::VolumeEntry entry, RestoreTarget target,
                                             ChunkProducer produce_chunks);
+
+// Both of those, for contents at `position`, which then get the mount points of a newer release.
+Task<Result<RestoreReport>> replace_contents(Tool& tool, pb::VolumeEntry entry,
+                                             RestoreTarget target, VolumePosition position,
+                                             ChunkProducer produce_chunks);
 
 // If no read-only copy has a restored volume's last release, this releases the same contents again
 // or, if they are lost, the restored contents.

@@ -1,9 +1,13 @@
 """A restored volume keeps the mount points of a release that is newer than its contents."""
 
+import os
+import subprocess
+
 import pytest
 
-from support.volumes import (replace_disk, retire_server, save_disk, wait_for_replicas,
-                             wait_for_state)
+from support.cell import wait_until
+from support.volumes import (replace_disk, retire_server, save_disk, wait_for_jobs,
+                             wait_for_replicas, wait_for_state)
 
 NEW_PATHS = ["users/new", "courses/2027/algebra"]
 
@@ -91,6 +95,21 @@ def test_accepted_loss_keeps_mount_points(cell, tmp_path):
     check_next_release(cell, b"backed up")
 
 
+def test_killed_acceptance_of_a_loss_blocks_releases(cell, tmp_path):
+    replace_disk(cell, "file-1", tmp_path / "disk")
+    cell.start_node("file-1")
+    wait_for_state(cell, "tree", "offline")
+    cell.pause_node("file-2")  # The command cannot read the release.
+    with cell.start_command("volume", "accept-loss", "tree") as acceptance:
+        try:
+            wait_until(lambda: "mount points: tree" in str(cell.run_json("status")["problems"]))
+        finally:
+            acceptance.kill()
+    cell.resume_node("file-2")
+    wait_for_jobs(cell)
+    assert b"delete-snapshot" in cell.run("volume", "release", "tree", status=1).stderr
+
+
 def test_restore_reports_a_taken_name_and_adds_the_other_mount_points(cell, tmp_path):
     cell.run("volume", "create", "other")
     cell.write_file("other:/courses", b"a regular file")
@@ -98,6 +117,57 @@ def test_restore_reports_a_taken_name_and_adds_the_other_mount_points(cell, tmp_
     result = cell.run("volume", "restore", "tree", "--input", tmp_path / "other.dump", status=3)
     assert b"/courses: the release has another kind" in result.stderr
     cell.run("mountpoint", "show", "tree:/users/new")
+    assert b"delete-snapshot" in cell.run("volume", "release", "tree", status=1).stderr
+    cell.run("volume", "delete-snapshot", "tree", "unfinished", "--kind", "restore")
+    cell.run("volume", "release", "tree")
+
+
+@pytest.mark.parametrize("restores_access", [False, True])
+@pytest.mark.parametrize("command", [("restore",), ("restore-files", "--path", "/users")])
+def test_added_directory_gives_no_revoked_access(cell, tmp_path, command, restores_access):
+    cell.run("user", "create", "ada", "ben")
+    cell.run("file", "mkdir", "tree:/users/staff")
+    cell.run("mountpoint", "create", "tree:/users/staff/eve", "home")
+    for user in ("ada", "ben"):
+        cell.run("acl", "set", "tree:/users/staff", user, "read")
+    released_acl = cell.run_json("acl", "show", "tree:/users/staff")
+    cell.run("volume", "release", "tree")
+    cell.run("acl", "set", "tree:/users/staff", "ben", "none")
+    narrowed_acl = cell.run_json("acl", "show", "tree:/users/staff")
+    assert narrowed_acl != released_acl
+    cell.run("backup", *command, "tree", "--repository", tmp_path / "repository",
+             *["--restore-access"] * restores_access)
+    cell.run("mountpoint", "show", "tree:/users/staff/eve")
+    assert cell.run_json("acl", "show", "tree:/users/staff") == (
+        released_acl if restores_access else narrowed_acl)
+
+
+def test_killed_restore_blocks_releases_until_it_is_repeated(cell, tmp_path):
+    cell.run("volume", "create", "large")
+    cell.write_file("large:/file", os.urandom(4 << 20))
+    dump = cell.run("volume", "dump", "large", "--output", "-").stdout
+    with cell.start_command("volume", "restore", "tree", "--input", "-",
+                            stdin=subprocess.PIPE) as restore:
+        try:
+            restore.stdin.write(dump[:-1])
+            restore.stdin.flush()
+            wait_for_state(cell, "tree", "claimed")
+            cell.pause_node("location-0")  # The command cannot see the end of its job.
+            restore.stdin.write(dump[-1:])
+            restore.stdin.close()
+            wait_until(lambda: any("restored volume tree" in line
+                                   for line in cell.read_log_lines()))
+        finally:
+            restore.kill()
+    cell.resume_node("location-0")
+    wait_for_jobs(cell)
+    assert b"Repeat the restore" in cell.run("volume", "release", "tree", status=1).stderr
+    wait_until(lambda: "mount points: tree" in str(cell.run_json("status")["problems"]))
+    cell.run("backup", "restore", "tree", "--repository", tmp_path / "repository")
+    wait_until(lambda: "mount points" not in str(cell.run_json("status")["problems"]))
+    cell.run("volume", "release", "tree")
+    for path in NEW_PATHS:
+        cell.run("mountpoint", "show", f"tree.readonly:/{path}")
 
 
 def test_restore_adds_no_mount_point_that_was_removed_after_the_release(cell, tmp_path):

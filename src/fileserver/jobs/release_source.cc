@@ -24,6 +24,11 @@ Task<Result<SnapshotId>> take_snapshot(Context& context, StoredCopy copy,
     const pb::VolumeMetadata& metadata = transaction.get_metadata();
     if (volume::find_snapshot(metadata, label) != nullptr) return {};
     if (source_release == 0) {
+      if (volume::find_snapshot(metadata, kUnfinishedRestoreLabel) != nullptr) {
+        return make_error(ErrorCode::kConflict,
+                          "the restore of volume {} has not added the release's mount points. {}",
+                          entry.name(), kUnfinishedRestoreRemedy);
+      }
       TRY_ASSIGN(const volume::SnapshotPin pin, transaction.create_snapshot());
       return transaction.set_label(label, SnapshotId{pin->id()});
     }

@@ -357,7 +357,8 @@ Task<Result<>> publish_restore(Context& context, Restore& restore) {
   const auto complete_history = [&](volume::Transaction& transaction) -> Result<> {
     volume::raise_comparable_epoch(transaction, restore.first_comparable_epoch);
     for (const std::string& label : restore.content_labels) {
-      if (is_user_label(label)) TRY(transaction.set_label(label, contents));
+      if (is_user_label(label) || label == kUnfinishedRestoreLabel)
+        TRY(transaction.set_label(label, contents));
     }
     return {};
   };
@@ -437,15 +438,33 @@ Task<Result<>> adopt_contents(Context& context, LocalVolume& local,
   co_return co_await context.volumes.activate_copy(local, local.incoming, local.read_write, hook);
 }
 
+bool lacks_release(const LocalVolume& local) {
+  const pb::VolumeEntry& entry = *local.entry;
+  if (entry.release() == 0) return false;
+  if (!local.read_write) return true;
+  const CopyFacts facts = local.read_write.get_facts();
+  return std::pair(entry.release_incarnation(), entry.release_snapshot_id()) >=
+         std::pair(facts.get_incarnation(), facts.metadata->epoch());
+}
+
+Result<> set_unfinished_label(volume::Transaction& transaction) {
+  TRY_ASSIGN(const volume::SnapshotPin pin, transaction.create_snapshot());
+  return transaction.set_label(kUnfinishedRestoreLabel, SnapshotId{pin->id()});
+}
+
 ReplyTask<pb::AcceptLoss> accept_loss(Context& context, rpc::Call& call,
                                       pb::AcceptLoss::Request request) {
   call.mark_parked();
   CO_TRY_ASSIGN(LocalVolume* const local,
                 co_await wait_for_job(context, request.volume_id(), request.job_id()));
   pb::AcceptLoss::Reply reply;
+  const bool needs_label = lacks_release(*local);
   const Result<> adopted = co_await adopt_contents(context, *local, request, reply);
   local->restore_deadline = {};
   CO_TRY(adopted);
+  // An error would keep the caller from adding the mount points.
+  if (needs_label && local->read_write)
+    std::ignore = co_await context.volumes.commit(local->read_write, set_unfinished_label);
   context.files.search_orphans(local->id);
   co_await break_callbacks(context, local->id);
   co_return reply;

@@ -23,9 +23,12 @@ Result<> validate_label(std::string_view label) {
   return {};
 }
 
-// Without the operator role, a caller moves or removes only the labels that backups set.
+// Without the operator role, a caller moves or removes only the labels that backups and restores
+// set.
 Result<> check_label_role(const auth::Identity& caller, std::string_view label) {
-  if (caller.has_role(pb::ROLE_OPERATOR) || label.starts_with(kRepositoryLabelPrefix)) return {};
+  if (caller.has_role(pb::ROLE_OPERATOR) || label.starts_with(kRepositoryLabelPrefix) ||
+      label == kUnfinishedRestoreLabel)
+    return {};
   return make_error(ErrorCode::kAccessDenied, "changing snapshot '{:.64}' needs the operator role",
                     label);
 }

@@ -22,6 +22,9 @@ inline constexpr char kFormerReleaseLabel[] = "former-release";
 inline constexpr std::string_view kFormerNumberLabelPrefix = "former-release:";
 // On a former backup snapshot while clients read it.
 inline constexpr std::string_view kHeldLabelPrefix = "held:";
+inline constexpr char kUnfinishedRestoreRemedy[] =
+    "Repeat the restore, or add the mount points of NAME.readonly and run `cellfs volume "
+    "delete-snapshot NAME unfinished --kind restore`.";
 
 // Snapshot 0 removes the label.
 using LabelChanges = std::map<std::string, SnapshotId>;

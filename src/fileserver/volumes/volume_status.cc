@@ -50,10 +50,14 @@ void collect_volume_status(Context& context, pb::ServerStatus& status) {
   size_t job_count = 0;
   std::map<ErrorCode, VolumeList> refusing;
   VolumeList unreleased;
+  VolumeList unfinished;
   for (const auto& [id, local] : context.volumes.get_volumes()) {
     const auto copy = context.volumes.get_online_copy(local);
     if (!copy) refusing[copy.error().code].push_back(&local);
     if (copy && has_lost_release(local)) unreleased.push_back(&local);
+    if (copy &&
+        get_labelled_snapshot(*copy->get_metadata(), kUnfinishedRestoreLabel) != SnapshotId{})
+      unfinished.push_back(&local);
     online_count += copy.has_value();
     replica_count += static_cast<bool>(local.replica);
     lagging_count += is_replica_lagging(context, local);
@@ -84,6 +88,8 @@ void collect_volume_status(Context& context, pb::ServerStatus& status) {
       "lost for good, find it with `cellfs partition list`, and run `cellfs partition retire`.");
   add_volume_problem(status, unreleased, "volumes whose release is lost",
                      "Run `cellfs volume release`.");
+  add_volume_problem(status, unfinished, "restored volumes that lack their release's mount points",
+                     kUnfinishedRestoreRemedy);
   add_volume_problem(status, damaged, "volumes that need repair", "Run `cellfs check run`.");
 }
 
