@@ -32,8 +32,9 @@ would overwrite its position. Automatic changes and due purges keep their former
 
 **Wrong guess.** At first only the unproven members took the precaution. With two rolled back and two outdated, a change through an outdated one could still come first.
 
-**What remains an assumption.** If no file server has seen the lost changes, the only evidence can be the log of an intact member that is down. Raft cannot merge that log with a later one, and waiting
+**What remains.** If no file server has seen the lost changes, the only evidence can be the log of an intact member that is down. Raft cannot merge that log with a later one, and waiting
 for it would let one dead member stop the database after each power cut. It needs two rolled-back members, and every file server down while the changes are made.
+The [independent test](independent-test-of-recovery.md) rejected this judgment, and found two more losses with evidence. All three are known issues.
 
 **Test.** In `test_rollback_without_evidence.py`: `test_changes_outlast_a_rollback_while_their_file_server_is_down`, `test_undelete_outlasts_a_rollback_and_the_purge_time_while_its_server_is_down`,
 `test_outdated_members_hide_no_change_of_two_rolled_back_ones`, `test_reboot_beside_a_stopped_file_server_does_not_count_as_a_loss` and `test_cell_is_unhealthy_until_members_with_former_tokens_are_enrolled_again`.

@@ -9,9 +9,11 @@ import uuid
 
 import pytest
 
-from support.cell import wait_until
+from support.cell import poll_until, wait_until
 from support.identity import create_user
-from support.volumes import replace_disk, show_volume, wait_for_state
+from support.known_issues import check_known_issue
+from support.volumes import (create_pair, replace_disk, show_volume, wait_for_standby,
+                             wait_for_state)
 
 ROLLED_BACK_NODES = ["location-0", "location-1"]
 OUTDATED_NODES = ["location-2", "location-3"]
@@ -298,6 +300,68 @@ def test_undelete_outlasts_a_rollback_and_the_purge_time_while_its_server_is_dow
     cell.start_node("file-1")
     wait_until(lambda: not cell.run_json("volume", "list", "--removed"), timeout_s=30)
     assert cell.read_file("home:/file") == b"acknowledged"
+
+
+@pytest.mark.known_issue("a takeover needs no comparison until the rollback is detected")
+def test_standby_does_not_take_over_after_a_lost_eviction(start_cell, tmp_path):
+    cell = start_cell(file_servers=3, location_servers=1)
+    name = create_pair(cell)
+    cell.write_file(f"{name}:/file", b"old")
+    wait_for_standby(cell, name)
+    cell.kill_node("file-0")
+    copy_disk(cell, "location-0", tmp_path / "location-0")
+    stop_supervisor_without_evidence(cell, "file-2")
+    cell.write_file(f"{name}:/file", b"new")
+    roll_back_with_silent_file_server(cell, tmp_path)
+    cell.start_node("file-2")
+    result = cell.run("file", "get", f"{name}:/file", "-", "--timeout", 30, status=None)
+    with check_known_issue():
+        assert result.stdout != b"old"
+
+
+@pytest.mark.known_issue("the members wait only for the file servers that their database has")
+def test_volume_outlasts_a_rollback_to_before_its_server_was_registered(start_cell, tmp_path):
+    def remove_server(cell):
+        cell.kill_node("file-1")
+        wait_until(lambda: cell.run("server", "remove", "file-1", status=None).returncode == 0)
+
+    def register_server():
+        cell.start_node("file-1")
+        wait_until(lambda: cell.run("partition", "list", "file-1", status=None).returncode == 0)
+
+    cell = start_cell_before_lost_changes(start_cell, tmp_path, remove_server)
+    register_server()
+    cell.run("volume", "create", "lost", "--server", "file-1")
+    roll_back_with_silent_file_server(cell, tmp_path)
+    cell.run("volume", "create", *(f"later-{index}" for index in range(20)), "--server", "file-0")
+    register_server()
+    exists = poll_until(lambda: cell.run("volume", "show", "lost", status=None).returncode == 0, 5)
+    with check_known_issue():
+        assert exists
+
+
+@pytest.mark.known_issue("the database cannot merge the log of a returning member")
+def test_change_outlasts_a_rollback_while_the_member_that_has_it_is_down(start_cell, tmp_path):
+    cell = start_cell(location_servers=5)
+    cell.kill_node("file-0")
+    for node in ROLLED_BACK_NODES:
+        copy_disk(cell, node, tmp_path / node)
+    for node in OUTDATED_NODES:
+        cell.kill_node(node)
+    cell.wait_for_sync_site()
+    cell.run("user", "create", "carol")
+    cell.kill_node("location-4")
+    roll_back_members(cell, tmp_path, ROLLED_BACK_NODES)
+    for node in cell.get_nodes():
+        stop_supervisor_without_evidence(cell, node)
+    for node in OUTDATED_NODES + ROLLED_BACK_NODES:
+        cell.start_node(node)
+    wait_until(lambda: cell.run("user", "create", f"u{uuid.uuid4().hex[:8]}",
+                                status=None).returncode == 0)
+    cell.run("cluster", "start", cell.directory, "location-4", "--timeout", 1, status=None)
+    exists = poll_until(lambda: cell.run("user", "show", "carol", status=None).returncode == 0, 5)
+    with check_known_issue():
+        assert exists
 
 
 def test_outdated_members_hide_no_change_of_two_rolled_back_ones(start_cell, tmp_path):
