@@ -14,7 +14,7 @@ administrator, and one that was cut to two rows removed 346 memberships.
 | A number without a unit | Refused everywhere, except 0 and the bare seconds of `--timeout` and `--outage-timeout` | Accepting whole multiples of 1 MiB as bytes, which would have kept scripts working. But OpenAFS counts quotas in KiB, so its `1048576` means 1 GiB. Two of our own tests passed byte counts, and now append `B` |
 | `6M`, `6m` | `M` is refused in every duration, and `m` in `--retain`, where the mistake destroys data. `min` is new | Refusing `m` everywhere: the manual has always shown `5m`, and a token that lasts 6 minutes loses nothing |
 | `1.000` | Refused if one to three digits that do not begin with 0 precede the point, and exactly three follow | Guessing from the file's separator |
-| A URL as a path | Refused if the first component ends with `:`, in the one function for arguments and the one for configuration files. That covers `host:/path` too | Matching `://`, which misses `backup1:/srv` |
+| A URL as a path | Refused if the first component ends with `:`, in the one function for arguments and the one for configuration files. That covers `host:/path` too. An independent test added `user@host:directory` and `s3:host/bucket`, which still made local directories | Matching `://`, which misses `backup1:/srv`. Refusing every `:`, which times of day and group names in file names contain; so a bare `host:directory` is local |
 | Names in another case | The sync site checks before it logs the command | A rule of the state machine. It would need a rule version, and members of 0.4 would diverge during an upgrade. The price: two creations that are in flight at once can both pass |
 | The index for that | The volumes' hash ignores case, so one table serves both lookups. Users are in a sorted map, which is searched one character at a time in both cases | A second index, for 300,000 names that are almost all lower case. A scan of all users, which any user could trigger by creating groups |
 | A truncated roster | Refused if any group loses over a fifth of its users and more than two; `--max-removals N` permits a total | A half, which passes a file cut at 60%. A flag such as `--force`, which a cron job would then always pass |

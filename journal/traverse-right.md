@@ -38,5 +38,11 @@ directory below one that others can only pass through.
 The first plan gave each student `write`. But a file counts as a submission, which the staff can read whatever its mode, only if its creator lacks `r`. With
 `write`, one student's umask of 077 would have stopped `file get` for the class. So they get `lidwk`. Mode 0000 had the same effect, and no longer hides a submission.
 
+An independent test found that a second run changed only each member's top directory, so after `--read-only` students could still write in their subdirectories.
+It also took any directory with one member's name in it for a drop box, and replaced its ACL. The command now changes each member's tree, and recognizes a drop box by a member's ACL.
+
+Two of that test's finds are open. `--parents` also reopens siblings that were closed only at an ancestor; without memberships, the command cannot tell those from siblings that
+the user already reaches through a group. And a hard link keeps a submission writable after the closing; refusing links into a drop box would not help, since a rename can move the original name out.
+
 Existing `li` drop boxes are fixed too: `i` alone no longer extends to a directory that another user submitted. Giving the creator an ACL entry of their own
 instead would have outlived the removal of the class's `i` at the deadline.

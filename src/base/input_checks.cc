@@ -32,11 +32,23 @@ bool is_dns_name(std::string_view name) {
          std::ranges::all_of(std::views::split(name, '.'), is_label);
 }
 
+// Also "user@host:directory" and "s3:host/bucket". A ':' between digits belongs to a time of day.
+bool is_remote_path(std::string_view path) {
+  const size_t colon = path.find(':');
+  const size_t slash = path.find('/');
+  if (colon >= slash) return false;
+  const auto is_digit = [&](size_t index) {
+    return index < path.size() && path[index] >= '0' && path[index] <= '9';
+  };
+  if (slash != std::string_view::npos && path[slash - 1] == ':') return true;
+  if (is_digit(colon - 1) && is_digit(colon + 1)) return false;
+  return slash != std::string_view::npos || path.find('@') < colon;
+}
+
 }  // namespace
 
 Result<> check_local_path(std::string_view path) {
-  const size_t slash = path.find('/');
-  if (slash == std::string_view::npos || !path.substr(0, slash).ends_with(':')) return {};
+  if (!is_remote_path(path)) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "'{0}' looks like a URL or a remote path, but a local path is expected; for a "
                     "local directory of that name, write './{0}'",

@@ -15,6 +15,7 @@ namespace {
 // the staff can read whatever their modes.
 constexpr auth::Rights kSubmitRights =
     auth::kAllRights & ~auth::kReadRight & ~auth::kAdministerRight;
+constexpr auth::Rights kReadOnlyRights = auth::kReadRight | auth::kLookupRight;
 
 // By name. Includes the members of nested groups.
 Task<Result<std::map<std::string, PrincipalId>>> list_users(Context& context, int32_t group) {
@@ -47,6 +48,17 @@ Task<Result<Directory>> create_directory(FileContext& context, client::EntryAddr
   if (attributes.type() != pb::FILE_TYPE_DIRECTORY)
     co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", path.native());
   co_return Directory{{entry.directory.view, InodeId{attributes.inode()}}, std::move(path)};
+}
+
+// Whether `directory` has an entry that the command gives to `user`, and `parent_acl` has none.
+Task<Result<bool>> has_member_acl(FileContext& context, Directory directory, PrincipalId user,
+                                  const pb::Acl& parent_acl) {
+  CO_TRY_ASSIGN(const pb::Acl acl, co_await read_acl(context, directory));
+  const auto get_rights = [user](const pb::Acl& source) {
+    return auth::get_granted_rights(auth::get_acl_entries(source), user) & auth::kAllRights;
+  };
+  co_return get_rights(parent_acl) == 0 &&
+      (get_rights(acl) == kSubmitRights || get_rights(acl) == kReadOnlyRights);
 }
 
 class OpenDropBox : public FileCommand {
@@ -92,7 +104,7 @@ class OpenDropBox : public FileCommand {
     CO_TRY(co_await open_passage(context, passage));
     print_result({{"path", path_}, {"member_count", users.size()}},
                  context.cell.options.prints_json);
-    co_return {};
+    co_return denials_;
   }
 
   // The command replaces the directory's ACL, so a mistyped PATH must not close other work.
@@ -111,27 +123,39 @@ class OpenDropBox : public FileCommand {
     const auto is_member_directory = [&](const client::DirectoryEntry& entry) {
       return entry.type == pb::FILE_TYPE_DIRECTORY && users.contains(entry.name);
     };
-    if (listing.entries->empty() || std::ranges::any_of(*listing.entries, is_member_directory))
-      co_return Directory{get_address(status), path_};
+    const Directory top{get_address(status), path_};
+    if (std::ranges::all_of(*listing.entries, is_member_directory)) co_return top;
+    CO_TRY_ASSIGN(const pb::Acl acl, co_await read_acl(context, top));
+    for (const client::DirectoryEntry& entry : *listing.entries) {
+      if (!is_member_directory(entry)) continue;
+      const Directory directory{{status.view, entry.inode}, top.path / entry.name};
+      CO_TRY_ASSIGN(const bool is_drop_box,
+                    co_await has_member_acl(context, directory, users.at(entry.name), acl));
+      if (is_drop_box) co_return top;
+    }
     co_return make_error(ErrorCode::kNotEmpty, "{} is neither empty nor a drop box of {}", path_,
                          group_name_);
   }
 
   Task<Result<>> add_member(FileContext& context, const Directory& top, std::string name,
-                            PrincipalId user) const {
+                            PrincipalId user) {
     CO_TRY_ASSIGN(const Directory directory,
                   co_await create_directory(context, {top.address, name}, top.path / name));
-    const auth::Rights rights =
-        is_read_only_ ? auth::kReadRight | auth::kLookupRight : kSubmitRights;
+    const auth::Rights rights = is_read_only_ ? kReadOnlyRights : kSubmitRights;
     // A member who is also among the staff keeps that entry.
     const pb::Acl acl = auth::merge_acl(auth::make_acl({{user, rights}}), staff_acl_);
-    co_return co_await write_acl(context, directory, acl, /*replaces_all=*/true);
+    // The member's subdirectories have inherited the ACL of an earlier run.
+    AclTree tree(context, directory, /*is_recursive=*/true);
+    CO_TRY(co_await tree.change_acls(acl, /*replaces_all=*/true));
+    if (Result<> denials = tree.report_denials(); !denials) denials_ = std::move(denials);
+    co_return {};
   }
 
   std::string path_;
   std::string group_name_;
   bool is_read_only_ = false;
   pb::Acl staff_acl_;  // The entries with the right a, and the negative ones.
+  Result<> denials_;   // One member's inaccessible directory must not keep the others out.
 };
 
 const Registration<OpenDropBox> kOpen(

@@ -24,7 +24,8 @@ def test_quantity_without_a_clear_unit_is_refused(cell, arguments):
     assert b"invalid " in cell.run(*arguments.split(), status=2).stderr
 
 
-@pytest.mark.parametrize("path", ["s3://127.0.0.1:9/cell", "backup1:/srv/backup"])
+@pytest.mark.parametrize("path", ["s3://127.0.0.1:9/cell", "backup1:/srv/backup",
+                                  "backup@backup1:cell", "s3:localhost/cell"])
 def test_remote_path_creates_no_local_directory(cell, tmp_path, monkeypatch, path):
     monkeypatch.chdir(tmp_path)
     volume = cell.create_volume()
@@ -33,6 +34,13 @@ def test_remote_path_creates_no_local_directory(cell, tmp_path, monkeypatch, pat
         assert b"local path is expected" in cell.run(*arguments, path, status=2).stderr
     assert not list(tmp_path.iterdir())
     cell.run("backup", "init", "--repository", f"./{path}")
+
+
+@pytest.mark.parametrize("path", ["ada:notes", "cell@2027-01-10T05:30", "05:30/cell"])
+def test_local_path_may_contain_a_colon(cell, tmp_path, monkeypatch, path):
+    monkeypatch.chdir(tmp_path)
+    cell.run("backup", "init", "--repository", path)
+    assert (tmp_path / path).is_dir()
 
 
 def test_names_that_differ_only_in_case_are_refused(cell):

@@ -1,11 +1,13 @@
 """Sharing a directory reveals nothing else, and submissions to a drop box do not mix."""
 
+import contextlib
 import json
 import os
 
 import pytest
 
 from support.cell import wait_until
+from support.known_issues import check_known_issue
 from support.mount import run_program
 
 
@@ -128,10 +130,94 @@ def test_drop_box_for_300_students_admits_those_who_join_later(project):
     assert not project.can_write("/submit/student7", "ben")
 
 
-def test_drop_box_replaces_no_other_directorys_acl(project):
-    project.run("group", "create", "ada:seminar")
-    project.run("group", "add", "ada:seminar", "ben")
+@pytest.fixture
+def seminar(project):
+    """The name of a group of ada's whose member is ben."""
+    group = f"ada:{project.name}"
+    project.run("group", "create", group)
+    project.run("group", "add", group, "ben")
+    project.run("file", "mkdir", ":/seminar")
+    project.set_rights("/seminar", group, "write", "--parents")
+    wait_until(lambda: project.can_write("/seminar", "ben"))
+    return group
+
+
+@pytest.mark.parametrize("ben_rights", ["none", "read"])
+@pytest.mark.parametrize("other_path", ["/handouts/notes", "/handouts/ben/notes"])
+def test_drop_box_replaces_no_other_directorys_acl(project, seminar, other_path, ben_rights):
     project.set_rights("/", "cleo", "read")
-    project.write_file("/handouts/sheet")
-    project.run("drop-box", "open", ":/handouts", "ada:seminar", status=1)
+    project.set_rights("/", "ben", ben_rights)
+    for path in "/handouts/sheet", other_path:
+        project.write_file(path)
+    project.run("drop-box", "open", ":/handouts", seminar, status=1)
     assert project.can_read("/handouts/sheet", "cleo")
+
+
+def test_reopening_a_drop_box_changes_the_rights_in_subdirectories(project, seminar, start_mount):
+    project.run("drop-box", "open", ":/submit", seminar)
+    project.write_file("/submit/instructions")
+    directory = project.mount(start_mount, "ben") / "submit/ben/homework"
+    directory.mkdir(mode=0o700)
+    (directory / "inner").mkdir()
+    project.run("drop-box", "open", "--read-only", ":/submit", seminar)
+    for path in "/submit/ben", "/submit/ben/homework", "/submit/ben/homework/inner":
+        assert not project.can_write(path, "ben")
+    project.set_rights("/submit", seminar, "none")
+    project.run("drop-box", "open", ":/submit", seminar)
+    assert project.can_write("/submit/ben/homework/inner", "ben")
+
+
+def test_drop_box_opens_despite_a_directory_that_denies_the_staff(project, seminar):
+    project.set_rights("/", "cleo", "all")
+    project.run("group", "add", seminar, "cleo")  # Members may list the group.
+    project.run("drop-box", "open", ":/submit", seminar)
+    project.run("file", "mkdir", ":/submit/ben/closed")
+    project.set_rights("/submit/ben/closed", "cleo", "none")
+    project.set_rights("/submit", seminar, "none")
+    result = project.run("drop-box", "open", ":/submit", seminar, user="cleo", status=3)
+    assert b"/submit/ben/closed" in result.stderr and b"member_count" in result.stdout
+    assert project.can_write("/submit/ben", "ben")
+
+
+@pytest.mark.known_issue("a file follows the ACL of the directory that has its original name")
+def test_hard_link_does_not_change_a_submission_after_the_closing(project, seminar, start_mount):
+    for path in ":/sheet1", ":/sheet2":
+        project.run("drop-box", "open", path, seminar)
+    root = project.mount(start_mount, "ben")
+    original = root / "sheet2/ben/answer"
+    original.write_text("on time")
+    os.link(original, root / "sheet1/ben/answer")
+    project.set_rights("/sheet1", seminar, "none")
+    with contextlib.suppress(PermissionError):
+        original.write_text("late")
+    submission = project.run("file", "get", ":/sheet1/ben/answer", "-").stdout
+    with check_known_issue():
+        assert submission == b"on time"
+
+
+@pytest.mark.known_issue("the right t leads to every subdirectory whose ACL admits the caller")
+def test_sharing_does_not_reopen_a_directory_that_an_ancestor_closed(project):
+    project.set_rights("/", "ben", "read")
+    for path in "/diary/entry", "/paper/draft":
+        project.write_file(path)
+    project.set_rights("/", "ben", "none")
+    assert not project.can_read("/diary/entry", "ben")
+    project.set_rights("/paper", "ben", "read", "--parents", status=None)
+    is_readable = project.can_read("/diary/entry", "ben")
+    with check_known_issue():
+        assert not is_readable
+
+
+def test_directory_that_moves_below_an_unlistable_one_is_found_by_its_path(project, start_mount):
+    share_paper(project)
+    project.run("file", "mkdir", ":/archive")
+    project.set_rights("/archive", "ben", "t")
+    home = project.mount(start_mount, "ben")
+    descriptor = os.open(home / "work/paper", os.O_RDONLY)
+    try:
+        project.run("file", "mv", ":/work/paper", ":/archive/paper")
+        assert os.listdir(descriptor) == [".git"] and not (home / "work/paper").exists()
+        (home / "archive/paper").stat()
+        assert os.stat("..", dir_fd=descriptor).st_ino == (home / "archive").stat().st_ino
+    finally:
+        os.close(descriptor)
