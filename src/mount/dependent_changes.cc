@@ -55,12 +55,17 @@ Task<> end_write_dependencies(OpenState& locked_file) {
 
 std::map<uint64_t, uint64_t> list_required_lock_tokens(const Request& request,
                                                        const client::View& view) {
-  const auto is_caller = std::bind_front(is_thread_of_process, request.get_caller().pid);
+  // An open file description lock ends only after its close has returned.
+  const auto is_held_by_caller = [&](const LockChange& held) {
+    return request.mount.file_handles.contains(held.handle_id) &&
+           is_thread_of_process(request.get_caller().pid,
+                                static_cast<pid_t>(held.lock.process_id()));
+  };
   std::map<uint64_t, uint64_t> lock_tokens;
   for (const OpenState* file : request.mount.locked_files) {
     if (file->node != request.node && file->node->view == view &&
         lock_tokens.size() < kMaxRequiredLockCount &&
-        std::ranges::any_of(file->locks.held.list_exclusive_lockers(), is_caller)) {
+        file->locks.held.has_exclusive_range(is_held_by_caller)) {
       lock_tokens.emplace(std::to_underlying(file->node->inode),
                           client::Client::get_lock_grant(file->file).token);
     }

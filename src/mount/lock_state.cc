@@ -77,15 +77,14 @@ bool HeldLocks::has_exclusive_lock() const {
   return false;
 }
 
-std::set<uint32_t> HeldLocks::list_exclusive_lockers() const {
-  std::set<uint32_t> process_ids;
+bool HeldLocks::has_exclusive_range(const std::function<bool(const LockChange&)>& predicate) const {
   for (const auto& [owner, ranges] : ranges_by_owner_) {
     if (owner.first != pb::LOCK_KIND_RANGE) continue;
     for (const auto& [offset, held] : ranges) {
-      if (held.lock.mode() == pb::LOCK_MODE_EXCLUSIVE) process_ids.insert(held.lock.process_id());
+      if (held.lock.mode() == pb::LOCK_MODE_EXCLUSIVE && predicate(held)) return true;
     }
   }
-  return process_ids;
+  return false;
 }
 
 bool HeldLocks::ends_exclusive_lock(const pb::FileLock& lock) const {

@@ -3,9 +3,9 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
-#include <set>
 #include <utility>
 #include <vector>
 
@@ -39,8 +39,7 @@ class HeldLocks {
   bool is_empty() const { return ranges_by_owner_.empty(); }
   bool has_locks(pb::LockKind kind, uint64_t owner) const;
   bool has_exclusive_lock() const;  // A mapping lock does not count.
-  // The IDs of the processes with exclusive byte-range locks.
-  std::set<uint32_t> list_exclusive_lockers() const;
+  bool has_exclusive_range(const std::function<bool(const LockChange&)>& predicate) const;
   // Whether `lock`, an unlock or a downgrade, overlaps an exclusive lock of its owner.
   bool ends_exclusive_lock(const pb::FileLock& lock) const;
   // The unlocks of exactly those bytes that were last locked through the handle.
