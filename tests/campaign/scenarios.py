@@ -7,7 +7,7 @@ from campaign import faults
 from campaign.actors.access import AccessActor
 from campaign.actors.administration import CallbackActor, DirectoryActor, PlacementActor
 from campaign.actors.claims import ClaimActor
-from campaign.actors.descriptors import AppendActor, DescriptorActor
+from campaign.actors.descriptors import DESCRIPTOR_ACTORS, AppendActor
 from campaign.actors.jobs import ExpiringJobActor, JobActor
 from campaign.actors.locations import LocationActor
 from campaign.actors.mounts import MountActor
@@ -32,7 +32,7 @@ RESTARTS = [*[faults.restart_server, faults.end_supervisor] * 2, faults.stop_nod
             faults.crash_server]
 INTERRUPTED_STARTS = [*[faults.cut_power_at_directory_change, faults.fail_disk_intermittently] * 2,
                       faults.start_on_full_disk]
-MOUNT_USERS = (DescriptorActor, AppendActor, OpenRaceActor, VolumeNameActor, ExpiringJobActor)
+MOUNT_USERS = (*DESCRIPTOR_ACTORS, AppendActor, OpenRaceActor, VolumeNameActor, ExpiringJobActor)
 
 
 @dataclasses.dataclass

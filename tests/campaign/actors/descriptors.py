@@ -35,6 +35,7 @@ def set_process_lock(file, is_locked):
 
 LOCK_FUNCTIONS = {"flock": set_flock, "record_lock": set_record_lock,
                   "process_lock": set_process_lock, "no_lock": None}
+FILE_KINDS = [*LOCK_FUNCTIONS] * 2
 
 
 class SharedFile:
@@ -57,6 +58,8 @@ class DescriptorActor(MountUser):
     """Threads on two mounts take turns at each file: under each kind of lock, or under a mutex of
     which the mounts know nothing."""
 
+    kind_indexes = [index for index, kind in enumerate(FILE_KINDS) if kind in ("flock", "no_lock")]
+
     def __init__(self, testbed, seed):
         super().__init__(testbed, seed)
         self.mounts = start_mounts(testbed, CONTENDED_VOLUME)
@@ -66,11 +69,13 @@ class DescriptorActor(MountUser):
         self.add_symptom("former_size", message, time.monotonic())
 
     def run_operations(self):
-        self.run_threads([functools.partial(self.share_files, *kind)
-                          for kind in [*LOCK_FUNCTIONS.items()] * 2])
+        self.run_threads([functools.partial(self.share_files, index)
+                          for index in range(len(FILE_KINDS))])
 
-    def share_files(self, kind, set_lock, generator):
-        while self.is_running():
+    def share_files(self, kind_index, generator):
+        kind = FILE_KINDS[kind_index]
+        set_lock = LOCK_FUNCTIONS[kind]
+        while kind_index in self.kind_indexes and self.is_running():
             shared = SharedFile(kind, generator)
             mounts = list(self.mounts)
             if kind != "process_lock":  # That kind does not exclude threads on one mount.
@@ -120,6 +125,12 @@ class DescriptorActor(MountUser):
                 was_known, shared.is_known = shared.is_known, False
                 if was_known or isinstance(error, OSError):
                     raise
+
+
+# A lost fcntl lock fails all changes of its process. So each such file gets its own actor.
+DESCRIPTOR_ACTORS = (DescriptorActor, *(
+    type(DescriptorActor.__name__, (DescriptorActor,), {"kind_indexes": [index]})
+    for index in range(len(FILE_KINDS)) if index not in DescriptorActor.kind_indexes))
 
 
 def find_append_violations(log, attempted_numbers, acknowledged_numbers):
