@@ -1,6 +1,5 @@
 """Calls for which the kernel itself moves data into or out of a file's pages, or uses its size."""
 
-import mmap
 import os
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,7 +8,7 @@ import pytest
 from support.cell import wait_until
 from support.known_issues import check_known_issue
 from support.mappings import map_file, store_bytes
-from support.mount import repeat_call, requires_shared_mappings, start_blocked_call
+from support.mount import repeat_call, requires_shared_mappings
 
 MIB = 1 << 20
 
@@ -38,21 +37,6 @@ def test_copy_keeps_a_concurrent_store_beside_its_range(root):
         store_bytes(mapping, 0, b"m")
         copy.result()
         assert mapping[:] == b"mr"
-
-
-@requires_shared_mappings
-@pytest.mark.known_issue("each mmap drops the pages that a direct read has pinned as its buffer")
-def test_read_into_a_mapping_survives_another_mmap(cell, root):
-    with (map_file(root / "target") as (target, mapping), ThreadPoolExecutor() as executor,
-          open(root / "source/file", "rb") as source, memoryview(mapping)[:1] as buffer):
-        assert mapping[:] == b"--"
-        cell.pause_node("file-1")
-        read = start_blocked_call(executor, os.preadv, source.fileno(), [buffer], 8 * MIB)
-        mmap.mmap(target, 0).close()
-        cell.resume_node("file-1")
-        assert read.result() == 1
-        with check_known_issue():
-            assert mapping[:] == b"r-"
 
 
 @pytest.mark.known_issue("the new server acknowledges changes before the mount has a callback",

@@ -43,6 +43,16 @@ if statement:
     print("returned", flush=True)
 database.close()
 """
+# Prints the values of the first row and, after a pause in that transaction, of row argv[3].
+READER_SCRIPT = """
+import sqlite3, sys
+database = sqlite3.connect(sys.argv[1], isolation_level=None)
+database.executescript(f"PRAGMA mmap_size = {sys.argv[2]}; BEGIN")
+for row_id in (1, int(sys.argv[3])):
+    print(*database.execute("SELECT value FROM item WHERE rowid = ?", (row_id,)).fetchone(),
+          flush=True)
+    sys.stdin.read()
+"""
 
 
 def connect(path):
@@ -98,16 +108,23 @@ def test_process_that_lost_its_lock_undoes_no_commit(cell, start_mount, function
 
 
 @requires_shared_mappings
-def test_reader_that_lost_its_lock_gets_no_mixed_snapshot(cell, start_mount):
+@pytest.mark.parametrize("mapped_bytes", [0, pytest.param(1 << 30, marks=pytest.mark.known_issue(
+    "a page fault names no lock owner"))])
+def test_reader_that_lost_its_lock_gets_no_mixed_snapshot(cell, start_mount, mapped_bytes):
     volume = cell.create_volume()
     frozen, survivor = (start_mount(cell, volume) for _ in range(2))
     create_database(survivor.path / "database")
     with (connect(survivor.path / "database") as writer,
-          pause_sqlite(frozen.path / "database", "BEGIN; SELECT value FROM item WHERE rowid = 1",
-                       "pread64", f"SELECT value FROM item WHERE rowid = {ROW_COUNT}") as reader):
+          subprocess.Popen([sys.executable, "-c", READER_SCRIPT, frozen.path / "database",
+                            str(mapped_bytes), str(ROW_COUNT)],
+                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as reader):
+        assert reader.stdout.readline() == b"0\n"
+        writer.execute("SELECT count() FROM item").fetchall()  # Recalls the reader's leases.
         with frozen.freeze():
             writer.executescript("UPDATE item SET value = 1; PRAGMA wal_checkpoint(TRUNCATE)")
-        assert reader.communicate()[0] != b"returned\n"
+        output = reader.communicate()[0]
+        with check_known_issue() if mapped_bytes else contextlib.nullcontext():
+            assert output in (b"", b"0\n")
 
 
 @requires_shared_mappings
