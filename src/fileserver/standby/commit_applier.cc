@@ -3,6 +3,7 @@
 #include <string>
 #include <utility>
 
+#include "fileserver/standby/commit_shipper.h"
 #include "sched/parameters.h"
 #include "volume/mirrored_commit.h"
 
@@ -116,9 +117,7 @@ std::shared_ptr<CommitApplier::Inflow> CommitApplier::find_inflow(const pb::Ship
 void CommitApplier::apply_batch(const std::shared_ptr<Batch>& batch) {
   while (batch->reply.errors_size() < batch->request.runs_size())
     *batch->reply.add_errors() = to_proto({.code = ErrorCode::kUnavailable});
-  // A run that waited would delay the light volumes that share its reply, so it is only charged.
-  const Duration max_wait = batch->request.runs_size() > 1 ? 0s : Duration(kMaxPermitWait);
-  const TimePoint queue_time = Clock::now() + max_wait - sched::kQueueTimeout;
+  const TimePoint queue_time = Clock::now() - sched::kQueueTimeout;
   for (int index = 0; index < batch->request.runs_size(); ++index) {
     const pb::ShipCommits::Run& message = batch->request.runs(index);
     const auto run = std::make_shared<Run>(batch, index, find_inflow(message));
@@ -129,7 +128,10 @@ void CommitApplier::apply_batch(const std::shared_ptr<Batch>& batch) {
     store::DiskDemand demand{make_disk_account(message.volume_id()), store::DiskDirection::kWrite};
     for (const std::string& commit : message.commits()) demand.byte_count += std::ssize(commit);
     store::DiskQueue& queue = run->inflow->copy.partition->get_storage().get_disk_queue();
-    queue.request_permit(demand, queue_time, [this, run, &queue, demand](auto permit) {
+    // A small run is only charged: light volumes share its reply, and its limit on batches.
+    const Duration max_wait =
+        std::cmp_greater(demand.byte_count, kMaxSmallRunBytes) ? kMaxPermitWait : 0s;
+    queue.request_permit(demand, queue_time + max_wait, [this, run, &queue, demand](auto permit) {
       if (!permit) queue.charge_transfer(demand);
       run->permit = std::move(permit).value_or(nullptr);
       loop_.post([run] { run->submit_commits(); });

@@ -13,7 +13,6 @@ constexpr Duration kConfirmationTimeout = 1600ms;
 constexpr Duration kDeadlineCheckInterval = 20ms;
 constexpr Duration kShipTimeout = 10s;
 constexpr Duration kRetryDelay = 20ms;
-constexpr size_t kMaxSmallRunBytes = 128 * kKiB;
 constexpr size_t kMaxBatchBytes = 2 * kMiB;
 constexpr size_t kMaxSmallBatchCount = 16;  // In flight.
 constexpr size_t kMaxBulkBatchCount = 4;

@@ -20,6 +20,9 @@
 
 namespace cellfs::fileserver {
 
+// A larger backlog is shipped in batches of its own, apart from the small runs.
+inline constexpr size_t kMaxSmallRunBytes = 128 * kKiB;
+
 // The commits of one attachment. Its plain fields are constant once it has a mirror.
 struct Shipment {
   VolumeId volume{};
