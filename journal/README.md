@@ -122,6 +122,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [What the backup role can destroy](backup-role.md)
 - [Restores and releases](restores-and-releases.md)
 - [Restores and later revocations](kept-revocations.md)
+- [The independent test of recovery](independent-test-of-recovery.md)
 - [The backup repository](backup-repository.md)
 - [Full and locked repositories](full-and-locked-repositories.md)
 - [Recovery commands check their precondition where they commit](conditional-recovery.md)
