@@ -153,6 +153,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [Finding intermittent test failures](intermittent-tests.md)
 - [Jobs that outlast the location database](lost-database.md)
 - [The duration of CI](ci-duration.md)
+- [An expected failure accepts only its final check](expected-failures.md)
 - [The compiler cache, and no precompiled headers](compiler-cache.md)
 - [A review of the design, the caveats and the administrator's tasks](design-review.md)
 - [What we assume of libraries and the kernel](library-assumptions.md)

@@ -1,4 +1,4 @@
-"""Expected failures, for the open bugs that README.md lists under "Known issues".
+"""Expected failures, for the open bugs in docs/known-issues.md.
 
     @pytest.mark.known_issue("the cause", is_race=False, timeout_s=180)
     def test_...():
