@@ -17,7 +17,11 @@ at every `mmap` of a direct descriptor. The reply is then copied to a page that 
 A pinned page is dirty, so every drop of it is preceded by a write-back, which the daemon sees. The redesign meant to use `/proc` only for the flags of
 appends. That gave way to its other rule, that nothing safe may become a silent loss.
 
-**Test:** `test_mount_reads_into_mappings.py`; its five cases fail without the fix. The cost of the lookup was not measured.
+My first version stopped at the write-back. The independent test showed that a lone C program then got `EINTR` whenever the kernel's periodic write-back had
+stored the page that two of its records share. That write-back leaves the page mapped, so the page must now also be missing from `/proc/TID/pagemap`, or have been
+filled again.
+
+**Test:** `test_mount_reads_into_mappings.py`. The cost of the lookup was not measured.
 
 **Still open:** reads that another mount or file system answers, callers that `/proc` does not show, and before Linux 6.16 a write-back that is queued but
-not yet received when the READ is answered. Only the first was reproduced.
+not yet received when the READ is answered. So is a pinned page that is written back, and then dropped between the lookup and the reply. Only the first was reproduced.

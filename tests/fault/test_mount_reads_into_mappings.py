@@ -1,5 +1,6 @@
 """A direct read whose buffer is a shared mapping, while the kernel drops that mapping's pages."""
 
+import ctypes
 import mmap
 import os
 import random
@@ -26,17 +27,17 @@ def read_at_position(source, buffer):
 
 
 @pytest.mark.parametrize("read_into", [read_with_preadv, read_at_position])
-@pytest.mark.parametrize("is_recall", [False, True])
-def test_blocked_read_survives_a_purge(start_cell, start_mount, read_into, is_recall):
-    read_during_purge(start_cell, start_mount, read_into, is_recall, is_same_mount=True)
+@pytest.mark.parametrize("purge", ["mmap", "mmap_and_fault", "recall"])
+def test_blocked_read_survives_a_purge(start_cell, start_mount, read_into, purge):
+    read_during_purge(start_cell, start_mount, read_into, purge, is_same_mount=True)
 
 
 @pytest.mark.known_issue("the mount that answers the read does not see the write-back")
 def test_read_from_another_mount_survives_a_purge(start_cell, start_mount):
-    read_during_purge(start_cell, start_mount, read_with_preadv, False, is_same_mount=False)
+    read_during_purge(start_cell, start_mount, read_with_preadv, "mmap", is_same_mount=False)
 
 
-def read_during_purge(start_cell, start_mount, read_into, is_recall, is_same_mount):
+def read_during_purge(start_cell, start_mount, read_into, purge, is_same_mount):
     cell = start_cell(file_servers=2, location_servers=1)
     cell.run("mountpoint", "create", "root.cell:/source", cell.create_volume("--server", "file-1"))
     local, remote = start_mount(cell).path, start_mount(cell).path
@@ -49,15 +50,17 @@ def read_during_purge(start_cell, start_mount, read_into, is_recall, is_same_mou
         assert mapping[:] == b"--"
         cell.pause_node("file-1")
         read = start_blocked_call(executor, read_into, source, buffer)
-        if is_recall:
+        if purge == "recall":
             with open(remote / "target", "r+b") as file:
                 os.pwrite(file.fileno(), b"w", 1)
         else:
             mmap.mmap(target, 0).close()
+        if purge == "mmap_and_fault":
+            assert mapping[:] == b"--"
         cell.resume_node("file-1")
         assert read.result() == 1
         with check_known_issue():
-            assert mapping[:] == (b"rw" if is_recall else b"r-")
+            assert mapping[:] == (b"rw" if purge == "recall" else b"r-")
 
 
 def test_workers_that_map_and_fill_their_slices_lose_none(cell, start_mount):
@@ -77,3 +80,19 @@ def test_workers_that_map_and_fill_their_slices_lose_none(cell, start_mount):
     contents = (root / "target").read_bytes()
     assert [index for index in range(slice_count)
             if contents[index * MIB:(index + 1) * MIB] != data] == []
+
+
+def test_write_back_without_a_purge_interrupts_no_read(cell, start_mount):
+    """Python would hide EINTR, so this calls the C library."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    sync_file_range_write_and_wait = 7
+    root = start_mount(cell, cell.create_volume()).path
+    (root / "source").write_bytes(b"abcd")
+    (root / "target").write_bytes(b"----")
+    with map_file(root / "target") as (target, mapping), open(root / "source", "rb") as source:
+        address = ctypes.addressof(ctypes.c_char.from_buffer(mapping))
+        for offset in range(4):
+            assert libc.read(source.fileno(), ctypes.c_void_p(address + offset), 1) == 1
+            assert libc.sync_file_range(target, ctypes.c_int64(0), ctypes.c_int64(0),
+                                        sync_file_range_write_and_wait) == 0
+        assert mapping[:] == b"abcd"
