@@ -110,7 +110,7 @@ def create_files(root):
     (root / "résumé").write_text("private")
     (root / "résumé").chmod(0o600)
     with (root / "sparse").open("wb") as file:
-        file.seek(8 << 20)
+        file.seek(512 << 10)  # The encrypted client caches hold the zeros too.
         file.write(b"end")
     os.link(root / "large", root / "shared/hard-link")
     os.symlink("large", root / "symlink")
