@@ -6,6 +6,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 ## Scheduling and overload
 
 - [Credits from one pool](scheduler.md)
+- [Light calls beside heavy users, with thousands of connections](light-calls.md)
 - [What each mechanism of the scheduler gains](scheduler-mechanisms.md)
 - [The largest single calls](large-calls.md)
 - [Collapses among equal users, and delay that is no queue](equal-users.md)

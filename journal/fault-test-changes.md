@@ -226,3 +226,44 @@ Each was found by reading, and had a second reader. None was seen to fail.
 | Callers of `pause_node` | [Wait until the server has stopped](bugs/frozen-daemon-in-tests.md) | As strict |
 | The `grow` cases and the rewritten file in `test_mount_coherence.py`, and readers of a growing log | Accept zeros in 15 long calls, which is [an open bug](bugs/descheduled-reader-gets-zeros.md) | Weaker. Without `may_zero_bytes_before`, the log's test fails in 6 of 17 runs instead of 13. Without `prepare_short_read`, the `shrink` cases, which accept none, fail in 4 of 4 |
 | `test_balance_omits_a_server_until_its_stuck_partition_is_retired` | Also retires the partition | Stricter |
+
+### In 0.5.0: access, input and the mount's names
+
+The independent test of access control compared these with 0.4.1.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_maintainer_cannot_bring_back_an_earlier_acl`, `test_files_are_listed_and_restored_with_owners_and_acls` | The operator passes `--restore-access` | As strict. `test_kept_revocations.py` has the default. A maintainer is refused with the option too (tried once) |
+| `test_stored_cells.py` | Expects the implied limit for a stored `quota_files` of 0; checks the caches for plaintext | As strict; stricter |
+| `APrivateDirectoryClosesItsTreeInCachesAndSnapshots` | The volume's owner may call `SetAcl`. An outsider is checked for every call | Weaker only by the new rule. A new test requires that the call reveals nothing |
+| `InvalidRequestsChangeNothing` | Invalid rights are 256, since 128 is `t` | As strict |
+| `test_home`, `test_course_with_drop_box` | The new recipes, the course's through mounts | Stricter. Students may now withdraw files, by design |
+| The reproduction of returning access | A refused rollback is a denial, and the read is still tried. A warning excuses only `acl set` | Stricter. It fails on 0.4.1 for three commands, and passes now |
+| The reproduction of exposed later directories | Uses `--parents`, and also tries `/` and `/personal` | Stricter for the new recipe. It cannot run on 0.4.1 |
+| The campaign's `locations.py`, `test_user_caps.py`, two reproductions | The same byte counts, with `B` | As strict |
+| `account_file_test.cc` | Another message for a quota without a unit; more cases | As strict |
+| The tests of the move to a trash | Deleted with the feature. The new test requires `EXDEV` and no change | An allowed withdrawal |
+| `test_mount_open_file_rights.py` | No `sendfile` or `SIGBUS` in snapshots, nor `sendfile` in releases. `pread` stays. The unmount test waits 9 s, not 18 | An allowed withdrawal, and a limit that ext4 shares. The wait still outlasts the token and the cached rights |
+| `test_failed_cache_disk.py` | Reads with a copy down, and no remount goes back | Stricter for the new rule. Weaker in two details: the first read may time out and be repeated, and no case has a busy copy |
+| `test_damaged_disk_cache_costs_only_time`, `test_unused_default_caches_are_pruned`, `test_sparse_file_over_4_gib`, `ReadAheadRequiresACallbackIfItsReaderDoes` | Damage by offset; checksums and the reservation are counted; a second chunk | As strict |
+| The signal test in `test_kernel_locks.py` | Also recognizes a direct read's wait | As strict: only its setup changed |
+| Expected failures in `test_working_directories.py`, `test_stale_names.py`, `test_shared_mount_modes.py`, `test_release_visibility.py`, `test_kernel_locks.py`, `test_mount_locks.py` | Became tests of the documented remedy or result, or were deleted | Weaker, as allowed: each case is in `posix.md`, and no passing case lost an assertion. These limits now have no test: a path out of a volume after a missed move, an untraced lazy unmount, newer processes, an untraced idle descriptor, the three stalled walks, and the listing and `SIGKILL` behind a creation |
+
+These verdicts are from reading the diffs, except where a run is named.
+
+### In 0.5.0: standbys, recovery and overload
+
+The independent test of recovery read the diffs of the first seven rows.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_rollback_without_evidence.py`, `test_standby_and_damage.py` | The cases without evidence, of deferred users and of former tokens follow the new rules | Accepted. The deleted known issue was wider than its fix, so three cases are expected failures again |
+| `test_backup_history.py` | The interrupted import is forced instead of skipped. Another shard's manual dump is refused | Stricter. One test of an older manual dump has no successor, since such dumps cannot be made |
+| `test_repository_rebuilds_the_cell` | `restore-cell` names three volumes with unreleased changes, and is repeated | As strict |
+| `test_move_acknowledges_no_write_after_it_has_evicted_the_standby` | Instead of skipping, requires the writes from before the source's first warning | Stricter. Its race is still not forced, and an unrelated early warning makes it check nothing |
+| `test_snapshot_follows_the_failover_that_it_causes` | No expected failure any more; a timeout of 40 s instead of 20 | No rule required that, but the bug waited 120 s |
+| `test_standby.py`, `standby_simulation_test.cc` | Count `root.cell`; more rollbacks and planted defects | As strict or stricter |
+| The reproduction of a standby that cannot pull | Writes once, since an unchanged volume needs no pull | Justified |
+| `test_flood_is_refused_in_time_and_spares_other_users` | For clients that obey credits, refusals inside the client also prove the overload | Weaker, by a second reader: with small writes, the server then sends no busy reply whose time could be checked. Clients that ignore credits must still get one |
+| `turn_scheduler_test.cc`, `call_limit_test.cc` | Shedding gets half of the time, not of the turns. Refusals may be 10% instead of 2% | They follow the new mechanisms. No second reader |
+| `test_open_file_survives_its_removal_if_the_majority_starts_last` | A shell holds the file, because starting a command would wait for the frozen mount | The same steps and check. No second reader |

@@ -76,7 +76,7 @@ struct KernelSize {
   uint64_t min_at_lock = 0;
   uint64_t reduction_count = 0;
   int pending_raise_count = 0;  // Such a notification can follow a truncation, and exceed `max`.
-  TimePoint forced_offer_end;  // Until then, a reply may undo a change of the size.
+  TimePoint forced_offer_end;   // Until then, a reply may undo a change of the size.
   uint64_t max_after_probe = 0;
   uint64_t last_write_end = 0;
   TimePoint last_write_time;

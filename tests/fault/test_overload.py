@@ -168,7 +168,8 @@ def test_flood_is_refused_in_time_and_spares_other_users(
 
     others = result["groups"]["others"]
     # The server refuses a backlog that waits in the clients with a credit frame.
-    assert result["busy_reply_count"] + result["groups"]["flood"]["local_refusal_count"] > 0
+    local_count = result["groups"]["flood"]["local_refusal_count"] if behavior == "normal" else 0
+    assert result["busy_reply_count"] + local_count > 0
     assert result["busy_reply_max_ms"] < BUSY_REPLY_LIMIT_MS
     assert result["control_reply_max_ms"] < CONTROL_REPLY_LIMIT_MS
     assert others["failed_count"] == 0
