@@ -150,6 +150,7 @@ manual of their time; [the manual](../README.md#manual) describes the present. E
 - [The stale read during a move, and its kind](fault-stale-read.md)
 - [Fault tests that were relaxed after they failed](fault-test-changes.md)
 - [Why the fault campaign missed the mount's data loss](mount-actors.md)
+- [The independent test of the redesigned mount](independent-test-of-the-mount.md)
 - [Testing the mount under other kernels](other-kernels.md)
 - [Finding intermittent test failures](intermittent-tests.md)
 - [Jobs that outlast the location database](lost-database.md)
