@@ -21,7 +21,8 @@ from support.cell import REPOSITORY_ROOT, run_cellfs, wait_until
 from support.deployment import run_nodes
 from support.mount import Mount
 from support.stored_cell import (CACHED_VOLUMES, FILE_SERVERS, NODES, describe_cell, describe_tree,
-                                 get_cache_options, mount_volume, prepare_cell)
+                                 get_cache_options, get_cache_token_path, mount_volume,
+                                 prepare_cell)
 
 OPENAFS_DIRECTORY = REPOSITORY_ROOT / "tests/data/openafs"
 # They run twice: with the prefix "snapshot" before the location snapshot, and with "log" after it.
@@ -154,7 +155,12 @@ def get_replay_bytes(cell):
 
 
 def fill_client_cache(cell, volume):
-    with mount_volume(cell, volume, *get_cache_options(cell, volume)) as root:
+    token_path = get_cache_token_path(cell)
+    if not token_path.exists():
+        token_path.parent.mkdir()
+        cell.run("user", "token", "admin", "--lifetime", "10000d", "--output", token_path)
+    options = (*get_cache_options(cell, volume), "--token-file", token_path)
+    with mount_volume(cell, volume, *options) as root:
         describe_tree(root)
 
 

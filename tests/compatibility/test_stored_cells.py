@@ -12,8 +12,8 @@ from support.cell import run_cellfs, wait_until
 from support.deployment import initialize_cell, run_nodes
 from support.mount import Mount, expect_errno, try_lock
 from support.stored_cell import (CACHED_VOLUMES, HOST, NODES, describe_cell, describe_entries,
-                                 describe_tree, describe_volume, get_cache_options, mount_volume,
-                                 prepare_cell)
+                                 describe_tree, describe_volume, get_cache_options,
+                                 get_cache_token_path, mount_volume, prepare_cell)
 
 DIRECTORY = Path(__file__).parent
 
@@ -107,8 +107,9 @@ def test_locks_and_orphans_of_a_dead_mount_remain_until_they_expire(stored_cell)
 
 def test_client_caches_keep_their_data_and_minimum_release(stored_cell, expected):
     with run_nodes(stored_cell) as cell:
+        token_path = get_cache_token_path(cell) if get_cache_token_path(cell).exists() else None
         for volume in CACHED_VOLUMES:
-            mount = Mount(cell, cell.directory / volume, ("--volume", volume), None)
+            mount = Mount(cell, cell.directory / volume, ("--volume", volume), token_path)
             _, mount.cache_directory = get_cache_options(cell, volume)
             mount.start()
             try:

@@ -47,6 +47,11 @@ def get_cache_options(cell, volume):
     return "--cache-directory", cell.directory / "client-caches" / volume
 
 
+def get_cache_token_path(cell):
+    """Since 0.5.0, only the token that has filled a cache opens its private data."""
+    return cell.directory / "client-caches" / "token"
+
+
 def describe_file(path):
     attributes = path.lstat()
     description = {"mode": stat.filemode(attributes.st_mode), "link_count": attributes.st_nlink,
