@@ -267,3 +267,18 @@ The independent test of recovery read the diffs of the first seven rows.
 | `test_flood_is_refused_in_time_and_spares_other_users` | For clients that obey credits, refusals inside the client also prove the overload | Weaker, by a second reader: with small writes, the server then sends no busy reply whose time could be checked. Clients that ignore credits must still get one |
 | `turn_scheduler_test.cc`, `call_limit_test.cc` | Shedding gets half of the time, not of the turns. Refusals may be 10% instead of 2% | They follow the new mechanisms. No second reader |
 | `test_open_file_survives_its_removal_if_the_majority_starts_last` | A shell holds the file, because starting a command would wait for the frozen mount | The same steps and check. No second reader |
+
+### In 0.5.0: the mount's data path and lease
+
+The independent test of the mount read the diffs.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_write_back_order.py`, `test_mount_late_write_backs.py`, `test_locks_during_moves.py`, `test_mount_outages.py`, `test_mount_posix.py`, `test_mount_locks.py` | A remote write waits for the lease, and a second machine can map the file | As strict, apart from the withdrawn merge of a frozen daemon's stores |
+| The withheld write-backs in `test_write_back_order.py` | Before Linux 6.16, accept a store that is refused and saved | Weaker: 0.4.1 kept it. The loss is reported |
+| `test_mount_growing_files.py` | Six tests were overwritten by mistake | Restored. They found a bug, which is fixed |
+| `test_mount_blocked_writes.py`, `test_mount_split_writes.py`, `test_mount_untraced_callers.py`, `test_mount_faults.py`, `test_truncation_races.py` | At most 255 buffers; they wait for results instead of the fake size | As strict, apart from the withdrawal of larger calls |
+| `test_mount_append_outages.py`, `test_lost_callbacks.py`, `test_mount_exit.py`, the reader of growing files | `read` may return no zeros at all. Where the kernel caches `sendfile`, its padding and former size are accepted | Stricter for `read`, weaker for cached `sendfile` |
+| The campaign's symptom `former_size` | Accepted after a fault of 1 s, and throughout `lost_callbacks`; the call is then repeated strictly | Weaker. It hides the known issue after a move, which has its own test |
+| `write_with_aio` | Repeats once after `EINTR` | Weaker. The changelog names that `EINTR` |
+| The campaign's `descriptors.py` | Each file with `fcntl` locks has its own process, because a lost lock now fails all changes of its process | The same seeds and checks. No second reader |

@@ -19,9 +19,10 @@ appends. That gave way to its other rule, that nothing safe may become a silent 
 
 My first version stopped at the write-back. The independent test showed that a lone C program then got `EINTR` whenever the kernel's periodic write-back had
 stored the page that two of its records share. That write-back leaves the page mapped, so the page must now also be missing from `/proc/TID/pagemap`, or have been
-filled again.
+filled again. That alone lost one slice in 2 of 20 runs of the four workers. By my reading, another worker's `close` had cleaned the pinned pages, and its next `mmap` dropped them
+between the lookup and the reply. So a write-back still suffices if the file is open more than once.
 
 **Test:** `test_mount_reads_into_mappings.py`. The cost of the lookup was not measured.
 
 **Still open:** reads that another mount or file system answers, callers that `/proc` does not show, and before Linux 6.16 a write-back that is queued but
-not yet received when the READ is answered. So is a pinned page that is written back, and then dropped between the lookup and the reply. Only the first was reproduced.
+not yet received when the READ is answered. So is a pinned page of a file with one handle that is written back, and then dropped between the lookup and the reply. Only the first was reproduced.

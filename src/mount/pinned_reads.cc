@@ -118,13 +118,13 @@ void PinnedReads::add_event(Event event) {
   if (recent_events_.size() > kMaxRecentEventCount) recent_events_.pop_front();
 }
 
-void PinnedReads::record_write_back(FileRange range) {
-  add_event({range});
+void PinnedReads::record_write_back(FileRange range, bool has_several_handles) {
+  add_event({.range = range, .counts_as_drop = has_several_handles});
   count_at_write_back_ = event_count_;
 }
 
 void PinnedReads::record_fill(FileRange range) {
-  if (event_count_ > 0) add_event({range, /*is_fill=*/true});
+  if (event_count_ > 0) add_event({.range = range, .is_fill = true});
 }
 
 void PinnedReads::record_other_call(pid_t thread_id) {
@@ -143,7 +143,7 @@ bool PinnedReads::has_write_back_since(uint64_t count, const FileRange& range,
     const ByteRange bytes = event.range.bytes;
     if (event.range.inode_number != range.inode_number || !bytes.overlaps(range.bytes)) continue;
     if (!event.is_fill) {
-      if (!requires_fill) return true;
+      if (!requires_fill || event.counts_as_drop) return true;
       written_ranges.push_back(intersect_ranges(bytes, range.bytes));
     } else if (std::ranges::any_of(written_ranges,
                                    [&](ByteRange written) { return written.overlaps(bytes); })) {

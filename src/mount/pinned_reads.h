@@ -27,8 +27,9 @@ class PinnedReads {
     ByteRange bytes;
   };
 
-  // Call these when the request arrives.
-  void record_write_back(FileRange range);
+  // Call these when the request arrives. An mmap drops a clean page unseen, even between the check
+  // and the reply, so a write-back counts as a drop if the file `has_several_handles`.
+  void record_write_back(FileRange range, bool has_several_handles);
   void record_fill(FileRange range);
   // The thread is in a call that has pinned nothing.
   void record_other_call(pid_t thread_id);
@@ -39,6 +40,7 @@ class PinnedReads {
   struct Event {
     FileRange range;
     bool is_fill = false;
+    bool counts_as_drop = false;
   };
 
   void add_event(Event event);
