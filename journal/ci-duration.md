@@ -22,7 +22,7 @@ The tests mostly wait for leases and timeouts. One waits 300 s for the product's
 
 | CPUs | Phases |
 |--:|---|
-| 16 | pytest on 32 workers, then TSan on 16 |
+| 16 | pytest on 32 workers, then TSan on 20, with the 4 CPUs below |
 | 12 | The campaign on 4 workers, then ASan on 12 |
 | 4 | Linux 6.1 and 6.12, then `ctest` |
 | All, afterwards | The tests with time limits on four sets of 8 CPUs, then the overload tests alone |
@@ -58,7 +58,14 @@ It preceded the sharing of cells, the sanitizers' sets of 4 CPUs (then 8 and 12)
 | `ctest` | 80 | 153 |
 | Time limits, overload | 26, 201 | 58, 380 |
 
-From these I estimate 15 minutes with warm caches and 22 without. The critical path is pytest, TSan and the overload tests.
+## The second whole run
+
+It took 18 minutes on a quiet machine, with most objects cached, but half of clang-tidy's results missing. That cost 7,136 s of CPU time beside the sanitizers.
+The critical path was the build (70 s), pytest (339 s), TSan (442 s), and the timed tests (241 s). TSan then got the 4 CPUs that `ctest` leaves idle.
+The overload tests, which run one at a time, are the next thing to shorten.
+
+It failed on one leak report. A mount that ended while an invalidation waited for the kernel's entries to expire left that task, and with it the client's state, alive.
+A shutdown now awaits such waits, and an unmount ends them. An unmount during a remote `acl set` leaked in 4 of 4 runs before, and in 0 of 4 after.
 
 ## Wrong guesses and failures
 

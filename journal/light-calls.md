@@ -27,6 +27,15 @@ host; that alone can double a p99. "16 s" is `campus_night` compressed. Rows mar
 | `heavy_writers` | | 7.4 / 47; 10.1 / 145 | 93, 108 | Large writes: 71 and 62 MB/s |
 | `mass_start` | 1,524 / 1,901 | 1,966 / 2,163 | 121, now 100 | 77, now 31 |
 
+With the new mount and the other fixes of 0.5.0, three alternating runs of `bench/testbed_table.py` gave these figures for all ordinary users. No run had a violation.
+
+| `campus_night` | p99 | Worst second, mutations | Slowest busy reply | Heavy user, 1000/s | Maintenance's worst window, MB/s |
+|---|---|---|---|---|---|
+| Loopback, 5ce6782 | 8.4 / 35; 7.4 / 52; 7.2 / 50 | 69 to 89 | 78, 73, 261 | 138, 127, 123 | 23 to 28 |
+| Loopback, 0.5.0 | 3.7 / 11.5; 3.9 / 11.8; 3.6 / 11.4 | 29 to 33 | 78, 73, 66 | 110, 107, 122 | 26 to 32 |
+| `gigabit`, 5ce6782 | 64 / 168; 41 / 118; 59 / 160 | 205 to 248 | 224, 191, 256 | 57, 53, 59 | 15 to 21 |
+| `gigabit`, 0.5.0 | 3.9 / 10.5; 4.0 / 10.9; 4.0 / 10.8 | 29 to 31 | 106, 112, 100 | 39, 39, 39 | 17 to 27 |
+
 ## Each change
 
 | Change | Evidence for it alone |

@@ -29,9 +29,15 @@ run_sanitizer_phase() {
 }
 
 # A test mostly waits. A server starts a thread for each CPU, so a large set only adds work.
-run_cell_phases() {
+run_pytest_phase() {
   run_phase pytest scripts/run_pytest.sh $((2 * $(nproc))) 8 -m 'not time_limit' \
     --ignore tests/fault/test_campaign.py
+}
+
+# It is the longest phase, and takes over the CPUs of both.
+run_tsan_phase() {
+  wait_for_phase pytest
+  wait_for_phase ctest
   run_sanitizer_phase tsan
 }
 
@@ -71,17 +77,19 @@ start_phases 0 "$cpu_count" run_idle_phases
 if ((cpu_count >= 24)); then
   campaign_cpu_count=$((cpu_count * 3 / 8))
   cell_cpu_count=$((cpu_count - campaign_cpu_count - 4))
-  start_phases 0 "$cell_cpu_count" run_cell_phases
-  start_phases "$cell_cpu_count" "$campaign_cpu_count" run_campaign_phases
-  start_phases $((cpu_count - 4)) 2 run_kernel_phase 6.1 linux-image-amd64
-  start_phases $((cpu_count - 2)) 2 run_kernel_phase 6.12 linux-image-6.12-amd64
-  start_phases $((cpu_count - 4)) 4 run_ctest_phase
+  start_phases 0 "$cell_cpu_count" run_pytest_phase
+  start_phases "$cell_cpu_count" 2 run_kernel_phase 6.1 linux-image-amd64
+  start_phases $((cell_cpu_count + 2)) 2 run_kernel_phase 6.12 linux-image-6.12-amd64
+  start_phases "$cell_cpu_count" 4 run_ctest_phase
+  start_phases 0 $((cell_cpu_count + 4)) run_tsan_phase
+  start_phases $((cell_cpu_count + 4)) "$campaign_cpu_count" run_campaign_phases
 else
   run_kernel_phase 6.1 linux-image-amd64
   run_kernel_phase 6.12 linux-image-6.12-amd64
   run_ctest_phase
   run_campaign_phases
-  run_cell_phases
+  run_pytest_phase
+  run_tsan_phase
 fi
 wait_for_background_phases
 
