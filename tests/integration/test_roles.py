@@ -27,7 +27,7 @@ TABLE = [
     (ANYONE, "AllocateRange ListSubdirectories"),
     (ANYONE, "LookupVolume ListServers ConfirmMajority GetIdentity LogIn LogOut EnrolServer"),
     (USERS, "ListVolumes StartJob WatchJobs ListJobs CancelJob RenewToken DiffVolume"),
-    (USERS, "AwaitNameChange"),
+    (USERS, "AwaitNameChange GetProtectionStatus"),
     (USERS, "LookupPrincipals ListPrincipals CreatePrincipals UpdatePrincipal ChangeGroupMembers"),
     (OPERATORS, "UpdateVolume AllocateIds UndeleteVolume RetireStore UpdateServer ListTokenKeys"),
     (OPERATORS, "SampleLoad SetUserCap AcceptLoss AddPartition GetReplicaState FindRevokedAccess"),
@@ -45,13 +45,14 @@ TABLE = [
     (SERVERS, "GetPairPosition CheckStandby AnnouncePromotion ProbePrimary"),
     (OPERATORS, "RemoveVolume SetStandby SetStandbyDefault"),
     (SERVERS, "ReportLoad ReportPositions ReturnPrincipals"),
-    (OPERATORS, "ChangeTemporaryReplicas"),
+    (OPERATORS, "ChangeTemporaryReplicas ApplyPlan"),
     (MEMBERS, "DeliverRaftMessages ForwardCommand ReadSnapshot ForwardVouch"),
     (ADMINISTRATORS, "IssueTokens InviteServer RevokeServer UpdateTokenKeys DamageVolume"),
     (ADMINISTRATORS, "ChangeMember VouchForDisk ImportDatabase ListAuditRecords SkipLostNumbers"),
 ]
 ALLOWED_CALLERS = {method: callers for callers, methods in TABLE for method in methods.split()}
-INTERNAL_COMMANDS = {"ChangeTemporaryReplicas", "SkipLostNumbers"}  # No port serves them.
+# No port serves them.
+INTERNAL_COMMANDS = {"ChangeTemporaryReplicas", "ApplyPlan", "SkipLostNumbers"}
 NOTIFICATIONS = {"Invalidate", "QueryOpenFiles", "RecallLease"}
 
 # Values of ErrorCode.
