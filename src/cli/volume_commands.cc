@@ -1,8 +1,11 @@
 // The commands that change a volume's entry or start its jobs.
+#include <boost/algorithm/string/predicate.hpp>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "auth/identity.h"
 #include "base/quota.h"
+#include "base/repeated_field.h"
 #include "cli/bulk_outcome.h"
 #include "cli/name_change.h"
 #include "cli/standby_calls.h"
@@ -245,6 +248,31 @@ class ReleaseVolume : public VolumeCommand {
 class MoveVolume : public VolumeCommand {
   void add_volume_arguments(Arguments& arguments) override {
     arguments.add_required("NODE", server_, "The new file server");
+    arguments.add_optional("--partition", partition_,
+                           "A store ID or directory from `partition list`, also of the present "
+                           "server; default: a partition with enough space");
+  }
+
+  Task<Result<uint64_t>> find_target_store(Context& context) const {
+    if (partition_.empty()) co_return 0;
+    CO_TRY_ASSIGN(const auto reply,
+                  co_await context.location.list_servers(client::Consistency::kLinearizable,
+                                                         context.get_deadline()));
+    const auto* server = find_element(reply.servers(), server_, &pb::ServerEntry::name);
+    if (server == nullptr)
+      co_return make_error(ErrorCode::kNotFound, "no such file server: {}", server_);
+    const auto normalize_directory = [](const Path& path) { return (path / "").lexically_normal(); };
+    // A replaced disk can leave an earlier store with the same directory.
+    for (const pb::StoreEntry& store : server->stores() | std::views::reverse) {
+      if (!store.is_retired() &&
+          (boost::iequals(fmt::format("{:016x}", store.store_id()), partition_) ||
+           normalize_directory(store.path()) == normalize_directory(partition_))) {
+        co_return store.store_id();
+      }
+    }
+    co_return make_error(ErrorCode::kNotFound,
+                         "{} has no partition {} in use; see `cellfs partition list {}`", server_,
+                         partition_, server_);
   }
 
   Task<Result<Json>> change_volume(Context& context, const pb::VolumeEntry& volume) override {
@@ -252,13 +280,20 @@ class MoveVolume : public VolumeCommand {
     set_request_volume(request, volume);
     request.set_kind(pb::JOB_KIND_MOVE);
     request.set_target_server(server_);
+    CO_TRY_ASSIGN(const uint64_t store_id, co_await find_target_store(context));
+    request.set_target_store_id(store_id);
     const auto completion = co_await run_job(context, request);
     // Repeating an interrupted command finds the volume already there.
     if (!completion && completion.error().code != ErrorCode::kExists) CO_TRY(completion);
+    if (!completion && partition_.empty()) {
+      fmt::print(stderr, "{}; --partition moves it to another disk of that server\n",
+                 escape_text(completion.error().message));
+    }
     co_return Json{{"server", server_}};
   }
 
   std::string server_;
+  std::string partition_;
 };
 
 const Registration<CreateVolumes> kCreate(

@@ -89,6 +89,7 @@ class ShowVolume : public CellCommand {
     auto names = co_await client::get_principal_names(context.location, ids, deadline);
 
     Json result = describe_entry(entry);
+    result["store"] = fmt::format("{:016x}", entry.store_id());
     result["state"] = get_state_name(local);
     result["incarnation"] = entry.incarnation();
     result["owner"] = names.back();

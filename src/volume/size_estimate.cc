@@ -42,4 +42,33 @@ Result<bool> DifferenceMeter::run_step() {
   return false;
 }
 
+HistoryMeter::HistoryMeter(VolumePtr volume, SnapshotId oldest, SnapshotId newest)
+    : volume_(std::move(volume)),
+      changes_(make_change_range(volume_->get_state().get_id(), std::to_underlying(oldest),
+                                 std::to_underlying(newest))) {}
+
+Result<bool> HistoryMeter::run_step() {
+  if (changes_.is_empty()) return true;
+  const VolumeState& state = volume_->get_state();
+  TRY_ASSIGN(const auto entries, state.get_store().get_index().scan(changes_, kStepNodeCount));
+  for (const store::KeyValue& entry : entries) {
+    const VersionKey change = parse_change_key(entry.key);
+    TRY_ASSIGN(const NodePtr replaced, state.load_version(change));
+    byte_count_ += kTableCopyCount * entry.key.size();
+    if (!replaced) continue;
+    byte_count_ += kTableCopyCount * replaced->ByteSizeLong();
+    const Extents extents = get_extents(replaced.get());
+    if (extents.empty()) continue;
+    TRY_ASSIGN(const auto successors, state.load_versions(change.node, change.death_epoch, 1));
+    const BlobSet blobs = get_blobs(extents);
+    uint64_t dropped_bytes = get_total_length(extents);
+    for (const Extent& kept : get_extents(successors.empty() ? nullptr : successors[0].node.get())) {
+      if (contains_blob(blobs, kept.blob))
+        dropped_bytes -= std::min<uint64_t>(dropped_bytes, kept.length);
+    }
+    byte_count_ += dropped_bytes;
+  }
+  return changes_.is_empty();
+}
+
 }  // namespace cellfs::volume

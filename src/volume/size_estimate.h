@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 
+#include "store/key_range.h"
 #include "volume/volume.h"
 
 namespace cellfs::volume {
@@ -29,6 +30,22 @@ class DifferenceMeter {
   SnapshotId base_;
   SnapshotId snapshot_;
   std::unique_ptr<NodeDifferences> differences_;
+  uint64_t byte_count_ = 0;
+};
+
+// Measures what the snapshots from `oldest` on have and `newest` lacks, at a cost proportional to
+// the changes between the two. The caller pins both. Used by one thread at a time.
+class HistoryMeter {
+ public:
+  HistoryMeter(VolumePtr volume, SnapshotId oldest, SnapshotId newest);
+
+  // As in DifferenceMeter.
+  Result<bool> run_step();
+  uint64_t get_byte_count() const { return byte_count_; }
+
+ private:
+  VolumePtr volume_;
+  store::KeyRange changes_;  // Those that are not measured yet.
   uint64_t byte_count_ = 0;
 };
 

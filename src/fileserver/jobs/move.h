@@ -23,6 +23,10 @@ Task<StepResult> repeat_handoff(Context& context, LocalVolume& local, const pb::
 Task<StepResult> send_move_decision(Context& context, LocalVolume& local,
                                     const pb::VolumeEntry& entry);
 
+// Whether the outcome of the entry's move may be on a partition that is not open. Aborting the move
+// would take the volume offline when that partition returns.
+bool awaits_move_partition(const Context& context, const pb::VolumeEntry& entry);
+
 // Fails the job on its target. A sealed copy is kept, and becomes a removed volume.
 Task<StepResult> abandon_move(Context& context, LocalVolume& local, const pb::VolumeEntry& entry);
 

@@ -16,6 +16,11 @@ namespace cellfs::fileserver {
 inline constexpr Duration kMaxHandoffDuration = 1s;
 inline constexpr size_t kMaxRecordsPartBytes = 256 * kKiB;
 
+// The server is then both ends of the protocol, and the source's copy is its read-write one.
+inline bool is_move_within_server(const pb::Job& job) {
+  return job.kind() == pb::JOB_KIND_MOVE && job.server() == job.target_server();
+}
+
 inline bool is_published_by(const pb::CopyState& state, uint64_t job_id) {
   return state.phase() == pb::COPY_PHASE_ACTIVE && state.job_id() == job_id;
 }
@@ -34,7 +39,11 @@ inline Result<> check_stage_order(const VolumeFacts& target,
                ? state.job_id() > request.job_id()
                : request.fencing_number() != 0 && state.fencing_number() > request.fencing_number();
   };
-  if ((target.read_write && target.read_write->state.job_id() >= request.job_id()) ||
+  const auto has_arrived = [&](const pb::CopyState& state) {
+    return state.job_id() != request.job_id() ? state.job_id() > request.job_id()
+                                              : state.phase() != pb::COPY_PHASE_HANDED_OFF;
+  };
+  if ((target.read_write && has_arrived(target.read_write->state)) ||
       (target.incoming && is_later(target.incoming->state))) {
     return make_error(ErrorCode::kConflict, "the target is past this step of job {}",
                       request.job_id());

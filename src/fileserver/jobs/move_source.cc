@@ -8,6 +8,7 @@
 #include "fileserver/standby/fill.h"
 #include "fileserver/standby/standby_control.h"
 #include "fileserver/volumes/last_use.h"
+#include "volume/size_estimate.h"
 
 namespace cellfs::fileserver {
 namespace {
@@ -22,6 +23,23 @@ Task<Result<pb::StageMove::Reply>> call_stage_move(rpc::Channel& target,
                                                    pb::StageMove::Request request,
                                                    TimePoint deadline) {
   co_return co_await target.call_until_admitted<pb::StageMove>(request, deadline);
+}
+
+// The disk space of the contents, and of what the snapshots from `oldest` on retain besides.
+Task<Result<uint64_t>> measure_volume(Context& context, LocalVolume& local, StoredCopy copy,
+                                      volume::SnapshotPin oldest, volume::SnapshotPin newest) {
+  const uint64_t live_bytes = volume::estimate_stored_bytes(copy.volume->get_info().usage);
+  volume::HistoryMeter meter(copy.volume, SnapshotId{oldest->id()}, SnapshotId{newest->id()});
+  const uint64_t job_id = local.entry->job().id();
+  for (bool is_complete = false; !is_complete; ++local.measurement_step_count) {
+    CO_TRY_ASSIGN(is_complete,
+                  co_await context.workers.run_work(*copy.partition, WorkKind::kTransfer,
+                                                    [&] { return meter.run_step(); }));
+    if (!local.is_job_active(job_id))
+      co_return make_error(ErrorCode::kCancelled, "job {} was cancelled", job_id);
+    local.required_bytes = live_bytes + meter.get_byte_count();
+  }
+  co_return local.required_bytes;
 }
 
 // Runs until `throttle` is destroyed.
@@ -128,7 +146,10 @@ class MoveSender {
       if (pin) unsent_snapshots.push_back(*pin);
     }
     if (required_bytes_ == 0) {
-      CO_TRY_ASSIGN(required_bytes_, co_await measure_snapshots(unsent_snapshots, newest));
+      const auto& oldest = unsent_snapshots.empty() ? newest : unsent_snapshots.front();
+      CO_TRY_ASSIGN(required_bytes_, co_await run_until_cancelled(measure_volume(
+                                         context_, local_, copy_, oldest, newest)));
+      reply_time_ = Clock::now();
     }
     request.set_required_bytes(required_bytes_);
     for (const volume::SnapshotPin& pin : unsent_snapshots)
@@ -196,22 +217,6 @@ class MoveSender {
     if (!local_.standby_lease_expiry) co_return {};
     // The volume has one copy from its departure until the standby has caught up from this base.
     co_return co_await run_until_cancelled(advance_standby_base(context_, copy_));
-  }
-
-  Task<Result<uint64_t>> measure_snapshots(std::vector<volume::SnapshotPin> pins,
-                                           volume::SnapshotPin newest) {
-    pins.push_back(std::move(newest));
-    uint64_t total_bytes = 0;
-    SnapshotId base{};
-    for (const volume::SnapshotPin& pin : pins) {
-      const SnapshotId snapshot{pin->id()};
-      CO_TRY_ASSIGN(const uint64_t byte_count, co_await run_until_cancelled(measure_difference(
-                                                   context_, local_, copy_, base, snapshot)));
-      total_bytes += byte_count;
-      base = snapshot;
-    }
-    reply_time_ = Clock::now();
-    co_return total_bytes;
   }
 
   Task<Result<uint64_t>> send_unsealed_round() {
@@ -348,6 +353,16 @@ Task<StepResult> copy_to_target(Context& context, LocalVolume& local,
     }
     co_await context.loop.sleep_for(kRetryInterval);
   }
+}
+
+bool awaits_move_partition(const Context& context, const pb::VolumeEntry& entry) {
+  if (!is_move_within_server(entry.job())) return !context.peers.is_retired(entry.store_id());
+  return std::ranges::any_of(
+      std::array{entry.store_id(), entry.job().target_store_id()}, [&](uint64_t store_id) {
+        return !context.peers.is_retired(store_id) &&
+               std::ranges::count(context.volumes.get_partitions(), store_id,
+                                  &ServedPartition::get_store_id) == 0;
+      });
 }
 
 Task<StepResult> repeat_handoff(Context& context, LocalVolume& local,

@@ -52,6 +52,16 @@ bool is_move_abandoned(const std::string& server, const pb::Job& job, const Volu
          facts.incoming->state.fencing_number() == 0;
 }
 
+// The source's disk may have stored the handoff, so the sealed copy may be all that is left.
+bool has_only_sealed_copy(const pb::Job& job, const VolumeFacts& facts) {
+  if (!is_move_within_server(job) || !facts.incoming || !facts.incoming->partition_health ||
+      facts.incoming->state.fencing_number() == 0) {
+    return false;
+  }
+  const std::optional<CopyFacts>& source = facts.read_write;
+  return !source || (source->is_retired && source->state.phase() != pb::COPY_PHASE_HANDED_OFF);
+}
+
 // The entry names another server, or there is none.
 Step plan_foreign_step(const pb::Job& job, const CopyFacts& copy, bool is_unlisted) {
   if (!copy.partition_health) return copy.is_retired ? Step::kDropVolume : Step::kNone;
@@ -97,6 +107,7 @@ Step plan_job_step(const pb::Job& job, const VolumeFacts& facts) {
     case pb::JOB_KIND_MOVE:
       if (is_done) return Step::kCompleteJob;  // Between two partitions of this server.
       if (can_run) return Step::kCopyToTarget;
+      if (has_only_sealed_copy(job, facts)) return Step::kAbandonMove;
       return may_have_handed_off(copy) ? Step::kSendDecision : Step::kFailJob;
     case pb::JOB_KIND_RESTORE:
       if (facts.is_claimed) return Step::kNone;

@@ -84,6 +84,21 @@ Task<Result<uint64_t>> receive_dump(Context& context, rpc::Channel& channel,
   co_return receiver.get_received_bytes();
 }
 
+// The disk space that the receiver of a difference of `copy`, a member of `local`, needs.
+Task<Result<uint64_t>> measure_difference(Context& context, LocalVolume& local, StoredCopy copy,
+                                          SnapshotId base, SnapshotId snapshot, WorkKind kind) {
+  if (base >= snapshot) co_return 0;
+  volume::DifferenceMeter meter(copy.volume, base, snapshot);
+  ++local.awaited_read_count;
+  const ScopeGuard awaited_read = make_scope_guard([&local] { --local.awaited_read_count; });
+  for (bool is_complete = false; !is_complete; ++local.measurement_step_count) {
+    const ScopeGuard read = context.awaited_reads[copy.partition].start_read();
+    CO_TRY_ASSIGN(is_complete, co_await context.workers.run_work(*copy.partition, kind,
+                                                                 [&] { return meter.run_step(); }));
+  }
+  co_return meter.get_byte_count();
+}
+
 }  // namespace
 
 WorkKind choose_transfer_kind(const LocalVolume& local, const std::string& receiver) {
@@ -179,20 +194,6 @@ Task<Result<uint64_t>> pull_difference(Context& context, StoredCopy copy, pb::Sn
     });
   }
   co_return received;
-}
-
-Task<Result<uint64_t>> measure_difference(Context& context, LocalVolume& local, StoredCopy copy,
-                                          SnapshotId base, SnapshotId snapshot, WorkKind kind) {
-  if (base >= snapshot) co_return 0;
-  volume::DifferenceMeter meter(copy.volume, base, snapshot);
-  ++local.awaited_read_count;
-  const ScopeGuard awaited_read = make_scope_guard([&local] { --local.awaited_read_count; });
-  for (bool is_complete = false; !is_complete; ++local.measurement_step_count) {
-    const ScopeGuard read = context.awaited_reads[copy.partition].start_read();
-    CO_TRY_ASSIGN(is_complete, co_await context.workers.run_work(*copy.partition, kind,
-                                                                 [&] { return meter.run_step(); }));
-  }
-  co_return meter.get_byte_count();
 }
 
 ReplyTask<pb::MeasureDifference> handle_measure_difference(Context& context, rpc::Call& call,

@@ -39,10 +39,6 @@ Task<Result<uint64_t>> pull_difference(Context& context, StoredCopy copy, pb::Sn
                                        Duration stall_timeout = Duration::max(),
                                        SpaceCheck check_space = {});
 
-// The disk space that the receiver of a difference of `copy`, a member of `local`, needs.
-Task<Result<uint64_t>> measure_difference(Context& context, LocalVolume& local, StoredCopy copy,
-                                          SnapshotId base, SnapshotId snapshot,
-                                          WorkKind kind = WorkKind::kTransfer);
 ReplyTask<pb::MeasureDifference> handle_measure_difference(Context& context, rpc::Call& call,
                                                            pb::MeasureDifference::Request request);
 

@@ -46,7 +46,7 @@ Result<StoredCopy> find_source_copy(Context& context, const LocalVolume& local,
   if (request.incarnation() == 0) return copy;
   // A file server names an exact snapshot, which a removed or handed-off volume can still supply.
   if (!copy && !request.is_replica() && local.read_write &&
-      (copy.error().code == ErrorCode::kMoved || check_movable(local.read_write.get_facts()))) {
+      (local.read_write.is_handed_off() || check_movable(local.read_write.get_facts()))) {
     copy = local.read_write;
   }
   if (!copy && request.is_replica() && local.replica && check_movable(local.replica.get_facts()))

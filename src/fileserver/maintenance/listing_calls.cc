@@ -29,6 +29,8 @@ std::optional<pb::VolumeState> get_volume_state(Context& context, const LocalVol
     case ErrorCode::kOffline:
       if (is_created_by_running_restore(local)) return std::nullopt;
       return pb::VOLUME_STATE_OFFLINE;
+    case ErrorCode::kClaimed:  // It is moving between two partitions, unless it has yet to arrive.
+      return local.read_write ? std::optional(pb::VOLUME_STATE_CLAIMED) : std::nullopt;
     case ErrorCode::kMoved:
       // A tool that listed the target before the move must still find the volume here.
       if (local.read_write || Clock::now() < local.listing_expiry_time) {

@@ -1,6 +1,8 @@
 #include "fileserver/reconciler/reconciler.h"
 
 #include "base/log.h"
+#include "fileserver/jobs/move.h"
+#include "fileserver/jobs/progress.h"
 #include "fileserver/volumes/last_use.h"
 #include "location_client/new_replica.h"
 #include "location_client/surviving_copy.h"
@@ -258,6 +260,7 @@ void Reconciler::apply_entry(VolumeId id, const pb::VolumeEntry* entry) {
     if (!local.entry || local.entry->job().id() != entry->job().id()) {
       local.restore_deadline = Clock::now() + kRestoreStartTimeout;
       local.sent_bytes = 0;
+      local.required_bytes = 0;
     }
   } else if (local.entry) {
     tracked.min_generation = local.entry->generation() + 1;
@@ -278,7 +281,7 @@ void Reconciler::apply_entry(VolumeId id, const pb::VolumeEntry* entry) {
       if (grant.request.volume == id) context_.claims.release_claim(id, grant.fencing_number);
     }
   }
-  if (!local.read_write || local.read_write.is_handed_off() ||
+  if (!local.read_write || local.read_write.is_handed_off() || local.incoming ||
       find_former_release(local.entry.get(), *local.read_write.get_metadata()) != SnapshotId{}) {
     context_.volumes.publish_volume(local);
   }
@@ -443,8 +446,7 @@ bool Reconciler::is_awaiting_partition(const LocalVolume& local) const {
   if (context_.closed_partition_count == 0 || local.read_write || !local.entry) return false;
   const pb::Job& job = local.entry->job();
   if (job.id() == 0 || job.id() > last_inherited_job_id_) return false;
-  // Aborting a move would take the volume offline if its partition returns with the handoff stored.
-  if (job.kind() == pb::JOB_KIND_MOVE) return !context_.peers.is_retired(local.entry->store_id());
+  if (job.kind() == pb::JOB_KIND_MOVE) return awaits_move_partition(context_, *local.entry);
   return context_.opening_partition_count > 0 && !job.is_cancel_requested();
 }
 
@@ -532,17 +534,7 @@ Task<> Reconciler::report_progress() {
       progress.set_done_bytes(local.sent_bytes);
     }
     for (const LocalVolume* local : transferring_) {
-      if (!local->entry || !local->read_write || local->sent_bytes == 0) continue;
-      pb::JobProgress& progress = reports.emplace_back();
-      progress.set_job_id(local->entry->job().id());
-      progress.set_step("copying");
-      progress.set_done_bytes(local->sent_bytes);
-      // The size of a difference is not known in advance.
-      const bool is_move = local->entry->job().kind() == pb::JOB_KIND_MOVE;
-      if (!is_move && local->entry->release() != 0) continue;
-      const uint64_t used_bytes = local->read_write.volume->get_info().usage.used_bytes;
-      progress.set_total_bytes(
-          std::max(local->sent_bytes, used_bytes * (is_move ? 1 : local->entry->replicas_size())));
+      if (auto progress = describe_transfer(*local)) reports.push_back(*std::move(progress));
     }
     link_.report_progress(std::move(reports));
   }

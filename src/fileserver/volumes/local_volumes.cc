@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/random.h"
+#include "fileserver/jobs/move_protocol.h"
 #include "fileserver/jobs/plan.h"
 #include "fileserver/volumes/labels.h"
 
@@ -27,8 +28,21 @@ StoredCopy& select_slot(LocalVolume& local, const CopyFacts& copy) {
 
 auto get_recency(const CopyFacts& copy) {
   return std::tuple(copy.partition_health.has_value(), copy.get_incarnation(), copy.state.job_id(),
+                    copy.state.phase() != pb::COPY_PHASE_HANDED_OFF,
                     get_current_release(*copy.metadata), !copy.state.is_rolled_back(),
                     copy.metadata->epoch(), copy.version, copy.state.creation_time_ns());
+}
+
+// Whether calls wait for the publication of a move's copy. Redirected clients can arrive before the
+// source's decision does. Within one server, the source serves until its handoff.
+bool is_arriving(const LocalVolume& local, const std::string& server) {
+  if (local.read_write.is_handed_off() &&
+      local.read_write.get_state().handed_off_to().server() == server) {
+    return true;
+  }
+  if (!local.incoming || (local.entry && is_move_within_server(local.entry->job()))) return false;
+  const pb::CopyState state = local.incoming.get_state();
+  return state.fencing_number() != 0 && !state.is_rolled_back();
 }
 
 // No user can delete that snapshot, so it must not retain space that other writes may need.
@@ -124,12 +138,16 @@ void LocalVolumes::add_partition(ServedPartition& partition) {
     } else if (!slot) {
       slot = copy;
     } else {
-      // A crash followed a restore, or a disk has returned with a copy that was replaced.
+      // A crash followed a restore or a move within this server, or a disk has returned with a copy
+      // that was replaced.
       log_warning("volume {} is stored twice; using the newer copy", local.get_name());
       const StoredCopy older =
           get_recency(slot.get_facts()) < get_recency(facts) ? std::exchange(slot, copy) : copy;
-      if (&slot == &local.read_write) local.displaced.push_back(older);
-      const bool is_redundant = &slot == &local.replica || &slot == &local.staged_replica ||
+      const bool has_moved = older.is_handed_off() && is_intact(slot.get_facts()) &&
+                             has_all_acknowledged_changes(slot.get_facts());
+      if (&slot == &local.read_write && !has_moved) local.displaced.push_back(older);
+      const bool is_redundant = has_moved || &slot == &local.replica ||
+                                &slot == &local.staged_replica ||
                                 (&slot == &local.standby && slot.get_state().paired_term() != 0);
       if (is_redundant && is_intact(slot.get_facts()))
         loop_.defer([this, &local, older] { spawn_task(remove_duplicate(local, older)); });
@@ -234,9 +252,7 @@ Result<StoredCopy> LocalVolumes::get_online_copy(const LocalVolume& local, bool 
     return make_error(ErrorCode::kReleaseMissing, "{} has no release of volume {}", server_name_,
                       local.get_name());
   }
-  // Redirected clients can arrive before the source's decision does.
-  if (!is_replica && local.incoming && local.incoming.get_state().fencing_number() != 0 &&
-      !local.incoming.get_state().is_rolled_back()) {
+  if (!is_replica && is_arriving(local, server_name_)) {
     return make_error(ErrorCode::kClaimed, "volume {} is moving to {}", local.get_name(),
                       server_name_);
   }

@@ -52,6 +52,7 @@ struct LocalVolume {
   TimePoint listing_expiry_time{};        // Until when tools are told of `moved_to`.
   TimePoint restore_deadline{};           // When a restore job without a claim is abandoned.
   uint64_t sent_bytes = 0;                // To other file servers, for the current job.
+  uint64_t required_bytes = 0;            // On a move's target, as far as it is measured.
   uint64_t measurement_step_count = 0;    // Of differences that are about to be sent.
   uint64_t transit_count = 0;             // Rises while another server's pull waits for the link.
   uint64_t awaited_read_count = 0;        // Of dumps and measurements that wait for the disk.
