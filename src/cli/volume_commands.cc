@@ -261,7 +261,9 @@ class MoveVolume : public VolumeCommand {
     const auto* server = find_element(reply.servers(), server_, &pb::ServerEntry::name);
     if (server == nullptr)
       co_return make_error(ErrorCode::kNotFound, "no such file server: {}", server_);
-    const auto normalize_directory = [](const Path& path) { return (path / "").lexically_normal(); };
+    const auto normalize_directory = [](const Path& path) {
+      return (path / "").lexically_normal();
+    };
     // A replaced disk can leave an earlier store with the same directory.
     for (const pb::StoreEntry& store : server->stores() | std::views::reverse) {
       if (!store.is_retired() &&

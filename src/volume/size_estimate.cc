@@ -62,7 +62,8 @@ Result<bool> HistoryMeter::run_step() {
     TRY_ASSIGN(const auto successors, state.load_versions(change.node, change.death_epoch, 1));
     const BlobSet blobs = get_blobs(extents);
     uint64_t dropped_bytes = get_total_length(extents);
-    for (const Extent& kept : get_extents(successors.empty() ? nullptr : successors[0].node.get())) {
+    for (const Extent& kept :
+         get_extents(successors.empty() ? nullptr : successors[0].node.get())) {
       if (contains_blob(blobs, kept.blob))
         dropped_bytes -= std::min<uint64_t>(dropped_bytes, kept.length);
     }

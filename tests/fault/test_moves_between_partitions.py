@@ -97,7 +97,7 @@ def test_move_keeps_snapshots_locks_open_files_and_writes(partitions, start_moun
         assert os.pread(unlinked.fileno(), 100, 0) == b"first....."
     assert get_tree(cell, f"{name}:/written", tmp_path / "copy") == written_files
     assert list_snapshot_names(cell, name) == ["before"]
-    assert (contender.path / ".snapshots/before/tree/0").read_bytes() == files["0"]
+    assert (contender.path / "OldFiles/before/tree/0").read_bytes() == files["0"]
     wait_until(lambda: count_stored_copies(cell, SERVER) == 1)
 
 

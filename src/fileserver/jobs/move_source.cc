@@ -147,8 +147,8 @@ class MoveSender {
     }
     if (required_bytes_ == 0) {
       const auto& oldest = unsent_snapshots.empty() ? newest : unsent_snapshots.front();
-      CO_TRY_ASSIGN(required_bytes_, co_await run_until_cancelled(measure_volume(
-                                         context_, local_, copy_, oldest, newest)));
+      CO_TRY_ASSIGN(required_bytes_, co_await run_until_cancelled(
+                                         measure_volume(context_, local_, copy_, oldest, newest)));
       reply_time_ = Clock::now();
     }
     request.set_required_bytes(required_bytes_);
@@ -356,13 +356,14 @@ Task<StepResult> copy_to_target(Context& context, LocalVolume& local,
 }
 
 bool awaits_move_partition(const Context& context, const pb::VolumeEntry& entry) {
-  if (!is_move_within_server(entry.job())) return !context.peers.is_retired(entry.store_id());
-  return std::ranges::any_of(
-      std::array{entry.store_id(), entry.job().target_store_id()}, [&](uint64_t store_id) {
-        return !context.peers.is_retired(store_id) &&
-               std::ranges::count(context.volumes.get_partitions(), store_id,
-                                  &ServedPartition::get_store_id) == 0;
-      });
+  if (!is_move_within_server(entry.job()))
+    return context.closed_partition_count > 0 && !context.peers.is_retired(entry.store_id());
+  return std::ranges::any_of(std::array{entry.store_id(), entry.job().target_store_id()},
+                             [&](uint64_t store_id) {
+                               return !context.peers.is_retired(store_id) &&
+                                      std::ranges::count(context.volumes.get_partitions(), store_id,
+                                                         &ServedPartition::get_store_id) == 0;
+                             });
 }
 
 Task<StepResult> repeat_handoff(Context& context, LocalVolume& local,

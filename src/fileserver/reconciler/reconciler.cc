@@ -443,7 +443,7 @@ Step Reconciler::plan_step(const LocalVolume& local, bool is_replica) const {
 
 // An earlier process may have done the job's work on a partition that is not open yet.
 bool Reconciler::is_awaiting_partition(const LocalVolume& local) const {
-  if (context_.closed_partition_count == 0 || local.read_write || !local.entry) return false;
+  if (local.read_write || !local.entry) return false;
   const pb::Job& job = local.entry->job();
   if (job.id() == 0 || job.id() > last_inherited_job_id_) return false;
   if (job.kind() == pb::JOB_KIND_MOVE) return awaits_move_partition(context_, *local.entry);
